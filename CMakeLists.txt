@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(tusker VERSION 0.1.0 LANGUAGES C CXX)
+
+option(TUSKER_BUILD_TESTS "Build the unit tests and microbenchmarks" ON)
+set(TUSKER_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# A directory may depend only on those before it.
+set(TUSKER_DIRECTORIES
+    src/common src/io src/rpc src/memory src/page src/storage_protocol src/storage src/volume src/buffer
+    src/btree src/transaction
+    src/sql/types src/sql/functions src/sql/parser src/sql/catalog src/sql/binder src/sql/expression
+    src/sql/table src/sql/system src/sql/planner src/sql/executor src/sql/copy src/sql/ddl src/sql/session
+    src/pgwire src/control src/autoscaler src/resizing src/compute src/gateway src/agent src/controller
+    bench src/cli tests/simulation tests/fuzz)
+foreach(directory IN LISTS TUSKER_DIRECTORIES)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

@@ -1,0 +1,55 @@
+# tusker_library(NAME [DEPENDS library...] [PROGRAM name] [TEST_DEPENDS library...])
+#
+# Declares the targets of the current directory and its subdirectories:
+#   main.cc                the program PROGRAM
+#   *_test.cc              the test program NAME_test
+#   *_benchmark.cc         the microbenchmark program NAME_benchmark
+#   testing/*.cc           the library NAME_testing, for the tests of this and later directories
+#   every other *.cc       the library NAME
+function(tusker_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "PROGRAM" "DEPENDS;TEST_DEPENDS")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
+  set(test_sources ${sources})
+  set(benchmark_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER benchmark_sources INCLUDE REGEX "_benchmark\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|^main)\\.cc$")
+  set(testing_sources ${sources})
+  list(FILTER testing_sources INCLUDE REGEX "^testing/")
+  list(FILTER sources EXCLUDE REGEX "^testing/")
+
+  set(scope PUBLIC)
+  if(sources)
+    add_library(${name} STATIC ${sources})
+  else()
+    add_library(${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} ${scope} ${argument_DEPENDS})
+
+  if(argument_PROGRAM AND EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
+    add_executable(${argument_PROGRAM} main.cc)
+    target_link_libraries(${argument_PROGRAM} PRIVATE ${name})
+    install(TARGETS ${argument_PROGRAM})
+  endif()
+
+  if(NOT TUSKER_BUILD_TESTS)
+    return()
+  endif()
+  set(test_libraries ${name} ${argument_TEST_DEPENDS})
+  if(testing_sources)
+    add_library(${name}_testing STATIC ${testing_sources})
+    target_link_libraries(${name}_testing PUBLIC ${test_libraries} GTest::gtest)
+    set(test_libraries ${name}_testing)
+  endif()
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+  if(benchmark_sources AND NOT TUSKER_SANITIZER)
+    add_executable(${name}_benchmark ${benchmark_sources})
+    target_link_libraries(${name}_benchmark PRIVATE ${test_libraries} benchmark::benchmark_main)
+  endif()
+endfunction()

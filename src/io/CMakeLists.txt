@@ -1,0 +1,1 @@
+tusker_library(io DEPENDS common Boost::context OpenSSL::SSL uring)

@@ -1,0 +1,82 @@
+// Files. Every call parks the calling fiber until it is done, so concurrent I/O takes several fibers.
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tusker::io {
+
+// Alignment of the offsets, lengths and buffers of direct I/O.
+inline constexpr size_t kDirectIoAlignment = 4096;
+
+// A full disk gives kResourceExhausted, and a missing file kNotFound.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer bytes than requested only at the end of the file.
+  virtual absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) = 0;
+  virtual absl::Status Write(uint64_t offset, std::string_view bytes) = 0;
+  // Makes the writes that have completed durable (fdatasync).
+  virtual absl::Status Sync() = 0;
+  // Write and Sync in one round trip to the kernel. Guarantees durability of this write only.
+  virtual absl::Status WriteDurably(uint64_t offset, std::string_view bytes) = 0;
+  virtual absl::Status Allocate(uint64_t offset, uint64_t byte_count) = 0;
+  virtual absl::Status Truncate(uint64_t size_bytes) = 0;
+  virtual absl::StatusOr<uint64_t> GetSize() = 0;
+};
+
+struct OpenOptions {
+  bool create = false;
+  bool direct = false;  // Bypasses the page cache, where the file system can.
+};
+
+// Creating, renaming and removing are durable only after SyncDirectory.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& path, OpenOptions options) = 0;
+  // An unnamed file that vanishes when it is closed or the process dies.
+  virtual absl::StatusOr<std::unique_ptr<File>> OpenTemporary(const std::string& directory) = 0;
+  virtual absl::Status CreateDirectories(const std::string& path) = 0;
+  // Sorted names, without the directory.
+  virtual absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
+  virtual absl::Status Rename(const std::string& old_path, const std::string& new_path) = 0;
+  // Removes a file or an empty directory.
+  virtual absl::Status Remove(const std::string& path) = 0;
+  virtual absl::Status SyncDirectory(const std::string& path) = 0;
+};
+
+// Uses io_uring where the kernel allows it, and otherwise a thread pool.
+Disk& GetSystemDisk();
+
+absl::StatusOr<std::string> ReadFile(Disk& disk, const std::string& path);
+// Replaces the file atomically and durably.
+absl::Status ReplaceFile(Disk& disk, const std::string& path, std::string_view contents);
+
+// Uninitialized memory for direct I/O.
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  explicit AlignedBuffer(size_t size_bytes);
+
+  char* data() const { return bytes_.get(); }
+  size_t size() const { return size_bytes_; }
+
+ private:
+  struct Deleter {
+    void operator()(char* bytes) const;
+  };
+  std::unique_ptr<char, Deleter> bytes_;
+  size_t size_bytes_ = 0;
+};
+
+}  // namespace tusker::io

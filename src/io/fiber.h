@@ -1,0 +1,33 @@
+// Operations on the calling fiber. Code that runs in the simulator waits only through this file and sync.h.
+// Outside a fiber (in a test or a tool) the waits block the calling thread, which must not be a loop's.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tusker::io {
+
+// Address space of a stack. Only the pages that a fiber touches take memory.
+inline constexpr size_t kFiberStackBytes = size_t{8} << 20;
+
+bool IsOnFiber();
+
+// The time on the current loop's clock, or on the system clock outside a loop.
+int64_t GetMonotonicNs();
+
+void SleepFor(int64_t duration_ns);
+
+// Lets the loop poll and run its other work, then continues.
+void Yield();
+
+// Yields if the fiber has run for more than a time slice (200 us) since it last waited. Costs about 2 ns, and
+// reads the clock on every 32nd call. Call it once per row or page in long loops, holding no latch.
+void YieldIfNeeded();
+
+// Throws 54001 if little stack remains. Call it in every recursion whose depth depends on input.
+void CheckStackDepth();
+
+// Stacks in the process, running, parked or cached. For memory accounting.
+int64_t GetFiberStackCount();
+
+}  // namespace tusker::io

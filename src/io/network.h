@@ -1,0 +1,84 @@
+// Byte streams. Streams and listeners belong to one loop, and are used and destroyed only on its thread.
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "io/event_loop.h"
+
+namespace tusker::io {
+
+// Handlers run as tasks of the loop, never inside a call to the stream. They may destroy the stream.
+class StreamHandler {
+ public:
+  // `input` is everything received and not yet consumed. Returns how many bytes it consumed.
+  virtual size_t OnData(std::string_view input) = 0;
+  // The connection failed or the peer closed it. No call follows.
+  virtual void OnClose(const absl::Status& reason) = 0;
+  // Output that had to wait for the peer has all been sent.
+  virtual void OnDrain() {}
+
+ protected:
+  ~StreamHandler() = default;
+};
+
+// Destroying a stream sends what the socket takes without waiting, and closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Starts reading. A later call replaces the handler, which is then offered the unconsumed input.
+  virtual void SetHandler(StreamHandler* handler) = 0;
+  // While false, OnData is not called and the peer is eventually blocked. Setting it to true offers the
+  // unconsumed input again.
+  virtual void SetReading(bool is_reading) = 0;
+
+  // Never blocks. The writes of one loop iteration leave in one system call. The caller bounds the buffer.
+  virtual void Write(std::string_view bytes) = 0;
+  // Sends now instead of at the end of the iteration.
+  virtual void Flush() = 0;
+  virtual size_t GetUnsentBytes() const = 0;
+
+  // True if the traffic never leaves this machine.
+  virtual bool IsLoopback() const = 0;
+
+  // Moves the stream to another loop: call DetachFromLoop outside the stream's handlers, then AttachToLoop on
+  // the thread of the new loop.
+  virtual void DetachFromLoop() = 0;
+  virtual void AttachToLoop(EventLoop& loop) = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // "host:port", with the port that the system assigned if 0 was requested.
+  virtual std::string GetAddress() const = 0;
+};
+
+struct ListenOptions {
+  bool share_port = false;  // Lets several processes listen on one port.
+};
+
+// Addresses are "host:port".
+class Network {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(EventLoop& loop, const std::string& address,
+                                                           ListenOptions options,
+                                                           AcceptHandler on_accept) = 0;
+  // Returns at once. The stream buffers writes until it is connected, and reports a failure through OnClose.
+  virtual std::unique_ptr<Stream> Connect(EventLoop& loop, const std::string& address) = 0;
+};
+
+// TCP. Its loops must be SystemLoops.
+Network& GetSystemNetwork();
+
+}  // namespace tusker::io

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "common/spin_lock.h"
+#include "io/event_loop.h"
+
+namespace tusker::io {
+
+class DiskRing;
+
+// The event loop on epoll. With nothing to do and no timer, it sleeps without waking.
+class SystemLoop final : public EventLoop {
+ public:
+  class Watcher {
+   public:
+    virtual void OnReady(uint32_t epoll_events) = 0;
+
+   protected:
+    ~Watcher() = default;
+  };
+
+  SystemLoop();
+  ~SystemLoop() override;
+
+  // Runs on the calling thread until Stop.
+  void Run();
+  // Thread-safe. Tasks that were posted earlier still run.
+  void Stop();
+
+  Clock& GetClock() override { return GetSystemClock(); }
+  void Post(Task task) override;
+  void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  TimerId RunAt(int64_t deadline_ns, Task task) override;
+  void CancelTimer(TimerId timer) override { timers_.erase(timer); }
+
+  // Loop thread only, or before Run. `hook` runs at the end of each iteration, and may sleep to limit CPU
+  // use. Its argument is true if tasks are waiting, so that the loop will not sleep.
+  void SetIterationHook(std::function<void(bool has_ready_tasks)> hook) { iteration_hook_ = std::move(hook); }
+  // Loop thread only, or before Run. Polls for this long after the last work before it sleeps.
+  void SetSpinDuration(int64_t spin_ns) { spin_ns_ = spin_ns; }
+  // Thread-safe. True while the loop waits for work.
+  bool IsIdle() const { return is_idle_.load(std::memory_order_relaxed); }
+
+  // Loop thread only. Adds the descriptor to epoll or changes its events.
+  void Watch(int descriptor, uint32_t epoll_events, Watcher* watcher);
+  void Unwatch(int descriptor);
+
+  // The loop's io_uring, created on first use. Null where the kernel refuses it.
+  DiskRing* GetDiskRing();
+
+ private:
+  void Poll();
+  void RunTimers();
+  void RunPostedTasks();
+  void RunDeferredTasks();
+  bool HasReadyTasks() const;
+
+  const int epoll_descriptor_;
+  const int wake_descriptor_;
+  bool is_stopped_ = false;
+  int64_t spin_ns_ = 0;
+  std::vector<Watcher*> watchers_;  // Indexed by descriptor.
+  std::vector<Task> local_tasks_;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> running_tasks_;
+  absl::btree_map<TimerId, Task> timers_;
+  uint64_t last_timer_sequence_ = 0;
+  std::function<void(bool)> iteration_hook_;
+  std::unique_ptr<DiskRing> disk_ring_;
+  bool is_disk_ring_probed_ = false;
+
+  alignas(64) SpinLock remote_lock_;
+  std::vector<Task> remote_tasks_;  // Guarded by remote_lock_.
+  bool is_sleeping_ = false;        // Guarded by remote_lock_.
+  std::atomic<bool> has_remote_tasks_{false};
+  std::atomic<bool> is_idle_{false};
+  std::atomic<int> waking_thread_count_{0};
+};
+
+// A SystemLoop on a thread of its own, which the destructor stops and joins.
+class LoopThread {
+ public:
+  explicit LoopThread(const std::string& thread_name);
+  ~LoopThread();
+
+  SystemLoop& GetLoop() { return loop_; }
+
+ private:
+  SystemLoop loop_;
+  std::thread thread_;
+};
+
+}  // namespace tusker::io

@@ -1,0 +1,144 @@
+#include "memory/accountant.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/units.h"
+#include "io/fiber.h"
+
+namespace tusker::memory {
+namespace {
+
+// Kept free under the cap for ForceGrow.
+constexpr int64_t kFixedReserveBytes = 2 * kMiB;
+// A waiter asks the reclaimers again this often: pages become evictable without a release.
+constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
+
+}  // namespace
+
+std::string_view GetConsumerName(Consumer consumer) {
+  constexpr std::array<std::string_view, kConsumerCount> kNames = {
+      "buffer_pool", "log",    "transactions", "locks",   "sessions",  "links",
+      "stacks",      "parser", "plans",        "catalog", "operators", "runtime"};
+  return kNames[static_cast<size_t>(consumer)];
+}
+
+Reservation& Reservation::operator=(Reservation&& other) noexcept {
+  std::swap(accountant_, other.accountant_);
+  std::swap(consumer_, other.consumer_);
+  std::swap(bytes_, other.bytes_);
+  return *this;
+}
+
+bool Reservation::TryGrow(int64_t bytes) {
+  if (!accountant_->TryCharge(consumer_, bytes)) return false;
+  bytes_ += bytes;
+  return true;
+}
+
+bool Reservation::TryGrowOrReclaim(int64_t bytes) {
+  if (!accountant_->TryChargeOrReclaim(consumer_, bytes)) return false;
+  bytes_ += bytes;
+  return true;
+}
+
+void Reservation::Grow(int64_t bytes) {
+  if (!accountant_->TryCharge(consumer_, bytes)) accountant_->WaitAndCharge(consumer_, bytes, bytes_);
+  bytes_ += bytes;
+}
+
+void Reservation::ForceGrow(int64_t bytes) {
+  accountant_->ForceCharge(consumer_, bytes);
+  bytes_ += bytes;
+}
+
+void Reservation::Shrink(int64_t bytes) {
+  if (bytes == 0) return;
+  accountant_->Release(consumer_, bytes);
+  bytes_ -= bytes;
+}
+
+Accountant::Accountant(int64_t cap_bytes) : cap_bytes_(cap_bytes), max_cap_bytes_(cap_bytes) {}
+
+void Accountant::SetCap(int64_t cap_bytes, int64_t max_cap_bytes) {
+  cap_bytes_ = cap_bytes;
+  max_cap_bytes_ = max_cap_bytes;
+  const std::lock_guard lock(wait_mutex_);
+  memory_released_.NotifyAll();
+}
+
+int64_t Accountant::GetUsedBytes(Consumer consumer) const {
+  return consumer_bytes_[static_cast<size_t>(consumer)].load(std::memory_order_relaxed);
+}
+
+int64_t Accountant::GetOperatorBudgetBytes() const { return std::min(GetCapBytes() / 8, 256 * kMiB); }
+
+void Accountant::AddReclaimer(Reclaimer* reclaimer, int order) {
+  const std::lock_guard lock(reclaimer_mutex_);
+  const auto position = std::find_if(reclaimers_.begin(), reclaimers_.end(),
+                                     [&](const auto& entry) { return entry.first > order; });
+  reclaimers_.emplace(position, order, reclaimer);
+}
+
+void Accountant::RemoveReclaimer(Reclaimer* reclaimer) {
+  const std::lock_guard lock(reclaimer_mutex_);
+  std::erase_if(reclaimers_, [&](const auto& entry) { return entry.second == reclaimer; });
+}
+
+int64_t Accountant::Reclaim(int64_t bytes) {
+  const std::lock_guard lock(reclaimer_mutex_);
+  int64_t released_bytes = 0;
+  for (const auto& [order, reclaimer] : reclaimers_) {
+    if (released_bytes >= bytes) break;
+    released_bytes += reclaimer->Reclaim(bytes - released_bytes);
+  }
+  return released_bytes;
+}
+
+bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
+  if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes > GetCapBytes() - kFixedReserveBytes) {
+    used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+    return false;
+  }
+  consumer_bytes_[static_cast<size_t>(consumer)].fetch_add(bytes, std::memory_order_relaxed);
+  return true;
+}
+
+bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes) {
+  if (TryCharge(consumer, bytes)) return true;
+  Reclaim(GetUsedBytes() + bytes + kFixedReserveBytes - GetCapBytes());
+  return TryCharge(consumer, bytes);
+}
+
+void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes) {
+  waiting_bytes_ += bytes;
+  while (true) {
+    const int64_t max_cap_bytes = max_cap_bytes_.load();
+    if (held_bytes + bytes + GetUsedBytes(Consumer::kRuntime) > max_cap_bytes - kFixedReserveBytes) {
+      waiting_bytes_ -= bytes;
+      ThrowError(sqlstate::kOutOfMemory,
+                 "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
+                 held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);
+    }
+    if (TryChargeOrReclaim(consumer, bytes)) break;
+    if (shortage_handler_) shortage_handler_();
+    std::unique_lock lock(wait_mutex_);
+    memory_released_.WaitUntil(lock, io::GetMonotonicNs() + kRetryIntervalNs);
+  }
+  waiting_bytes_ -= bytes;
+}
+
+void Accountant::ForceCharge(Consumer consumer, int64_t bytes) {
+  used_bytes_.fetch_add(bytes, std::memory_order_relaxed);
+  consumer_bytes_[static_cast<size_t>(consumer)].fetch_add(bytes, std::memory_order_relaxed);
+}
+
+void Accountant::Release(Consumer consumer, int64_t bytes) {
+  ForceCharge(consumer, -bytes);
+  if (GetWaitingBytes() > 0) {
+    const std::lock_guard lock(wait_mutex_);
+    memory_released_.NotifyOne();
+  }
+}
+
+}  // namespace tusker::memory

@@ -1,0 +1,130 @@
+// The memory budget of a process. Consumers reserve before they allocate.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <mutex>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "io/sync.h"
+
+namespace tusker::memory {
+
+enum class Consumer : uint8_t {
+  kBufferPool,
+  kLog,
+  kTransactions,
+  kLocks,
+  kSessions,
+  kLinks,
+  kStacks,
+  kParser,
+  kPlans,
+  kCatalog,
+  kOperators,
+  kRuntime,  // Measured memory that no reservation covers: allocator slack, page tables, static data.
+};
+inline constexpr size_t kConsumerCount = static_cast<size_t>(Consumer::kRuntime) + 1;
+
+std::string_view GetConsumerName(Consumer consumer);
+
+class Accountant;
+
+// Bytes charged to one consumer, released on destruction. Not thread-safe. Each change is an atomic operation
+// on shared counters, so hot paths grow a reservation in steps of several KiB.
+class Reservation {
+ public:
+  Reservation(Accountant& accountant, Consumer consumer) : accountant_(&accountant), consumer_(consumer) {}
+  Reservation(Reservation&& other) noexcept
+      : accountant_(other.accountant_), consumer_(other.consumer_), bytes_(std::exchange(other.bytes_, 0)) {}
+  Reservation& operator=(Reservation&& other) noexcept;
+  ~Reservation() { Shrink(bytes_); }
+
+  // Succeeds only if the bytes are free now. Never parks. For caches.
+  [[nodiscard]] bool TryGrow(int64_t bytes);
+  // Also asks caches to give way, and may park for that. False means: spill.
+  [[nodiscard]] bool TryGrowOrReclaim(int64_t bytes);
+  // Reclaims, asks for a larger size, and parks until the bytes are free. Throws 53200 if they cannot fit at
+  // the maximum size. Hold no latch.
+  void Grow(int64_t bytes);
+  // Never fails or parks: draws on the fixed reserve under the cap. For small amounts that cannot wait, such
+  // as those of a lock holder that is committing.
+  void ForceGrow(int64_t bytes);
+  void Shrink(int64_t bytes);
+
+  int64_t GetBytes() const { return bytes_; }
+
+ private:
+  Accountant* accountant_;
+  Consumer consumer_;
+  int64_t bytes_ = 0;
+};
+
+// A cache that can give memory back.
+class Reclaimer {
+ public:
+  // Releases about `bytes` of reservations if it can, and returns how many it released. Runs on the fiber of
+  // whoever needs memory, on any thread. It must not wait for memory or for the storage quorum.
+  virtual int64_t Reclaim(int64_t bytes) = 0;
+
+ protected:
+  ~Reclaimer() = default;
+};
+
+// Thread-safe.
+class Accountant {
+ public:
+  static constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max() / 4;
+
+  explicit Accountant(int64_t cap_bytes = kUnlimited);
+
+  // `max_cap_bytes` is the cap at the maximum size.
+  void SetCap(int64_t cap_bytes, int64_t max_cap_bytes);
+  int64_t GetCapBytes() const { return cap_bytes_.load(std::memory_order_relaxed); }
+  int64_t GetUsedBytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+  int64_t GetUsedBytes(Consumer consumer) const;
+  // The sum of the requests that are parked in Grow.
+  int64_t GetWaitingBytes() const { return waiting_bytes_.load(std::memory_order_relaxed); }
+
+  // How much one sort or hash table should hold before it spills, at the current cap.
+  int64_t GetOperatorBudgetBytes() const;
+
+  // Reclaimers with a lower `order` are asked first. Remove waits for calls in progress.
+  void AddReclaimer(Reclaimer* reclaimer, int order);
+  void RemoveReclaimer(Reclaimer* reclaimer);
+  // Returns how many bytes the reclaimers released.
+  int64_t Reclaim(int64_t bytes);
+
+  // Called, on any thread, when Grow has to wait. Set it before the first reservation.
+  void SetShortageHandler(std::function<void()> handler) { shortage_handler_ = std::move(handler); }
+
+ private:
+  friend class Reservation;
+
+  bool TryCharge(Consumer consumer, int64_t bytes);
+  bool TryChargeOrReclaim(Consumer consumer, int64_t bytes);
+  void WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes);
+  void ForceCharge(Consumer consumer, int64_t bytes);
+  void Release(Consumer consumer, int64_t bytes);
+
+  std::atomic<int64_t> cap_bytes_;
+  std::atomic<int64_t> max_cap_bytes_;
+  std::atomic<int64_t> waiting_bytes_{0};
+  std::function<void()> shortage_handler_;
+
+  alignas(64) std::atomic<int64_t> used_bytes_{0};
+  std::array<std::atomic<int64_t>, kConsumerCount> consumer_bytes_{};
+
+  std::mutex wait_mutex_;
+  io::ConditionVariable memory_released_;
+
+  io::FiberMutex reclaimer_mutex_;
+  std::vector<std::pair<int, Reclaimer*>> reclaimers_;  // Guarded by reclaimer_mutex_.
+};
+
+}  // namespace tusker::memory

@@ -1,0 +1,36 @@
+#include "memory/arena.h"
+
+#include <algorithm>
+
+namespace tusker::memory {
+namespace {
+
+constexpr size_t kMaxBlockBytes = size_t{256} << 10;
+
+}  // namespace
+
+Arena::~Arena() { ReleaseBlocks(/*keep_first=*/false); }
+
+void Arena::AddBlock(size_t byte_count) {
+  const size_t size_bytes =
+      std::max(byte_count + sizeof(Block), std::clamp(block_bytes_, kFirstBlockBytes, kMaxBlockBytes));
+  if (reservation_) reservation_->Grow(static_cast<int64_t>(size_bytes));
+  blocks_ = new (::operator new(size_bytes)) Block{blocks_, size_bytes};
+  block_bytes_ += size_bytes;
+  position_ = reinterpret_cast<char*>(blocks_ + 1);
+  limit_ = reinterpret_cast<char*>(blocks_) + size_bytes;
+}
+
+void Arena::ReleaseBlocks(bool keep_first) {
+  for (; cleanups_ != nullptr; cleanups_ = cleanups_->previous) cleanups_->destroy(cleanups_ + 1);
+  const size_t old_block_bytes = block_bytes_;
+  while (blocks_ != nullptr && !(keep_first && block_bytes_ == kFirstBlockBytes)) {
+    block_bytes_ -= blocks_->size_bytes;
+    ::operator delete(std::exchange(blocks_, blocks_->previous));
+  }
+  position_ = blocks_ != nullptr ? reinterpret_cast<char*>(blocks_ + 1) : nullptr;
+  limit_ = blocks_ != nullptr ? reinterpret_cast<char*>(blocks_) + blocks_->size_bytes : nullptr;
+  if (reservation_) reservation_->Shrink(static_cast<int64_t>(old_block_bytes - block_bytes_));
+}
+
+}  // namespace tusker::memory
