@@ -1,0 +1,1 @@
+tusker_library(storage_protocol DEPENDS rpc)

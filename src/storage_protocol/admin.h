@@ -1,0 +1,78 @@
+// Calls from the controller and the command line to one storage node, for rpc::Channel::Call.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "storage_protocol/types.h"
+
+namespace tusker::storage {
+
+struct EmptyReply {
+  uint32_t unused = 0;
+  TUSKER_FIELDS(unused)
+};
+
+// Creates a new volume with an empty log. Idempotent. Send it to the members before the first writer starts,
+// and NEVER afterwards: it makes a wiped node claim an intact copy. Four members must succeed; the first
+// writer adds the others.
+struct CreateVolumeRequest {
+  static constexpr uint16_t kType = 1;
+  using Reply = EmptyReply;
+
+  VolumeId volume_id = 0;
+  std::string database_name;
+  std::vector<Member> members;  // Six, two in each zone.
+  TUSKER_FIELDS(volume_id, database_name, members)
+};
+
+// Deletes the node's copy and frees its space. Idempotent. Stop the writer first.
+struct DeleteVolumeRequest {
+  static constexpr uint16_t kType = 2;
+  using Reply = EmptyReply;
+
+  VolumeId volume_id = 0;
+  TUSKER_FIELDS(volume_id)
+};
+
+struct VolumeStatus {
+  VolumeId volume_id = 0;
+  std::string database_name;
+  Trust trust = Trust::kEmpty;
+  Epoch promised_epoch;
+  Lsn flushed_lsn = 0;
+  Lsn commit_point = 0;  // As far as this node knows.
+  uint64_t stored_bytes = 0;
+  bool is_catching_up = false;
+  std::vector<Member> members;
+  TUSKER_FIELDS(volume_id, database_name, trust, promised_epoch, flushed_lsn, commit_point, stored_bytes,
+                is_catching_up, members)
+};
+
+struct NodeStatus {
+  std::string name;
+  uint64_t boot_id = 0;
+  uint64_t volume_count = 0;
+  uint64_t trusted_volume_count = 0;
+  uint64_t empty_volume_count = 0;
+  uint64_t max_promised_generation = 0;
+  uint64_t journal_bytes = 0;  // Of all segment files.
+  uint64_t stored_bytes = 0;   // Of all pages.
+  bool is_disk_full = false;
+  std::vector<std::pair<std::string, uint64_t>> counters;  // Since this boot, by metric name.
+  std::vector<VolumeStatus> volumes;
+  TUSKER_FIELDS(name, boot_id, volume_count, trusted_volume_count, empty_volume_count,
+                max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes)
+};
+
+struct NodeStatusRequest {
+  static constexpr uint16_t kType = 3;
+  using Reply = NodeStatus;
+
+  bool includes_all_volumes = false;
+  std::vector<VolumeId> volume_ids;  // Otherwise these. Unknown ones are omitted.
+  TUSKER_FIELDS(includes_all_volumes, volume_ids)
+};
+
+}  // namespace tusker::storage
