@@ -1,0 +1,119 @@
+#include "sql/table/spill_file.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/encoding.h"
+#include "common/error.h"
+
+namespace tusker::sql {
+namespace {
+
+// A block is its body's length and checksum, then the body: length-prefixed keys and payloads.
+constexpr size_t kHeaderBytes = 8;
+
+void ThrowIfFailed(const absl::Status& status) {
+  if (status.ok()) return;
+  ThrowError(absl::IsResourceExhausted(status) ? sqlstate::kDiskFull : sqlstate::kIoError,
+             "could not use a temporary file: {}", std::string(status.message()));
+}
+
+[[noreturn]] void ThrowCorrupted(uint64_t offset) {
+  ThrowError(sqlstate::kDataCorrupted, "temporary file is damaged at offset {}", offset);
+}
+
+void ReserveBuffer(std::string& buffer, size_t size_bytes, memory::Reservation& reservation) {
+  const int64_t missing_bytes = static_cast<int64_t>(size_bytes) - reservation.GetBytes();
+  if (missing_bytes <= 0) return;
+  reservation.Grow(missing_bytes);
+  // std::string::reserve may double the capacity, so allocate the exact size in a new string.
+  std::string larger;
+  larger.reserve(size_bytes);
+  larger.append(buffer);
+  buffer.swap(larger);
+}
+
+}  // namespace
+
+SpillFile::SpillFile(SpillSpace& space, memory::Accountant& accountant)
+    : space_(space), accountant_(accountant), reservation_(accountant, memory::Consumer::kOperators) {}
+
+SpillFile::~SpillFile() { space_.used_bytes -= static_cast<int64_t>(size_bytes_); }
+
+void SpillFile::Append(std::string_view key, std::string_view payload) {
+  const size_t record_bytes = key.size() + payload.size() + 2 * kMaxVarintBytes;
+  if (!block_.empty() && block_.size() + record_bytes > kBlockBytes) WriteBlock();
+  if (block_.empty()) {
+    ReserveBuffer(block_, std::max(kBlockBytes, kHeaderBytes + record_bytes), reservation_);
+    block_.resize(kHeaderBytes);
+  }
+  AppendLengthPrefixed(block_, key);
+  AppendLengthPrefixed(block_, payload);
+}
+
+uint64_t SpillFile::Flush() {
+  if (!block_.empty()) WriteBlock();
+  std::string().swap(block_);
+  reservation_.Shrink(reservation_.GetBytes());
+  return size_bytes_;
+}
+
+void SpillFile::WriteBlock() {
+  if (file_ == nullptr) {
+    auto file = space_.disk.OpenTemporary(space_.directory);
+    ThrowIfFailed(file.status());
+    file_ = std::move(*file);
+  }
+  const std::string_view body = std::string_view(block_).substr(kHeaderBytes);
+  const uint64_t offset = size_bytes_;
+  Store<uint32_t>(block_.data(), body.size());
+  Store<uint32_t>(block_.data() + 4, ComputeChecksum(body, offset));
+  size_bytes_ += block_.size();
+  if ((space_.used_bytes += static_cast<int64_t>(block_.size())) > space_.quota_bytes) {
+    ThrowError(sqlstate::kConfigurationLimitExceeded, "temporary files exceed the spill quota ({} bytes)",
+               space_.quota_bytes);
+  }
+  ThrowIfFailed(file_->Write(offset, block_));
+  block_.clear();
+}
+
+SpillReader::SpillReader(SpillFile& file, SpillFile::Extent extent)
+    : file_(file), extent_(extent), reservation_(file.accountant_, memory::Consumer::kOperators) {}
+
+bool SpillReader::Next() {
+  if (remaining_.empty()) {
+    if (extent_.begin_offset == extent_.end_offset) return false;
+    ReadBlock();
+  }
+  ByteReader reader(remaining_);
+  key_ = reader.ReadLengthPrefixed();
+  payload_ = reader.ReadLengthPrefixed();
+  remaining_ = reader.GetRemaining();
+  return true;
+}
+
+void SpillReader::ReadBlock() {
+  const uint64_t extent_bytes = extent_.end_offset - extent_.begin_offset;
+  const size_t first_bytes = std::min<uint64_t>(SpillFile::kBlockBytes, extent_bytes);
+  ReadBytes(0, first_bytes);
+  const size_t body_bytes = Load<uint32_t>(block_.data());
+  const size_t block_bytes = kHeaderBytes + body_bytes;
+  if (block_bytes > extent_bytes) ThrowCorrupted(extent_.begin_offset);
+  if (block_bytes > first_bytes) ReadBytes(first_bytes, block_bytes - first_bytes);
+  remaining_ = std::string_view(block_).substr(kHeaderBytes, body_bytes);
+  if (ComputeChecksum(remaining_, extent_.begin_offset) != Load<uint32_t>(block_.data() + 4)) {
+    ThrowCorrupted(extent_.begin_offset);
+  }
+  extent_.begin_offset += block_bytes;
+}
+
+void SpillReader::ReadBytes(size_t buffer_offset, size_t byte_count) {
+  ReserveBuffer(block_, buffer_offset + byte_count, reservation_);
+  block_.resize(buffer_offset + byte_count);
+  const auto read_bytes =
+      file_.file_->Read(extent_.begin_offset + buffer_offset, {block_.data() + buffer_offset, byte_count});
+  ThrowIfFailed(read_bytes.status());
+  if (*read_bytes != byte_count) ThrowCorrupted(extent_.begin_offset);
+}
+
+}  // namespace tusker::sql
