@@ -1,0 +1,1 @@
+tusker_library(sql_types DEPENDS memory gmp)

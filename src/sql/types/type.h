@@ -1,0 +1,163 @@
+// SQL types, with PostgreSQL's OIDs and type modifiers.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace tusker::sql {
+
+using Oid = uint32_t;
+
+namespace oid {
+
+inline constexpr Oid kInvalid = 0;
+inline constexpr Oid kBool = 16;
+inline constexpr Oid kBytea = 17;
+inline constexpr Oid kChar = 18;  // "char", one byte.
+inline constexpr Oid kName = 19;
+inline constexpr Oid kInt8 = 20;
+inline constexpr Oid kInt2 = 21;
+inline constexpr Oid kInt2Vector = 22;
+inline constexpr Oid kInt4 = 23;
+inline constexpr Oid kRegproc = 24;
+inline constexpr Oid kText = 25;
+inline constexpr Oid kOid = 26;
+inline constexpr Oid kXid = 28;
+inline constexpr Oid kCid = 29;
+inline constexpr Oid kOidVector = 30;
+inline constexpr Oid kJson = 114;
+inline constexpr Oid kPgNodeTree = 194;
+inline constexpr Oid kFloat4 = 700;
+inline constexpr Oid kFloat8 = 701;
+inline constexpr Oid kUnknown = 705;  // A string literal or parameter without a type yet. Held as text.
+inline constexpr Oid kInet = 869;
+inline constexpr Oid kAclitem = 1033;
+inline constexpr Oid kBpchar = 1042;  // char(n).
+inline constexpr Oid kVarchar = 1043;
+inline constexpr Oid kDate = 1082;
+inline constexpr Oid kTime = 1083;
+inline constexpr Oid kTimestamp = 1114;
+inline constexpr Oid kTimestamptz = 1184;
+inline constexpr Oid kInterval = 1186;
+inline constexpr Oid kTimetz = 1266;
+inline constexpr Oid kNumeric = 1700;
+inline constexpr Oid kRegprocedure = 2202;
+inline constexpr Oid kRegoper = 2203;
+inline constexpr Oid kRegoperator = 2204;
+inline constexpr Oid kRegclass = 2205;
+inline constexpr Oid kRegtype = 2206;
+inline constexpr Oid kRecord = 2249;
+inline constexpr Oid kVoid = 2278;
+inline constexpr Oid kUuid = 2950;
+inline constexpr Oid kJsonb = 3802;
+inline constexpr Oid kRegnamespace = 4089;
+inline constexpr Oid kRegrole = 4096;
+inline constexpr Oid kXid8 = 5069;
+
+inline constexpr Oid kBoolArray = 1000;
+inline constexpr Oid kCharArray = 1002;
+inline constexpr Oid kNameArray = 1003;
+inline constexpr Oid kInt2Array = 1005;
+inline constexpr Oid kInt4Array = 1007;
+inline constexpr Oid kTextArray = 1009;
+inline constexpr Oid kInt8Array = 1016;
+inline constexpr Oid kFloat4Array = 1021;
+inline constexpr Oid kFloat8Array = 1022;
+inline constexpr Oid kOidArray = 1028;
+inline constexpr Oid kAclitemArray = 1034;
+inline constexpr Oid kRegtypeArray = 2211;
+
+// Only in function signatures.
+inline constexpr Oid kAny = 2276;
+inline constexpr Oid kAnyArray = 2277;
+inline constexpr Oid kAnyElement = 2283;
+inline constexpr Oid kAnyNonArray = 2776;
+inline constexpr Oid kAnyEnum = 3500;
+inline constexpr Oid kAnyCompatible = 5077;
+inline constexpr Oid kAnyCompatibleArray = 5078;
+
+// The only user-defined types are enums. The catalog gives an enum an even OID and its array type the next
+// one, so that storing, comparing and resolving never need a catalog lookup.
+inline constexpr Oid kFirstUser = 16384;
+
+}  // namespace oid
+
+struct Type {
+  Oid oid = oid::kInvalid;
+  int32_t typmod = -1;  // In PostgreSQL's encoding. An array type carries the modifier of its elements.
+
+  constexpr Type() = default;
+  constexpr Type(Oid type_oid, int32_t modifier = -1) : oid(type_oid), typmod(modifier) {}  // Implicit.
+  bool operator==(const Type&) const = default;
+};
+
+// How a Value holds a type. Types of one representation share their stored form, keys, order and hash, so a
+// value of one can probe an index or hash table of another.
+enum class Representation : uint8_t {
+  // GetInteger(): bool (0 or 1), the integers, "char", oid, reg*, xid, date (days since 2000-01-01), time,
+  // timestamp and timestamptz (microseconds since 2000-01-01), timetz, and enums (the label's rank).
+  kInteger,
+  kFloat,       // GetFloat(): float4 and float8.
+  kNumeric,     // See numeric.h.
+  kText,        // GetBytes(), valid UTF-8 without NUL: text, varchar, name, unknown, json, void and others.
+  kPaddedText,  // GetBytes(): char(n), whose trailing spaces do not count in comparisons.
+  kBytes,       // GetBytes(): bytea, uuid and inet.
+  kInterval,    // See datetime.h.
+  kJsonb,       // See jsonb.h.
+  kArray,       // See array.h. Includes int2vector and oidvector.
+  kRecord,      // See record.h.
+};
+
+// A row of pg_type.
+struct TypeInfo {
+  Oid oid;
+  std::string_view name;      // "int4"
+  std::string_view sql_name;  // "integer"
+  Representation representation;
+  char category;  // pg_type.typcategory.
+  bool is_preferred;
+  int16_t length;  // pg_type.typlen.
+  Oid element;     // kInvalid unless the type is an array or vector.
+  Oid array;       // kInvalid if the type has no array type.
+};
+
+// Every built-in type, array types and pseudo-types included.
+std::span<const TypeInfo> GetBuiltinTypes();
+// By pg_type.typname or OID. Null if there is no such built-in type.
+const TypeInfo* FindBuiltinType(std::string_view name);
+const TypeInfo* FindBuiltinType(Oid type);
+// Whether `name` is a type of PostgreSQL that Tusker lacks, which calls for 0A000 instead of 42704.
+bool IsUnsupportedTypeName(std::string_view name);
+
+// These accept built-in types, enums and arrays of enums.
+Representation GetRepresentation(Oid type);
+char GetTypeCategory(Oid type);
+bool IsPreferredType(Oid type);
+int16_t GetTypeLength(Oid type);
+Oid GetElementType(Oid type);  // kInvalid unless `type` is an array or vector.
+Oid GetArrayType(Oid type);    // kInvalid if there is none.
+bool IsCollatable(Oid type);
+bool IsComparable(Oid type);  // False for json and void, which have neither equality nor order.
+
+constexpr bool IsEnumType(Oid type) { return type >= oid::kFirstUser && type % 2 == 0; }
+inline bool IsArrayType(Oid type) { return GetElementType(type) != oid::kInvalid; }
+constexpr bool IsIntegerType(Oid type) {
+  return type == oid::kInt2 || type == oid::kInt4 || type == oid::kInt8;
+}
+constexpr bool IsOidAliasType(Oid type) {
+  return type == oid::kRegproc || (type >= oid::kRegprocedure && type <= oid::kRegtype) ||
+         type == oid::kRegnamespace || type == oid::kRegrole;
+}
+
+// Encodes the modifiers of the parser's type name, such as {10, 2} of numeric(10, 2), or the field mask and
+// precision of an interval. Returns -1 for none. Throws if they are invalid for `type`.
+int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers);
+
+class TypeContext;
+
+// As format_type() does: "character varying(20)". Without `context`, an enum is named by its OID.
+std::string FormatTypeName(Type type, TypeContext* context = nullptr);
+
+}  // namespace tusker::sql

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/time_zone.h"
+#include "sql/types/type.h"
+
+namespace tusker::sql {
+
+// Seconds from 1970-01-01 to 2000-01-01, the epoch of dates and timestamps.
+inline constexpr int64_t kEpochUnixSeconds = 946'684'800;
+
+constexpr int64_t UnixNsToTimestamp(int64_t unix_ns) {
+  return unix_ns / 1000 - kEpochUnixSeconds * 1'000'000;
+}
+
+struct EnumLabel {
+  // The value that rows store. Ranks ascend in the enum's order and never change, so the catalog spaces them
+  // widely to leave room for ADD VALUE BEFORE.
+  int64_t rank;
+  std::string name;
+};
+
+// What the text and binary formats need from the session and the catalog. The defaults describe a session in
+// UTC without a catalog. Dates are always written in the ISO style and intervals in the postgres style.
+class TypeContext {
+ public:
+  virtual ~TypeContext() = default;
+
+  virtual TimeZone GetTimeZone() { return {}; }
+  virtual int GetExtraFloatDigits() { return 1; }
+  // now(), as a timestamptz.
+  virtual int64_t GetTransactionTimestamp() { return 0; }
+
+  // In rank order, and valid until the statement ends. Null if there is no such enum.
+  virtual const std::vector<EnumLabel>* FindEnumLabels(Oid /*enum_type*/) { return nullptr; }
+  // Looks up the object that a value of `alias_type` (regclass, regtype, regnamespace, ...) names. `name` is
+  // SQL text, possibly quoted and qualified. Not called for built-in types.
+  virtual std::optional<Oid> FindObjectOid(Oid /*alias_type*/, std::string_view /*name*/) { return {}; }
+  // The inverse: quoted where needed, and qualified unless the search path finds the object. Not called for
+  // built-in types or for array types.
+  virtual std::optional<std::string> FindObjectName(Oid /*alias_type*/, Oid /*object*/) { return {}; }
+};
+
+}  // namespace tusker::sql
