@@ -1,0 +1,1 @@
+tusker_library(sql_binder DEPENDS sql_parser sql_functions)

@@ -1,0 +1,79 @@
+// Resolves the names and types of a syntax tree as PostgreSQL does. Takes no lock and reads no table. Errors
+// have PostgreSQL's SQLSTATE, and `query_offset` where there is one.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/binder/bound_statement.h"
+#include "sql/catalog/catalog_snapshot.h"
+#include "sql/functions/function_context.h"
+#include "sql/parser/ast_query.h"
+
+namespace tusker::sql {
+
+struct BindContext {
+  std::shared_ptr<const CatalogSnapshot> catalog;
+  SearchPath search_path;
+  FunctionContext& functions;                // Converts string literals, and names types in errors.
+  memory::Accountant* accountant = nullptr;  // Charged for the result, as Consumer::kPlans, unless null.
+};
+
+struct BindOptions {
+  // Whether $n may occur. `parameter_types` may be shorter than needed, and 0 or unknown means: infer it.
+  bool allows_parameters = false;
+  std::span<const Oid> parameter_types;
+  // What ScanLiterals found in the text that was parsed. They become parameters where that changes nothing;
+  // see BoundStatement::literal_template. Must be empty if `allows_parameters`.
+  std::span<const Literal> literals;
+};
+
+// Binds SELECT, VALUES, INSERT, UPDATE or DELETE.
+std::unique_ptr<BoundStatement> BindQuery(const ast::Query& query, const BindContext& context,
+                                          const BindOptions& options = {});
+
+// Decides what a standalone expression may contain, and how it is converted to its target type.
+enum class ExpressionUsage : uint8_t {
+  kDefault,          // No column. Assignment cast.
+  kCheck,            // Boolean.
+  kGenerated,        // Immutable. Assignment cast.
+  kIndexKey,         // Immutable.
+  kIndexPredicate,   // Immutable, Boolean.
+  kTransform,        // ALTER COLUMN ... TYPE ... USING. Assignment cast.
+  kCopyWhere,        // Boolean.
+  kExecuteArgument,  // No column. Assignment cast.
+};
+
+// Returns a statement without a query, in which the ColumnId of each column of `table` is its index. `table`
+// may be null, need not be in the catalog yet, and must outlive the result.
+std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, const BindContext& context);
+
+// Binds an expression without subqueries or aggregates, and appends it to statement.expressions. The ids of
+// `table`'s columns start at `first_column`. The planner uses this on a query's statement, for index keys and
+// predicates. `target_type` is for the usages with a cast; `column_name` names the target in an error.
+struct ExpressionRequest {
+  ExpressionUsage usage = ExpressionUsage::kCheck;
+  const Table* table = nullptr;
+  ColumnId first_column = 0;
+  Type target_type;
+  std::string_view column_name;
+};
+BoundExpression* BindExpression(const ast::Expression& expression, const ExpressionRequest& request,
+                                const BindContext& context, BoundStatement& statement);
+// The same, for text that the catalog stores.
+BoundExpression* BindExpression(std::string_view text, const ExpressionRequest& request,
+                                const BindContext& context, BoundStatement& statement);
+
+// The value that INSERT gives to an omitted column: its sequence, its default or NULL, in the column's type.
+BoundExpression* BindColumnDefault(const Column& column, const BindContext& context,
+                                   BoundStatement& statement);
+
+// Throws 42704 for an unknown type. Does not know serial.
+Type BindTypeName(const ast::TypeName& name, const BindContext& context);
+
+// The name that a select list gives to `expression`, such as "count" or "?column?".
+std::string_view InferColumnName(const ast::Expression& expression);
+
+}  // namespace tusker::sql

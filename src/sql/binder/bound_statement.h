@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "memory/arena.h"
+#include "sql/binder/bound_query.h"
+#include "sql/binder/literal_template.h"
+
+namespace tusker::sql {
+
+class CatalogSnapshot;
+
+struct BoundColumn {
+  std::string_view name;  // For EXPLAIN.
+  Type type;
+  const BoundFrom* from = nullptr;  // The item that defines it, if any.
+  bool is_referenced = false;       // Some expression reads it.
+};
+
+// A table, view or sequence that the statement names, directly or through a view.
+struct BoundRelation {
+  const Table* table = nullptr;
+  int lock_mode = 1;  // PostgreSQL's numbering: 1 ACCESS SHARE, 2 ROW SHARE, 3 ROW EXCLUSIVE.
+};
+
+// Owns a bound tree, and points to nothing of the syntax tree or the text. The planner may change it and
+// allocate from its arena. After that it is immutable, and threads may share it.
+struct BoundStatement {
+  BoundStatement() = default;
+  BoundStatement(memory::Accountant& accountant, memory::Consumer consumer) : arena(accountant, consumer) {}
+
+  ColumnId AddColumn(std::string_view name, Type type) {
+    columns.push_back({name, type});
+    return static_cast<ColumnId>(columns.size() - 1);
+  }
+
+  // Restricts the plan to statements in which the literal behind `parameter` has the same text.
+  // Requires parameter.is_literal.
+  void PinLiteral(const BoundExpression& parameter) { literal_template.PinParameter(parameter.index); }
+
+  memory::Arena arena;
+  std::shared_ptr<const CatalogSnapshot> catalog;  // Keeps the descriptors alive.
+
+  BoundQuery* query = nullptr;                // Null for standalone expressions.
+  std::vector<BoundExpression*> expressions;  // Standalone expressions, in the order they were bound.
+
+  std::vector<BoundColumn> columns;  // By ColumnId.
+  uint32_t variable_count = 0;
+  std::vector<Type> parameter_types;     // Of $n, or of the literals that became parameters.
+  std::vector<BoundRelation> relations;  // Each once, with its strongest mode.
+  LiteralTemplate literal_template;
+
+  bool has_modification = false;  // Also in a CTE.
+  bool has_row_locks = false;
+  // A constant depends on the session or the clock, as 'now'::timestamptz and '12:00'::timestamptz do. A
+  // prepared statement keeps such a constant, but other sessions and later statements must not get its plan.
+  bool has_session_constants = false;
+};
+
+}  // namespace tusker::sql
