@@ -1,0 +1,1 @@
+tusker_library(sql_catalog DEPENDS sql_functions abseil)

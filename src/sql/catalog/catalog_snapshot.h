@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+
+namespace tusker::sql {
+
+class VirtualTableRegistry;
+
+// Schema OIDs in lookup order. pg_catalog is searched first unless the path lists it.
+using SearchPath = std::span<const Oid>;
+
+struct IndexReference {
+  const Table* table = nullptr;
+  const Index* index = nullptr;
+};
+
+struct ForeignKeyReference {
+  Oid table_oid = 0;  // The referencing table.
+  Oid constraint_oid = 0;
+};
+
+// Replaces, adds or removes one object.
+struct CatalogChange {
+  enum class Kind : uint8_t { kSchema, kTable, kEnum, kStatistics, kSetting };
+
+  Kind kind;
+  Oid oid = 0;
+  std::string setting_name;
+  std::shared_ptr<const void> object;  // The descriptor that `kind` names. Null: remove the object.
+};
+
+// One version of the whole catalog. Immutable and thread-safe. A plan keeps a shared_ptr to the snapshot that
+// it was bound against, and plain pointers to descriptors. Find functions return null if there is no match.
+class CatalogSnapshot {
+ public:
+  template <typename T>
+  using OidMap = absl::btree_map<Oid, std::shared_ptr<const T>>;
+
+  explicit CatalogSnapshot(const VirtualTableRegistry& virtual_tables);
+
+  // Unique in the process, also for a snapshot with uncommitted changes.
+  uint64_t GetVersion() const { return version_; }
+
+  // Converts the value of the search_path setting. Schemas that do not exist are left out.
+  std::vector<Oid> ResolveSearchPath(std::string_view setting, std::string_view user_name = {}) const;
+
+  const Schema* FindSchema(Oid oid) const;
+  const Schema* FindSchema(std::string_view name) const;
+
+  // Tables, views, sequences and virtual tables. An empty `schema_name` searches `search_path`.
+  const Table* FindTable(Oid oid) const;
+  const Table* FindTable(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
+  // Throws 42P01 instead of returning null, or 42809 if the name is an index's.
+  const Table& GetTable(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
+
+  // Tables and indexes share a namespace. Both return 0 if there is no match.
+  Oid FindRelationOid(Oid schema_oid, std::string_view name) const;
+  Oid FindRelationOid(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
+  IndexReference FindIndex(Oid oid) const;
+
+  // `oid` may also be that of the enum's array type.
+  const EnumType* FindEnum(Oid oid) const;
+  const EnumType* FindEnum(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
+
+  // From the last ANALYZE.
+  const TableStatistics* FindStatistics(Oid table_oid) const;
+  // The foreign keys that reference a table.
+  std::span<const ForeignKeyReference> GetReferences(Oid table_oid) const;
+
+  const OidMap<Schema>& GetSchemas() const { return schemas_; }
+  const OidMap<Table>& GetTables() const { return tables_; }  // Without the virtual ones.
+  const OidMap<EnumType>& GetEnums() const { return enums_; }
+  const std::map<std::string, std::string>& GetDatabaseSettings() const { return settings_; }
+  const VirtualTableRegistry& GetVirtualTables() const { return *virtual_tables_; }
+
+  // Returns a new version with `changes` applied in order.
+  std::shared_ptr<const CatalogSnapshot> Apply(std::span<const CatalogChange> changes) const;
+
+ private:
+  // The name points into a descriptor of this snapshot.
+  using NameMap = absl::flat_hash_map<std::pair<Oid, std::string_view>, Oid>;
+
+  void ReplaceTable(Oid oid, std::shared_ptr<const Table> table);
+
+  uint64_t version_;
+  const VirtualTableRegistry* virtual_tables_;
+  OidMap<Schema> schemas_;
+  OidMap<Table> tables_;
+  OidMap<EnumType> enums_;
+  OidMap<TableStatistics> statistics_;
+  std::map<std::string, std::string> settings_;
+  NameMap relation_oids_;
+  absl::flat_hash_map<Oid, Oid> index_table_oids_;
+  absl::flat_hash_map<Oid, std::vector<ForeignKeyReference>> references_;
+};
+
+}  // namespace tusker::sql

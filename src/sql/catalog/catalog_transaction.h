@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+namespace tusker::transaction {
+class Transaction;
+}  // namespace tusker::transaction
+
+namespace tusker::sql {
+
+// A transaction's view of the catalog: its own uncommitted changes over the latest committed version.
+// Construction allocates nothing. Destruction without Commit discards the changes. Not thread-safe.
+//
+// To run a statement: bind and plan against GetSnapshot(), lock the plan's tables, and start again if
+// GetVersion() no longer equals the version of the plan's snapshot.
+class CatalogTransaction {
+ public:
+  // State that sql/table keeps until the transaction ends: deferred constraint checks.
+  struct Attachment {
+    virtual ~Attachment() = default;
+  };
+
+  CatalogTransaction(Catalog& catalog, transaction::Transaction& transaction)
+      : catalog_(catalog), transaction_(transaction) {}
+
+  Catalog& GetCatalog() const { return catalog_; }
+
+  uint64_t GetVersion() { return changes_.empty() ? catalog_.GetVersion() : GetSnapshot()->GetVersion(); }
+  // The current version. Copy the pointer to use descriptors after the next call on this object.
+  const std::shared_ptr<const CatalogSnapshot>& GetSnapshot();
+
+  // Take a mark with each savepoint and before each statement, and roll back to it together with the
+  // transaction, also before a statement is rerun.
+  size_t GetMark() const { return changes_.size(); }
+  void RollbackTo(size_t mark);
+  bool HasChanges() const { return !changes_.empty(); }
+
+  // Calls `commit`, which commits the transaction and returns its LSN, and publishes the changes before
+  // anyone who waited for the transaction's locks can read the catalog. Returns the LSN.
+  uint64_t Commit(absl::FunctionRef<uint64_t()> commit) {
+    return changes_.empty() ? commit() : catalog_.CommitAndPublish(changes_, commit);
+  }
+
+  // For sql/ddl. The caller holds a lock that excludes other changes of the same object.
+  void PutTable(Table table);
+  void PutSchema(Schema schema);
+  void PutEnum(EnumType type);
+  void PutStatistics(TableStatistics statistics);
+  void Remove(CatalogChange::Kind kind, Oid oid);
+  // Without a value, removes the default.
+  void PutDatabaseSetting(std::string name, std::optional<std::string> value);
+
+  std::unique_ptr<Attachment> attachment;
+
+ private:
+  void Record(CatalogChange change);
+
+  Catalog& catalog_;
+  transaction::Transaction& transaction_;
+  std::vector<CatalogChange> changes_;
+  std::shared_ptr<const CatalogSnapshot> snapshot_;
+  uint64_t base_version_ = 0;  // The committed version under snapshot_.
+  size_t applied_count_ = 0;   // How many of changes_ snapshot_ includes.
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,252 @@
+// Descriptions of a database's objects. A descriptor is immutable once a CatalogSnapshot holds it, and valid
+// for as long as that snapshot. The fields in TUSKER_FIELDS are the stored format: only append to them.
+//
+// Expressions are stored as SQL text that refers to the table's columns by their unqualified names.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/codec.h"
+#include "sql/types/type.h"
+#include "sql/types/type_context.h"
+
+namespace tusker::sql {
+
+struct ExecutionContext;
+struct Table;
+class VirtualRowSink;
+
+inline constexpr Oid kOwnerRoleOid = 10;
+inline constexpr Oid kPgCatalogSchemaOid = 11;
+inline constexpr Oid kPublicSchemaOid = 2200;
+inline constexpr Oid kInformationSchemaOid = 13000;
+inline constexpr Oid kFirstUserObjectOid = 16384;
+inline constexpr int kMaxColumnCount = 1600;
+inline constexpr size_t kMaxIndexKeyCount = 32;
+
+enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
+
+struct Column {
+  std::string name;
+  Oid type_oid = 0;
+  int32_t typmod = -1;
+  Oid collation_oid = 0;  // 0: the type's default. Every collation orders like "C".
+  bool is_not_null = false;
+  bool is_dropped = false;  // Keeps its index, cannot be named, and is NULL in new rows.
+  // If not 0, the default is nextval() of this sequence, and default_expression is empty.
+  Oid default_sequence_oid = 0;
+  std::string default_expression;  // Empty: NULL. Needs an assignment cast to the column's type.
+  IdentityKind identity = IdentityKind::kNone;
+  std::string generation_expression;  // GENERATED ALWAYS AS (...) STORED. TableWriter computes it.
+  // The stored form of this column in rows that were written before it was added. Nothing: NULL.
+  std::optional<std::string> missing_value;
+  Oid default_oid = 0;  // Identifies the default in pg_attrdef.
+  std::string comment;
+  TUSKER_FIELDS(name, type_oid, typmod, collation_oid, is_not_null, is_dropped, default_sequence_oid,
+                default_expression, identity, generation_expression, missing_value, default_oid, comment)
+
+  Type GetType() const { return Type{type_oid, typmod}; }
+};
+
+struct IndexKey {
+  int column_index = -1;  // -1: `expression`.
+  std::string expression;
+  Oid type_oid = 0;
+  bool is_descending = false;
+  bool is_nulls_first = false;
+  std::string operator_class;  // As written, such as varchar_pattern_ops. It never changes the order.
+  TUSKER_FIELDS(column_index, expression, type_oid, is_descending, is_nulls_first, operator_class)
+};
+
+// sql/table/key_codec.h describes the entries.
+struct Index {
+  Oid oid = 0;
+  std::string name;
+  uint64_t tree_id = 0;  // The table's own tree if is_primary.
+  std::vector<IndexKey> keys;
+  std::vector<int> included_columns;
+  std::string predicate;  // Empty unless the index is partial.
+  bool is_primary = false;
+  bool is_unique = false;
+  bool is_nulls_not_distinct = false;
+  bool is_valid = true;  // False during CREATE INDEX CONCURRENTLY: queries must not read the index.
+  std::string comment;
+  TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
+                is_nulls_not_distinct, is_valid, comment)
+
+  // A transaction whose snapshot is below this LSN must not read through the index. Not stored.
+  uint64_t readable_lsn = 0;
+};
+
+enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey };
+enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
+
+struct Constraint {
+  Oid oid = 0;
+  std::string name;
+  ConstraintKind kind = ConstraintKind::kCheck;
+  std::vector<int> columns;
+  Oid index_oid = 0;  // The index that enforces it. For a foreign key: the referenced table's unique index.
+  std::string check_expression;
+  Oid referenced_table_oid = 0;
+  std::vector<int> referenced_columns;  // Parallel to `columns`.
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_match_full = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  bool is_validated = true;  // False: NOT VALID.
+  std::string comment;
+  TUSKER_FIELDS(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
+                referenced_columns, on_update, on_delete, is_match_full, is_deferrable, is_initially_deferred,
+                is_validated, comment)
+};
+
+struct SequenceOptions {
+  Oid type_oid = 0;
+  int64_t start_value = 1;
+  int64_t increment = 1;
+  int64_t min_value = 1;
+  int64_t max_value = 0;
+  int64_t cache_size = 1;
+  bool is_cyclic = false;
+  Oid owner_table_oid = 0;  // OWNED BY, serial or identity; 0 if none.
+  int owner_column_index = 0;
+  // Names the durable position. RESTART takes a new one, so that a rollback restores the old position.
+  uint64_t counter_id = 0;
+  int64_t restart_value = 1;  // The first value of a counter that has never been used.
+  TUSKER_FIELDS(type_oid, start_value, increment, min_value, max_value, cache_size, is_cyclic,
+                owner_table_oid, owner_column_index, counter_id, restart_value)
+};
+
+// A relation that a view reads.
+struct ViewDependency {
+  Oid table_oid = 0;
+  int column_count = 0;  // Columns from this index on were added after the view, and are invisible to it.
+  std::vector<int> used_columns;
+  TUSKER_FIELDS(table_oid, column_count, used_columns)
+};
+
+struct ViewDefinition {
+  std::string query;             // One SELECT. Its output columns are the table's, by position.
+  std::vector<Oid> search_path;  // Resolves the names in `query`.
+  std::vector<ViewDependency> dependencies;
+  TUSKER_FIELDS(query, search_path, dependencies)
+};
+
+enum class TableKind : uint8_t { kTable, kView, kSequence, kVirtual };
+
+using VirtualRowProducer = std::function<void(ExecutionContext&, VirtualRowSink&)>;
+
+// State that a later layer derives from one descriptor. A copy of the descriptor starts without it.
+class DerivedState {
+ public:
+  DerivedState() = default;
+  DerivedState(const DerivedState& /*other*/) {}
+  DerivedState& operator=(const DerivedState&) = delete;
+  ~DerivedState() { delete pointer_.load(); }
+
+  struct Base {
+    virtual ~Base() = default;
+  };
+
+  const Base* Get() const { return pointer_.load(std::memory_order_acquire); }
+  // Returns the state that was installed first.
+  const Base* Install(std::unique_ptr<Base> state) const {
+    Base* existing = nullptr;
+    return pointer_.compare_exchange_strong(existing, state.get()) ? state.release() : existing;
+  }
+
+ private:
+  mutable std::atomic<Base*> pointer_{nullptr};
+};
+
+// Anything that can appear in FROM.
+struct Table {
+  Oid oid = 0;
+  Oid schema_oid = 0;
+  std::string name;
+  TableKind kind = TableKind::kTable;
+  Oid owner_oid = kOwnerRoleOid;
+  // A column's index here is its index in stored rows and never changes. attnum is the index plus one.
+  std::vector<Column> columns;
+  uint64_t tree_id = 0;        // kTable only. Keyed by the primary key, or by a hidden row id.
+  std::vector<Index> indexes;  // The primary key's, if there is one, comes first.
+  std::vector<Constraint> constraints;
+  std::optional<SequenceOptions> sequence;
+  std::optional<ViewDefinition> view;
+  std::vector<std::string> storage_options;  // "name=value". They have no effect.
+  std::string comment;
+  TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
+                view, storage_options, comment)
+
+  // The commit that last replaced tree_id. An older snapshot must advance or fail. Not stored.
+  uint64_t readable_lsn = 0;
+  // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.
+  VirtualRowProducer produce_rows;
+  DerivedState write_program;
+
+  // Returns -1 if there is no such column.
+  int FindColumn(std::string_view column_name) const;
+  const Index* GetPrimaryIndex() const {
+    return !indexes.empty() && indexes[0].is_primary ? indexes.data() : nullptr;
+  }
+  const Index* FindIndex(Oid index_oid) const;
+  const Constraint* FindConstraint(Oid constraint_oid) const;
+  const Constraint* FindConstraint(std::string_view constraint_name) const;
+};
+
+struct Schema {
+  Oid oid = 0;
+  std::string name;
+  Oid owner_oid = kOwnerRoleOid;
+  std::string comment;
+  TUSKER_FIELDS(oid, name, owner_oid, comment)
+};
+
+struct EnumType {
+  Oid oid = 0;  // Even. The array type's is the next one.
+  Oid schema_oid = 0;
+  std::string name;
+  Oid owner_oid = kOwnerRoleOid;
+  std::string comment;
+  TUSKER_FIELDS(oid, schema_oid, name, owner_oid, comment)
+
+  std::vector<EnumLabel> labels;  // Ordered by rank. Stored after the fields above.
+};
+
+// A default from ALTER DATABASE ... SET.
+struct DatabaseSetting {
+  std::string name;
+  std::string value;
+  TUSKER_FIELDS(name, value)
+};
+
+// Values are in their ascending key encoding (AppendKey with the default KeyOrder), truncated to
+// kMaxStatisticBytes, so they compare as bytes.
+struct ColumnStatistics {
+  static constexpr size_t kMaxStatisticBytes = 64;
+
+  double null_fraction = 0;
+  double distinct_count = 0;  // If negative: minus the fraction of the rows that are distinct. 0: unknown.
+  double average_bytes = 0;
+  std::vector<std::pair<std::string, double>> common_values;  // With their fractions of all rows.
+  std::vector<std::string> histogram_bounds;  // Divide the other values into groups of equal size.
+  TUSKER_FIELDS(null_fraction, distinct_count, average_bytes, common_values, histogram_bounds)
+};
+
+struct TableStatistics {
+  Oid table_oid = 0;
+  double row_count = 0;                   // At the time of sampling.
+  std::vector<ColumnStatistics> columns;  // By column index. Columns that were added later are absent.
+  TUSKER_FIELDS(table_oid, row_count, columns)
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/catalog/catalog.h"
+
+namespace tusker::sql {
+
+// Registers the tables of pg_catalog and information_schema that describe the schema, and the functions that
+// go with them. Call it before the first session. The tables that describe sessions (pg_settings,
+// pg_stat_activity, pg_locks, pg_prepared_statements, pg_cursors) are the compute's.
+void RegisterSystemCatalog(Catalog& catalog);
+
+}  // namespace tusker::sql
