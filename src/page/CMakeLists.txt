@@ -1,0 +1,1 @@
+tusker_library(page DEPENDS common)
