@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "sql/expression/execution_context.h"
+#include "sql/planner/plan.h"
+#include "sql/types/value.h"
+
+namespace tusker::sql {
+
+class ExecutionState;
+
+// One run of a plan. It holds no latch between calls and belongs to no fiber, so a portal can suspend it. A
+// small plan runs without allocating, in about 6 KiB inside this object.
+//
+// The caller has locked the plan's relations and begun a statement in the transaction. The plan, the context
+// and the parameters with their bytes outlive the execution. After an exception, only destruction is allowed;
+// to rerun a statement, construct a new execution. Destroy it before the transaction ends.
+class Execution {
+ public:
+  Execution(const Plan& plan, ExecutionContext& context, std::span<const Value> parameters);
+  Execution(const Execution&) = delete;
+  Execution& operator=(const Execution&) = delete;
+  ~Execution();
+
+  // Returns the next row, one value per Plan::GetOutputs(), or null at the end. The row is valid until the
+  // next call. The call that returns null completes the statement: it runs data-modifying CTEs that were not
+  // read to their end, and foreign key checks. A modification without RETURNING needs one call.
+  const Value* Next();
+
+  // Completes the statement now, and keeps the remaining rows, spilled if need be, for Next. After that the
+  // execution no longer uses the transaction. For a portal that suspends a statement with modifications, and
+  // for cursors WITH HOLD.
+  void BufferRemainingRows();
+
+  // For the command tag: the rows that the outermost modification has changed, or that a query has returned.
+  uint64_t GetRowCount() const;
+
+ private:
+  static constexpr size_t kInlineBytes = 6144;
+
+  ExecutionState* state_;  // In inline_memory_.
+  alignas(16) char inline_memory_[kInlineBytes];
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,21 @@
+// The form in which operators hold and spill values. It needs no types, and is not a durable format.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/binder/bound_expression.h"
+#include "sql/types/value.h"
+
+namespace tusker::sql {
+
+void AppendValue(Value value, std::string& output);
+// Stores the value at `input`, and returns its end. The value may point into the input.
+const char* ReadValue(const char* input, Value& value);
+
+// Replaces `output` with the values of `columns`.
+void EncodeColumns(std::span<const ColumnId> columns, const Value* slots, std::string& output);
+void DecodeColumns(std::span<const ColumnId> columns, const char* input, Value* slots);
+
+}  // namespace tusker::sql

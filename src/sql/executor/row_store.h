@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "memory/accountant.h"
+#include "sql/table/spill_file.h"
+
+namespace tusker::sql {
+
+// An append-only sequence of byte strings with any number of readers, which may run between appends. Past the
+// accountant's operator budget it moves its records to a spill file. Every method may park. For rows of
+// values, see row_codec.h.
+class RowStore {
+ public:
+  // Reads records in any order. Sequential reads, and seeks near the last record, are fast.
+  class Reader {
+   public:
+    explicit Reader(RowStore& store) : store_(store) {}
+
+    // Requires `index` to be below the record count. The result is valid until the reader's next call, also
+    // if the store is cleared or spills.
+    std::string_view Read(uint64_t index);
+
+   private:
+    struct Chunk;
+    friend class RowStore;
+
+    RowStore& store_;
+    std::shared_ptr<const Chunk> chunk_;
+    uint64_t generation_ = 0;
+  };
+
+  RowStore(SpillSpace& space, memory::Accountant& accountant) : space_(space), accountant_(accountant) {}
+
+  void Append(std::string_view record);
+  uint64_t GetRecordCount() const { return record_count_; }
+  void Clear();
+
+ private:
+  using Chunk = Reader::Chunk;
+
+  struct ChunkLocation {
+    uint64_t first_index;
+    std::shared_ptr<Chunk> chunk;  // Null if it was spilled.
+    SpillFile::Extent extent;
+  };
+
+  void AddChunk(size_t record_bytes);
+  void SpillChunks();
+  std::shared_ptr<const Chunk> LoadChunk(uint64_t index);
+
+  SpillSpace& space_;
+  memory::Accountant& accountant_;
+  std::vector<ChunkLocation> chunks_;
+  size_t spilled_count_ = 0;  // A prefix of chunks_.
+  int64_t resident_bytes_ = 0;
+  uint64_t record_count_ = 0;
+  uint64_t generation_ = 0;  // Counts the calls of Clear.
+  std::unique_ptr<SpillFile> file_;
+};
+
+}  // namespace tusker::sql
