@@ -1,0 +1,1 @@
+tusker_library(transaction DEPENDS common io memory)

@@ -1,0 +1,131 @@
+// A transactional store of ordered trees, on one buffer pool and volume.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "transaction/session_state.h"
+#include "transaction/types.h"
+
+namespace tusker::buffer {
+class BufferPool;
+}
+namespace tusker::io {
+class EventLoop;
+}
+namespace tusker::memory {
+class Accountant;
+}
+namespace tusker::volume {
+class Volume;
+}
+
+namespace tusker::transaction {
+
+struct EngineCore;
+
+struct EngineOptions {
+  // Once this many fibers are parked on locks, further short statements wait without a stack.
+  int max_parked_lock_waiters = 32;
+  // A transaction's row locks beyond twice this count move from memory to pages.
+  int max_memory_row_locks = 256;
+  // A power of two: how many recent transactions have a slot that is read without a lock.
+  int recent_transaction_count = 8192;
+  // Purge runs this long after a commit that finds it idle, so that it works in batches.
+  int64_t purge_delay_ns = 10'000'000;
+  // A deadlock is reported within about this time.
+  int64_t deadlock_check_delay_ns = 50'000'000;
+};
+
+struct SequenceOptions {
+  int64_t start = 1;
+  int64_t increment = 1;
+  int64_t minimum = 1;
+  int64_t maximum = std::numeric_limits<int64_t>::max();
+  bool is_cyclic = false;
+};
+
+struct SequenceState {
+  int64_t last_value = 0;
+  bool is_called = false;  // False: the next value is last_value itself.
+};
+
+enum class LockKind : uint8_t { kTable, kRow, kTransaction, kAdvisory, kAdvisoryPair };
+
+// One row of pg_locks.
+struct LockDescription {
+  LockKind kind;
+  uint64_t key;  // The table id, the hash of the row's key, the transaction id or the advisory key.
+  uint8_t mode;  // A RowLockMode for kRow, otherwise a TableLockMode.
+  uint32_t session_id;
+  bool is_granted;
+  bool is_session_level;
+};
+
+struct TreeEstimate {
+  int64_t entry_count = 0;  // Includes deleted entries that are not yet purged.
+  int64_t page_count = 0;
+};
+
+struct EngineStatistics {
+  int64_t commit_count = 0;  // Of transactions that wrote.
+  int64_t abort_count = 0;   // Likewise.
+  int64_t snapshot_advance_count = 0;
+  int64_t serialization_failure_count = 0;
+  int64_t deadlock_count = 0;
+  int64_t undo_page_count = 0;  // Allocated by this process, and not yet purged.
+};
+
+// Thread-safe. Methods that read or write pages may park, and throw what the pool and the volume throw.
+class Engine {
+ public:
+  // Formats an empty volume, or recovers one: unfinished transactions are invisible on return, and roll back
+  // in the background. Parks. Background work runs as fibers on `background_loop`. Every argument must
+  // outlive the engine.
+  Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Accountant& accountant,
+         io::EventLoop& background_loop, const EngineOptions& options = {});
+  // Stops the background fibers, and parks until they end. No transaction may be open.
+  ~Engine();
+
+  // Exists from the start, initially empty, and is never dropped.
+  TreeId GetCatalogTree() const;
+
+  // Reads a few pages. For the planner.
+  TreeEstimate EstimateTree(TreeId tree);
+
+  // From any thread, while the session exists: makes its current statement throw, also out of a lock wait.
+  void Interrupt(SessionState& session, Interruption reason);
+  // Releases the session-level advisory locks. Never parks.
+  void ReleaseSessionLocks(SessionState& session);
+
+  // Sequences are not transactional, need no creation, and skip values after a crash. They also serve for
+  // hidden row ids and object ids. These calls raise the session's dependency LSN.
+  // Returns nothing when a sequence that is not cyclic is exhausted.
+  std::optional<int64_t> GetNextSequenceValue(SessionState& session, SequenceId sequence,
+                                              const SequenceOptions& options = {});
+  // Also call it, with the current state, when the options of a sequence change.
+  void SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state);
+  // Returns nothing for a sequence that has never been used or set.
+  std::optional<SequenceState> GetSequenceState(SessionState& session, SequenceId sequence);
+
+  // kInProgress until the commit is durable. Outcomes are kept for at least a day.
+  TransactionStatus GetTransactionStatus(TransactionId id);
+
+  // Row locks are listed only while they are in memory.
+  std::vector<LockDescription> ListLocks();
+  std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
+  EngineStatistics GetStatistics();
+
+  // For tests: parks until rollback and purge have done all that the open snapshots allow.
+  void WaitForPurge();
+
+ private:
+  friend class Transaction;
+
+  std::unique_ptr<EngineCore> core_;
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,49 @@
+#include "transaction/row.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/error.h"
+
+namespace tusker::transaction {
+
+RowView RowBuilder::Finish() {
+  TUSKER_CHECK(offsets_.size() <= kMaxRowColumnCount);
+  if (offsets_.empty()) return {};
+  if (data_.size() > kMaxRowBytes) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "row is too big: size {}, maximum size {}", data_.size(),
+               kMaxRowBytes);
+  }
+  const size_t width_shift = data_.size() < 0x80 ? 0 : data_.size() < 0x8000 ? 1 : 2;
+  row_.resize(2 + (offsets_.size() << width_shift) + data_.size());
+  char* position = row_.data();
+  Store<uint16_t>(position, offsets_.size() | width_shift << 14);
+  position += 2;
+  for (const uint64_t offset : offsets_) {
+    if (width_shift == 0) {
+      Store<uint8_t>(position, offset);
+    } else if (width_shift == 1) {
+      Store<uint16_t>(position, offset);
+    } else {
+      Store<uint32_t>(position, offset);
+    }
+    position += size_t{1} << width_shift;
+  }
+  std::memcpy(position, data_.data(), data_.size());
+  return RowView(row_);
+}
+
+bool AreColumnsEqual(RowView left, RowView right, ColumnMask columns) {
+  const size_t common_count = std::min(left.GetColumnCount(), right.GetColumnCount());
+  const size_t total_count = std::max(left.GetColumnCount(), right.GetColumnCount());
+  for (size_t index = 0; index < total_count; ++index) {
+    if ((columns & GetColumnBit(index)) == 0) continue;
+    if (index >= common_count || left.IsNull(index) != right.IsNull(index) ||
+        left.GetColumn(index) != right.GetColumn(index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tusker::transaction

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "transaction/types.h"
+
+namespace tusker::transaction {
+
+struct LockRequest;
+
+// What the engine keeps for a session between transactions. It must not move while it has a transaction or
+// a lock. Call Engine::ReleaseSessionLocks before destroying it.
+class SessionState {
+ public:
+  // `session_id` names the session in lock listings and deadlock reports: its pg_backend_pid().
+  explicit SessionState(uint32_t session_id = 0) : session_id_(session_id) {}
+  SessionState(const SessionState&) = delete;
+  SessionState& operator=(const SessionState&) = delete;
+
+  uint32_t GetSessionId() const { return session_id_; }
+
+  // All output that the session has produced so far, errors included, must be held until the volume's commit
+  // point reaches this LSN. Its flush has been requested, or will be by the transaction that appended it.
+  Lsn GetDependencyLsn() const { return dependency_lsn_; }
+  void RaiseDependencyLsn(Lsn lsn) { dependency_lsn_ = std::max(dependency_lsn_, lsn); }
+
+  // Throws 57014 or 57P01 after Engine::Interrupt. One load. Cursors, writes and lock waits call it; call it
+  // in other long loops too.
+  void CheckInterruption() const {
+    if (GetInterruption() != Interruption::kNone) ThrowInterruption();
+  }
+  Interruption GetInterruption() const { return interruption_.load(std::memory_order_relaxed); }
+  // Call it before each statement, but not before a rerun. kTerminate stays set.
+  void ClearInterruption();
+
+  bool IsWaitingForLock() const { return waiting_bucket_.load(std::memory_order_relaxed) != kNoBucket; }
+  bool HasSessionLocks() const { return session_locks_ != nullptr; }
+
+ private:
+  friend class Engine;
+  friend class LockTable;
+  friend class Transaction;
+
+  static constexpr uint16_t kNoBucket = 0xffff;
+
+  [[noreturn]] void ThrowInterruption() const;
+
+  Lsn dependency_lsn_ = 0;
+  LockRequest* session_locks_ = nullptr;    // A list of session-level advisory locks.
+  LockRequest* waiting_request_ = nullptr;  // Guarded by the lock of bucket waiting_bucket_.
+  uint32_t session_id_;
+  std::atomic<uint16_t> waiting_bucket_{kNoBucket};
+  std::atomic<Interruption> interruption_{Interruption::kNone};
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "transaction/types.h"
+
+namespace tusker::transaction {
+
+// Sees the transactions whose id is below `id_limit` and whose commit LSN is at most `lsn`.
+struct Snapshot {
+  Lsn lsn = 0;
+  TransactionId id_limit = 0;
+};
+
+// A snapshot in the SnapshotRegistry, which keeps the versions that it sees from being purged.
+struct RegisteredSnapshot : Snapshot {
+  RegisteredSnapshot() = default;
+  RegisteredSnapshot(const RegisteredSnapshot&) = delete;
+  RegisteredSnapshot& operator=(const RegisteredSnapshot&) = delete;
+
+  bool IsRegistered() const { return shard_index >= 0; }
+
+  RegisteredSnapshot* previous = nullptr;
+  RegisteredSnapshot* next = nullptr;
+  int32_t shard_index = -1;
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,211 @@
+// One open transaction. The session layer runs each statement like this:
+//
+//   Statement statement;                          // Lives as long as the portal, at a fixed address.
+//   transaction.BeginStatement(statement, options);
+//   for (;;) {
+//     try {
+//       lock tables, bind, plan, execute;         // Call ForbidRerun() before any output leaves the buffer.
+//       break;
+//     } catch (const RerunStatement&) {}          // Never park inside a catch block.
+//     destroy the execution, discard its output and notices;
+//     if (!transaction.PrepareRerun()) {
+//       transaction.NotifyWhenLockWaitEnds(task); // End the fiber. When the task runs, continue on a new
+//       transaction.FinishLockWait();             // fiber with FinishLockWait.
+//     }
+//   }
+//   transaction.EndStatement(statement);
+//
+// After a tusker::Error from any of these: destroy the execution, call EndStatement, and then Abort or
+// RollbackToSavepoint. Hold all output until SessionState::GetDependencyLsn() is durable.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "transaction/engine.h"
+#include "transaction/row.h"
+#include "transaction/session_state.h"
+#include "transaction/snapshot.h"
+#include "transaction/types.h"
+
+namespace tusker::transaction {
+
+struct StatementOptions {
+  int64_t lock_timeout_ns = 0;  // For each wait. Zero: no limit.
+  // False for COPY FROM, and for anything else with effects outside the engine that cannot be repeated.
+  bool is_rerunnable = true;
+  // False if the caller cannot end its fiber for a lock wait. PrepareRerun then always returns true.
+  bool allows_stackless_wait = true;
+  // False for LOCK TABLE, SET and SHOW, which do not fix the transaction's snapshot.
+  bool needs_snapshot = true;
+};
+
+// A point to which a transaction can roll back. Releasing a savepoint needs no call: drop the value.
+struct Savepoint {
+  uint64_t undo_pointer = 0;
+  uint32_t lock_sequence = 0;
+};
+
+// The engine's state for one statement or portal.
+class Statement {
+ public:
+  Statement() = default;
+  // Ends the statement if it is still open.
+  ~Statement();
+
+  bool IsOpen() const { return transaction_ != nullptr; }
+
+ private:
+  friend class Cursor;
+  friend class Transaction;
+
+  class Transaction* transaction_ = nullptr;
+  RegisteredSnapshot snapshot_;
+};
+
+struct Entry {
+  std::string_view key;
+  RowView row;
+};
+
+// Not thread-safe, but may move between threads between calls. Everything may park, except where noted.
+// Reads, writes and locks require a current statement, and may throw RerunStatement, or tusker::Error: 40001,
+// 40P01, 55P03 (lock_timeout), 57014, 58000. Constructing one allocates nothing and touches nothing shared.
+class Transaction {
+ public:
+  Transaction(Engine& engine, SessionState& session, IsolationLevel level = IsolationLevel::kSnapshot);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  // Aborts if still open.
+  ~Transaction();
+
+  Engine& GetEngine() const { return engine_; }
+  SessionState& GetSession() const { return session_; }
+  IsolationLevel GetIsolationLevel() const { return level_; }
+  // True once a statement has needed a snapshot. The level may be set only before that.
+  bool HasTakenSnapshot() const { return has_taken_snapshot_; }
+  void SetIsolationLevel(IsolationLevel level);
+  void CheckInterruption() const { session_.CheckInterruption(); }
+
+  // Zero until the first write.
+  TransactionId GetIdIfAssigned() const { return id_; }
+  // For pg_current_xact_id() and for storing in the catalog. Raises the dependency LSN to the id's
+  // reservation.
+  TransactionId GetOrAssignId();
+
+  // Statements.
+
+  // Makes `statement` the current one, and takes a snapshot if the level calls for it. Never parks. Another
+  // statement that is still open counts as a suspended portal: it cannot be rerun, and prevents an advance.
+  void BeginStatement(Statement& statement, const StatementOptions& options = {});
+  // Makes a suspended portal's statement current again.
+  void ResumeStatement(Statement& statement);
+  // Requires that its cursors are destroyed. Never parks or throws. Commit and Abort end all open statements.
+  void EndStatement(Statement& statement);
+  // The current statement has sent rows, or has had another effect that a rerun would repeat.
+  void ForbidRerun();
+  // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
+  // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
+  void AdvanceCommand();
+  // READ COMMITTED, after RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a
+  // rerun at a new snapshot, or 40001 if the statement cannot be rerun.
+  [[noreturn]] void RerunAtNewSnapshot();
+
+  // After RerunStatement: undoes the statement's writes and keeps its locks. Returns true if it can run again
+  // now, and false if it has to wait for a lock first.
+  bool PrepareRerun();
+  // Runs `task` once, on any thread and possibly inside this call, when the lock is granted or the wait fails
+  // (deadlock, lock_timeout, Engine::Interrupt). `task` must only post work. Do not use or destroy the
+  // transaction until it has run: to close the session, interrupt it first.
+  void NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task);
+  // Throws the error of a failed wait.
+  void FinishLockWait();
+
+  // Ending.
+
+  // Appends the commit record, requests its flush, releases the locks and raises the dependency LSN, without
+  // waiting for durability. Returns the commit LSN, or zero if nothing was written. If it throws (58000), the
+  // transaction has been aborted.
+  Lsn Commit();
+  // Releases the locks. Never parks, logs or throws: the writes are undone in the background.
+  void Abort();
+  // Call it between statements.
+  Savepoint CreateSavepoint();
+  // Undoes later writes and releases later locks. The savepoint stays valid. If it throws, Commit will throw
+  // too, unless a later rollback to this savepoint or an earlier one succeeds.
+  void RollbackToSavepoint(const Savepoint& savepoint);
+
+  // Trees. The caller's table locks must keep other transactions from using a tree that is being dropped.
+
+  TreeId CreateTree();
+  // The pages are freed after the commit, once no snapshot needs them.
+  void DropTree(TreeId tree);
+  void DropSequence(SequenceId sequence);
+
+  // Reads. See cursor.h for ranges.
+
+  bool Get(TreeId tree, std::string_view key, RowBuffer& row, const ReadOptions& options = {});
+  // True if the current statement's snapshot includes the commit of `writer`, or if that is this transaction.
+  // Read through an index only if its builder is visible.
+  bool IsVisible(TransactionId writer);
+  // Advances the snapshot to include `writer`, which has committed, or throws 40001. For a table that
+  // `writer` has truncated or rewritten.
+  void RequireVisible(TransactionId writer);
+
+  // Writes.
+
+  // Locks a row, and stores in `row` (if not null) the version to use. Under snapshot isolation, a
+  // conflicting change after the snapshot advances the snapshot or throws 40001. It needs no earlier Get, and
+  // a statement that locks before it reads anything advances without a rerun: prefer it for a write by
+  // primary key. kKeyShare conflicts only with deletes and kUpdate, and alone is a complete foreign key check
+  // (use ReadView::kCurrent under snapshot isolation, and kLatest under READ COMMITTED).
+  RowStatus LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
+                    RowBuffer* row = nullptr);
+  // Returns false if a live entry has this key, whether the snapshot sees it or not, and stores it in
+  // `duplicate` (if not null). Waits for an unfinished writer of the key. For primary and unique trees.
+  bool Insert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate = nullptr);
+  // For ON CONFLICT: like Insert, without the write. Returns true if a live entry has this key. Under
+  // snapshot isolation, one that the snapshot does not see advances the snapshot or throws 40001. Lock the
+  // conflicting row with ReadView::kLatest under READ COMMITTED.
+  bool FindDuplicate(TreeId tree, std::string_view key, RowBuffer* duplicate = nullptr);
+  // True if the current statement wrote the newest version: "cannot affect row a second time".
+  bool IsWrittenByCurrentStatement(TreeId tree, std::string_view key);
+  // Both require that LockRow has locked the row: with kUpdate for a delete or a change to a unique column,
+  // otherwise with at least kNoKeyUpdate. `is_moved` says that the row is inserted again under another key.
+  void Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column = false);
+  void Delete(TreeId tree, std::string_view key, bool is_moved = false);
+  // Blind writes, without a row lock or a snapshot check: for secondary entries under the primary row's lock,
+  // and for catalog entries under a table lock. Erasing a missing key does nothing.
+  void Put(TreeId tree, std::string_view key, RowView row);
+  void Erase(TreeId tree, std::string_view key);
+  // Inserts entries in strictly ascending key order, much faster than one at a time. Stops at the first
+  // duplicate, and returns how many it inserted. For COPY and index builds: pass 64 KiB to 1 MiB at a time.
+  size_t InsertSorted(TreeId tree, std::span<const Entry> entries);
+
+  // Table and advisory locks. They return false only under WaitPolicy::kSkip.
+
+  // `is_explicit` is for LOCK TABLE. `table_id` is any number that names the object.
+  bool LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait,
+                 bool is_explicit = false);
+  // Waits for the transactions that now hold a lock that conflicts with `mode`, without blocking new ones.
+  // For CREATE INDEX CONCURRENTLY.
+  void WaitForTableLockHolders(uint32_t table_id, TableLockMode mode);
+  bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy = WaitPolicy::kWait);
+  // Releases one hold of a session-level lock. Returns false if the session has none.
+  bool UnlockAdvisory(const AdvisoryLock& lock);
+
+ private:
+  friend class Cursor;
+
+  Engine& engine_;
+  SessionState& session_;
+  TransactionId id_ = 0;
+  IsolationLevel level_;
+  bool has_taken_snapshot_ = false;
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,104 @@
+// Identifiers and options shared by the transaction layer and its users.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tusker::transaction {
+
+using Lsn = uint64_t;
+// Assigned in ascending order at a transaction's first write, and never reused. 48 bits.
+using TransactionId = uint64_t;
+// Names a versioned tree. The id of a dropped tree is reused.
+using TreeId = uint32_t;
+// Chosen by the caller, and never reused after DropSequence.
+using SequenceId = uint64_t;
+
+// The writer of data that every snapshot sees.
+inline constexpr TransactionId kFrozenTransactionId = 0;
+
+// Bit i stands for the column with index i, and bit 63 for every index from 63 on. Zero: only the key.
+using ColumnMask = uint64_t;
+inline constexpr ColumnMask kAllColumns = ~ColumnMask{0};
+constexpr ColumnMask GetColumnBit(size_t column_index) {
+  return ColumnMask{1} << (column_index < 63 ? column_index : 63);
+}
+
+enum class IsolationLevel : uint8_t { kSnapshot, kReadCommitted };
+
+enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kExpired, kFuture };
+
+enum class ReadView : uint8_t {
+  kStatement,  // The snapshot, and this transaction's writes before the current statement.
+  kCurrent,    // The snapshot, and all writes of this transaction.
+  kLatest,     // Every appended commit, and all writes of this transaction. Not recorded as a read.
+};
+
+struct ReadOptions {
+  // The columns that the caller uses, in filters too. A change to any other does not prevent a snapshot
+  // advance.
+  ColumnMask columns = kAllColumns;
+  ReadView view = ReadView::kStatement;
+  // Set on every access path of a table whose rows the statement locks with SKIP LOCKED. Such a read is not
+  // recorded: the rows that it returns are locked, and the others count as skipped.
+  bool is_skip_locked = false;
+  // The scan reads much of a large tree: it uses read-ahead and does not displace cached pages.
+  bool is_bulk = false;
+};
+
+// The keys in [lower, upper). An empty `upper` means no upper bound.
+struct KeyRange {
+  std::string_view lower;
+  std::string_view upper;
+};
+
+enum class ScanDirection : uint8_t { kForward, kBackward };
+
+// In ascending strength, with PostgreSQL's conflict tables.
+enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+enum class TableLockMode : uint8_t {
+  kAccessShare,
+  kRowShare,
+  kRowExclusive,
+  kShareUpdateExclusive,
+  kShare,
+  kShareRowExclusive,
+  kExclusive,
+  kAccessExclusive,
+};
+
+enum class WaitPolicy : uint8_t {
+  kWait,
+  kSkip,  // Reports that the lock is busy. For NOWAIT, the caller then throws 55P03 with the table's name.
+};
+
+struct AdvisoryLock {
+  uint64_t key = 0;
+  bool is_key_pair = false;  // The (int4, int4) form, with the first number in the high half of `key`.
+  bool is_shared = false;
+  bool is_session_level = false;
+};
+
+enum class RowStatus : uint8_t {
+  kLocked,        // Locked, and the version that the view sees is the one to use.
+  kChanged,       // READ COMMITTED only. Locked, but changed since the snapshot: recheck the newest version.
+  kNotFound,      // Not locked. The view has no such row, or (READ COMMITTED) it has been deleted since.
+  kSelfModified,  // ReadView::kStatement only. The current statement has already written the row.
+  kBusy,          // WaitPolicy::kSkip only. Not locked.
+};
+
+struct RowLockOptions {
+  RowLockMode mode = RowLockMode::kNoKeyUpdate;
+  WaitPolicy wait_policy = WaitPolicy::kWait;
+  ReadView view = ReadView::kStatement;
+};
+
+// Why the current statement ends early. Later values take precedence.
+enum class Interruption : uint8_t { kNone, kCancel, kStatementTimeout, kTerminate };
+
+// Thrown by any operation of a running statement that has to start again: for a snapshot advance, or to wait
+// for a lock without a stack. It is deliberately neither a tusker::Error nor a std::exception. Only the
+// session layer catches it; see Transaction::PrepareRerun.
+struct RerunStatement {};
+
+}  // namespace tusker::transaction
