@@ -49,7 +49,7 @@ class ConditionVariable {
   struct Waiter;
 
   bool WaitAndUnlock(void (*unlock)(void*), void* lock, int64_t deadline_ns);
-  bool TryRemove(Waiter& waiter);
+  void Notify(size_t max_waiter_count);
   void Unlink(Waiter& waiter);
 
   std::mutex mutex_;

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -39,7 +41,7 @@ class SystemLoop final : public EventLoop {
   void Post(Task task) override;
   void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
   TimerId RunAt(int64_t deadline_ns, Task task) override;
-  void CancelTimer(TimerId timer) override { timers_.erase(timer); }
+  void CancelTimer(TimerId timer) override;
 
   // Loop thread only, or before Run. `hook` runs at the end of each iteration, and may sleep to limit CPU
   // use. Its argument is true if tasks are waiting, so that the loop will not sleep.
@@ -58,6 +60,8 @@ class SystemLoop final : public EventLoop {
 
  private:
   void Poll();
+  int WaitForWork(epoll_event* events);
+  void RunBatch();
   void RunTimers();
   void RunPostedTasks();
   void RunDeferredTasks();
@@ -68,6 +72,7 @@ class SystemLoop final : public EventLoop {
   bool is_stopped_ = false;
   int64_t spin_ns_ = 0;
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.
+  std::span<epoll_event> undispatched_events_;
   std::vector<Task> local_tasks_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> running_tasks_;

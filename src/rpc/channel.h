@@ -99,6 +99,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   std::string ComputeProof(bool is_server) const;
   void WriteFrame(MessageType type, uint32_t call_id, std::string_view head, std::string_view tail);
   void DispatchFrame(const Message& message);
+  void FailCallLater(ReplyHandler on_reply);
   void FinishCall(uint32_t call_id, absl::StatusOr<std::string_view> result);
   absl::StatusOr<std::string> CallAndWait(MessageType type, std::string_view payload, int64_t timeout_ns);
 
@@ -107,6 +108,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   const std::string cluster_key_;
   Handlers handlers_;
   const bool is_server_;
+  bool is_reading_ = true;
   State state_ = State::kAwaitingHello;
   io::TimerId handshake_timer_;
   std::string own_hello_;

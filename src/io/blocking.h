@@ -1,0 +1,11 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+namespace tusker::io {
+
+// Runs a blocking call on a pool thread while the calling fiber parks. Outside a fiber it calls `function`
+// directly. `function` must not throw. Pool threads exit when idle. Not for code that runs in the simulator.
+void RunBlocking(absl::FunctionRef<void()> function);
+
+}  // namespace tusker::io

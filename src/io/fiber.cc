@@ -1,0 +1,234 @@
+#include "io/fiber.h"
+
+#include <cxxabi.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <thread>
+
+#include "common/check.h"
+#include "common/error.h"
+#include "common/units.h"
+#include "io/fiber_set.h"
+
+#if defined(__has_feature)
+#define TUSKER_HAS_FEATURE(feature) __has_feature(feature)
+#else
+#define TUSKER_HAS_FEATURE(feature) 0
+#endif
+
+#if defined(__SANITIZE_ADDRESS__) || TUSKER_HAS_FEATURE(address_sanitizer)
+#include <sanitizer/asan_interface.h>
+#define TUSKER_IF_ASAN(...) __VA_ARGS__
+#else
+#define TUSKER_IF_ASAN(...)
+#endif
+
+#if defined(__SANITIZE_THREAD__) || TUSKER_HAS_FEATURE(thread_sanitizer)
+#include <sanitizer/tsan_interface.h>
+#define TUSKER_IF_TSAN(...) __VA_ARGS__
+#else
+#define TUSKER_IF_TSAN(...)
+#endif
+
+namespace tusker::io {
+namespace {
+
+using boost::context::detail::jump_fcontext;
+using boost::context::detail::make_fcontext;
+using boost::context::detail::transfer_t;
+
+constexpr size_t kGuardBytes = 64 * kKiB;
+constexpr size_t kMinFreeStackBytes = 512 * kKiB;
+// A cached stack that was used more deeply than this gives the excess back.
+constexpr size_t kRetainedStackBytes = 32 * kKiB;
+constexpr size_t kMaxCachedFiberCount = 128;
+constexpr int64_t kTimeSliceNs = 200 * kMicrosecond;
+constexpr int kCallsPerClockRead = 32;
+
+constinit thread_local Fiber* current_fiber = nullptr;
+constinit thread_local int calls_until_clock_read = kCallsPerClockRead;
+constinit std::atomic<int64_t> stack_count{0};
+
+char* MapStack() {
+  void* memory = mmap(nullptr, kFiberStackBytes, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+  TUSKER_CHECK(memory != MAP_FAILED);
+  TUSKER_CHECK(mprotect(memory, kGuardBytes, PROT_NONE) == 0);
+  madvise(memory, kFiberStackBytes, MADV_NOHUGEPAGE);
+  return static_cast<char*>(memory);
+}
+
+}  // namespace
+
+Fiber::Fiber(EventLoop& loop, FiberSet& owner)
+    : loop_(loop),
+      owner_(owner),
+      stack_bottom_(MapStack()),
+      lowest_frame_(stack_bottom_ + kFiberStackBytes),
+      context_(make_fcontext(stack_bottom_ + kFiberStackBytes, kFiberStackBytes, &RunBodies)) {
+  TUSKER_IF_TSAN(sanitizer_fiber_ = __tsan_create_fiber(0));
+  ++stack_count;
+}
+
+Fiber::~Fiber() {
+  body_ = nullptr;
+  TUSKER_IF_TSAN(__tsan_destroy_fiber(sanitizer_fiber_));
+  TUSKER_IF_ASAN(__asan_unpoison_memory_region(stack_bottom_ + kFiberStackBytes - 256 * kKiB, 256 * kKiB));
+  munmap(stack_bottom_, kFiberStackBytes);
+  --stack_count;
+}
+
+Fiber* Fiber::GetCurrent() { return current_fiber; }
+
+void Fiber::RunBodies(transfer_t transfer) noexcept {
+  auto& fiber = *static_cast<Fiber*>(transfer.data);
+  fiber.caller_context_ = transfer.fctx;
+  TUSKER_IF_ASAN(
+      __sanitizer_finish_switch_fiber(nullptr, &fiber.caller_stack_bottom_, &fiber.caller_stack_bytes_));
+  while (true) {
+    fiber.body_();
+    {
+      // The captures are destroyed on the fiber, because their destructors may park.
+      Task finished_body = std::move(fiber.body_);
+      fiber.body_ = [] {};
+    }
+    fiber.body_ = nullptr;
+    fiber.Park();
+  }
+}
+
+void Fiber::Start(Task body) {
+  body_ = std::move(body);
+  Resume();
+}
+
+void Fiber::SwapExceptionState() {
+  std::swap(exception_state_, *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals()));
+}
+
+void Fiber::Resume() {
+  Fiber* const caller = std::exchange(current_fiber, this);
+  slice_start_ns_ = 0;
+  calls_until_clock_read = kCallsPerClockRead;
+  SwapExceptionState();
+  TUSKER_IF_ASAN(void* fake_stack;
+                 __sanitizer_start_switch_fiber(&fake_stack, stack_bottom_, kFiberStackBytes));
+  TUSKER_IF_TSAN(void* sanitizer_caller = __tsan_get_current_fiber();
+                 __tsan_switch_to_fiber(sanitizer_fiber_, 0));
+  const transfer_t transfer = jump_fcontext(context_, this);
+  TUSKER_IF_TSAN(__tsan_switch_to_fiber(sanitizer_caller, 0));
+  TUSKER_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
+  context_ = transfer.fctx;
+  SwapExceptionState();
+  current_fiber = caller;
+  if (body_ == nullptr) {
+    TrimStack();
+    owner_.Release(*this);
+  }
+}
+
+void Fiber::PostResume() {
+  loop_.Post([this] { Resume(); });
+}
+
+void Fiber::Park() {
+  TUSKER_IF_ASAN(void* fake_stack;
+                 __sanitizer_start_switch_fiber(&fake_stack, caller_stack_bottom_, caller_stack_bytes_));
+  caller_context_ = jump_fcontext(caller_context_, nullptr).fctx;
+  TUSKER_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, &caller_stack_bottom_, &caller_stack_bytes_));
+}
+
+void Fiber::TrimStack() {
+  char* const retained_bottom = stack_bottom_ + kFiberStackBytes - kRetainedStackBytes;
+  if (lowest_frame_ >= retained_bottom) return;
+  madvise(stack_bottom_, retained_bottom - stack_bottom_, MADV_DONTNEED);
+  lowest_frame_ = retained_bottom;
+}
+
+size_t Fiber::MeasureFreeStackBytes() {
+  const auto* frame = static_cast<const char*>(__builtin_frame_address(0));
+  lowest_frame_ = std::min(lowest_frame_, frame);
+  return frame - stack_bottom_;
+}
+
+bool Fiber::IsTimeSliceOver() {
+  const int64_t now_ns = loop_.GetClock().GetMonotonicNs();
+  if (slice_start_ns_ == 0) slice_start_ns_ = now_ns;
+  return now_ns - slice_start_ns_ > kTimeSliceNs;
+}
+
+FiberSet::~FiberSet() {
+  for (Fiber* fiber : fibers_) delete fiber;
+}
+
+Fiber& FiberSet::Acquire(EventLoop& loop) {
+  if (cached_fibers_.empty()) return **fibers_.insert(new Fiber(loop, *this)).first;
+  Fiber& fiber = *cached_fibers_.back();
+  cached_fibers_.pop_back();
+  return fiber;
+}
+
+void FiberSet::Release(Fiber& fiber) {
+  if (cached_fibers_.size() < kMaxCachedFiberCount) {
+    cached_fibers_.push_back(&fiber);
+  } else {
+    Destroy(fiber);
+  }
+}
+
+void FiberSet::ReleaseCached() {
+  for (Fiber* fiber : std::exchange(cached_fibers_, {})) Destroy(*fiber);
+}
+
+void FiberSet::Destroy(Fiber& fiber) {
+  fibers_.erase(&fiber);
+  delete &fiber;
+}
+
+bool IsOnFiber() { return current_fiber != nullptr; }
+
+int64_t GetMonotonicNs() {
+  EventLoop* loop = current_fiber != nullptr ? &current_fiber->GetLoop() : EventLoop::GetCurrent();
+  return (loop != nullptr ? loop->GetClock() : GetSystemClock()).GetMonotonicNs();
+}
+
+void SleepFor(int64_t duration_ns) {
+  Fiber* const fiber = current_fiber;
+  if (fiber == nullptr) {
+    TUSKER_CHECK(EventLoop::GetCurrent() == nullptr);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(duration_ns));
+    return;
+  }
+  fiber->GetLoop().RunAfter(duration_ns, [fiber] { fiber->Resume(); });
+  fiber->Park();
+}
+
+void Yield() {
+  Fiber* const fiber = current_fiber;
+  if (fiber == nullptr) {
+    std::this_thread::yield();
+    return;
+  }
+  fiber->PostResume();
+  fiber->Park();
+}
+
+void YieldIfNeeded() {
+  if (--calls_until_clock_read > 0) return;
+  calls_until_clock_read = kCallsPerClockRead;
+  if (current_fiber != nullptr && current_fiber->IsTimeSliceOver()) Yield();
+}
+
+void CheckStackDepth() {
+  if (current_fiber != nullptr && current_fiber->MeasureFreeStackBytes() < kMinFreeStackBytes) {
+    ThrowError(sqlstate::kStatementTooComplex, "stack depth limit of {} MiB exceeded",
+               kFiberStackBytes / kMiB);
+  }
+}
+
+int64_t GetFiberStackCount() { return stack_count.load(std::memory_order_relaxed); }
+
+}  // namespace tusker::io

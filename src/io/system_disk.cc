@@ -1,0 +1,191 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+
+#include "common/status.h"
+#include "io/blocking.h"
+#include "io/disk.h"
+#include "io/disk_ring.h"
+#include "io/fiber_set.h"
+
+namespace tusker::io {
+namespace {
+
+constexpr size_t kMaxTransferBytes = size_t{1} << 30;
+constexpr mode_t kFileMode = 0600;
+
+// Returns the system call's result, or a negated errno.
+int64_t CallBlocking(absl::FunctionRef<int64_t()> system_call) {
+  int64_t result;
+  RunBlocking([&] {
+    do result = system_call();
+    while (result < 0 && errno == EINTR);
+    if (result < 0) result = -errno;
+  });
+  return result;
+}
+
+int64_t Execute(absl::FunctionRef<void(io_uring_sqe*)> prepare, absl::FunctionRef<int64_t()> system_call) {
+  Fiber* const fiber = Fiber::GetCurrent();
+  auto* const loop = fiber != nullptr ? dynamic_cast<SystemLoop*>(&fiber->GetLoop()) : nullptr;
+  DiskRing* const ring = loop != nullptr ? loop->GetDiskRing() : nullptr;
+  return ring != nullptr ? ring->Execute(prepare) : CallBlocking(system_call);
+}
+
+absl::Status ConvertResult(int64_t result, const char* operation, const std::string& path) {
+  return result >= 0 ? absl::OkStatus()
+                     : MakeErrnoStatus(static_cast<int>(-result), operation + (" " + path));
+}
+
+class SystemFile final : public File {
+ public:
+  SystemFile(int descriptor, std::string path, bool is_direct)
+      : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct) {}
+  ~SystemFile() override { close(descriptor_); }
+
+  absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) override {
+    size_t read_bytes = 0;
+    while (read_bytes < buffer.size()) {
+      char* const destination = buffer.data() + read_bytes;
+      const size_t length = std::min(buffer.size() - read_bytes, kMaxTransferBytes);
+      const int64_t result = Execute(
+          [&](io_uring_sqe* entry) {
+            io_uring_prep_read(entry, descriptor_, destination, length, offset + read_bytes);
+          },
+          [&] { return pread(descriptor_, destination, length, offset + read_bytes); });
+      TUSKER_RETURN_IF_ERROR(ConvertResult(result, "read", path_));
+      read_bytes += result;
+      // A direct read cannot continue from the unaligned end of a file.
+      if (result == 0 || (is_direct_ && result % kDirectIoAlignment != 0)) break;
+    }
+    return read_bytes;
+  }
+
+  absl::Status Write(uint64_t offset, std::string_view bytes) override { return WriteAll(offset, bytes, 0); }
+  absl::Status WriteDurably(uint64_t offset, std::string_view bytes) override {
+    return WriteAll(offset, bytes, RWF_DSYNC);
+  }
+
+  absl::Status Sync() override {
+    return ConvertResult(
+        Execute([&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, descriptor_, IORING_FSYNC_DATASYNC); },
+                [&] { return fdatasync(descriptor_); }),
+        "fdatasync", path_);
+  }
+
+  absl::Status Allocate(uint64_t offset, uint64_t byte_count) override {
+    return ConvertResult(CallBlocking([&] {
+                           errno = posix_fallocate(descriptor_, offset, byte_count);
+                           return errno == 0 ? 0 : -1;
+                         }),
+                         "fallocate", path_);
+  }
+
+  absl::Status Truncate(uint64_t size_bytes) override {
+    return ConvertResult(CallBlocking([&] { return ftruncate(descriptor_, size_bytes); }), "truncate", path_);
+  }
+
+  absl::StatusOr<uint64_t> GetSize() override {
+    struct stat attributes;
+    if (fstat(descriptor_, &attributes) != 0) return ConvertResult(-errno, "stat", path_);
+    return attributes.st_size;
+  }
+
+ private:
+  absl::Status WriteAll(uint64_t offset, std::string_view bytes, int flags) {
+    while (!bytes.empty()) {
+      const iovec vector{const_cast<char*>(bytes.data()), std::min(bytes.size(), kMaxTransferBytes)};
+      const int64_t result = Execute(
+          [&](io_uring_sqe* entry) { io_uring_prep_writev2(entry, descriptor_, &vector, 1, offset, flags); },
+          [&] { return pwritev2(descriptor_, &vector, 1, offset, flags); });
+      TUSKER_RETURN_IF_ERROR(ConvertResult(result == 0 ? -EIO : result, "write", path_));
+      bytes.remove_prefix(result);
+      offset += result;
+    }
+    return absl::OkStatus();
+  }
+
+  const int descriptor_;
+  const std::string path_;
+  const bool is_direct_;
+};
+
+class SystemDisk final : public Disk {
+ public:
+  absl::StatusOr<std::unique_ptr<File>> Open(const std::string& path, OpenOptions options) override {
+    const int flags = O_RDWR | O_CLOEXEC | (options.create ? O_CREAT : 0);
+    const int64_t descriptor = CallBlocking([&] { return open(path.c_str(), flags, kFileMode); });
+    TUSKER_RETURN_IF_ERROR(ConvertResult(descriptor, "open", path));
+    // Fails on file systems without direct I/O, where the file stays buffered.
+    const bool is_direct = options.direct && fcntl(static_cast<int>(descriptor), F_SETFL, O_DIRECT) == 0;
+    return std::make_unique<SystemFile>(descriptor, path, is_direct);
+  }
+
+  absl::StatusOr<std::unique_ptr<File>> OpenTemporary(const std::string& directory) override {
+    std::string path = directory + "/temporary-XXXXXX";
+    const int64_t descriptor = CallBlocking([&] {
+      const int result = mkostemp(path.data(), O_CLOEXEC);
+      if (result >= 0) unlink(path.c_str());
+      return result;
+    });
+    TUSKER_RETURN_IF_ERROR(ConvertResult(descriptor, "create a temporary file in", directory));
+    return std::make_unique<SystemFile>(descriptor, path, false);
+  }
+
+  absl::Status CreateDirectories(const std::string& path) override {
+    std::error_code error;
+    RunBlocking([&] { std::filesystem::create_directories(path, error); });
+    return ConvertResult(-error.value(), "create directory", path);
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    RunBlocking([&] {
+      std::filesystem::directory_iterator entry(path, error);
+      for (; !error && entry != std::filesystem::end(entry); entry.increment(error)) {
+        names.push_back(entry->path().filename());
+      }
+    });
+    TUSKER_RETURN_IF_ERROR(ConvertResult(-error.value(), "list", path));
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
+    return ConvertResult(CallBlocking([&] { return rename(old_path.c_str(), new_path.c_str()); }), "rename",
+                         old_path);
+  }
+
+  absl::Status Remove(const std::string& path) override {
+    return ConvertResult(CallBlocking([&] { return std::remove(path.c_str()); }), "remove", path);
+  }
+
+  absl::Status SyncDirectory(const std::string& path) override {
+    return ConvertResult(CallBlocking([&] {
+                           const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+                           if (descriptor < 0) return -1;
+                           const int result = fsync(descriptor);
+                           const int error_number = errno;
+                           close(descriptor);
+                           errno = error_number;
+                           return result;
+                         }),
+                         "fsync", path);
+  }
+};
+
+}  // namespace
+
+Disk& GetSystemDisk() {
+  static auto* const disk = new SystemDisk;
+  return *disk;
+}
+
+}  // namespace tusker::io

@@ -1,0 +1,281 @@
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "common/log.h"
+#include "common/status.h"
+#include "common/units.h"
+#include "io/buffered_stream.h"
+#include "io/system_loop.h"
+
+namespace tusker::io {
+namespace {
+
+constexpr size_t kReadBufferBytes = 128 * kKiB;
+// A write of this size goes to the socket at once instead of being copied.
+constexpr size_t kDirectWriteBytes = 64 * kKiB;
+constexpr int kMaxAcceptsPerEvent = 32;
+constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t length = sizeof storage;
+
+  sockaddr* GetPointer() { return reinterpret_cast<sockaddr*>(&storage); }
+
+  bool IsLoopback() const {
+    if (storage.ss_family == AF_INET6) {
+      return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr);
+    }
+    return ntohl(reinterpret_cast<const sockaddr_in&>(storage).sin_addr.s_addr) >> IN_CLASSA_NSHIFT ==
+           IN_LOOPBACKNET;
+  }
+};
+
+absl::StatusOr<SocketAddress> ResolveAddress(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos)
+    return absl::InvalidArgumentError("address \"" + address + "\" is not host:port");
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), address.c_str() + colon + 1, &hints, &results);
+      error != 0) {
+    return absl::UnavailableError(fmt::format("resolve {}: {}", address, gai_strerror(error)));
+  }
+  SocketAddress resolved{.length = results->ai_addrlen};
+  std::memcpy(&resolved.storage, results->ai_addr, results->ai_addrlen);
+  freeaddrinfo(results);
+  return resolved;
+}
+
+void SetOption(int descriptor, int level, int option, int value) {
+  setsockopt(descriptor, level, option, &value, sizeof value);
+}
+
+// Accepted sockets inherit these options from their listener.
+int CreateSocket(const SocketAddress& address) {
+  const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return descriptor;
+  SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (!address.IsLoopback()) {
+    // Detects a peer that vanished within 30 s, without waking the process.
+    SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+    SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 15);
+    SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3);
+    SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 5);
+  }
+  return descriptor;
+}
+
+class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
+ public:
+  TcpStream(EventLoop& loop, int descriptor, bool is_loopback, bool is_connecting)
+      : BufferedStream(loop),
+        descriptor_(descriptor),
+        is_loopback_(is_loopback),
+        is_blocked_(is_connecting) {}
+  TcpStream(EventLoop& loop, absl::Status error) : BufferedStream(loop) { MarkClosed(std::move(error)); }
+
+  ~TcpStream() override {
+    if (descriptor_ < 0) return;
+    if (GetUnsentBytes() > 0) send(descriptor_, output_.data() + sent_bytes_, GetUnsentBytes(), MSG_NOSIGNAL);
+    CloseSocket();
+  }
+
+  void Write(std::string_view bytes) override {
+    if (descriptor_ < 0) return;
+    if (bytes.size() >= kDirectWriteBytes && !is_blocked_) return SendOutput(bytes);
+    output_.append(bytes);
+    if (!is_blocked_) ScheduleFlush();
+  }
+
+  void Flush() override {
+    if (!is_blocked_ && GetUnsentBytes() > 0) SendOutput({});
+  }
+
+  size_t GetUnsentBytes() const override { return output_.size() - sent_bytes_; }
+  bool IsLoopback() const override { return is_loopback_; }
+
+  void DetachFromLoop() override {
+    Flush();
+    Unwatch();
+    LeaveLoop();
+  }
+
+  void AttachToLoop(EventLoop& loop) override {
+    EnterLoop(loop);
+    UpdateReading();
+  }
+
+ private:
+  static constexpr uint32_t kNotWatched = ~uint32_t{0};
+
+  SystemLoop& GetSystemLoop() const { return static_cast<SystemLoop&>(GetLoop()); }
+
+  void UpdateReading() override {
+    const uint32_t events = (IsReading() ? uint32_t{EPOLLIN} : 0) | (is_blocked_ ? uint32_t{EPOLLOUT} : 0);
+    if (descriptor_ >= 0 && std::exchange(watched_events_, events) != events) {
+      GetSystemLoop().Watch(descriptor_, events, this);
+    }
+  }
+
+  void OnReady(uint32_t epoll_events) override {
+    if ((epoll_events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0 && !ReceiveInput()) return;
+    if ((epoll_events & EPOLLOUT) == 0 || descriptor_ < 0) return;
+    SendOutput({});
+    if (!is_blocked_ && descriptor_ >= 0) DeliverDrain();
+  }
+
+  // Returns false if the stream was destroyed.
+  bool ReceiveInput() {
+    thread_local const std::unique_ptr<char[]> buffer(new char[kReadBufferBytes]);
+    const ssize_t result = recv(descriptor_, buffer.get(), kReadBufferBytes, 0);
+    if (result > 0) return DeliverInput({buffer.get(), static_cast<size_t>(result)});
+    if (result == 0) {
+      Fail("closed by the peer");
+    } else if (errno != EAGAIN && errno != EINTR) {
+      Fail(std::strerror(errno));
+    }
+    return true;
+  }
+
+  // Sends the buffered output and then `tail`, and buffers what the socket does not take.
+  void SendOutput(std::string_view tail) {
+    iovec vectors[] = {{output_.data() + sent_bytes_, GetUnsentBytes()},
+                       {const_cast<char*>(tail.data()), tail.size()}};
+    const msghdr message{.msg_iov = vectors, .msg_iovlen = 2};
+    const ssize_t result = tail.empty()
+                               ? send(descriptor_, vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL)
+                               : sendmsg(descriptor_, &message, MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN && errno != EINTR) return Fail(std::strerror(errno));
+
+    const size_t written_bytes = std::max<ssize_t>(result, 0);
+    const size_t written_output_bytes = std::min(written_bytes, GetUnsentBytes());
+    sent_bytes_ += written_output_bytes;
+    if (sent_bytes_ >= GetUnsentBytes()) {
+      // Reallocates, so that an idle stream holds no buffer.
+      std::string(output_, std::exchange(sent_bytes_, 0)).swap(output_);
+    }
+    output_.append(tail.substr(written_bytes - written_output_bytes));
+    is_blocked_ = GetUnsentBytes() > 0;
+    UpdateReading();
+  }
+
+  void Fail(const char* reason) {
+    MarkClosed(absl::UnavailableError(reason));
+    CloseSocket();
+    output_.clear();
+    sent_bytes_ = 0;
+  }
+
+  void Unwatch() {
+    if (std::exchange(watched_events_, kNotWatched) != kNotWatched) GetSystemLoop().Unwatch(descriptor_);
+  }
+
+  void CloseSocket() {
+    Unwatch();
+    close(std::exchange(descriptor_, -1));
+  }
+
+  int descriptor_ = -1;
+  uint32_t watched_events_ = kNotWatched;
+  bool is_loopback_ = true;
+  bool is_blocked_ = false;  // Waiting for the socket to connect or to have room.
+  std::string output_;
+  size_t sent_bytes_ = 0;
+};
+
+class TcpListener final : public Listener, private SystemLoop::Watcher {
+ public:
+  TcpListener(SystemLoop& loop, int descriptor, std::string address, Network::AcceptHandler on_accept)
+      : loop_(loop), descriptor_(descriptor), address_(std::move(address)), on_accept_(std::move(on_accept)) {
+    loop_.Watch(descriptor_, EPOLLIN, this);
+  }
+
+  ~TcpListener() override {
+    loop_.CancelTimer(retry_timer_);
+    loop_.Unwatch(descriptor_);
+    close(descriptor_);
+  }
+
+  std::string GetAddress() const override { return address_; }
+
+ private:
+  void OnReady(uint32_t /*epoll_events*/) override {
+    for (int accepted_count = 0; accepted_count < kMaxAcceptsPerEvent; ++accepted_count) {
+      SocketAddress peer;
+      const int descriptor =
+          accept4(descriptor_, peer.GetPointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor < 0) {
+        if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) PauseAccepting();
+        return;
+      }
+      on_accept_(std::make_unique<TcpStream>(loop_, descriptor, peer.IsLoopback(), false));
+    }
+  }
+
+  void PauseAccepting() {
+    LogWarning("accept on {}: {}", address_, std::strerror(errno));
+    loop_.Unwatch(descriptor_);
+    retry_timer_ = loop_.RunAfter(kAcceptRetryNs, [this] { loop_.Watch(descriptor_, EPOLLIN, this); });
+  }
+
+  SystemLoop& loop_;
+  const int descriptor_;
+  const std::string address_;
+  const Network::AcceptHandler on_accept_;
+  TimerId retry_timer_;
+};
+
+class SystemNetwork final : public Network {
+ public:
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(EventLoop& loop, const std::string& address,
+                                                   ListenOptions options, AcceptHandler on_accept) override {
+    TUSKER_ASSIGN_OR_RETURN(SocketAddress local, ResolveAddress(address));
+    const int descriptor = CreateSocket(local);
+    if (descriptor < 0) return MakeErrnoStatus(errno, "create a socket");
+    SetOption(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (options.share_port) SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+    if (bind(descriptor, local.GetPointer(), local.length) != 0 || listen(descriptor, UINT16_MAX) != 0 ||
+        getsockname(descriptor, local.GetPointer(), &local.length) != 0) {
+      const absl::Status error = MakeErrnoStatus(errno, "listen on " + address);
+      close(descriptor);
+      return error;
+    }
+    // sin_port and sin6_port have the same offset.
+    const uint16_t port = ntohs(reinterpret_cast<const sockaddr_in&>(local.storage).sin_port);
+    return std::make_unique<TcpListener>(static_cast<SystemLoop&>(loop), descriptor,
+                                         fmt::format("{}:{}", address.substr(0, address.rfind(':')), port),
+                                         std::move(on_accept));
+  }
+
+  std::unique_ptr<Stream> Connect(EventLoop& loop, const std::string& address) override {
+    absl::StatusOr<SocketAddress> peer = ResolveAddress(address);
+    if (!peer.ok()) return std::make_unique<TcpStream>(loop, peer.status());
+    const int descriptor = CreateSocket(*peer);
+    if (descriptor < 0 ||
+        (connect(descriptor, peer->GetPointer(), peer->length) != 0 && errno != EINPROGRESS)) {
+      absl::Status error =
+          absl::UnavailableError(fmt::format("connect to {}: {}", address, std::strerror(errno)));
+      if (descriptor >= 0) close(descriptor);
+      return std::make_unique<TcpStream>(loop, std::move(error));
+    }
+    return std::make_unique<TcpStream>(loop, descriptor, peer->IsLoopback(), true);
+  }
+};
+
+}  // namespace
+
+Network& GetSystemNetwork() {
+  static auto* const network = new SystemNetwork;
+  return *network;
+}
+
+}  // namespace tusker::io

@@ -1,0 +1,245 @@
+#include "io/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/check.h"
+#include "common/status.h"
+#include "io/buffered_stream.h"
+#include "io/disk.h"
+#include "io/random.h"
+
+namespace tusker::io {
+namespace {
+
+constexpr std::string_view kKeyIdentity = "tusker";
+constexpr size_t kRecordBytes = 16384;
+
+std::string TakeOpenSslError() {
+  char text[256];
+  ERR_error_string_n(ERR_get_error(), text, sizeof text);
+  ERR_clear_error();
+  return text;
+}
+
+class TlsStream final : public BufferedStream, private StreamHandler {
+ public:
+  TlsStream(EventLoop& loop, std::unique_ptr<Stream> inner, SSL_CTX* context, bool is_server,
+            std::string shared_key)
+      : BufferedStream(loop),
+        inner_(std::move(inner)),
+        ssl_(SSL_new(context)),
+        shared_key_(std::move(shared_key)) {
+    BIO* const bio = BIO_new(GetBioMethod());
+    TUSKER_CHECK(ssl_ != nullptr && bio != nullptr);
+    BIO_set_data(bio, this);
+    SSL_set_bio(ssl_, bio, bio);
+    SSL_set_app_data(ssl_, this);
+    SSL_set_mode(ssl_, SSL_MODE_RELEASE_BUFFERS);
+    inner_->SetHandler(this);
+    if (is_server) {
+      SSL_set_accept_state(ssl_);
+    } else {
+      SSL_set_connect_state(ssl_);
+      CheckResult(SSL_do_handshake(ssl_));
+    }
+  }
+
+  ~TlsStream() override {
+    EncryptOutput();
+    if (!IsClosed() && SSL_is_init_finished(ssl_)) SSL_shutdown(ssl_);
+    SSL_free(ssl_);
+  }
+
+  void Write(std::string_view bytes) override {
+    if (IsClosed()) return;
+    plaintext_output_.append(bytes);
+    ScheduleFlush();
+  }
+  void Flush() override {
+    EncryptOutput();
+    inner_->Flush();
+  }
+  size_t GetUnsentBytes() const override { return plaintext_output_.size() + inner_->GetUnsentBytes(); }
+  bool IsLoopback() const override { return inner_->IsLoopback(); }
+
+  void DetachFromLoop() override {
+    EncryptOutput();
+    inner_->DetachFromLoop();
+    LeaveLoop();
+  }
+  void AttachToLoop(EventLoop& loop) override {
+    EnterLoop(loop);
+    inner_->AttachToLoop(loop);
+  }
+
+  static SSL_SESSION* CreateSharedKeySession(SSL* ssl) {
+    constexpr unsigned char kAes128GcmSha256[] = {0x13, 0x01};
+    const std::string& key = static_cast<TlsStream*>(SSL_get_app_data(ssl))->shared_key_;
+    SSL_SESSION* const session = SSL_SESSION_new();
+    TUSKER_CHECK(SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
+                                             key.size()) &&
+                 SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256)) &&
+                 SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION));
+    return session;
+  }
+
+ private:
+  // Lets OpenSSL read from `ciphertext_input_` and write to `inner_`, so that it keeps no buffer of its own.
+  static const BIO_METHOD* GetBioMethod() {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* const created = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "tusker stream");
+      BIO_meth_set_write(created, [](BIO* bio, const char* bytes, int length) {
+        static_cast<TlsStream*>(BIO_get_data(bio))->inner_->Write({bytes, static_cast<size_t>(length)});
+        return length;
+      });
+      BIO_meth_set_read(created, [](BIO* bio, char* buffer, int capacity) {
+        std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->ciphertext_input_;
+        BIO_clear_retry_flags(bio);
+        if (input.empty()) {
+          BIO_set_retry_read(bio);
+          return -1;
+        }
+        const size_t length = input.copy(buffer, capacity);
+        input.remove_prefix(length);
+        return static_cast<int>(length);
+      });
+      BIO_meth_set_ctrl(created,
+                        [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+      return created;
+    }();
+    return method;
+  }
+
+  void UpdateReading() override { inner_->SetReading(IsReading()); }
+
+  size_t OnData(std::string_view input) override {
+    if (IsClosed()) return input.size();
+    ciphertext_input_ = input;
+    std::string plaintext;
+    char record[kRecordBytes];
+    int result;
+    while ((result = SSL_read(ssl_, record, sizeof record)) > 0) plaintext.append(record, result);
+    CheckResult(result);
+    ciphertext_input_ = {};
+    EncryptOutput();  // Output that waited for the handshake.
+    DeliverInput(plaintext);
+    return input.size();
+  }
+  void OnClose(const absl::Status& reason) override { MarkClosed(reason); }
+  void OnDrain() override { DeliverDrain(); }
+
+  void EncryptOutput() {
+    if (plaintext_output_.empty() || IsClosed() || !SSL_is_init_finished(ssl_)) return;
+    size_t written_bytes;
+    CheckResult(SSL_write_ex(ssl_, plaintext_output_.data(), plaintext_output_.size(), &written_bytes));
+    std::string().swap(plaintext_output_);
+  }
+
+  void CheckResult(int result) {
+    const int error = SSL_get_error(ssl_, result);
+    if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return;
+    MarkClosed(
+        absl::UnavailableError(error == SSL_ERROR_ZERO_RETURN ? "closed by the peer" : TakeOpenSslError()));
+  }
+
+  const std::unique_ptr<Stream> inner_;
+  SSL* const ssl_;
+  const std::string shared_key_;
+  std::string_view ciphertext_input_;
+  std::string plaintext_output_;
+};
+
+SSL_CTX* CreateContext(int min_version) {
+  SSL_CTX* const context = SSL_CTX_new(TLS_method());
+  TUSKER_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, min_version);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  return context;
+}
+
+SSL_CTX* CreateSharedKeyContext() {
+  SSL_CTX* const context = CreateContext(TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  // No certificate is trusted, so a server that offers one instead of the key fails verification.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_session_id_context(context, reinterpret_cast<const unsigned char*>(kKeyIdentity.data()),
+                                 kKeyIdentity.size());
+  SSL_CTX_set_psk_use_session_callback(context, [](SSL* ssl, const EVP_MD*, const unsigned char** identity,
+                                                   size_t* length, SSL_SESSION** session) {
+    *identity = reinterpret_cast<const unsigned char*>(kKeyIdentity.data());
+    *length = kKeyIdentity.size();
+    *session = TlsStream::CreateSharedKeySession(ssl);
+    return 1;
+  });
+  SSL_CTX_set_psk_find_session_callback(context,
+                                        [](SSL* ssl, const unsigned char*, size_t, SSL_SESSION** session) {
+                                          *session = TlsStream::CreateSharedKeySession(ssl);
+                                          return 1;
+                                        });
+  return context;
+}
+
+absl::Status WritePemFile(const std::string& path, const std::function<int(BIO*)>& write) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> bio(BIO_new(BIO_s_mem()), BIO_free);
+  if (write(bio.get()) == 0) return absl::InternalError(TakeOpenSslError());
+  char* text;
+  const size_t length = BIO_get_mem_data(bio.get(), &text);
+  return ReplaceFile(GetSystemDisk(), path, {text, length});
+}
+
+}  // namespace
+
+absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certificate_path,
+                                                    const std::string& key_path) {
+  TlsCertificate certificate;
+  certificate.context_.reset(CreateContext(TLS1_2_VERSION), SSL_CTX_free);
+  if (SSL_CTX_use_certificate_chain_file(certificate.context_.get(), certificate_path.c_str()) != 1) {
+    return absl::InvalidArgumentError("load certificate " + certificate_path + ": " + TakeOpenSslError());
+  }
+  if (SSL_CTX_use_PrivateKey_file(certificate.context_.get(), key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(certificate.context_.get()) != 1) {
+    return absl::InvalidArgumentError("load key " + key_path + ": " + TakeOpenSslError());
+  }
+  return certificate;
+}
+
+std::unique_ptr<Stream> TlsCertificate::Accept(EventLoop& loop, std::unique_ptr<Stream> stream) const {
+  return std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), true, "");
+}
+
+absl::Status CreateSelfSignedCertificate(const std::string& host_name, const std::string& certificate_path,
+                                         const std::string& key_path) {
+  constexpr long kValiditySeconds = 10L * 365 * 24 * 3600;
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_NAME* const name = X509_get_subject_name(certificate.get());
+  const bool is_signed =
+      key != nullptr && X509_set_version(certificate.get(), X509_VERSION_3) &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), GetSystemRandom().GenerateUint64()) &&
+      X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0) &&
+      X509_gmtime_adj(X509_getm_notAfter(certificate.get()), kValiditySeconds) &&
+      X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_UTF8,
+                                 reinterpret_cast<const unsigned char*>(host_name.c_str()), -1, -1, 0) &&
+      X509_set_issuer_name(certificate.get(), name) && X509_set_pubkey(certificate.get(), key.get()) &&
+      X509_sign(certificate.get(), key.get(), EVP_sha256());
+  if (!is_signed) return absl::InternalError("create a certificate: " + TakeOpenSslError());
+  TUSKER_RETURN_IF_ERROR(WritePemFile(key_path, [&](BIO* bio) {
+    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return WritePemFile(certificate_path, [&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
+}
+
+std::unique_ptr<Stream> StartSharedKeyTls(EventLoop& loop, std::unique_ptr<Stream> stream, std::string key,
+                                          bool is_server) {
+  static SSL_CTX* const context = CreateSharedKeyContext();
+  return std::make_unique<TlsStream>(loop, std::move(stream), context, is_server, std::move(key));
+}
+
+}  // namespace tusker::io
