@@ -1,0 +1,148 @@
+// The cache of a volume's pages. Pages are read optimistically, and changed through MiniTransaction.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "buffer/frame.h"
+#include "buffer/miss_ratio_curve.h"
+#include "common/units.h"
+#include "page/page.h"
+
+namespace tusker::io {
+class EventLoop;
+}
+namespace tusker::memory {
+class Accountant;
+}
+namespace tusker::volume {
+class Volume;
+}
+
+namespace tusker::buffer {
+
+// Pages at fixed ids, which are never allocated or freed. In a new volume they are all zeros.
+inline constexpr page::PageId kAllocatorPage = 1;
+inline constexpr page::PageId kHotPageListRootPage = 2;
+inline constexpr page::PageId kFirstTransactionPage = 8;  // From here on, for the transaction layer.
+inline constexpr page::PageId kTransactionPageCount = 120;
+inline constexpr page::PageId kFirstAllocatedPage = kFirstTransactionPage + kTransactionPageCount;
+
+struct BufferPoolOptions {
+  int64_t limit_bytes = 32 * kMiB;
+  // The address range to reserve. The limit can never be set higher.
+  int64_t max_limit_bytes = kGiB;
+  // The largest limit that is likely, which sizes the hash table and the estimator. A higher limit works,
+  // with longer hash chains. Zero means max_limit_bytes.
+  int64_t expected_limit_bytes = 0;
+  // The step in which memory is taken and released. Tests lower it; a pool needs about 64 frames to work.
+  size_t frames_per_chunk = 256;
+  // If set, chunks are faulted in on this loop before they are needed. It must outlive the pool.
+  io::EventLoop* background_loop = nullptr;
+};
+
+struct PoolStatistics {
+  int64_t limit_bytes = 0;
+  int64_t allocated_bytes = 0;  // Chunks that are in use.
+  int64_t resident_bytes = 0;   // Frames that hold a page.
+  int64_t scan_ring_bytes = 0;  // The part of those that only scans have used.
+  int64_t hit_count = 0;
+  int64_t miss_count = 0;       // Accesses that waited for storage.
+  int64_t scan_miss_count = 0;  // The part of those with AccessHint::kScan.
+  int64_t read_count = 0;       // Requests to storage, prefetches included.
+  int64_t eviction_count = 0;
+  int64_t moved_page_count = 0;
+  int64_t reads_in_flight = 0;
+};
+
+struct ShrinkResult {
+  enum class Status : uint8_t {
+    kDone,
+    kAwaitingQuorum,  // Too many pages are above the commit point.
+    kPagesLatched,    // Pages in the last chunks are being changed or loaded.
+  };
+
+  Status status = Status::kDone;
+  int64_t uncommitted_page_count = 0;  // An upper bound.
+};
+
+enum class ShrinkPolicy : uint8_t {
+  kByFrequency,
+  // Drops whatever the last chunks hold. It saves the copying and loses most of the hot set, so it is only
+  // the baseline of `tusker bench shrink` (journal/shrink.md).
+  kByAddress,
+};
+
+struct RankedPage {
+  page::PageId page_id;
+  uint8_t frequency;
+};
+
+struct PoolState;
+
+// Thread-safe. A call that reads a page may park, and throws 58000 if storage does not deliver the page
+// within commit_timeout. The volume and the accountant must outlive the pool. It may be destroyed with reads
+// in flight.
+class BufferPool {
+ public:
+  BufferPool(volume::Volume& volume, memory::Accountant& accountant, const BufferPoolOptions& options = {});
+  ~BufferPool();
+
+  volume::Volume& GetVolume() const;
+
+  // Waits until the page is cached and unlatched. The caller must not hold the page's latch.
+  OptimisticPage FindPage(page::PageId page_id, AccessHint hint = AccessHint::kNormal);
+
+  // Calls `read(const char* page)` until it has seen a consistent page. Earlier calls may see arbitrary
+  // bytes, so `read` must check offsets and lengths, and must not park, throw or have lasting effects.
+  template <typename Read>
+  void ReadPage(page::PageId page_id, Read&& read, AccessHint hint = AccessHint::kNormal) {
+    while (true) {
+      const OptimisticPage page = FindPage(page_id, hint);
+      const OptimisticReadScope scope;
+      read(page.data);
+      if (page.IsUnchanged()) return;
+    }
+  }
+  // Copies a consistent range of a page.
+  void ReadBytes(page::PageId page_id, size_t offset, std::span<char> destination,
+                 AccessHint hint = AccessHint::kNormal);
+
+  bool IsCached(page::PageId page_id) const;
+  // Starts loading the page, and never parks. Returns false if it declined because the pool is busy.
+  bool Prefetch(page::PageId page_id, AccessHint hint = AccessHint::kNormal);
+
+  // Parks until there is log space, and until few enough frames are above the commit point. Throws like
+  // Volume::WaitForLogSpace. Hold no latch. MiniTransaction calls it unless told otherwise.
+  void AdmitWrite();
+
+  // ---- For src/resizing ----
+
+  // A higher limit applies at once, and cancels a shrink in progress. After a lower one, call ShrinkToLimit.
+  void SetLimit(int64_t limit_bytes);
+  // Releases the chunks above the limit, as far as is safe now. Yields often, and may sleep briefly.
+  ShrinkResult ShrinkToLimit(ShrinkPolicy policy = ShrinkPolicy::kByFrequency);
+
+  PoolStatistics GetStatistics() const;
+  MissRatioCurve GetMissRatioCurve();
+  // The cached pages that normal accesses have reused, in no order. Yields.
+  std::vector<RankedPage> ListHotPages(size_t max_page_count);
+  // Loads the page as one that has `frequency` already, if there is room without evicting. Never parks.
+  // Returns false if there is none.
+  bool PrewarmPage(RankedPage page);
+
+  // `handler` runs on any thread after every few hundred evictions that misses caused, and must not park.
+  // Set it while the pool is not in use by other threads.
+  void SetEvictionHandler(std::function<void()> handler);
+
+  // For the other files of this directory.
+  PoolState& GetState() const { return *state_; }
+
+ private:
+  std::unique_ptr<PoolState> state_;
+};
+
+}  // namespace tusker::buffer

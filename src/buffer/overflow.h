@@ -1,0 +1,50 @@
+// Immutable byte strings of any size up to 4 GiB, in pages of their own.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "buffer/mini_transaction.h"
+
+namespace tusker::buffer {
+
+// Stored as its 12 bytes. Whoever stores it (a tree entry, an undo record) owns the pages.
+struct OverflowReference {
+  bool IsEmpty() const { return first_page == page::kNoPage; }
+  bool operator==(const OverflowReference&) const = default;
+
+  page::PageId first_page = page::kNoPage;
+  page::PageId last_directory_page = page::kNoPage;
+  uint32_t byte_count = 0;
+};
+
+// A value that is written but has no owner yet. Its pages are reclaimed by a later write if it never gets
+// one, also after a crash.
+class PendingOverflow {
+ public:
+  // Writes `bytes` (not empty) in as many mini-transactions as it takes. May park and throw. Hold no latch.
+  PendingOverflow(BufferPool& pool, std::string_view bytes);
+  PendingOverflow(const PendingOverflow&) = delete;
+  PendingOverflow& operator=(const PendingOverflow&) = delete;
+  ~PendingOverflow();
+
+  // Call it once, in the mini-transaction that stores the result. Latches the allocator.
+  OverflowReference Attach(MiniTransaction& mini_transaction);
+
+ private:
+  void WritePages(std::string_view bytes);
+
+  BufferPool& pool_;
+  size_t slot_;
+  OverflowReference reference_;
+};
+
+// Copies the first `destination.size()` bytes, at most reference.byte_count. Takes no latch: the caller makes
+// sure that the value is not freed meanwhile, or else checks afterwards that it was not and discards the
+// result. A freed value yields arbitrary bytes.
+void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination);
+
+// Frees all of the value's pages by changing two. Latches the allocator.
+void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& reference);
+
+}  // namespace tusker::buffer

@@ -1,0 +1,51 @@
+#include "memory/mapped_region.h"
+
+#include <sys/mman.h>
+
+#include <cstdint>
+#include <new>
+
+#include "common/check.h"
+
+namespace tusker::memory {
+namespace {
+
+constexpr size_t kSystemPageBytes = 4096;
+
+size_t RoundUp(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
+
+}  // namespace
+
+MappedRegion::MappedRegion(size_t size_bytes, size_t alignment_bytes)
+    : size_bytes_(size_bytes),
+      mapping_bytes_(size_bytes + alignment_bytes),
+      mapping_(mmap(nullptr, mapping_bytes_, PROT_READ | PROT_WRITE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)),
+      data_(static_cast<char*>(mapping_)) {
+  if (mapping_ == MAP_FAILED) throw std::bad_alloc();
+  if (alignment_bytes != 0) {
+    const auto address = reinterpret_cast<uintptr_t>(data_);
+    data_ += RoundUp(address, alignment_bytes) - address;
+  }
+  // Huge page advice fails only on kernels without huge pages, where it is not needed.
+  madvise(mapping_, mapping_bytes_, MADV_NOHUGEPAGE);
+}
+
+MappedRegion::~MappedRegion() { munmap(mapping_, mapping_bytes_); }
+
+void MappedRegion::Release(size_t offset, size_t byte_count) {
+  const size_t begin = RoundUp(offset, kSystemPageBytes);
+  const size_t end = (offset + byte_count) / kSystemPageBytes * kSystemPageBytes;
+  if (begin < end) TUSKER_CHECK(madvise(data_ + begin, end - begin, MADV_DONTNEED) == 0);
+}
+
+void MappedRegion::Populate(size_t offset, size_t byte_count) {
+  // Before Linux 5.14 this fails, and the first write faults instead.
+  madvise(data_ + offset, byte_count, MADV_POPULATE_WRITE);
+}
+
+void MappedRegion::EnableHugePages(size_t offset) {
+  if (offset < size_bytes_) madvise(data_ + offset, size_bytes_ - offset, MADV_HUGEPAGE);
+}
+
+}  // namespace tusker::memory
