@@ -1,1 +1,1 @@
-tusker_library(storage_protocol DEPENDS rpc)
+tusker_library(storage_protocol DEPENDS common page)

@@ -9,12 +9,11 @@
 #include <functional>
 #include <string_view>
 
-#include "page/page.h"
+#include "page/redo.h"
 
 namespace tusker::volume {
 
-// The largest redo of one mini-transaction.
-inline constexpr size_t kMaxRedoBytes = size_t{4} << 20;
+using page::kMaxRedoBytes;
 
 enum class QuorumState : uint8_t {
   kAvailable,
@@ -22,6 +21,9 @@ enum class QuorumState : uint8_t {
   kLost,     // Unreachable for longer. Writes are refused until it returns.
   kFenced,   // Another writer has opened the volume. Final.
 };
+
+// Throws 58000 for kLost and 57P02 for kFenced.
+void ThrowIfUnwritable(QuorumState state);
 
 // Callbacks run on any thread, must not park, and must not add or remove a listener.
 class VolumeListener {

@@ -1,0 +1,1 @@
+tusker_library(volume DEPENDS storage_protocol memory)
