@@ -27,4 +27,8 @@ ast::Expression* ParseExpression(std::string_view text, memory::Arena& arena);
 ast::Query* ParseQuery(std::string_view text, memory::Arena& arena);
 ast::TypeName ParseTypeName(std::string_view text, memory::Arena& arena);
 
+// What ParseStatements reserves for the grammar's temporary memory, and, for tests, what the grammar uses.
+int64_t EstimateGrammarBytes(std::string_view text);
+int64_t MeasureGrammarBytes(std::string_view text);
+
 }  // namespace tusker::sql
