@@ -1,1 +1,1 @@
-tusker_library(sql_functions DEPENDS sql_types re2 utf8proc)
+tusker_library(sql_functions DEPENDS sql_types re2)

@@ -1,4 +1,4 @@
-// The text and binary formats of the PostgreSQL protocol. No function here takes or returns NULL.
+// The text and binary formats of the PostgreSQL protocol. Values are not NULL unless stated.
 #pragma once
 
 #include <string>
@@ -19,6 +19,8 @@ Value ParseBinary(Type type, std::string_view bytes, TypeContext& context, memor
 // Both append to `output`.
 void FormatText(Oid type, Value value, TypeContext& context, std::string& output);
 void FormatBinary(Oid type, Value value, TypeContext& context, std::string& output);
+// The same after a 32-bit length, which is -1 if `value` is NULL.
+void AppendBinaryWithLength(Oid type, Value value, TypeContext& context, std::string& output);
 
 // Whether ParseText depends only on its text, and not on the time zone, the time or the catalog. If not, a
 // cached plan must parse the literal on each execution.

@@ -84,6 +84,9 @@ inline constexpr Oid kFirstUser = 16384;
 
 }  // namespace oid
 
+// Added to the length or precision in the typmod of varchar, char and numeric.
+inline constexpr int32_t kTypmodOffset = 4;
+
 struct Type {
   Oid oid = oid::kInvalid;
   int32_t typmod = -1;  // In PostgreSQL's encoding. An array type carries the modifier of its elements.

@@ -1,0 +1,58 @@
+#include "sql/types/compare.h"
+
+#include <cmath>
+#include <string>
+
+#include "sql/types/datetime.h"
+#include "sql/types/key.h"
+#include "sql/types/numeric.h"
+#include "sql/types/text.h"
+
+namespace tusker::sql {
+namespace {
+
+std::string EncodeKey(Representation representation, Value value) {
+  std::string key;
+  AppendKey(representation, value, {}, key);
+  return key;
+}
+
+}  // namespace
+
+int CompareNonIntegerValues(Representation representation, Value left, Value right) {
+  switch (representation) {
+    case Representation::kFloat: {
+      const double first = left.GetFloat();
+      const double second = right.GetFloat();
+      if (std::isnan(first) || std::isnan(second)) return std::isnan(first) - std::isnan(second);
+      return (first > second) - (first < second);
+    }
+    case Representation::kNumeric:
+      return CompareNumerics(left, right);
+    case Representation::kText:
+    case Representation::kBytes:
+      return left.GetBytes().compare(right.GetBytes());
+    case Representation::kPaddedText:
+      return TrimPadding(left.GetBytes()).compare(TrimPadding(right.GetBytes()));
+    case Representation::kInterval: {
+      const Int128 difference = GetIntervalSpanUs(GetInterval(left)) - GetIntervalSpanUs(GetInterval(right));
+      return (difference > 0) - (difference < 0);
+    }
+    default:
+      return EncodeKey(representation, left).compare(EncodeKey(representation, right));
+  }
+}
+
+uint64_t HashNonIntegerValue(Representation representation, Value value) {
+  switch (representation) {
+    case Representation::kText:
+    case Representation::kBytes:
+      return HashBytes(value.GetBytes());
+    case Representation::kPaddedText:
+      return HashBytes(TrimPadding(value.GetBytes()));
+    default:
+      return HashBytes(EncodeKey(representation, value));
+  }
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,217 @@
+// Reads intervals: "1 day 2 hours ago", "1-2 3 4:05:06" and ISO 8601's "P1Y2M3DT4H5M6S".
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "common/error.h"
+#include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
+#include "sql/types/text.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxInputBytes = 256;
+
+class IntervalParser {
+ public:
+  IntervalParser(std::string_view text, int32_t typmod)
+      : text_(text), rest_(TrimSpace(text)), field_mask_(typmod < 0 ? kIntervalAllFields : typmod >> 16) {}
+
+  Interval Parse() {
+    if (text_.size() > kMaxInputBytes) FailSyntax();
+    if (Consume('P')) {
+      ParseIsoDuration();
+    } else {
+      ParseFields();
+    }
+    if (seen_units_ == 0) FailSyntax();
+    const Interval interval = CheckInterval(time_us_, days_, months_);
+    return is_ago_ ? NegateInterval(interval) : interval;
+  }
+
+ private:
+  // Both parts have the quantity's sign.
+  struct Quantity {
+    int64_t whole = 0;
+    double fraction = 0;
+    int sign = 1;
+  };
+
+  [[noreturn]] void FailSyntax() const {
+    ThrowError(sqlstate::kInvalidDatetimeFormat, "invalid input syntax for type interval: \"{}\"", text_);
+  }
+  [[noreturn]] void FailRange() const {
+    ThrowError(sqlstate::kIntervalFieldOverflow, "interval field value out of range: \"{}\"", text_);
+  }
+
+  char Peek() const { return rest_.empty() ? '\0' : rest_[0]; }
+
+  bool Consume(char expected) {
+    if (Peek() != expected) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
+
+  std::string_view ReadWhile(bool (*predicate)(char)) {
+    const std::string_view run = rest_.substr(0, std::find_if_not(rest_.begin(), rest_.end(), predicate) - rest_.begin());
+    rest_.remove_prefix(run.size());
+    return run;
+  }
+
+  Quantity ReadUnsigned(int sign) {
+    Quantity quantity{.sign = sign};
+    const std::string_view digits = ReadWhile(IsDigit);
+    if (digits.empty() && Peek() != '.') FailSyntax();
+    if (std::from_chars(digits.begin(), digits.end(), quantity.whole).ec == std::errc::result_out_of_range) FailRange();
+    if (const char* point = rest_.data(); Consume('.')) std::from_chars(point, ReadWhile(IsDigit).end(), quantity.fraction);
+    quantity.whole *= sign;
+    quantity.fraction *= sign;
+    return quantity;
+  }
+
+  Quantity ReadSigned() {
+    const bool is_negative = Consume('-');
+    if (is_negative || Consume('+')) ReadWhile(IsSpace);
+    return ReadUnsigned(is_negative ? -1 : 1);
+  }
+
+  void AddTime(int64_t whole, double fraction, int64_t unit_us) {
+    const double fraction_us = fraction * static_cast<double>(unit_us);
+    const double remainder = fraction_us - std::trunc(fraction_us);
+    time_us_ += Int128{whole} * unit_us + static_cast<int64_t>(fraction_us) + (remainder > 0.5) - (remainder < -0.5);
+    if (time_us_ != static_cast<int64_t>(time_us_)) FailRange();
+  }
+
+  void AddDays(int64_t whole, double fraction, int unit_days) {
+    fraction *= unit_days;
+    days_ += whole * unit_days + static_cast<int64_t>(fraction);
+    if (days_ != static_cast<int32_t>(days_)) FailRange();
+    AddTime(0, fraction - std::trunc(fraction), kUsPerDay);
+  }
+
+  void AddYears(Quantity quantity, int unit_years) {
+    if (std::abs(quantity.whole * unit_years) > INT32_MAX) FailRange();
+    months_ += quantity.whole * unit_years * 12 + std::lrint(quantity.fraction * unit_years * 12);
+  }
+
+  void Add(Quantity quantity, TimeUnit unit) {
+    const uint32_t bit = 1U << static_cast<int>(unit);
+    if ((seen_units_ & bit) != 0) FailSyntax();
+    seen_units_ |= bit;
+    if (unit >= TimeUnit::kDay && quantity.whole != static_cast<int32_t>(quantity.whole)) FailRange();
+    constexpr int64_t kUnitUs[] = {1, 1000, kUsPerSecond, kUsPerMinute, kUsPerHour};
+    constexpr int kUnitYears[] = {1, 10, 100, 1000};
+    if (unit <= TimeUnit::kHour) {
+      AddTime(quantity.whole, quantity.fraction, kUnitUs[static_cast<int>(unit)]);
+    } else if (unit <= TimeUnit::kWeek) {
+      AddDays(quantity.whole, quantity.fraction, unit == TimeUnit::kWeek ? 7 : 1);
+    } else if (unit == TimeUnit::kMonth) {
+      months_ += quantity.whole;
+      AddDays(0, quantity.fraction, kDaysPerMonth);
+    } else if (unit >= TimeUnit::kYear && unit <= TimeUnit::kMillennium) {
+      AddYears(quantity, kUnitYears[static_cast<int>(unit) - static_cast<int>(TimeUnit::kYear)]);
+    } else {
+      FailSyntax();
+    }
+  }
+
+  // The rest of hh:mm, hh:mm:ss.f or mm:ss.f, after the first colon.
+  void ParseClock(Quantity hours) {
+    Quantity minutes = ReadUnsigned(hours.sign);
+    Quantity seconds;
+    if (Consume(':')) {
+      seconds = ReadUnsigned(hours.sign);
+    } else if (minutes.fraction != 0 || field_mask_ == (kIntervalMinute | kIntervalSecond)) {
+      seconds = std::exchange(minutes, std::exchange(hours, {}));
+    }
+    if (hours.fraction != 0 || minutes.fraction != 0) FailSyntax();
+    if (std::abs(minutes.whole) > 59 || std::abs(seconds.whole) > 60) FailRange();
+    Add(hours, TimeUnit::kHour);
+    Add(minutes, TimeUnit::kMinute);
+    Add(seconds, TimeUnit::kSecond);
+  }
+
+  TimeUnit GetDefaultUnit() const {
+    if ((field_mask_ & kIntervalSecond) != 0) return TimeUnit::kSecond;
+    if ((field_mask_ & kIntervalMinute) != 0) return TimeUnit::kMinute;
+    if ((field_mask_ & kIntervalHour) != 0) return TimeUnit::kHour;
+    if ((field_mask_ & kIntervalDay) != 0) return TimeUnit::kDay;
+    return (field_mask_ & kIntervalMonth) != 0 ? TimeUnit::kMonth : TimeUnit::kYear;
+  }
+
+  void ParseFields() {
+    // A number without a unit counts days if hours follow it, and has the default unit if it is last.
+    std::optional<Quantity> pending;
+    while (ReadWhile([](char byte) { return IsSpace(byte) || byte == ',' || byte == '@'; }), !rest_.empty()) {
+      if (IsLetter(Peek())) {
+        if (!EqualsIgnoringCase(ReadWhile(IsLetter), "ago") || pending) FailSyntax();
+        is_ago_ = true;
+        continue;
+      }
+      const Quantity quantity = ReadSigned();
+      const std::optional<Quantity> days = std::exchange(pending, std::nullopt);
+      if (days) Add(*days, TimeUnit::kDay);
+      if (Consume(':')) {
+        ParseClock(quantity);
+        continue;
+      }
+      if (!days && quantity.fraction == 0 && Consume('-')) {
+        const Quantity months = ReadUnsigned(quantity.sign);
+        if (std::abs(months.whole) > 11) FailRange();
+        Add(quantity, TimeUnit::kYear);
+        Add(months, TimeUnit::kMonth);
+        continue;
+      }
+      ReadWhile(IsSpace);
+      std::optional<TimeUnit> unit = GetDefaultUnit();
+      if (IsLetter(Peek())) {
+        unit = FindTimeUnit(ToLowerCase(ReadWhile(IsLetter)));
+      } else if (!rest_.empty() && !days) {
+        pending = quantity;
+        continue;
+      }
+      if (!unit || (days && unit != TimeUnit::kHour)) FailSyntax();
+      Add(quantity, *unit);
+    }
+    if (pending) Add(*pending, GetDefaultUnit());
+  }
+
+  void ParseIsoDuration() {
+    constexpr TimeUnit kDateUnits[] = {TimeUnit::kYear, TimeUnit::kMonth, TimeUnit::kDay, TimeUnit::kWeek};
+    constexpr TimeUnit kTimeUnits[] = {TimeUnit::kHour, TimeUnit::kMinute, TimeUnit::kSecond};
+    bool is_time = false;
+    while (!rest_.empty()) {
+      if (Consume('T')) {
+        is_time = true;
+        continue;
+      }
+      const TimeUnit* units = is_time ? kTimeUnits : kDateUnits;
+      const Quantity quantity = ReadSigned();
+      if (const size_t index = std::string_view(is_time ? "HMS" : "YMDW").find(Peek()); index != std::string_view::npos) {
+        rest_.remove_prefix(1);
+        Add(quantity, units[index]);
+        continue;
+      }
+      // The alternative format, P0001-02-03T04:05:06.
+      Add(quantity, units[0]);
+      for (int index = 1; index < 3 && Consume(is_time ? ':' : '-'); ++index) Add(ReadSigned(), units[index]);
+      if (!rest_.empty() && Peek() != 'T') FailSyntax();
+    }
+  }
+
+  const std::string_view text_;
+  std::string_view rest_;
+  const int field_mask_;
+  uint32_t seen_units_ = 0;
+  bool is_ago_ = false;
+  Int128 time_us_ = 0;
+  int64_t days_ = 0;
+  int64_t months_ = 0;
+};
+
+}  // namespace
+
+Interval ParseInterval(std::string_view text, int32_t typmod) { return IntervalParser(text, typmod).Parse(); }
+
+}  // namespace tusker::sql

@@ -1,0 +1,250 @@
+#include "sql/types/type.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/error.h"
+#include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
+#include "sql/types/text.h"
+#include "sql/types/type_context.h"
+
+namespace tusker::sql {
+namespace {
+
+using enum Representation;
+
+struct BaseType {
+  Oid oid;
+  std::string_view array_name;  // The type's own name follows the underscore.
+  std::string_view sql_name;
+  Representation representation;
+  char category;
+  int16_t length;
+  Oid array;
+  bool is_preferred = false;
+  Oid element = oid::kInvalid;
+};
+
+constexpr BaseType kBaseTypes[] = {
+    {oid::kBool, "_bool", "boolean", kInteger, 'B', 1, 1000, true},
+    {oid::kBytea, "_bytea", "bytea", kBytes, 'U', -1, 1001},
+    {oid::kChar, "_char", "\"char\"", kInteger, 'Z', 1, 1002},
+    {oid::kName, "_name", "name", kText, 'S', 64, 1003},
+    {oid::kInt8, "_int8", "bigint", kInteger, 'N', 8, 1016},
+    {oid::kInt2, "_int2", "smallint", kInteger, 'N', 2, 1005},
+    {oid::kInt2Vector, "_int2vector", "int2vector", kArray, 'A', -1, 1006, false, oid::kInt2},
+    {oid::kInt4, "_int4", "integer", kInteger, 'N', 4, 1007},
+    {oid::kRegproc, "_regproc", "regproc", kInteger, 'N', 4, 1008},
+    {oid::kText, "_text", "text", kText, 'S', -1, 1009, true},
+    {oid::kOid, "_oid", "oid", kInteger, 'N', 4, 1028, true},
+    {oid::kXid, "_xid", "xid", kInteger, 'U', 4, 1011},
+    {oid::kCid, "_cid", "cid", kInteger, 'U', 4, 1012},
+    {oid::kOidVector, "_oidvector", "oidvector", kArray, 'A', -1, 1013, false, oid::kOid},
+    {oid::kJson, "_json", "json", kText, 'U', -1, 199},
+    {oid::kPgNodeTree, "_pg_node_tree", "pg_node_tree", kText, 'Z', -1, 0},
+    {oid::kFloat4, "_float4", "real", kFloat, 'N', 4, 1021},
+    {oid::kFloat8, "_float8", "double precision", kFloat, 'N', 8, 1022, true},
+    {oid::kUnknown, "_unknown", "unknown", kText, 'X', -2, 0},
+    {oid::kInet, "_inet", "inet", kBytes, 'I', -1, 1041, true},
+    {oid::kAclitem, "_aclitem", "aclitem", kText, 'U', 12, 1034},
+    {oid::kBpchar, "_bpchar", "character", kPaddedText, 'S', -1, 1014},
+    {oid::kVarchar, "_varchar", "character varying", kText, 'S', -1, 1015},
+    {oid::kDate, "_date", "date", kInteger, 'D', 4, 1182},
+    {oid::kTime, "_time", "time without time zone", kInteger, 'D', 8, 1183},
+    {oid::kTimestamp, "_timestamp", "timestamp without time zone", kInteger, 'D', 8, 1115},
+    {oid::kTimestamptz, "_timestamptz", "timestamp with time zone", kInteger, 'D', 8, 1185, true},
+    {oid::kInterval, "_interval", "interval", kInterval, 'T', 16, 1187, true},
+    {oid::kTimetz, "_timetz", "time with time zone", kInteger, 'D', 12, 1270},
+    {oid::kNumeric, "_numeric", "numeric", kNumeric, 'N', -1, 1231},
+    {oid::kRegprocedure, "_regprocedure", "regprocedure", kInteger, 'N', 4, 2207},
+    {oid::kRegoper, "_regoper", "regoper", kInteger, 'N', 4, 2208},
+    {oid::kRegoperator, "_regoperator", "regoperator", kInteger, 'N', 4, 2209},
+    {oid::kRegclass, "_regclass", "regclass", kInteger, 'N', 4, 2210},
+    {oid::kRegtype, "_regtype", "regtype", kInteger, 'N', 4, 2211},
+    {oid::kRecord, "_record", "record", kRecord, 'P', -1, 2287},
+    {oid::kAny, "_any", "\"any\"", kText, 'P', 4, 0},
+    {oid::kAnyArray, "_anyarray", "anyarray", kArray, 'P', -1, 0},
+    {oid::kVoid, "_void", "void", kText, 'P', 4, 0},
+    {oid::kAnyElement, "_anyelement", "anyelement", kText, 'P', 4, 0},
+    {oid::kAnyNonArray, "_anynonarray", "anynonarray", kText, 'P', 4, 0},
+    {oid::kUuid, "_uuid", "uuid", kBytes, 'U', 16, 2951},
+    {oid::kAnyEnum, "_anyenum", "anyenum", kInteger, 'P', 4, 0},
+    {oid::kJsonb, "_jsonb", "jsonb", kJsonb, 'U', -1, 3807},
+    {oid::kRegnamespace, "_regnamespace", "regnamespace", kInteger, 'N', 4, 4090},
+    {oid::kRegrole, "_regrole", "regrole", kInteger, 'N', 4, 4097},
+    {oid::kXid8, "_xid8", "xid8", kInteger, 'U', 8, 271},
+    {oid::kAnyCompatible, "_anycompatible", "anycompatible", kText, 'P', 4, 0},
+    {oid::kAnyCompatibleArray, "_anycompatiblearray", "anycompatiblearray", kArray, 'P', -1, 0},
+};
+
+constexpr size_t kTypeCount =
+    std::size(kBaseTypes) + std::count_if(std::begin(kBaseTypes), std::end(kBaseTypes),
+                                          [](const BaseType& base) { return base.array != oid::kInvalid; });
+
+constexpr auto kTypes = [] {
+  std::array<TypeInfo, kTypeCount> types{};
+  size_t count = 0;
+  for (const BaseType& base : kBaseTypes) {
+    types[count++] = {base.oid,          base.array_name.substr(1), base.sql_name, base.representation, base.category,
+                      base.is_preferred, base.length, base.element, base.array};
+    if (base.array == oid::kInvalid) continue;
+    types[count++] = {base.array, base.array_name, base.array_name, kArray, base.oid == oid::kRecord ? 'P' : 'A',
+                      false, -1, base.oid, oid::kInvalid};
+  }
+  return types;
+}();
+
+// For each OID, one more than its index in kTypes, or 0.
+constexpr auto kTypeIndexes = [] {
+  std::array<uint8_t, oid::kAnyCompatibleArray + 1> indexes{};
+  for (size_t index = 0; index < kTypes.size(); ++index) indexes[kTypes[index].oid] = index + 1;
+  return indexes;
+}();
+
+const TypeInfo& GetTraits(Oid type) {
+  static constexpr TypeInfo kEnum{0, "", "", kInteger, 'E', false, 4, 0, 0};
+  static constexpr TypeInfo kEnumArray{0, "", "", kArray, 'A', false, -1, 0, 0};
+  if (type >= oid::kFirstUser) return IsEnumType(type) ? kEnum : kEnumArray;
+  const TypeInfo* info = FindBuiltinType(type);
+  if (info == nullptr) ThrowError(sqlstate::kUndefinedObject, "type with OID {} does not exist", type);
+  return *info;
+}
+
+std::string FormatIntervalFields(int mask) {
+  if (mask == kIntervalAllFields) return "";
+  constexpr std::pair<int, const char*> kFields[] = {{kIntervalYear, "year"},     {kIntervalMonth, "month"},
+                                                     {kIntervalDay, "day"},       {kIntervalHour, "hour"},
+                                                     {kIntervalMinute, "minute"}, {kIntervalSecond, "second"}};
+  std::string first;
+  std::string last;
+  for (const auto& [bit, name] : kFields) {
+    if ((mask & bit) != 0) (first.empty() ? first : last) = name;
+  }
+  return " " + first + (last.empty() ? "" : " to " + last);
+}
+
+int32_t ClampPrecision(int32_t precision) {
+  if (precision < 0) ThrowError(sqlstate::kInvalidParameterValue, "precision {} must not be negative", precision);
+  return std::min(precision, 6);
+}
+
+}  // namespace
+
+std::span<const TypeInfo> GetBuiltinTypes() { return kTypes; }
+
+const TypeInfo* FindBuiltinType(std::string_view name) {
+  for (const TypeInfo& info : kTypes) {
+    if (info.name == name) return &info;
+  }
+  return nullptr;
+}
+
+const TypeInfo* FindBuiltinType(Oid type) {
+  return type < kTypeIndexes.size() && kTypeIndexes[type] != 0 ? &kTypes[kTypeIndexes[type] - 1] : nullptr;
+}
+
+bool IsUnsupportedTypeName(std::string_view name) {
+  return ContainsWord(
+      "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon pg_lsn pg_snapshot tid "
+      "tsquery tsvector txid_snapshot xml jsonpath int4range int8range numrange tsrange tstzrange daterange "
+      "int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange regconfig "
+      "regdictionary regcollation refcursor cstring trigger",
+      name);
+}
+
+Representation GetRepresentation(Oid type) { return GetTraits(type).representation; }
+char GetTypeCategory(Oid type) { return GetTraits(type).category; }
+bool IsPreferredType(Oid type) { return GetTraits(type).is_preferred; }
+int16_t GetTypeLength(Oid type) { return GetTraits(type).length; }
+
+Oid GetElementType(Oid type) {
+  if (type >= oid::kFirstUser) return IsEnumType(type) ? oid::kInvalid : type - 1;
+  const TypeInfo* info = FindBuiltinType(type);
+  return info == nullptr ? oid::kInvalid : info->element;
+}
+
+Oid GetArrayType(Oid type) { return IsEnumType(type) ? type + 1 : GetTraits(type).array; }
+
+bool IsCollatable(Oid type) {
+  return type == oid::kPgNodeTree || GetTypeCategory(IsArrayType(type) ? GetElementType(type) : type) == 'S';
+}
+
+bool IsComparable(Oid type) { return type != oid::kJson && type != oid::kVoid && GetElementType(type) != oid::kJson; }
+
+int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
+  if (modifiers.empty()) return -1;
+  if (IsArrayType(type)) type = GetElementType(type);
+  const size_t allowed_count = type == oid::kNumeric || type == oid::kInterval ? 2 : 1;
+  if (modifiers.size() > allowed_count) ThrowError(sqlstate::kInvalidParameterValue, "invalid type modifier");
+  const int32_t first = modifiers[0];
+  switch (type) {
+    case oid::kBpchar:
+    case oid::kVarchar: {
+      constexpr int32_t kMaxLength = 10'485'760;
+      const char* name = type == oid::kBpchar ? "char" : "varchar";
+      if (first < 1) ThrowError(sqlstate::kInvalidParameterValue, "length for type {} must be at least 1", name);
+      if (first > kMaxLength) {
+        ThrowError(sqlstate::kInvalidParameterValue, "length for type {} cannot exceed {}", name, kMaxLength);
+      }
+      return first + kTypmodOffset;
+    }
+    case oid::kNumeric: {
+      const int32_t scale = modifiers.size() > 1 ? modifiers[1] : 0;
+      if (first < 1 || first > 1000) {
+        ThrowError(sqlstate::kInvalidParameterValue, "NUMERIC precision {} must be between 1 and 1000", first);
+      }
+      if (scale < -1000 || scale > 1000) {
+        ThrowError(sqlstate::kInvalidParameterValue, "NUMERIC scale {} must be between -1000 and 1000", scale);
+      }
+      return ((first << 16) | (scale & 0x7ff)) + kTypmodOffset;
+    }
+    case oid::kTime:
+    case oid::kTimetz:
+    case oid::kTimestamp:
+    case oid::kTimestamptz:
+      return ClampPrecision(first);
+    case oid::kInterval:
+      if (first <= 0 || first > kIntervalAllFields) {
+        ThrowError(sqlstate::kInvalidParameterValue, "invalid INTERVAL type modifier");
+      }
+      if (modifiers.size() == 1 && first == kIntervalAllFields) return -1;
+      return (first << 16) | (modifiers.size() > 1 ? ClampPrecision(modifiers[1]) : kIntervalFullPrecision);
+    default:
+      ThrowError(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"", FormatTypeName(type));
+  }
+}
+
+std::string FormatTypeName(Type type, TypeContext* context) {
+  if (IsArrayType(type.oid) && type.oid != oid::kInt2Vector && type.oid != oid::kOidVector) {
+    return FormatTypeName({GetElementType(type.oid), type.typmod}, context) + "[]";
+  }
+  const TypeInfo* info = FindBuiltinType(type.oid);
+  if (info == nullptr) {
+    auto name = context == nullptr ? std::nullopt : context->FindObjectName(oid::kRegtype, type.oid);
+    return name ? *name : std::to_string(type.oid);
+  }
+  const std::string_view name = info->sql_name;
+  if (type.typmod < 0) return std::string(name);
+  switch (type.oid) {
+    case oid::kBpchar:
+    case oid::kVarchar:
+      return fmt::format("{}({})", name, type.typmod - kTypmodOffset);
+    case oid::kNumeric:
+      return fmt::format("numeric({},{})", GetTypmodPrecision(type.typmod), GetTypmodScale(type.typmod));
+    case oid::kTime:
+    case oid::kTimetz:
+    case oid::kTimestamp:
+    case oid::kTimestamptz:
+      return fmt::format("{}({}){}", name.substr(0, name.find(' ')), type.typmod, name.substr(name.find(' ')));
+    case oid::kInterval: {
+      const int precision = type.typmod & 0xffff;
+      return "interval" + FormatIntervalFields(type.typmod >> 16) +
+             (precision == kIntervalFullPrecision ? "" : fmt::format("({})", precision));
+    }
+    default:
+      return std::string(name);
+  }
+}
+
+}  // namespace tusker::sql
