@@ -1,0 +1,1 @@
+tusker_library(control DEPENDS rpc storage_protocol)

@@ -1,0 +1,95 @@
+// Messages that an agent exchanges with its computes (types 150-159) and with gateways.
+#pragma once
+
+#include "control/assignment.h"
+
+namespace tusker::control {
+
+struct Acknowledgement {
+  uint32_t unused = 0;
+  TUSKER_FIELDS(unused)
+};
+
+// Compute to agent, after connecting and whenever a field changes.
+struct ComputeReport {
+  static constexpr uint16_t kType = 150;
+
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  std::string address;      // Empty until the compute serves.
+  std::string waiting_for;  // Why it does not serve yet.
+  int held_units = 0;       // The grant that it keeps.
+  int requested_units = 0;  // At least held_units.
+  uint64_t request_sequence = 0;
+  TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence)
+};
+
+// Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.
+struct UnitGrant {
+  static constexpr uint16_t kType = 151;
+
+  uint64_t request_sequence = 0;
+  int units = 0;
+  std::string shortage;  // Why fewer units than requested were granted.
+  TUSKER_FIELDS(request_sequence, units, shortage)
+};
+
+// Agent to compute.
+struct AssignmentUpdate {
+  static constexpr uint16_t kType = 152;
+
+  Assignment assignment;
+  TUSKER_FIELDS(assignment)
+};
+
+// Agent to compute: the host is short, so shrink to the current demand without the usual hold.
+struct ShrinkRequest {
+  static constexpr uint16_t kType = 153;
+
+  uint32_t unused = 0;
+  TUSKER_FIELDS(unused)
+};
+
+struct ComputeDescription {
+  int pid = 0;
+  std::string waiting_for;  // Not empty if the compute does not serve.
+  ComputeStatus status;
+  std::vector<ResizeEvent> history;
+  TUSKER_FIELDS(pid, waiting_for, status, history)
+};
+
+// Controller to agent, and agent to compute.
+struct DescribeCompute {
+  static constexpr uint16_t kType = 154;
+  using Reply = ComputeDescription;
+
+  DatabaseId database_id = 0;
+  bool includes_history = false;
+  TUSKER_FIELDS(database_id, includes_history)
+};
+
+// Compute to agent, and agent to controller. Succeeds only if etcd has this generation now.
+struct ConfirmGeneration {
+  static constexpr uint16_t kType = 155;
+  using Reply = Acknowledgement;
+
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  TUSKER_FIELDS(database_id, generation)
+};
+
+struct ComputeLocation {
+  std::string address;
+  TUSKER_FIELDS(address)
+};
+
+// Gateway to agent. Fails, with the reason, while the compute does not serve.
+struct LocateCompute {
+  static constexpr uint16_t kType = 156;
+  using Reply = ComputeLocation;
+
+  DatabaseId database_id = 0;
+  TUSKER_FIELDS(database_id)
+};
+
+}  // namespace tusker::control

@@ -1,0 +1,101 @@
+// What the control plane tells a compute, and what the compute reports back.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/codec.h"
+#include "common/units.h"
+#include "storage_protocol/types.h"
+
+namespace tusker::control {
+
+// Also the id of the database's volume. Random, and never reused.
+using DatabaseId = uint64_t;
+
+// Raises the minimum size between two wall-clock times. The compute applies it by its own clock, early enough
+// to be grown and prewarmed at the start.
+struct Schedule {
+  uint64_t id = 0;
+  int64_t start_time_us = 0;
+  int64_t end_time_us = 0;
+  int units = 0;
+  std::string prewarm_sql;  // Read-only statements whose pages are to be cached.
+  TUSKER_FIELDS(id, start_time_us, end_time_us, units, prewarm_sql)
+
+  bool operator==(const Schedule&) const = default;
+};
+
+// One database on one host. Bounds, schedules and members can change while the compute runs.
+struct Assignment {
+  DatabaseId database_id = 0;
+  std::string database_name;
+  std::string owner_name;
+  uint64_t generation = 0;
+  std::vector<storage::Member> members;
+  int min_units = 1;
+  int max_units = 64;
+  std::vector<Schedule> schedules;
+  int64_t pool_bytes_per_unit = UnitScale().pool_bytes_per_unit;
+  int64_t commit_timeout_ns = 10 * kSecond;
+  int max_rollback_nodes = 2;
+  TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
+                pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes)
+
+  bool operator==(const Assignment&) const = default;
+};
+
+// The agent writes this file and runs `tusker-compute FILE`.
+struct ComputeConfig {
+  Assignment assignment;
+  int initial_units = 1;  // Already granted: the size before a restart.
+  std::string cluster_key;
+  std::string agent_address;
+  std::string listen_address;  // For gateway links. The port may be 0.
+  std::string zone;
+  std::string directory;  // Local and private to this database: the lock file and spill files.
+  TUSKER_FIELDS(assignment, initial_units, cluster_key, agent_address, listen_address, zone, directory)
+};
+
+absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path);
+
+// Takes the file lock in `directory` for the life of the process. Fails if another compute holds it.
+absl::Status LockAssignment(const std::string& directory);
+// The process that holds that lock, or 0.
+int FindAssignmentHolder(const std::string& directory);
+
+// The columns of tusker_status.
+struct ComputeStatus {
+  int units = 0;
+  int target_units = 0;
+  int min_units = 0;
+  int max_units = 0;
+  std::string resize_state;
+  std::string resize_reason;
+  int64_t buffer_pool_bytes = 0;
+  int64_t buffer_pool_limit_bytes = 0;
+  int64_t working_set_bytes = 0;
+  int64_t memory_used_bytes = 0;
+  int64_t memory_cap_bytes = 0;
+  int64_t session_count = 0;
+  int64_t page_hits = 0;
+  int64_t page_misses = 0;
+  double unit_seconds = 0;
+  TUSKER_FIELDS(units, target_units, min_units, max_units, resize_state, resize_reason, buffer_pool_bytes,
+                buffer_pool_limit_bytes, working_set_bytes, memory_used_bytes, memory_cap_bytes,
+                session_count, page_hits, page_misses, unit_seconds)
+};
+
+// A row of tusker_resize_history.
+struct ResizeEvent {
+  int64_t time_us = 0;
+  int old_units = 0;
+  int new_units = 0;
+  std::string reason;
+  TUSKER_FIELDS(time_us, old_units, new_units, reason)
+};
+
+}  // namespace tusker::control

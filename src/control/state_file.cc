@@ -1,0 +1,60 @@
+#include "control/state_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "common/checksum.h"
+#include "io/disk.h"
+
+namespace tusker::control {
+namespace {
+
+constexpr std::string_view kMagic = "TSKC";
+constexpr uint32_t kFormatVersion = 1;
+
+}  // namespace
+
+std::string SealRecord(std::string_view body) {
+  std::string record(kMagic);
+  Append<uint32_t>(record, kFormatVersion);
+  Append<uint32_t>(record, ComputeChecksum(body));
+  return record.append(body);
+}
+
+absl::StatusOr<std::string_view> UnsealRecord(std::string_view record) {
+  ByteReader reader(record);
+  if (reader.ReadBytes(kMagic.size()) != kMagic) return absl::DataLossError("not a Tusker state record");
+  if (const auto version = reader.Read<uint32_t>(); version != kFormatVersion) {
+    return absl::FailedPreconditionError("format version " + std::to_string(version) +
+                                         " is not known to this release of Tusker");
+  }
+  const auto checksum = reader.Read<uint32_t>();
+  if (checksum != ComputeChecksum(reader.GetRemaining())) return absl::DataLossError("the checksum is wrong");
+  return reader.GetRemaining();
+}
+
+absl::StatusOr<std::string> ReadStateFile(const std::string& path) {
+  return io::ReadFile(io::GetSystemDisk(), path);
+}
+
+absl::Status LockFile(const std::string& path) {
+  const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor < 0) return MakeErrnoStatus(errno, "open " + path);
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (fcntl(descriptor, F_SETLK, &lock) == 0) return absl::OkStatus();
+  close(descriptor);
+  return absl::AlreadyExistsError(path + " is locked by process " + std::to_string(FindLockHolder(path)));
+}
+
+int FindLockHolder(const std::string& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return 0;
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  const bool is_locked = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  close(descriptor);
+  return is_locked ? lock.l_pid : 0;
+}
+
+}  // namespace tusker::control

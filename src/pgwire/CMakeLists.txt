@@ -1,0 +1,1 @@
+tusker_library(pgwire DEPENDS rpc)

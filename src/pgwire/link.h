@@ -1,0 +1,95 @@
+// The link between a gateway and a compute: an rpc::Channel that carries many sessions.
+//
+// The gateway connects and sends LinkHello. After that both ends send only kLinkBatch messages, each a
+// sequence of records. A session stays on one link. When the link closes, its sessions end.
+//
+// The gateway does not parse what an authenticated client sends: kData is a byte stream, which may split a
+// message anywhere. Credit bounds the buffers in both directions. Sending n bytes of payload in kData or
+// kPartialData costs n credit, and the `credit_bytes` of any record adds to the other end's.
+//
+// - The gateway never sends more than its credit, which starts at kInitialInputCreditBytes. The compute
+// returns
+//   credit as it consumes input. It grants more for a message that is longer than that, and for COPY, once it
+//   has reserved the memory, and narrows the window again by returning less than it consumes.
+// - The compute produces output while its credit, which starts at kInitialOutputCreditBytes, is positive, and
+//   may overdraw it by one message. The gateway returns credit as the client reads, at the latest once half
+//   of the initial credit is due.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/codec.h"
+
+namespace tusker::pgwire {
+
+inline constexpr uint16_t kLinkBatch = 101;
+inline constexpr uint32_t kInitialInputCreditBytes = 1024;
+inline constexpr uint32_t kInitialOutputCreditBytes = 128 * 1024;
+
+// Positive as an int32, unique in the cluster, and shown to the client as its backend process id.
+using SessionId = uint32_t;
+
+// The compute closes the link if it serves another database.
+struct LinkHello {
+  static constexpr uint16_t kType = 100;
+
+  uint64_t database_id = 0;
+  TUSKER_FIELDS(database_id)
+};
+
+// The gateway has sent the client AuthenticationOk and BackendKeyData. The compute continues with
+// ParameterStatus and ReadyForQuery, or with a FATAL error and kClose.
+struct OpenSession {
+  std::string user_name;
+  // The startup packet's other parameters, `options` among them, without `user` and `database`.
+  std::vector<std::pair<std::string, std::string>> parameters;
+  bool is_encrypted = false;
+  TUSKER_FIELDS(user_name, parameters, is_encrypted)
+};
+
+enum class RecordKind : uint8_t {
+  kOpen,         // To the compute. The payload is an OpenSession.
+  kData,         // Protocol bytes. From the compute, they end at the end of a message.
+  kPartialData,  // From the compute: protocol bytes that end inside a message.
+  kCredit,       // No payload.
+  kCancel,       // To the compute: an authenticated CancelRequest.
+  kClose,        // The session has ended, after the data before it. Not answered; later records are ignored.
+};
+
+struct LinkRecord {
+  RecordKind kind = RecordKind::kData;
+  SessionId session_id = 0;
+  uint32_t credit_bytes = 0;
+  std::string_view payload;
+};
+
+inline constexpr size_t kRecordHeaderBytes = 13;
+
+inline void AppendRecord(std::string& batch, const LinkRecord& record) {
+  char header[kRecordHeaderBytes];
+  header[0] = static_cast<char>(record.kind);
+  Store<uint32_t>(header + 1, record.session_id);
+  Store<uint32_t>(header + 5, record.credit_bytes);
+  Store<uint32_t>(header + 9, record.payload.size());
+  batch.append(header, sizeof header).append(record.payload);
+}
+
+// Returns nothing at the end of the batch, or if it is malformed, which also invalidates `batch`.
+inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
+  if (batch.IsAtEnd()) return std::nullopt;
+  LinkRecord record;
+  record.kind = static_cast<RecordKind>(batch.Read<uint8_t>());
+  record.session_id = batch.Read<uint32_t>();
+  record.credit_bytes = batch.Read<uint32_t>();
+  record.payload = batch.ReadBytes(batch.Read<uint32_t>());
+  if (record.kind > RecordKind::kClose) batch.Invalidate();
+  if (!batch.IsValid()) return std::nullopt;
+  return record;
+}
+
+}  // namespace tusker::pgwire
