@@ -1,1 +1,1 @@
-tusker_library(sql_catalog DEPENDS sql_functions abseil)
+tusker_library(sql_catalog DEPENDS sql_functions transaction abseil TEST_DEPENDS transaction_testing)

@@ -18,14 +18,11 @@ class Engine;
 
 namespace tusker::sql {
 
-class SequenceManager;
-
 // The committed catalog of a database. Thread-safe. Statements use it through a CatalogTransaction.
 class Catalog {
  public:
   // Reads the stored catalog, so it may park. Both arguments outlive the catalog.
   Catalog(transaction::Engine& engine, memory::Accountant& accountant);
-  ~Catalog();
 
   // Call before the first session.
   void RegisterVirtualTable(VirtualTableDefinition definition) {
@@ -37,12 +34,8 @@ class Catalog {
   // Writes no cache line that another thread uses.
   std::shared_ptr<const CatalogSnapshot> GetSnapshot();
 
-  // Never returns an OID twice, also across restarts. May park.
-  Oid AllocateOid();
-
   transaction::Engine& GetEngine() { return engine_; }
   memory::Accountant& GetAccountant() { return accountant_; }
-  SequenceManager& GetSequences() { return *sequences_; }
 
  private:
   friend class CatalogTransaction;
@@ -50,11 +43,11 @@ class Catalog {
   static constexpr uint64_t kPublishing = 0;
 
   uint64_t CommitAndPublish(std::span<const CatalogChange> changes, absl::FunctionRef<uint64_t()> commit);
+  void Publish(std::shared_ptr<const CatalogSnapshot> snapshot);
 
   transaction::Engine& engine_;
   memory::Accountant& accountant_;
   VirtualTableRegistry virtual_tables_;
-  std::unique_ptr<SequenceManager> sequences_;
 
   std::atomic<uint64_t> version_{kPublishing};
   io::FiberMutex mutex_;

@@ -17,6 +17,11 @@ class Transaction;
 
 namespace tusker::sql {
 
+struct SequencePosition {
+  int64_t last_value = 0;
+  bool is_called = false;
+};
+
 // A transaction's view of the catalog: its own uncommitted changes over the latest committed version.
 // Construction allocates nothing. Destruction without Commit discards the changes. Not thread-safe.
 //
@@ -49,6 +54,15 @@ class CatalogTransaction {
   uint64_t Commit(absl::FunctionRef<uint64_t()> commit) {
     return changes_.empty() ? commit() : catalog_.CommitAndPublish(changes_, commit);
   }
+
+  // None of these is transactional, and none repeats a value after a crash.
+  Oid AllocateOid();  // Always even.
+  int64_t AllocateRowIdPrefix();
+  // `sequence` has kind kSequence. Throws 2200H at the end of a sequence that does not cycle.
+  int64_t AdvanceSequence(const Table& sequence);
+  // Throws 22003 if the value is out of bounds.
+  void SetSequencePosition(const Table& sequence, SequencePosition position);
+  SequencePosition GetSequencePosition(const Table& sequence);
 
   // For sql/ddl. The caller holds a lock that excludes other changes of the same object.
   void PutTable(Table table);

@@ -69,7 +69,7 @@ struct IndexKey {
 struct Index {
   Oid oid = 0;
   std::string name;
-  uint64_t tree_id = 0;  // The table's own tree if is_primary.
+  uint32_t tree_id = 0;  // The table's own tree if is_primary.
   std::vector<IndexKey> keys;
   std::vector<int> included_columns;
   std::string predicate;  // Empty unless the index is partial.
@@ -81,8 +81,9 @@ struct Index {
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
                 is_nulls_not_distinct, is_valid, comment)
 
-  // A transaction whose snapshot is below this LSN must not read through the index. Not stored.
-  uint64_t readable_lsn = 0;
+  // Not stored. See CanReadIndex in table_access.h.
+  uint64_t builder_transaction_id = 0;
+  bool is_ahead_of_builder = false;  // It holds rows that the builder's own snapshot does not see.
 };
 
 enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey };
@@ -104,9 +105,10 @@ struct Constraint {
   bool is_initially_deferred = false;
   bool is_validated = true;  // False: NOT VALID.
   std::string comment;
+  std::vector<int> on_delete_columns;  // ON DELETE SET NULL (columns). Empty: all.
   TUSKER_FIELDS(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
                 referenced_columns, on_update, on_delete, is_match_full, is_deferrable, is_initially_deferred,
-                is_validated, comment)
+                is_validated, comment, on_delete_columns)
 };
 
 struct SequenceOptions {
@@ -177,7 +179,7 @@ struct Table {
   Oid owner_oid = kOwnerRoleOid;
   // A column's index here is its index in stored rows and never changes. attnum is the index plus one.
   std::vector<Column> columns;
-  uint64_t tree_id = 0;        // kTable only. Keyed by the primary key, or by a hidden row id.
+  uint32_t tree_id = 0;        // kTable only. Keyed by the primary key, or by a hidden row id.
   std::vector<Index> indexes;  // The primary key's, if there is one, comes first.
   std::vector<Constraint> constraints;
   std::optional<SequenceOptions> sequence;
@@ -187,8 +189,8 @@ struct Table {
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
                 view, storage_options, comment)
 
-  // The commit that last replaced tree_id. An older snapshot must advance or fail. Not stored.
-  uint64_t readable_lsn = 0;
+  // The transaction that last replaced tree_id. Not stored. See RequireReadable in table_access.h.
+  uint64_t rewriter_transaction_id = 0;
   // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.
   VirtualRowProducer produce_rows;
   DerivedState write_program;

@@ -1,20 +1,18 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
-#include <string>
 #include <string_view>
-#include <vector>
 
 #include "sql/catalog/descriptors.h"
 #include "sql/types/value.h"
+#include "transaction/transaction.h"
 
 namespace tusker::sql {
 
-// The columns, in ascending order, whose old values TableWriter needs. Reading no others lets the snapshot
-// advance more often.
-std::vector<int> GetUpdateInputColumns(const Table& table, std::span<const int> assigned_columns);
-std::vector<int> GetDeleteInputColumns(const Table& table);
+class RowWriter;
 
 // Changes the rows of one table during one statement. It maintains the indexes, computes generated columns,
 // and enforces NOT NULL, CHECK, UNIQUE and foreign keys, locking the other tables that those involve.
@@ -30,33 +28,41 @@ class TableWriter {
   // Sets the generated columns of `row`, which stay valid until the next call.
   void Insert(std::span<Value> row);
 
+  // Like Insert, but collects rows and writes them in sorted batches, so a later call or Finish may report
+  // this row's duplicate key. GetFailedRowNumber then returns `row_number`. For bulk loads; do not mix it
+  // with the other changes.
+  void InsertBatched(std::span<Value> row, int64_t row_number);
+  std::optional<int64_t> GetFailedRowNumber() const;
+
   // For ON CONFLICT. Inserts the row and returns true, unless it conflicts in one of `arbiters` (unique
   // indexes of the table; empty means all of them). Then it changes nothing.
   bool InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters);
-  // After InsertUnlessConflicting returned false: locks the conflicting row, stores all of its columns in
-  // `row`, and returns its key. Both are valid until the next insert. Throws 21000 if this statement wrote
-  // that row.
-  std::string_view LockConflictingRow(std::span<Value> row);
+  // After InsertUnlessConflicting returned false: locks the conflicting row and returns it, valid until the
+  // next insert. Returns nothing if it has been deleted or no longer conflicts (READ COMMITTED): try the
+  // insert again. Throws 21000 if this statement wrote that row.
+  std::optional<transaction::Entry> LockConflictingRow();
 
-  // `old_row` holds GetUpdateInputColumns. `new_row` is a copy of it with `assigned_columns` (ascending)
-  // replaced. Both return false, changing nothing, if this statement has already changed the row.
-  bool Update(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
+  // `old_row` is what Transaction::LockRow returned, with at least kNoKeyUpdate. The writer takes kUpdate if
+  // a unique column really changes. Only `assigned_columns` of `new_row` need to be set. The writer sets the
+  // generated ones, and may set others to their old values.
+  void Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
               std::span<const int> assigned_columns);
-  // `old_row` holds GetDeleteInputColumns.
-  bool Delete(std::string_view key, std::span<const Value> old_row);
+  // `old_row` is what Transaction::LockRow returned, with kUpdate.
+  void Delete(std::string_view key, transaction::RowView old_row);
 
   // Runs referential actions and the foreign key checks that had to wait for the end of the statement. Call
   // it once, after every writer of the statement has written its last row.
   void Finish();
 
  private:
-  class Implementation;
-
-  Implementation* implementation_;
+  std::unique_ptr<RowWriter> writer_;
 };
 
 // Runs the checks of deferred constraints. Call it as a statement of its own before a commit, if
 // CatalogTransaction::attachment is not null.
 void CheckDeferredConstraints(ExecutionContext& context);
+
+// SET CONSTRAINTS. An empty `constraint_oids` means all.
+void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constraint_oids, bool is_deferred);
 
 }  // namespace tusker::sql

@@ -1,0 +1,204 @@
+#include "sql/catalog/catalog_snapshot.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "common/error.h"
+#include "sql/catalog/identifiers.h"
+#include "sql/catalog/virtual_table.h"
+
+namespace tusker::sql {
+namespace {
+
+uint64_t AllocateVersion() {
+  static std::atomic<uint64_t> last_version{0};
+  return last_version.fetch_add(1) + 1;
+}
+
+template <typename T>
+const T* FindIn(const CatalogSnapshot::OidMap<T>& objects, Oid oid) {
+  const auto entry = objects.find(oid);
+  return entry == objects.end() ? nullptr : entry->second.get();
+}
+
+template <typename T>
+void ApplyTo(CatalogSnapshot::OidMap<T>& objects, const CatalogChange& change) {
+  if (change.object == nullptr) {
+    objects.erase(change.oid);
+  } else {
+    objects[change.oid] = std::static_pointer_cast<const T>(change.object);
+  }
+}
+
+}  // namespace
+
+CatalogSnapshot::CatalogSnapshot(const VirtualTableRegistry& virtual_tables)
+    : version_(AllocateVersion()), virtual_tables_(&virtual_tables) {
+  const Schema initial_schemas[] = {
+      {.oid = kPgCatalogSchemaOid, .name = "pg_catalog", .comment = "system catalog schema"},
+      {.oid = kPublicSchemaOid, .name = "public", .comment = "standard public schema"},
+      {.oid = kInformationSchemaOid, .name = "information_schema"},
+  };
+  for (const Schema& schema : initial_schemas) schemas_[schema.oid] = std::make_shared<Schema>(schema);
+}
+
+std::vector<Oid> CatalogSnapshot::ResolveSearchPath(std::string_view setting,
+                                                    std::string_view user_name) const {
+  std::vector<Oid> path;
+  for (const std::string& name : SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
+    const Schema* schema = FindSchema(name == "$user" ? user_name : name);
+    if (schema != nullptr && std::count(path.begin(), path.end(), schema->oid) == 0) {
+      path.push_back(schema->oid);
+    }
+  }
+  return path;
+}
+
+const Schema* CatalogSnapshot::FindSchema(Oid oid) const { return FindIn(schemas_, oid); }
+
+const Schema* CatalogSnapshot::FindSchema(std::string_view name) const {
+  for (const auto& [oid, schema] : schemas_) {
+    if (schema->name == name) return schema.get();
+  }
+  return nullptr;
+}
+
+const Table* CatalogSnapshot::FindTable(Oid oid) const {
+  return oid < kFirstUserObjectOid ? virtual_tables_->Find(oid) : FindIn(tables_, oid);
+}
+
+const Table* CatalogSnapshot::FindTable(std::string_view schema_name, std::string_view name,
+                                        SearchPath search_path) const {
+  const Oid oid = FindRelationOid(schema_name, name, search_path);
+  return oid == 0 ? nullptr : FindTable(oid);
+}
+
+const Table& CatalogSnapshot::GetTable(std::string_view schema_name, std::string_view name,
+                                       SearchPath search_path) const {
+  const Oid oid = FindRelationOid(schema_name, name, search_path);
+  if (oid == 0) {
+    ThrowError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist", schema_name,
+               schema_name.empty() ? "" : ".", name);
+  }
+  const Table* table = FindTable(oid);
+  if (table == nullptr) ThrowError(sqlstate::kWrongObjectType, "\"{}\" is an index", name);
+  return *table;
+}
+
+Oid CatalogSnapshot::FindRelationOid(Oid schema_oid, std::string_view name) const {
+  if (schema_oid == kPgCatalogSchemaOid || schema_oid == kInformationSchemaOid) {
+    return virtual_tables_->FindOid(schema_oid, name);
+  }
+  const auto entry = relation_oids_.find(std::pair(schema_oid, name));
+  return entry == relation_oids_.end() ? 0 : entry->second;
+}
+
+Oid CatalogSnapshot::FindRelationOid(std::string_view schema_name, std::string_view name,
+                                     SearchPath search_path) const {
+  if (!schema_name.empty()) {
+    const Schema* schema = FindSchema(schema_name);
+    return schema == nullptr ? 0 : FindRelationOid(schema->oid, name);
+  }
+  if (std::count(search_path.begin(), search_path.end(), kPgCatalogSchemaOid) == 0) {
+    if (const Oid oid = FindRelationOid(kPgCatalogSchemaOid, name); oid != 0) return oid;
+  }
+  for (const Oid schema_oid : search_path) {
+    if (const Oid oid = FindRelationOid(schema_oid, name); oid != 0) return oid;
+  }
+  return 0;
+}
+
+IndexReference CatalogSnapshot::FindIndex(Oid oid) const {
+  const auto entry = index_table_oids_.find(oid);
+  if (entry == index_table_oids_.end()) return {};
+  const Table* table = FindTable(entry->second);
+  return {table, table->FindIndex(oid)};
+}
+
+const EnumType* CatalogSnapshot::FindEnum(Oid oid) const { return FindIn(enums_, oid & ~Oid{1}); }
+
+const EnumType* CatalogSnapshot::FindEnum(std::string_view schema_name, std::string_view name,
+                                          SearchPath search_path) const {
+  if (!schema_name.empty()) {
+    const Schema* schema = FindSchema(schema_name);
+    return schema == nullptr ? nullptr : FindEnum("", name, SearchPath(&schema->oid, 1));
+  }
+  for (const Oid schema_oid : search_path) {
+    for (const auto& [oid, type] : enums_) {
+      if (type->schema_oid == schema_oid && type->name == name) return type.get();
+    }
+  }
+  return nullptr;
+}
+
+const TableStatistics* CatalogSnapshot::FindStatistics(Oid table_oid) const {
+  return FindIn(statistics_, table_oid);
+}
+
+std::span<const ForeignKeyReference> CatalogSnapshot::GetReferences(Oid table_oid) const {
+  const auto entry = references_.find(table_oid);
+  if (entry == references_.end()) return {};
+  return entry->second;
+}
+
+std::shared_ptr<const CatalogSnapshot> CatalogSnapshot::Apply(std::span<const CatalogChange> changes) const {
+  auto next = std::make_shared<CatalogSnapshot>(*this);
+  next->version_ = AllocateVersion();
+  for (const CatalogChange& change : changes) {
+    switch (change.kind) {
+      case CatalogChange::Kind::kSchema:
+        ApplyTo(next->schemas_, change);
+        break;
+      case CatalogChange::Kind::kTable:
+        next->ReplaceTable(change.oid, std::static_pointer_cast<const Table>(change.object));
+        break;
+      case CatalogChange::Kind::kEnum:
+        ApplyTo(next->enums_, change);
+        break;
+      case CatalogChange::Kind::kStatistics:
+        ApplyTo(next->statistics_, change);
+        break;
+      case CatalogChange::Kind::kSetting:
+        next->settings_.erase(change.setting_name);
+        if (const auto* setting = static_cast<const DatabaseSetting*>(change.object.get())) {
+          next->settings_[setting->name] = setting->value;
+        }
+        break;
+    }
+  }
+  return next;
+}
+
+void CatalogSnapshot::ReplaceTable(Oid oid, std::shared_ptr<const Table> table) {
+  if (const Table* previous = FindIn(tables_, oid)) {
+    relation_oids_.erase(std::pair(previous->schema_oid, std::string_view(previous->name)));
+    for (const Index& index : previous->indexes) {
+      relation_oids_.erase(std::pair(previous->schema_oid, std::string_view(index.name)));
+      index_table_oids_.erase(index.oid);
+    }
+    for (const Constraint& constraint : previous->constraints) {
+      if (constraint.kind != ConstraintKind::kForeignKey) continue;
+      std::erase_if(references_[constraint.referenced_table_oid],
+                    [&](const ForeignKeyReference& reference) { return reference.table_oid == oid; });
+    }
+    tables_.erase(oid);
+  }
+  if (table == nullptr) return;
+  relation_oids_[{table->schema_oid, table->name}] = oid;
+  for (const Index& index : table->indexes) {
+    relation_oids_[{table->schema_oid, index.name}] = index.oid;
+    index_table_oids_[index.oid] = oid;
+  }
+  for (const Constraint& constraint : table->constraints) {
+    if (constraint.kind != ConstraintKind::kForeignKey) continue;
+    // Referential actions run in the order in which their constraints were created.
+    std::vector<ForeignKeyReference>& references = references_[constraint.referenced_table_oid];
+    const auto later = std::find_if(references.begin(), references.end(), [&](const auto& reference) {
+      return reference.constraint_oid > constraint.oid;
+    });
+    references.insert(later, {oid, constraint.oid});
+  }
+  tables_[oid] = std::move(table);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,114 @@
+#include "sql/catalog/catalog_transaction.h"
+
+#include <limits>
+
+#include "common/error.h"
+#include "sql/catalog/sequence_relation.h"
+#include "sql/catalog/stored_catalog.h"
+
+namespace tusker::sql {
+namespace {
+
+// The counters of SQL sequences have ids from kFirstUserObjectOid on.
+constexpr transaction::SequenceId kOidCounter = 1;
+constexpr transaction::SequenceId kRowIdCounter = 2;
+
+}  // namespace
+
+const std::shared_ptr<const CatalogSnapshot>& CatalogTransaction::GetSnapshot() {
+  if (snapshot_ == nullptr || base_version_ != catalog_.GetVersion()) {
+    snapshot_ = catalog_.GetSnapshot();
+    base_version_ = snapshot_->GetVersion();
+    applied_count_ = 0;
+  }
+  if (applied_count_ < changes_.size()) {
+    snapshot_ = snapshot_->Apply(std::span(changes_).subspan(applied_count_));
+    applied_count_ = changes_.size();
+  }
+  return snapshot_;
+}
+
+void CatalogTransaction::RollbackTo(size_t mark) {
+  if (mark >= changes_.size()) return;
+  changes_.erase(changes_.begin() + mark, changes_.end());
+  snapshot_ = nullptr;
+}
+
+Oid CatalogTransaction::AllocateOid() {
+  const std::optional<int64_t> oid = transaction_.GetEngine().GetNextSequenceValue(
+      transaction_.GetSession(), kOidCounter,
+      {.start = kFirstUserObjectOid, .increment = 2, .maximum = std::numeric_limits<int32_t>::max() - 1});
+  if (!oid.has_value()) ThrowError(sqlstate::kProgramLimitExceeded, "the database has used all object ids");
+  return *oid;
+}
+
+int64_t CatalogTransaction::AllocateRowIdPrefix() {
+  return transaction_.GetEngine().GetNextSequenceValue(transaction_.GetSession(), kRowIdCounter).value();
+}
+
+int64_t CatalogTransaction::AdvanceSequence(const Table& sequence) {
+  const SequenceOptions& options = *sequence.sequence;
+  const std::optional<int64_t> value = transaction_.GetEngine().GetNextSequenceValue(
+      transaction_.GetSession(), options.counter_id,
+      {options.restart_value, options.increment, options.min_value, options.max_value, options.is_cyclic});
+  if (value.has_value()) return *value;
+  const bool is_ascending = options.increment > 0;
+  ThrowError(sqlstate::kSequenceGeneratorLimitExceeded, "nextval: reached {} value of sequence \"{}\" ({})",
+             is_ascending ? "maximum" : "minimum", sequence.name,
+             is_ascending ? options.max_value : options.min_value);
+}
+
+void CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosition position) {
+  const SequenceOptions& options = *sequence.sequence;
+  if (position.last_value < options.min_value || position.last_value > options.max_value) {
+    ThrowError(sqlstate::kNumericValueOutOfRange,
+               "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", position.last_value,
+               sequence.name, options.min_value, options.max_value);
+  }
+  transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), options.counter_id,
+                                            {position.last_value, position.is_called});
+}
+
+SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) {
+  const std::optional<transaction::SequenceState> state =
+      transaction_.GetEngine().GetSequenceState(transaction_.GetSession(), sequence.sequence->counter_id);
+  if (!state.has_value()) return {sequence.sequence->restart_value, false};
+  return {state->last_value, state->is_called};
+}
+
+void CatalogTransaction::PutTable(Table table) {
+  if (table.kind == TableKind::kSequence) DefineSequenceRelation(table);
+  const Oid oid = table.oid;
+  Record({CatalogChange::Kind::kTable, oid, "", std::make_shared<Table>(std::move(table))});
+}
+
+void CatalogTransaction::PutSchema(Schema schema) {
+  const Oid oid = schema.oid;
+  Record({CatalogChange::Kind::kSchema, oid, "", std::make_shared<Schema>(std::move(schema))});
+}
+
+void CatalogTransaction::PutEnum(EnumType type) {
+  const Oid oid = type.oid;
+  Record({CatalogChange::Kind::kEnum, oid, "", std::make_shared<EnumType>(std::move(type))});
+}
+
+void CatalogTransaction::PutStatistics(TableStatistics statistics) {
+  const Oid oid = statistics.table_oid;
+  Record(
+      {CatalogChange::Kind::kStatistics, oid, "", std::make_shared<TableStatistics>(std::move(statistics))});
+}
+
+void CatalogTransaction::Remove(CatalogChange::Kind kind, Oid oid) { Record({kind, oid}); }
+
+void CatalogTransaction::PutDatabaseSetting(std::string name, std::optional<std::string> value) {
+  CatalogChange change{CatalogChange::Kind::kSetting, 0, name};
+  if (value.has_value()) change.object = std::make_shared<DatabaseSetting>(DatabaseSetting{name, *value});
+  Record(std::move(change));
+}
+
+void CatalogTransaction::Record(CatalogChange change) {
+  StoreCatalogChange(transaction_, change);
+  changes_.push_back(std::move(change));
+}
+
+}  // namespace tusker::sql

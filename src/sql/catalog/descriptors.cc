@@ -1,0 +1,33 @@
+#include "sql/catalog/descriptors.h"
+
+namespace tusker::sql {
+
+int Table::FindColumn(std::string_view column_name) const {
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (!columns[index].is_dropped && columns[index].name == column_name) return static_cast<int>(index);
+  }
+  return -1;
+}
+
+const Index* Table::FindIndex(Oid index_oid) const {
+  for (const Index& index : indexes) {
+    if (index.oid == index_oid) return &index;
+  }
+  return nullptr;
+}
+
+const Constraint* Table::FindConstraint(Oid constraint_oid) const {
+  for (const Constraint& constraint : constraints) {
+    if (constraint.oid == constraint_oid) return &constraint;
+  }
+  return nullptr;
+}
+
+const Constraint* Table::FindConstraint(std::string_view constraint_name) const {
+  for (const Constraint& constraint : constraints) {
+    if (constraint.name == constraint_name) return &constraint;
+  }
+  return nullptr;
+}
+
+}  // namespace tusker::sql

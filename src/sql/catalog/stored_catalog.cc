@@ -1,0 +1,118 @@
+#include "sql/catalog/stored_catalog.h"
+
+#include "common/check.h"
+#include "common/error.h"
+#include "sql/catalog/sequence_relation.h"
+#include "transaction/cursor.h"
+
+namespace tusker::sql {
+namespace {
+
+using Kind = CatalogChange::Kind;
+
+constexpr std::string_view kFormatVersion = "1";
+
+struct StoredEnum {
+  EnumType type;
+  std::vector<std::pair<int64_t, std::string>> labels;
+  TUSKER_FIELDS(type, labels)
+};
+
+template <typename T>
+const T& GetObject(const CatalogChange& change) {
+  return *static_cast<const T*>(change.object.get());
+}
+
+std::string EncodeObject(const CatalogChange& change) {
+  switch (change.kind) {
+    case Kind::kSchema:
+      return Encode(GetObject<Schema>(change));
+    case Kind::kTable:
+      return Encode(GetObject<Table>(change));
+    case Kind::kStatistics:
+      return Encode(GetObject<TableStatistics>(change));
+    case Kind::kSetting:
+      return Encode(GetObject<DatabaseSetting>(change));
+    case Kind::kEnum: {
+      StoredEnum stored{GetObject<EnumType>(change)};
+      for (const EnumLabel& label : stored.type.labels) stored.labels.emplace_back(label.rank, label.name);
+      return Encode(stored);
+    }
+  }
+  TUSKER_UNREACHABLE();
+}
+
+template <typename T>
+std::shared_ptr<T> DecodeAs(std::string_view bytes) {
+  std::optional<T> object = Decode<T>(bytes);
+  if (!object.has_value()) ThrowError(sqlstate::kDataCorrupted, "a catalog entry is malformed");
+  return std::make_shared<T>(std::move(*object));
+}
+
+std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes) {
+  switch (kind) {
+    case Kind::kSchema:
+      return DecodeAs<Schema>(bytes);
+    case Kind::kStatistics:
+      return DecodeAs<TableStatistics>(bytes);
+    case Kind::kSetting:
+      return DecodeAs<DatabaseSetting>(bytes);
+    case Kind::kTable: {
+      std::shared_ptr<Table> table = DecodeAs<Table>(bytes);
+      if (table->kind == TableKind::kSequence) DefineSequenceRelation(*table);
+      return table;
+    }
+    case Kind::kEnum: {
+      const std::shared_ptr<StoredEnum> stored = DecodeAs<StoredEnum>(bytes);
+      for (const auto& [rank, name] : stored->labels) stored->type.labels.push_back({rank, name});
+      return std::make_shared<EnumType>(std::move(stored->type));
+    }
+  }
+  ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry of unknown kind {}", static_cast<int>(kind));
+}
+
+CatalogChange DecodeEntry(std::string_view key, transaction::RowView row) {
+  if (row.GetColumnCount() < 2 || row.GetColumn(0) != kFormatVersion) {
+    ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {}",
+               kFormatVersion);
+  }
+  ByteReader reader(key);
+  CatalogChange change{.kind = static_cast<Kind>(reader.Read<uint8_t>())};
+  change.oid = reader.ReadBigEndian<Oid>();
+  change.setting_name = reader.GetRemaining();
+  if (!row.IsNull(1)) change.object = DecodeObject(change.kind, row.GetColumn(1));
+  return change;
+}
+
+}  // namespace
+
+void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChange& change) {
+  const transaction::TreeId tree = transaction.GetEngine().GetCatalogTree();
+  std::string key(1, static_cast<char>(change.kind));
+  AppendBigEndian<Oid>(key, change.oid);
+  key += change.setting_name;
+  if (change.object == nullptr && change.oid != kPublicSchemaOid) return transaction.Erase(tree, key);
+
+  transaction::RowBuilder row;
+  row.AddColumn(kFormatVersion);
+  if (change.object == nullptr) {
+    row.AddNull();
+  } else {
+    row.AddColumn(EncodeObject(change));
+  }
+  transaction.Put(tree, key, row.Finish());
+}
+
+std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine) {
+  transaction::SessionState session(0);
+  transaction::Transaction transaction(engine, session);
+  transaction::Statement statement;
+  transaction.BeginStatement(statement, {.is_rerunnable = false});
+  std::vector<CatalogChange> changes;
+  transaction::Cursor cursor;
+  cursor.Open(transaction, engine.GetCatalogTree(), {}, {.view = transaction::ReadView::kLatest});
+  while (cursor.Next()) changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow()));
+  return changes;
+}
+
+}  // namespace tusker::sql
