@@ -1,0 +1,1 @@
+tusker_library(sql_expression DEPENDS sql_binder sql_catalog transaction)
