@@ -9,8 +9,6 @@
 namespace tusker::memory {
 namespace {
 
-// Kept free under the cap for ForceGrow.
-constexpr int64_t kFixedReserveBytes = 2 * kMiB;
 // A waiter asks the reclaimers again this often: pages become evictable without a release.
 constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
 

@@ -80,6 +80,8 @@ class Reclaimer {
 class Accountant {
  public:
   static constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max() / 4;
+  // Kept free under the cap, for ForceGrow and for memory that is not yet measured.
+  static constexpr int64_t kFixedReserveBytes = int64_t{2} << 20;
 
   explicit Accountant(int64_t cap_bytes = kUnlimited);
 
@@ -88,6 +90,8 @@ class Accountant {
   int64_t GetCapBytes() const { return cap_bytes_.load(std::memory_order_relaxed); }
   int64_t GetUsedBytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   int64_t GetUsedBytes(Consumer consumer) const;
+  // What TryGrow could get now. Negative if the fixed reserve is in use.
+  int64_t GetFreeBytes() const { return GetCapBytes() - kFixedReserveBytes - GetUsedBytes(); }
   // The sum of the requests that are parked in Grow.
   int64_t GetWaitingBytes() const { return waiting_bytes_.load(std::memory_order_relaxed); }
 

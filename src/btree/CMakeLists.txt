@@ -1,0 +1,1 @@
+tusker_library(btree DEPENDS buffer TEST_DEPENDS buffer_testing)

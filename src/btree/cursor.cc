@@ -1,0 +1,111 @@
+#include "btree/cursor.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "btree/node.h"
+#include "common/fault_injection.h"
+
+namespace tusker::btree {
+namespace {
+
+// After this many leaves, the rest of an iteration goes through the scan ring.
+constexpr uint32_t kScanLeafCount = 64;
+constexpr uint32_t kFirstReadAheadLeafCount = 2;
+constexpr uint32_t kMaxReadAheadCount = 64;
+constexpr uint32_t kReadAheadInterval = 8;
+
+}  // namespace
+
+Entry Cursor::GetEntry() const {
+  const CellCopy& copy = copies_[current_index_];
+  const char* data = copy.GetData();
+  return DecodeEntry({{data, copy.key_bytes}, {data + copy.key_bytes, copy.value_bytes}, copy.has_overflow});
+}
+
+buffer::AccessHint Cursor::GetHint() const {
+  return leaf_count_ >= kScanLeafCount ? buffer::AccessHint::kScan : initial_hint_;
+}
+
+bool Cursor::TryCopyCell(size_t slot) {
+  PathStep& leaf = path_.back();
+  CellCopy& copy = copies_[current_index_ ^ 1];
+  const buffer::OptimisticReadScope scope;
+  const page::Cell cell = Node(leaf.page.data).GetCell(slot);
+  const size_t cell_bytes = cell.key.size() + cell.value.size();
+  if (cell_bytes > page::kPageBytes) return false;
+  if (cell_bytes > copy.small_data.size() && !copy.large_data) {
+    copy.large_data = std::make_unique_for_overwrite<char[]>(page::kPageBytes);
+  }
+  std::memcpy(copy.large_data ? copy.large_data.get() : copy.small_data.data(), cell.key.data(), cell_bytes);
+  if (!leaf.page.IsUnchanged()) return false;
+  copy.key_bytes = static_cast<uint32_t>(cell.key.size());
+  copy.value_bytes = static_cast<uint32_t>(cell.value.size());
+  copy.has_overflow = cell.has_overflow;
+  current_index_ ^= 1;
+  leaf.slot = static_cast<uint32_t>(slot);
+  return true;
+}
+
+Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
+  // Every node that is left must be unchanged: a split would have put keys between it and its old neighbor.
+  while (true) {
+    if (!path_.back().page.IsUnchanged()) return Outcome::kChanged;
+    PathStep& step = path_.back();
+    if (step.level > 0 && (direction > 0 ? step.slot + 1 < step.cell_count : step.slot > 0)) {
+      step.slot += direction;
+      break;
+    }
+    path_.pop_back();
+    if (path_.empty()) return Outcome::kEnd;
+  }
+
+  ++leaf_count_;
+  const bool is_same_parent = path_.back().level == 1;
+  const auto read_ahead = [&](const PathStep& parent) {
+    if (leaf_count_ < kFirstReadAheadLeafCount) return;
+    PrefetchChildren(tree_.GetPool(), parent, direction, std::min(2 * leaf_count_, kMaxReadAheadCount),
+                     GetHint());
+  };
+  if (is_same_parent && (leaf_count_ < kReadAheadInterval || leaf_count_ % kReadAheadInterval == 0)) {
+    read_ahead(path_.back());
+  }
+  const SearchTarget target{direction > 0 ? SearchTarget::Kind::kFirst : SearchTarget::Kind::kLast};
+  bool is_exact = false;
+  if (!TryDescend(tree_, target, GetHint(), path_, is_exact)) return Outcome::kChanged;
+  if (!is_same_parent) read_ahead(path_[path_.size() - 2]);
+  return Outcome::kFound;
+}
+
+Cursor::Outcome Cursor::MoveToSlot(int64_t slot, int direction) {
+  while (slot < 0 || slot >= path_.back().cell_count) {
+    if (const Outcome outcome = MoveToNeighborLeaf(direction); outcome != Outcome::kFound) return outcome;
+    slot = direction > 0 ? 0 : int64_t{path_.back().cell_count} - 1;
+  }
+  return TryCopyCell(slot) ? Outcome::kFound : Outcome::kChanged;
+}
+
+bool Cursor::Reposition(const SearchTarget& target, int direction, bool is_inclusive) {
+  while (true) {
+    const bool is_exact = FindPath(tree_, target, GetHint(), path_);
+    int64_t slot = path_.back().slot;
+    if (direction > 0 && is_exact && !is_inclusive) ++slot;
+    if (direction < 0 && !(is_exact && is_inclusive)) --slot;
+    const Outcome outcome = MoveToSlot(slot, direction);
+    if (outcome != Outcome::kChanged) return outcome == Outcome::kFound;
+  }
+}
+
+bool Cursor::Seek(const SearchTarget& target, int direction, bool is_inclusive) {
+  leaf_count_ = 0;
+  return Reposition(target, direction, is_inclusive);
+}
+
+bool Cursor::Step(int direction) {
+  const Outcome outcome = MoveToSlot(int64_t{path_.back().slot} + direction, direction);
+  if (outcome != Outcome::kChanged) return outcome == Outcome::kFound;
+  CountRarePath("btree_cursor_repositioned");
+  return Reposition({.key = GetEntry().key}, direction, /*is_inclusive=*/false);
+}
+
+}  // namespace tusker::btree

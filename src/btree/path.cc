@@ -1,0 +1,60 @@
+#include "btree/path.h"
+
+#include "btree/node.h"
+#include "common/check.h"
+
+namespace tusker::btree {
+
+bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint hint, Path& path,
+                bool& is_exact) {
+  page::PageId page_id = tree.GetRootPage();
+  while (true) {
+    buffer::AccessHint page_hint = buffer::AccessHint::kNormal;
+    if (!path.empty()) {
+      const PathStep& parent = path.back();
+      const buffer::OptimisticReadScope scope;
+      page_id = Node(parent.page.data).GetChild(parent.slot);
+      if (!parent.page.IsUnchanged()) return false;
+      if (parent.level == 1) page_hint = hint;
+    }
+    PathStep step{tree.GetPool().FindPage(page_id, page_hint)};
+    if (!path.empty() && !path.back().page.IsUnchanged()) return false;
+
+    const buffer::OptimisticReadScope scope;
+    const Node node(step.page.data);
+    const page::PageType type = page::GetPageType(step.page.data);
+    step.cell_count = node.GetCellCount();
+    step.level = node.GetLevel();
+    is_exact = false;
+    if (target.kind == SearchTarget::Kind::kKey) step.slot = node.FindLowerBound(target.key, is_exact);
+    if (target.kind == SearchTarget::Kind::kLast) step.slot = step.cell_count;
+    if (!step.page.IsUnchanged()) return false;
+    TUSKER_CHECK(type == page::PageType::kTree);
+    if (step.level > 0 && !is_exact && step.slot > 0) --step.slot;
+    path.push_back(step);
+    if (step.level == 0) return true;
+  }
+}
+
+bool FindPath(const Tree& tree, const SearchTarget& target, buffer::AccessHint hint, Path& path) {
+  bool is_exact = false;
+  do {
+    path.erase(path.begin(), path.end());
+  } while (!TryDescend(tree, target, hint, path, is_exact));
+  return is_exact;
+}
+
+void PrefetchChildren(buffer::BufferPool& pool, const PathStep& parent, int direction, size_t child_count,
+                      buffer::AccessHint hint) {
+  int64_t slot = int64_t{parent.slot} + direction;
+  for (; child_count > 0 && slot >= 0 && slot < parent.cell_count; --child_count, slot += direction) {
+    page::PageId child = page::kNoPage;
+    {
+      const buffer::OptimisticReadScope scope;
+      child = Node(parent.page.data).GetChild(slot);
+    }
+    if (!parent.page.IsUnchanged() || !pool.Prefetch(child, hint)) return;
+  }
+}
+
+}  // namespace tusker::btree

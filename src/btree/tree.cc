@@ -1,0 +1,179 @@
+#include "btree/tree.h"
+
+#include <optional>
+
+#include "btree/entry_editor.h"
+#include "btree/node.h"
+#include "btree/node_operations.h"
+#include "btree/path.h"
+#include "common/checksum.h"
+#include "io/fiber.h"
+
+namespace tusker::btree {
+namespace {
+
+using buffer::LatchedPage;
+using buffer::MiniTransaction;
+
+constexpr size_t kOverflowsFreedPerMiniTransaction = 8;
+constexpr size_t kDropReadAheadCount = 32;
+constexpr int kSizeSampleCount = 8;
+
+// Erases cells from the end of `leaf` and frees their overflow values. Returns true if none of those remain.
+bool FreeOverflowValues(MiniTransaction& mini_transaction, const LatchedPage& leaf) {
+  const Node node(leaf.data);
+  size_t freed_count = 0;
+  for (size_t slot = node.GetCellCount(); slot-- > 0;) {
+    const buffer::OverflowReference overflow = DecodeEntry(node.GetCell(slot)).overflow;
+    if (overflow.IsEmpty()) continue;
+    if (freed_count++ == kOverflowsFreedPerMiniTransaction) return false;
+    buffer::FreeOverflow(mini_transaction, overflow);
+    mini_transaction.Apply(leaf, page::Operation::EraseCells(slot, node.GetCellCount() - slot));
+  }
+  return true;
+}
+
+// Follows children chosen by `seed`. Returns nothing if a node changed.
+std::optional<SizeEstimate> SampleSize(const Tree& tree, uint64_t seed) {
+  SizeEstimate estimate{.leaf_count = 1};
+  buffer::OptimisticPage page = tree.GetPool().FindPage(tree.GetRootPage());
+  while (true) {
+    size_t cell_count = 0;
+    size_t level = 0;
+    page::PageId child = page::kNoPage;
+    {
+      const buffer::OptimisticReadScope scope;
+      const Node node(page.data);
+      cell_count = node.GetCellCount();
+      level = node.GetLevel();
+      seed = HashInteger(seed + 1);
+      if (level > 0 && cell_count > 0) child = node.GetChild(seed % cell_count);
+    }
+    if (!page.IsUnchanged()) return std::nullopt;
+    if (level == 0) {
+      estimate.entry_count = estimate.leaf_count * static_cast<int64_t>(cell_count);
+      return estimate;
+    }
+    estimate.leaf_count *= static_cast<int64_t>(cell_count);
+    const buffer::OptimisticPage parent = page;
+    page =
+        tree.GetPool().FindPage(child, level == 1 ? buffer::AccessHint::kScan : buffer::AccessHint::kNormal);
+    if (!parent.IsUnchanged()) return std::nullopt;
+  }
+}
+
+}  // namespace
+
+page::PageId Tree::Create(MiniTransaction& mini_transaction) {
+  return mini_transaction.AllocatePage(page::PageType::kTree).page_id;
+}
+
+void Tree::CreateAt(MiniTransaction& mini_transaction, page::PageId root_page) {
+  mini_transaction.Apply(mini_transaction.Latch(root_page), page::Operation::Format(page::PageType::kTree));
+}
+
+bool Tree::Get(std::string_view key, std::string& value, buffer::OverflowReference* overflow) const {
+  Path path;
+  while (FindPath(*this, {.key = key}, buffer::AccessHint::kNormal, path)) {
+    const PathStep& leaf = path.back();
+    const buffer::OptimisticReadScope scope;
+    const page::Cell cell = Node(leaf.page.data).GetCell(leaf.slot);
+    if (!leaf.page.IsUnchanged()) continue;
+    const Entry entry = DecodeEntry(cell);
+    value.assign(entry.value);
+    if (!leaf.page.IsUnchanged()) continue;
+    if (overflow != nullptr) *overflow = entry.overflow;
+    return true;
+  }
+  return false;
+}
+
+page::Lsn Tree::Put(std::string_view key, std::string_view value) const {
+  EntryEditor editor(*this, key);
+  while (!editor.Reserve(value.size())) {
+  }
+  editor.Put(value);
+  return editor.Commit();
+}
+
+page::Lsn Tree::Erase(std::string_view key) const {
+  EntryEditor editor(*this, key);
+  if (editor.Exists()) editor.Erase();
+  return editor.Commit();
+}
+
+size_t Tree::InsertSorted(std::span<const Entry> entries) const {
+  size_t index = 0;
+  while (index < entries.size()) {
+    EntryEditor editor(*this, entries[index].key, buffer::Admission::kWait, buffer::AccessHint::kScan);
+    while (!editor.Exists() &&
+           !editor.Reserve(entries[index].value.size(), !entries[index].overflow.IsEmpty())) {
+    }
+    do {
+      if (editor.Exists()) return index;
+      editor.Put(entries[index].value, entries[index].overflow);
+      ++index;
+    } while (index < entries.size() && editor.TryMoveTo(entries[index].key) &&
+             editor.HasRoom(entries[index].value.size(), !entries[index].overflow.IsEmpty()));
+    editor.Commit();
+    io::YieldIfNeeded();
+  }
+  return index;
+}
+
+bool Tree::DropSomePages(size_t page_count) const {
+  Path path;
+  for (size_t step = 0; step < page_count; ++step) {
+    io::YieldIfNeeded();
+    MiniTransaction mini_transaction(*pool_);
+    FindPath(*this, {.kind = SearchTarget::Kind::kLast}, buffer::AccessHint::kScan, path);
+    const PathStep* parent_step = path.size() > 1 ? &path[path.size() - 2] : nullptr;
+    if (parent_step != nullptr && parent_step->level == 1) {
+      PrefetchChildren(*pool_, *parent_step, -1, kDropReadAheadCount, buffer::AccessHint::kScan);
+    }
+    const std::optional<LatchedPage> leaf = mini_transaction.TryLatch(path.back().page);
+    const std::optional<LatchedPage> parent =
+        leaf && parent_step != nullptr ? mini_transaction.TryLatch(parent_step->page) : std::nullopt;
+    if (!leaf || (parent_step != nullptr && !parent) || !FreeOverflowValues(mini_transaction, *leaf))
+      continue;
+
+    // An inner node that loses its last child becomes an empty leaf, so the tree stays valid for readers.
+    const page::Operation make_empty_leaf = page::Operation::Format(page::PageType::kTree);
+    if (!parent) {
+      mini_transaction.Apply(*leaf, make_empty_leaf);
+      return true;
+    }
+    FreeNode(mini_transaction, *leaf);
+    mini_transaction.Apply(*parent, parent_step->slot == 0
+                                        ? make_empty_leaf
+                                        : page::Operation::EraseCells(parent_step->slot, 1));
+  }
+  return false;
+}
+
+SizeEstimate Tree::EstimateSize() const {
+  SizeEstimate total;
+  for (int sample_count = 0; sample_count < kSizeSampleCount;) {
+    const std::optional<SizeEstimate> sample = SampleSize(*this, HashInteger(sample_count));
+    if (!sample) continue;
+    if (sample->leaf_count == 1 && sample_count == 0) return *sample;
+    total.entry_count += sample->entry_count;
+    total.leaf_count += sample->leaf_count;
+    ++sample_count;
+  }
+  return {total.entry_count / kSizeSampleCount, total.leaf_count / kSizeSampleCount};
+}
+
+double Tree::EstimatePosition(std::string_view key) const {
+  Path path;
+  FindPath(*this, {.key = key}, buffer::AccessHint::kNormal, path);
+  double position = 0;
+  double width = 1;
+  for (const PathStep& step : path) {
+    width /= std::max<uint32_t>(step.cell_count, 1);
+    position += width * step.slot;
+  }
+  return position;
+}
+
+}  // namespace tusker::btree

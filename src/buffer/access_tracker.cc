@@ -1,0 +1,73 @@
+#include "buffer/access_tracker.h"
+
+#include <algorithm>
+
+#include "io/fiber.h"
+
+namespace tusker::buffer {
+namespace {
+
+// Most accesses are to inner nodes, so an average leaf is counted about 8 times in an epoch.
+constexpr size_t kEpochAccessesPerFrame = 32;
+
+}  // namespace
+
+void AccessTracker::SetFrameCount(size_t frame_count) {
+  const size_t tick_count = std::max<size_t>(frame_count * kEpochAccessesPerFrame / kAccessesPerTick, 16);
+  ticks_per_epoch_.store(static_cast<uint32_t>(tick_count), std::memory_order_relaxed);
+}
+
+void AccessTracker::AssignThreadIndex() {
+  static std::atomic<uint32_t> last_thread_index{0};
+  thread_index_ = ++last_thread_index;
+}
+
+void AccessTracker::AdvanceTick() {
+  const uint32_t tick = tick_.fetch_add(1, std::memory_order_relaxed) + 1;
+  uint32_t start_tick = epoch_start_tick_.load(std::memory_order_relaxed);
+  if (static_cast<int32_t>(tick - start_tick) >=
+          static_cast<int32_t>(ticks_per_epoch_.load(std::memory_order_relaxed)) &&
+      epoch_start_tick_.compare_exchange_strong(start_tick, tick, std::memory_order_relaxed)) {
+    epoch_.fetch_add(1, std::memory_order_relaxed);
+  }
+}
+
+PageUsage AccessTracker::MakeUsage(uint8_t frequency, bool is_unused) const {
+  return {.tick = tick_.load(std::memory_order_relaxed),
+          .epoch = epoch_.load(std::memory_order_relaxed),
+          .frequency = frequency,
+          .is_unused = is_unused};
+}
+
+uint8_t AccessTracker::GetFrequency(PageUsage usage) const {
+  const auto age = static_cast<uint16_t>(epoch_.load(std::memory_order_relaxed) - usage.epoch);
+  return age < 8 ? usage.frequency >> age : 0;
+}
+
+void AccessTracker::UpdateUsage(Frame& frame, page::PageId page_id, PageUsage usage) {
+  const uint8_t frequency = GetFrequency(usage);
+  if (estimator_.IsSampled(page_id)) {
+    estimator_.RecordAccess(page_id, io::GetMonotonicNs());
+  } else if (frequency == UINT8_MAX && usage.references == PageUsage::kMaxReferences) {
+    return;
+  }
+  PageUsage new_usage = MakeUsage(frequency == UINT8_MAX ? frequency : frequency + 1, /*is_unused=*/false);
+  // The access that a page was loaded for is not a reuse.
+  new_usage.references = usage.is_unused ? 0 : std::min<int>(usage.references + 1, PageUsage::kMaxReferences);
+  frame.usage.store(new_usage, std::memory_order_relaxed);
+}
+
+int64_t AccessTracker::GetAccessCount(AccessHint hint) const {
+  int64_t access_count = 0;
+  for (const ThreadCounters& counters : thread_counters_) {
+    access_count += (hint == AccessHint::kScan ? counters.scan_access_count : counters.access_count)
+                        .load(std::memory_order_relaxed);
+  }
+  return access_count;
+}
+
+MissRatioCurve AccessTracker::GetMissRatioCurve() {
+  return estimator_.GetCurve(io::GetMonotonicNs(), GetAccessCount(AccessHint::kNormal));
+}
+
+}  // namespace tusker::buffer

@@ -1,0 +1,134 @@
+#include "buffer/buffer_pool.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "buffer/pool_state.h"
+#include "io/fiber.h"
+
+namespace tusker::buffer {
+namespace {
+
+// The pool gives way after the other caches, whose content is cheaper to rebuild.
+constexpr int kReclaimOrder = 1000;
+
+size_t GetExpectedFrameCount(const BufferPoolOptions& options) {
+  return (options.expected_limit_bytes > 0 ? options.expected_limit_bytes : options.max_limit_bytes) /
+         page::kPageBytes;
+}
+
+}  // namespace
+
+PoolState::PoolState(volume::Volume& page_source, memory::Accountant& budget,
+                     const BufferPoolOptions& options)
+    : volume(page_source),
+      accountant(budget),
+      frames(options.max_limit_bytes / page::kPageBytes / options.frames_per_chunk, options.frames_per_chunk),
+      page_table(frames, GetExpectedFrameCount(options)),
+      queues(frames, GetExpectedFrameCount(options)),
+      accesses(GetExpectedFrameCount(options)),
+      uncommitted_pages(volume),
+      allocator(*this, accountant, options),
+      loader(*this) {}
+
+BufferPool::BufferPool(volume::Volume& volume, memory::Accountant& accountant,
+                       const BufferPoolOptions& options)
+    : state_(std::make_unique<PoolState>(volume, accountant, options)) {
+  accountant.AddReclaimer(&state_->allocator, kReclaimOrder);
+}
+
+BufferPool::~BufferPool() {
+  state_->accountant.RemoveReclaimer(&state_->allocator);
+  state_->lifetime->End();
+}
+
+volume::Volume& BufferPool::GetVolume() const { return state_->volume; }
+
+OptimisticPage BufferPool::FindPage(page::PageId page_id, AccessHint hint) {
+  return state_->FindPage({.page_id = page_id, .hint = hint});
+}
+
+void BufferPool::ReadBytes(page::PageId page_id, size_t offset, std::span<char> destination,
+                           AccessHint hint) {
+  TUSKER_CHECK(offset <= page::kPageBytes && destination.size() <= page::kPageBytes - offset);
+  ReadPage(
+      page_id, [&](const char* page) { std::copy_n(page + offset, destination.size(), destination.data()); },
+      hint);
+}
+
+bool BufferPool::IsCached(page::PageId page_id) const {
+  const Frame* frame = state_->page_table.Find(page_id);
+  return frame != nullptr && !frame->is_loading.load(std::memory_order_relaxed);
+}
+
+bool BufferPool::Prefetch(page::PageId page_id, AccessHint hint) {
+  return state_->loader.Prefetch(page_id, hint);
+}
+
+void BufferPool::AdmitWrite() {
+  state_->volume.WaitForLogSpace();
+  state_->uncommitted_pages.WaitForRoom(static_cast<int64_t>(state_->allocator.GetCapacity() / 2));
+}
+
+void BufferPool::SetLimit(int64_t limit_bytes) { state_->allocator.SetLimit(limit_bytes); }
+
+ShrinkResult BufferPool::ShrinkToLimit(ShrinkPolicy policy) {
+  return state_->allocator.ShrinkToLimit(policy);
+}
+
+PoolStatistics BufferPool::GetStatistics() const {
+  PoolStatistics statistics;
+  state_->loader.FillStatistics(statistics);
+  statistics.limit_bytes = state_->allocator.GetLimitBytes();
+  statistics.allocated_bytes = state_->allocator.GetAllocatedBytes();
+  statistics.resident_bytes = static_cast<int64_t>(state_->queues.GetResidentCount() * page::kPageBytes);
+  statistics.scan_ring_bytes =
+      static_cast<int64_t>(state_->queues.GetCount(FrameQueue::kScanRing) * page::kPageBytes);
+  const int64_t access_count = state_->accesses.GetAccessCount(AccessHint::kNormal) +
+                               state_->accesses.GetAccessCount(AccessHint::kScan);
+  statistics.hit_count = std::max<int64_t>(access_count - statistics.miss_count, 0);
+  statistics.eviction_count = state_->allocator.GetEvictionCount();
+  statistics.moved_page_count = state_->moved_page_count.load(std::memory_order_relaxed);
+  return statistics;
+}
+
+MissRatioCurve BufferPool::GetMissRatioCurve() { return state_->accesses.GetMissRatioCurve(); }
+
+std::vector<RankedPage> BufferPool::ListHotPages(size_t max_page_count) {
+  const auto visit_pages = [&](auto&& visit) {
+    for (size_t index = 0; index < state_->queues.GetBoundary(); ++index) {
+      const Frame& frame = state_->frames.GetFrame(index);
+      const RankedPage page{frame.GetPageId(),
+                            state_->accesses.GetFrequency(frame.usage.load(std::memory_order_relaxed))};
+      if (page.page_id != page::kNoPage) visit(page);
+      if (index % 16 == 0) io::YieldIfNeeded();
+    }
+  };
+  std::array<size_t, 256> page_counts{};
+  visit_pages([&](RankedPage page) { ++page_counts[page.frequency]; });
+  constexpr size_t kMinFrequency = 2;
+  size_t cutoff = page_counts.size() - 1;
+  size_t higher_count = 0;
+  while (cutoff > kMinFrequency && higher_count + page_counts[cutoff] < max_page_count) {
+    higher_count += page_counts[cutoff--];
+  }
+  size_t remaining_at_cutoff = std::min(max_page_count - higher_count, page_counts[cutoff]);
+  std::vector<RankedPage> pages;
+  pages.reserve(higher_count + remaining_at_cutoff);
+  visit_pages([&](RankedPage page) {
+    if (page.frequency < cutoff || pages.size() == pages.capacity()) return;
+    if (page.frequency == cutoff && remaining_at_cutoff == 0) return;
+    if (page.frequency == cutoff) --remaining_at_cutoff;
+    pages.push_back(page);
+  });
+  return pages;
+}
+
+bool BufferPool::PrewarmPage(RankedPage page) { return state_->loader.Prewarm(page); }
+
+void BufferPool::SetEvictionHandler(std::function<void()> handler) {
+  state_->allocator.SetEvictionHandler(std::move(handler));
+}
+
+}  // namespace tusker::buffer

@@ -1,0 +1,170 @@
+#include "buffer/eviction_queues.h"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+#include <utility>
+
+#include "common/checksum.h"
+
+namespace tusker::buffer {
+namespace {
+
+constexpr size_t kSmallQueueDivisor = 10;
+// Scans keep this many frames when the pool is full, which is room for their read-ahead.
+constexpr size_t kMaxScanRingCount = 256;
+constexpr size_t kScanRingDivisor = 16;
+constexpr int kMaxStepsPerLock = 32;
+
+}  // namespace
+
+EvictionQueues::EvictionQueues(FrameTable& frames, size_t expected_frame_count)
+    : frames_(frames), max_ghost_count_(std::bit_ceil(expected_frame_count)), ghosts_(max_ghost_count_) {}
+
+void EvictionQueues::PushBack(FrameQueue queue, Frame& frame) {
+  List& list = GetList(queue);
+  frame.queue = queue;
+  frame.previous = list.tail;
+  frame.next = nullptr;
+  (list.tail != nullptr ? list.tail->next : list.head) = &frame;
+  list.tail = &frame;
+  list.count.store(GetCount(queue) + 1, std::memory_order_relaxed);
+}
+
+void EvictionQueues::Unlink(Frame& frame) {
+  List& list = GetList(frame.queue);
+  (frame.previous != nullptr ? frame.previous->next : list.head) = frame.next;
+  (frame.next != nullptr ? frame.next->previous : list.tail) = frame.previous;
+  list.count.store(GetCount(frame.queue) - 1, std::memory_order_relaxed);
+  frame.queue = FrameQueue::kNone;
+}
+
+void EvictionQueues::RaiseBoundary(bool is_new_chunk) {
+  const std::lock_guard lock(lock_);
+  const size_t end_index = GetBoundary() + frames_.GetFramesPerChunk();
+  for (size_t index = GetBoundary(); index < end_index; ++index) {
+    Frame& frame = frames_.GetFrame(index);
+    if (is_new_chunk || frame.queue == FrameQueue::kRetired) PushBack(FrameQueue::kFree, frame);
+  }
+  boundary_.store(end_index, std::memory_order_relaxed);
+}
+
+void EvictionQueues::LowerBoundary() {
+  const std::lock_guard lock(lock_);
+  const size_t old_ghost_count = GetGhostCount();
+  const size_t first_index = GetBoundary() - frames_.GetFramesPerChunk();
+  for (size_t index = first_index; index < GetBoundary(); ++index) {
+    Frame& frame = frames_.GetFrame(index);
+    if (frame.queue != FrameQueue::kFree) continue;
+    Unlink(frame);
+    frame.queue = FrameQueue::kRetired;
+  }
+  boundary_.store(first_index, std::memory_order_relaxed);
+  ghosts_.Release(GetGhostCount(), old_ghost_count - GetGhostCount());
+}
+
+bool EvictionQueues::IsChunkRetired(size_t chunk_index) {
+  const std::lock_guard lock(lock_);
+  const Frame* first = &frames_.GetFrame(chunk_index * frames_.GetFramesPerChunk());
+  return std::all_of(first, first + frames_.GetFramesPerChunk(),
+                     [](const Frame& frame) { return frame.queue == FrameQueue::kRetired; });
+}
+
+Frame* EvictionQueues::PopFreeFrame() {
+  if (GetCount(FrameQueue::kFree) == 0) return nullptr;
+  const std::lock_guard lock(lock_);
+  Frame* frame = GetList(FrameQueue::kFree).head;
+  if (frame != nullptr) Unlink(*frame);
+  return frame;
+}
+
+void EvictionQueues::PushFreeFrame(Frame& frame) {
+  const std::lock_guard lock(lock_);
+  if (frames_.GetIndex(frame) < GetBoundary()) {
+    PushBack(FrameQueue::kFree, frame);
+  } else {
+    frame.queue = FrameQueue::kRetired;
+  }
+}
+
+size_t EvictionQueues::GetGhostCount() const {
+  return std::min(std::bit_ceil(GetBoundary()), max_ghost_count_);
+}
+
+page::PageId& EvictionQueues::GetGhost(page::PageId page_id) {
+  return ghosts_[HashInteger(page_id) & (GetGhostCount() - 1)];
+}
+
+void EvictionQueues::Admit(Frame& frame, AccessHint hint, bool is_known_hot) {
+  const std::lock_guard lock(lock_);
+  if (hint == AccessHint::kScan) return PushBack(FrameQueue::kScanRing, frame);
+  const bool is_main = is_known_hot || GetGhost(frame.GetPageId()) == frame.GetPageId();
+  PushBack(is_main ? FrameQueue::kMain : FrameQueue::kSmall, frame);
+}
+
+void EvictionQueues::Remove(Frame& frame) {
+  const std::lock_guard lock(lock_);
+  Unlink(frame);
+}
+
+void EvictionQueues::Replace(Frame& old_frame, Frame& new_frame) {
+  const std::lock_guard lock(lock_);
+  List& list = GetList(old_frame.queue);
+  new_frame.queue = std::exchange(old_frame.queue, FrameQueue::kNone);
+  new_frame.previous = old_frame.previous;
+  new_frame.next = old_frame.next;
+  (new_frame.previous != nullptr ? new_frame.previous->next : list.head) = &new_frame;
+  (new_frame.next != nullptr ? new_frame.next->previous : list.tail) = &new_frame;
+}
+
+FrameQueue EvictionQueues::ChooseQueue(const SkipCounts& skip_counts) const {
+  const auto has_candidates = [&](FrameQueue queue, size_t kept_count) {
+    return GetCount(queue) > std::max(kept_count, skip_counts[static_cast<size_t>(queue)]);
+  };
+  const size_t ring_count = std::min(kMaxScanRingCount, GetBoundary() / kScanRingDivisor);
+  if (has_candidates(FrameQueue::kScanRing, ring_count)) return FrameQueue::kScanRing;
+  if (has_candidates(FrameQueue::kSmall, GetBoundary() / kSmallQueueDivisor)) return FrameQueue::kSmall;
+  for (const FrameQueue queue : {FrameQueue::kMain, FrameQueue::kSmall, FrameQueue::kScanRing}) {
+    if (has_candidates(queue, 0)) return queue;
+  }
+  return FrameQueue::kNone;
+}
+
+Frame* EvictionQueues::ExamineHead(FrameQueue queue, page::Lsn max_lsn, SkipCounts& skip_counts) {
+  Frame& frame = *GetList(queue).head;
+  Unlink(frame);
+  PageUsage usage = frame.usage.load(std::memory_order_relaxed);
+  if (usage.references > 0) {
+    usage.references = queue == FrameQueue::kMain ? usage.references - 1 : 0;
+    frame.usage.store(usage, std::memory_order_relaxed);
+    PushBack(FrameQueue::kMain, frame);
+    return nullptr;
+  }
+  if (frame.lsn.load(std::memory_order_relaxed) <= max_lsn && frame.TryLatchResident()) {
+    if (frame.lsn.load(std::memory_order_relaxed) <= max_lsn) {
+      if (queue == FrameQueue::kSmall) GetGhost(frame.GetPageId()) = frame.GetPageId();
+      return &frame;
+    }
+    frames_.Unlatch(frame, /*is_changed=*/false);
+  }
+  ++skip_counts[static_cast<size_t>(queue)];
+  PushBack(queue, frame);
+  return nullptr;
+}
+
+Frame* EvictionQueues::PopVictim(page::Lsn max_lsn) {
+  SkipCounts skip_counts{};
+  // Enough steps to use up every page's references.
+  const size_t max_step_count = (PageUsage::kMaxReferences + 2) * GetResidentCount();
+  for (size_t step_count = 0; step_count < max_step_count; step_count += kMaxStepsPerLock) {
+    const std::lock_guard lock(lock_);
+    for (int step = 0; step < kMaxStepsPerLock; ++step) {
+      const FrameQueue queue = ChooseQueue(skip_counts);
+      if (queue == FrameQueue::kNone) return nullptr;
+      if (Frame* victim = ExamineHead(queue, max_lsn, skip_counts)) return victim;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace tusker::buffer

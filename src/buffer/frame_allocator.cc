@@ -1,0 +1,143 @@
+#include "buffer/frame_allocator.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "buffer/pool_shrinker.h"
+#include "buffer/pool_state.h"
+#include "common/fault_injection.h"
+
+namespace tusker::buffer {
+namespace {
+
+// Other consumers cannot push the pool below this many chunks.
+constexpr int64_t kMinChunkCount = 4;
+constexpr int64_t kEvictionsPerHandlerCall = 256;
+
+}  // namespace
+
+FrameAllocator::FrameAllocator(PoolState& pool, memory::Accountant& accountant,
+                               const BufferPoolOptions& options)
+    : pool_(pool),
+      accountant_(accountant),
+      background_loop_(options.background_loop),
+      max_chunk_count_(options.max_limit_bytes / GetChunkBytes()),
+      reservation_(accountant, memory::Consumer::kBufferPool) {
+  SetLimit(options.limit_bytes);
+}
+
+int64_t FrameAllocator::GetChunkBytes() const {
+  return static_cast<int64_t>(pool_.frames.GetFramesPerChunk() * page::kPageBytes);
+}
+
+int64_t FrameAllocator::GetChargedChunkBytes() const {
+  return GetChunkBytes() + static_cast<int64_t>(pool_.frames.GetFramesPerChunk() * sizeof(Frame));
+}
+
+void FrameAllocator::SetLimit(int64_t limit_bytes) {
+  limit_chunk_count_ = std::clamp<int64_t>(limit_bytes / GetChunkBytes(), 1, max_chunk_count_);
+}
+
+size_t FrameAllocator::GetCapacity() const {
+  const auto min_chunk_count = std::min(kMinChunkCount, limit_chunk_count_.load(std::memory_order_relaxed));
+  return std::max(pool_.queues.GetBoundary(), min_chunk_count * pool_.frames.GetFramesPerChunk());
+}
+
+bool FrameAllocator::CanAddChunk() const {
+  const int64_t chunk_count = chunk_count_.load(std::memory_order_relaxed);
+  if (chunk_count >= limit_chunk_count_.load(std::memory_order_relaxed)) return false;
+  // Half a chunk stays free, so that a small reservation does not take this chunk back at once.
+  return chunk_count < kMinChunkCount ||
+         (accountant_.GetWaitingBytes() == 0 && accountant_.GetFreeBytes() >= GetChargedChunkBytes() * 3 / 2);
+}
+
+bool FrameAllocator::TryAddChunk(bool should_populate) {
+  if (!CanAddChunk()) return false;
+  const std::unique_lock lock(resize_mutex_, std::try_to_lock);
+  if (!lock || !CanAddChunk()) return false;
+  if (chunk_count_ < kMinChunkCount) {
+    reservation_.ForceGrow(GetChargedChunkBytes());
+  } else if (!reservation_.TryGrow(GetChargedChunkBytes())) {
+    return false;
+  }
+  pool_.frames.ActivateChunk(chunk_count_, should_populate);
+  pool_.queues.RaiseBoundary(/*is_new_chunk=*/true);
+  ++chunk_count_;
+  pool_.accesses.SetFrameCount(pool_.queues.GetBoundary());
+  return true;
+}
+
+void FrameAllocator::AddChunkInBackground() {
+  if (background_loop_ == nullptr || chunk_count_ < kMinChunkCount || !CanAddChunk() ||
+      is_background_growth_pending_.exchange(true)) {
+    return;
+  }
+  background_loop_->Post([this, lifetime = pool_.lifetime] {
+    lifetime->RunIfAlive([&] {
+      if (pool_.queues.GetCount(FrameQueue::kFree) < pool_.frames.GetFramesPerChunk()) {
+        TryAddChunk(/*should_populate=*/true);
+      }
+      is_background_growth_pending_ = false;
+    });
+  });
+}
+
+void FrameAllocator::ReleaseLastChunk() {
+  pool_.frames.ReleaseChunk(--chunk_count_);
+  reservation_.Shrink(GetChargedChunkBytes());
+  pool_.accesses.SetFrameCount(pool_.queues.GetBoundary());
+}
+
+Frame* FrameAllocator::TryAcquireUnusedFrame() {
+  Frame* frame = pool_.queues.PopFreeFrame();
+  if (frame == nullptr && TryAddChunk(/*should_populate=*/false)) frame = pool_.queues.PopFreeFrame();
+  if (frame != nullptr && pool_.queues.GetCount(FrameQueue::kFree) < pool_.frames.GetFramesPerChunk()) {
+    AddChunkInBackground();
+  }
+  return frame;
+}
+
+page::Lsn FrameAllocator::GetMaxEvictableLsn() const {
+  return IsMutationEnabled("evict_above_commit_point") ? pool_.volume.GetAppendedLsn()
+                                                       : pool_.volume.GetCommitPoint();
+}
+
+Frame* FrameAllocator::TryAcquireFrame() {
+  while (true) {
+    if (Frame* frame = TryAcquireUnusedFrame()) return frame;
+    Frame* victim = pool_.queues.PopVictim(GetMaxEvictableLsn());
+    if (victim == nullptr) return nullptr;
+    EmptyFrame(*victim);
+    const int64_t eviction_count = eviction_count_.fetch_add(1, std::memory_order_relaxed) + 1;
+    if (eviction_count % kEvictionsPerHandlerCall == 0 && eviction_handler_ &&
+        !is_shrinking_.load(std::memory_order_relaxed)) {
+      eviction_handler_();
+    }
+    if (pool_.frames.GetIndex(*victim) < pool_.queues.GetBoundary()) return victim;
+    pool_.queues.PushFreeFrame(*victim);
+  }
+}
+
+void FrameAllocator::EmptyFrame(Frame& frame) {
+  pool_.page_table.Remove(frame);
+  pool_.frames.Unlatch(frame, /*is_changed=*/true);
+}
+
+ShrinkResult FrameAllocator::ShrinkToLimit(ShrinkPolicy policy) {
+  const std::lock_guard lock(resize_mutex_);
+  return PoolShrinker(pool_, policy, /*may_park=*/true).Shrink([this] { return limit_chunk_count_.load(); });
+}
+
+int64_t FrameAllocator::Reclaim(int64_t bytes) {
+  const std::unique_lock lock(resize_mutex_, std::try_to_lock);
+  if (!lock) return 0;
+  const int64_t old_bytes = reservation_.GetBytes();
+  const int64_t target_chunk_count =
+      std::max(chunk_count_ - (bytes + GetChargedChunkBytes() - 1) / GetChargedChunkBytes(), kMinChunkCount);
+  PoolShrinker(pool_, ShrinkPolicy::kByFrequency, /*may_park=*/false).Shrink([&] {
+    return target_chunk_count;
+  });
+  return old_bytes - reservation_.GetBytes();
+}
+
+}  // namespace tusker::buffer

@@ -1,0 +1,66 @@
+// Supplies empty frames: from the free list, from new chunks, or by eviction. Also gives chunks back.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+
+#include "buffer/buffer_pool.h"
+#include "io/sync.h"
+#include "memory/accountant.h"
+
+namespace tusker::buffer {
+
+// The chunks in use are always the first ones. Thread-safe.
+class FrameAllocator final : public memory::Reclaimer {
+ public:
+  FrameAllocator(PoolState& pool, memory::Accountant& accountant, const BufferPoolOptions& options);
+
+  void SetLimit(int64_t limit_bytes);
+  int64_t GetLimitBytes() const { return GetChunkBytes() * limit_chunk_count_.load(); }
+  int64_t GetAllocatedBytes() const { return GetChunkBytes() * chunk_count_.load(); }
+  int64_t GetChunkBytes() const;
+  // The frames that the pool has, or could have now without anybody else's memory.
+  size_t GetCapacity() const;
+
+  // Each returns a frame that the caller owns: unlatched, empty and in no queue; or null.
+  Frame* TryAcquireUnusedFrame();
+  Frame* TryAcquireFrame();
+
+  // Empties and unlatches a latched frame that is in no queue, and leaves it with the caller.
+  void EmptyFrame(Frame& frame);
+  // No page with a higher LSN may be evicted.
+  page::Lsn GetMaxEvictableLsn() const;
+
+  ShrinkResult ShrinkToLimit(ShrinkPolicy policy);
+  int64_t Reclaim(int64_t bytes) override;
+
+  void SetEvictionHandler(std::function<void()> handler) { eviction_handler_ = std::move(handler); }
+  int64_t GetEvictionCount() const { return eviction_count_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class PoolShrinker;
+
+  bool CanAddChunk() const;
+  bool TryAddChunk(bool should_populate);
+  void AddChunkInBackground();
+  // Requires resize_mutex_, and that every frame of the last chunk is retired.
+  void ReleaseLastChunk();
+  int64_t GetChargedChunkBytes() const;
+
+  PoolState& pool_;
+  memory::Accountant& accountant_;
+  io::EventLoop* const background_loop_;
+  const int64_t max_chunk_count_;
+  std::function<void()> eviction_handler_;
+  std::atomic<int64_t> limit_chunk_count_{0};
+  std::atomic<int64_t> chunk_count_{0};  // Written under resize_mutex_.
+  std::atomic<bool> is_shrinking_{false};
+
+  alignas(64) std::atomic<int64_t> eviction_count_{0};
+  std::atomic<bool> is_background_growth_pending_{false};
+  io::FiberMutex resize_mutex_;
+  memory::Reservation reservation_;  // Guarded by resize_mutex_.
+};
+
+}  // namespace tusker::buffer

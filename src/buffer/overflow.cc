@@ -1,0 +1,184 @@
+#include "buffer/overflow.h"
+
+#include <algorithm>
+#include <mutex>
+#include <vector>
+
+#include "buffer/allocator_page.h"
+#include "buffer/pool_state.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+
+namespace tusker::buffer {
+namespace {
+
+using page::PageId;
+
+constexpr size_t kDataPageBytes = page::kPageBytes - page::kPageHeaderBytes;
+constexpr size_t kDataPagesPerMiniTransaction = 4;
+constexpr size_t kReadAheadPageCount = 32;
+// Larger values go through the scan ring.
+constexpr size_t kMaxCachedValueBytes = 256 * kKiB;
+
+static_assert(kPendingOverflowOffset + kPendingOverflowSlotCount * sizeof(OverflowReference) <=
+              page::kPageBytes);
+
+// A directory lists as few data pages as hold the rest of the value together with its own free space, which
+// comes first.
+struct DirectoryLayout {
+  explicit DirectoryLayout(size_t remaining_bytes) {
+    constexpr size_t kEmptyBytes = page::kPageBytes - kListEntriesOffset;
+    constexpr size_t kGainBytes = kDataPageBytes - sizeof(PageId);
+    if (remaining_bytes > kEmptyBytes) {
+      data_page_count =
+          std::min((remaining_bytes - kEmptyBytes + kGainBytes - 1) / kGainBytes, kMaxListCount);
+    }
+    inline_offset = GetListEntryOffset(data_page_count);
+    inline_bytes = std::min(remaining_bytes, page::kPageBytes - inline_offset);
+  }
+
+  size_t data_page_count = 0;
+  size_t inline_offset;
+  size_t inline_bytes;
+};
+
+AccessHint GetHint(size_t value_bytes) {
+  return value_bytes > kMaxCachedValueBytes ? AccessHint::kScan : AccessHint::kNormal;
+}
+
+size_t GetSlotOffset(size_t slot) { return kPendingOverflowOffset + slot * sizeof(OverflowReference); }
+
+size_t AcquireSlot(PoolState& state) {
+  while (true) {
+    {
+      const std::lock_guard lock(state.overflow_slot_lock);
+      for (size_t slot = 0; slot < kPendingOverflowSlotCount; ++slot) {
+        if (state.used_overflow_slots[slot]) continue;
+        state.used_overflow_slots[slot] = true;
+        return slot;
+      }
+    }
+    io::SleepFor(kMillisecond);
+  }
+}
+
+void ReleaseSlot(PoolState& state, size_t slot) {
+  const std::lock_guard lock(state.overflow_slot_lock);
+  state.used_overflow_slots[slot] = false;
+}
+
+std::string_view TakePrefix(std::string_view& bytes, size_t max_bytes) {
+  const std::string_view prefix = bytes.substr(0, max_bytes);
+  bytes.remove_prefix(prefix.size());
+  return prefix;
+}
+
+}  // namespace
+
+PendingOverflow::PendingOverflow(BufferPool& pool, std::string_view bytes)
+    : pool_(pool), slot_(AcquireSlot(pool.GetState())) {
+  TUSKER_CHECK(!bytes.empty() && bytes.size() <= UINT32_MAX);
+  try {
+    WritePages(bytes);
+  } catch (...) {
+    ReleaseSlot(pool_.GetState(), slot_);
+    throw;
+  }
+}
+
+PendingOverflow::~PendingOverflow() { ReleaseSlot(pool_.GetState(), slot_); }
+
+void PendingOverflow::WritePages(std::string_view bytes) {
+  const AccessHint hint = GetHint(bytes.size());
+  reference_.byte_count = static_cast<uint32_t>(bytes.size());
+  uint32_t listed_count = 0;
+  size_t data_page_count = 0;  // Of the last directory.
+  while (!bytes.empty()) {
+    io::YieldIfNeeded();
+    MiniTransaction mini_transaction(pool_);
+    LatchedPage directory;
+    if (!reference_.IsEmpty()) directory = mini_transaction.Latch(reference_.last_directory_page);
+    const LatchedPage allocator = mini_transaction.Latch(kAllocatorPage);
+    const auto abandoned = Load<OverflowReference>(allocator.data + GetSlotOffset(slot_));
+    if (reference_.IsEmpty() && !abandoned.IsEmpty()) {
+      CountRarePath("buffer_free_abandoned_overflow");
+      FreeOverflow(mini_transaction, abandoned);
+    }
+
+    if (listed_count == data_page_count) {
+      const DirectoryLayout layout(bytes.size());
+      const LatchedPage next_directory = mini_transaction.AllocatePage(page::PageType::kPageList, 0, hint);
+      mini_transaction.Write(next_directory, layout.inline_offset, TakePrefix(bytes, layout.inline_bytes));
+      if (reference_.IsEmpty()) {
+        reference_.first_page = next_directory.page_id;
+      } else {
+        mini_transaction.WriteValue<PageId>(directory, kNextListOffset, next_directory.page_id);
+      }
+      reference_.last_directory_page = next_directory.page_id;
+      mini_transaction.WriteValue<OverflowReference>(allocator, GetSlotOffset(slot_), reference_);
+      directory = next_directory;
+      listed_count = 0;
+      data_page_count = layout.data_page_count;
+    }
+    for (size_t step = 0; step < kDataPagesPerMiniTransaction && listed_count < data_page_count; ++step) {
+      const LatchedPage data_page = mini_transaction.AllocatePage(page::PageType::kRaw, 0, hint);
+      mini_transaction.Write(data_page, page::kPageHeaderBytes, TakePrefix(bytes, kDataPageBytes));
+      mini_transaction.WriteValue<PageId>(directory, GetListEntryOffset(listed_count++), data_page.page_id);
+    }
+    mini_transaction.WriteValue<uint32_t>(directory, kListCountOffset, listed_count);
+  }
+}
+
+OverflowReference PendingOverflow::Attach(MiniTransaction& mini_transaction) {
+  mini_transaction.WriteValue<OverflowReference>(mini_transaction.Latch(kAllocatorPage), GetSlotOffset(slot_),
+                                                 {});
+  return reference_;
+}
+
+void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination) {
+  TUSKER_CHECK(destination.size() <= reference.byte_count);
+  const AccessHint hint = GetHint(reference.byte_count);
+  size_t position = 0;
+  const auto read_piece = [&](PageId page_id, size_t offset, size_t max_bytes) {
+    const size_t byte_count = std::min(max_bytes, destination.size() - position);
+    if (page_id != page::kNoPage)
+      pool.ReadBytes(page_id, offset, destination.subspan(position, byte_count), hint);
+    position += byte_count;
+  };
+
+  std::vector<PageId> data_pages;
+  PageId directory_page = reference.first_page;
+  while (position < destination.size() && directory_page != page::kNoPage) {
+    const DirectoryLayout layout(reference.byte_count - position);
+    read_piece(directory_page, layout.inline_offset, layout.inline_bytes);
+    data_pages.resize(std::min(layout.data_page_count,
+                               (destination.size() - position + kDataPageBytes - 1) / kDataPageBytes));
+    if (data_pages.empty()) return;
+    const PageId page_id = directory_page;
+    pool.ReadPage(
+        page_id,
+        [&](const char* page) {
+          directory_page = Load<PageId>(page + kNextListOffset);
+          std::memcpy(data_pages.data(), page + kListEntriesOffset, data_pages.size() * sizeof(PageId));
+        },
+        hint);
+    for (size_t index = 0, prefetched_count = 0; index < data_pages.size(); ++index) {
+      while (prefetched_count < std::min(data_pages.size(), index + kReadAheadPageCount) &&
+             pool.Prefetch(data_pages[prefetched_count], hint)) {
+        ++prefetched_count;
+      }
+      read_piece(data_pages[index], page::kPageHeaderBytes, kDataPageBytes);
+    }
+  }
+}
+
+void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& reference) {
+  const LatchedPage directory = mini_transaction.Latch(reference.last_directory_page);
+  TUSKER_CHECK(page::GetPageType(directory.data) == page::PageType::kPageList);
+  const LatchedPage allocator = mini_transaction.Latch(kAllocatorPage);
+  mini_transaction.WriteValue<PageId>(directory, kNextListOffset,
+                                      Load<PageId>(allocator.data + kFreeListHeadOffset));
+  mini_transaction.WriteValue<PageId>(allocator, kFreeListHeadOffset, reference.first_page);
+}
+
+}  // namespace tusker::buffer

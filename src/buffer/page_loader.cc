@@ -1,0 +1,167 @@
+#include "buffer/page_loader.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "buffer/pool_state.h"
+#include "common/check.h"
+#include "common/error.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+
+namespace tusker::buffer {
+namespace {
+
+// Uncommitted pages take at most half of the pool. These keep the other unevictable frames from taking the
+// rest.
+constexpr size_t kReadsInFlightDivisor = 4;
+constexpr size_t kParkedLatchDivisor = 8;
+constexpr size_t kPrefetchDivisor = 16;
+constexpr int64_t kMaxPrefetchCount = 256;
+constexpr int64_t kRetryIntervalNs = 500 * kMicrosecond;
+constexpr int64_t kFailedReadIntervalNs = 10 * kMillisecond;
+
+}  // namespace
+
+bool PageLoader::InstallFrame(Frame& frame, page::PageId page_id, AccessHint hint, PageUsage usage) {
+  LatchEmptyFrame(frame);
+  frame.lsn.store(0, std::memory_order_relaxed);
+  frame.usage.store(usage, std::memory_order_relaxed);
+  frame.is_loading.store(usage.is_unused, std::memory_order_relaxed);
+  if (!pool_.page_table.Insert(page_id, frame)) {
+    frame.is_loading.store(false, std::memory_order_relaxed);
+    pool_.frames.Unlatch(frame, /*is_changed=*/true);
+    pool_.queues.PushFreeFrame(frame);
+    return false;
+  }
+  pool_.queues.Admit(frame, hint, /*is_known_hot=*/usage.frequency > 0);
+  return true;
+}
+
+void PageLoader::StartRead(Frame& frame) {
+  reads_in_flight_.fetch_add(1, std::memory_order_relaxed);
+  read_count_.fetch_add(1, std::memory_order_relaxed);
+  const page::PageId page_id = frame.GetPageId();
+  page::Lsn min_lsn = std::max(pool_.page_table.GetLastWrittenLsn(page_id), pool_.volume.GetOpeningLsn());
+  if (IsMutationEnabled("evict_above_commit_point"))
+    min_lsn = std::min(min_lsn, pool_.volume.GetCommitPoint());
+  pool_.volume.ReadPage(page_id, min_lsn,
+                        [&frame, lifetime = pool_.lifetime, this](absl::StatusOr<std::string_view> content) {
+                          lifetime->RunIfAlive([&] { FinishRead(frame, content); });
+                        });
+}
+
+void PageLoader::FinishRead(Frame& frame, const absl::StatusOr<std::string_view>& content) {
+  reads_in_flight_.fetch_sub(1, std::memory_order_relaxed);
+  if (!content.ok()) {
+    CountRarePath("buffer_read_failed");
+    ++failed_read_count_;
+    frame.is_loading.store(false, std::memory_order_relaxed);
+    pool_.queues.Remove(frame);
+    pool_.allocator.EmptyFrame(frame);
+    pool_.queues.PushFreeFrame(frame);
+    return;
+  }
+  TUSKER_CHECK(content->size() == page::kPageBytes);
+  std::memcpy(pool_.frames.GetData(frame), content->data(), page::kPageBytes);
+  frame.lsn.store(page::GetPageLsn(content->data()), std::memory_order_relaxed);
+  frame.is_loading.store(false, std::memory_order_relaxed);
+  pool_.frames.Unlatch(frame, /*is_changed=*/true);
+}
+
+void PageLoader::WaitForFrame(const PageRequest& request) {
+  CountRarePath("buffer_wait_for_frame");
+  pool_.volume.RequestFlush(pool_.volume.GetAppendedLsn());
+  parked_latch_count_ += request.held_latch_count;
+  io::SleepFor(kRetryIntervalNs);
+  parked_latch_count_ -= request.held_latch_count;
+}
+
+OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
+  TUSKER_CHECK(request.page_id != page::kNoPage);
+  int64_t known_failed_read_count = -1;  // As of the first miss.
+  const auto count_miss = [&] {
+    if (known_failed_read_count >= 0) return;
+    known_failed_read_count = failed_read_count_.load();
+    miss_count_.fetch_add(1, std::memory_order_relaxed);
+    if (request.hint == AccessHint::kScan) scan_miss_count_.fetch_add(1, std::memory_order_relaxed);
+  };
+
+  while (true) {
+    Frame* frame = pool_.page_table.Find(request.page_id);
+    if (frame == nullptr) frame = pool_.page_table.FindLocked(request.page_id);
+    if (frame != nullptr) {
+      const uint64_t version = frame->version.load(std::memory_order_acquire);
+      if (frame->GetPageId() != request.page_id) continue;
+      if ((version & Frame::kLatchedBit) == 0) return {frame, pool_.frames.GetData(*frame), version};
+      if (FrameTable::SpinOnLatch(*frame, version)) continue;
+      if (frame->is_loading.load(std::memory_order_relaxed)) count_miss();
+      if (request.held_latch_count > 0) parked_latch_count_ += request.held_latch_count;
+      pool_.frames.ParkOnLatch(*frame, version);
+      if (request.held_latch_count > 0) parked_latch_count_ -= request.held_latch_count;
+      continue;
+    }
+
+    if (known_failed_read_count >= 0 && known_failed_read_count != failed_read_count_.load()) {
+      if (request.may_throw) {
+        ThrowError(sqlstate::kSystemError, "could not read page {}: no storage node delivered it in time",
+                   request.page_id);
+      }
+      io::SleepFor(kFailedReadIntervalNs);
+      known_failed_read_count = failed_read_count_.load();
+    }
+    if (!request.is_overwritten) count_miss();
+    const bool may_read = request.held_latch_count > 0 ||
+                          reads_in_flight_.load(std::memory_order_relaxed) <
+                              static_cast<int64_t>(pool_.allocator.GetCapacity() / kReadsInFlightDivisor);
+    frame = may_read ? pool_.allocator.TryAcquireFrame() : nullptr;
+    if (frame == nullptr) {
+      WaitForFrame(request);
+    } else if (InstallFrame(*frame, request.page_id, request.hint,
+                            pool_.accesses.MakeUsage(0, /*is_unused=*/!request.is_overwritten))) {
+      if (request.is_overwritten) return {frame, pool_.frames.GetData(*frame), Frame::kLatchedBit};
+      StartRead(*frame);
+    }
+  }
+}
+
+bool PageLoader::WaitForParkedLatches() {
+  const auto has_room = [&] {
+    return parked_latch_count_ <= static_cast<int64_t>(pool_.allocator.GetCapacity() / kParkedLatchDivisor);
+  };
+  if (has_room()) return false;
+  CountRarePath("buffer_wait_for_parked_latches");
+  while (!has_room()) io::SleepFor(kRetryIntervalNs);
+  return true;
+}
+
+int64_t PageLoader::GetMaxPrefetchCount() const {
+  return std::min<int64_t>(pool_.allocator.GetCapacity() / kPrefetchDivisor, kMaxPrefetchCount);
+}
+
+bool PageLoader::Prefetch(page::PageId page_id, AccessHint hint) {
+  if (page_id == page::kNoPage || pool_.page_table.Find(page_id) != nullptr) return true;
+  if (reads_in_flight_.load(std::memory_order_relaxed) >= GetMaxPrefetchCount()) return false;
+  Frame* frame = pool_.allocator.TryAcquireFrame();
+  if (frame == nullptr) return false;
+  if (InstallFrame(*frame, page_id, hint, pool_.accesses.MakeUsage(0, /*is_unused=*/true))) StartRead(*frame);
+  return true;
+}
+
+bool PageLoader::Prewarm(RankedPage page) {
+  if (page.page_id == page::kNoPage || pool_.page_table.Find(page.page_id) != nullptr) return true;
+  Frame* frame = pool_.allocator.TryAcquireUnusedFrame();
+  if (frame == nullptr) return false;
+  const PageUsage usage = pool_.accesses.MakeUsage(page.frequency, /*is_unused=*/true);
+  if (InstallFrame(*frame, page.page_id, AccessHint::kNormal, usage)) StartRead(*frame);
+  return true;
+}
+
+void PageLoader::FillStatistics(PoolStatistics& statistics) const {
+  statistics.miss_count = miss_count_.load(std::memory_order_relaxed);
+  statistics.scan_miss_count = scan_miss_count_.load(std::memory_order_relaxed);
+  statistics.read_count = read_count_.load(std::memory_order_relaxed);
+  statistics.reads_in_flight = reads_in_flight_.load(std::memory_order_relaxed);
+}
+
+}  // namespace tusker::buffer

@@ -1,0 +1,84 @@
+// Sizes one compute: runs the autoscaler, asks for grants, and applies each size to memory and CPU.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "buffer/buffer_pool.h"
+#include "control/assignment.h"
+#include "io/event_loop.h"
+#include "memory/accountant.h"
+
+namespace tusker::sql {
+class VirtualTableRegistry;
+}
+
+namespace tusker::resizing {
+
+// All cumulative, and summed over the threads.
+struct CpuCounters {
+  int64_t cpu_time_ns = 0;
+  int64_t backlog_ns = 0;    // Time during which runnable work waited for a worker.
+  int64_t throttled_ns = 0;  // Time during which the limit paused the process.
+  bool is_burst_draining = false;
+};
+
+// What the Resizer needs from the rest of the compute. Thread-safe. Only RunPrewarmSql may park.
+class ResizeHost {
+ public:
+  virtual CpuCounters GetCpuCounters() = 0;
+  virtual void SetCpuCores(double cpu_cores) = 0;
+  virtual int64_t GetSessionCount() = 0;
+  // Asks the workers to give back cached stacks and buffers. It may finish later.
+  virtual void ReleaseIdleMemory() = 0;
+  // As control::AgentClient::SetUnits. The answer comes through Resizer::SetGrant.
+  virtual void RequestUnits(int held_units, int requested_units) = 0;
+  // Runs read-only statements in a session of their own and discards the rows. Throws Error.
+  virtual void RunPrewarmSql(const std::string& sql) = 0;
+
+ protected:
+  ~ResizeHost() = default;
+};
+
+// The pool of a compute that starts at `config.initial_units`.
+buffer::BufferPoolOptions MakePoolOptions(const control::ComputeConfig& config,
+                                          io::EventLoop& background_loop);
+
+class SizeController;
+
+// Thread-safe. Everything passed to the constructor must outlive it.
+class Resizer {
+ public:
+  // Applies the initial size, and installs its handlers in the pool and the accountant: construct it before
+  // other threads use either. Its work runs on fibers of `background_loop`.
+  Resizer(io::EventLoop& background_loop, buffer::BufferPool& pool, memory::Accountant& accountant,
+          ResizeHost& host, const control::ComputeConfig& config);
+  // Waits for its fibers.
+  ~Resizer();
+
+  // Call it once the engine serves. Starts autoscaling, and prewarms from the hot page list.
+  void Start();
+
+  // The handlers of control::AgentClient.
+  void SetAssignment(const control::Assignment& assignment);
+  void SetGrant(int units, const std::string& shortage);
+  void RequestShrink();
+  control::ComputeStatus GetStatus();
+  std::vector<control::ResizeEvent> GetHistory();
+
+  // An idle Resizer has no timer, so call this for each batch of input from a link. It costs one load.
+  void NotifyActivity();
+  // Call it when the CPU limit is about to pause the process.
+  void NotifyCpuPressure();
+
+  // Adds tusker_status, tusker_resize_history, tusker_memory and tusker_miss_ratio_curve, and the functions
+  // tusker_prewarm and tusker_set_resize_option. Call it once per process, before the first session.
+  void RegisterSqlObjects(sql::VirtualTableRegistry& registry);
+
+ private:
+  std::unique_ptr<SizeController> controller_;
+};
+
+}  // namespace tusker::resizing
