@@ -1,1 +1,1 @@
-tusker_library(control DEPENDS rpc storage_protocol)
+tusker_library(control DEPENDS rpc storage_protocol pgwire)

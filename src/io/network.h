@@ -38,6 +38,9 @@ class Stream {
   // unconsumed input again.
   virtual void SetReading(bool is_reading) = 0;
 
+  // Bounds how much one read takes from the socket, and with it the unconsumed input. Advisory.
+  virtual void LimitReadSize(size_t /*max_bytes*/) {}
+
   // Never blocks. The writes of one loop iteration leave in one system call. The caller bounds the buffer.
   virtual void Write(std::string_view bytes) = 0;
   // Sends now instead of at the end of the iteration.

@@ -96,6 +96,8 @@ class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
     if (!is_blocked_) ScheduleFlush();
   }
 
+  void LimitReadSize(size_t max_bytes) override { max_read_bytes_ = std::min(max_bytes, kReadBufferBytes); }
+
   void Flush() override {
     if (!is_blocked_ && GetUnsentBytes() > 0) SendOutput({});
   }
@@ -136,7 +138,7 @@ class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
   // Returns false if the stream was destroyed.
   bool ReceiveInput() {
     thread_local const std::unique_ptr<char[]> buffer(new char[kReadBufferBytes]);
-    const ssize_t result = recv(descriptor_, buffer.get(), kReadBufferBytes, 0);
+    const ssize_t result = recv(descriptor_, buffer.get(), max_read_bytes_, 0);
     if (result > 0) return DeliverInput({buffer.get(), static_cast<size_t>(result)});
     if (result == 0) {
       Fail("closed by the peer");
@@ -190,6 +192,7 @@ class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
   bool is_blocked_ = false;  // Waiting for the socket to connect or to have room.
   std::string output_;
   size_t sent_bytes_ = 0;
+  size_t max_read_bytes_ = kReadBufferBytes;
 };
 
 class TcpListener final : public Listener, private SystemLoop::Watcher {

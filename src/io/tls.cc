@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <cstring>
@@ -29,7 +30,7 @@ std::string TakeOpenSslError() {
 class TlsStream final : public BufferedStream, private StreamHandler {
  public:
   TlsStream(EventLoop& loop, std::unique_ptr<Stream> inner, SSL_CTX* context, bool is_server,
-            std::string shared_key)
+            std::string shared_key, const std::string& peer_host = "")
       : BufferedStream(loop),
         inner_(std::move(inner)),
         ssl_(SSL_new(context)),
@@ -44,6 +45,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     if (is_server) {
       SSL_set_accept_state(ssl_);
     } else {
+      if (!peer_host.empty()) TUSKER_CHECK(SSL_set1_host(ssl_, peer_host.c_str()) == 1);
       SSL_set_connect_state(ssl_);
       CheckResult(SSL_do_handshake(ssl_));
     }
@@ -60,6 +62,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     plaintext_output_.append(bytes);
     ScheduleFlush();
   }
+  void LimitReadSize(size_t max_bytes) override { inner_->LimitReadSize(max_bytes); }
   void Flush() override {
     EncryptOutput();
     inner_->Flush();
@@ -186,6 +189,25 @@ SSL_CTX* CreateSharedKeyContext() {
   return context;
 }
 
+absl::Status UseCertificate(SSL_CTX* context, const std::string& certificate_path,
+                            const std::string& key_path) {
+  if (SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()) != 1) {
+    return absl::InvalidArgumentError("load certificate " + certificate_path + ": " + TakeOpenSslError());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return absl::InvalidArgumentError("load key " + key_path + ": " + TakeOpenSslError());
+  }
+  return absl::OkStatus();
+}
+
+bool AddHostNames(X509* certificate, const std::string& host_name) {
+  const std::string names = "DNS:" + host_name + ",IP:127.0.0.1";
+  const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, names.c_str()), X509_EXTENSION_free);
+  return extension != nullptr && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
 absl::Status WritePemFile(const std::string& path, const std::function<int(BIO*)>& write) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> bio(BIO_new(BIO_s_mem()), BIO_free);
   if (write(bio.get()) == 0) return absl::InternalError(TakeOpenSslError());
@@ -200,18 +222,31 @@ absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certifica
                                                     const std::string& key_path) {
   TlsCertificate certificate;
   certificate.context_.reset(CreateContext(TLS1_2_VERSION), SSL_CTX_free);
-  if (SSL_CTX_use_certificate_chain_file(certificate.context_.get(), certificate_path.c_str()) != 1) {
-    return absl::InvalidArgumentError("load certificate " + certificate_path + ": " + TakeOpenSslError());
-  }
-  if (SSL_CTX_use_PrivateKey_file(certificate.context_.get(), key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(certificate.context_.get()) != 1) {
-    return absl::InvalidArgumentError("load key " + key_path + ": " + TakeOpenSslError());
-  }
+  TUSKER_RETURN_IF_ERROR(UseCertificate(certificate.context_.get(), certificate_path, key_path));
   return certificate;
 }
 
 std::unique_ptr<Stream> TlsCertificate::Accept(EventLoop& loop, std::unique_ptr<Stream> stream) const {
   return std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), true, "");
+}
+
+absl::StatusOr<TlsClient> TlsClient::Load(const std::string& authority_path,
+                                          const std::string& certificate_path, const std::string& key_path) {
+  TlsClient client;
+  SSL_CTX* const context = CreateContext(TLS1_2_VERSION);
+  client.context_.reset(context, SSL_CTX_free);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  if ((authority_path.empty() ? SSL_CTX_set_default_verify_paths(context)
+                              : SSL_CTX_load_verify_file(context, authority_path.c_str())) != 1) {
+    return absl::InvalidArgumentError("load authorities " + authority_path + ": " + TakeOpenSslError());
+  }
+  if (!certificate_path.empty()) TUSKER_RETURN_IF_ERROR(UseCertificate(context, certificate_path, key_path));
+  return client;
+}
+
+std::unique_ptr<Stream> TlsClient::Connect(EventLoop& loop, std::unique_ptr<Stream> stream,
+                                           const std::string& host) const {
+  return std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), false, "", host);
 }
 
 absl::Status CreateSelfSignedCertificate(const std::string& host_name, const std::string& certificate_path,
@@ -228,7 +263,7 @@ absl::Status CreateSelfSignedCertificate(const std::string& host_name, const std
       X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_UTF8,
                                  reinterpret_cast<const unsigned char*>(host_name.c_str()), -1, -1, 0) &&
       X509_set_issuer_name(certificate.get(), name) && X509_set_pubkey(certificate.get(), key.get()) &&
-      X509_sign(certificate.get(), key.get(), EVP_sha256());
+      AddHostNames(certificate.get(), host_name) && X509_sign(certificate.get(), key.get(), EVP_sha256());
   if (!is_signed) return absl::InternalError("create a certificate: " + TakeOpenSslError());
   TUSKER_RETURN_IF_ERROR(WritePemFile(key_path, [&](BIO* bio) {
     return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);

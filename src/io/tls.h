@@ -23,7 +23,23 @@ class TlsCertificate {
   std::shared_ptr<ssl_ctx_st> context_;
 };
 
-// Writes a new P-256 key and a self-signed certificate for `host_name`.
+// The authorities that a client trusts, and optionally its own certificate.
+class TlsClient {
+ public:
+  // An empty `authority_path` means the system's authorities.
+  static absl::StatusOr<TlsClient> Load(const std::string& authority_path,
+                                        const std::string& certificate_path = "",
+                                        const std::string& key_path = "");
+
+  // Runs the client's side of the handshake, and verifies that the server's certificate names `host`.
+  std::unique_ptr<Stream> Connect(EventLoop& loop, std::unique_ptr<Stream> stream,
+                                  const std::string& host) const;
+
+ private:
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+// Writes a new P-256 key and a self-signed certificate for `host_name` and 127.0.0.1.
 absl::Status CreateSelfSignedCertificate(const std::string& host_name, const std::string& certificate_path,
                                          const std::string& key_path);
 

@@ -1,0 +1,1 @@
+tusker_library(gateway DEPENDS control service PROGRAM tusker-gateway)

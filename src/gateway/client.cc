@@ -1,0 +1,169 @@
+#include "gateway/client.h"
+
+#include "common/units.h"
+#include "gateway/gateway.h"
+#include "pgwire/message.h"
+
+namespace tusker::gateway {
+namespace {
+
+constexpr int64_t kHandshakeTimeoutNs = 60 * kSecond;
+// How long a closing connection may take to receive its last output.
+constexpr int64_t kLingerTimeoutNs = 10 * kSecond;
+// Input without credit waits in the kernel, except for this much.
+constexpr size_t kMinReadBytes = 4 * kKiB;
+
+}  // namespace
+
+Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Stream> stream)
+    : gateway_(gateway),
+      stream_(std::move(stream)),
+      handshake_(std::make_unique<Handshake>(gateway.GetHandshakePolicy(stream_->IsLoopback()),
+                                             gateway.GetEnvironment().random)),
+      id_(id) {
+  stream_->LimitReadSize(kMinReadBytes);
+  stream_->SetHandler(this);
+  timer_ = gateway_.GetLoop().RunAfter(kHandshakeTimeoutNs, [this] {
+    Fail(Error(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
+  });
+}
+
+Client::~Client() {
+  gateway_.GetLoop().CancelTimer(timer_);
+  gateway_.AddBufferedBytes(-static_cast<int64_t>(buffered_bytes_));
+  CloseSession();
+}
+
+size_t Client::OnData(std::string_view input) {
+  if (link_ != nullptr) return ForwardInput(input);
+  if (is_closing_) return input.size();
+  try {
+    return ContinueHandshake(input);
+  } catch (const Error& error) {
+    if (error.sqlstate == sqlstate::kInvalidPassword) ++gateway_.GetCounters().authentication_failure_count;
+    Fail(error);
+    return input.size();
+  }
+}
+
+size_t Client::ContinueHandshake(std::string_view input) {
+  const size_t input_bytes = input.size();
+  Handshake::Step step;
+  do {
+    std::string output;
+    step = handshake_->Advance(input, output);
+    stream_->Write(output);
+  } while (step == Handshake::Step::kContinue);
+
+  if (step == Handshake::Step::kStartTls) {
+    stream_ = gateway_.StartTls(std::move(stream_));
+    stream_->SetHandler(this);
+  } else if (step == Handshake::Step::kCancel) {
+    stream_->SetReading(false);
+    gateway_.CancelAndClose(handshake_->GetCancelRequest(), id_);
+  } else if (step == Handshake::Step::kAuthenticated) {
+    gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
+    stream_->SetReading(false);
+    gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
+  }
+  return input_bytes - input.size();
+}
+
+void Client::AttachToLink(Link& link) {
+  link_ = &link;
+  link_->AddClient(*this);
+  link_->Send(
+      {.kind = pgwire::RecordKind::kOpen, .session_id = id_, .payload = Encode(handshake_->GetSession())});
+  handshake_.reset();
+
+  cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
+  std::string key_data;
+  pgwire::MessageWriter(key_data, 'K')
+      .AddInt32(static_cast<int32_t>(id_))
+      .AddInt32(static_cast<int32_t>(cancel_secret_));
+  stream_->Write(key_data);
+  input_credit_bytes_ = pgwire::kInitialInputCreditBytes;
+  UpdateReading();
+}
+
+size_t Client::ForwardInput(std::string_view input) {
+  const std::string_view payload = input.substr(0, input_credit_bytes_);
+  if (!payload.empty()) {
+    input_credit_bytes_ -= payload.size();
+    const size_t credit_bytes = buffered_bytes_ == 0 ? std::exchange(due_output_credit_bytes_, 0) : 0;
+    link_->Send({pgwire::RecordKind::kData, id_, static_cast<uint32_t>(credit_bytes), payload});
+  }
+  UpdateReading();
+  return payload.size();
+}
+
+void Client::UpdateReading() {
+  stream_->LimitReadSize(std::max(input_credit_bytes_, kMinReadBytes));
+  stream_->SetReading(input_credit_bytes_ > 0);
+}
+
+void Client::HandleRecord(const pgwire::LinkRecord& record) {
+  if (record.kind == pgwire::RecordKind::kClose) {
+    std::exchange(link_, nullptr)->RemoveClient(*this);
+    return CloseWhenSent();
+  }
+  if (record.credit_bytes > 0) {
+    input_credit_bytes_ += record.credit_bytes;
+    UpdateReading();
+  }
+  if (record.payload.empty()) return;
+  is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
+  due_output_credit_bytes_ += record.payload.size();
+  stream_->Write(record.payload);
+  stream_->Flush();
+  UpdateOutputCredit();
+}
+
+void Client::UpdateOutputCredit() {
+  const size_t unsent_bytes = stream_->GetUnsentBytes();
+  gateway_.AddBufferedBytes(
+      static_cast<int64_t>(unsent_bytes - std::exchange(buffered_bytes_, unsent_bytes)));
+  if (link_ == nullptr || buffered_bytes_ > 0 ||
+      due_output_credit_bytes_ < pgwire::kInitialOutputCreditBytes / 2)
+    return;
+  link_->Send(
+      {pgwire::RecordKind::kCredit, id_, static_cast<uint32_t>(std::exchange(due_output_credit_bytes_, 0))});
+}
+
+void Client::OnDrain() {
+  if (is_closing_ && stream_->GetUnsentBytes() == 0) return gateway_.RemoveClient(id_);
+  UpdateOutputCredit();
+}
+
+void Client::OnClose(const absl::Status& /*reason*/) { gateway_.RemoveClient(id_); }
+
+void Client::Cancel(uint32_t secret) {
+  if (link_ != nullptr && secret == cancel_secret_) link_->Send({pgwire::RecordKind::kCancel, id_});
+}
+
+void Client::Fail(const Error& error) {
+  if (!is_inside_message_ && !is_closing_) {
+    std::string message;
+    pgwire::AppendErrorMessage(message, pgwire::Severity::kFatal, error);
+    stream_->Write(message);
+  }
+  CloseSession();
+  CloseWhenSent();
+}
+
+void Client::CloseSession() {
+  if (link_ == nullptr) return;
+  link_->Send({pgwire::RecordKind::kClose, id_});
+  std::exchange(link_, nullptr)->RemoveClient(*this);
+}
+
+void Client::CloseWhenSent() {
+  stream_->Flush();
+  if (stream_->GetUnsentBytes() == 0) return gateway_.RemoveClient(id_);
+  is_closing_ = true;
+  stream_->SetReading(true);
+  gateway_.GetLoop().CancelTimer(timer_);
+  timer_ = gateway_.GetLoop().RunAfter(kLingerTimeoutNs, [this] { gateway_.RemoveClient(id_); });
+}
+
+}  // namespace tusker::gateway

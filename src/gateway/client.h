@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/handshake.h"
+#include "io/network.h"
+#include "pgwire/link.h"
+
+namespace tusker {
+class Error;
+}
+
+namespace tusker::gateway {
+
+class Gateway;
+class Link;
+
+// One client connection. The gateway owns it; the methods that end it also destroy it.
+class Client final : private io::StreamHandler {
+ public:
+  Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Stream> stream);
+  ~Client();
+
+  pgwire::SessionId GetId() const { return id_; }
+  size_t GetBufferedBytes() const { return buffered_bytes_; }
+
+  // Opens the session of an authenticated client.
+  void AttachToLink(Link& link);
+  // The link has already forgotten this client.
+  void DetachFromLink() { link_ = nullptr; }
+  // May end the client.
+  void HandleRecord(const pgwire::LinkRecord& record);
+  // Does nothing if `secret` is wrong.
+  void Cancel(uint32_t secret);
+  // Sends a FATAL error and ends the client.
+  void Fail(const Error& error);
+
+ private:
+  size_t OnData(std::string_view input) override;
+  void OnClose(const absl::Status& reason) override;
+  void OnDrain() override;
+
+  size_t ContinueHandshake(std::string_view input);
+  size_t ForwardInput(std::string_view input);
+  void UpdateReading();
+  void UpdateOutputCredit();
+  void CloseSession();
+  void CloseWhenSent();
+
+  Gateway& gateway_;
+  std::unique_ptr<io::Stream> stream_;
+  std::unique_ptr<Handshake> handshake_;  // Until the session is open.
+  Link* link_ = nullptr;
+  io::TimerId timer_;
+  const pgwire::SessionId id_;
+  uint32_t cancel_secret_ = 0;
+  size_t input_credit_bytes_ = 0;
+  size_t due_output_credit_bytes_ = 0;  // Includes `buffered_bytes_`.
+  size_t buffered_bytes_ = 0;           // Output that the client has not taken.
+  bool is_inside_message_ = false;
+  bool is_closing_ = false;
+};
+
+}  // namespace tusker::gateway

@@ -1,0 +1,106 @@
+#include "gateway/database.h"
+
+#include "common/error.h"
+#include "common/status.h"
+#include "gateway/gateway.h"
+#include "io/fiber.h"
+
+namespace tusker::gateway {
+namespace {
+
+constexpr int64_t kComputeWaitTimeoutNs = 15 * kSecond;
+constexpr int64_t kAttemptTimeoutNs = 1 * kSecond;
+constexpr int64_t kRetryDelayNs = 20 * kMillisecond;
+// A further link, which another worker of the compute can serve, opens once each link has this many sessions.
+constexpr size_t kClientsPerNewLink = 4;
+
+}  // namespace
+
+void Database::SetRoute(control::Route route) {
+  const bool has_moved = route.generation != route_.generation;
+  route_ = std::move(route);
+  if (!has_moved) return;
+  compute_address_.clear();
+  CloseLinks(MakeComputeLostError());
+}
+
+void Database::MarkDropped() {
+  is_dropped_ = true;
+  CloseLinks(Error(sqlstate::kDatabaseDropped, "terminating connection because the database was dropped"));
+}
+
+void Database::CloseLinks(const Error& error) {
+  for (const auto& link : std::exchange(links_, {})) link->Close(error);
+}
+
+Link* Database::FindLeastLoadedLink() {
+  std::erase_if(links_, [](const auto& link) { return !link->IsOpen(); });
+  const auto link = std::min_element(links_.begin(), links_.end(), [](const auto& left, const auto& right) {
+    return left->GetClientCount() < right->GetClientCount();
+  });
+  return link == links_.end() ? nullptr : link->get();
+}
+
+void Database::AddClient(Client& client) {
+  Link* const link = FindLeastLoadedLink();
+  if (link == nullptr) {
+    waiting_clients_.push_back({client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs});
+    return StartConnecting();
+  }
+  client.AttachToLink(*link);
+  if (link->GetClientCount() >= kClientsPerNewLink &&
+      links_.size() < gateway_.GetOptions().links_per_database) {
+    StartConnecting();
+  }
+}
+
+void Database::StartConnecting() {
+  if (std::exchange(is_connecting_, true)) return;
+  gateway_.GetLoop().SpawnFiber([this, self = shared_from_this()] {
+    while (true) {
+      ServeWaitingClients(OpenLink());
+      if (waiting_clients_.empty()) break;
+      io::SleepFor(kRetryDelayNs);
+    }
+    is_connecting_ = false;
+  });
+}
+
+absl::Status Database::OpenLink() {
+  const uint64_t generation = route_.generation;
+  const absl::StatusOr<control::ComputeLocation> location = gateway_.GetPeers().Call(
+      route_.agent_address, control::LocateCompute{route_.database_id}, kAttemptTimeoutNs);
+  if (absl::IsFailedPrecondition(location.status())) return location.status();
+  if (!location.ok() && compute_address_.empty()) {
+    return absl::UnavailableError("the agent of its host does not answer: " +
+                                  GetStatusMessage(location.status()));
+  }
+  const std::string address = location.ok() ? location->address : compute_address_;
+  std::shared_ptr<Link> link =
+      Link::Connect(gateway_.GetEnvironment(), address, gateway_.GetOptions().cluster_key, route_.database_id,
+                    io::GetMonotonicNs() + kAttemptTimeoutNs);
+  if (link == nullptr || is_dropped_ || generation != route_.generation) {
+    return absl::UnavailableError("its compute process does not answer");
+  }
+  compute_address_ = address;
+  links_.push_back(std::move(link));
+  return absl::OkStatus();
+}
+
+void Database::ServeWaitingClients(const absl::Status& last_attempt) {
+  for (const WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
+    Client* const client = gateway_.FindClient(waiting.id);
+    if (client == nullptr) continue;
+    if (Link* link = FindLeastLoadedLink()) {
+      client->AttachToLink(*link);
+    } else if (is_dropped_ || io::GetMonotonicNs() >= waiting.deadline_ns) {
+      client->Fail(Error(sqlstate::kCannotConnectNow,
+                         fmt::format("database \"{}\" is not available: {}", route_.database_name,
+                                     GetStatusMessage(last_attempt))));
+    } else {
+      waiting_clients_.push_back(waiting);
+    }
+  }
+}
+
+}  // namespace tusker::gateway

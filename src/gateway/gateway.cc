@@ -1,0 +1,214 @@
+#include "gateway/gateway.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "common/error.h"
+#include "common/log.h"
+#include "control/state_file.h"
+#include "io/fiber.h"
+
+namespace tusker::gateway {
+namespace {
+
+// A session id is the gateway's index above this many bits of a counter.
+constexpr int kSessionNumberBits = 22;
+static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= uint64_t{1} << 31);
+
+// Connections beyond the limit that are kept long enough to be told why they are refused.
+constexpr size_t kRefusalSlotCount = 256;
+constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
+constexpr int64_t kSaveIntervalNs = 1 * kSecond;
+
+}  // namespace
+
+Gateway::Gateway(const io::Environment& environment, GatewayOptions options)
+    : environment_(environment),
+      options_(std::move(options)),
+      peers_(environment, options_.cluster_key),
+      // Random, because a compute may still hold sessions of the previous run.
+      last_session_number_(static_cast<uint32_t>(environment.random.GenerateUint64())) {}
+
+absl::Status Gateway::Start() {
+  TUSKER_RETURN_IF_ERROR(LoadCertificate());
+  const auto on_message = std::bind_front(&Gateway::HandleMessage, this);
+  TUSKER_ASSIGN_OR_RETURN(peer_server_,
+                          rpc::Server::Listen(environment_, options_.peer_address, options_.cluster_key,
+                                              {.on_message = on_message}));
+  if (const auto saved = control::LoadState<control::RouteUpdate>(GetRoutesPath()); saved.ok()) {
+    ApplyRoutes(*saved);
+  } else if (!absl::IsNotFound(saved.status())) {
+    LogWarning("waiting for routes from the controller: {}", GetStatusMessage(saved.status()));
+  }
+  controller_ = std::make_unique<control::ControllerClient>(
+      environment_, options_.controller_addresses, options_.cluster_key,
+      control::RegisterNode{options_.name, control::NodeRole::kGateway, options_.zone,
+                            peer_server_->GetAddress()},
+      control::ControllerClient::Handlers{.on_message = on_message});
+  routes_received_.Wait();
+  TUSKER_ASSIGN_OR_RETURN(
+      listener_, environment_.network.Listen(GetLoop(), options_.client_address, {.share_port = true},
+                                             std::bind_front(&Gateway::AcceptClient, this)));
+  LogInfo("serving {} databases on {}", databases_.size(), options_.client_address);
+  return absl::OkStatus();
+}
+
+absl::Status Gateway::LoadCertificate() {
+  if (options_.certificate_path.empty()) return absl::OkStatus();
+  TUSKER_ASSIGN_OR_RETURN(certificate_,
+                          io::TlsCertificate::Load(options_.certificate_path, options_.key_path));
+  return absl::OkStatus();
+}
+
+void Gateway::Drain() {
+  LogInfo("draining {} connections", clients_.size());
+  is_draining_ = true;
+  listener_.reset();
+  if (clients_.empty()) std::_Exit(0);
+}
+
+std::vector<service::Sample> Gateway::CollectMetrics() const {
+  return {{"tusker_gateway_connections", static_cast<double>(clients_.size())},
+          {"tusker_gateway_max_connections", static_cast<double>(options_.max_connection_count)},
+          {"tusker_gateway_databases", static_cast<double>(databases_.size())},
+          {"tusker_gateway_buffered_bytes", static_cast<double>(buffered_bytes_)},
+          {"tusker_gateway_accepted_total", static_cast<double>(counters_.accepted_count)},
+          {"tusker_gateway_refused_total", static_cast<double>(counters_.refused_count)},
+          {"tusker_gateway_authentication_failures_total",
+           static_cast<double>(counters_.authentication_failure_count)}};
+}
+
+Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
+  return {.offers_tls = certificate_.has_value(),
+          .requires_tls = !is_loopback && !options_.allows_remote_plaintext,
+          .find_route = [this](const std::string& name) -> const control::Route* {
+            const auto entry = database_ids_.find(name);
+            return entry == database_ids_.end() ? nullptr : &databases_.at(entry->second)->GetRoute();
+          }};
+}
+
+std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream) const {
+  return certificate_->Accept(GetLoop(), std::move(stream));
+}
+
+void Gateway::AcceptClient(std::unique_ptr<io::Stream> stream) {
+  if (clients_.size() >= options_.max_connection_count + kRefusalSlotCount) {
+    ++counters_.refused_count;
+    return;
+  }
+  ++counters_.accepted_count;
+  pgwire::SessionId id;
+  do id = own_index_ << kSessionNumberBits | (++last_session_number_ & ((1U << kSessionNumberBits) - 1));
+  while (id == 0 || clients_.contains(id));
+  clients_.emplace(id, std::make_unique<Client>(*this, id, std::move(stream)));
+}
+
+Client* Gateway::FindClient(pgwire::SessionId id) const {
+  const auto entry = clients_.find(id);
+  return entry == clients_.end() ? nullptr : entry->second.get();
+}
+
+void Gateway::RemoveClient(pgwire::SessionId id) {
+  clients_.extract(id);
+  if (is_draining_ && clients_.empty()) std::_Exit(0);
+}
+
+void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id) {
+  if (clients_.size() > options_.max_connection_count) {
+    ++counters_.refused_count;
+    ThrowError(sqlstate::kTooManyConnections, "too many connections: gateway {} holds at most {}",
+               options_.name, options_.max_connection_count);
+  }
+  const auto entry = databases_.find(database_id);
+  if (entry == databases_.end()) ThrowError(sqlstate::kInvalidCatalogName, "the database was dropped");
+  entry->second->AddClient(client);
+}
+
+void Gateway::CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id) {
+  GetLoop().SpawnFiber([=, this] {
+    const auto owner =
+        std::find_if(gateways_.begin(), gateways_.end(), [&](const control::GatewayPeer& peer) {
+          return peer.index == request.session_id >> kSessionNumberBits;
+        });
+    // The protocol has no way to report that a cancel request failed.
+    if (owner != gateways_.end()) peers_.Call(owner->address, request, kCancelTimeoutNs).IgnoreError();
+    RemoveClient(sender_id);
+  });
+}
+
+void Gateway::AddBufferedBytes(int64_t byte_count) {
+  buffered_bytes_ += byte_count;
+  if (buffered_bytes_ > options_.max_buffered_bytes && !std::exchange(is_eviction_scheduled_, true)) {
+    GetLoop().Defer([this] { EvictStalledClients(); });
+  }
+}
+
+void Gateway::EvictStalledClients() {
+  std::vector<std::pair<size_t, pgwire::SessionId>> backlogs;
+  for (const auto& [id, client] : clients_) backlogs.emplace_back(client->GetBufferedBytes(), id);
+  std::sort(backlogs.rbegin(), backlogs.rend());
+  for (const auto& [backlog_bytes, id] : backlogs) {
+    if (buffered_bytes_ <= options_.max_buffered_bytes * 9 / 10) break;
+    LogWarning("closing session {}, which has not read {} bytes: the output buffers are full", id,
+               backlog_bytes);
+    RemoveClient(id);
+  }
+  is_eviction_scheduled_ = false;
+}
+
+void Gateway::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
+  rpc::AnswerCall<control::RouteUpdate>(channel, message, [this](const control::RouteUpdate& update) {
+    ApplyRoutes(update);
+    SaveRoutesSoon();
+    return control::Acknowledgement();
+  });
+  rpc::AnswerCall<control::ForwardCancel>(channel, message, [this](const control::ForwardCancel& request) {
+    if (Client* client = FindClient(request.session_id)) client->Cancel(request.secret);
+    return control::Acknowledgement();
+  });
+}
+
+void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
+  absl::flat_hash_set<control::DatabaseId> removed_ids(update.removed_database_ids.begin(),
+                                                       update.removed_database_ids.end());
+  if (update.is_complete) {
+    for (const auto& [id, database] : databases_) removed_ids.insert(id);
+    for (const control::Route& route : update.routes) removed_ids.erase(route.database_id);
+  }
+  for (const control::DatabaseId id : removed_ids) RemoveDatabase(id);
+  for (const control::Route& route : update.routes) {
+    std::shared_ptr<Database>& database = databases_[route.database_id];
+    if (database == nullptr) database = std::make_shared<Database>(*this, route);
+    database->SetRoute(route);
+    database_ids_[route.database_name] = route.database_id;
+  }
+  gateways_ = update.gateways;
+  for (const control::GatewayPeer& peer : gateways_) {
+    if (peer.name == options_.name) own_index_ = peer.index;
+  }
+  routes_received_.Set();
+}
+
+void Gateway::RemoveDatabase(control::DatabaseId database_id) {
+  const auto node = databases_.extract(database_id);
+  if (node.empty()) return;
+  database_ids_.erase(node.mapped()->GetRoute().database_name);
+  node.mapped()->MarkDropped();
+}
+
+void Gateway::SaveRoutesSoon() {
+  are_routes_unsaved_ = true;
+  if (std::exchange(is_saving_routes_, true)) return;
+  GetLoop().SpawnFiber([this] {
+    while (std::exchange(are_routes_unsaved_, false)) {
+      control::RouteUpdate snapshot{.is_complete = true, .gateways = gateways_};
+      for (const auto& [id, database] : databases_) snapshot.routes.push_back(database->GetRoute());
+      const absl::Status status =
+          io::ReplaceFile(environment_.disk, GetRoutesPath(), control::EncodeState(snapshot));
+      if (!status.ok()) LogWarning("cannot save the routes: {}", GetStatusMessage(status));
+      io::SleepFor(kSaveIntervalNs * static_cast<int64_t>(databases_.size()) / 1000);
+    }
+    is_saving_routes_ = false;
+  });
+}
+
+}  // namespace tusker::gateway

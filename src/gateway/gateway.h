@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/controller_client.h"
+#include "gateway/database.h"
+#include "io/tls.h"
+#include "rpc/server.h"
+#include "service/metrics.h"
+
+namespace tusker::gateway {
+
+struct GatewayOptions {
+  std::string name;
+  std::string zone;
+  std::string client_address;  // Shared with the other gateways of the machine.
+  std::string peer_address;
+  std::vector<std::string> controller_addresses;
+  std::string cluster_key;
+  std::string data_directory;
+  std::string certificate_path;
+  std::string key_path;
+  bool allows_remote_plaintext = false;
+  size_t links_per_database = 2;
+  size_t max_connection_count = 16000;
+  int64_t max_buffered_bytes = 256 * kMiB;
+};
+
+// One single-threaded gateway process. Lives as long as its loop.
+class Gateway {
+ public:
+  struct Counters {
+    uint64_t accepted_count = 0;
+    uint64_t refused_count = 0;
+    uint64_t authentication_failure_count = 0;
+  };
+
+  Gateway(const io::Environment& environment, GatewayOptions options);
+
+  // Call it on a fiber. Clients are accepted once the routes are known, from the controller or the last run.
+  absl::Status Start();
+  // Reloads the certificate for new connections.
+  absl::Status LoadCertificate();
+  // Stops accepting connections, and exits when the last one has closed.
+  void Drain();
+  std::vector<service::Sample> CollectMetrics() const;
+
+  const GatewayOptions& GetOptions() const { return options_; }
+  const io::Environment& GetEnvironment() const { return environment_; }
+  io::EventLoop& GetLoop() const { return environment_.loop; }
+  rpc::ChannelPool& GetPeers() { return peers_; }
+  Counters& GetCounters() { return counters_; }
+
+  Handshake::Policy GetHandshakePolicy(bool is_loopback);
+  std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream) const;
+  Client* FindClient(pgwire::SessionId id) const;
+  void RemoveClient(pgwire::SessionId id);
+  // Throws if the database was dropped or the gateway is full.
+  void ConnectToDatabase(Client& client, control::DatabaseId database_id);
+  // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
+  void CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id);
+  void AddBufferedBytes(int64_t byte_count);
+
+ private:
+  void AcceptClient(std::unique_ptr<io::Stream> stream);
+  void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
+  void ApplyRoutes(const control::RouteUpdate& update);
+  void RemoveDatabase(control::DatabaseId database_id);
+  void SaveRoutesSoon();
+  void EvictStalledClients();
+  std::string GetRoutesPath() const { return options_.data_directory + "/routes"; }
+
+  const io::Environment environment_;
+  const GatewayOptions options_;
+  std::optional<io::TlsCertificate> certificate_;
+  rpc::ChannelPool peers_;
+  std::unique_ptr<rpc::Server> peer_server_;
+  std::unique_ptr<control::ControllerClient> controller_;
+  std::unique_ptr<io::Listener> listener_;
+
+  io::Event routes_received_;
+  std::vector<control::GatewayPeer> gateways_;
+  uint32_t own_index_ = 0;
+  absl::flat_hash_map<control::DatabaseId, std::shared_ptr<Database>> databases_;
+  absl::flat_hash_map<std::string, control::DatabaseId> database_ids_;
+  bool are_routes_unsaved_ = false;
+  bool is_saving_routes_ = false;
+
+  absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<Client>> clients_;
+  uint32_t last_session_number_;
+  int64_t buffered_bytes_ = 0;
+  bool is_eviction_scheduled_ = false;
+  bool is_draining_ = false;
+  Counters counters_;
+};
+
+}  // namespace tusker::gateway

@@ -1,0 +1,132 @@
+#include "gateway/handshake.h"
+
+#include "common/crypto.h"
+#include "pgwire/message.h"
+
+namespace tusker::gateway {
+namespace {
+
+constexpr size_t kMaxPacketBytes = 10000;
+constexpr uint32_t kCancelRequestCode = 80877102;
+constexpr uint32_t kSslRequestCode = 80877103;
+constexpr uint32_t kGssRequestCode = 80877104;
+constexpr uint32_t kProtocolVersion = 3 << 16;
+constexpr size_t kNonceBytes = 18;
+
+enum AuthenticationCode : int32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
+
+}  // namespace
+
+Handshake::Step Handshake::Advance(std::string_view& input, std::string& output) {
+  if (exchange_) {
+    const size_t size_bytes = pgwire::GetMessageSize(input, kMaxPacketBytes);
+    if (size_bytes == 0 || input.size() < size_bytes) return Step::kNeedsInput;
+    if (input[0] != 'p')
+      ThrowError(sqlstate::kProtocolViolation, "expected SASL response, got message type {}", int{input[0]});
+    const std::string_view body = input.substr(0, size_bytes).substr(pgwire::kMessageHeaderBytes);
+    input.remove_prefix(size_bytes);
+    return HandleSaslMessage(body, output);
+  }
+  if (input.size() < sizeof(uint32_t)) return Step::kNeedsInput;
+  const auto size_bytes = LoadBigEndian<uint32_t>(input.data());
+  if (size_bytes < 8 || size_bytes > kMaxPacketBytes) {
+    ThrowError(sqlstate::kProtocolViolation, "invalid length of startup packet: {}", size_bytes);
+  }
+  if (input.size() < size_bytes) return Step::kNeedsInput;
+  const std::string_view body = input.substr(0, size_bytes).substr(sizeof(uint32_t));
+  input.remove_prefix(size_bytes);
+  return HandleStartupPacket(body, !input.empty(), output);
+}
+
+Handshake::Step Handshake::HandleStartupPacket(std::string_view body, bool has_more_input,
+                                               std::string& output) {
+  pgwire::MessageReader reader(body);
+  const auto code = static_cast<uint32_t>(reader.ReadInt32());
+  if (code == kCancelRequestCode) {
+    cancel_request_.session_id = reader.ReadInt32();
+    cancel_request_.secret = reader.ReadInt32();
+    return Step::kCancel;
+  }
+  if (code != kSslRequestCode && code != kGssRequestCode) {
+    StartAuthentication(code, reader.GetRemaining(), output);
+    return Step::kContinue;
+  }
+  if (session_.is_encrypted || ++negotiation_count_ > 2) {
+    ThrowError(sqlstate::kProtocolViolation, "repeated encryption request");
+  }
+  if (code == kGssRequestCode || !policy_.offers_tls) {
+    output.push_back('N');
+    return Step::kContinue;
+  }
+  // Bytes that precede the TLS handshake could have been inserted on the path.
+  if (has_more_input) ThrowError(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");
+  output.push_back('S');
+  session_.is_encrypted = true;
+  return Step::kStartTls;
+}
+
+void Handshake::StartAuthentication(uint32_t version, std::string_view parameters, std::string& output) {
+  if (version >> 16 != kProtocolVersion >> 16) {
+    ThrowError(sqlstate::kFeatureNotSupported, "unsupported frontend protocol {}.{}: server supports 3.0",
+               version >> 16, version & 0xffff);
+  }
+  pgwire::MessageReader reader(parameters);
+  std::string database_name;
+  std::vector<std::string_view> unknown_extensions;
+  for (std::string_view name; !(name = reader.ReadString()).empty();) {
+    const std::string_view value = reader.ReadString();
+    if (name == "user") {
+      session_.user_name = value;
+    } else if (name == "database") {
+      database_name = value;
+    } else if (name.starts_with("_pq_.")) {
+      unknown_extensions.push_back(name);
+    } else {
+      session_.parameters.emplace_back(name, value);
+    }
+  }
+  reader.ExpectEnd();
+  if (version != kProtocolVersion || !unknown_extensions.empty()) {
+    pgwire::MessageWriter negotiation(output, 'v');
+    negotiation.AddInt32(kProtocolVersion).AddInt32(static_cast<int32_t>(unknown_extensions.size()));
+    for (const std::string_view name : unknown_extensions) negotiation.AddString(name);
+  }
+
+  if (session_.user_name.empty()) {
+    ThrowError(sqlstate::kInvalidAuthorizationSpecification, "no user name specified in startup packet");
+  }
+  if (policy_.requires_tls && !session_.is_encrypted) {
+    ThrowError(sqlstate::kInvalidAuthorizationSpecification, "connections from other machines must use TLS");
+  }
+  if (database_name.empty()) database_name = session_.user_name;
+  const control::Route* route = policy_.find_route(database_name);
+  if (route == nullptr)
+    ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
+  database_id_ = route->database_id;
+  is_owner_ = session_.user_name == route->owner_name;
+  exchange_.emplace(route->verifier, EncodeBase64(random_.GenerateBytes(kNonceBytes)));
+  pgwire::MessageWriter(output, 'R').AddInt32(kSasl).AddString(pgwire::kScramMechanism).AddByte('\0');
+}
+
+Handshake::Step Handshake::HandleSaslMessage(std::string_view body, std::string& output) {
+  if (!std::exchange(has_sent_challenge_, true)) {
+    pgwire::MessageReader reader(body);
+    if (reader.ReadString() != pgwire::kScramMechanism) {
+      ThrowError(sqlstate::kProtocolViolation, "client selected an invalid SASL authentication mechanism");
+    }
+    const std::string challenge =
+        exchange_->AnswerFirstMessage(reader.ReadBytes(static_cast<uint32_t>(reader.ReadInt32())));
+    pgwire::MessageWriter(output, 'R').AddInt32(kSaslContinue).AddBytes(challenge);
+    return Step::kContinue;
+  }
+  const std::optional<std::string> signature = exchange_->AnswerFinalMessage(body);
+  if (!signature || !is_owner_) {
+    ThrowError(sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"",
+               session_.user_name);
+  }
+  pgwire::MessageWriter(output, 'R').AddInt32(kSaslFinal).AddBytes(*signature);
+  pgwire::MessageWriter(output, 'R').AddInt32(kOk);
+  return Step::kAuthenticated;
+}
+
+}  // namespace tusker::gateway

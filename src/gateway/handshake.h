@@ -1,0 +1,55 @@
+// A client's connection up to the end of authentication. Does no I/O.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "control/controller_messages.h"
+#include "io/random.h"
+#include "pgwire/link.h"
+#include "pgwire/scram.h"
+
+namespace tusker::gateway {
+
+class Handshake {
+ public:
+  enum class Step { kNeedsInput, kContinue, kStartTls, kCancel, kAuthenticated };
+
+  struct Policy {
+    bool offers_tls = false;
+    bool requires_tls = false;
+    // Returns null for an unknown database.
+    std::function<const control::Route*(const std::string& database_name)> find_route;
+  };
+
+  Handshake(Policy policy, io::Random& random) : policy_(std::move(policy)), random_(random) {}
+
+  // Consumes at most one message from `input`, and appends the answer to `output`. Throws the client's FATAL
+  // error.
+  Step Advance(std::string_view& input, std::string& output);
+
+  // After kCancel.
+  const control::ForwardCancel& GetCancelRequest() const { return cancel_request_; }
+  // After kAuthenticated.
+  control::DatabaseId GetDatabaseId() const { return database_id_; }
+  const pgwire::OpenSession& GetSession() const { return session_; }
+
+ private:
+  Step HandleStartupPacket(std::string_view body, bool has_more_input, std::string& output);
+  void StartAuthentication(uint32_t version, std::string_view parameters, std::string& output);
+  Step HandleSaslMessage(std::string_view body, std::string& output);
+
+  const Policy policy_;
+  io::Random& random_;
+  std::optional<pgwire::ScramExchange> exchange_;
+  bool has_sent_challenge_ = false;
+  bool is_owner_ = false;
+  int negotiation_count_ = 0;
+  control::ForwardCancel cancel_request_;
+  control::DatabaseId database_id_ = 0;
+  pgwire::OpenSession session_;
+};
+
+}  // namespace tusker::gateway

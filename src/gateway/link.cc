@@ -1,0 +1,89 @@
+#include "gateway/link.h"
+
+#include "common/error.h"
+
+namespace tusker::gateway {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 256 * kKiB;
+constexpr size_t kRetainedBatchBytes = 4 * kKiB;
+constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
+
+}  // namespace
+
+Error MakeComputeLostError() {
+  return Error(sqlstate::kCrashShutdown,
+               "terminating connection because the database's compute process ended")
+      .WithHint("Every acknowledged commit is saved. Reconnect to continue.");
+}
+
+std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const std::string& address,
+                                    const std::string& cluster_key, control::DatabaseId database_id,
+                                    int64_t deadline_ns) {
+  auto link = std::make_shared<Link>(environment.loop);
+  Link* const self = link.get();
+  link->channel_ = rpc::Channel::Connect(
+      environment, address, cluster_key,
+      {.on_message = [self](rpc::Channel&,
+                            const rpc::Message& message) { self->HandleBatch(message.payload); },
+       .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
+       .on_close = [self](rpc::Channel&, const absl::Status&) { self->Close(MakeComputeLostError()); }});
+  link->channel_->Send(pgwire::LinkHello{database_id});
+  link->handshake_ended_.WaitUntil(deadline_ns);
+  if (!link->IsOpen()) return nullptr;
+  link->StartIdleTimer();
+  return link;
+}
+
+Link::~Link() {
+  loop_.CancelTimer(idle_timer_);
+  channel_->Close();
+}
+
+void Link::AddClient(Client& client) {
+  loop_.CancelTimer(std::exchange(idle_timer_, {}));
+  clients_.emplace(client.GetId(), &client);
+}
+
+void Link::RemoveClient(Client& client) {
+  clients_.erase(client.GetId());
+  if (clients_.empty()) StartIdleTimer();
+}
+
+void Link::StartIdleTimer() {
+  idle_timer_ = loop_.RunAfter(kIdleTimeoutNs, [this] { channel_->Close(); });
+}
+
+void Link::Send(const pgwire::LinkRecord& record) {
+  if (batch_.empty()) loop_.Defer([self = shared_from_this()] { self->FlushBatch(); });
+  pgwire::AppendRecord(batch_, record);
+  if (batch_.size() >= kMaxBatchBytes) FlushBatch();
+}
+
+void Link::FlushBatch() {
+  if (batch_.empty()) return;
+  channel_->Send(pgwire::kLinkBatch, batch_);
+  batch_.clear();
+  if (batch_.capacity() > kRetainedBatchBytes) batch_.shrink_to_fit();
+}
+
+void Link::HandleBatch(std::string_view batch) {
+  ByteReader reader(batch);
+  while (const std::optional<pgwire::LinkRecord> record = pgwire::ReadRecord(reader)) {
+    if (const auto entry = clients_.find(record->session_id); entry != clients_.end()) {
+      entry->second->HandleRecord(*record);
+    }
+  }
+  if (!reader.IsValid()) Close(MakeComputeLostError());
+}
+
+void Link::Close(const Error& error) {
+  channel_->Close();
+  handshake_ended_.Set();
+  for (const auto& [id, client] : std::exchange(clients_, {})) {
+    client->DetachFromLink();
+    client->Fail(error);
+  }
+}
+
+}  // namespace tusker::gateway

@@ -1,0 +1,62 @@
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "common/log.h"
+#include "control/state_file.h"
+#include "gateway/gateway.h"
+#include "service/program.h"
+#include "service/signals.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace tusker;
+  gateway::GatewayOptions options;
+  std::string cluster_key_path;
+  std::string metrics_address;
+  int64_t buffer_mib = options.max_buffered_bytes / kMiB;
+  CLI::App app(
+      "Accepts PostgreSQL connections for every database. SIGHUP reloads the certificate, and SIGUSR1 "
+      "drains.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--name", options.name, "Unique in the cluster")->required();
+  app.add_option("--zone", options.zone);
+  app.add_option("--listen", options.client_address, "host:port for clients; gateways may share it")
+      ->required();
+  app.add_option("--peer-listen", options.peer_address, "host:port at which other gateways reach this one")
+      ->required();
+  app.add_option("--controller", options.controller_addresses, "host:port of each controller")->required();
+  app.add_option("--cluster-key-file", cluster_key_path)->required();
+  app.add_option("--data-dir", options.data_directory, "Holds the cached routes")->required();
+  app.add_option("--tls-certificate", options.certificate_path, "PEM file");
+  app.add_option("--tls-key", options.key_path, "PEM file");
+  app.add_flag("--allow-remote-plaintext", options.allows_remote_plaintext,
+               "Accept other machines without TLS");
+  app.add_option("--links-per-database", options.links_per_database)->check(CLI::Range(1, 16));
+  app.add_option("--max-connections", options.max_connection_count)->check(CLI::Range(1, 19000));
+  app.add_option("--buffer-mib", buffer_mib, "Limit of the output that clients have not read")
+      ->check(CLI::Range(1, 1 << 20));
+  app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
+  service::ParseFlags(app, argument_count, arguments);
+
+  const size_t open_file_limit = service::InitializeProcess(options.name);
+  options.max_connection_count = std::min(options.max_connection_count, open_file_limit * 19 / 20);
+  options.max_buffered_bytes = buffer_mib * kMiB;
+  options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
+  service::ExitOnError(io::GetSystemDisk().CreateDirectories(options.data_directory));
+  service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
+
+  io::SystemLoop loop;
+  const io::Environment environment = io::MakeSystemEnvironment(loop);
+  gateway::Gateway gateway(environment, options);
+  const service::SignalWatcher signals(loop, {SIGHUP, SIGUSR1}, [&](int signal) {
+    if (signal == SIGUSR1) return gateway.Drain();
+    const absl::Status status = gateway.LoadCertificate();
+    if (!status.ok()) LogError("keeping the old certificate: {}", GetStatusMessage(status));
+  });
+  std::unique_ptr<io::Listener> metrics;
+  loop.SpawnFiber([&] {
+    service::ExitOnError(gateway.Start());
+    metrics = service::ExitOnError(
+        service::ServeMetrics(environment, metrics_address, [&] { return gateway.CollectMetrics(); }));
+  });
+  loop.Run();
+}

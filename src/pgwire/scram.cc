@@ -1,0 +1,75 @@
+#include "pgwire/scram.h"
+
+#include <openssl/evp.h>
+
+#include "common/check.h"
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tusker::pgwire {
+namespace {
+
+// The least that some drivers accept.
+constexpr uint32_t kIterationCount = 4096;
+
+[[noreturn]] void ThrowMalformed(std::string_view reason) {
+  ThrowError(sqlstate::kProtocolViolation, "malformed SCRAM message: {}", reason);
+}
+
+// Removes "<name>=<value>," from the start of `message`.
+std::string_view TakeAttribute(std::string_view& message, char name) {
+  if (message.size() < 2 || message[0] != name || message[1] != '=') {
+    ThrowMalformed(fmt::format("expected attribute \"{}\"", name));
+  }
+  const size_t end = std::min(message.find(','), message.size());
+  const std::string_view value = message.substr(2, end - 2);
+  message.remove_prefix(std::min(end + 1, message.size()));
+  return value;
+}
+
+}  // namespace
+
+ScramVerifier MakeScramVerifier(std::string_view password, std::string salt) {
+  std::string salted_password(kSha256Bytes, '\0');
+  TUSKER_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
+                                 reinterpret_cast<const unsigned char*>(salt.data()),
+                                 static_cast<int>(salt.size()), kIterationCount, EVP_sha256(), kSha256Bytes,
+                                 reinterpret_cast<unsigned char*>(salted_password.data())) == 1);
+  return {std::move(salt), kIterationCount, ComputeSha256(ComputeHmacSha256(salted_password, "Client Key")),
+          ComputeHmacSha256(salted_password, "Server Key")};
+}
+
+std::string ScramExchange::AnswerFirstMessage(std::string_view client_message) {
+  if (!client_message.starts_with("n,,") && !client_message.starts_with("y,,")) {
+    ThrowMalformed("channel binding and authorization identities are not offered");
+  }
+  channel_binding_header_ = client_message.substr(0, 3);
+  client_message.remove_prefix(3);
+  transcript_ = client_message;
+  TakeAttribute(client_message, 'n');  // The user name of the startup packet counts instead.
+  nonce_.insert(0, TakeAttribute(client_message, 'r'));
+  std::string reply =
+      fmt::format("r={},s={},i={}", nonce_, EncodeBase64(verifier_.salt), verifier_.iteration_count);
+  transcript_ += "," + reply + ",";
+  return reply;
+}
+
+std::optional<std::string> ScramExchange::AnswerFinalMessage(std::string_view client_message) const {
+  const size_t proof_offset = client_message.rfind(",p=");
+  if (proof_offset == std::string_view::npos) ThrowMalformed("the proof is missing");
+  std::optional<std::string> client_key = DecodeBase64(client_message.substr(proof_offset + 3));
+  if (!client_key || client_key->size() != kSha256Bytes)
+    ThrowMalformed("the proof is not 32 bytes in base64");
+  const std::string transcript = transcript_ + std::string(client_message.substr(0, proof_offset));
+  if (TakeAttribute(client_message, 'c') != EncodeBase64(channel_binding_header_)) {
+    ThrowMalformed("the channel binding differs from that of the first message");
+  }
+  if (TakeAttribute(client_message, 'r') != nonce_) ThrowMalformed("the nonce does not match");
+
+  const std::string signature = ComputeHmacSha256(verifier_.stored_key, transcript);
+  for (size_t index = 0; index < kSha256Bytes; ++index) (*client_key)[index] ^= signature[index];
+  if (!AreSecretsEqual(ComputeSha256(*client_key), verifier_.stored_key)) return std::nullopt;
+  return "v=" + EncodeBase64(ComputeHmacSha256(verifier_.server_key, transcript));
+}
+
+}  // namespace tusker::pgwire

@@ -1,0 +1,45 @@
+// The server's side of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/codec.h"
+
+namespace tusker::pgwire {
+
+inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+
+// What the cluster stores instead of a password.
+struct ScramVerifier {
+  std::string salt;
+  uint32_t iteration_count = 0;
+  std::string stored_key;
+  std::string server_key;
+  TUSKER_FIELDS(salt, iteration_count, stored_key, server_key)
+
+  bool operator==(const ScramVerifier&) const = default;
+};
+
+// `password` must be ASCII, which SASLprep leaves unchanged.
+ScramVerifier MakeScramVerifier(std::string_view password, std::string salt);
+
+// One exchange. Both steps throw 08P01 for a malformed message.
+class ScramExchange {
+ public:
+  ScramExchange(ScramVerifier verifier, std::string server_nonce)
+      : verifier_(std::move(verifier)), nonce_(std::move(server_nonce)) {}
+
+  std::string AnswerFirstMessage(std::string_view client_message);
+  // Returns nothing if the password is wrong.
+  std::optional<std::string> AnswerFinalMessage(std::string_view client_message) const;
+
+ private:
+  const ScramVerifier verifier_;
+  std::string nonce_;
+  std::string channel_binding_header_;
+  std::string transcript_;
+};
+
+}  // namespace tusker::pgwire

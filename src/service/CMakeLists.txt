@@ -1,0 +1,1 @@
+tusker_library(service DEPENDS rpc prometheus-cpp-core)

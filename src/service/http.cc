@@ -1,0 +1,180 @@
+#include "service/http.h"
+
+#include <boost/beast/http.hpp>
+#include <sstream>
+
+#include "common/status.h"
+#include "common/units.h"
+#include "io/fiber.h"
+#include "io/sync.h"
+
+namespace tusker::service {
+
+namespace http = boost::beast::http;
+
+namespace {
+
+constexpr uint64_t kMaxRequestBodyBytes = 2 * kMiB;
+constexpr uint64_t kMaxResponseBodyBytes = 1 * kGiB;
+constexpr size_t kMaxUnparsedBytes = 1 * kMiB;
+constexpr int kMaxConnectionCount = 1000;
+constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
+constexpr std::string_view kBearerPrefix = "Bearer ";
+
+}  // namespace
+
+// A stream that a fiber reads and writes whole messages on.
+class HttpConnection final : private io::StreamHandler {
+ public:
+  explicit HttpConnection(std::unique_ptr<io::Stream> stream) : stream_(std::move(stream)) {
+    stream_->SetHandler(this);
+  }
+
+  bool IsOpen() const { return close_reason_.ok(); }
+
+  template <typename Message>
+  void Write(Message& message) {
+    message.prepare_payload();
+    std::ostringstream text;
+    text << message;
+    stream_->Write(text.view());
+    stream_->Flush();
+  }
+
+  void WaitUntilSent(int64_t deadline_ns) {
+    while (IsOpen() && stream_->GetUnsentBytes() > 0 && changed_.WaitUntil(deadline_ns)) {
+    }
+  }
+
+  template <typename Parser>
+  absl::Status Read(Parser& parser, int64_t deadline_ns) {
+    parser.eager(true);
+    while (true) {
+      boost::beast::error_code error;
+      if (!input_.empty()) input_.erase(0, parser.put(boost::asio::buffer(input_), error));
+      stream_->SetReading(true);
+      if (error && error != http::error::need_more) return absl::InvalidArgumentError(error.message());
+      if (parser.is_done()) return absl::OkStatus();
+      if (!error && !input_.empty()) continue;
+      TUSKER_RETURN_IF_ERROR(close_reason_);
+      if (!changed_.WaitUntil(deadline_ns)) return absl::DeadlineExceededError("timed out");
+    }
+  }
+
+ private:
+  size_t OnData(std::string_view input) override {
+    input_.append(input);
+    stream_->SetReading(input_.size() < kMaxUnparsedBytes);
+    changed_.NotifyAll();
+    return input.size();
+  }
+  void OnClose(const absl::Status& reason) override {
+    close_reason_ = reason;
+    changed_.NotifyAll();
+  }
+  void OnDrain() override { changed_.NotifyAll(); }
+
+  const std::unique_ptr<io::Stream> stream_;
+  std::string input_;
+  absl::Status close_reason_;
+  io::ConditionVariable changed_;
+};
+
+namespace {
+
+void ServeConnection(HttpConnection& connection, const HttpHandler& handler) {
+  for (bool keeps_alive = true; keeps_alive;) {
+    http::request_parser<http::string_body> parser;
+    parser.body_limit(kMaxRequestBodyBytes);
+    const absl::Status status = connection.Read(parser, io::GetMonotonicNs() + kIdleTimeoutNs);
+    if (!status.ok() && !absl::IsInvalidArgument(status)) return;
+
+    HttpResponse response{400, GetStatusMessage(status) + "\n", "text/plain"};
+    keeps_alive = status.ok() && parser.get().keep_alive();
+    if (status.ok()) {
+      auto& message = parser.get();
+      const std::string authorization(message[http::field::authorization]);
+      response = handler(
+          {std::string(message.method_string()), std::string(message.target()), std::move(message.body()),
+           authorization.starts_with(kBearerPrefix) ? authorization.substr(kBearerPrefix.size()) : ""});
+    }
+    http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
+                                              std::move(response.body));
+    message.set(http::field::content_type, response.content_type);
+    message.keep_alive(keeps_alive);
+    connection.Write(message);
+    connection.WaitUntilSent(io::GetMonotonicNs() + kIdleTimeoutNs);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<io::Listener>> ServeHttp(const io::Environment& environment,
+                                                        const std::string& address, HttpHandler handler,
+                                                        std::optional<io::TlsCertificate> certificate) {
+  struct Server {
+    HttpHandler handler;
+    std::optional<io::TlsCertificate> certificate;
+    int connection_count = 0;
+  };
+  const auto server = std::make_shared<Server>(Server{std::move(handler), std::move(certificate)});
+  return environment.network.Listen(environment.loop, address, {},
+                                    [&loop = environment.loop, server](std::unique_ptr<io::Stream> stream) {
+                                      if (server->connection_count == kMaxConnectionCount) return;
+                                      if (server->certificate)
+                                        stream = server->certificate->Accept(loop, std::move(stream));
+                                      loop.StartFiber([server, stream = std::move(stream)]() mutable {
+                                        ++server->connection_count;
+                                        HttpConnection connection(std::move(stream));
+                                        ServeConnection(connection, server->handler);
+                                        --server->connection_count;
+                                      });
+                                    });
+}
+
+HttpClient::HttpClient(const io::Environment& environment, std::string url, io::TlsClient tls)
+    : environment_(environment), url_(std::move(url)), tls_(std::move(tls)) {
+  while (url_.ends_with('/')) url_.pop_back();
+}
+HttpClient::HttpClient(HttpClient&&) noexcept = default;
+HttpClient::~HttpClient() = default;
+
+absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_t timeout_ns) {
+  const bool uses_tls = url_.starts_with("https://");
+  if (!uses_tls && !url_.starts_with("http://")) {
+    return absl::InvalidArgumentError("URL \"" + url_ + "\" does not start with http:// or https://");
+  }
+  const std::string address = url_.substr(url_.find("//") + 2);
+
+  std::erase_if(idle_connections_, [](const auto& connection) { return !connection->IsOpen(); });
+  std::unique_ptr<HttpConnection> connection;
+  if (idle_connections_.empty()) {
+    std::unique_ptr<io::Stream> stream = environment_.network.Connect(environment_.loop, address);
+    if (uses_tls)
+      stream = tls_.Connect(environment_.loop, std::move(stream), address.substr(0, address.rfind(':')));
+    connection = std::make_unique<HttpConnection>(std::move(stream));
+  } else {
+    connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+  }
+
+  http::request<http::string_body> message(http::string_to_verb(request.method), request.target, 11,
+                                           request.body);
+  message.set(http::field::host, address);
+  message.set(http::field::content_type, "application/json");
+  if (!request.bearer_token.empty()) {
+    message.set(http::field::authorization, std::string(kBearerPrefix) + request.bearer_token);
+  }
+  connection->Write(message);
+
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxResponseBodyBytes);
+  if (const absl::Status status = connection->Read(parser, io::GetMonotonicNs() + timeout_ns); !status.ok()) {
+    return absl::UnavailableError(url_ + ": " + GetStatusMessage(status));
+  }
+  if (parser.get().keep_alive()) idle_connections_.push_back(std::move(connection));
+  return HttpResponse{static_cast<int>(parser.get().result_int()), std::move(parser.get().body()),
+                      std::string(parser.get()[http::field::content_type])};
+}
+
+}  // namespace tusker::service

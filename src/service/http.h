@@ -1,0 +1,58 @@
+// HTTP/1.1 on a loop's streams. Beast parses and formats the messages.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "io/tls.h"
+
+namespace tusker::service {
+
+struct HttpRequest {
+  std::string method;
+  std::string target;
+  std::string body;
+  std::string bearer_token;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+};
+
+// Runs on a fiber of its own for each connection.
+using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
+
+// Serves HTTPS if `certificate` is given.
+absl::StatusOr<std::unique_ptr<io::Listener>> ServeHttp(const io::Environment& environment,
+                                                        const std::string& address, HttpHandler handler,
+                                                        std::optional<io::TlsCertificate> certificate = {});
+
+class HttpConnection;
+
+// Keeps connections to one server. Several fibers of the loop may use it at once.
+class HttpClient {
+ public:
+  // `url` is http://host:port or https://host:port; the latter uses `tls`.
+  HttpClient(const io::Environment& environment, std::string url, io::TlsClient tls);
+  HttpClient(HttpClient&&) noexcept;
+  ~HttpClient();
+
+  const std::string& GetUrl() const { return url_; }
+
+  // Parks the calling fiber. After an error, the server may or may not have received the request.
+  absl::StatusOr<HttpResponse> Send(const HttpRequest& request, int64_t timeout_ns);
+
+ private:
+  const io::Environment environment_;
+  std::string url_;
+  io::TlsClient tls_;
+  std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
+};
+
+}  // namespace tusker::service

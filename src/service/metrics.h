@@ -1,0 +1,26 @@
+// The /metrics and /health endpoints of a service.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "io/environment.h"
+
+namespace tusker::service {
+
+// A name that ends in _total is a counter, and any other a gauge.
+struct Sample {
+  std::string name;
+  double value = 0;
+  std::vector<std::pair<std::string, std::string>> labels;
+};
+
+// `collect` runs on a fiber for each scrape. Returns null if `address` is empty.
+absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment& environment,
+                                                           const std::string& address,
+                                                           std::function<std::vector<Sample>()> collect);
+
+}  // namespace tusker::service

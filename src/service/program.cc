@@ -1,0 +1,99 @@
+#include "service/program.h"
+
+#include <absl/strings/ascii.h>
+#include <sys/resource.h>
+#include <toml++/toml.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "common/log.h"
+#include "common/status.h"
+
+namespace tusker::service {
+namespace {
+
+constexpr size_t kMinSecretBytes = 16;
+
+std::string FormatValue(const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  std::ostringstream output;
+  output << toml::node_view(value);
+  return output.str();
+}
+
+// CLI11's own reader accepts only a subset of TOML, and does not report where a file is wrong.
+class TomlConfig final : public CLI::ConfigTOML {
+ public:
+  std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
+    toml::table table;
+    try {
+      table = toml::parse(input);
+    } catch (const toml::parse_error& error) {
+      throw CLI::ConfigError(fmt::format("--config: line {}, column {}: {}", error.source().begin.line,
+                                         error.source().begin.column, error.description()));
+    }
+    std::vector<CLI::ConfigItem> items;
+    for (const auto& [key, value] : table) {
+      CLI::ConfigItem& item = items.emplace_back();
+      item.name = absl::AsciiStrToLower(std::string(key.str()));
+      std::replace(item.name.begin(), item.name.end(), '_', '-');
+      if (const auto* array = value.as_array()) {
+        for (const toml::node& element : *array) item.inputs.push_back(FormatValue(element));
+        if (array->empty()) items.pop_back();
+      } else {
+        item.inputs.push_back(FormatValue(value));
+      }
+    }
+    return items;
+  }
+};
+
+}  // namespace
+
+void ParseFlags(CLI::App& app, int argument_count, char** arguments) {
+  app.set_config("--config", "", "A TOML file whose keys are the names of these flags");
+  app.config_formatter(std::make_shared<TomlConfig>());
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    std::exit(app.exit(error) == 0 ? 0 : 2);
+  }
+}
+
+int InitializeProcess(const std::string& process_name) {
+  InitializeLogging(process_name);
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = std::min<rlim_t>(limit.rlim_max, kMaxOpenFileCount);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<int>(limit.rlim_cur);
+}
+
+absl::StatusOr<std::string> ReadSecretFile(const std::string& path) {
+  std::ifstream file(path);
+  if (!file) return MakeErrnoStatus(errno, "open " + path);
+  std::string secret(std::istreambuf_iterator<char>(file), {});
+  absl::StripAsciiWhitespace(&secret);
+  if (secret.size() < kMinSecretBytes) {
+    return absl::InvalidArgumentError(fmt::format("{} holds fewer than {} bytes", path, kMinSecretBytes));
+  }
+  return secret;
+}
+
+std::string GetSiblingProgram(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+void ExitOnError(const absl::Status& status) {
+  if (status.ok()) return;
+  LogError("{}", GetStatusMessage(status));
+  std::_Exit(1);
+}
+
+}  // namespace tusker::service
