@@ -29,6 +29,11 @@ class Cursor {
   bool SeekToLast() { return Seek({.kind = SearchTarget::Kind::kLast}, -1, true); }
   bool Next() { return Step(1); }
   bool Previous() { return Step(-1); }
+  // Skips the rest of the current leaf, unless that has changed.
+  bool NextLeaf() {
+    path_.back().slot = path_.back().cell_count;
+    return Step(1);
+  }
 
   // Valid until the next move.
   Entry GetEntry() const;

@@ -33,8 +33,8 @@ bool FreeOverflowValues(MiniTransaction& mini_transaction, const LatchedPage& le
   return true;
 }
 
-// Follows children chosen by `seed`. Returns nothing if a node changed.
-std::optional<SizeEstimate> SampleSize(const Tree& tree, uint64_t seed) {
+// Follows children chosen by `seed` to a leaf. Returns nothing if a node changed.
+std::optional<SizeEstimate> SampleLeaf(const Tree& tree, uint64_t seed, std::string& first_key) {
   SizeEstimate estimate{.leaf_count = 1};
   buffer::OptimisticPage page = tree.GetPool().FindPage(tree.GetRootPage());
   while (true) {
@@ -48,6 +48,7 @@ std::optional<SizeEstimate> SampleSize(const Tree& tree, uint64_t seed) {
       level = node.GetLevel();
       seed = HashInteger(seed + 1);
       if (level > 0 && cell_count > 0) child = node.GetChild(seed % cell_count);
+      if (level == 0 && cell_count > 0) first_key = node.GetKey(0);
     }
     if (!page.IsUnchanged()) return std::nullopt;
     if (level == 0) {
@@ -153,8 +154,9 @@ bool Tree::DropSomePages(size_t page_count) const {
 
 SizeEstimate Tree::EstimateSize() const {
   SizeEstimate total;
+  std::string first_key;
   for (int sample_count = 0; sample_count < kSizeSampleCount;) {
-    const std::optional<SizeEstimate> sample = SampleSize(*this, HashInteger(sample_count));
+    const std::optional<SizeEstimate> sample = SampleLeaf(*this, HashInteger(sample_count), first_key);
     if (!sample) continue;
     if (sample->leaf_count == 1 && sample_count == 0) return *sample;
     total.entry_count += sample->entry_count;
@@ -162,6 +164,12 @@ SizeEstimate Tree::EstimateSize() const {
     ++sample_count;
   }
   return {total.entry_count / kSizeSampleCount, total.leaf_count / kSizeSampleCount};
+}
+
+std::string Tree::SampleKey(uint64_t seed) const {
+  std::string first_key;
+  while (!SampleLeaf(*this, seed, first_key)) first_key.clear();
+  return first_key;
 }
 
 double Tree::EstimatePosition(std::string_view key) const {

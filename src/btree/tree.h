@@ -58,6 +58,8 @@ class Tree {
 
   // From a few descents. Exact for a tree of one page.
   SizeEstimate EstimateSize() const;
+  // The first key of a leaf that `seed` picks, roughly uniformly. Empty if that leaf is.
+  std::string SampleKey(uint64_t seed) const;
   // The approximate fraction of the entries that are below `key`, from one descent.
   double EstimatePosition(std::string_view key) const;
 

@@ -52,8 +52,9 @@ void AccessTracker::UpdateUsage(Frame& frame, page::PageId page_id, PageUsage us
     return;
   }
   PageUsage new_usage = MakeUsage(frequency == UINT8_MAX ? frequency : frequency + 1, /*is_unused=*/false);
-  // The access that a page was loaded for is not a reuse.
-  new_usage.references = usage.is_unused ? 0 : std::min<int>(usage.references + 1, PageUsage::kMaxReferences);
+  // The access that a page was loaded for is not a reuse, unless the page was known to be hot before.
+  const bool is_first_use = usage.is_unused && usage.frequency == 0;
+  new_usage.references = is_first_use ? 0 : std::min<int>(usage.references + 1, PageUsage::kMaxReferences);
   frame.usage.store(new_usage, std::memory_order_relaxed);
 }
 

@@ -10,9 +10,6 @@
 namespace tusker::buffer {
 namespace {
 
-// The pool gives way after the other caches, whose content is cheaper to rebuild.
-constexpr int kReclaimOrder = 1000;
-
 size_t GetExpectedFrameCount(const BufferPoolOptions& options) {
   return (options.expected_limit_bytes > 0 ? options.expected_limit_bytes : options.max_limit_bytes) /
          page::kPageBytes;
@@ -35,7 +32,7 @@ PoolState::PoolState(volume::Volume& page_source, memory::Accountant& budget,
 BufferPool::BufferPool(volume::Volume& volume, memory::Accountant& accountant,
                        const BufferPoolOptions& options)
     : state_(std::make_unique<PoolState>(volume, accountant, options)) {
-  accountant.AddReclaimer(&state_->allocator, kReclaimOrder);
+  accountant.AddReclaimer(&state_->allocator, memory::Accountant::kBufferPoolReclaimOrder);
 }
 
 BufferPool::~BufferPool() {
@@ -125,7 +122,7 @@ std::vector<RankedPage> BufferPool::ListHotPages(size_t max_page_count) {
   return pages;
 }
 
-bool BufferPool::PrewarmPage(RankedPage page) { return state_->loader.Prewarm(page); }
+bool BufferPool::PrewarmPage(page::PageId page_id) { return state_->loader.Prewarm(page_id); }
 
 void BufferPool::SetEvictionHandler(std::function<void()> handler) {
   state_->allocator.SetEvictionHandler(std::move(handler));

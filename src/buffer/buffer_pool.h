@@ -48,7 +48,7 @@ struct PoolStatistics {
   int64_t limit_bytes = 0;
   int64_t allocated_bytes = 0;  // Chunks that are in use.
   int64_t resident_bytes = 0;   // Frames that hold a page.
-  int64_t scan_ring_bytes = 0;  // The part of those that only scans have used.
+  int64_t scan_ring_bytes = 0;  // The part of those that scans and prewarming loaded.
   int64_t hit_count = 0;
   int64_t miss_count = 0;       // Accesses that waited for storage.
   int64_t scan_miss_count = 0;  // The part of those with AccessHint::kScan.
@@ -130,9 +130,9 @@ class BufferPool {
   MissRatioCurve GetMissRatioCurve();
   // The cached pages that normal accesses have reused, in no order. Yields.
   std::vector<RankedPage> ListHotPages(size_t max_page_count);
-  // Loads the page as one that has `frequency` already, if there is room without evicting. Never parks.
-  // Returns false if there is none.
-  bool PrewarmPage(RankedPage page);
+  // Starts loading the page into an unused frame, as the first to be evicted unless it gets used. Never
+  // parks. Returns false if there is no such frame.
+  bool PrewarmPage(page::PageId page_id);
 
   // `handler` runs on any thread after every few hundred evictions that misses caused, and must not park.
   // Set it while the pool is not in use by other threads.

@@ -95,10 +95,10 @@ page::PageId& EvictionQueues::GetGhost(page::PageId page_id) {
   return ghosts_[HashInteger(page_id) & (GetGhostCount() - 1)];
 }
 
-void EvictionQueues::Admit(Frame& frame, AccessHint hint, bool is_known_hot) {
+void EvictionQueues::Admit(Frame& frame, AccessHint hint) {
   const std::lock_guard lock(lock_);
   if (hint == AccessHint::kScan) return PushBack(FrameQueue::kScanRing, frame);
-  const bool is_main = is_known_hot || GetGhost(frame.GetPageId()) == frame.GetPageId();
+  const bool is_main = GetGhost(frame.GetPageId()) == frame.GetPageId();
   PushBack(is_main ? FrameQueue::kMain : FrameQueue::kSmall, frame);
 }
 

@@ -33,8 +33,8 @@ class EvictionQueues {
   Frame* PopFreeFrame();
   void PushFreeFrame(Frame& frame);
 
-  // The caller has latched each frame. `is_known_hot` skips the small queue.
-  void Admit(Frame& frame, AccessHint hint, bool is_known_hot);
+  // The caller has latched each frame.
+  void Admit(Frame& frame, AccessHint hint);
   void Remove(Frame& frame);
   void Replace(Frame& old_frame, Frame& new_frame);
 

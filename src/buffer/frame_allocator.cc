@@ -11,7 +11,7 @@ namespace tusker::buffer {
 namespace {
 
 // Other consumers cannot push the pool below this many chunks.
-constexpr int64_t kMinChunkCount = 4;
+constexpr int64_t kMinChunkCount = memory::Accountant::kMinBufferPoolBytes / (2 * kMiB);
 constexpr int64_t kEvictionsPerHandlerCall = 256;
 
 }  // namespace

@@ -34,7 +34,7 @@ bool PageLoader::InstallFrame(Frame& frame, page::PageId page_id, AccessHint hin
     pool_.queues.PushFreeFrame(frame);
     return false;
   }
-  pool_.queues.Admit(frame, hint, /*is_known_hot=*/usage.frequency > 0);
+  pool_.queues.Admit(frame, hint);
   return true;
 }
 
@@ -148,12 +148,12 @@ bool PageLoader::Prefetch(page::PageId page_id, AccessHint hint) {
   return true;
 }
 
-bool PageLoader::Prewarm(RankedPage page) {
-  if (page.page_id == page::kNoPage || pool_.page_table.Find(page.page_id) != nullptr) return true;
+bool PageLoader::Prewarm(page::PageId page_id) {
+  if (page_id == page::kNoPage || pool_.page_table.Find(page_id) != nullptr) return true;
   Frame* frame = pool_.allocator.TryAcquireUnusedFrame();
   if (frame == nullptr) return false;
-  const PageUsage usage = pool_.accesses.MakeUsage(page.frequency, /*is_unused=*/true);
-  if (InstallFrame(*frame, page.page_id, AccessHint::kNormal, usage)) StartRead(*frame);
+  const PageUsage usage = pool_.accesses.MakeUsage(/*frequency=*/1, /*is_unused=*/true);
+  if (InstallFrame(*frame, page_id, AccessHint::kScan, usage)) StartRead(*frame);
   return true;
 }
 

@@ -32,7 +32,7 @@ class PageLoader {
   OptimisticPage WaitForPage(const PageRequest& request);
   // Never parks. Returns false if the page is missing and could not be requested.
   bool Prefetch(page::PageId page_id, AccessHint hint);
-  bool Prewarm(RankedPage page);
+  bool Prewarm(page::PageId page_id);
 
   // Parks while mini-transactions that are parked hold a large part of the pool. Returns true if it did.
   bool WaitForLatchRoom() {

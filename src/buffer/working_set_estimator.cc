@@ -74,6 +74,8 @@ void WorkingSetEstimator::RecordAccess(page::PageId page_id, int64_t now_ns) {
     priority += std::log2(1 + std::exp2(entry.priority - now));
   }
   rank_histogram_[bin] += 1;
+  distinct_count_ += entry.page_id != page_id ||
+                     static_cast<int32_t>(entry.last_sample_number - second_start_sample_number_) <= 0;
   if (entry.page_id != page::kNoPage) --bucket_counts_[GetBucket(entry.priority)];
   AddToBucket(priority);
   entry = {page_id, sample_number_, priority};
@@ -84,6 +86,11 @@ void WorkingSetEstimator::Decay(int64_t now_ns) {
   const double factor = std::exp2(-static_cast<double>(elapsed_ns) / kHistogramHalfLifeNs);
   for (float& count : rank_histogram_) count = count < 1e-6 ? 0 : static_cast<float>(count * factor);
   last_decay_ns_ += elapsed_ns;
+  if (now_ns - second_start_ns_ >= kSecond) {
+    previous_distinct_count_ = std::exchange(distinct_count_, 0);
+    second_start_ns_ = now_ns;
+    second_start_sample_number_ = sample_number_;
+  }
 }
 
 MissRatioCurve WorkingSetEstimator::GetCurve(int64_t now_ns, int64_t access_count) {
@@ -106,6 +113,7 @@ MissRatioCurve WorkingSetEstimator::GetCurve(int64_t now_ns, int64_t access_coun
 
   const double window_seconds = kHistogramHalfLifeNs / kSecond / std::log(2.0);
   curve.accesses_per_second = weighted_access_count_ / window_seconds;
+  curve.distinct_page_count = previous_distinct_count_ * sample_divisor;
   double miss_count = 0;
   for (size_t bin = kBinCount + 1; bin-- > 0;) {
     miss_count += rank_histogram_[bin];

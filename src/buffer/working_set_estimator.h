@@ -64,6 +64,11 @@ class WorkingSetEstimator {
   int64_t last_access_count_ = 0;
   int64_t last_decay_ns_ = 0;
   int64_t last_curve_ns_ = 0;
+  // Distinct sampled pages, in the second that is running and in the one before.
+  int64_t second_start_ns_ = 0;
+  uint32_t second_start_sample_number_ = 0;
+  int64_t distinct_count_ = 0;
+  int64_t previous_distinct_count_ = 0;
 };
 
 }  // namespace tusker::buffer

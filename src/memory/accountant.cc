@@ -11,6 +11,8 @@ namespace {
 
 // A waiter asks the reclaimers again this often: pages become evictable without a release.
 constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
+// At the maximum size, waiters may hold each other's memory. One that has waited this long fails.
+constexpr int64_t kMaxSizeWaitTimeoutNs = 60 * kSecond;
 
 }  // namespace
 
@@ -69,7 +71,9 @@ int64_t Accountant::GetUsedBytes(Consumer consumer) const {
   return consumer_bytes_[static_cast<size_t>(consumer)].load(std::memory_order_relaxed);
 }
 
-int64_t Accountant::GetOperatorBudgetBytes() const { return std::min(GetCapBytes() / 8, 256 * kMiB); }
+int64_t Accountant::GetOperatorBudgetBytes() const {
+  return std::min(std::min(GetCapBytes(), target_cap_bytes_.load(std::memory_order_relaxed)) / 8, 256 * kMiB);
+}
 
 void Accountant::AddReclaimer(Reclaimer* reclaimer, int order) {
   const std::lock_guard lock(reclaimer_mutex_);
@@ -83,17 +87,21 @@ void Accountant::RemoveReclaimer(Reclaimer* reclaimer) {
   std::erase_if(reclaimers_, [&](const auto& entry) { return entry.second == reclaimer; });
 }
 
-int64_t Accountant::Reclaim(int64_t bytes) {
+int64_t Accountant::Reclaim(int64_t bytes, int end_order) {
   const std::lock_guard lock(reclaimer_mutex_);
   int64_t released_bytes = 0;
   for (const auto& [order, reclaimer] : reclaimers_) {
-    if (released_bytes >= bytes) break;
+    if (released_bytes >= bytes || order >= end_order) break;
     released_bytes += reclaimer->Reclaim(bytes - released_bytes);
   }
   return released_bytes;
 }
 
 bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
+  if (unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed) < bytes && measure_handler_) {
+    measure_handler_();
+    unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+  }
   if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes > GetCapBytes() - kFixedReserveBytes) {
     used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
     return false;
@@ -104,21 +112,26 @@ bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
 
 bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes) {
   if (TryCharge(consumer, bytes)) return true;
-  Reclaim(GetUsedBytes() + bytes + kFixedReserveBytes - GetCapBytes());
+  // Caches are not emptied for a request that they cannot make room for.
+  const int64_t missing_bytes = bytes - GetFreeBytes();
+  if (bytes + GetUsedBytes(Consumer::kRuntime) <= GetCapBytes() - kFixedReserveBytes) Reclaim(missing_bytes);
   return TryCharge(consumer, bytes);
 }
 
 void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes) {
   waiting_bytes_ += bytes;
-  while (true) {
+  const int64_t deadline_ns = io::GetMonotonicNs() + kMaxSizeWaitTimeoutNs;
+  while (!TryChargeOrReclaim(consumer, bytes)) {
     const int64_t max_cap_bytes = max_cap_bytes_.load();
-    if (held_bytes + bytes + GetUsedBytes(Consumer::kRuntime) > max_cap_bytes - kFixedReserveBytes) {
+    const int64_t fixed_bytes = kFixedReserveBytes + GetUsedBytes(Consumer::kRuntime) +
+                                std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
+    const bool is_deadlocked = GetCapBytes() >= max_cap_bytes && io::GetMonotonicNs() >= deadline_ns;
+    if (held_bytes + bytes + fixed_bytes > max_cap_bytes || is_deadlocked) {
       waiting_bytes_ -= bytes;
       ThrowError(sqlstate::kOutOfMemory,
                  "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
                  held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);
     }
-    if (TryChargeOrReclaim(consumer, bytes)) break;
     if (shortage_handler_) shortage_handler_();
     std::unique_lock lock(wait_mutex_);
     memory_released_.WaitUntil(lock, io::GetMonotonicNs() + kRetryIntervalNs);

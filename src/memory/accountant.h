@@ -80,6 +80,10 @@ class Reclaimer {
 class Accountant {
  public:
   static constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max() / 4;
+  // The reclaimer order of the buffer pool, which gives way last.
+  static constexpr int kBufferPoolReclaimOrder = 1000;
+  // The buffer pool keeps this much, whoever else needs memory.
+  static constexpr int64_t kMinBufferPoolBytes = int64_t{8} << 20;
   // Kept free under the cap, for ForceGrow and for memory that is not yet measured.
   static constexpr int64_t kFixedReserveBytes = int64_t{2} << 20;
 
@@ -95,17 +99,29 @@ class Accountant {
   // The sum of the requests that are parked in Grow.
   int64_t GetWaitingBytes() const { return waiting_bytes_.load(std::memory_order_relaxed); }
 
-  // How much one sort or hash table should hold before it spills, at the current cap.
+  // How much one sort or hash table should hold before it spills. It falls as soon as a shrink is wanted, so
+  // long-running operators read it again as they go.
   int64_t GetOperatorBudgetBytes() const;
+  // The cap that a pending shrink is heading for, or kUnlimited.
+  void SetTargetCap(int64_t cap_bytes) { target_cap_bytes_ = cap_bytes; }
 
   // Reclaimers with a lower `order` are asked first. Remove waits for calls in progress.
   void AddReclaimer(Reclaimer* reclaimer, int order);
   void RemoveReclaimer(Reclaimer* reclaimer);
-  // Returns how many bytes the reclaimers released.
-  int64_t Reclaim(int64_t bytes);
+  // Asks the reclaimers whose order is below `end_order`, and returns how many bytes they released.
+  int64_t Reclaim(int64_t bytes, int end_order = std::numeric_limits<int>::max());
 
   // Called, on any thread, when Grow has to wait. Set it before the first reservation.
   void SetShortageHandler(std::function<void()> handler) { shortage_handler_ = std::move(handler); }
+
+  // Freed memory is not returned to the system at once, so the process can grow by every byte that is
+  // charged, whatever has been released. `handler` is therefore called, by whoever charges, once `bytes` more
+  // have been charged. It measures the process, adjusts Consumer::kRuntime, and sets the next interval. It
+  // must not park. Set it before other threads reserve.
+  void SetMeasureHandler(std::function<void()> handler) { measure_handler_ = std::move(handler); }
+  void SetMeasureInterval(int64_t bytes) {
+    unmeasured_allowance_bytes_.store(bytes, std::memory_order_relaxed);
+  }
 
  private:
   friend class Reservation;
@@ -119,9 +135,12 @@ class Accountant {
   std::atomic<int64_t> cap_bytes_;
   std::atomic<int64_t> max_cap_bytes_;
   std::atomic<int64_t> waiting_bytes_{0};
+  std::atomic<int64_t> target_cap_bytes_{kUnlimited};
   std::function<void()> shortage_handler_;
+  std::function<void()> measure_handler_;
 
   alignas(64) std::atomic<int64_t> used_bytes_{0};
+  std::atomic<int64_t> unmeasured_allowance_bytes_{kUnlimited};
   std::array<std::atomic<int64_t>, kConsumerCount> consumer_bytes_{};
 
   std::mutex wait_mutex_;

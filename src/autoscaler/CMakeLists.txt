@@ -1,0 +1,1 @@
+tusker_library(autoscaler DEPENDS buffer)

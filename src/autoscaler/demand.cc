@@ -1,0 +1,44 @@
+#include "autoscaler/demand.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tusker::autoscaler {
+namespace {
+
+constexpr double kMissRatioPerUnit = 0.001;
+constexpr double kMinMissesPerSecondPerUnit = 20;
+constexpr double kWorkingSetMargin = 1.1;
+
+}  // namespace
+
+int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitScale& scale, double activity) {
+  const double unit_price =
+      std::max(kMissRatioPerUnit * curve.accesses_per_second * activity, kMinMissesPerSecondPerUnit);
+  const double step_price =
+      unit_price * static_cast<double>(curve.step_bytes) / static_cast<double>(scale.pool_bytes_per_unit);
+  const auto get_cost = [&](size_t index) {
+    return curve.misses_per_second[index] * activity + step_price * static_cast<double>(index);
+  };
+  size_t best_index = 0;
+  for (size_t index = 1; index < curve.misses_per_second.size(); ++index) {
+    if (get_cost(index) < get_cost(best_index)) best_index = index;
+  }
+  return static_cast<int64_t>(best_index) * curve.step_bytes;
+}
+
+int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale) {
+  const double pool_bytes = static_cast<double>(working_set_bytes) * kWorkingSetMargin;
+  if (pool_bytes <= static_cast<double>(scale.GetPoolLimitBytes(1))) return 1;
+  return static_cast<int>(std::ceil(pool_bytes / static_cast<double>(scale.pool_bytes_per_unit)));
+}
+
+int GetMemoryUnits(int64_t bytes, const UnitScale& scale) {
+  if (bytes <= scale.GetMemoryCapBytes(1)) return 1;
+  // The cap is linear from 2 units on.
+  const int64_t unit_bytes = scale.GetMemoryCapBytes(3) - scale.GetMemoryCapBytes(2);
+  const int64_t excess_bytes = std::max<int64_t>(bytes - scale.GetMemoryCapBytes(2), 0);
+  return static_cast<int>(std::min<int64_t>(2 + (excess_bytes + unit_bytes - 1) / unit_bytes, INT32_MAX));
+}
+
+}  // namespace tusker::autoscaler

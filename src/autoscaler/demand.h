@@ -1,0 +1,23 @@
+// Converts measurements into demands in units.
+#pragma once
+
+#include <cstdint>
+
+#include "buffer/miss_ratio_curve.h"
+#include "common/units.h"
+
+namespace tusker::autoscaler {
+
+// The pool size that minimizes the misses plus a price for each unit of cache. A unit must save 0.1 point of
+// miss ratio, and at least 20 misses a second. `activity` (0 to 1) scales the curve's rates down when the
+// load has fallen faster than the curve decays.
+int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitScale& scale,
+                              double activity = 1);
+
+// The smallest size whose pool holds the working set with a margin.
+int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale);
+
+// The smallest size whose memory cap is at least `bytes`.
+int GetMemoryUnits(int64_t bytes, const UnitScale& scale);
+
+}  // namespace tusker::autoscaler

@@ -1,0 +1,154 @@
+#include "autoscaler/policy.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tusker::autoscaler {
+namespace {
+
+constexpr double kTargetCpuUtilization = 0.7;
+constexpr double kSaturatedCpuUtilization = 0.85;
+constexpr double kCpuAveragingNs = 1.0 * kSecond;
+constexpr double kShrinkThreshold = 0.8;
+constexpr double kShrinkMargin = 1.1;
+constexpr int64_t kShrinkStepIntervalNs = 900 * kMillisecond;
+constexpr int kShrinkStepDivisor = 10;
+constexpr int kIdleShrinkStepDivisor = 4;
+constexpr int64_t kReversalWindowNs = 60 * kSecond;
+// Longer than any gap that counts as a reversal, so that a lengthened hold does not keep an idle database
+// large.
+constexpr int64_t kIdleHoldNs = 70 * kSecond;
+constexpr double kMaxExcessMissRatio = 0.01;
+
+struct Demand {
+  int units = 1;
+  std::string reason;
+};
+
+int GetCpuUnits(double cpu_cores) {
+  return std::max(static_cast<int>(std::ceil(cpu_cores / kTargetCpuUtilization / UnitScale::GetCpuCores(1))),
+                  1);
+}
+
+Demand ComputeDemand(const State& state, const Inputs& inputs) {
+  const double cpu_cores =
+      inputs.is_cpu_saturated ? std::max(inputs.cpu_cores, state.average_cpu_cores) : state.average_cpu_cores;
+  const int cpu_units = GetCpuUnits(cpu_cores);
+  const int cache_units =
+      inputs.has_unused_frames ? std::min(inputs.cache_units, inputs.units) : inputs.cache_units;
+  const int units = std::max({cpu_units, cache_units, inputs.memory_units});
+  const char* cause = units == cpu_units ? "CPU" : units == cache_units ? "working set" : "memory";
+  return {units, fmt::format("{} needs {} units (CPU {} for {:.2f} cores, working set {}, memory {})", cause,
+                             units, cpu_units, cpu_cores, inputs.cache_units, inputs.memory_units)};
+}
+
+int64_t GetHoldNs(const Settings& settings, const State& state) {
+  return std::min(settings.hold_ns << state.hold_doubling_count, settings.max_hold_ns);
+}
+
+// Records `demand_units`, and returns the highest demand within `hold_ns`.
+int UpdatePeaks(State& state, int64_t now_ns, int demand_units, int64_t hold_ns) {
+  while (!state.peaks.empty() && state.peaks.back().units <= demand_units) state.peaks.pop_back();
+  std::erase_if(state.peaks, [&](const State::Peak& peak) { return now_ns - peak.time_ns >= hold_ns; });
+  state.peaks.push_back({now_ns, demand_units});
+  return state.peaks.front().units;
+}
+
+void Grow(const Settings& settings, State& state, int64_t now_ns, Demand demand) {
+  if (state.is_last_change_shrink) {
+    const bool is_reversal = now_ns - state.last_shrink_ns <= kReversalWindowNs;
+    if (!is_reversal) state.hold_doubling_count = 0;
+    if (is_reversal && GetHoldNs(settings, state) < settings.max_hold_ns && settings.hold_ns > 0) {
+      ++state.hold_doubling_count;
+    }
+  }
+  state.is_last_change_shrink = false;
+  state.is_shrinking = false;
+  state.hold_start_ns = now_ns;
+  state.target_units = demand.units;
+  state.reason = std::move(demand.reason);
+}
+
+void StepDown(State& state, const Inputs& inputs, int goal_units, std::string reason) {
+  if (!std::exchange(state.is_shrinking, true)) state.initial_excess_miss_ratio = inputs.excess_miss_ratio;
+  if (inputs.excess_miss_ratio > std::max(state.initial_excess_miss_ratio, 0.0) + kMaxExcessMissRatio) {
+    state.is_shrinking = false;
+    state.hold_start_ns = inputs.now_ns;
+    state.reason = "the shrink stopped: more misses than the miss-ratio curve predicted";
+    return;
+  }
+  if (state.is_last_change_shrink && inputs.now_ns - state.last_shrink_ns < kShrinkStepIntervalNs) return;
+  const int step_units =
+      std::max(state.target_units / (inputs.is_idle ? kIdleShrinkStepDivisor : kShrinkStepDivisor), 1);
+  state.target_units = std::max(state.target_units - step_units, goal_units);
+  state.is_last_change_shrink = true;
+  state.last_shrink_ns = inputs.now_ns;
+  state.reason = std::move(reason);
+}
+
+void ApplyBounds(State& state, const Inputs& inputs) {
+  if (state.target_units < inputs.min_units) {
+    state.target_units = inputs.min_units;
+    state.reason = fmt::format("the minimum is {} units", inputs.min_units);
+  } else if (state.target_units > inputs.max_units) {
+    state.target_units = inputs.max_units;
+    state.reason = fmt::format("the maximum is {} units", inputs.max_units);
+  }
+}
+
+}  // namespace
+
+Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
+  const int64_t now_ns = inputs.now_ns;
+  if (!std::exchange(state.is_started, true)) {
+    state.last_step_ns = state.hold_start_ns = state.last_busy_ns = now_ns;
+    state.target_units = inputs.units;
+    state.reason = "initial size";
+  }
+  const double weight = 1 - std::exp(-static_cast<double>(now_ns - state.last_step_ns) / kCpuAveragingNs);
+  state.average_cpu_cores += (inputs.cpu_cores - state.average_cpu_cores) * weight;
+  state.last_step_ns = now_ns;
+  if (!inputs.is_idle) state.last_busy_ns = now_ns;
+  ApplyBounds(state, inputs);
+
+  Demand demand = ComputeDemand(state, inputs);
+  if (inputs.is_cpu_saturated && demand.units < 2 * inputs.units &&
+      inputs.cpu_cores >= kSaturatedCpuUtilization * UnitScale::GetCpuCores(inputs.units)) {
+    demand = {2 * inputs.units, fmt::format("work queues for CPU at {:.2f} cores", inputs.cpu_cores)};
+  }
+  demand.units = std::clamp(demand.units, 1, inputs.max_units);
+  const int needed_units = std::max(demand.units, inputs.min_units);
+
+  int64_t hold_ns = GetHoldNs(settings, state);
+  if (now_ns - state.last_busy_ns >= kIdleHoldNs) hold_ns = std::min(hold_ns, kIdleHoldNs);
+  const int peak_units = UpdatePeaks(state, now_ns, demand.units, hold_ns);
+  const int goal_units = std::max(static_cast<int>(peak_units * kShrinkMargin), inputs.min_units);
+
+  if (demand.units > state.target_units) {
+    Grow(settings, state, now_ns, std::move(demand));
+  } else if (needed_units < state.target_units && (settings.follows_demand || inputs.is_host_short)) {
+    state.target_units = needed_units;
+    state.reason = (inputs.is_host_short ? "the host is short; " : "") + demand.reason;
+  } else if (state.target_units > inputs.units && needed_units < state.target_units &&
+             now_ns - state.hold_start_ns >= kShrinkStepIntervalNs) {
+    state.target_units = std::max(needed_units, inputs.units);  // Growth that was not granted is not held.
+  } else if (now_ns - state.hold_start_ns >= hold_ns && goal_units < state.target_units &&
+             (state.is_shrinking || peak_units <= kShrinkThreshold * state.target_units)) {
+    StepDown(state, inputs, goal_units,
+             fmt::format("demand was at most {} units for {} s; now {}", peak_units, hold_ns / kSecond,
+                         demand.reason));
+  } else {
+    state.is_shrinking = false;
+  }
+
+  const bool is_settled =
+      inputs.is_idle &&
+      (state.target_units == inputs.min_units ||
+       (peak_units == demand.units && !state.is_shrinking && now_ns - state.hold_start_ns >= hold_ns));
+  return {std::move(state), is_settled};
+}
+
+}  // namespace tusker::autoscaler

@@ -1,0 +1,70 @@
+// The sizing policy: a pure function from a state and measurements to the next state and a size.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+
+namespace tusker::autoscaler {
+
+struct Settings {
+  // A shrink waits until demand has been low for this long.
+  int64_t hold_ns = 30 * kSecond;
+  // The hold doubles, up to this, whenever growth follows a shrink within a minute.
+  int64_t max_hold_ns = 300 * kSecond;
+  // Sets the size to the demand at every step. It saves the unit-seconds of the hold, but reverses direction
+  // on any noise, so it is only the baseline of `tusker bench oscillation` (journal/autoscaler.md).
+  bool follows_demand = false;
+};
+
+struct Inputs {
+  int64_t now_ns = 0;
+  int units = 1;
+  int min_units = 1;
+  int max_units = 1;
+
+  // These describe the time since the previous step.
+  double cpu_cores = 0;
+  bool is_cpu_saturated = false;  // Runnable work has queued, or the CPU limit is about to pause the process.
+  bool is_idle = false;
+  double excess_miss_ratio = 0;  // The observed miss ratio minus the predicted one.
+
+  int cache_units = 1;
+  bool has_unused_frames = false;
+  int memory_units = 1;
+  bool is_host_short = false;  // Shrink to the present demand without a hold.
+};
+
+struct State {
+  struct Peak {
+    int64_t time_ns;
+    int units;
+  };
+
+  bool is_started = false;
+  int64_t last_step_ns = 0;
+  double average_cpu_cores = 0;
+  std::vector<Peak> peaks;  // The highest demand since each time: times ascend and units descend.
+  int hold_doubling_count = 0;
+  int64_t hold_start_ns = 0;
+  int64_t last_busy_ns = 0;
+  int64_t last_shrink_ns = 0;
+  bool is_last_change_shrink = false;
+  bool is_shrinking = false;
+  double initial_excess_miss_ratio = 0;  // When the present run of shrink steps began.
+  int target_units = 0;
+  std::string reason;
+};
+
+struct Decision {
+  State state;  // Has the size to move to, and the reason for it.
+  // True if, without new load, no later step would choose another size.
+  bool is_settled = false;
+};
+
+// Call it about every second while there is work, and sooner on signs of a shortage.
+Decision Decide(const Settings& settings, State state, const Inputs& inputs);
+
+}  // namespace tusker::autoscaler

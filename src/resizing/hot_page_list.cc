@@ -1,0 +1,122 @@
+#include "resizing/hot_page_list.h"
+
+#include <algorithm>
+#include <array>
+#include <string>
+
+#include "buffer/overflow.h"
+#include "io/fiber.h"
+
+namespace tusker::resizing {
+namespace {
+
+using buffer::RankedPage;
+
+// The root page refers to an overflow value: for each page in id order, a varint id difference and a rank
+// byte.
+struct Root {
+  uint32_t format_version = 0;
+  uint32_t page_count = 0;
+  buffer::OverflowReference list;
+};
+
+constexpr uint32_t kFormatVersion = 1;
+// Pages that are hot now rank above those that only were. An entry survives about 15 saves without being hot.
+constexpr int kCurrentRank = 128;
+constexpr size_t kPagesPerYield = 256;
+
+Root ReadRoot(buffer::BufferPool& pool) {
+  Root root;
+  pool.ReadBytes(buffer::kHotPageListRootPage, page::kPageHeaderBytes,
+                 {reinterpret_cast<char*>(&root), sizeof root});
+  return root.format_version == kFormatVersion ? root : Root{};
+}
+
+// In id order.
+std::vector<RankedPage> ReadList(buffer::BufferPool& pool) {
+  const Root root = ReadRoot(pool);
+  std::string encoded(root.list.byte_count, '\0');
+  buffer::ReadOverflow(pool, root.list, encoded);
+  std::vector<RankedPage> pages;
+  pages.reserve(root.page_count);
+  page::PageId page_id = 0;
+  for (ByteReader reader(encoded); !reader.IsAtEnd();) {
+    page_id += static_cast<page::PageId>(reader.ReadVarint());
+    pages.push_back({page_id, reader.Read<uint8_t>()});
+  }
+  return pages;
+}
+
+// A stable counting sort by one byte. It yields, which std::sort cannot.
+template <typename GetByte>
+void SortByByte(std::vector<RankedPage>& pages, GetByte get_byte) {
+  std::array<size_t, 257> offsets{};
+  for (const RankedPage& page : pages) ++offsets[static_cast<uint8_t>(get_byte(page)) + 1];
+  for (size_t value = 1; value < offsets.size(); ++value) offsets[value] += offsets[value - 1];
+  std::vector<RankedPage> sorted(pages.size());
+  for (size_t index = 0; index < pages.size(); ++index) {
+    sorted[offsets[static_cast<uint8_t>(get_byte(pages[index]))]++] = pages[index];
+    if (index % kPagesPerYield == 0) io::YieldIfNeeded();
+  }
+  pages = std::move(sorted);
+}
+
+void SortByDescendingRank(std::vector<RankedPage>& pages) {
+  SortByByte(pages, [](RankedPage page) { return UINT8_MAX - page.frequency; });
+}
+
+void SortById(std::vector<RankedPage>& pages) {
+  for (int shift = 0; shift < 32; shift += 8) {
+    SortByByte(pages, [&](RankedPage page) { return page.page_id >> shift; });
+  }
+}
+
+}  // namespace
+
+int64_t GetHotPageCount(buffer::BufferPool& pool) { return ReadRoot(pool).page_count; }
+
+std::vector<RankedPage> LoadHotPages(buffer::BufferPool& pool) {
+  std::vector<RankedPage> pages = ReadList(pool);
+  SortByDescendingRank(pages);
+  return pages;
+}
+
+void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count) {
+  std::vector<RankedPage> pages = pool.ListHotPages(max_page_count);
+  if (pages.empty()) return;
+  for (RankedPage& page : pages) page.frequency = static_cast<uint8_t>(kCurrentRank + page.frequency / 2);
+  {
+    const std::vector<RankedPage> old_pages = ReadList(pool);
+    pages.reserve(pages.size() + old_pages.size());
+    for (const RankedPage& page : old_pages) {
+      const auto rank = static_cast<uint8_t>(std::min(page.frequency * 3 / 4, kCurrentRank - 1));
+      if (rank > 0) pages.push_back({page.page_id, rank});
+    }
+  }
+  SortById(pages);
+  pages.erase(std::unique(pages.begin(), pages.end(),
+                          [](RankedPage left, RankedPage right) { return left.page_id == right.page_id; }),
+              pages.end());
+  if (pages.size() > max_page_count) {
+    SortByDescendingRank(pages);
+    pages.resize(max_page_count);
+    SortById(pages);
+  }
+  std::string encoded;
+  page::PageId previous_page_id = 0;
+  for (const RankedPage& page : pages) {
+    AppendVarint(encoded, page.page_id - std::exchange(previous_page_id, page.page_id));
+    Append<uint8_t>(encoded, page.frequency);
+  }
+
+  buffer::PendingOverflow list(pool, encoded);
+  buffer::MiniTransaction mini_transaction(pool);
+  const buffer::LatchedPage root_page = mini_transaction.Latch(buffer::kHotPageListRootPage);
+  const auto old_root = Load<Root>(root_page.data + page::kPageHeaderBytes);
+  if (old_root.format_version == kFormatVersion) buffer::FreeOverflow(mini_transaction, old_root.list);
+  mini_transaction.WriteValue<Root>(
+      root_page, page::kPageHeaderBytes,
+      {kFormatVersion, static_cast<uint32_t>(pages.size()), list.Attach(mini_transaction)});
+}
+
+}  // namespace tusker::resizing

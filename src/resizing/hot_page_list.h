@@ -1,0 +1,23 @@
+// The ids of recently hot pages, kept in the volume itself so that they survive a shrink, a crash and a move.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "buffer/buffer_pool.h"
+
+namespace tusker::resizing {
+
+// One fiber at a time may use a volume's list. Both functions may park and throw like MiniTransaction, and
+// allocate about kHotPageListBytesPerPage for each page of the list, which the caller reserves.
+inline constexpr int64_t kHotPageListBytesPerPage = 20;
+
+int64_t GetHotPageCount(buffer::BufferPool& pool);
+
+// Hottest first.
+std::vector<buffer::RankedPage> LoadHotPages(buffer::BufferPool& pool);
+
+// Merges the pool's hot pages into the stored list, whose other entries lose rank and eventually drop out.
+void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count);
+
+}  // namespace tusker::resizing

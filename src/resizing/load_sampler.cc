@@ -1,0 +1,89 @@
+#include "resizing/load_sampler.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "autoscaler/demand.h"
+
+namespace tusker::resizing {
+namespace {
+
+using memory::Accountant;
+using memory::Consumer;
+
+constexpr double kSaturatedBacklogFraction = 0.5;
+constexpr double kIdleCpuCores = 0.03;
+constexpr double kIdleMissesPerSecond = 20;
+constexpr double kFullPoolFraction = 0.85;
+// Cached plans beyond this are dropped in a shrink, so they are no reason to stay large.
+constexpr int64_t kNeededPlanBytes = 2 * kMiB;
+
+}  // namespace
+
+void LoadSampler::Reset(int64_t now_ns) {
+  last_sample_ns_ = now_ns;
+  last_cpu_ = host_.GetCpuCounters();
+  last_pool_ = pool_.GetStatistics();
+}
+
+int LoadSampler::GetMemoryUnits(int64_t pool_bytes) const {
+  const int64_t droppable_bytes =
+      accountant_.GetUsedBytes(Consumer::kBufferPool) +
+      std::max<int64_t>(accountant_.GetUsedBytes(Consumer::kPlans) - kNeededPlanBytes, 0);
+  const int64_t frame_bytes = std::max(pool_bytes, Accountant::kMinBufferPoolBytes);
+  const int64_t descriptor_bytes = frame_bytes / page::kPageBytes * sizeof(buffer::Frame);
+  return autoscaler::GetMemoryUnits(accountant_.GetUsedBytes() - droppable_bytes +
+                                        accountant_.GetWaitingBytes() + Accountant::kFixedReserveBytes +
+                                        frame_bytes + descriptor_bytes,
+                                    scale_);
+}
+
+void LoadSampler::SampleCpu(double interval_seconds, autoscaler::Inputs& inputs) {
+  const CpuCounters cpu = host_.GetCpuCounters();
+  const auto get_rate = [&](int64_t CpuCounters::*counter) {
+    return static_cast<double>(cpu.*counter - last_cpu_.*counter) / kSecond / interval_seconds;
+  };
+  inputs.cpu_cores = get_rate(&CpuCounters::cpu_time_ns);
+  inputs.is_cpu_saturated = cpu.is_burst_draining || get_rate(&CpuCounters::throttled_ns) > 0 ||
+                            get_rate(&CpuCounters::backlog_ns) >= kSaturatedBacklogFraction;
+  last_cpu_ = cpu;
+}
+
+LoadSample LoadSampler::TakeSample(int64_t now_ns, const ResizeOptions& options) {
+  LoadSample sample{{.now_ns = now_ns}};
+  autoscaler::Inputs& inputs = sample.inputs;
+  const double interval_seconds =
+      static_cast<double>(std::max(now_ns - last_sample_ns_, kMillisecond)) / kSecond;
+  last_sample_ns_ = now_ns;
+  SampleCpu(interval_seconds, inputs);
+
+  const buffer::PoolStatistics pool = pool_.GetStatistics();
+  const auto update_average = [&](double& average, int64_t count) {
+    average += (static_cast<double>(count) / interval_seconds - average) * (1 - std::exp(-interval_seconds));
+  };
+  update_average(accesses_per_second_,
+                 pool.hit_count + pool.miss_count - last_pool_.hit_count - last_pool_.miss_count);
+  update_average(misses_per_second_,
+                 pool.miss_count - pool.scan_miss_count - last_pool_.miss_count + last_pool_.scan_miss_count);
+  last_pool_ = pool;
+  inputs.is_idle = inputs.cpu_cores < kIdleCpuCores && misses_per_second_ < kIdleMissesPerSecond;
+
+  const buffer::MissRatioCurve curve = pool_.GetMissRatioCurve();
+  const double activity =
+      std::clamp(2 * accesses_per_second_ / std::max(curve.accesses_per_second, 1.0), 0.0, 1.0);
+  sample.working_set_bytes = options.counts_distinct_pages
+                                 ? curve.distinct_page_count * static_cast<int64_t>(page::kPageBytes)
+                                 : autoscaler::ChooseWorkingSetBytes(curve, scale_, activity);
+  inputs.cache_units = autoscaler::GetCacheUnits(sample.working_set_bytes, scale_);
+  inputs.has_unused_frames = static_cast<double>(pool.resident_bytes - pool.scan_ring_bytes) <
+                             kFullPoolFraction * static_cast<double>(pool.limit_bytes);
+  if (misses_per_second_ >= kIdleMissesPerSecond) {
+    inputs.excess_miss_ratio =
+        misses_per_second_ / accesses_per_second_ - curve.GetMissRatio(pool.limit_bytes);
+  }
+  // Other consumers may take from the pool only what the working set does not need.
+  inputs.memory_units = GetMemoryUnits(std::min(sample.working_set_bytes, pool.limit_bytes));
+  return sample;
+}
+
+}  // namespace tusker::resizing

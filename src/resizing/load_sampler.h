@@ -1,0 +1,45 @@
+// Turns the counters of the CPU, the pool and the accountant into the autoscaler's inputs.
+#pragma once
+
+#include <cstdint>
+
+#include "autoscaler/policy.h"
+#include "resizing/resize_options.h"
+#include "resizing/resizer.h"
+
+namespace tusker::resizing {
+
+struct LoadSample {
+  autoscaler::Inputs inputs;  // Without the size and its bounds.
+  int64_t working_set_bytes = 0;
+};
+
+// Not thread-safe.
+class LoadSampler {
+ public:
+  LoadSampler(buffer::BufferPool& pool, memory::Accountant& accountant, ResizeHost& host, UnitScale scale)
+      : pool_(pool), accountant_(accountant), host_(host), scale_(scale) {}
+
+  // Forgets everything that has happened so far.
+  void Reset(int64_t now_ns);
+  LoadSample TakeSample(int64_t now_ns, const ResizeOptions& options);
+
+  // The smallest size that holds the other consumers, those that wait, and a pool of `pool_bytes`.
+  int GetMemoryUnits(int64_t pool_bytes) const;
+
+ private:
+  void SampleCpu(double interval_seconds, autoscaler::Inputs& inputs);
+
+  buffer::BufferPool& pool_;
+  memory::Accountant& accountant_;
+  ResizeHost& host_;
+  const UnitScale scale_;
+  int64_t last_sample_ns_ = 0;
+  CpuCounters last_cpu_;
+  buffer::PoolStatistics last_pool_;
+  // Averages over about a second.
+  double accesses_per_second_ = 0;
+  double misses_per_second_ = 0;
+};
+
+}  // namespace tusker::resizing

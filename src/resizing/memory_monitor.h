@@ -1,0 +1,39 @@
+// Charges the memory that no reservation covers, so that the accountant's cap bounds the real process.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <mutex>
+
+#include "memory/accountant.h"
+
+namespace tusker::resizing {
+
+// RssAnon + RssShmem + VmPTE of this process. Zero under a sanitizer, whose shadow memory would dominate.
+int64_t MeasureProcessMemoryBytes();
+
+// Keeps Consumer::kRuntime at the measured memory minus all other reservations. Thread-safe; never parks.
+class MemoryMonitor {
+ public:
+  // Installs the accountant's measure handler. `on_overdraft` is called when the charges exceed the cap's
+  // usable part, so that somebody reclaims.
+  MemoryMonitor(memory::Accountant& accountant, std::function<void()> on_overdraft);
+  ~MemoryMonitor();
+
+  // Purges the allocator first if memory is nearly used up.
+  void Measure();
+  // Returns the allocator's free pages to the system, and measures.
+  void Purge();
+
+ private:
+  void UpdateResidual();
+
+  memory::Accountant& accountant_;
+  const std::function<void()> on_overdraft_;
+  std::mutex mutex_;
+  memory::Reservation residual_;       // Guarded by mutex_.
+  int64_t min_residual_bytes_ = 0;     // Guarded by mutex_.
+  int64_t purged_residual_bytes_ = 0;  // After the last purge, or the lowest since. Guarded by mutex_.
+};
+
+}  // namespace tusker::resizing

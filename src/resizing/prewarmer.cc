@@ -1,0 +1,86 @@
+#include "resizing/prewarmer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/error.h"
+#include "common/log.h"
+#include "io/fiber.h"
+#include "resizing/hot_page_list.h"
+
+namespace tusker::resizing {
+namespace {
+
+// Misses count toward this limit, and slow storage keeps reads in flight for longer. Both slow prewarming.
+constexpr int64_t kMaxReadsInFlight = 64;
+constexpr int64_t kPollIntervalNs = 200 * kMicrosecond;
+constexpr int64_t kSaveIntervalNs = 10 * kSecond;
+// A pool that has changed by less is quick to refill on demand.
+constexpr int64_t kMinChangedPageCount = 1024;
+constexpr int64_t kChangedPageDivisor = 8;
+
+}  // namespace
+
+void Prewarmer::StartPrewarm() {
+  is_prewarm_requested_ = true;
+  StartFiber();
+}
+
+void Prewarmer::SaveIfDue(int64_t now_ns, size_t max_page_count) {
+  if (last_save_ns_ == 0) last_save_ns_ = now_ns;
+  if (now_ns - last_save_ns_ < kSaveIntervalNs) return;
+  const buffer::PoolStatistics pool = pool_.GetStatistics();
+  const int64_t change_count = pool.miss_count - pool.scan_miss_count;
+  const int64_t resident_count = pool.resident_bytes / static_cast<int64_t>(page::kPageBytes);
+  if (change_count - saved_change_count_ <
+      std::max(kMinChangedPageCount, resident_count / kChangedPageDivisor))
+    return;
+  saved_change_count_ = change_count;
+  last_save_ns_ = now_ns;
+  max_page_count_ = max_page_count;
+  is_save_requested_ = true;
+  StartFiber();
+}
+
+void Prewarmer::StartFiber() {
+  if (std::exchange(is_running_, true)) return;
+  fibers_.Spawn(loop_, [this] {
+    while (is_prewarm_requested_ || is_save_requested_) {
+      try {
+        if (is_prewarm_requested_) Prewarm();
+        if (std::exchange(is_save_requested_, false)) Save();
+      } catch (const Error& error) {
+        LogWarning("could not use the hot page list: {}", error.message);
+        is_prewarm_requested_ = false;
+      }
+    }
+    is_running_ = false;
+  });
+}
+
+void Prewarmer::Prewarm() {
+  memory::Reservation reservation(accountant_, memory::Consumer::kOperators);
+  if (reservation.TryGrowOrReclaim(GetHotPageCount(pool_) * kHotPageListBytesPerPage)) {
+    int64_t allowed_count = 0;
+    for (const buffer::RankedPage& page : LoadHotPages(pool_)) {
+      io::YieldIfNeeded();
+      if (pool_.IsCached(page.page_id)) continue;
+      while (is_prewarm_requested_ && allowed_count <= 0) {
+        allowed_count = kMaxReadsInFlight - pool_.GetStatistics().reads_in_flight;
+        if (allowed_count <= 0) io::SleepFor(kPollIntervalNs);
+      }
+      if (!is_prewarm_requested_ || !pool_.PrewarmPage(page.page_id)) break;
+      --allowed_count;
+    }
+  }
+  is_prewarm_requested_ = false;
+}
+
+void Prewarmer::Save() {
+  const int64_t page_count =
+      GetHotPageCount(pool_) + pool_.GetStatistics().resident_bytes / static_cast<int64_t>(page::kPageBytes);
+  memory::Reservation reservation(accountant_, memory::Consumer::kOperators);
+  if (reservation.TryGrow(page_count * kHotPageListBytesPerPage)) SaveHotPages(pool_, max_page_count_);
+}
+
+}  // namespace tusker::resizing

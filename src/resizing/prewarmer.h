@@ -1,0 +1,42 @@
+// Saves the hot page list, and loads its pages when the pool has grown.
+#pragma once
+
+#include <cstdint>
+
+#include "buffer/buffer_pool.h"
+#include "io/sync.h"
+#include "memory/accountant.h"
+
+namespace tusker::resizing {
+
+// Used on one loop. Its work runs on a fiber in `fibers` that exists only while there is some.
+class Prewarmer {
+ public:
+  Prewarmer(io::EventLoop& loop, io::FiberGroup& fibers, buffer::BufferPool& pool,
+            memory::Accountant& accountant)
+      : loop_(loop), fibers_(fibers), pool_(pool), accountant_(accountant) {}
+
+  // Fills unused frames from the list, at a lower priority than misses.
+  void StartPrewarm();
+  void CancelPrewarm() { is_prewarm_requested_ = false; }
+  // Saves the list if the pool's content has changed enough since the last save, which was long enough ago.
+  void SaveIfDue(int64_t now_ns, size_t max_page_count);
+
+ private:
+  void StartFiber();
+  void Prewarm();
+  void Save();
+
+  io::EventLoop& loop_;
+  io::FiberGroup& fibers_;
+  buffer::BufferPool& pool_;
+  memory::Accountant& accountant_;
+  bool is_running_ = false;
+  bool is_prewarm_requested_ = false;
+  bool is_save_requested_ = false;
+  size_t max_page_count_ = 0;
+  int64_t last_save_ns_ = 0;
+  int64_t saved_change_count_ = 0;
+};
+
+}  // namespace tusker::resizing

@@ -1,0 +1,55 @@
+#include "resizing/resize_options.h"
+
+#include <charconv>
+
+#include "common/error.h"
+
+namespace tusker::resizing {
+namespace {
+
+// Returns true for `true_value`.
+bool ParseChoice(std::string_view name, std::string_view value, std::string_view true_value,
+                 std::string_view false_value) {
+  if (value != true_value && value != false_value) {
+    ThrowError(sqlstate::kInvalidParameterValue, R"(resize option "{}" must be "{}" or "{}", not "{}")", name,
+               true_value, false_value, value);
+  }
+  return value == true_value;
+}
+
+int64_t ParseHoldNs(std::string_view value, int64_t max_hold_ns) {
+  int64_t seconds = -1;
+  const char* const end = value.data() + value.size();
+  if (std::from_chars(value.data(), end, seconds).ptr != end || seconds < 0 ||
+      seconds > max_hold_ns / kSecond) {
+    ThrowError(sqlstate::kInvalidParameterValue,
+               R"(resize option "hold_seconds" must be an integer from 0 to {}, not "{}")",
+               max_hold_ns / kSecond, value);
+  }
+  return seconds * kSecond;
+}
+
+}  // namespace
+
+void ResizeOptions::Set(std::string_view name, std::string_view value) {
+  if (name == "hold_seconds") {
+    autoscaler.hold_ns = ParseHoldNs(value, autoscaler.max_hold_ns);
+  } else if (name == "scaling") {
+    autoscaler.follows_demand = ParseChoice(name, value, "follow_demand", "hold");
+  } else if (name == "shrink_victims") {
+    shrink_policy = ParseChoice(name, value, "address", "frequency") ? buffer::ShrinkPolicy::kByAddress
+                                                                     : buffer::ShrinkPolicy::kByFrequency;
+  } else if (name == "estimator") {
+    counts_distinct_pages = ParseChoice(name, value, "distinct_pages", "curve");
+  } else if (name == "prewarm") {
+    prewarms = ParseChoice(name, value, "on", "off");
+  } else {
+    ThrowError(
+        sqlstate::kInvalidParameterValue,
+        R"(unknown resize option "{}"; the options are hold_seconds, scaling, shrink_victims, estimator )"
+        "and prewarm",
+        name);
+  }
+}
+
+}  // namespace tusker::resizing

@@ -1,0 +1,63 @@
+#include "resizing/resizer.h"
+
+#include <algorithm>
+
+#include "resizing/size_controller.h"
+#include "resizing/sql_objects.h"
+
+namespace tusker::resizing {
+namespace {
+
+// The maximum can be raised while the compute runs. Address space costs nothing until it is used.
+constexpr int kMinReservedUnits = 1024;
+constexpr int kMinExpectedUnits = 64;
+
+}  // namespace
+
+buffer::BufferPoolOptions MakePoolOptions(const control::ComputeConfig& config,
+                                          io::EventLoop& background_loop) {
+  const UnitScale scale{config.assignment.pool_bytes_per_unit};
+  return {
+      .limit_bytes = scale.GetPoolLimitBytes(config.initial_units),
+      .max_limit_bytes = scale.GetPoolLimitBytes(std::max(config.assignment.max_units, kMinReservedUnits)),
+      .expected_limit_bytes =
+          scale.GetPoolLimitBytes(std::max(config.assignment.max_units, kMinExpectedUnits)),
+      .background_loop = &background_loop};
+}
+
+Resizer::Resizer(io::EventLoop& background_loop, buffer::BufferPool& pool, memory::Accountant& accountant,
+                 ResizeHost& host, const control::ComputeConfig& config)
+    : controller_(std::make_unique<SizeController>(background_loop, pool, accountant, host, config)) {}
+
+Resizer::~Resizer() = default;
+
+void Resizer::Start() { controller_->Start(); }
+
+void Resizer::SetAssignment(const control::Assignment& assignment) {
+  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.assignment = assignment; });
+}
+
+void Resizer::SetGrant(int units, const std::string& shortage) {
+  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) {
+    mailbox.granted_units = units;
+    mailbox.shortage = shortage;
+  });
+}
+
+void Resizer::RequestShrink() {
+  controller_->UpdateMailbox([](SizeController::Mailbox& mailbox) { mailbox.is_host_short = true; });
+}
+
+control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }
+
+std::vector<control::ResizeEvent> Resizer::GetHistory() { return controller_->GetStatusBoard().GetHistory(); }
+
+void Resizer::NotifyActivity() { controller_->NotifyActivity(); }
+
+void Resizer::NotifyCpuPressure() { controller_->NotifyShortage(); }
+
+void Resizer::RegisterSqlObjects(sql::VirtualTableRegistry& registry) {
+  RegisterResizingObjects(*controller_, registry);
+}
+
+}  // namespace tusker::resizing

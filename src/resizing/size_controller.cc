@@ -1,0 +1,343 @@
+#include "resizing/size_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/error.h"
+#include "common/log.h"
+#include "io/fiber.h"
+#include "volume/volume.h"
+
+namespace tusker::resizing {
+namespace {
+
+using memory::Accountant;
+using memory::Consumer;
+
+constexpr int64_t kMinDecisionIntervalNs = 10 * kMillisecond;
+constexpr int64_t kBusyIntervalNs = 100 * kMillisecond;
+constexpr int64_t kIdleIntervalNs = kSecond;
+// The wall clock may jump, so a sleep toward a schedule is cut into pieces.
+constexpr int64_t kMaxScheduleSleepNs = 60 * kSecond;
+constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
+constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
+constexpr int64_t kMinLogBufferBytes = 2 * kMiB;
+
+// Three sixteenths of the memory that each unit adds beside the pool.
+int64_t GetLogBufferBytes(int units, const UnitScale& scale) {
+  return kMinLogBufferBytes + units * (scale.pool_bytes_per_unit / 4) * 3 / 16;
+}
+
+}  // namespace
+
+SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Accountant& accountant,
+                               ResizeHost& host, const control::ComputeConfig& config)
+    : loop_(loop),
+      pool_(pool),
+      accountant_(accountant),
+      host_(host),
+      scale_{config.assignment.pool_bytes_per_unit},
+      assignment_(config.assignment),
+      memory_monitor_(accountant, [this] { NotifyShortage(); }),
+      sampler_(pool, accountant, host, scale_),
+      prewarmer_(loop, fibers_, pool, accountant),
+      units_(config.initial_units),
+      target_units_(units_),
+      next_units_(units_),
+      ceiling_units_(std::max(units_, assignment_.max_units)),
+      requested_units_(units_),
+      granted_units_(units_),
+      min_units_(assignment_.min_units) {
+  ApplyLimits();
+  host_.SetCpuCores(UnitScale::GetCpuCores(units_));
+  memory_monitor_.Measure();
+  PublishStatus();
+  accountant_.SetShortageHandler([this] { NotifyShortage(); });
+  pool_.SetEvictionHandler([this] { NotifyActivity(); });
+}
+
+SizeController::~SizeController() {
+  UpdateMailbox([](Mailbox& mailbox) { mailbox.is_stopping = true; });
+  fibers_.Join();
+  pool_.SetEvictionHandler(nullptr);
+  accountant_.SetShortageHandler(nullptr);
+}
+
+void SizeController::Start() {
+  fibers_.Spawn(loop_, [this] { RunDecisions(); });
+}
+
+void SizeController::NotifyShortage() {
+  if (has_shortage_.load(std::memory_order_relaxed) || has_shortage_.exchange(true)) return;
+  const std::lock_guard lock(mutex_);
+  wake_up_.NotifyAll();
+}
+
+void SizeController::WakeFromSleep() {
+  if (!is_sleeping_.exchange(false)) return;
+  const std::lock_guard lock(mutex_);
+  wake_up_.NotifyAll();
+}
+
+void SizeController::RunDecisions() {
+  sampler_.Reset(GetNowNs());
+  prewarmer_.StartPrewarm();
+  while (true) {
+    ReadMailbox();
+    if (is_stopping_) break;
+    const int64_t now_ns = GetNowNs();
+    const ScheduleState schedules =
+        EvaluateSchedules(assignment_.schedules, loop_.GetClock().GetWallTimeUs());
+    const int min_units =
+        std::min(std::max(assignment_.min_units, schedules.min_units), assignment_.max_units);
+    const bool is_out_of_bounds = target_units_ < min_units || target_units_ > assignment_.max_units;
+    min_units_ = min_units;
+    if (now_ns - policy_.last_step_ns >= kMinDecisionIntervalNs || is_out_of_bounds || is_host_short_) {
+      RunAutoscaler(now_ns, schedules);
+    }
+    MoveTowardTarget();
+    if (accountant_.GetFreeBytes() < 0) accountant_.Reclaim(-accountant_.GetFreeBytes());
+    StartScheduledPrewarms(schedules);
+    PublishStatus();
+    WaitForNextDecision(schedules);
+  }
+  prewarmer_.CancelPrewarm();
+  shrink_retry_.NotifyAll();
+}
+
+void SizeController::ReadMailbox() {
+  const std::lock_guard lock(mutex_);
+  has_mail_ = false;
+  if (mailbox_.assignment) assignment_ = *std::exchange(mailbox_.assignment, std::nullopt);
+  if (mailbox_.granted_units) {
+    // An answer to an older request may be higher than the present one.
+    granted_units_ =
+        std::clamp(*std::exchange(mailbox_.granted_units, std::nullopt), units_, requested_units_);
+    grant_shortage_ = mailbox_.shortage;
+  }
+  is_host_short_ |= std::exchange(mailbox_.is_host_short, false);
+  is_stopping_ = mailbox_.is_stopping;
+  options_ = mailbox_.options;
+}
+
+void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedules) {
+  has_shortage_ = false;
+  // Memory that is merely cached must not keep the database large, or stay with an idle one.
+  const autoscaler::Inputs& previous = last_sample_.inputs;
+  if ((previous.is_idle || previous.memory_units > std::max(min_units_, units_ * 3 / 4)) &&
+      now_ns - last_release_ns_ >= kReleaseIntervalNs) {
+    last_release_ns_ = now_ns;
+    host_.ReleaseIdleMemory();
+    memory_monitor_.Purge();
+  } else {
+    memory_monitor_.Measure();
+  }
+
+  last_sample_ = sampler_.TakeSample(now_ns, options_);
+  autoscaler::Inputs& inputs = last_sample_.inputs;
+  inputs.units = units_;
+  inputs.min_units = min_units_;
+  inputs.max_units = assignment_.max_units;
+  inputs.is_host_short = std::exchange(is_host_short_, false);
+  autoscaler::Decision decision = autoscaler::Decide(options_.autoscaler, std::move(policy_), inputs);
+  policy_ = std::move(decision.state);
+  is_settled_ = decision.is_settled;
+  const bool is_scheduled =
+      policy_.target_units > target_units_ && policy_.target_units == schedules.min_units;
+  if (is_scheduled)
+    policy_.reason = fmt::format("a schedule raises the minimum to {} units", schedules.min_units);
+  target_units_ = policy_.target_units;
+  reason_ = policy_.reason;
+
+  prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(assignment_.max_units) / page::kPageBytes);
+}
+
+void SizeController::MoveTowardTarget() {
+  ceiling_units_ = units_ > assignment_.max_units ? std::max(ceiling_units_, units_) : assignment_.max_units;
+  const int old_next_units = std::exchange(
+      next_units_,
+      std::max(target_units_, std::min(sampler_.GetMemoryUnits(/*pool_bytes=*/0), ceiling_units_)));
+  if (next_units_ != old_next_units) shrink_retry_.NotifyAll();
+
+  if (const int units = std::min(granted_units_, next_units_); units > units_) {
+    ApplySize(units);
+    if (options_.prewarms) prewarmer_.StartPrewarm();
+  }
+  ApplyLimits();
+  if (const int requested_units = std::max(units_, next_units_); requested_units != requested_units_) {
+    requested_units_ = requested_units;
+    granted_units_ = units_;
+    host_.RequestUnits(units_, requested_units);
+  }
+  if (next_units_ < units_ && !std::exchange(is_shrink_running_, true)) {
+    prewarmer_.CancelPrewarm();
+    fibers_.Spawn(loop_, [this] { RunShrinks(); });
+  }
+}
+
+void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
+  if (schedules.active_schedules.empty()) prewarmed_schedule_ids_.clear();
+  if (units_ < min_units_ || !options_.prewarms) return;
+  for (const control::Schedule* schedule : schedules.active_schedules) {
+    if (schedule->prewarm_sql.empty() || !prewarmed_schedule_ids_.insert(schedule->id).second) continue;
+    fibers_.Spawn(loop_, [this, id = schedule->id, sql = schedule->prewarm_sql] {
+      const int64_t start_ns = GetNowNs();
+      try {
+        host_.RunPrewarmSql(sql);
+        LogInfo("prewarmed for schedule {} in {} ms", id, (GetNowNs() - start_ns) / kMillisecond);
+      } catch (const Error& error) {
+        LogWarning("the prewarm statements of schedule {} failed: {}", id, error.message);
+      }
+    });
+  }
+}
+
+void SizeController::WaitForNextDecision(const ScheduleState& schedules) {
+  const int64_t now_ns = GetNowNs();
+  int64_t schedule_deadline_ns = io::kNoDeadline;
+  if (schedules.next_change_us) {
+    const int64_t delay_us = *schedules.next_change_us - loop_.GetClock().GetWallTimeUs();
+    schedule_deadline_ns = now_ns + std::min(delay_us, kMaxScheduleSleepNs / kMicrosecond) * kMicrosecond;
+  }
+  const bool may_sleep = is_settled_ && units_ == target_units_ && last_release_ns_ > policy_.last_busy_ns;
+  const int64_t interval_ns = last_sample_.inputs.is_idle ? kIdleIntervalNs : kBusyIntervalNs;
+
+  std::unique_lock lock(mutex_);
+  if (may_sleep) {
+    is_sleeping_ = true;
+    while (is_sleeping_ && !has_mail_ && !has_shortage_ && wake_up_.WaitUntil(lock, schedule_deadline_ns)) {
+    }
+    is_sleeping_ = false;
+    // The time asleep would dilute the first measurement.
+    policy_.last_step_ns = GetNowNs();
+    sampler_.Reset(policy_.last_step_ns);
+  }
+  const int64_t deadline_ns =
+      std::min(policy_.last_step_ns + (may_sleep ? kBusyIntervalNs : interval_ns), schedule_deadline_ns);
+  const auto get_deadline_ns = [&] {
+    return has_shortage_ ? std::min(deadline_ns, policy_.last_step_ns + kMinDecisionIntervalNs) : deadline_ns;
+  };
+  while (!has_mail_ && wake_up_.WaitUntil(lock, get_deadline_ns())) {
+  }
+}
+
+void SizeController::RunShrinks() {
+  while (next_units_ < units_ && !is_stopping_) {
+    shrink_delay_ = TryShrink(next_units_);
+    PublishStatus();
+    if (!shrink_delay_.empty()) shrink_retry_.WaitUntil(GetNowNs() + kShrinkRetryIntervalNs);
+  }
+  shrink_delay_.clear();
+  is_shrink_running_ = false;
+  PublishStatus();
+}
+
+std::string SizeController::TryShrink(int units) {
+  const buffer::ShrinkResult result = pool_.ShrinkToLimit(options_.shrink_policy);
+  if (next_units_ > units) return {};
+  if (result.status == buffer::ShrinkResult::Status::kAwaitingQuorum) {
+    return fmt::format("the log of up to {} modified pages is not yet durable on a quorum of storage nodes",
+                       result.uncommitted_page_count);
+  }
+  if (result.status == buffer::ShrinkResult::Status::kPagesLatched) {
+    return "pages in the memory to be released are being modified or read from storage";
+  }
+
+  const auto get_excess_bytes = [&] {
+    return accountant_.GetUsedBytes() + Accountant::kFixedReserveBytes - scale_.GetMemoryCapBytes(units);
+  };
+  memory_monitor_.Measure();
+  if (get_excess_bytes() > 0) {
+    host_.ReleaseIdleMemory();
+    memory_monitor_.Purge();
+    accountant_.Reclaim(get_excess_bytes(), Accountant::kBufferPoolReclaimOrder);
+    memory_monitor_.Purge();
+    accountant_.Reclaim(get_excess_bytes());
+  }
+  if (next_units_ > units) return {};
+  // Lowered before the last check, so that no reservation can slip in between.
+  accountant_.SetCap(scale_.GetMemoryCapBytes(units), scale_.GetMemoryCapBytes(ceiling_units_));
+  memory_monitor_.Measure();
+  if (get_excess_bytes() > 0) {
+    ApplyLimits();
+    return DescribeMemoryShortage(units);
+  }
+  ApplySize(units);
+  requested_units_ = granted_units_ = units;
+  host_.RequestUnits(units, units);
+  return {};
+}
+
+std::string SizeController::DescribeMemoryShortage(int units) const {
+  Consumer largest = Consumer::kRuntime;
+  for (size_t index = 0; index < memory::kConsumerCount; ++index) {
+    const auto consumer = static_cast<Consumer>(index);
+    if (consumer != Consumer::kBufferPool &&
+        accountant_.GetUsedBytes(consumer) > accountant_.GetUsedBytes(largest)) {
+      largest = consumer;
+    }
+  }
+  return fmt::format(
+      "memory in use does not fit the {} MiB cap of {} units: {} MiB for {}, {} MiB more requested",
+      scale_.GetMemoryCapBytes(units) / kMiB, units, accountant_.GetUsedBytes(largest) / kMiB,
+      memory::GetConsumerName(largest), accountant_.GetWaitingBytes() / kMiB);
+}
+
+void SizeController::ApplySize(int units) {
+  const std::string reason = units > target_units_ ? DescribeMemoryShortage(target_units_) : reason_;
+  LogDebug("resized from {} to {} units: {}", units_, units, reason);
+  status_board_.AddEvent({loop_.GetClock().GetWallTimeUs(), units_, units, reason});
+  const bool is_growth = units > std::exchange(units_, units);
+  // A reader of the status must never see a cap below what the process may already use.
+  if (is_growth) PublishStatus();
+  host_.SetCpuCores(UnitScale::GetCpuCores(units));
+  ApplyLimits();
+}
+
+void SizeController::ApplyLimits() {
+  const int lower_units = std::min(units_, next_units_);
+  accountant_.SetCap(scale_.GetMemoryCapBytes(units_),
+                     scale_.GetMemoryCapBytes(std::max(ceiling_units_, units_)));
+  accountant_.SetTargetCap(scale_.GetMemoryCapBytes(target_units_));
+  pool_.SetLimit(scale_.GetPoolLimitBytes(lower_units));
+  pool_.GetVolume().SetLogBufferLimit(GetLogBufferBytes(lower_units, scale_));
+}
+
+void SizeController::PublishStatus() {
+  control::ComputeStatus status{.units = units_,
+                                .target_units = target_units_,
+                                .min_units = min_units_,
+                                .max_units = assignment_.max_units,
+                                .resize_state = "stable",
+                                .resize_reason = reason_,
+                                .buffer_pool_limit_bytes = scale_.GetPoolLimitBytes(units_),
+                                .working_set_bytes = last_sample_.working_set_bytes,
+                                .memory_cap_bytes = scale_.GetMemoryCapBytes(units_)};
+  std::string delay;
+  if (units_ < target_units_) {
+    status.resize_state = "growing";
+    delay = grant_shortage_;
+  } else if (units_ > target_units_) {
+    status.resize_state = "shrinking";
+    delay = next_units_ < units_ ? shrink_delay_ : DescribeMemoryShortage(target_units_);
+  }
+  if (!delay.empty()) {
+    status.resize_state = "delayed";
+    status.resize_reason = std::move(delay);
+  }
+  status_board_.Publish(std::move(status), GetNowNs());
+}
+
+control::ComputeStatus SizeController::GetStatus() {
+  const buffer::PoolStatistics pool = pool_.GetStatistics();
+  const int64_t used_bytes = accountant_.GetUsedBytes();
+  control::ComputeStatus status = status_board_.GetStatus(GetNowNs());
+  status.buffer_pool_bytes = pool.resident_bytes;
+  status.memory_used_bytes = used_bytes;
+  status.session_count = host_.GetSessionCount();
+  status.page_hits = pool.hit_count;
+  status.page_misses = pool.miss_count;
+  return status;
+}
+
+}  // namespace tusker::resizing

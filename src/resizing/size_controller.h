@@ -1,0 +1,125 @@
+// The implementation of Resizer.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "autoscaler/policy.h"
+#include "io/sync.h"
+#include "resizing/load_sampler.h"
+#include "resizing/memory_monitor.h"
+#include "resizing/prewarmer.h"
+#include "resizing/resize_options.h"
+#include "resizing/resizer.h"
+#include "resizing/schedules.h"
+#include "resizing/status_board.h"
+
+namespace tusker::resizing {
+
+// The public methods are thread-safe. One fiber decides and grows, and never waits for storage. A second one
+// exists while a shrink is pending.
+class SizeController {
+ public:
+  // What other threads have left for the deciding fiber.
+  struct Mailbox {
+    std::optional<control::Assignment> assignment;
+    std::optional<int> granted_units;
+    std::string shortage;
+    bool is_host_short = false;
+    bool is_stopping = false;
+    ResizeOptions options;
+  };
+
+  SizeController(io::EventLoop& loop, buffer::BufferPool& pool, memory::Accountant& accountant,
+                 ResizeHost& host, const control::ComputeConfig& config);
+  ~SizeController();
+
+  void Start();
+
+  template <typename Update>
+  void UpdateMailbox(Update&& update) {
+    const std::lock_guard lock(mutex_);
+    update(mailbox_);
+    has_mail_ = true;
+    wake_up_.NotifyAll();
+  }
+  // Asks for a decision now, or as soon as a measurement makes sense.
+  void NotifyShortage();
+  void NotifyActivity() {
+    if (is_sleeping_.load(std::memory_order_relaxed)) WakeFromSleep();
+  }
+
+  control::ComputeStatus GetStatus();
+  const StatusBoard& GetStatusBoard() const { return status_board_; }
+  buffer::BufferPool& GetPool() const { return pool_; }
+  memory::Accountant& GetAccountant() const { return accountant_; }
+  UnitScale GetScale() const { return scale_; }
+
+ private:
+  void WakeFromSleep();
+  void RunDecisions();
+  void ReadMailbox();
+  void RunAutoscaler(int64_t now_ns, const ScheduleState& schedules);
+  void MoveTowardTarget();
+  void StartScheduledPrewarms(const ScheduleState& schedules);
+  void WaitForNextDecision(const ScheduleState& schedules);
+
+  void RunShrinks();
+  // Returns why the shrink is delayed, or nothing if it is done or was cancelled.
+  std::string TryShrink(int units);
+  std::string DescribeMemoryShortage(int units) const;
+
+  void ApplySize(int units);
+  void ApplyLimits();
+  void PublishStatus();
+  int64_t GetNowNs() const { return loop_.GetClock().GetMonotonicNs(); }
+
+  io::EventLoop& loop_;
+  buffer::BufferPool& pool_;
+  memory::Accountant& accountant_;
+  ResizeHost& host_;
+  const UnitScale scale_;
+  StatusBoard status_board_;
+  io::FiberGroup fibers_;
+
+  std::mutex mutex_;
+  io::ConditionVariable wake_up_;
+  Mailbox mailbox_;        // Guarded by mutex_.
+  bool has_mail_ = false;  // Guarded by mutex_.
+  std::atomic<bool> has_shortage_{false};
+  alignas(64) std::atomic<bool> is_sleeping_{false};
+
+  // The rest is used only on the loop.
+  alignas(64) control::Assignment assignment_;
+  ResizeOptions options_;
+  MemoryMonitor memory_monitor_;
+  LoadSampler sampler_;
+  Prewarmer prewarmer_;
+  autoscaler::State policy_;
+  LoadSample last_sample_;
+  bool is_settled_ = false;
+  bool is_host_short_ = false;
+  bool is_stopping_ = false;
+  int64_t last_release_ns_ = 0;
+  std::set<uint64_t> prewarmed_schedule_ids_;
+
+  int units_;
+  int target_units_;  // The policy's choice.
+  int next_units_;    // The size being moved to: the target, or more while running work needs the memory.
+  // Work that started before the maximum was lowered may still use this size.
+  int ceiling_units_;
+  int requested_units_;
+  int granted_units_;
+  int min_units_;  // With schedules.
+  std::string reason_ = "initial size";
+  std::string grant_shortage_;
+  std::string shrink_delay_;
+  bool is_shrink_running_ = false;
+  io::ConditionVariable shrink_retry_;
+};
+
+}  // namespace tusker::resizing
