@@ -1,1 +1,1 @@
-tusker_library(sql_binder DEPENDS sql_parser sql_functions)
+tusker_library(sql_binder DEPENDS sql_parser sql_catalog sql_functions)

@@ -63,7 +63,7 @@ struct BoundFrom {
 
   // kTable. A locking clause is pushed down to the tables that it covers, and also sets
   // BoundQuery::has_row_locks of the query whose FROM holds the table.
-  const Table* table = nullptr;
+  const Table* table = nullptr;  // Also set for the kSubquery of a view, to the view.
   RowLockStrength lock_strength = RowLockStrength::kNone;
   RowLockWait lock_wait = RowLockWait::kWait;
 
@@ -229,6 +229,9 @@ struct BoundQuery {
   // Those used by a CTE that it reads count too.
   std::span<ColumnId> outer_columns;
 };
+
+// Calls `visit` with `from`, which may be null, and with every item under its joins, children first.
+void VisitFromItems(BoundFrom* from, absl::FunctionRef<void(BoundFrom&)> visit);
 
 // Calls `visit` with each non-null root expression of `query` and of its FROM items. Does not enter nested
 // queries.

@@ -31,6 +31,7 @@ class LiteralTemplate {
   void Initialize(std::span<const Literal> literals);
   uint32_t AddParameter(uint32_t literal_index, Type type, bool is_negated);
   void PinLiteral(uint32_t literal_index) { slots_[literal_index].is_pinned = true; }
+  void PinAll();
   void PinParameter(uint32_t parameter_index) { PinLiteral(parameters_[parameter_index].literal_index); }
 
  private:
@@ -38,6 +39,7 @@ class LiteralTemplate {
     std::string text;
     bool is_pinned = false;
     bool has_parameter = false;
+    uint32_t parameter_index = 0;  // The latest.
   };
   struct Parameter {
     uint32_t literal_index;

@@ -1,0 +1,234 @@
+// Calls of scalar functions, aggregates and set-returning functions.
+#include "sql/binder/statement_binder.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxArgumentCount = 100;
+
+// The only function whose arguments are commonly named or omitted.
+constexpr std::string_view kMakeIntervalParameters[] = {"years", "months", "weeks", "days",
+                                                        "hours", "mins",   "secs"};
+
+void CheckPlainCall(const ast::Expression& syntax) {
+  const ast::CallOptions* options = syntax.call;
+  if (options == nullptr) return;
+  const std::string_view construct = options->over != nullptr     ? "OVER"
+                                     : options->is_star           ? "*"
+                                     : options->is_distinct       ? "DISTINCT"
+                                     : options->filter != nullptr ? "FILTER"
+                                                                  : "ORDER BY";
+  ThrowAt(syntax.location, sqlstate::kWrongObjectType, "{} specified, but {} is not an aggregate function",
+          construct, syntax.names.back());
+}
+
+}  // namespace
+
+StatementBinder::Expressions StatementBinder::BindCallArguments(std::string_view name,
+                                                                const ast::Expression& syntax) {
+  if (syntax.arguments.size() > kMaxArgumentCount) {
+    ThrowAt(syntax.location, sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
+            kMaxArgumentCount);
+  }
+  constexpr size_t kCount = std::size(kMakeIntervalParameters);
+  if (name != "make_interval" || syntax.arguments.size() > kCount) return BindAll(syntax.arguments);
+  Expressions arguments(kCount);
+  for (size_t index = 0; index < syntax.arguments.size(); ++index) {
+    const ast::Expression* argument = syntax.arguments[index];
+    size_t position = index;
+    if (argument->kind == ast::ExpressionKind::kNamedArgument) {
+      position = std::find(kMakeIntervalParameters, kMakeIntervalParameters + kCount, argument->text) -
+                 kMakeIntervalParameters;
+      argument = argument->arguments[0];
+    }
+    if (position == kCount || arguments[position] != nullptr) {
+      ThrowAt(syntax.location, sqlstate::kUndefinedFunction,
+              "function make_interval with these arguments does not exist");
+    }
+    arguments[position] = Bind(*argument);
+  }
+  std::replace(arguments.begin(), arguments.end(), static_cast<BoundExpression*>(nullptr),
+               MakeInteger(oid::kInt4, 0));
+  return arguments;
+}
+
+StatementBinder::ResolvedCall StatementBinder::ResolveCall(std::string_view name, Expressions arguments,
+                                                           int location) {
+  std::vector<Oid> types;
+  for (const BoundExpression* argument : arguments) types.push_back(argument->type.oid);
+  ResolvedFunction resolved =
+      RunAtLocation(location, [&] { return ResolveFunction(name, types, &context_.functions); });
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] = AcceptAnyType(Convert(arguments[index], resolved.argument_types[index]));
+  }
+  return {std::move(resolved), std::move(arguments)};
+}
+
+BoundExpression* StatementBinder::MakeScalarCall(const ResolvedCall& call) {
+  BoundExpression* result =
+      MakeExpression(arena_, Kind::kFunction, call.resolved.result_type, call.arguments);
+  result->function = call.resolved.function;
+  return result;
+}
+
+BoundExpression* StatementBinder::MakeCall(std::string_view name, Expressions arguments, int location) {
+  return MakeScalarCall(ResolveCall(name, std::move(arguments), location));
+}
+
+BoundExpression* StatementBinder::BindValueFunction(const ast::Expression& syntax) {
+  static constexpr std::pair<std::string_view, Oid> kTimeFunctions[] = {
+      {"current_timestamp", oid::kTimestamptz},
+      {"localtimestamp", oid::kTimestamp},
+      {"current_date", oid::kDate},
+      {"current_time", oid::kTimetz},
+      {"localtime", oid::kTime}};
+  constexpr int64_t kMaxPrecision = 6;
+  const std::string_view name = syntax.text;
+  for (const auto& [keyword, type] : kTimeFunctions) {
+    if (keyword != name) continue;
+    const auto precision = static_cast<int32_t>(std::min(syntax.integer, kMaxPrecision));
+    return Convert(MakeCall("now", {}), Type(type, precision), CastContext::kExplicit);
+  }
+  if (name == "current_catalog") return MakeCall("current_database", {});
+  return MakeCall(name == "user" || name == "current_role" ? "current_user" : name, {});
+}
+
+BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
+  const std::string_view name = GetUnqualifiedName(syntax.names, syntax.location, "function");
+  if (syntax.call != nullptr && syntax.call->is_within_group) ThrowNotSupported("an ordered-set aggregate");
+  Expressions arguments = BindCallArguments(name, syntax);
+
+  if (arguments.size() == 1 && syntax.call == nullptr) {
+    if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
+    // date(x) is x::date.
+    if (const TypeInfo* type = FindBuiltinType(name); type != nullptr && FindFunctions(name).empty()) {
+      if (BoundExpression* cast = TryConvert(arguments[0], type->oid, CastContext::kExplicit)) return cast;
+    }
+  }
+  ResolvedCall call = ResolveCall(name, std::move(arguments), syntax.location);
+  const FunctionKind kind = call.resolved.function->kind;
+  if (kind == FunctionKind::kScalar || kind == FunctionKind::kSetReturning) {
+    CheckPlainCall(syntax);
+    return kind == FunctionKind::kScalar ? MakeScalarCall(call) : BindSetCall(syntax, call);
+  }
+  if (kind == FunctionKind::kAggregate && call.arguments.empty() &&
+      (syntax.call == nullptr || !syntax.call->is_star)) {
+    ThrowAt(syntax.location, sqlstate::kWrongObjectType,
+            "{}(*) must be used to call a parameterless aggregate function", name);
+  }
+  if (syntax.call != nullptr && syntax.call->over != nullptr) return BindWindowCall(syntax, call);
+  if (kind == FunctionKind::kWindow) {
+    ThrowAt(syntax.location, sqlstate::kWrongObjectType, "window function {} requires an OVER clause", name);
+  }
+  return BindAggregate(syntax, std::move(call));
+}
+
+std::span<BoundSortKey> StatementBinder::BindSortKeys(std::span<const ast::SortKey> keys) {
+  std::vector<BoundSortKey> bound;
+  for (const ast::SortKey& key : keys) {
+    bound.push_back({ResolveUnknown(Bind(*key.expression)), key.is_descending, key.nulls_first});
+    CheckComparable(*bound.back().expression, "ordering");
+  }
+  return CopyArray(bound);
+}
+
+BoundExpression* StatementBinder::BindAggregate(const ast::Expression& syntax, ResolvedCall call) {
+  const int location = syntax.location;
+  BoundAggregate aggregate{.function = call.resolved.function, .arguments = CopyArray(call.arguments)};
+  Expressions inputs = std::move(call.arguments);
+  if (const ast::CallOptions* options = syntax.call) {
+    aggregate.is_distinct = options->is_distinct;
+    aggregate.filter = BindCondition(Clause::kFilter, options->filter, "FILTER");
+    aggregate.order_by = BindSortKeys(options->order_by);
+  }
+  if (aggregate.is_distinct) {
+    for (const BoundExpression* argument : inputs) CheckComparable(*argument, "equality");
+    for (BoundSortKey& key : aggregate.order_by) {
+      const auto argument = std::find_if(inputs.begin(), inputs.end(), [&](const auto* input) {
+        return IsEquivalent(input, key.expression);
+      });
+      if (argument == inputs.end()) {
+        ThrowAt(key.expression->location, sqlstate::kInvalidColumnReference,
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+      }
+      key.expression = *argument;
+    }
+  }
+  for (const BoundSortKey& key : aggregate.order_by) inputs.push_back(key.expression);
+  if (aggregate.filter != nullptr) inputs.push_back(aggregate.filter);
+
+  // The aggregate belongs to the innermost query whose columns it uses.
+  std::optional<uint32_t> depth;
+  for (const BoundExpression* input : inputs) {
+    VisitColumns(*input, [&](ColumnId id) { depth = std::max(depth.value_or(0), origins_[id].depth); });
+  }
+  Scope* owner = scope_;
+  while (depth && owner->depth > *depth && owner->parent != nullptr) owner = owner->parent;
+  for (const BoundExpression* input : inputs) {
+    if (UsesColumn(*input, *owner, ColumnRole::kAggregate)) {
+      ThrowAt(input->location, sqlstate::kGroupingError, "aggregate function calls cannot be nested");
+    }
+    if (UsesColumn(*input, *owner, ColumnRole::kWindow)) {
+      ThrowAt(input->location, sqlstate::kGroupingError,
+              "aggregate function calls cannot contain window function calls");
+    }
+    RejectSetCalls(*input, "aggregate function calls");
+  }
+  if (!GetRules(*owner).allows_aggregates) {
+    ThrowAt(location, sqlstate::kGroupingError, "aggregate functions are not allowed in {}",
+            GetRules(*owner).name);
+  }
+
+  const bool is_volatile =
+      std::any_of(inputs.begin(), inputs.end(), [](const auto* input) { return IsVolatile(*input); });
+  for (const BoundAggregate& other : owner->aggregates) {
+    if (!is_volatile && other.function == aggregate.function && other.is_distinct == aggregate.is_distinct &&
+        IsEquivalent(other.filter, aggregate.filter) && IsEquivalent(other.arguments, aggregate.arguments) &&
+        IsEquivalent(other.order_by, aggregate.order_by)) {
+      return MakeReference(other.column, location);
+    }
+  }
+  aggregate.column = AddColumn(aggregate.function->name, call.resolved.result_type, ColumnRole::kAggregate);
+  origins_[aggregate.column].depth = owner->depth;
+  owner->aggregates.push_back(aggregate);
+  return MakeReference(aggregate.column, location);
+}
+
+BoundSetCall StatementBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole role,
+                                                const BoundFrom* from) {
+  const Function& function = *call.resolved.function;
+  BoundSetCall bound{&function, CopyArray(call.arguments), static_cast<ColumnId>(statement_.columns.size())};
+  if (function.output_columns.empty()) AddColumn(function.name, call.resolved.result_type, role, from);
+  for (const OutputColumn& column : function.output_columns) {
+    AddColumn(column.name, column.type == oid::kAnyElement ? call.resolved.element_type : column.type, role,
+              from);
+  }
+  bound.column_count = static_cast<uint32_t>(statement_.columns.size() - bound.first_column);
+  return bound;
+}
+
+BoundExpression* StatementBinder::BindSetCall(const ast::Expression& syntax, const ResolvedCall& call) {
+  if (const ClauseRules& rules = GetRules(*scope_); !rules.allows_set_functions) {
+    ThrowAt(syntax.location, sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
+            rules.name);
+  }
+  for (const BoundExpression* argument : call.arguments) {
+    if (UsesColumn(*argument, *scope_, ColumnRole::kSetCall))
+      ThrowNotSupported("nesting set-returning functions");
+  }
+  std::vector<BoundSetCall>& calls = scope_->set_calls;
+  const auto existing = std::find_if(calls.begin(), calls.end(), [&](const BoundSetCall& other) {
+    return other.function == call.resolved.function && IsEquivalent(other.arguments, call.arguments);
+  });
+  const BoundSetCall bound = existing != calls.end()
+                                 ? *existing
+                                 : calls.emplace_back(AddSetCallColumns(call, ColumnRole::kSetCall, nullptr));
+  if (bound.column_count == 1) return MakeReference(bound.first_column, syntax.location);
+  std::vector<BoundOutput> fields;
+  for (ColumnId id = bound.first_column; id < bound.first_column + bound.column_count; ++id) {
+    fields.push_back({statement_.columns[id].name, MakeReference(id, syntax.location)});
+  }
+  return MakeRow(fields);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,216 @@
+// Literals, parameters and conversions between types.
+#include <charconv>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr int64_t kMaxParameterCount = 65535;
+
+// Whether the value of `text` as `type` can differ between sessions with the same catalog and search path.
+bool DependsOnSession(Oid type, std::string_view text) {
+  const Oid base = IsArrayType(type) ? GetElementType(type) : type;
+  if (IsInputImmutable(type) || IsEnumType(base) || IsOidAliasType(base) || base == oid::kInterval)
+    return false;
+  if (base == oid::kTimestamptz || base == oid::kTimetz) return true;
+  return text.find_first_not_of("0123456789-:. T") != std::string_view::npos;  // Such as 'today'.
+}
+
+// Returns the index of the scanned literal that `syntax` was parsed from. The grammar folds a minus sign into
+// the number that follows it.
+std::optional<uint32_t> FindLiteral(std::span<const Literal> literals, const ast::Expression& syntax,
+                                    bool is_negative) {
+  if (syntax.location < 0) return {};
+  const auto offset = static_cast<uint32_t>(syntax.location + (is_negative ? 1 : 0));
+  const auto literal =
+      std::lower_bound(literals.begin(), literals.end(), offset,
+                       [](const Literal& candidate, uint32_t key) { return candidate.offset < key; });
+  if (literal == literals.end() || literal->offset != offset) return {};
+  // The grammar also makes constants of its own, and may give them the location of a nearby token.
+  bool is_same = literal->kind == LiteralKind::kString;
+  if (syntax.kind == ast::ExpressionKind::kInteger) {
+    is_same = literal->kind == LiteralKind::kInt4 && literal->integer == std::abs(syntax.integer);
+  } else if (syntax.kind == ast::ExpressionKind::kNumber) {
+    is_same = !is_same && literal->text == syntax.text.substr(is_negative ? 1 : 0);
+  }
+  return is_same ? std::optional(static_cast<uint32_t>(literal - literals.begin())) : std::nullopt;
+}
+
+}  // namespace
+
+BoundExpression* StatementBinder::MakeLiteralParameter(uint32_t literal_index, bool is_negated,
+                                                       BoundExpression* constant) {
+  constant->kind = Kind::kParameter;
+  constant->is_literal = true;
+  constant->index = statement_.literal_template.AddParameter(literal_index, constant->type, is_negated);
+  if (constant->index == statement_.parameter_types.size())
+    statement_.parameter_types.push_back(constant->type);
+  return constant;
+}
+
+// A string's type is not known yet, so it stays a kConstant, whose `index` is that of the scanned literal.
+BoundExpression* StatementBinder::BindLiteral(const ast::Expression& syntax) {
+  BoundExpression* constant = nullptr;
+  bool is_negative = false;
+  if (syntax.kind == ast::ExpressionKind::kString) {
+    constant = MakeConstant(arena_, oid::kUnknown, CopyBytes(arena_, syntax.text));
+  } else if (syntax.kind == ast::ExpressionKind::kInteger) {
+    is_negative = syntax.integer < 0;
+    constant = MakeInteger(oid::kInt4, syntax.integer);
+  } else {
+    is_negative = syntax.text.starts_with('-');
+    int64_t integer = 0;
+    const char* end = syntax.text.data() + syntax.text.size();
+    if (const auto result = std::from_chars(syntax.text.data(), end, integer);
+        result.ec == std::errc() && result.ptr == end) {
+      constant = MakeInteger(integer == static_cast<int32_t>(integer) ? oid::kInt4 : oid::kInt8, integer);
+    } else {
+      constant = MakeConstant(arena_, oid::kNumeric, RunAtLocation(syntax.location, [&] {
+                                return ParseText(oid::kNumeric, syntax.text, context_.functions, arena_);
+                              }));
+    }
+  }
+  const std::optional<uint32_t> literal_index = FindLiteral(options_.literals, syntax, is_negative);
+  if (!literal_index) return constant;
+  if (constant->type.oid != oid::kUnknown) return MakeLiteralParameter(*literal_index, is_negative, constant);
+  constant->is_literal = true;
+  constant->index = *literal_index;
+  return constant;
+}
+
+BoundExpression* StatementBinder::BindParameter(const ast::Expression& syntax) {
+  if (!options_.allows_parameters || syntax.integer < 1 || syntax.integer > kMaxParameterCount) {
+    ThrowAt(syntax.location, sqlstate::kUndefinedParameter, "there is no parameter ${}", syntax.integer);
+  }
+  std::vector<Type>& types = statement_.parameter_types;
+  const auto index = static_cast<uint32_t>(syntax.integer - 1);
+  if (index >= types.size()) types.resize(index + 1, oid::kUnknown);
+  BoundExpression* parameter = MakeNode(Kind::kParameter, types[index], {});
+  parameter->index = index;
+  return parameter;
+}
+
+// Only an interval's input needs its typmod. TryConvert applies the others.
+BoundExpression* StatementBinder::ConvertUnknown(const BoundExpression& expression, Type target) {
+  BoundExpression* result = CopyNode(expression);
+  result->type = target.oid;
+  if (expression.kind == Kind::kParameter) {
+    Type& inferred = statement_.parameter_types[expression.index];
+    if (inferred.oid != oid::kUnknown && inferred.oid != target.oid) {
+      ThrowAt(expression.location, sqlstate::kAmbiguousParameter,
+              "inconsistent types deduced for parameter ${}", expression.index + 1);
+    }
+    inferred = target.oid;
+    return result;
+  }
+  TUSKER_CHECK(expression.kind == Kind::kConstant);
+  if (target.oid == oid::kInterval || expression.value.IsNull()) result->type = target;
+  if (expression.value.IsNull()) return result;
+  const std::string_view text = expression.value.GetBytes();
+  result->value = RunAtLocation(expression.location,
+                                [&] { return ParseText(result->type, text, context_.functions, arena_); });
+  if (expression.is_literal) return MakeLiteralParameter(expression.index, /*is_negated=*/false, result);
+  statement_.has_session_constants |= DependsOnSession(target.oid, text);
+  return result;
+}
+
+// Returns null if `cast_context` does not allow the conversion.
+BoundExpression* StatementBinder::TryConvert(BoundExpression* expression, Type target,
+                                             CastContext cast_context) {
+  if (target.oid == oid::kUnknown) return expression->type.oid == oid::kUnknown ? expression : nullptr;
+  if (expression->type.oid == oid::kUnknown) expression = ConvertUnknown(*expression, target);
+  const bool is_explicit = cast_context == CastContext::kExplicit;
+  if (expression->type == target ||
+      (expression->type.oid == target.oid && target.typmod < 0 && !is_explicit)) {
+    return expression;
+  }
+  const std::optional<Cast> cast = FindCast(expression->type, target, cast_context);
+  if (!cast) return nullptr;
+  if (expression->kind == Kind::kConstant && cast->conversion == nullptr &&
+      cast->typmod_coercion == nullptr) {
+    BoundExpression* constant = CopyNode(*expression);
+    constant->type = target;
+    return constant;
+  }
+  BoundExpression* result = MakeNode(Kind::kCast, target, {expression});
+  result->is_explicit = is_explicit;
+  return result;
+}
+
+BoundExpression* StatementBinder::Convert(BoundExpression* expression, Type target,
+                                          CastContext cast_context) {
+  if (BoundExpression* result = TryConvert(expression, target, cast_context)) return result;
+  ThrowAt(expression->location, sqlstate::kCannotCoerce, "cannot cast type {} to {}",
+          GetTypeName(expression->type.oid), GetTypeName(target.oid));
+}
+
+BoundExpression* StatementBinder::ConvertToBoolean(BoundExpression* expression, std::string_view construct) {
+  BoundExpression* result = TryConvert(expression, oid::kBool, CastContext::kAssignment);
+  if (result == nullptr) {
+    ThrowAt(expression->location, sqlstate::kDatatypeMismatch,
+            "argument of {} must be type boolean, not type {}", construct, GetTypeName(expression->type.oid));
+  }
+  if (!scope_->set_calls.empty() && UsesColumn(*result, *scope_, ColumnRole::kSetCall)) {
+    ThrowAt(expression->location, sqlstate::kDatatypeMismatch, "argument of {} must not return a set",
+            construct);
+  }
+  return result;
+}
+
+BoundExpression* StatementBinder::ConvertToCount(BoundExpression* expression, std::string_view construct) {
+  BoundExpression* result = TryConvert(expression, oid::kInt8, CastContext::kAssignment);
+  if (result == nullptr) {
+    ThrowAt(expression->location, sqlstate::kDatatypeMismatch,
+            "argument of {} must be type bigint, not type {}", construct, GetTypeName(expression->type.oid));
+  }
+  if (UsesColumn(*result, *scope_)) {
+    ThrowAt(expression->location, sqlstate::kInvalidColumnReference,
+            "argument of {} must not contain variables", construct);
+  }
+  return result;
+}
+
+BoundExpression* StatementBinder::ConvertForAssignment(BoundExpression* expression, Type target,
+                                                       std::string_view column_name) {
+  if (BoundExpression* result = TryConvert(expression, target, CastContext::kAssignment)) return result;
+  const std::string subject = column_name.empty() ? "parameter" : fmt::format("column \"{}\"", column_name);
+  Error error(sqlstate::kDatatypeMismatch,
+              fmt::format("{} is of type {} but expression is of type {}", subject, GetTypeName(target.oid),
+                          GetTypeName(expression->type.oid)));
+  error.query_offset = expression->location;
+  throw std::move(error).WithHint("You will need to rewrite or cast the expression.");
+}
+
+BoundExpression* StatementBinder::ResolveUnknown(BoundExpression* expression) {
+  return expression->type.oid == oid::kUnknown ? ConvertUnknown(*expression, oid::kText) : expression;
+}
+
+// For a place that takes any type, and so says nothing about the type of a parameter.
+BoundExpression* StatementBinder::AcceptAnyType(BoundExpression* expression) {
+  if (expression->type.oid != oid::kUnknown || expression->kind != Kind::kParameter)
+    return ResolveUnknown(expression);
+  untyped_parameters_.push_back(expression);
+  BoundExpression* placeholder = CopyNode(*expression);  // FinishParameters fails the statement.
+  placeholder->type = oid::kText;
+  return placeholder;
+}
+
+Type StatementBinder::ConvertToCommonType(std::span<BoundExpression*> expressions,
+                                          std::string_view construct) {
+  std::vector<Type> types;
+  for (const BoundExpression* expression : expressions) types.push_back(expression->type);
+  const Type common = RunAtLocation(expressions.back()->location,
+                                    [&] { return ResolveCommonType(types, construct, &context_.functions); });
+  for (BoundExpression*& expression : expressions) expression = Convert(expression, common.oid);
+  return common;
+}
+
+void StatementBinder::CheckComparable(const BoundExpression& expression, std::string_view operator_kind) {
+  if (IsComparable(expression.type.oid)) return;
+  ThrowAt(expression.location, sqlstate::kUndefinedFunction, "could not identify an {} operator for type {}",
+          operator_kind, GetTypeName(expression.type.oid));
+}
+
+}  // namespace tusker::sql

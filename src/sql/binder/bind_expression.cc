@@ -1,0 +1,360 @@
+// Expressions other than names, operators and calls.
+#include "io/fiber.h"
+#include "sql/binder/statement_binder.h"
+
+namespace tusker::sql {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+constexpr size_t kMaxSubscriptCount = 6;
+
+bool IsByteOrderCollation(std::string_view name) {
+  return name == "C" || name == "POSIX" || name == "default" || name == "ucs_basic" || name == "C.utf8";
+}
+
+}  // namespace
+
+BoundExpression* StatementBinder::Bind(const ast::Expression& syntax) {
+  io::CheckStackDepth();
+  io::YieldIfNeeded();
+  BoundExpression* bound = BindByKind(syntax);
+  if (bound->location < 0) bound->location = syntax.location;
+  return bound;
+}
+
+BoundExpression* StatementBinder::BindIn(Clause clause, const ast::Expression& syntax) {
+  const ScopedAssignment assignment(scope_->clause, clause);
+  return Bind(syntax);
+}
+
+BoundExpression* StatementBinder::BindCondition(Clause clause, const ast::Expression* syntax,
+                                                std::string_view construct) {
+  return syntax == nullptr ? nullptr : ConvertToBoolean(BindIn(clause, *syntax), construct);
+}
+
+StatementBinder::Expressions StatementBinder::BindAll(ast::ExpressionList list) {
+  Expressions bound;
+  bound.reserve(list.size());
+  for (const ast::Expression* syntax : list) bound.push_back(Bind(*syntax));
+  return bound;
+}
+
+// DEFAULT gives a null pointer.
+StatementBinder::Expressions StatementBinder::BindExpandingStars(ast::ExpressionList list) {
+  Expressions bound;
+  std::vector<BoundOutput> expanded;
+  for (const ast::Expression* syntax : list) {
+    expanded.clear();
+    if (!ExpandStar(*syntax, expanded))
+      bound.push_back(syntax->kind == Syntax::kDefault ? nullptr : Bind(*syntax));
+    for (const BoundOutput& output : expanded) bound.push_back(output.expression);
+  }
+  return bound;
+}
+
+void StatementBinder::RejectSetCalls(const BoundExpression& expression, std::string_view construct) {
+  if (scope_->set_calls.empty() || !UsesColumn(expression, *scope_, ColumnRole::kSetCall)) return;
+  ThrowAt(expression.location, sqlstate::kFeatureNotSupported,
+          "set-returning functions are not allowed in {}", construct);
+}
+
+// A row IS NULL if every field is, and IS NOT NULL if no field is.
+BoundExpression* StatementBinder::MakeNullTest(BoundExpression* operand, bool is_negated) {
+  const Kind kind = is_negated ? Kind::kIsNotNull : Kind::kIsNull;
+  const BoundExpression* shape = FindRecordShape(*operand);
+  if (shape == nullptr || shape->arguments.empty())
+    return MakeNode(kind, oid::kBool, {AcceptAnyType(operand)});
+  Bindings bindings;
+  if (operand->kind != Kind::kRow) operand = MakeReusable(operand, bindings);
+  Expressions tests;
+  for (size_t index = 0; index < shape->arguments.size(); ++index) {
+    tests.push_back(MakeNode(kind, oid::kBool, {MakeField(operand, *shape, index)}));
+  }
+  return ApplyBindings(bindings, MakeJunction(Kind::kAnd, tests));
+}
+
+BoundExpression* StatementBinder::BindTest(const ast::Expression& syntax) {
+  BoundExpression* operand = Bind(*syntax.arguments[0]);
+  if (syntax.kind == Syntax::kIsNull) return MakeNullTest(operand, syntax.is_negated);
+  if (syntax.kind == Syntax::kIsUnknown) {
+    return MakeNullTest(ConvertToBoolean(operand, "IS UNKNOWN"), syntax.is_negated);
+  }
+  const bool is_true = syntax.kind == Syntax::kIsTrue;
+  operand = ConvertToBoolean(operand, is_true ? "IS TRUE" : "IS FALSE");
+  return MakeNot(MakeNode(is_true ? Kind::kIsTrue : Kind::kIsFalse, oid::kBool, {operand}),
+                 syntax.is_negated);
+}
+
+BoundExpression* StatementBinder::BindCase(const ast::Expression& syntax) {
+  ast::ExpressionList branches = syntax.arguments;
+  Bindings bindings;
+  BoundExpression* operand = nullptr;
+  if (syntax.kind == Syntax::kSimpleCase) {
+    operand = ResolveUnknown(Bind(*branches[0]));
+    RejectSetCalls(*operand, "CASE");
+    operand = MakeReusable(operand, bindings);
+    branches = branches.subspan(1);
+  }
+  Expressions conditions;
+  Expressions results = {nullptr};  // PostgreSQL considers the ELSE result first for the common type.
+  for (; branches.size() > 1; branches = branches.subspan(2)) {
+    BoundExpression* condition = Bind(*branches[0]);
+    if (operand != nullptr) condition = MakeOperator("=", operand, condition, branches[0]->location);
+    conditions.push_back(ConvertToBoolean(condition, "CASE/WHEN"));
+    results.push_back(Bind(*branches[1]));
+  }
+  results[0] = Bind(*branches[0]);
+  const Type type = ConvertToCommonType(results, "CASE");
+  Expressions arguments;
+  for (size_t index = 0; index < conditions.size(); ++index) {
+    arguments.insert(arguments.end(), {conditions[index], results[index + 1]});
+  }
+  arguments.push_back(results[0]);
+  BoundExpression* result = MakeExpression(arena_, Kind::kCase, type, arguments);
+  RejectSetCalls(*result, "CASE");
+  return ApplyBindings(bindings, result);
+}
+
+BoundExpression* StatementBinder::BindCast(const ast::Expression& syntax) {
+  const Type target = BindTypeName(*syntax.type, context_);
+  const ast::Expression& operand = *syntax.arguments[0];
+  const bool is_typed_array = operand.kind == Syntax::kArray && IsArrayType(target.oid);
+  return Convert(is_typed_array ? BindArray(operand, target) : Bind(operand), target, CastContext::kExplicit);
+}
+
+BoundExpression* StatementBinder::BindCollate(const ast::Expression& syntax) {
+  BoundExpression* operand = Bind(*syntax.arguments[0]);
+  const Oid type = operand->type.oid;
+  if (type != oid::kUnknown && !IsCollatable(type)) {
+    ThrowAt(syntax.location, sqlstate::kDatatypeMismatch, "collations are not supported by type {}",
+            GetTypeName(type));
+  }
+  if (!IsByteOrderCollation(syntax.names.back())) {
+    ThrowAt(syntax.location, sqlstate::kUndefinedObject,
+            "collation \"{}\" for encoding \"UTF8\" does not exist", syntax.names.back());
+  }
+  return operand;
+}
+
+// With a `target`, from an enclosing cast, the elements are converted explicitly.
+BoundExpression* StatementBinder::BindArray(const ast::Expression& syntax, std::optional<Type> target) {
+  io::CheckStackDepth();
+  Expressions elements;
+  bool is_nested = false;
+  for (const ast::Expression* element : syntax.arguments) {
+    elements.push_back(element->kind == Syntax::kArray ? BindArray(*element, target) : Bind(*element));
+    is_nested |= IsArrayType(elements.back()->type.oid);
+  }
+  Type type;
+  if (target) {
+    const Oid element_oid = GetElementType(target->oid);
+    type = Type(GetArrayType(element_oid), target->typmod);
+    const Type element_type(is_nested ? type.oid : element_oid, type.typmod);
+    for (BoundExpression*& element : elements)
+      element = Convert(element, element_type, CastContext::kExplicit);
+  } else {
+    if (elements.empty()) {
+      ThrowAt(syntax.location, sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
+    }
+    type = ConvertToCommonType(elements, "ARRAY");
+    const Oid element_oid = type.oid;
+    if (!is_nested) type.oid = GetArrayType(element_oid);
+    if (type.oid == oid::kInvalid) {
+      ThrowAt(syntax.location, sqlstate::kUndefinedObject, "could not find array type for data type {}",
+              GetTypeName(element_oid));
+    }
+  }
+  return MakeExpression(arena_, Kind::kArray, type, elements);
+}
+
+// The fields may still be unknown, for a comparison of rows. BindByKind resolves them for any other use.
+BoundExpression* StatementBinder::BindRow(const ast::Expression& syntax) {
+  std::vector<BoundOutput> fields;
+  for (BoundExpression* field : BindExpandingStars(syntax.arguments)) {
+    if (field == nullptr)
+      ThrowAt(syntax.location, sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
+    fields.push_back({arena_.Copy(fmt::format("f{}", fields.size() + 1)), field});
+  }
+  return MakeRow(fields);
+}
+
+BoundExpression* StatementBinder::ConvertSubscript(BoundExpression* subscript) {
+  if (BoundExpression* result = TryConvert(subscript, oid::kInt4, CastContext::kAssignment)) return result;
+  ThrowAt(subscript->location, sqlstate::kDatatypeMismatch, "array subscript must have type integer");
+}
+
+BoundExpression* StatementBinder::BindSubscript(const ast::Expression& syntax) {
+  BoundExpression* container = Bind(*syntax.arguments[0]);
+  const Type type = container->type;
+  const bool is_slice = syntax.kind == Syntax::kSlice;
+  const ast::ExpressionList subscripts = syntax.arguments.subspan(1);
+  if (type.oid == oid::kJsonb && !is_slice) {
+    Expressions path = BindAll(subscripts);
+    for (BoundExpression*& step : path) {
+      step = ResolveUnknown(step);
+      if (GetTypeCategory(step->type.oid) != 'S') step = ConvertSubscript(step);
+      step = Convert(step, oid::kText, CastContext::kExplicit);
+    }
+    return MakeOperator("#>", container, MakeExpression(arena_, Kind::kArray, oid::kTextArray, path),
+                        syntax.location);
+  }
+  if (type.oid == oid::kName && !is_slice && subscripts.size() == 1) {  // pg_dump reads typname[0].
+    BoundExpression* one = MakeInteger(oid::kInt4, 1);
+    BoundExpression* position =
+        MakeOperator("+", ConvertSubscript(Bind(*subscripts[0])), one, syntax.location);
+    return Convert(MakeCall("substr", {container, position, one}), oid::kChar, CastContext::kExplicit);
+  }
+  if (!IsArrayType(type.oid)) {
+    ThrowAt(syntax.location, sqlstate::kDatatypeMismatch,
+            "cannot subscript type {} because it does not support subscripting", GetTypeName(type.oid));
+  }
+  if (subscripts.size() > kMaxSubscriptCount * (is_slice ? 2 : 1)) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed ({})",
+               kMaxSubscriptCount);
+  }
+  Expressions arguments = {container};
+  for (size_t index = 0; index < subscripts.size(); ++index) {
+    arguments.push_back(subscripts[index] != nullptr
+                            ? ConvertSubscript(Bind(*subscripts[index]))
+                            : MakeInteger(oid::kInt4, index % 2 == 0 ? INT32_MIN : INT32_MAX));
+  }
+  const Oid element = GetElementType(type.oid);
+  return MakeExpression(arena_, is_slice ? Kind::kSlice : Kind::kSubscript,
+                        Type(is_slice ? GetArrayType(element) : element, type.typmod), arguments);
+}
+
+BoundQuery* StatementBinder::BindSubqueryBody(const ast::Expression& syntax) {
+  const ClauseRules& rules = GetRules(*scope_);
+  if (!rules.allows_subqueries) {
+    ThrowAt(syntax.location, sqlstate::kFeatureNotSupported, "cannot use subquery in {}", rules.name);
+  }
+  return BindQuery(*syntax.query);
+}
+
+BoundExpression* StatementBinder::MakeScalarSubquery(BoundQuery* query) {
+  BoundExpression* expression = MakeNode(Kind::kScalarSubquery, query->outputs[0].expression->type, {});
+  expression->subquery = query;
+  return expression;
+}
+
+BoundExpression* StatementBinder::BindSubquery(const ast::Expression& syntax) {
+  BoundQuery* query = BindSubqueryBody(syntax);
+  subquery_syntax_.emplace_back(query, syntax.query);
+  if (syntax.kind == Syntax::kExists) {
+    BoundExpression* exists = MakeNode(Kind::kExists, oid::kBool, {});
+    exists->subquery = query;
+    return exists;
+  }
+  if (query->visible_count != 1)
+    ThrowAt(syntax.location, sqlstate::kSyntaxError, "subquery must return only one column");
+  BoundExpression* expression = MakeScalarSubquery(query);
+  if (syntax.kind == Syntax::kScalarSubquery) return expression;
+  const Oid element = expression->type.oid;
+  expression->kind = Kind::kArraySubquery;
+  expression->type.oid =
+      GetArrayType(element) != oid::kInvalid || !IsArrayType(element) ? GetArrayType(element) : element;
+  if (expression->type.oid == oid::kInvalid) {
+    ThrowAt(syntax.location, sqlstate::kUndefinedObject, "could not find array type for data type {}",
+            GetTypeName(element));
+  }
+  return expression;
+}
+
+BoundExpression* StatementBinder::BindByKind(const ast::Expression& syntax) {
+  switch (syntax.kind) {
+    case Syntax::kNull:
+      return MakeConstant(arena_, oid::kUnknown, Value::Null());
+    case Syntax::kBoolean:
+      return MakeInteger(oid::kBool, syntax.integer);
+    case Syntax::kInteger:
+    case Syntax::kNumber:
+    case Syntax::kString:
+      return BindLiteral(syntax);
+    case Syntax::kParameter:
+      return BindParameter(syntax);
+    case Syntax::kColumn:
+    case Syntax::kStar:
+      return BindColumn(syntax);
+    case Syntax::kField:
+      return BindField(syntax);
+    case Syntax::kDefault:
+      ThrowAt(syntax.location, sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
+    case Syntax::kCall:
+      return BindCall(syntax);
+    case Syntax::kValueFunction:
+      return BindValueFunction(syntax);
+    case Syntax::kNamedArgument:
+      ThrowNotSupported("a named argument of this function");
+    case Syntax::kOperator:
+    case Syntax::kIsDistinct:
+    case Syntax::kNullIf:
+      return BindOperator(syntax);
+    case Syntax::kAnyArray:
+    case Syntax::kAllArray:
+      return BindArrayComparison(syntax);
+    case Syntax::kAnySubquery:
+    case Syntax::kAllSubquery:
+      return BindSubqueryComparison(syntax);
+    case Syntax::kIn:
+      return BindInList(syntax);
+    case Syntax::kBetween:
+    case Syntax::kBetweenSymmetric:
+      return BindBetween(syntax);
+    case Syntax::kAnd:
+    case Syntax::kOr: {
+      const bool is_and = syntax.kind == Syntax::kAnd;
+      Expressions conditions;
+      for (const ast::Expression* argument : syntax.arguments) {
+        conditions.push_back(ConvertToBoolean(Bind(*argument), is_and ? "AND" : "OR"));
+      }
+      return MakeJunction(is_and ? Kind::kAnd : Kind::kOr, conditions);
+    }
+    case Syntax::kNot:
+      return MakeNot(ConvertToBoolean(Bind(*syntax.arguments[0]), "NOT"));
+    case Syntax::kIsNull:
+    case Syntax::kIsTrue:
+    case Syntax::kIsFalse:
+    case Syntax::kIsUnknown:
+      return BindTest(syntax);
+    case Syntax::kCoalesce: {
+      Expressions arguments = BindAll(syntax.arguments);
+      const Type type = ConvertToCommonType(arguments, "COALESCE");
+      BoundExpression* result = MakeExpression(arena_, Kind::kCoalesce, type, arguments);
+      RejectSetCalls(*result, "COALESCE");
+      return result;
+    }
+    case Syntax::kGreatest:
+    case Syntax::kLeast: {
+      const bool is_greatest = syntax.kind == Syntax::kGreatest;
+      Expressions arguments = BindAll(syntax.arguments);
+      const Type type = ConvertToCommonType(arguments, is_greatest ? "GREATEST" : "LEAST");
+      CheckComparable(*arguments[0], "ordering");
+      return MakeExpression(arena_, is_greatest ? Kind::kGreatest : Kind::kLeast, type, arguments);
+    }
+    case Syntax::kCase:
+    case Syntax::kSimpleCase:
+      return BindCase(syntax);
+    case Syntax::kCast:
+      return BindCast(syntax);
+    case Syntax::kCollate:
+      return BindCollate(syntax);
+    case Syntax::kArray:
+      return BindArray(syntax, std::nullopt);
+    case Syntax::kRow: {
+      BoundExpression* row = BindRow(syntax);
+      for (BoundExpression*& field : row->arguments) field = AcceptAnyType(field);
+      return row;
+    }
+    case Syntax::kSubscript:
+    case Syntax::kSlice:
+      return BindSubscript(syntax);
+    case Syntax::kExists:
+    case Syntax::kScalarSubquery:
+    case Syntax::kArraySubquery:
+      return BindSubquery(syntax);
+  }
+  TUSKER_UNREACHABLE();
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,349 @@
+// The items of FROM.
+#include "io/fiber.h"
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxFromItemCount = 1000;
+constexpr size_t kMaxJoinColumnCount = 32767;
+
+void ApplyColumnAliases(VisibleRelation& relation, ast::NameList aliases, memory::Arena& arena) {
+  if (aliases.size() > relation.columns.size()) {
+    ThrowError(sqlstate::kInvalidColumnReference,
+               "table \"{}\" has {} columns available but {} columns specified", relation.name,
+               relation.columns.size(), aliases.size());
+  }
+  for (size_t index = 0; index < aliases.size(); ++index)
+    relation.columns[index].name = arena.Copy(aliases[index]);
+}
+
+size_t FindJoinColumn(const VisibleRelation& relation, std::string_view name, std::string_view side) {
+  const auto has_name = [&](const VisibleColumn& column) { return column.name == name; };
+  const auto count = std::count_if(relation.columns.begin(), relation.columns.end(), has_name);
+  if (count == 0) {
+    ThrowError(sqlstate::kUndefinedColumn,
+               "column \"{}\" specified in USING clause does not exist in {} table", name, side);
+  }
+  if (count > 1) {
+    ThrowError(sqlstate::kAmbiguousColumn, "common column name \"{}\" appears more than once in {} table",
+               name, side);
+  }
+  return std::find_if(relation.columns.begin(), relation.columns.end(), has_name) - relation.columns.begin();
+}
+
+bool IsSetFunctionName(std::string_view name) {
+  const std::vector<const Function*> overloads = FindFunctions(name);
+  return !overloads.empty() && overloads[0]->kind == FunctionKind::kSetReturning;
+}
+
+}  // namespace
+
+const Table& StatementBinder::GetTable(const ast::QualifiedName& name) {
+  if (!name.database.empty() && name.database != context_.functions.GetDatabaseName()) {
+    ThrowNotSupported("a cross-database reference");
+  }
+  return RunAtLocation(name.location, [&]() -> const Table& {
+    return context_.catalog->GetTable(name.schema, name.name, context_.search_path);
+  });
+}
+
+BoundFrom* StatementBinder::NewFrom(FromKind kind, std::string_view alias) {
+  return arena_.New<BoundFrom>(BoundFrom{.kind = kind,
+                                         .alias = arena_.Copy(alias),
+                                         .first_column = static_cast<ColumnId>(statement_.columns.size())});
+}
+
+BoundFrom* StatementBinder::MakeTableItem(const Table& table, std::string_view alias) {
+  BoundFrom* item = NewFrom(FromKind::kTable, alias.empty() ? table.name : alias);
+  item->table = &table;
+  for (const Column& column : table.columns) {
+    ColumnOrigin& origin = origins_[AddColumn(column.name, column.GetType(), ColumnRole::kInput, item)];
+    origin.table_oid = table.oid;
+    origin.column_number = static_cast<int16_t>(++item->column_count);
+  }
+  return item;
+}
+
+// `name` must live as long as the statement. `output` is what the column copies, or null.
+void StatementBinder::AddOutputColumn(BoundFrom& item, std::string_view name, Type type,
+                                      const BoundOutput* output) {
+  const ColumnId id = AddColumn(name, type, ColumnRole::kInput, &item);
+  TUSKER_CHECK(id == item.first_column + item.column_count);
+  ++item.column_count;
+  if (output == nullptr) return;
+  origins_[id].table_oid = output->table_oid;
+  origins_[id].column_number = output->column_number;
+  origins_[id].record_shape = FindRecordShape(*output->expression);
+}
+
+BoundFrom* StatementBinder::MakeSubqueryItem(BoundQuery* query, std::string_view alias) {
+  BoundFrom* item = NewFrom(FromKind::kSubquery, alias);
+  item->query = query;
+  for (const BoundOutput& output : query->outputs.first(query->visible_count)) {
+    AddOutputColumn(*item, output.name, output.expression->type, &output);
+  }
+  return item;
+}
+
+BoundFrom* StatementBinder::MakeJoin(BoundFrom* left, BoundFrom* right) {
+  if (left == nullptr) return right;
+  BoundFrom* join = NewFrom(FromKind::kJoin, "");
+  join->left = left;
+  join->right = right;
+  return join;
+}
+
+VisibleRelation StatementBinder::MakeVisible(BoundFrom& item, ast::NameList column_aliases) {
+  size_t column_count = item.column_count;
+  const Table* table = item.kind == FromKind::kTable ? item.table : nullptr;
+  if (item.table != nullptr && !views_.empty()) {  // A view does not see columns that were added after it.
+    for (const ViewDependency& dependency : views_.back()->view->dependencies) {
+      if (dependency.table_oid == item.table->oid)
+        column_count = std::min<size_t>(column_count, dependency.column_count);
+    }
+  }
+  const std::span<VisibleColumn> columns = arena_.NewArray<VisibleColumn>(column_count);
+  size_t visible_count = 0;
+  for (uint32_t index = 0; index < column_count; ++index) {
+    if (table != nullptr && table->columns[index].is_dropped) continue;
+    const ColumnId id = item.first_column + index;
+    columns[visible_count++] = {table != nullptr ? table->columns[index].name : statement_.columns[id].name,
+                                id};
+  }
+  VisibleRelation relation{.name = item.alias, .columns = columns.first(visible_count), .from = &item};
+  relation.has_alias = item.table == nullptr || item.alias != item.table->name;
+  ApplyColumnAliases(relation, column_aliases, arena_);
+  return relation;
+}
+
+// Two tables of different schemas may have the same name, if neither has an alias.
+void StatementBinder::CheckNameConflicts(const Namespace& left, const Namespace& right) {
+  for (const VisibleRelation& added : right) {
+    for (const VisibleRelation& existing : left) {
+      if (added.name.empty() || added.name != existing.name) continue;
+      if (!added.has_alias && !existing.has_alias && added.from->table != existing.from->table) continue;
+      ThrowError(sqlstate::kDuplicateAlias, "table name \"{}\" specified more than once", added.name);
+    }
+  }
+}
+
+// The result's `table` is the view, although its kind is kSubquery.
+BoundFrom* StatementBinder::BindView(const Table& view) {
+  if (std::count(views_.begin(), views_.end(), &view) > 0) {
+    ThrowError(sqlstate::kInvalidObjectDefinition, "infinite recursion detected in rules for relation \"{}\"",
+               view.name);
+  }
+  BoundQuery* query = nullptr;
+  {
+    const ScopedAssignment search_path(context_.search_path, view.view->search_path);
+    const ScopeGuard guard(*this, /*sees_outer_names=*/false);
+    views_.push_back(&view);
+    query = BindQuery(*ParseQuery(view.view->query, syntax_arena_));
+    views_.pop_back();
+  }
+  if (query->visible_count != view.columns.size()) {
+    ThrowError(sqlstate::kInvalidObjectDefinition,
+               "the definition of view \"{}\" no longer matches its columns", view.name);
+  }
+  for (size_t index = 0; index < view.columns.size(); ++index) {
+    query->outputs[index].name = view.columns[index].name;
+    query->outputs[index].table_oid = view.oid;
+    query->outputs[index].column_number = static_cast<int16_t>(index + 1);
+  }
+  BoundFrom* item = MakeSubqueryItem(query, view.name);
+  item->table = &view;
+  return item;
+}
+
+BoundFrom* StatementBinder::BindNamedItem(const ast::FromItem& syntax, Namespace& names) {
+  BoundFrom* item = syntax.table.schema.empty() ? BindCteReference(syntax) : nullptr;
+  if (item == nullptr) {
+    const Table& table = GetTable(syntax.table);
+    AddRelation(table, kAccessShareLock);
+    item = table.kind == TableKind::kView ? BindView(table) : MakeTableItem(table, "");
+  }
+  if (!syntax.alias.empty()) item->alias = arena_.Copy(syntax.alias);
+  names.push_back(MakeVisible(*item, syntax.column_aliases));
+  return item;
+}
+
+BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace& names) {
+  if (!syntax.column_declarations.empty()) ThrowNotSupported("a column definition list");
+  const ScopedAssignment lateral(scope_->is_lateral_active, true);
+  const ScopedAssignment clause(scope_->clause, Clause::kFromFunction);
+  // All arguments are bound first, because the item's column ids must be consecutive.
+  std::vector<ResolvedCall> calls;  // Without a function, for a scalar expression.
+  std::vector<std::string_view> call_names;
+  for (const ast::Expression* call : syntax.calls) {
+    const std::string_view name = InferColumnName(*call);
+    if (call->kind != ast::ExpressionKind::kCall || call->call != nullptr || !IsSetFunctionName(name)) {
+      calls.push_back({{}, {ResolveUnknown(Bind(*call))}});
+    } else if (GetUnqualifiedName(call->names, call->location, "function") == "unnest" &&
+               call->arguments.size() > 1) {
+      for (BoundExpression* array : BindAll(call->arguments))
+        calls.push_back(ResolveCall(name, {array}, call->location));
+    } else {
+      calls.push_back(ResolveCall(name, BindCallArguments(name, *call), call->location));
+    }
+    call_names.resize(calls.size(), arena_.Copy(name));
+  }
+
+  BoundFrom* item = NewFrom(FromKind::kFunctions, syntax.alias.empty() ? call_names[0] : syntax.alias);
+  item->calls = arena_.NewArray<BoundSetCall>(calls.size());
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const ResolvedCall& call = calls[index];
+    const Function* function = call.resolved.function;
+    item->calls[index] =
+        function != nullptr
+            ? AddSetCallColumns(call, ColumnRole::kInput, item)
+            : BoundSetCall{nullptr, CopyArray(call.arguments),
+                           AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
+    const bool has_named_columns = function != nullptr && !function->output_columns.empty();
+    if (calls.size() == 1 && !has_named_columns) statement_.columns[item->first_column].name = item->alias;
+    for (const BoundExpression* argument : call.arguments) item->is_lateral |= UsesColumn(*argument, *scope_);
+  }
+  item->has_ordinality = syntax.has_ordinality;
+  if (item->has_ordinality) AddColumn("ordinality", oid::kInt8, ColumnRole::kInput, item);
+  item->column_count = static_cast<uint32_t>(statement_.columns.size() - item->first_column);
+  names.push_back(MakeVisible(*item, syntax.column_aliases));
+  return item;
+}
+
+// Sets the condition of USING or NATURAL. Returns the merged columns, then the rest of each side.
+std::vector<VisibleColumn> StatementBinder::MergeJoinColumns(const ast::FromItem& syntax,
+                                                             const VisibleRelation& left,
+                                                             const VisibleRelation& right, BoundFrom& join) {
+  std::vector<std::string_view> names(syntax.using_columns.begin(), syntax.using_columns.end());
+  for (const VisibleColumn& column : syntax.is_natural ? left.columns : std::span<VisibleColumn>()) {
+    const auto has_name = [&](const VisibleColumn& other) { return other.name == column.name; };
+    if (std::any_of(right.columns.begin(), right.columns.end(), has_name)) names.push_back(column.name);
+  }
+  std::vector<VisibleColumn> columns;
+  Expressions conditions;
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    if (std::find(names.begin(), name, *name) != name) {
+      ThrowError(sqlstate::kDuplicateColumn, "column name \"{}\" appears more than once in USING clause",
+                 *name);
+    }
+    const VisibleColumn& left_column = left.columns[FindJoinColumn(left, *name, "left")];
+    Expressions sides = {UseColumn(left_column, -1),
+                         UseColumn(right.columns[FindJoinColumn(right, *name, "right")], -1)};
+    Expressions converted = sides;
+    const Type type = ConvertToCommonType(converted, "JOIN/USING");
+    conditions.push_back(MakeOperator("=", sides[0], sides[1], -1));
+    const bool prefers_right =
+        join.join_kind == JoinKind::kRight ||
+        (join.join_kind == JoinKind::kInner && converted[0] != sides[0] && converted[1] == sides[1]);
+    BoundExpression* merged = join.join_kind == JoinKind::kFull
+                                  ? MakeExpression(arena_, Kind::kCoalesce, type, converted)
+                                  : converted[prefers_right ? 1 : 0];
+    columns.push_back({.name = left_column.name, .merged = merged});
+  }
+  join.condition = MakeConjunction(arena_, conditions);
+  for (const VisibleRelation* side : {&left, &right}) {
+    std::copy_if(side->columns.begin(), side->columns.end(), std::back_inserter(columns),
+                 [&](const VisibleColumn& column) {
+                   return std::count(names.begin(), names.end(), column.name) == 0;
+                 });
+  }
+  if (columns.size() > kMaxJoinColumnCount) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "joins can have at most {} columns", kMaxJoinColumnCount);
+  }
+  return columns;
+}
+
+BoundFrom* StatementBinder::BindJoin(const ast::FromItem& syntax, Namespace& names) {
+  const bool is_left_nullable = syntax.join_kind == JoinKind::kRight || syntax.join_kind == JoinKind::kFull;
+  const bool is_right_nullable = syntax.join_kind == JoinKind::kLeft || syntax.join_kind == JoinKind::kFull;
+  const auto bind_side = [&](const ast::FromItem& side, Namespace& side_names, bool is_nullable) {
+    const ScopedAssignment depth(scope_->nullable_side_depth,
+                                 scope_->nullable_side_depth + (is_nullable ? 1 : 0));
+    return BindFromItem(side, side_names);
+  };
+  Namespace inputs;
+  BoundFrom* left = bind_side(*syntax.left, inputs, is_left_nullable);
+  const size_t left_count = inputs.size();
+  const size_t outer_count = scope_->relations.size();
+  for (VisibleRelation relation : inputs) {
+    relation.is_lateral_only = true;
+    relation.allows_lateral = !is_left_nullable;
+    scope_->relations.push_back(relation);
+  }
+  Namespace right_names;
+  BoundFrom* join = MakeJoin(left, bind_side(*syntax.right, right_names, is_right_nullable));
+  join->join_kind = syntax.join_kind;
+  scope_->relations.resize(outer_count);
+  CheckNameConflicts(inputs, right_names);
+  inputs.insert(inputs.end(), right_names.begin(), right_names.end());
+
+  // The last relation of a side has all of that side's columns.
+  VisibleRelation result{.name = arena_.Copy(syntax.alias), .has_alias = true};
+  result.columns = CopyArray(MergeJoinColumns(syntax, inputs[left_count - 1], inputs.back(), *join));
+  if (syntax.condition != nullptr) {
+    const ScopedAssignment relations(scope_->relations, inputs);
+    join->condition = BindCondition(Clause::kJoinCondition, syntax.condition, "JOIN/ON");
+  }
+  for (size_t index = 0; index < inputs.size() && syntax.alias.empty(); ++index) {
+    if (inputs[index].name.empty()) continue;
+    VisibleRelation& relation = names.emplace_back(inputs[index]);
+    relation.shows_columns = false;
+    relation.is_nullable |= index < left_count ? is_left_nullable : is_right_nullable;
+  }
+  if (!syntax.using_alias.empty() && syntax.alias.empty()) {
+    const VisibleRelation merged{.name = arena_.Copy(syntax.using_alias),
+                                 .columns = result.columns.first(syntax.using_columns.size()),
+                                 .has_alias = true,
+                                 .shows_columns = false};
+    CheckNameConflicts(names, {merged});
+    names.push_back(merged);
+  }
+  ApplyColumnAliases(result, syntax.column_aliases, arena_);
+  names.push_back(result);
+  return join;
+}
+
+// Appends the names that the item defines to `names`, which is empty.
+BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace& names) {
+  io::CheckStackDepth();
+  switch (syntax.kind) {
+    case ast::FromKind::kTable:
+      return BindNamedItem(syntax, names);
+    case ast::FromKind::kFunctions:
+      return BindFunctions(syntax, names);
+    case ast::FromKind::kJoin:
+      return BindJoin(syntax, names);
+    case ast::FromKind::kSubquery:
+      break;
+  }
+  const ScopedAssignment lateral(scope_->is_lateral_active, syntax.is_lateral);
+  BoundFrom* item = MakeSubqueryItem(BindQuery(*syntax.query), syntax.alias);
+  for (const ColumnId id : item->query->outer_columns)
+    item->is_lateral |= origins_[id].depth == scope_->depth;
+  names.push_back(MakeVisible(*item, syntax.column_aliases));
+  return item;
+}
+
+// `leftmost` is the target of UPDATE or DELETE, which is already in the scope.
+BoundFrom* StatementBinder::BindFromList(std::span<ast::FromItem* const> items, BoundFrom* leftmost) {
+  if (items.size() > kMaxFromItemCount) {
+    ThrowError(sqlstate::kStatementTooComplex, "FROM can have at most {} items", kMaxFromItemCount);
+  }
+  Namespace& relations = scope_->relations;
+  for (VisibleRelation& target : relations) {
+    target.is_lateral_only = true;
+    target.allows_lateral = false;
+  }
+  BoundFrom* from = leftmost;
+  for (const ast::FromItem* item : items) {
+    Namespace names;
+    from = MakeJoin(from, BindFromItem(*item, names));
+    CheckNameConflicts(relations, names);
+    for (const VisibleRelation& relation : names) relations.emplace_back(relation).is_lateral_only = true;
+  }
+  for (VisibleRelation& relation : relations) relation.is_lateral_only = false;
+  return from;
+}
+
+}  // namespace tusker::sql

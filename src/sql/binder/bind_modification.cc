@@ -1,0 +1,383 @@
+// INSERT, UPDATE and DELETE.
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+#include "sql/types/array.h"
+
+namespace tusker::sql {
+namespace {
+
+// The arguments are the array, the element and the subscripts.
+Value SetElement(const FunctionCall& call, const Value* arguments) {
+  int64_t subscripts[kMaxArrayDimensions];
+  const size_t subscript_count = call.argument_types.size() - 2;
+  for (size_t index = 0; index < subscript_count; ++index) {
+    if (arguments[index + 2].IsNull()) {
+      ThrowError(sqlstate::kNullValueNotAllowed, "array subscript in assignment must not be null");
+    }
+    subscripts[index] = arguments[index + 2].GetInteger();
+  }
+  return SetArrayElement(call.argument_types[1].oid, arguments[0], {subscripts, subscript_count},
+                         arguments[1], call.arena);
+}
+constexpr Function kSetElement =
+    DefineScalar("array_set_element", {oid::kAnyArray, oid::kAnyElement, oid::kInt4}, oid::kAnyArray,
+                 SetElement)
+        .NonStrict()
+        .Variadic();
+
+uint32_t GetTargetColumn(const Table& table, const ast::Assignment& assignment) {
+  const int index = table.FindColumn(assignment.column);
+  if (index >= 0) return static_cast<uint32_t>(index);
+  ThrowAt(assignment.location, sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+          assignment.column, table.name);
+}
+
+std::vector<uint32_t> GetInsertedColumns(const Table& table, std::span<const ast::Assignment> names) {
+  std::vector<uint32_t> columns;
+  for (uint32_t index = 0; index < table.columns.size() && names.empty(); ++index) {
+    if (!table.columns[index].is_dropped) columns.push_back(index);
+  }
+  for (const ast::Assignment& name : names) {
+    if (!name.subscripts.empty()) ThrowNotSupported("INSERT into an array element");
+    const uint32_t index = GetTargetColumn(table, name);
+    if (std::count(columns.begin(), columns.end(), index) > 0) {
+      ThrowAt(name.location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
+              name.column);
+    }
+    columns.push_back(index);
+  }
+  return columns;
+}
+
+// Without a column list, there may be fewer values than columns.
+void CheckValueCount(const ast::Query& syntax, size_t value_count, size_t column_count) {
+  if (value_count > column_count)
+    ThrowError(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
+  if (value_count < syntax.assignments.size()) {
+    ThrowAt(syntax.assignments[value_count].location, sqlstate::kSyntaxError,
+            "INSERT has more target columns than expressions");
+  }
+}
+
+bool IsPlainValues(const ast::Query& source) {
+  return source.kind == ast::QueryKind::kValues && source.ctes.empty() && source.order_by.empty() &&
+         source.limit == nullptr && source.offset == nullptr && source.locking.empty();
+}
+
+std::span<BoundExpression* const> GetConjuncts(BoundExpression* const& condition) {
+  if (condition == nullptr) return {};
+  if (condition->kind == ExpressionKind::kAnd) return condition->arguments;
+  return {&condition, 1};
+}
+
+bool ContainsAll(std::span<BoundExpression* const> set, std::span<BoundExpression* const> members) {
+  return std::all_of(members.begin(), members.end(), [&](const BoundExpression* member) {
+    return std::any_of(set.begin(), set.end(),
+                       [&](const auto* other) { return IsSameExpression(*other, *member); });
+  });
+}
+
+void CheckModifiable(const Table& table) {
+  if (table.kind == TableKind::kView) ThrowNotSupported("modifying a view");
+  if (table.kind == TableKind::kSequence)
+    ThrowError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", table.name);
+  if (table.kind == TableKind::kVirtual) {
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for table {}", table.name);
+  }
+}
+
+}  // namespace
+
+BoundExpression* StatementBinder::BindDefault(const Column& column) {
+  for (const auto& [known_column, value] : defaults_) {
+    if (known_column == &column) return value;
+  }
+  BoundExpression* value = MakeConstant(arena_, column.GetType(), Value::Null());
+  if (column.default_sequence_oid != 0) {
+    value = MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
+    value = ConvertForAssignment(value, column.GetType(), column.name);
+  } else if (!column.default_expression.empty()) {
+    value = BindStandalone(
+        *ParseExpression(column.default_expression, syntax_arena_),
+        {.usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name});
+  }
+  defaults_.emplace_back(&column, value);
+  return value;
+}
+
+// `value` is null for DEFAULT.
+BoundExpression* StatementBinder::ConvertInsertedValue(const ast::Query& syntax, const Column& column,
+                                                       BoundExpression* value) {
+  if (value == nullptr) return BindDefault(column);
+  value = ConvertForAssignment(value, column.GetType(), column.name);
+  if (column.identity != IdentityKind::kNone && syntax.overriding == ast::Overriding::kUserValue)
+    return BindDefault(column);
+  if (!column.generation_expression.empty() ||
+      (column.identity == IdentityKind::kAlways && syntax.overriding != ast::Overriding::kSystemValue)) {
+    ThrowError(sqlstate::kGeneratedAlways, "cannot insert a non-DEFAULT value into column \"{}\"",
+               column.name);
+  }
+  return value;
+}
+
+// This and BindInsertQuery set query.from, and return the values of the first of `columns`.
+StatementBinder::Expressions StatementBinder::BindInsertValues(const ast::Query& syntax,
+                                                               std::span<const uint32_t> columns,
+                                                               BoundQuery& query) {
+  const Table& table = *query.modification->target->table;
+  const std::span<ast::ExpressionList> rows = syntax.source->rows;
+  const ScopedAssignment clause(scope_->clause,
+                                rows.size() == 1 ? Clause::kSingleRowValues : Clause::kValues);
+  Expressions values;
+  size_t value_count = 0;
+  for (const ast::ExpressionList row_syntax : rows) {
+    const Expressions row = BindExpandingStars(row_syntax);
+    if (values.empty()) value_count = row.size();
+    if (row.size() != value_count) {
+      ThrowAt(row_syntax[0]->location, sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+    }
+    CheckValueCount(syntax, value_count, columns.size());
+    for (size_t index = 0; index < value_count; ++index) {
+      values.push_back(ConvertInsertedValue(syntax, table.columns[columns[index]], row[index]));
+    }
+  }
+  if (rows.size() > 1) {
+    query.from = NewFrom(FromKind::kValues, "*VALUES*");
+    query.from->row_count = static_cast<uint32_t>(rows.size());
+    query.from->values = CopyArray(values);
+    for (const uint32_t index : columns.first(value_count)) {
+      AddOutputColumn(*query.from, table.columns[index].name, table.columns[index].GetType(), nullptr);
+    }
+  } else if (!scope_->set_calls.empty()) {  // VALUES (generate_series(1, 9)) is a SELECT.
+    auto* select = arena_.New<BoundQuery>();
+    select->set_calls = CopyArray(std::exchange(scope_->set_calls, {}));
+    select->visible_count = static_cast<uint32_t>(value_count);
+    select->outputs = arena_.NewArray<BoundOutput>(value_count);
+    for (size_t index = 0; index < value_count; ++index) select->outputs[index] = {"?column?", values[index]};
+    query.from = MakeSubqueryItem(select, "*SELECT*");
+  } else {
+    return values;
+  }
+  values.resize(value_count);
+  for (uint32_t index = 0; index < value_count; ++index)
+    values[index] = MakeReference(query.from->first_column + index);
+  return values;
+}
+
+StatementBinder::Expressions StatementBinder::BindInsertQuery(const ast::Query& syntax,
+                                                              std::span<const uint32_t> columns,
+                                                              BoundQuery& query) {
+  const Table& table = *query.modification->target->table;
+  BoundQuery* source = BindQuery(*syntax.source, {.keeps_unknown = true});
+  CheckValueCount(syntax, source->visible_count, columns.size());
+  for (size_t index = 0; index < source->visible_count; ++index) {
+    BoundExpression*& output = source->outputs[index].expression;
+    if (output->type.oid == oid::kUnknown)
+      output = ConvertUnknown(*output, table.columns[columns[index]].GetType());
+  }
+  query.from = MakeSubqueryItem(source, "*SELECT*");
+  Expressions values;
+  for (uint32_t index = 0; index < source->visible_count; ++index) {
+    BoundExpression* value =
+        MakeReference(query.from->first_column + index, source->outputs[index].expression->location);
+    values.push_back(ConvertInsertedValue(syntax, table.columns[columns[index]], value));
+  }
+  return values;
+}
+
+void StatementBinder::BindInsertSource(const ast::Query& syntax, BoundQuery& query) {
+  const Table& table = *query.modification->target->table;
+  const std::vector<uint32_t> columns = GetInsertedColumns(table, syntax.assignments);
+  Expressions values;
+  if (syntax.source != nullptr) {
+    values = IsPlainValues(*syntax.source) ? BindInsertValues(syntax, columns, query)
+                                           : BindInsertQuery(syntax, columns, query);
+  }
+  Expressions row(table.columns.size());
+  for (size_t index = 0; index < values.size(); ++index) row[columns[index]] = values[index];
+  std::vector<BoundAssignment> assignments;
+  for (uint32_t index = 0; index < row.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (column.is_dropped || !column.generation_expression.empty()) continue;
+    assignments.push_back({index, row[index] != nullptr ? row[index] : BindDefault(column)});
+  }
+  query.modification->assignments = CopyArray(assignments);
+}
+
+// SET (a, b) = (SELECT ...) evaluates the subquery once for each column.
+BoundExpression* StatementBinder::BindAssignedValue(const ast::Assignment& assignment) {
+  if (assignment.source_index < 0) return Bind(*assignment.value);
+  BoundQuery* query = WrapQuery(BindSubqueryBody(*assignment.value));
+  if (query->visible_count != static_cast<uint32_t>(assignment.source_count)) {
+    ThrowAt(assignment.value->location, sqlstate::kSyntaxError,
+            "number of columns does not match number of values");
+  }
+  if (assignment.source_count > 1 && IsVolatile(*query)) {
+    ThrowNotSupported("a volatile function in the subquery of a multiple-column assignment");
+  }
+  query->outputs = query->outputs.subspan(assignment.source_index, 1);
+  query->visible_count = 1;
+  return MakeScalarSubquery(query);
+}
+
+BoundExpression* StatementBinder::AssignElement(const ast::Assignment& assignment, BoundExpression* array,
+                                                BoundExpression* value) {
+  const Type type = array->type;
+  if (type.oid == oid::kJsonb) ThrowNotSupported("assignment to a subscript of jsonb");
+  if (!IsArrayType(type.oid)) {
+    ThrowAt(assignment.location, sqlstate::kDatatypeMismatch,
+            "cannot subscript type {} because it does not support subscripting", GetTypeName(type.oid));
+  }
+  if (assignment.subscripts.size() > kMaxArrayDimensions) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed ({})",
+               kMaxArrayDimensions);
+  }
+  Expressions arguments = {
+      array, ConvertForAssignment(value, Type(GetElementType(type.oid), type.typmod), assignment.column)};
+  for (BoundExpression* subscript : BindAll(assignment.subscripts))
+    arguments.push_back(ConvertSubscript(subscript));
+  BoundExpression* result = MakeExpression(arena_, Kind::kFunction, type, arguments);
+  result->function = &kSetElement;
+  return result;
+}
+
+std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast::Assignment> assignments,
+                                                            const BoundFrom& target) {
+  const ScopedAssignment clause(scope_->clause, Clause::kUpdateSet);
+  // All values are bound before any is converted, which decides the types of parameters as in PostgreSQL.
+  Expressions values;
+  for (const ast::Assignment& assignment : assignments) {
+    values.push_back(assignment.value->kind == ast::ExpressionKind::kDefault ? nullptr
+                                                                             : BindAssignedValue(assignment));
+  }
+  std::vector<BoundAssignment> bound;
+  for (size_t position = 0; position < assignments.size(); ++position) {
+    const ast::Assignment& assignment = assignments[position];
+    const uint32_t index = GetTargetColumn(*target.table, assignment);
+    const Column& column = target.table->columns[index];
+    BoundExpression* value = values[position];
+    if (value != nullptr &&
+        (column.identity == IdentityKind::kAlways || !column.generation_expression.empty())) {
+      ThrowError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT", column.name);
+    }
+    if (!column.generation_expression.empty()) continue;
+    auto earlier = std::find_if(bound.begin(), bound.end(),
+                                [&](const auto& other) { return other.column_index == index; });
+    if (earlier == bound.end()) {
+      earlier = bound.insert(bound.end(), {index, nullptr});
+    } else if (assignment.subscripts.empty() || earlier->expression->function != &kSetElement) {
+      ThrowError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
+    }
+    BoundExpression*& result = earlier->expression;
+    if (assignment.subscripts.empty()) {
+      result =
+          value == nullptr ? BindDefault(column) : ConvertForAssignment(value, column.GetType(), column.name);
+    } else {
+      if (value == nullptr) ThrowNotSupported("setting an array element to DEFAULT");
+      result = AssignElement(assignment,
+                             result != nullptr ? result : MakeReference(target.first_column + index), value);
+    }
+  }
+  return CopyArray(bound);
+}
+
+// An index qualifies if it has exactly the given keys, and each term of its predicate is one of the clause's.
+std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& syntax, BoundFrom& target) {
+  const Table& table = *target.table;
+  if (!syntax.constraint_name.empty()) {
+    const Constraint* constraint = table.FindConstraint(syntax.constraint_name);
+    if (constraint == nullptr) {
+      ThrowError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
+                 syntax.constraint_name, table.name);
+    }
+    if (constraint->kind != ConstraintKind::kPrimaryKey && constraint->kind != ConstraintKind::kUnique) {
+      ThrowError(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
+    }
+    return {table.FindIndex(constraint->index_oid)};
+  }
+  const ScopedAssignment literals(options_.literals,
+                                  {});  // Their values choose the index, so they stay pinned.
+  Expressions keys;
+  for (const ast::IndexElement& element : syntax.index_elements) {
+    if (element.is_descending || element.nulls_first) {
+      ThrowAt(syntax.location, sqlstate::kInvalidColumnReference,
+              "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause");
+    }
+    BoundExpression* key = element.expression != nullptr
+                               ? BindIn(Clause::kIndexKey, *element.expression)
+                               : FindColumnInScope(*scope_, element.column, syntax.location);
+    if (key == nullptr)
+      ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "column \"{}\" does not exist", element.column);
+    keys.push_back(ResolveUnknown(key));
+  }
+  BoundExpression* const predicate = BindCondition(Clause::kIndexPredicate, syntax.index_predicate, "WHERE");
+  const auto bind_stored = [&](const std::string& text, ExpressionUsage usage) {
+    return BindStandalone(*ParseExpression(text, syntax_arena_), {usage, &table, target.first_column});
+  };
+  const auto is_match = [&](const Index& index) {
+    Expressions index_keys;
+    for (const IndexKey& key : index.keys) {
+      index_keys.push_back(key.column_index >= 0 ? MakeReference(target.first_column + key.column_index)
+                                                 : bind_stored(key.expression, ExpressionUsage::kIndexKey));
+    }
+    if (!index.is_valid || !ContainsAll(keys, index_keys) || !ContainsAll(index_keys, keys)) return false;
+    if (index.predicate.empty()) return true;
+    BoundExpression* const index_predicate = bind_stored(index.predicate, ExpressionUsage::kIndexPredicate);
+    return ContainsAll(GetConjuncts(predicate), GetConjuncts(index_predicate));
+  };
+  std::vector<const Index*> arbiters;
+  for (const Index& index : table.indexes) {
+    if ((index.is_unique || index.is_primary) && (keys.empty() || is_match(index)))
+      arbiters.push_back(&index);
+  }
+  if (arbiters.empty() && !keys.empty()) {
+    ThrowError(sqlstate::kInvalidColumnReference,
+               "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+  return arbiters;
+}
+
+BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax, BoundFrom& target) {
+  if (syntax.is_update && syntax.index_elements.empty() && syntax.constraint_name.empty()) {
+    ThrowAt(syntax.location, sqlstate::kSyntaxError,
+            "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+  }
+  auto* conflict = arena_.New<BoundOnConflict>();
+  conflict->arbiters = CopyArray(InferArbiters(syntax, target));
+  conflict->is_update = syntax.is_update;
+  if (!syntax.is_update) return conflict;
+  BoundFrom* excluded = MakeTableItem(*target.table, "excluded");
+  conflict->first_excluded_column = excluded->first_column;
+  scope_->relations.push_back(MakeVisible(*excluded));
+  conflict->assignments = BindAssignments(syntax.assignments, target);
+  conflict->condition = BindCondition(Clause::kWhere, syntax.condition, "WHERE");
+  scope_->relations.pop_back();
+  return conflict;
+}
+
+void StatementBinder::BindModification(const ast::Query& syntax, BoundQuery& query) {
+  const Table& table = GetTable(syntax.target->table);
+  CheckModifiable(table);
+  AddRelation(table, kRowExclusiveLock);
+  statement_.has_modification = true;
+  BoundModification& modification = *(query.modification = arena_.New<BoundModification>());
+  BoundFrom& target = *(modification.target = MakeTableItem(table, syntax.target->alias));
+  modification.has_returning = !syntax.targets.empty();
+
+  const bool is_insert = syntax.kind == ast::QueryKind::kInsert;
+  if (is_insert) BindInsertSource(syntax, query);
+  scope_->relations.push_back(MakeVisible(target));
+  if (syntax.on_conflict != nullptr) modification.on_conflict = BindOnConflict(*syntax.on_conflict, target);
+  if (!is_insert) {
+    modification.kind =
+        syntax.kind == ast::QueryKind::kUpdate ? ModificationKind::kUpdate : ModificationKind::kDelete;
+    query.from = BindFromList(syntax.from, &target);
+    query.where = BindCondition(Clause::kWhere, syntax.where, "WHERE");
+  }
+  BindTargets(syntax.targets, Clause::kReturning);
+  query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
+  if (syntax.kind == ast::QueryKind::kUpdate)
+    modification.assignments = BindAssignments(syntax.assignments, target);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,257 @@
+// References to columns, whole rows and the fields of records.
+#include "sql/binder/statement_binder.h"
+#include "sql/types/record.h"
+
+namespace tusker::sql {
+namespace {
+
+Value SelectField(const FunctionCall& /*call*/, const Value* arguments) {
+  return GetRecordField(arguments[0], static_cast<size_t>(arguments[1].GetInteger()));
+}
+constexpr Function kSelectField =
+    DefineScalar("record_field", {oid::kRecord, oid::kInt4}, oid::kAny, SelectField);
+
+bool IsVisible(const Scope& scope, const VisibleRelation& relation) {
+  return !relation.is_lateral_only || scope.is_lateral_active;
+}
+
+void CheckLateralReference(const VisibleRelation& relation, int location) {
+  if (relation.is_lateral_only && !relation.allows_lateral) {
+    ThrowAt(location, sqlstate::kInvalidColumnReference,
+            "invalid reference to FROM-clause entry for table \"{}\"", relation.name);
+  }
+}
+
+const Table* GetStoredTable(const VisibleRelation& relation) {
+  return relation.from != nullptr && relation.from->kind == FromKind::kTable ? relation.from->table : nullptr;
+}
+
+}  // namespace
+
+BoundExpression* StatementBinder::UseColumn(const VisibleColumn& column, int location) {
+  if (column.merged == nullptr) return MakeReference(column.id, location);
+  BoundExpression* merged = CopyNode(*column.merged);
+  merged->location = location;
+  return merged;
+}
+
+BoundExpression* StatementBinder::FindColumnInRelation(const VisibleRelation& relation, std::string_view name,
+                                                       int location) {
+  const VisibleColumn* match = nullptr;
+  for (const VisibleColumn& column : relation.columns) {
+    if (column.name != name) continue;
+    if (match != nullptr)
+      ThrowAt(location, sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+    match = &column;
+  }
+  if (match != nullptr) return UseColumn(*match, location);
+  const Table* table = GetStoredTable(relation);
+  if (table == nullptr) return nullptr;
+  if (name == "tableoid") return PropagateOuterJoinNull(relation, MakeInteger(oid::kOid, table->oid));
+  if (name == "ctid" || name == "xmin" || name == "xmax" || name == "cmin" || name == "cmax") {
+    ThrowNotSupported(fmt::format("system column {}", name));
+  }
+  return nullptr;
+}
+
+BoundExpression* StatementBinder::FindColumnInScope(const Scope& scope, std::string_view name, int location) {
+  BoundExpression* match = nullptr;
+  for (const VisibleRelation& relation : scope.relations) {
+    if (!relation.shows_columns || !IsVisible(scope, relation)) continue;
+    BoundExpression* column = FindColumnInRelation(relation, name, location);
+    if (column == nullptr) continue;
+    if (match != nullptr)
+      ThrowAt(location, sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+    CheckLateralReference(relation, location);
+    match = column;
+  }
+  return match;
+}
+
+// `names` is [[database.]schema.]relation.
+const VisibleRelation* StatementBinder::FindRelation(ast::NameList names, int location) {
+  if (names.size() > 3)
+    ThrowAt(location, sqlstate::kSyntaxError, "improper qualified name (too many dotted names)");
+  if (names.size() == 3 && names[0] != context_.functions.GetDatabaseName()) {
+    ThrowNotSupported("a cross-database reference");
+  }
+  const Schema* schema = names.size() > 1 ? context_.catalog->FindSchema(names[names.size() - 2]) : nullptr;
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    const VisibleRelation* match = nullptr;
+    for (const VisibleRelation& relation : scope->relations) {
+      if (relation.name != names.back() || !IsVisible(*scope, relation)) continue;
+      if (names.size() > 1) {
+        const Table* table = relation.from == nullptr || relation.has_alias ? nullptr : relation.from->table;
+        if (table == nullptr || schema == nullptr || table->schema_oid != schema->oid) continue;
+      }
+      if (match != nullptr) {
+        ThrowAt(location, sqlstate::kAmbiguousAlias, "table reference \"{}\" is ambiguous", names.back());
+      }
+      CheckLateralReference(relation, location);
+      match = &relation;
+    }
+    if (match != nullptr) return match;
+  }
+  return nullptr;
+}
+
+const VisibleRelation& StatementBinder::GetRelation(ast::NameList names, int location) {
+  if (const VisibleRelation* relation = FindRelation(names, location)) return *relation;
+  ThrowAt(location, sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", names.back());
+}
+
+// `value` is not made of one column, so an outer join would not turn it into NULL by itself.
+BoundExpression* StatementBinder::PropagateOuterJoinNull(const VisibleRelation& relation,
+                                                         BoundExpression* value) {
+  if (!relation.is_nullable) return value;
+  BoundFrom* from = relation.from;
+  BoundExpression* witness = nullptr;  // Null exactly if the join found no row.
+  if (const Table* table = GetStoredTable(relation)) {
+    for (uint32_t index = 0; index < table->columns.size() && witness == nullptr; ++index) {
+      const Column& column = table->columns[index];
+      const bool is_witness =
+          column.is_not_null || (table->kind == TableKind::kVirtual && column.name == "oid");
+      if (is_witness && !column.is_dropped) witness = MakeReference(from->first_column + index);
+    }
+  }
+  if (witness == nullptr) {
+    ThrowNotSupported(
+        "a whole-row or tableoid reference to the nullable side of an outer join, other than to a table with "
+        "a NOT NULL column,");
+  }
+  return MakeNode(
+      Kind::kCase, value->type,
+      {MakeNode(Kind::kIsNotNull, oid::kBool, {witness}), value, MakeConstant(arena_, value->type, {})});
+}
+
+BoundExpression* StatementBinder::MakeRow(const std::vector<BoundOutput>& fields) {
+  constexpr size_t kMaxFieldCount = 1664;
+  if (fields.size() > kMaxFieldCount) {
+    ThrowError(sqlstate::kTooManyColumns, "ROW expressions can have at most {} entries", kMaxFieldCount);
+  }
+  BoundExpression* row = MakeNode(Kind::kRow, oid::kRecord, {});
+  row->arguments = arena_.NewArray<BoundExpression*>(fields.size());
+  const std::span<std::string_view> names = arena_.NewArray<std::string_view>(fields.size());
+  for (size_t index = 0; index < fields.size(); ++index) {
+    row->arguments[index] = fields[index].expression;
+    names[index] = fields[index].name;
+  }
+  row->field_names = names.data();
+  return row;
+}
+
+BoundExpression* StatementBinder::MakeWholeRow(const VisibleRelation& relation, int location) {
+  // The "row" of a function that returns a scalar is that scalar.
+  if (relation.from != nullptr && relation.from->kind == FromKind::kFunctions &&
+      relation.columns.size() == 1) {
+    return UseColumn(relation.columns[0], location);
+  }
+  std::vector<BoundOutput> fields;
+  for (const VisibleColumn& column : relation.columns)
+    fields.push_back({column.name, UseColumn(column, location)});
+  return PropagateOuterJoinNull(relation, MakeRow(fields));
+}
+
+BoundExpression* StatementBinder::BindColumn(const ast::Expression& syntax) {
+  const int location = syntax.location;
+  if (scope_->clause == Clause::kDefault) {
+    ThrowAt(location, sqlstate::kFeatureNotSupported, "cannot use column reference in DEFAULT expression");
+  }
+  if (syntax.kind == ast::ExpressionKind::kStar) {
+    if (syntax.names.empty()) ThrowAt(location, sqlstate::kSyntaxError, "* is not allowed here");
+    return MakeWholeRow(GetRelation(syntax.names, location), location);
+  }
+  const std::string_view name = syntax.names.back();
+  if (syntax.names.size() > 1) {
+    const VisibleRelation& relation = GetRelation(syntax.names.first(syntax.names.size() - 1), location);
+    if (BoundExpression* column = FindColumnInRelation(relation, name, location)) return column;
+    ThrowAt(location, sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation.name, name);
+  }
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (BoundExpression* column = FindColumnInScope(*scope, name, location)) return column;
+  }
+  if (const VisibleRelation* relation = FindRelation(syntax.names, location))
+    return MakeWholeRow(*relation, location);
+  ThrowAt(location, sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
+}
+
+// Appends the columns of *, relation.* or (record).*. Returns false for any other expression.
+bool StatementBinder::ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs) {
+  if (syntax.kind == ast::ExpressionKind::kField && syntax.text.empty()) {
+    BoundExpression* record = Bind(*syntax.arguments[0]);
+    const BoundExpression* shape = FindRecordShape(*record);
+    if (shape == nullptr) {
+      ThrowAt(syntax.location, sqlstate::kWrongObjectType, "type {} is not composite",
+              GetTypeName(record->type.oid));
+    }
+    for (size_t index = 0; index < shape->arguments.size(); ++index) {
+      outputs.push_back({shape->field_names[index], MakeField(record, *shape, index)});
+    }
+    return true;
+  }
+  if (syntax.kind != ast::ExpressionKind::kStar) return false;
+  const auto append_columns = [&](const VisibleRelation& relation) {
+    for (const VisibleColumn& column : relation.columns) {
+      outputs.push_back({column.name, UseColumn(column, syntax.location)});
+    }
+  };
+  if (!syntax.names.empty()) {
+    append_columns(GetRelation(syntax.names, syntax.location));
+    return true;
+  }
+  if (scope_->relations.empty()) {
+    ThrowAt(syntax.location, sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid");
+  }
+  for (const VisibleRelation& relation : scope_->relations) {
+    if (relation.shows_columns) append_columns(relation);
+  }
+  return true;
+}
+
+// Returns a kRow with the names and types of the fields of `expression`, or null if they are not known.
+const BoundExpression* StatementBinder::FindRecordShape(const BoundExpression& expression) {
+  if (expression.type.oid != oid::kRecord) return nullptr;
+  switch (expression.kind) {
+    case Kind::kRow:
+      return &expression;
+    case Kind::kColumn:
+      return origins_[expression.index].record_shape;
+    case Kind::kScalarSubquery:
+      return FindRecordShape(*expression.subquery->outputs[0].expression);
+    case Kind::kCase: {
+      const bool has_one_shape =
+          expression.arguments.size() == 3 && expression.arguments[2]->kind == Kind::kConstant;
+      return has_one_shape ? FindRecordShape(*expression.arguments[1]) : nullptr;
+    }
+    default:
+      return nullptr;
+  }
+}
+
+BoundExpression* StatementBinder::MakeField(BoundExpression* record, const BoundExpression& shape,
+                                            size_t index) {
+  if (record->kind == Kind::kRow) return record->arguments[index];
+  BoundExpression* field = MakeNode(Kind::kFunction, shape.arguments[index]->type,
+                                    {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))});
+  field->function = &kSelectField;
+  return field;
+}
+
+BoundExpression* StatementBinder::BindField(const ast::Expression& syntax) {
+  if (syntax.text.empty()) ThrowNotSupported("row expansion with .* in this place");
+  BoundExpression* record = Bind(*syntax.arguments[0]);
+  if (record->type.oid != oid::kRecord) {
+    ThrowAt(syntax.location, sqlstate::kWrongObjectType,
+            "column notation .{} applied to type {}, which is not a composite type", syntax.text,
+            GetTypeName(record->type.oid));
+  }
+  if (const BoundExpression* shape = FindRecordShape(*record)) {
+    for (size_t index = 0; index < shape->arguments.size(); ++index) {
+      if (shape->field_names[index] == syntax.text) return MakeField(record, *shape, index);
+    }
+  }
+  ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",
+          syntax.text);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,155 @@
+#include "sql/binder/binder.h"
+
+#include "io/fiber.h"
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+
+namespace tusker::sql {
+namespace {
+
+std::unique_ptr<BoundStatement> NewStatement(const BindContext& context) {
+  auto statement = context.accountant == nullptr
+                       ? std::make_unique<BoundStatement>()
+                       : std::make_unique<BoundStatement>(*context.accountant, memory::Consumer::kPlans);
+  statement->catalog = context.catalog;
+  return statement;
+}
+
+// A weak name, such as a cast's type, gives way to that of an enclosing cast or CASE.
+struct InferredName {
+  std::string_view name = "?column?";
+  bool is_strong = false;
+};
+
+InferredName InferName(const ast::Expression& expression);
+
+std::string_view InferSubqueryName(const ast::Query* query) {
+  while (query->kind == ast::QueryKind::kSetOperation) query = query->left;
+  if (query->kind == ast::QueryKind::kValues) return "column1";
+  if (query->targets.empty()) return "?column?";
+  const ast::Target& target = query->targets[0];
+  return target.alias.empty() ? InferName(*target.expression).name : target.alias;
+}
+
+InferredName InferName(const ast::Expression& expression) {
+  using Kind = ast::ExpressionKind;
+  io::CheckStackDepth();
+  switch (expression.kind) {
+    case Kind::kColumn:
+    case Kind::kCall:
+      return {expression.names.back(), true};
+    case Kind::kStar:
+      return expression.names.empty() ? InferredName() : InferredName{expression.names.back(), true};
+    case Kind::kValueFunction:
+      return {expression.text, true};
+    case Kind::kField:
+      return expression.text.empty() ? InferName(*expression.arguments[0])
+                                     : InferredName{expression.text, true};
+    case Kind::kCollate:
+    case Kind::kSubscript:
+    case Kind::kSlice:
+      return InferName(*expression.arguments[0]);
+    case Kind::kCast:
+    case Kind::kCase:
+    case Kind::kSimpleCase: {
+      const InferredName inner = InferName(*expression.arguments.back());
+      if (inner.is_strong) return inner;
+      return {expression.kind == Kind::kCast ? expression.type->name.name : "case"};
+    }
+    case Kind::kNullIf:
+      return {"nullif", true};
+    case Kind::kCoalesce:
+      return {"coalesce", true};
+    case Kind::kGreatest:
+      return {"greatest", true};
+    case Kind::kLeast:
+      return {"least", true};
+    case Kind::kArray:
+    case Kind::kArraySubquery:
+      return {"array", true};
+    case Kind::kRow:
+      return {"row", true};
+    case Kind::kExists:
+      return {"exists", true};
+    case Kind::kScalarSubquery:
+      return {InferSubqueryName(expression.query), true};
+    default:
+      return {};
+  }
+}
+
+Oid FindTypeOid(const ast::QualifiedName& name, const BindContext& context) {
+  if (name.schema.empty() || name.schema == "pg_catalog") {
+    if (const TypeInfo* builtin = FindBuiltinType(name.name)) return builtin->oid;
+  } else if (context.catalog->FindSchema(name.schema) == nullptr) {
+    ThrowAt(name.location, sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
+  }
+  if (const EnumType* type = context.catalog->FindEnum(name.schema, name.name, context.search_path))
+    return type->oid;
+  if (name.name.starts_with('_')) {
+    const EnumType* element =
+        context.catalog->FindEnum(name.schema, name.name.substr(1), context.search_path);
+    if (element != nullptr) return GetArrayType(element->oid);
+  }
+  if (IsUnsupportedTypeName(name.name)) ThrowNotSupported(fmt::format("type {}", name.name));
+  if (context.catalog->FindTable(name.schema, name.name, context.search_path) != nullptr) {
+    ThrowNotSupported("a table's row type");
+  }
+  ThrowAt(name.location, sqlstate::kUndefinedObject, "type \"{}{}{}\" does not exist", name.schema,
+          name.schema.empty() ? "" : ".", name.name);
+}
+
+}  // namespace
+
+std::unique_ptr<BoundStatement> BindQuery(const ast::Query& query, const BindContext& context,
+                                          const BindOptions& options) {
+  std::unique_ptr<BoundStatement> statement = NewStatement(context);
+  StatementBinder(context, options, *statement).BindStatement(query);
+  return statement;
+}
+
+std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, const BindContext& context) {
+  std::unique_ptr<BoundStatement> statement = NewStatement(context);
+  if (table == nullptr) return statement;
+  for (const Column& column : table->columns) {
+    statement->AddColumn(statement->arena.Copy(column.name), column.GetType());
+  }
+  return statement;
+}
+
+BoundExpression* BindExpression(const ast::Expression& expression, const ExpressionRequest& request,
+                                const BindContext& context, BoundStatement& statement) {
+  BoundExpression* bound = StatementBinder(context, {}, statement).BindStandalone(expression, request);
+  statement.expressions.push_back(bound);
+  return bound;
+}
+
+BoundExpression* BindExpression(std::string_view text, const ExpressionRequest& request,
+                                const BindContext& context, BoundStatement& statement) {
+  memory::Arena syntax_arena;
+  return BindExpression(*ParseExpression(text, syntax_arena), request, context, statement);
+}
+
+BoundExpression* BindColumnDefault(const Column& column, const BindContext& context,
+                                   BoundStatement& statement) {
+  BoundExpression* bound = StatementBinder(context, {}, statement).BindDefault(column);
+  statement.expressions.push_back(bound);
+  return bound;
+}
+
+Type BindTypeName(const ast::TypeName& name, const BindContext& context) {
+  return RunAtLocation(name.name.location, [&] {
+    const Oid base = FindTypeOid(name.name, context);
+    const Oid element = IsArrayType(base) ? GetElementType(base) : base;
+    const int32_t typmod = name.modifiers.empty() ? -1 : EncodeTypmod(element, name.modifiers);
+    if (!name.is_array) return Type(base, typmod);
+    const Oid array = GetArrayType(base);
+    if (array == oid::kInvalid)
+      ThrowError(sqlstate::kUndefinedObject, "type \"{}[]\" does not exist", name.name.name);
+    return Type(array, typmod);
+  });
+}
+
+std::string_view InferColumnName(const ast::Expression& expression) { return InferName(expression).name; }
+
+}  // namespace tusker::sql
