@@ -38,6 +38,7 @@ class CatalogTransaction {
       : catalog_(catalog), transaction_(transaction) {}
 
   Catalog& GetCatalog() const { return catalog_; }
+  transaction::Transaction& GetTransaction() const { return transaction_; }
 
   uint64_t GetVersion() { return changes_.empty() ? catalog_.GetVersion() : GetSnapshot()->GetVersion(); }
   // The current version. Copy the pointer to use descriptors after the next call on this object.

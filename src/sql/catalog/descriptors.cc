@@ -2,6 +2,11 @@
 
 namespace tusker::sql {
 
+bool IsSystemColumnName(std::string_view name) {
+  return name == "tableoid" || name == "ctid" || name == "xmin" || name == "xmax" || name == "cmin" ||
+         name == "cmax";
+}
+
 int Table::FindColumn(std::string_view column_name) const {
   for (size_t index = 0; index < columns.size(); ++index) {
     if (!columns[index].is_dropped && columns[index].name == column_name) return static_cast<int>(index);

@@ -31,6 +31,18 @@ inline constexpr Oid kFirstUserObjectOid = 16384;
 inline constexpr int kMaxColumnCount = 1600;
 inline constexpr size_t kMaxIndexKeyCount = 32;
 
+struct Collation {
+  Oid oid;
+  std::string_view name;
+};
+inline constexpr Oid kDefaultCollationOid = 100;
+// All of them order strings by their bytes.
+inline constexpr Collation kCollations[] = {
+    {kDefaultCollationOid, "default"}, {950, "C"}, {951, "POSIX"}, {12340, "ucs_basic"}};
+
+// PostgreSQL reserves these names in every table.
+bool IsSystemColumnName(std::string_view name);
+
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
 
 struct Column {
@@ -140,7 +152,8 @@ struct ViewDefinition {
   std::string query;             // One SELECT. Its output columns are the table's, by position.
   std::vector<Oid> search_path;  // Resolves the names in `query`.
   std::vector<ViewDependency> dependencies;
-  TUSKER_FIELDS(query, search_path, dependencies)
+  std::vector<Oid> enum_oids;  // The enum types of its expressions.
+  TUSKER_FIELDS(query, search_path, dependencies, enum_oids)
 };
 
 enum class TableKind : uint8_t { kTable, kView, kSequence, kVirtual };

@@ -20,7 +20,7 @@
 
 namespace tusker::sql {
 
-inline constexpr size_t kMaxKeyBytes = 2300;  // Of the encoded columns of one index or primary key.
+inline constexpr size_t kMaxKeyBytes = 2032;  // Of the encoded columns of one index or primary key.
 inline constexpr int kLocatorField = 0;
 inline constexpr int kFirstIncludedField = 1;
 

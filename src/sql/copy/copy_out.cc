@@ -1,0 +1,148 @@
+#include <optional>
+
+#include "common/encoding.h"
+#include "common/error.h"
+#include "sql/copy/copy.h"
+#include "sql/copy/copy_target.h"
+#include "sql/copy/record_writer.h"
+#include "sql/executor/execution.h"
+#include "sql/table/query_locks.h"
+#include "sql/table/write_program.h"
+#include "sql/types/format.h"
+#include "transaction/cursor.h"
+
+namespace tusker::sql {
+
+class CopyOut::Implementation {
+ public:
+  Implementation(ExecutionContext& context, const ast::CopyStatement& statement) : context_(context) {
+    if (statement.query != nullptr) {
+      OpenQuery(*statement.query);
+    } else {
+      OpenTable(statement);
+    }
+    options_ = ParseCopyOptions(statement.options, /*is_from=*/false, target_.column_names);
+    options_.force_quote.resize(types_.size());
+  }
+
+  bool IsBinary() const { return options_.format == CopyFormat::kBinary; }
+  int GetColumnCount() const { return static_cast<int>(types_.size()); }
+  int64_t GetRowCount() const { return row_count_; }
+
+  bool ReadMessage(std::string& output) {
+    if (has_ended_) return false;
+    if (!std::exchange(has_started_, true)) {
+      if (options_.header != CopyHeader::kAbsent) {
+        AppendHeaderLine(output);
+        return true;
+      }
+      if (IsBinary()) output.append(kBinaryCopySignature).append(2 * sizeof(int32_t), '\0');
+    }
+    if (!ReadRow()) {
+      has_ended_ = true;
+      if (IsBinary()) AppendBigEndian<int16_t>(output, -1);
+      return IsBinary();
+    }
+    ++row_count_;
+    IsBinary() ? AppendBinaryRow(output) : AppendLine(output);
+    return true;
+  }
+
+ private:
+  void OpenTable(const ast::CopyStatement& statement) {
+    target_ = OpenCopyTarget(context_, statement);
+    program_ = &WriteProgram::Get(context_, *target_.table);
+    for (const int index : target_.columns) types_.push_back(target_.table->columns[index].type_oid);
+    table_row_.resize(types_.size());
+    cursor_.Open(context_.transaction, target_.table->tree_id, {}, {.is_bulk = true});
+  }
+
+  void OpenQuery(const ast::Query& query) {
+    const std::vector<Oid> search_path = context_.functions.GetSearchPathOids();
+    BindContext context{nullptr, search_path, context_.functions, &context_.accountant};
+    std::unique_ptr<BoundStatement> statement = BindAndLockQuery(context_, query, context);
+    plan_.emplace(std::move(statement), context, context_.catalog.GetCatalog());
+    if (!plan_->ReturnsRows())
+      ThrowError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+    for (const BoundOutput& output : plan_->GetOutputs()) {
+      target_.column_names.emplace_back(output.name);
+      types_.push_back(output.expression->type.oid);
+    }
+    execution_ = std::make_unique<Execution>(*plan_, context_, std::span<const Value>());
+  }
+
+  bool ReadRow() {
+    if (execution_ != nullptr) {
+      row_ = execution_->Next();
+      return row_ != nullptr;
+    }
+    if (!cursor_.Next()) return false;
+    const transaction::RowView stored_row = cursor_.GetRow();
+    for (size_t position = 0; position < table_row_.size(); ++position) {
+      table_row_[position] = program_->DecodeColumn(stored_row, target_.columns[position]);
+    }
+    row_ = table_row_.data();
+    return true;
+  }
+
+  void AppendHeaderLine(std::string& output) const {
+    for (size_t position = 0; position < types_.size(); ++position) {
+      if (position > 0) output.push_back(options_.delimiter);
+      AppendCopyField(options_, target_.column_names[position], false, types_.size() == 1, output);
+    }
+    output.push_back('\n');
+  }
+
+  void AppendLine(std::string& output) {
+    for (size_t position = 0; position < types_.size(); ++position) {
+      if (position > 0) output.push_back(options_.delimiter);
+      if (row_[position].IsNull()) {
+        output.append(options_.null_text);
+        continue;
+      }
+      text_.clear();
+      FormatText(types_[position], row_[position], context_.functions, text_);
+      AppendCopyField(options_, text_, options_.force_quote[position], types_.size() == 1, output);
+    }
+    output.push_back('\n');
+  }
+
+  void AppendBinaryRow(std::string& output) const {
+    AppendBigEndian<int16_t>(output, types_.size());
+    for (size_t position = 0; position < types_.size(); ++position) {
+      AppendBigEndian<int32_t>(output, -1);
+      if (row_[position].IsNull()) continue;
+      const size_t value_offset = output.size();
+      FormatBinary(types_[position], row_[position], context_.functions, output);
+      StoreBigEndian<int32_t>(&output[value_offset - sizeof(int32_t)], output.size() - value_offset);
+    }
+  }
+
+  ExecutionContext& context_;
+  CopyTarget target_;  // For a query, only the names of the columns.
+  std::vector<Oid> types_;
+  CopyOptions options_;
+
+  const WriteProgram* program_ = nullptr;
+  transaction::Cursor cursor_;
+  std::vector<Value> table_row_;
+  std::optional<Plan> plan_;
+  std::unique_ptr<Execution> execution_;
+
+  const Value* row_ = nullptr;
+  std::string text_;
+  bool has_started_ = false;
+  bool has_ended_ = false;
+  int64_t row_count_ = 0;
+};
+
+CopyOut::CopyOut(ExecutionContext& context, const ast::CopyStatement& statement)
+    : implementation_(std::make_unique<Implementation>(context, statement)) {}
+CopyOut::~CopyOut() = default;
+
+bool CopyOut::IsBinary() const { return implementation_->IsBinary(); }
+int CopyOut::GetColumnCount() const { return implementation_->GetColumnCount(); }
+bool CopyOut::ReadMessage(std::string& output) { return implementation_->ReadMessage(output); }
+int64_t CopyOut::GetRowCount() const { return implementation_->GetRowCount(); }
+
+}  // namespace tusker::sql

@@ -1,0 +1,60 @@
+#include "sql/copy/copy_target.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "sql/catalog/table_access.h"
+
+namespace tusker::sql {
+namespace {
+
+int ResolveColumn(const Table& table, std::string_view name) {
+  const int index = table.FindColumn(name);
+  if (index < 0) {
+    ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+               table.name);
+  }
+  if (!table.columns[index].generation_expression.empty()) {
+    ThrowError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name);
+  }
+  return index;
+}
+
+}  // namespace
+
+CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& statement) {
+  using transaction::TableLockMode;
+  const std::vector<Oid> search_path = context.functions.GetSearchPathOids();
+  CopyTarget target;
+  for (Oid locked_oid = 0;;) {
+    target.catalog = context.catalog.GetSnapshot();
+    target.table = &target.catalog->GetTable(statement.table.schema, statement.table.name, search_path);
+    if (target.table->oid == locked_oid) break;
+    locked_oid = target.table->oid;
+    context.transaction.LockTable(
+        locked_oid, statement.is_from ? TableLockMode::kRowExclusive : TableLockMode::kAccessShare);
+  }
+  const Table& table = *target.table;
+  if (table.kind != TableKind::kTable) {
+    throw Error(sqlstate::kWrongObjectType, fmt::format("cannot copy {} \"{}\", which is not a stored table",
+                                                        statement.is_from ? "to" : "from", table.name))
+        .WithHint(statement.is_from ? "" : "Try the COPY (SELECT ...) TO variant.");
+  }
+  RequireReadable(context.transaction, table);
+
+  for (const std::string_view name : statement.columns) {
+    const int index = ResolveColumn(table, name);
+    if (std::count(target.columns.begin(), target.columns.end(), index) > 0) {
+      ThrowError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+    }
+    target.columns.push_back(index);
+  }
+  for (size_t index = 0; statement.columns.empty() && index < table.columns.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (!column.is_dropped && column.generation_expression.empty()) target.columns.push_back(index);
+  }
+  for (const int index : target.columns) target.column_names.push_back(table.columns[index].name);
+  return target;
+}
+
+}  // namespace tusker::sql

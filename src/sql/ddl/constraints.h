@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sql/ddl/schema_change.h"
+
+namespace tusker::sql {
+
+// Adds the constraint and, unless it is NOT VALID, verifies the table's rows.
+void AddConstraint(const SchemaChange& change, Oid table_oid, const ast::Constraint& definition);
+
+// Adds a primary key or unique constraint that `index` enforces, and builds the index.
+void AddKeyConstraint(const SchemaChange& change, Oid table_oid, Index index);
+
+// Throws unless every row satisfies the check or foreign key.
+void VerifyConstraint(const SchemaChange& change, const Table& table, const Constraint& constraint);
+
+// Throws unless the columns of the foreign key can be compared by their index keys.
+void CheckForeignKeyTypes(const SchemaChange& change, const Table& child, const Constraint& constraint,
+                          const Table& parent);
+
+// Throws 42710.
+void RequireUnusedConstraintName(const Table& table, std::string_view name);
+
+}  // namespace tusker::sql

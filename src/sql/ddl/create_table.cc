@@ -1,0 +1,184 @@
+#include <algorithm>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/views.h"
+#include "sql/executor/execution.h"
+#include "sql/table/query_locks.h"
+#include "sql/table/table_writer.h"
+
+namespace tusker::sql {
+namespace {
+
+// Empty if the table exists and `if_not_exists` is set.
+std::optional<Table> StartTable(const SchemaChange& change, const ast::QualifiedName& name,
+                                ast::Persistence persistence, bool if_not_exists) {
+  RequirePermanent(persistence);
+  const Oid schema_oid = change.OpenCreationSchema(name);
+  if (!change.ClaimRelationName(schema_oid, name.name, if_not_exists)) return std::nullopt;
+  change.RequireUnusedTypeName(schema_oid, name.name);
+  Table table{.oid = change.AllocateOid(), .schema_oid = schema_oid, .name = std::string(name.name)};
+  change.Lock(table.oid, TableLockMode::kAccessExclusive);
+  table.tree_id = change.GetTransaction().CreateTree();
+  return table;
+}
+
+// A table of a LIKE clause, and where its columns are in the new table.
+struct LikeSource {
+  const ast::LikeClause* clause;
+  TablePointer table;
+
+  int MapColumn(const Table& target, int column_index) const {
+    return column_index < 0 ? column_index : target.FindColumn(table->columns[column_index].name);
+  }
+};
+
+void CopyColumns(const SchemaChange& change, const LikeSource& source, Table& table) {
+  const ast::LikeClause& clause = *source.clause;
+  for (Column column : source.table->columns) {
+    if (column.is_dropped) continue;
+    const IdentityKind identity = std::exchange(column.identity, IdentityKind::kNone);
+    if (!clause.includes_defaults || identity != IdentityKind::kNone) {
+      column.default_expression.clear();
+      column.default_sequence_oid = 0;
+    }
+    if (!clause.includes_generated) column.generation_expression.clear();
+    if (!clause.includes_comments) column.comment.clear();
+    column.missing_value.reset();
+    const bool has_default = column.default_sequence_oid != 0 || !column.default_expression.empty() ||
+                             !column.generation_expression.empty();
+    column.default_oid = has_default ? change.AllocateOid() : 0;
+    AppendColumn(table, std::move(column));
+    if (!clause.includes_identity || identity == IdentityKind::kNone) continue;
+    MakeIdentity(change, table, static_cast<int>(table.columns.size()) - 1,
+                 identity == IdentityKind::kAlways ? ast::Identity::kAlways : ast::Identity::kByDefault, {});
+  }
+}
+
+void CopyChecks(const SchemaChange& change, const LikeSource& source, Table& table) {
+  for (Constraint constraint : source.table->constraints) {
+    if (constraint.kind != ConstraintKind::kCheck) continue;
+    RequireUnusedConstraintName(table, constraint.name);
+    constraint.oid = change.AllocateOid();
+    for (int& column : constraint.columns) column = source.MapColumn(table, column);
+    table.constraints.push_back(std::move(constraint));
+  }
+}
+
+void CopyIndexes(const SchemaChange& change, const LikeSource& source, Oid table_oid) {
+  const std::vector<Constraint>& constraints = source.table->constraints;
+  for (Index index : source.table->indexes) {
+    const TablePointer table = change.FindTable(table_oid);
+    const bool is_constraint =
+        std::any_of(constraints.begin(), constraints.end(), [&](const Constraint& each) {
+          return each.kind != ConstraintKind::kForeignKey && each.index_oid == index.oid;
+        });
+    index.oid = 0;
+    index.name.clear();
+    index.is_valid = true;
+    for (IndexKey& key : index.keys) key.column_index = source.MapColumn(*table, key.column_index);
+    for (int& column : index.included_columns) column = source.MapColumn(*table, column);
+    if (is_constraint) {
+      AddKeyConstraint(change, table_oid, std::move(index));
+    } else {
+      NameIndex(change, *table, index, "idx");
+      AddIndex(change, table_oid, std::move(index));
+    }
+  }
+}
+
+bool IsSameKey(const ast::Constraint& left, const ast::Constraint& right) {
+  const auto are_equal = [](ast::NameList first, ast::NameList second) {
+    return std::equal(first.begin(), first.end(), second.begin(), second.end());
+  };
+  return left.kind <= ast::ConstraintKind::kUnique && right.kind == ast::ConstraintKind::kUnique &&
+         are_equal(left.columns, right.columns) && are_equal(left.included_columns, right.included_columns) &&
+         left.nulls_not_distinct == right.nulls_not_distinct && left.is_deferrable == right.is_deferrable;
+}
+
+// The primary key comes first and foreign keys last. A key that repeats an earlier one only lends it a name.
+std::vector<ast::Constraint> OrderConstraints(std::span<const ast::Constraint> written) {
+  std::vector<ast::Constraint> sorted(written.begin(), written.end());
+  std::stable_sort(sorted.begin(), sorted.end(),
+                   [](const auto& left, const auto& right) { return left.kind < right.kind; });
+  std::vector<ast::Constraint> constraints;
+  for (ast::Constraint& constraint : sorted) {
+    if (!constraint.using_index.empty()) ThrowNotSupported("an existing index in CREATE TABLE");
+    constraint.is_not_valid = false;
+    const auto earlier =
+        std::find_if(constraints.begin(), constraints.end(),
+                     [&](const ast::Constraint& each) { return IsSameKey(each, constraint); });
+    if (earlier == constraints.end()) {
+      constraints.push_back(constraint);
+    } else if (earlier->name.empty()) {
+      earlier->name = constraint.name;
+    }
+  }
+  return constraints;
+}
+
+}  // namespace
+
+void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statement) {
+  std::optional<Table> table =
+      StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
+  if (!table.has_value()) return;
+  if (statement.on_commit != ast::CreateTableStatement::OnCommit::kPreserveRows) {
+    ThrowError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
+  }
+  for (const ast::Option& option : statement.storage_options) {
+    table->storage_options.push_back(
+        fmt::format("{}={}", option.name, option.has_value ? option.value : "true"));
+  }
+  std::vector<LikeSource> sources;
+  for (size_t position = 0; position <= statement.columns.size(); ++position) {
+    for (const ast::LikeClause& clause : statement.like_clauses) {
+      if (clause.column_position != position) continue;
+      sources.push_back({&clause, change.OpenRelation(clause.table, TableLockMode::kAccessShare)});
+      CopyColumns(change, sources.back(), *table);
+      if (clause.includes_constraints) CopyChecks(change, sources.back(), *table);
+    }
+    if (position < statement.columns.size()) AppendColumn(change, *table, statement.columns[position]);
+  }
+  for (const ast::ColumnDefinition& column : statement.columns) {
+    if (column.generated == nullptr) continue;
+    SetGenerationExpression(change, *table, table->FindColumn(column.name), *column.generated);
+  }
+  RejectNestedGeneration(change, *table);
+  const Oid table_oid = change.PutTable(std::move(*table))->oid;
+
+  for (const LikeSource& source : sources) {
+    if (source.clause->includes_indexes) CopyIndexes(change, source, table_oid);
+  }
+  for (const ast::Constraint& constraint : OrderConstraints(statement.constraints)) {
+    AddConstraint(change, table_oid, constraint);
+  }
+}
+
+std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatement& statement) {
+  std::optional<Table> definition =
+      StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
+  if (!definition.has_value()) return "CREATE TABLE AS";
+  ExecutionContext& context = change.GetContext();
+  BindContext bind_context = change.MakeBindContext();
+  std::unique_ptr<BoundStatement> query = BindAndLockQuery(context, *statement.query, bind_context);
+  AppendOutputColumns(*query, statement.column_names, *definition);
+  const TablePointer table = change.PutTable(std::move(*definition));
+  if (!statement.with_data) return "CREATE TABLE AS";
+
+  const Plan plan(std::move(query), bind_context, context.catalog.GetCatalog());
+  Execution execution(plan, context, {});
+  TableWriter writer(context, *table);
+  std::vector<Value> row(table->columns.size());
+  int64_t row_count = 0;
+  while (const Value* values = execution.Next()) {
+    std::copy_n(values, row.size(), row.begin());
+    writer.InsertBatched(row, ++row_count);
+  }
+  writer.Finish();
+  return fmt::format("SELECT {}", row_count);
+}
+
+}  // namespace tusker::sql

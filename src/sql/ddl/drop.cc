@@ -1,0 +1,344 @@
+#include "sql/ddl/drop.h"
+
+#include <algorithm>
+
+#include "io/fiber.h"
+#include "sql/catalog/object_names.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_storage.h"
+#include "sql/ddl/views.h"
+
+namespace tusker::sql {
+namespace {
+
+using Kind = CatalogChange::Kind;
+
+// Whether `predicate` holds for the predicate or a key expression of the index.
+bool AnyIndexExpression(const Index& index, absl::FunctionRef<bool(const std::string&)> predicate) {
+  return predicate(index.predicate) ||
+         std::any_of(index.keys.begin(), index.keys.end(),
+                     [&](const auto& key) { return predicate(key.expression); });
+}
+
+const Constraint* FindOwningConstraint(const Table& table, Oid index_oid) {
+  for (const Constraint& constraint : table.constraints) {
+    if (constraint.kind != ConstraintKind::kForeignKey && constraint.index_oid == index_oid)
+      return &constraint;
+  }
+  return nullptr;
+}
+
+[[noreturn]] void ThrowRequired(const std::string& dropped, const std::string& owner) {
+  throw Error(sqlstate::kDependentObjectsStillExist,
+              fmt::format("cannot drop {} because {} requires it", dropped, owner))
+      .WithHint(fmt::format("You can drop {} instead.", owner));
+}
+
+// Returns 0 if the relation is missing and that is allowed.
+Oid LockDroppedRelation(const SchemaChange& change, const ast::DropStatement& statement,
+                        const ast::QualifiedName& name) {
+  const bool is_index = statement.object_kind == ast::ObjectKind::kIndex;
+  const TableKind kind = statement.object_kind == ast::ObjectKind::kView       ? TableKind::kView
+                         : statement.object_kind == ast::ObjectKind::kSequence ? TableKind::kSequence
+                                                                               : TableKind::kTable;
+  const Oid oid = change.LockRelation(name, TableLockMode::kAccessExclusive);
+  if (oid == 0) {
+    if (!name.schema.empty() && !statement.if_exists)
+      change.OpenSchema(name.schema, TableLockMode::kAccessShare);
+    change.ThrowOrSkip(
+        statement.if_exists, is_index ? sqlstate::kUndefinedObject : sqlstate::kUndefinedTable,
+        fmt::format("{} \"{}\" does not exist", is_index ? "index" : GetKindName(kind), name.name));
+    return 0;
+  }
+  if (!is_index) return change.OpenTable(name, TableLockMode::kAccessExclusive, kind)->oid;
+  if (change.GetCatalog()->FindIndex(oid).index == nullptr) {
+    ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not an index", name.name);
+  }
+  return oid;
+}
+
+void DropRelations(const SchemaChange& change, const ast::DropStatement& statement, ObjectDropper& dropper) {
+  std::vector<Oid> oids;
+  for (const ast::QualifiedName& name : statement.names) {
+    oids.push_back(LockDroppedRelation(change, statement, name));
+    dropper.AddTarget(oids.back());
+  }
+  for (const Oid oid : oids) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+    const auto [table, index] = catalog->FindIndex(oid);
+    if (index == nullptr) {
+      if (oid != 0) dropper.DropRelation(oid);
+    } else if (const Constraint* constraint = FindOwningConstraint(*table, oid)) {
+      ThrowRequired("index " + index->name,
+                    fmt::format("constraint {} on table {}", constraint->name, table->name));
+    } else {
+      dropper.DropIndex(table->oid, oid);
+    }
+  }
+}
+
+}  // namespace
+
+void ObjectDropper::AllowCascade(const std::string& dependent, const std::string& dropped) const {
+  if (is_cascade_)
+    return change_.SendNotice(sqlstate::kSuccessfulCompletion, "drop cascades to " + dependent);
+  throw Error(sqlstate::kDependentObjectsStillExist,
+              fmt::format("cannot drop {} because other objects depend on it", dropped))
+      .WithDetail(fmt::format("{} depends on {}", dependent, dropped))
+      .WithHint("Use DROP ... CASCADE to drop the dependent objects too.");
+}
+
+std::string ObjectDropper::Describe(const Table& table) const {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  return fmt::format("{} {}", GetKindName(table.kind),
+                     catalog->FindTable(table.oid) == nullptr
+                         ? table.name
+                         : FormatRelationName(*catalog, table.oid, change_.GetSearchPath()));
+}
+
+TablePointer ObjectDropper::LockExclusively(Oid oid) const {
+  change_.Lock(oid, TableLockMode::kAccessExclusive);
+  return change_.FindTable(oid);
+}
+
+void ObjectDropper::DropDependentViews(const Table& table, int column_index, const std::string& dropped) {
+  for (const Oid view_oid : FindDependentViews(*change_.GetCatalog(), table.oid, column_index)) {
+    const TablePointer view = LockExclusively(view_oid);
+    if (view == nullptr || targets_.contains(view_oid)) continue;
+    AllowCascade(Describe(*view), dropped);
+    DropRelation(view_oid);
+  }
+}
+
+void ObjectDropper::DropReferences(const Table& table, const std::string& dropped,
+                                   absl::FunctionRef<bool(const Constraint&)> is_affected) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  for (const ForeignKeyReference& reference : catalog->GetReferences(table.oid)) {
+    const Table& child = *catalog->FindTable(reference.table_oid);
+    const Constraint& constraint = *child.FindConstraint(reference.constraint_oid);
+    if (!is_affected(constraint)) continue;
+    if (!targets_.contains(child.oid)) {
+      AllowCascade(fmt::format("constraint {} on {}", constraint.name, Describe(child)), dropped);
+    }
+    DropConstraint(child.oid, constraint.oid);
+  }
+}
+
+// Removes the defaults, generated columns, checks and indexes that name a sequence or an enum.
+void ObjectDropper::DropUsesInExpressions(Oid object_oid, const std::string& dropped) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  const auto names_object = [&](const std::string& text) {
+    return text.find('.') != std::string::npos &&
+           Contains(FindReferences(*catalog, text).object_oids, object_oid);
+  };
+  for (const auto& entry : catalog->GetTables()) {
+    const Table& table = *entry.second;
+    if (targets_.contains(table.oid)) continue;
+    for (int index = 0; index < static_cast<int>(table.columns.size()); ++index) {
+      const Column& column = table.columns[index];
+      const auto describe_column = [&] {
+        return fmt::format("column {} of {}", column.name, Describe(table));
+      };
+      if (names_object(column.generation_expression)) {
+        AllowCascade(describe_column(), dropped);
+        DropColumn(table.oid, index);
+      }
+      if (column.default_sequence_oid != object_oid && !names_object(column.default_expression)) continue;
+      if (column.identity != IdentityKind::kNone) ThrowRequired(dropped, describe_column());
+      AllowCascade("default value for " + describe_column(), dropped);
+      if (LockExclusively(table.oid) == nullptr) break;
+      change_.EditTable(table.oid,
+                        [&](Table& edited) { SetColumnDefault(change_, edited.columns[index], nullptr); });
+    }
+    for (const Constraint& constraint : table.constraints) {
+      if (!names_object(constraint.check_expression)) continue;
+      AllowCascade(fmt::format("constraint {} on {}", constraint.name, Describe(table)), dropped);
+      DropConstraint(table.oid, constraint.oid);
+    }
+    for (const Index& index : table.indexes) {
+      if (!AnyIndexExpression(index, names_object)) continue;
+      AllowCascade("index " + index.name, dropped);
+      DropIndex(table.oid, index.oid);
+    }
+  }
+}
+
+void ObjectDropper::DropRelation(Oid oid) {
+  io::CheckStackDepth();
+  TablePointer table = LockExclusively(oid);
+  if (table == nullptr) return;
+  AddTarget(oid);
+  const std::string description = Describe(*table);
+  DropDependentViews(*table, -1, description);
+  CatalogTransaction& catalog = change_.GetContext().catalog;
+  if (table->kind == TableKind::kSequence) {
+    DropUsesInExpressions(oid, description);
+    change_.GetTransaction().DropSequence(table->sequence->counter_id);
+  } else if (table->kind == TableKind::kTable) {
+    DropReferences(*table, description, [](const Constraint&) { return true; });
+    // Writers of a parent table rely on the list of its children.
+    for (const Constraint& constraint : table->constraints) {
+      if (constraint.kind == ConstraintKind::kForeignKey) LockExclusively(constraint.referenced_table_oid);
+    }
+    for (const Oid sequence_oid : FindOwnedSequences(*change_.GetCatalog(), oid)) DropRelation(sequence_oid);
+    DropTrees(change_, *table);
+    catalog.Remove(Kind::kStatistics, oid);
+  }
+  catalog.Remove(Kind::kTable, oid);
+}
+
+void ObjectDropper::DropIndex(Oid table_oid, Oid index_oid) {
+  TablePointer table = LockExclusively(table_oid);
+  if (table == nullptr || table->FindIndex(index_oid) == nullptr) return;
+  const Index index = *table->FindIndex(index_oid);
+  const Constraint* owner = FindOwningConstraint(*table, index_oid);
+  DropReferences(*table,
+                 owner == nullptr ? "index " + index.name
+                                  : fmt::format("constraint {} on {}", owner->name, Describe(*table)),
+                 [&](const Constraint& constraint) { return constraint.index_oid == index_oid; });
+  table = change_.FindTable(table_oid);
+  Table definition = *table;
+  std::erase_if(definition.indexes, [&](const Index& each) { return each.oid == index_oid; });
+  std::erase_if(definition.constraints, [&](const Constraint& each) { return each.index_oid == index_oid; });
+  if (index.is_primary) {
+    RewriteTable(change_, *table, std::move(definition));
+  } else {
+    change_.GetTransaction().DropTree(index.tree_id);
+    change_.PutTable(std::move(definition));
+  }
+}
+
+void ObjectDropper::DropConstraint(Oid table_oid, Oid constraint_oid) {
+  const TablePointer table = LockExclusively(table_oid);
+  const Constraint* constraint = table == nullptr ? nullptr : table->FindConstraint(constraint_oid);
+  if (constraint == nullptr) return;
+  if (constraint->kind == ConstraintKind::kForeignKey) {
+    LockExclusively(constraint->referenced_table_oid);
+  } else if (constraint->kind != ConstraintKind::kCheck) {
+    return DropIndex(table_oid, constraint->index_oid);
+  }
+  change_.EditTable(table_oid, [&](Table& edited) {
+    std::erase_if(edited.constraints, [&](const Constraint& each) { return each.oid == constraint_oid; });
+  });
+}
+
+void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
+  const TablePointer table = LockExclusively(table_oid);
+  if (table == nullptr || table->columns[column_index].is_dropped) return;
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  const std::string& name = table->columns[column_index].name;
+  const std::string description = fmt::format("column {} of {}", name, Describe(*table));
+  const auto reads_column = [&](const std::string& text) {
+    return Contains(FindReferences(*catalog, text).column_names, name);
+  };
+  DropDependentViews(*table, column_index, description);
+  for (int index = 0; index < static_cast<int>(table->columns.size()); ++index) {
+    if (!reads_column(table->columns[index].generation_expression)) continue;
+    AllowCascade(fmt::format("column {} of {}", table->columns[index].name, Describe(*table)), description);
+    DropColumn(table_oid, index);
+  }
+  for (const Constraint& constraint : table->constraints) {
+    if (constraint.kind >= ConstraintKind::kCheck && Contains(constraint.columns, column_index)) {
+      DropConstraint(table_oid, constraint.oid);
+    }
+  }
+  DropReferences(*table, description, [&](const Constraint& constraint) {
+    return Contains(constraint.referenced_columns, column_index);
+  });
+  for (const Index& index : table->indexes) {
+    const bool is_key = std::any_of(index.keys.begin(), index.keys.end(),
+                                    [&](const IndexKey& key) { return key.column_index == column_index; });
+    if (is_key || Contains(index.included_columns, column_index) || AnyIndexExpression(index, reads_column)) {
+      DropIndex(table_oid, index.oid);
+    }
+  }
+  // Rows keep the bytes of the column until they are next written. Nothing decodes them.
+  change_.EditTable(table_oid, [&](Table& edited) {
+    edited.columns[column_index] = {.name = fmt::format("........pg.dropped.{}........", column_index + 1),
+                                    .type_oid = oid::kBytea,
+                                    .is_dropped = true};
+  });
+  for (const Oid sequence_oid : FindOwnedSequences(*catalog, table_oid, column_index))
+    DropRelation(sequence_oid);
+}
+
+void ObjectDropper::DropEnum(Oid oid) {
+  change_.Lock(oid, TableLockMode::kAccessExclusive);
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  const EnumType* type = catalog->FindEnum(oid);
+  if (type == nullptr) return;
+  const std::string description = "type " + FormatEnumName(*catalog, *type, change_.GetSearchPath());
+  for (const auto& [table_oid, table] : catalog->GetTables()) {
+    if (table->view.has_value() && Contains(table->view->enum_oids, oid) &&
+        change_.FindTable(table_oid) != nullptr) {
+      AllowCascade(Describe(*table), description);
+      DropRelation(table_oid);
+    }
+    for (int index = 0; table->kind == TableKind::kTable && index < static_cast<int>(table->columns.size());
+         ++index) {
+      if (catalog->FindEnum(table->columns[index].type_oid) != type) continue;
+      AllowCascade(fmt::format("column {} of {}", table->columns[index].name, Describe(*table)), description);
+      DropColumn(table_oid, index);
+    }
+  }
+  DropUsesInExpressions(oid, description);
+  change_.GetContext().catalog.Remove(Kind::kEnum, oid);
+}
+
+void ObjectDropper::DropSchema(Oid oid) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  const std::string description = "schema " + catalog->FindSchema(oid)->name;
+  if (oid == kPgCatalogSchemaOid || oid == kInformationSchemaOid) {
+    ThrowError(sqlstate::kDependentObjectsStillExist,
+               "cannot drop {} because it is required by the database system", description);
+  }
+  std::vector<Oid> relation_oids;
+  for (const auto& [table_oid, table] : catalog->GetTables()) {
+    if (table->schema_oid != oid) continue;
+    if (!table->sequence.has_value() || table->sequence->owner_table_oid == 0) {
+      AllowCascade(Describe(*table), description);
+    }
+    AddTarget(table_oid);
+    relation_oids.push_back(table_oid);
+  }
+  for (const Oid relation_oid : relation_oids) DropRelation(relation_oid);
+  for (const auto& [type_oid, type] : catalog->GetEnums()) {
+    if (type->schema_oid != oid) continue;
+    AllowCascade("type " + type->name, description);
+    DropEnum(type_oid);
+  }
+  change_.GetContext().catalog.Remove(Kind::kSchema, oid);
+}
+
+void Drop(SchemaChange& change, const ast::DropStatement& statement) {
+  if (statement.is_concurrent) {
+    change.RequireNoTransactionBlock("DROP INDEX CONCURRENTLY");
+    if (statement.is_cascade || statement.names.size() > 1) {
+      ThrowNotSupported("DROP INDEX CONCURRENTLY with CASCADE or several indexes");
+    }
+  }
+  ObjectDropper dropper(change, statement.is_cascade);
+  if (statement.object_kind != ast::ObjectKind::kSchema && statement.object_kind != ast::ObjectKind::kType) {
+    return DropRelations(change, statement, dropper);
+  }
+  for (const ast::QualifiedName& name : statement.names) {
+    if (statement.object_kind == ast::ObjectKind::kSchema) {
+      if (change.GetCatalog()->FindSchema(name.name) != nullptr) {
+        dropper.DropSchema(change.OpenSchema(name.name, TableLockMode::kAccessExclusive).oid);
+      } else {
+        change.ThrowOrSkip(statement.if_exists, sqlstate::kInvalidSchemaName,
+                           fmt::format("schema \"{}\" does not exist", name.name));
+      }
+    } else if (const std::optional<EnumType> type =
+                   change.FindAndLockEnum(name, TableLockMode::kAccessExclusive)) {
+      dropper.DropEnum(type->oid);
+    } else {
+      change.ThrowOrSkip(statement.if_exists, sqlstate::kUndefinedObject,
+                         fmt::format("type \"{}\" does not exist", FormatWrittenName(name)));
+    }
+  }
+}
+
+}  // namespace tusker::sql

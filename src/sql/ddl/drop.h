@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "sql/ddl/schema_change.h"
+
+namespace tusker::sql {
+
+// Drops objects with their parts. An independent object that depends on one is dropped too with CASCADE, and
+// is otherwise an error (2BP01). Each method locks what it drops, and does nothing if that is already gone.
+class ObjectDropper {
+ public:
+  ObjectDropper(const SchemaChange& change, bool is_cascade) : change_(change), is_cascade_(is_cascade) {}
+
+  // Says that the statement drops this relation too, so that it does not count as a dependent.
+  void AddTarget(Oid relation_oid) { targets_.insert(relation_oid); }
+
+  void DropRelation(Oid oid);
+  void DropIndex(Oid table_oid, Oid index_oid);
+  void DropConstraint(Oid table_oid, Oid constraint_oid);
+  void DropColumn(Oid table_oid, int column_index);
+  void DropEnum(Oid oid);
+  void DropSchema(Oid oid);
+
+ private:
+  // The arguments describe objects: "view v", "table t".
+  void AllowCascade(const std::string& dependent, const std::string& dropped) const;
+  std::string Describe(const Table& table) const;
+  TablePointer LockExclusively(Oid oid) const;
+
+  void DropDependentViews(const Table& table, int column_index, const std::string& dropped);
+  void DropReferences(const Table& table, const std::string& dropped,
+                      absl::FunctionRef<bool(const Constraint&)> is_affected);
+  void DropUsesInExpressions(Oid object_oid, const std::string& dropped);
+
+  const SchemaChange& change_;
+  const bool is_cascade_;
+  std::set<Oid> targets_;
+};
+
+}  // namespace tusker::sql

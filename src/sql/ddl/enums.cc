@@ -1,0 +1,112 @@
+#include <algorithm>
+
+#include "sql/catalog/identifiers.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql {
+namespace {
+
+// Leaves room for 20 successive labels between two neighbors, while 2,000 labels still fit in four bytes.
+constexpr int64_t kRankStep = int64_t{1} << 20;
+
+using LabelIterator = std::vector<EnumLabel>::iterator;
+
+LabelIterator FindLabel(EnumType& type, std::string_view name) {
+  return std::find_if(type.labels.begin(), type.labels.end(),
+                      [&](const EnumLabel& label) { return label.name == name; });
+}
+
+LabelIterator GetLabel(EnumType& type, std::string_view name) {
+  const auto label = FindLabel(type, name);
+  if (label == type.labels.end()) {
+    ThrowError(sqlstate::kInvalidParameterValue, "\"{}\" is not an existing enum label", name);
+  }
+  return label;
+}
+
+void CheckLabelLength(std::string_view name) {
+  if (name.size() <= kMaxIdentifierBytes) return;
+  throw Error(sqlstate::kInvalidName, fmt::format("invalid enum label \"{}\"", name))
+      .WithDetail(fmt::format("Labels must be {} bytes or less.", kMaxIdentifierBytes));
+}
+
+void InsertLabel(EnumType& type, LabelIterator next, std::string_view name) {
+  int64_t rank = kRankStep;
+  if (next == type.labels.end()) {
+    if (!type.labels.empty()) rank += type.labels.back().rank;
+  } else if (next == type.labels.begin()) {
+    rank = next->rank - kRankStep;
+  } else {
+    const int64_t previous_rank = std::prev(next)->rank;
+    rank = previous_rank + (next->rank - previous_rank) / 2;
+    if (rank == previous_rank) {
+      ThrowError(sqlstate::kProgramLimitExceeded, "too many labels have been added before enum label \"{}\"",
+                 next->name);
+    }
+  }
+  type.labels.insert(next, {rank, std::string(name)});
+}
+
+// Stored text names a label by a string literal, whose type only binding reveals.
+void RequireLabelUnusedInText(const SchemaChange& change, const EnumType& type, std::string_view label) {
+  const std::string literal = QuoteLiteral(label);
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  const auto has_enum_column = [&](const Table& table) {
+    return std::any_of(table.columns.begin(), table.columns.end(),
+                       [&](const Column& column) { return (column.type_oid & ~Oid{1}) == type.oid; });
+  };
+  for (const auto& [oid, table] : catalog->GetTables()) {
+    bool is_used = table->view.has_value() && table->view->query.find(literal) != std::string::npos;
+    Table copy = *table;
+    VisitStoredExpressions(copy, [&](std::string& text) {
+      is_used |= text.find(literal) != std::string::npos &&
+                 (has_enum_column(copy) || Contains(FindReferences(*catalog, text).object_oids, type.oid));
+    });
+    if (is_used) {
+      ThrowNotSupported(
+          fmt::format("renaming an enum label that the definition of \"{}\" uses", table->name));
+    }
+  }
+}
+
+}  // namespace
+
+void CreateEnum(SchemaChange& change, const ast::CreateEnumStatement& statement) {
+  EnumType type{.schema_oid = change.OpenCreationSchema(statement.type),
+                .name = std::string(statement.type.name)};
+  change.RequireUnusedTypeName(type.schema_oid, type.name);
+  for (const std::string_view name : statement.labels) {
+    CheckLabelLength(name);
+    if (FindLabel(type, name) != type.labels.end()) {
+      ThrowError(sqlstate::kUniqueViolation, "enum label \"{}\" is listed more than once", name);
+    }
+    InsertLabel(type, type.labels.end(), name);
+  }
+  type.oid = change.AllocateOid();
+  change.GetContext().catalog.PutEnum(std::move(type));
+}
+
+void AlterEnum(SchemaChange& change, const ast::AlterEnumStatement& statement) {
+  using Action = ast::AlterEnumStatement::Action;
+  EnumType type = change.OpenEnum(statement.type, TableLockMode::kExclusive);
+  CheckLabelLength(statement.new_label);
+  if (FindLabel(type, statement.new_label) != type.labels.end()) {
+    return change.ThrowOrSkip(statement.if_not_exists, sqlstate::kDuplicateObject,
+                              fmt::format("enum label \"{}\" already exists", statement.new_label));
+  }
+  if (statement.action == Action::kAddLast) {
+    InsertLabel(type, type.labels.end(), statement.new_label);
+  } else if (statement.action == Action::kRename) {
+    GetLabel(type, statement.existing_label)->name = statement.new_label;
+    RequireLabelUnusedInText(change, type, statement.existing_label);
+  } else {
+    const auto neighbor = GetLabel(type, statement.existing_label);
+    InsertLabel(type, statement.action == Action::kAddAfter ? std::next(neighbor) : neighbor,
+                statement.new_label);
+  }
+  change.GetContext().catalog.PutEnum(std::move(type));
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,221 @@
+#include "sql/ddl/indexes.h"
+
+#include <fmt/format.h>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_storage.h"
+#include "sql/parser/parser.h"
+#include "sql/table/table_builder.h"
+
+namespace tusker::sql {
+namespace {
+
+// In the C collation the pattern classes order like the default ones.
+void CheckOperatorClass(const SchemaChange& change, std::string_view name, Oid type) {
+  if (name.empty()) return;
+  const bool is_pattern = name.ends_with("_pattern_ops");
+  const TypeInfo* class_type =
+      name.ends_with("_ops") ? FindBuiltinType(name.substr(0, name.size() - (is_pattern ? 12 : 4))) : nullptr;
+  if (class_type == nullptr || (is_pattern && !IsCollatable(class_type->oid))) {
+    ThrowError(sqlstate::kUndefinedObject, "operator class \"{}\" does not exist for access method \"btree\"",
+               name);
+  }
+  const bool is_text =
+      class_type->representation == Representation::kText && GetRepresentation(type) == Representation::kText;
+  if (class_type->oid != type && !is_text) {
+    ThrowError(sqlstate::kDatatypeMismatch, "operator class \"{}\" does not accept data type {}", name,
+               FormatTypeName(type, &change.GetContext().functions));
+  }
+}
+
+IndexKey MakeKey(const SchemaChange& change, const Table& table, const ast::IndexElement& element) {
+  IndexKey key;
+  if (element.expression == nullptr) {
+    key = MakeColumnKey(change, table, ResolveIndexColumns(table, {&element.column, 1})[0]);
+  } else {
+    StoredExpression stored =
+        StoreExpression(change, *element.expression, {ExpressionUsage::kIndexKey, &table});
+    RequireComparable(change, stored.type.oid);
+    key = element.expression->kind == ast::ExpressionKind::kColumn && stored.columns.size() == 1
+              ? MakeColumnKey(change, table, stored.columns[0])
+              : IndexKey{.expression = std::move(stored.text), .type_oid = stored.type.oid};
+  }
+  ResolveCollation(change, element.collation, key.type_oid);
+  CheckOperatorClass(change, element.operator_class, key.type_oid);
+  key.operator_class = element.operator_class;
+  key.is_descending = element.is_descending;
+  key.is_nulls_first = element.nulls_first;
+  return key;
+}
+
+Index MakeIndex(const SchemaChange& change, const Table& table, const ast::CreateIndexStatement& statement) {
+  if (statement.access_method != "btree") {
+    ThrowNotSupported(fmt::format("the index access method \"{}\"", statement.access_method));
+  }
+  Index index{.name = std::string(statement.name),
+              .included_columns = ResolveIndexColumns(table, statement.included_columns),
+              .is_unique = statement.is_unique,
+              .is_nulls_not_distinct = statement.nulls_not_distinct};
+  for (const ast::IndexElement& element : statement.elements)
+    index.keys.push_back(MakeKey(change, table, element));
+  if (statement.predicate != nullptr) {
+    index.predicate =
+        StoreExpression(change, *statement.predicate, {ExpressionUsage::kIndexPredicate, &table}).text;
+  }
+  return index;
+}
+
+std::string JoinKeyNames(const Table& table, const Index& index) {
+  std::vector<std::string> names;
+  const auto add_name = [&](std::string_view base_name) {
+    std::string name(base_name);
+    for (int number = 1; Contains(names, name); ++number) name = fmt::format("{}{}", base_name, number);
+    names.push_back(std::move(name));
+  };
+  for (const IndexKey& key : index.keys) {
+    memory::Arena arena;
+    const std::string_view name = key.column_index >= 0
+                                      ? table.columns[key.column_index].name
+                                      : InferColumnName(*ParseExpression(key.expression, arena));
+    add_name(name == "?column?" ? "expr" : name);
+  }
+  for (const int column : index.included_columns) add_name(table.columns[column].name);
+  return fmt::format("{}", fmt::join(names, "_"));
+}
+
+void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
+  const TablePointer table = change.EditTable(table_oid, [&](Table& edited) {
+    Index& index = GetByOid(edited.indexes, index_oid);
+    change.GetTransaction().DropTree(index.tree_id);
+    CreateIndexTree(change, index);
+    index.is_valid = true;
+  });
+  BuildIndex(change.GetContext(), *table, *table->FindIndex(index_oid));
+}
+
+// Locks are released between the steps, so each one looks the index up again.
+TablePointer LockForBuildStep(const SchemaChange& change, Oid table_oid, const Index& index) {
+  TablePointer table = change.LockTable(table_oid, TableLockMode::kShareUpdateExclusive);
+  if (table->FindIndex(index.oid) == nullptr) {
+    ThrowError(sqlstate::kUndefinedObject, "index \"{}\" was dropped while it was being built", index.name);
+  }
+  return table;
+}
+
+// First every writer learns to maintain the index, then short transactions add the rows that were there
+// before. A failure leaves an invalid index behind, as in PostgreSQL.
+void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
+  index.oid = change.AllocateOid();
+  index.is_valid = false;
+  CreateIndexTree(change, index);
+  change.EditTable(table_oid, [&](Table& table) { table.indexes.push_back(index); });
+  change.CommitAndBegin();
+  change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kShare);
+  std::string next_key;
+  for (bool has_more_rows = true; has_more_rows; change.CommitAndBegin()) {
+    const TablePointer table = LockForBuildStep(change, table_oid, index);
+    has_more_rows = BackfillIndex(change.GetContext(), *table, *table->FindIndex(index.oid), next_key);
+  }
+  LockForBuildStep(change, table_oid, index);
+  change.EditTable(table_oid, [&](Table& table) {
+    Index& built = GetByOid(table.indexes, index.oid);
+    built.is_valid = true;
+    built.builder_transaction_id = change.GetTransaction().GetOrAssignId();
+  });
+}
+
+}  // namespace
+
+void RequireComparable(const SchemaChange& change, Oid type) {
+  if (IsComparable(type)) return;
+  ThrowError(sqlstate::kUndefinedObject,
+             "data type {} has no default operator class for access method \"btree\"",
+             FormatTypeName(type, &change.GetContext().functions));
+}
+
+IndexKey MakeColumnKey(const SchemaChange& change, const Table& table, int column_index) {
+  const Oid type = table.columns[column_index].type_oid;
+  RequireComparable(change, type);
+  return {.column_index = column_index, .type_oid = type};
+}
+
+std::vector<int> ResolveIndexColumns(const Table& table, std::span<const std::string_view> names) {
+  std::vector<int> columns;
+  for (const std::string_view name : names) {
+    columns.push_back(table.FindColumn(name));
+    if (columns.back() < 0) ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
+  }
+  return columns;
+}
+
+void NameIndex(const SchemaChange& change, const Table& table, Index& index, std::string_view suffix) {
+  if (index.keys.size() + index.included_columns.size() > kMaxIndexKeyCount) {
+    ThrowError(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexKeyCount);
+  }
+  if (index.name.empty()) {
+    index.name = change.ChooseRelationName(table, index.is_primary ? "" : JoinKeyNames(table, index), suffix);
+  }
+  change.ClaimRelationName(table.schema_oid, index.name);
+}
+
+Oid AddIndex(const SchemaChange& change, Oid table_oid, Index index) {
+  if (index.oid == 0) index.oid = change.AllocateOid();
+  if (index.is_primary) {
+    const TablePointer table = change.FindTable(table_oid);
+    Table definition = *table;
+    for (const IndexKey& key : index.keys) definition.columns[key.column_index].is_not_null = true;
+    std::erase_if(definition.indexes, [&](const Index& other) { return other.oid == index.oid; });
+    definition.indexes.insert(definition.indexes.begin(), index);
+    RewriteTable(change, *table, std::move(definition));
+    return index.oid;
+  }
+  const TablePointer table = change.EditTable(table_oid, [&](Table& edited) {
+    CreateIndexTree(change, index);
+    edited.indexes.push_back(index);
+  });
+  BuildIndex(change.GetContext(), *table, table->indexes.back());
+  return index.oid;
+}
+
+void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statement) {
+  if (statement.is_concurrent) change.RequireNoTransactionBlock("CREATE INDEX CONCURRENTLY");
+  const TablePointer table =
+      change.OpenTable(statement.table, statement.is_concurrent ? TableLockMode::kShareUpdateExclusive
+                                                                : TableLockMode::kShare);
+  Index index = MakeIndex(change, *table, statement);
+  if (statement.if_not_exists && !change.ClaimRelationName(table->schema_oid, index.name, true)) return;
+  NameIndex(change, *table, index, "idx");
+  if (statement.is_concurrent) return BuildConcurrently(change, table->oid, std::move(index));
+  AddIndex(change, table->oid, std::move(index));
+}
+
+void Reindex(SchemaChange& change, const ast::ReindexStatement& statement) {
+  const ast::ObjectName& object = statement.object;
+  if (statement.is_concurrent) ThrowNotSupported("REINDEX CONCURRENTLY");
+  if (object.kind != ast::ObjectKind::kIndex && object.kind != ast::ObjectKind::kTable) {
+    ThrowNotSupported("REINDEX of a schema or database");
+  }
+  Oid index_oid = 0;
+  TablePointer table;
+  if (object.kind == ast::ObjectKind::kIndex) {
+    index_oid = change.LockRelation(object.name, TableLockMode::kAccessExclusive);
+    const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+    const Table* indexed_table = catalog->FindIndex(index_oid).table;
+    if (indexed_table == nullptr) {
+      change.OpenRelation(object.name, TableLockMode::kAccessShare);
+      ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not an index", object.name.name);
+    }
+    table = change.FindTable(indexed_table->oid);
+  } else {
+    table = change.OpenTable(object.name, TableLockMode::kAccessExclusive);
+  }
+  // The primary index is the table itself, so there is nothing to rebuild it from.
+  for (const Index& index : table->indexes) {
+    if (!index.is_primary && (index_oid == 0 || index.oid == index_oid))
+      RebuildIndex(change, table->oid, index.oid);
+  }
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,256 @@
+#include "sql/ddl/schema_change.h"
+
+#include "sql/catalog/identifiers.h"
+#include "sql/types/compare.h"
+
+namespace tusker::sql {
+namespace {
+
+// OIDs are even and below 2^31, which leaves these lock ids free.
+constexpr uint32_t kDescriptorLockBit = 1;
+constexpr uint32_t kNameLockBit = uint32_t{1} << 31;
+
+std::string MakeObjectName(std::string_view table_name, std::string_view detail, std::string_view suffix,
+                           int attempt) {
+  const std::string ending =
+      attempt == 0 ? fmt::format("_{}", suffix) : fmt::format("_{}{}", suffix, attempt);
+  const size_t available_bytes = kMaxIdentifierBytes - ending.size() - (detail.empty() ? 0 : 1);
+  size_t table_bytes = table_name.size();
+  size_t detail_bytes = detail.size();
+  while (table_bytes + detail_bytes > available_bytes)
+    --(table_bytes > detail_bytes ? table_bytes : detail_bytes);
+  return fmt::format("{}{}{}{}", TruncateUtf8(table_name, table_bytes), detail.empty() ? "" : "_",
+                     TruncateUtf8(detail, detail_bytes), ending);
+}
+
+bool IsConstraintNameUsed(const CatalogSnapshot& catalog, Oid schema_oid, std::string_view name) {
+  return std::any_of(catalog.GetTables().begin(), catalog.GetTables().end(), [&](const auto& entry) {
+    return entry.second->schema_oid == schema_oid && entry.second->FindConstraint(name) != nullptr;
+  });
+}
+
+}  // namespace
+
+SchemaChange::SchemaChange(ExecutionContext& context, DdlSession& session)
+    : context_(&context), session_(session), search_path_(context.functions.GetSearchPathOids()) {}
+
+BindContext SchemaChange::MakeBindContext() const {
+  return {GetCatalog(), search_path_, context_->functions, &context_->accountant};
+}
+
+void SchemaChange::RequireNoTransactionBlock(std::string_view command) const {
+  if (session_.IsInTransactionBlock()) {
+    ThrowError(sqlstate::kActiveSqlTransaction, "{} cannot run inside a transaction block", command);
+  }
+}
+
+void SchemaChange::ThrowOrSkip(bool is_conditional, SqlState state, const std::string& message) const {
+  if (!is_conditional) throw Error(state, message);
+  SendNotice(message.ends_with("already exists") ? state : sqlstate::kSuccessfulCompletion,
+             message + ", skipping");
+}
+
+void SchemaChange::CheckDatabase(const ast::QualifiedName& name) const {
+  if (!name.database.empty() && name.database != context_->functions.GetDatabaseName()) {
+    ThrowNotSupported("a reference to another database");
+  }
+}
+
+Oid SchemaChange::LockRelation(const ast::QualifiedName& name, TableLockMode mode) const {
+  CheckDatabase(name);
+  // While the lock is awaited, the name may come to mean another relation.
+  for (Oid locked_oid = 0;;) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+    const Oid oid = catalog->FindRelationOid(name.schema, name.name, search_path_);
+    if (oid == locked_oid || oid < kFirstUserObjectOid) return oid;
+    const Table* indexed_table = catalog->FindIndex(oid).table;
+    Lock(indexed_table != nullptr ? indexed_table->oid : oid, mode);
+    locked_oid = oid;
+  }
+}
+
+TablePointer SchemaChange::OpenRelation(const ast::QualifiedName& name, TableLockMode mode,
+                                        bool if_exists) const {
+  const Oid oid = LockRelation(name, mode);
+  if (oid == 0) {
+    if (!name.schema.empty() && !if_exists) OpenSchema(name.schema, TableLockMode::kAccessShare);
+    ThrowOrSkip(if_exists, sqlstate::kUndefinedTable,
+                fmt::format("relation \"{}\" does not exist", FormatWrittenName(name)));
+    return nullptr;
+  }
+  if (oid < kFirstUserObjectOid) {
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied: \"{}\" is a system catalog", name.name);
+  }
+  TablePointer table = FindTable(oid);
+  if (table == nullptr) ThrowError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.name);
+  return table;
+}
+
+TablePointer SchemaChange::OpenTable(const ast::QualifiedName& name, TableLockMode mode, TableKind kind,
+                                     bool if_exists) const {
+  TablePointer table = OpenRelation(name, mode, if_exists);
+  if (table != nullptr && table->kind != kind) {
+    ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a {}", name.name, GetKindName(kind));
+  }
+  return table;
+}
+
+TablePointer SchemaChange::FindTable(Oid oid) const {
+  const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+  const Table* table = catalog->FindTable(oid);
+  return table == nullptr ? nullptr : TablePointer(catalog, table);
+}
+
+TablePointer SchemaChange::LockTable(Oid oid, TableLockMode mode) const {
+  Lock(oid, mode);
+  TablePointer table = FindTable(oid);
+  if (table == nullptr)
+    ThrowError(sqlstate::kUndefinedTable, "relation with OID {} was dropped concurrently", oid);
+  return table;
+}
+
+TablePointer SchemaChange::PutTable(Table table) const {
+  const Oid oid = table.oid;
+  context_->catalog.PutTable(std::move(table));
+  return FindTable(oid);
+}
+
+TablePointer SchemaChange::EditTable(Oid oid, absl::FunctionRef<void(Table&)> edit) const {
+  Lock(oid | kDescriptorLockBit, TableLockMode::kExclusive);
+  Table table = *LockTable(oid, TableLockMode::kAccessShare);
+  edit(table);
+  return PutTable(std::move(table));
+}
+
+Oid SchemaChange::OpenCreationSchema(const ast::QualifiedName& name) const {
+  CheckDatabase(name);
+  std::string schema_name(name.schema);
+  if (schema_name == "pg_temp") ThrowNotSupported("a temporary object");
+  if (schema_name.empty()) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+    const Schema* first = search_path_.empty() ? nullptr : catalog->FindSchema(search_path_[0]);
+    if (first == nullptr)
+      ThrowError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
+    schema_name = first->name;
+  }
+  const Oid oid = OpenSchema(schema_name, TableLockMode::kAccessShare).oid;
+  if (oid == kPgCatalogSchemaOid || oid == kInformationSchemaOid) {
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied to create \"{}.{}\"", schema_name,
+               name.name);
+  }
+  return oid;
+}
+
+Schema SchemaChange::OpenSchema(std::string_view name, TableLockMode mode) const {
+  for (Oid locked_oid = 0;;) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+    const Schema* schema = catalog->FindSchema(name);
+    if (schema == nullptr) ThrowError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+    if (schema->oid == locked_oid) return *schema;
+    locked_oid = schema->oid;
+    Lock(locked_oid, mode);
+  }
+}
+
+std::optional<EnumType> SchemaChange::FindAndLockEnum(const ast::QualifiedName& name,
+                                                      TableLockMode mode) const {
+  CheckDatabase(name);
+  for (Oid locked_oid = 0;;) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+    const EnumType* type = catalog->FindEnum(name.schema, name.name, search_path_);
+    if (type == nullptr) return std::nullopt;
+    if (type->oid == locked_oid) return *type;
+    locked_oid = type->oid;
+    Lock(locked_oid, mode);
+  }
+}
+
+EnumType SchemaChange::OpenEnum(const ast::QualifiedName& name, TableLockMode mode) const {
+  std::optional<EnumType> type = FindAndLockEnum(name, mode);
+  if (!type.has_value()) {
+    ThrowError(sqlstate::kUndefinedObject, "type \"{}\" does not exist", FormatWrittenName(name));
+  }
+  return std::move(*type);
+}
+
+Type SchemaChange::OpenType(const ast::TypeName& name) const {
+  FindAndLockEnum(name.name, TableLockMode::kAccessShare);
+  return BindTypeName(name, MakeBindContext());
+}
+
+void SchemaChange::LockName(Oid scope_oid, std::string_view name) const {
+  const uint64_t hash = HashValue(Representation::kText, Value::FromBytes(name)) + scope_oid;
+  Lock(static_cast<uint32_t>(hash) | kNameLockBit, TableLockMode::kExclusive);
+}
+
+bool SchemaChange::ClaimRelationName(Oid schema_oid, std::string_view name, bool if_not_exists) const {
+  if (GetCatalog()->FindRelationOid(schema_oid, name) == 0) {
+    LockName(schema_oid, name);
+    if (GetCatalog()->FindRelationOid(schema_oid, name) == 0) return true;
+  }
+  ThrowOrSkip(if_not_exists, sqlstate::kDuplicateTable, fmt::format("relation \"{}\" already exists", name));
+  return false;
+}
+
+void SchemaChange::RequireUnusedTypeName(Oid schema_oid, std::string_view name) const {
+  LockName(schema_oid, name);
+  const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+  const Table* table = catalog->FindTable(catalog->FindRelationOid(schema_oid, name));
+  if (catalog->FindEnum("", name, SearchPath(&schema_oid, 1)) != nullptr ||
+      (table != nullptr && table->kind != TableKind::kSequence)) {
+    ThrowError(sqlstate::kDuplicateObject, "type \"{}\" already exists", name);
+  }
+}
+
+std::string SchemaChange::ChooseRelationName(const Table& table, std::string_view detail,
+                                             std::string_view suffix) const {
+  for (int attempt = 0;; ++attempt) {
+    std::string name = MakeObjectName(table.name, detail, suffix, attempt);
+    if (GetCatalog()->FindRelationOid(table.schema_oid, name) != 0 || table.FindConstraint(name) != nullptr) {
+      continue;
+    }
+    LockName(table.schema_oid, name);
+    if (GetCatalog()->FindRelationOid(table.schema_oid, name) == 0) return name;
+  }
+}
+
+std::string SchemaChange::ChooseConstraintName(const Table& table, std::string_view detail,
+                                               std::string_view suffix) const {
+  for (int attempt = 0;; ++attempt) {
+    std::string name = MakeObjectName(table.name, detail, suffix, attempt);
+    if (!IsConstraintNameUsed(*GetCatalog(), table.schema_oid, name)) return name;
+  }
+}
+
+std::string FormatWrittenName(const ast::QualifiedName& name) {
+  return fmt::format("{}{}{}", name.schema, name.schema.empty() ? "" : ".", name.name);
+}
+
+std::string_view GetKindName(TableKind kind) {
+  return kind == TableKind::kView ? "view" : kind == TableKind::kSequence ? "sequence" : "table";
+}
+
+int GetColumnIndex(const Table& table, std::string_view name) {
+  const int index = table.FindColumn(name);
+  if (index < 0) {
+    ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+               table.name);
+  }
+  return index;
+}
+
+const Constraint& GetConstraint(const Table& table, std::string_view name) {
+  const Constraint* constraint = table.FindConstraint(name);
+  if (constraint == nullptr) {
+    ThrowError(sqlstate::kUndefinedObject, "constraint \"{}\" of relation \"{}\" does not exist", name,
+               table.name);
+  }
+  return *constraint;
+}
+
+void RequirePermanent(ast::Persistence persistence) {
+  // An unlogged relation is logged like any other, which only makes it survive a crash.
+  if (persistence == ast::Persistence::kTemporary) ThrowNotSupported("a temporary object");
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,68 @@
+#include "sql/ddl/table_storage.h"
+
+#include <algorithm>
+
+#include "sql/table/table_builder.h"
+
+namespace tusker::sql {
+namespace {
+
+TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
+  transaction::Transaction& transaction = change.GetTransaction();
+  definition.tree_id = transaction.CreateTree();
+  definition.rewriter_transaction_id = transaction.GetOrAssignId();
+  for (Index& index : definition.indexes) {
+    index.tree_id = index.is_primary ? definition.tree_id : transaction.CreateTree();
+    index.builder_transaction_id = 0;
+    index.is_ahead_of_builder = false;
+  }
+  for (Column& column : definition.columns) column.missing_value.reset();
+  return change.PutTable(std::move(definition));
+}
+
+}  // namespace
+
+void CreateIndexTree(const SchemaChange& change, Index& index) {
+  transaction::Transaction& transaction = change.GetTransaction();
+  index.is_ahead_of_builder = !transaction.TryAdvanceSnapshot();
+  index.tree_id = transaction.CreateTree();
+  index.builder_transaction_id = transaction.GetOrAssignId();
+}
+
+void DropTrees(const SchemaChange& change, const Table& table) {
+  change.GetTransaction().DropTree(table.tree_id);
+  for (const Index& index : table.indexes) {
+    if (!index.is_primary) change.GetTransaction().DropTree(index.tree_id);
+  }
+}
+
+TablePointer EmptyTable(const SchemaChange& change, const Table& table) {
+  DropTrees(change, table);
+  return PutWithNewTrees(change, table);
+}
+
+TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition,
+                          RowConverter convert) {
+  // The copies become this transaction's own writes, so its snapshot must include their originals.
+  if (!change.GetTransaction().TryAdvanceSnapshot()) {
+    ThrowError(sqlstate::kSerializationFailure,
+               "could not rewrite table \"{}\": data that the transaction has read has changed since",
+               table.name);
+  }
+  TablePointer rewritten = PutWithNewTrees(change, std::move(definition));
+  CopyRows(change.GetContext(), table, *rewritten, convert);
+  DropTrees(change, table);
+  for (const Index& index : rewritten->indexes) {
+    if (!index.is_primary) BuildIndex(change.GetContext(), *rewritten, index);
+  }
+  return rewritten;
+}
+
+TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition) {
+  return RewriteTable(change, table, std::move(definition),
+                      [](std::span<const Value> old_row, std::span<Value> new_row) {
+                        std::copy(old_row.begin(), old_row.end(), new_row.begin());
+                      });
+}
+
+}  // namespace tusker::sql

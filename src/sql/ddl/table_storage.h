@@ -1,0 +1,24 @@
+// Replaces the trees of tables and indexes.
+#pragma once
+
+#include <span>
+
+#include "sql/ddl/schema_change.h"
+
+namespace tusker::sql {
+
+using RowConverter = absl::FunctionRef<void(std::span<const Value> old_row, std::span<Value> new_row)>;
+
+// Gives `index` a new, empty tree, and records which snapshots may read through it once it is filled.
+void CreateIndexTree(const SchemaChange& change, Index& index);
+void DropTrees(const SchemaChange& change, const Table& table);
+
+// These require ACCESS EXCLUSIVE, and return the new descriptor.
+TablePointer EmptyTable(const SchemaChange& change, const Table& table);
+// Stores `definition`, an edited copy of `table`, and copies the rows into new trees.
+TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition,
+                          RowConverter convert);
+// The same, for a `definition` with the same columns.
+TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition);
+
+}  // namespace tusker::sql

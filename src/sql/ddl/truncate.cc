@@ -1,0 +1,39 @@
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_storage.h"
+
+namespace tusker::sql {
+
+void Truncate(SchemaChange& change, const ast::TruncateStatement& statement) {
+  std::vector<Oid> oids;
+  for (const ast::QualifiedName& name : statement.tables) {
+    const Oid oid = change.OpenTable(name, TableLockMode::kAccessExclusive)->oid;
+    if (!Contains(oids, oid)) oids.push_back(oid);
+  }
+  for (size_t position = 0; position < oids.size(); ++position) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+    const Table& parent = *catalog->FindTable(oids[position]);
+    for (const ForeignKeyReference& reference : catalog->GetReferences(parent.oid)) {
+      if (Contains(oids, reference.table_oid)) continue;
+      const std::string& child_name = catalog->FindTable(reference.table_oid)->name;
+      if (!statement.is_cascade) {
+        throw Error(sqlstate::kFeatureNotSupported,
+                    "cannot truncate a table referenced in a foreign key constraint")
+            .WithDetail(fmt::format("Table \"{}\" references \"{}\".", child_name, parent.name))
+            .WithHint(fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                                  child_name));
+      }
+      change.SendNotice(sqlstate::kSuccessfulCompletion,
+                        fmt::format("truncate cascades to table \"{}\"", child_name));
+      oids.push_back(change.LockTable(reference.table_oid, TableLockMode::kAccessExclusive)->oid);
+    }
+  }
+  for (const Oid oid : oids) {
+    EmptyTable(change, *change.FindTable(oid));
+    if (!statement.restarts_identity) continue;
+    for (const Oid sequence_oid : FindOwnedSequences(*change.GetCatalog(), oid))
+      RestartSequence(change, sequence_oid);
+  }
+}
+
+}  // namespace tusker::sql

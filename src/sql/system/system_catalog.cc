@@ -1,0 +1,7 @@
+#include "sql/system/system_catalog.h"
+
+namespace tusker::sql {
+
+void RegisterSystemCatalog(Catalog& /*catalog*/) {}
+
+}  // namespace tusker::sql

@@ -1,0 +1,282 @@
+#include "sql/table/foreign_key.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/catalog/table_access.h"
+#include "sql/expression/execution_context.h"
+#include "sql/table/external_sort.h"
+#include "sql/table/violations.h"
+#include "sql/types/compare.h"
+#include "transaction/cursor.h"
+
+namespace tusker::sql {
+namespace {
+
+using transaction::ReadView;
+using transaction::RowLockMode;
+using transaction::RowStatus;
+
+bool IsLocked(RowStatus status) { return status == RowStatus::kLocked || status == RowStatus::kChanged; }
+
+// How many leading keys of `index` are among `columns`.
+size_t CountMatchingKeys(const Index& index, std::span<const int> columns) {
+  const auto other = std::find_if(index.keys.begin(), index.keys.end(), [&](const IndexKey& key) {
+    return std::count(columns.begin(), columns.end(), key.column_index) == 0;
+  });
+  return other - index.keys.begin();
+}
+
+// Replaces `key` with the leading keys of `index` that are among `columns`, to which `values` is parallel.
+void EncodeKeyPrefix(const Index& index, std::span<const int> columns, KeyValues values, std::string& key) {
+  key.clear();
+  for (const IndexKey& part : index.keys) {
+    const auto column = std::find(columns.begin(), columns.end(), part.column_index);
+    if (column == columns.end()) return;
+    AppendKey(GetRepresentation(part.type_oid), values[column - columns.begin()], GetKeyOrder(part), key);
+  }
+}
+
+const Index* ChooseChildIndex(const Table& child, const Constraint& constraint) {
+  const Index* best = nullptr;
+  size_t best_key_count = 0;
+  for (const Index& index : child.indexes) {
+    const size_t key_count = CountMatchingKeys(index, constraint.columns);
+    if (!index.is_valid || !index.predicate.empty() || key_count <= best_key_count) continue;
+    best = &index;
+    best_key_count = key_count;
+  }
+  return best;
+}
+
+bool HasKeyValues(const WriteProgram& child, const Constraint& constraint, transaction::RowView row,
+                  KeyValues values) {
+  for (size_t position = 0; position < values.size(); ++position) {
+    const int column = constraint.columns[position];
+    const Value value = child.DecodeColumn(row, column);
+    if (value.IsNull() || CompareValues(child.representations[column], value, values[position]) != 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Error MakeChildError(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                     std::string detail) {
+  return MakeConstraintError(
+      context, sqlstate::kForeignKeyViolation, child, constraint.name,
+      fmt::format("insert or update on table \"{}\" violates foreign key constraint \"{}\"", child.name,
+                  constraint.name),
+      std::move(detail));
+}
+
+// Reports which keys exist in a tree, for keys that arrive in ascending order.
+class SortedKeyProbe {
+ public:
+  SortedKeyProbe(transaction::Transaction& transaction, transaction::TreeId tree)
+      : transaction_(transaction), tree_(tree) {}
+
+  bool Contains(std::string_view key) {
+    for (int step = 0; is_positioned_ && cursor_.GetKey() < key; ++step) {
+      is_positioned_ = step < kMaxStepCount && cursor_.Next();
+    }
+    if (!is_positioned_) {
+      cursor_.Open(transaction_, tree_, {.lower = key}, {.view = ReadView::kLatest});
+      is_positioned_ = cursor_.Next();
+    }
+    return is_positioned_ && cursor_.GetKey() == key;
+  }
+
+ private:
+  static constexpr int kMaxStepCount = 32;  // About the cost of a descent.
+
+  transaction::Transaction& transaction_;
+  transaction::TreeId tree_;
+  transaction::Cursor cursor_;
+  bool is_positioned_ = false;
+};
+
+}  // namespace
+
+const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transaction::TableLockMode mode,
+                              std::shared_ptr<const CatalogSnapshot>& snapshot) {
+  context.transaction.LockTable(table_oid, mode);
+  snapshot = context.catalog.GetSnapshot();
+  const Table* table = snapshot->FindTable(table_oid);
+  if (table != nullptr) RequireReadable(context.transaction, *table);
+  return table;
+}
+
+void ParentLookup::Open(ExecutionContext& context, const Constraint& constraint) {
+  transaction_ = &context.transaction;
+  constraint_ = &constraint;
+  found_key_.clear();
+  const Table* parent = LockRelatedTable(context, constraint.referenced_table_oid,
+                                         transaction::TableLockMode::kRowShare, snapshot_);
+  // Dropping the parent or its index drops the constraint, which the caller's lock on the child prevents.
+  TUSKER_CHECK(parent != nullptr);
+  index_ = parent->FindIndex(constraint.index_oid);
+  TUSKER_CHECK(index_ != nullptr);
+  parent_ = parent;
+}
+
+void ParentLookup::Close() {
+  parent_ = nullptr;
+  snapshot_ = nullptr;
+}
+
+bool ParentLookup::LockParent(KeyValues values) {
+  EncodeKeyPrefix(*index_, constraint_->referenced_columns, values, key_);
+  if (key_ == found_key_) return true;
+  if (key_.size() > kMaxKeyBytes) return false;
+  const bool is_snapshot = transaction_->GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
+  const transaction::RowLockOptions options{.mode = RowLockMode::kKeyShare,
+                                            .view = is_snapshot ? ReadView::kCurrent : ReadView::kLatest};
+  const bool is_found = index_->is_primary ? IsLocked(transaction_->LockRow(parent_->tree_id, key_, options))
+                                           : LockThroughIndex(options);
+  if (is_found) found_key_.swap(key_);
+  return is_found;
+}
+
+bool ParentLookup::LockThroughIndex(const transaction::RowLockOptions& options) {
+  const ReadView view = CanReadIndex(*transaction_, *index_) ? options.view : ReadView::kLatest;
+  table_key_.clear();
+  // The row's key may change while the lock is awaited, so the entry must still name the row afterwards.
+  for (bool is_locked = false; transaction_->Get(index_->tree_id, key_, entry_, {.view = view});) {
+    const std::string_view table_key = GetTableKey(key_, entry_.GetRow().GetColumn(kLocatorField));
+    if (table_key == table_key_) return is_locked;
+    table_key_ = table_key;
+    is_locked = IsLocked(transaction_->LockRow(parent_->tree_id, table_key_, options));
+  }
+  return false;
+}
+
+void LockChildRows(ExecutionContext& context, const WriteProgram& child, const Constraint& constraint,
+                   KeyValues values, RowLockMode mode,
+                   absl::FunctionRef<bool(std::string_view key, transaction::RowView row)> visit) {
+  transaction::Transaction& transaction = context.transaction;
+  const Index* index = ChooseChildIndex(child.table, constraint);
+  const bool is_secondary = index != nullptr && !index->is_primary;
+  std::string prefix;
+  if (index != nullptr) EncodeKeyPrefix(*index, constraint.columns, values, prefix);
+  if (prefix.size() > kMaxKeyBytes) return;
+  const bool needs_snapshot = mode != RowLockMode::kKeyShare &&
+                              transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
+  const transaction::TreeId table_tree = child.table.tree_id;
+  transaction::RowBuffer row;
+
+  // Returns false if a row vanished while its lock was awaited. It may have moved behind the cursor.
+  const auto scan_children = [&] {
+    bool is_complete = true;
+    transaction::Cursor cursor;
+    cursor.Open(transaction, is_secondary ? index->tree_id : table_tree,
+                {prefix, transaction::GetPrefixUpperBound(prefix)}, {.view = ReadView::kLatest});
+    while (cursor.Next()) {
+      if (!is_secondary && !HasKeyValues(child, constraint, cursor.GetRow(), values)) continue;
+      const std::string_view key =
+          is_secondary ? GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField))
+                       : cursor.GetKey();
+      if (is_secondary && transaction.Get(table_tree, key, row, {.view = ReadView::kLatest}) &&
+          !HasKeyValues(child, constraint, row.GetRow(), values)) {
+        continue;
+      }
+      // FOR SHARE, unlike FOR KEY SHARE, waits for an update that may point the row at another parent.
+      const RowLockMode row_mode = std::max(mode, RowLockMode::kShare);
+      if (!IsLocked(
+              transaction.LockRow(table_tree, key, {.mode = row_mode, .view = ReadView::kLatest}, &row))) {
+        is_complete = false;
+        continue;
+      }
+      if (!HasKeyValues(child, constraint, row.GetRow(), values)) continue;
+      if (needs_snapshot &&
+          !IsLocked(transaction.LockRow(table_tree, key, {.mode = mode, .view = ReadView::kCurrent}, &row))) {
+        ThrowError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update");
+      }
+      if (!visit(key, row.GetRow())) return true;
+    }
+    return is_complete;
+  };
+  while (!scan_children()) transaction.CheckInterruption();
+}
+
+bool GetChildKey(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                 std::span<const Value> row, std::span<Value> values) {
+  size_t null_count = 0;
+  for (size_t position = 0; position < values.size(); ++position) {
+    values[position] = row[constraint.columns[position]];
+    null_count += values[position].IsNull();
+  }
+  if (constraint.is_match_full && null_count > 0 && null_count < values.size()) {
+    throw MakeChildError(context, child, constraint,
+                         "MATCH FULL does not allow mixing of null and nonnull key values.");
+  }
+  return null_count == 0;
+}
+
+Error MakeMissingParentError(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                             const Table& parent, KeyValues values) {
+  return MakeChildError(context, child, constraint,
+                        fmt::format("{} is not present in table \"{}\".",
+                                    DescribeKey(context, child, constraint.columns, values), parent.name));
+}
+
+Error MakeStillReferencedError(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                               const Table& parent, KeyValues values) {
+  return MakeConstraintError(
+      context, sqlstate::kForeignKeyViolation, child, constraint.name,
+      fmt::format("update or delete on table \"{}\" violates foreign key constraint \"{}\" on table \"{}\"",
+                  parent.name, constraint.name, child.name),
+      fmt::format("{} is still referenced from table \"{}\".",
+                  DescribeKey(context, parent, constraint.referenced_columns, values), child.name));
+}
+
+void ValidateForeignKey(ExecutionContext& context, const Table& child, const Constraint& constraint) {
+  transaction::Transaction& transaction = context.transaction;
+  std::shared_ptr<const CatalogSnapshot> snapshot;
+  const Table& parent = *LockRelatedTable(context, constraint.referenced_table_oid,
+                                          transaction::TableLockMode::kRowShare, snapshot);
+  const Index& index = *parent.FindIndex(constraint.index_oid);
+  const WriteProgram& program = WriteProgram::Get(context, child);
+  std::vector<Value> row(child.columns.size());
+  std::vector<Value> values(constraint.columns.size());
+
+  // Sorted keys probe the parent's index sequentially.
+  ExternalSorter sorter(context.spill_space, context.accountant, [&] { transaction.CheckInterruption(); });
+  std::string key;
+  std::string previous_key;
+  transaction::RowBuilder payload;
+  transaction::Cursor cursor;
+  cursor.Open(transaction, child.tree_id, {}, {.view = ReadView::kLatest, .is_bulk = true});
+  while (cursor.Next()) {
+    for (const int column : constraint.columns) row[column] = program.DecodeColumn(cursor.GetRow(), column);
+    if (!GetChildKey(context, child, constraint, row, values)) continue;
+    EncodeKeyPrefix(index, constraint.referenced_columns, values, key);
+    if (key == previous_key) continue;
+    payload.Reset();
+    for (const int column : constraint.columns) program.AddColumn(column, row[column], payload);
+    sorter.Add(key, payload.Finish().GetBytes());
+    previous_key.swap(key);
+  }
+  sorter.Finish();
+
+  SortedKeyProbe probe(transaction, index.tree_id);
+  while (sorter.Next()) {
+    if (sorter.GetKey().size() <= kMaxKeyBytes && probe.Contains(sorter.GetKey())) continue;
+    const transaction::RowView stored(sorter.GetPayload());
+    for (size_t position = 0; position < values.size(); ++position) {
+      values[position] =
+          DecodeStored(program.representations[constraint.columns[position]], stored.GetColumn(position));
+    }
+    // During VALIDATE CONSTRAINT, the child and its parent may both have been deleted since the scan.
+    LockChildRows(context, program, constraint, values, RowLockMode::kKeyShare, [&](auto, auto) {
+      transaction::RowBuffer entry;
+      if (sorter.GetKey().size() <= kMaxKeyBytes &&
+          transaction.Get(index.tree_id, sorter.GetKey(), entry, {.view = ReadView::kLatest})) {
+        return false;
+      }
+      throw MakeMissingParentError(context, child, constraint, parent, values);
+    });
+  }
+}
+
+}  // namespace tusker::sql

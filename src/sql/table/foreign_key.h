@@ -1,0 +1,77 @@
+// Lookups on both sides of a foreign key. The child table references the parent table.
+//
+// A child row holds FOR KEY SHARE on its parent, and deleting a parent or changing its key takes FOR UPDATE.
+// So once a parent is locked, every child that refers to it is in the latest committed state.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/error.h"
+#include "sql/catalog/catalog_snapshot.h"
+#include "sql/table/write_program.h"
+#include "transaction/transaction.h"
+
+namespace tusker::sql {
+
+// The values of a foreign key's columns, in the constraint's order. None is NULL.
+using KeyValues = std::span<const Value>;
+
+// Locks a table and returns its current descriptor, which `snapshot` then keeps alive. Null if it was
+// dropped.
+const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transaction::TableLockMode mode,
+                              std::shared_ptr<const CatalogSnapshot>& snapshot);
+
+// Finds parent rows. Reuse one: it keeps its buffers.
+class ParentLookup {
+ public:
+  // Locks the parent table.
+  void Open(ExecutionContext& context, const Constraint& constraint);
+  void Close();
+  bool IsOpen() const { return parent_ != nullptr; }
+
+  // Returns false if there is no such row. A key that it has just found is not looked up again.
+  bool LockParent(KeyValues values);
+
+  const Table& GetParent() const { return *parent_; }
+
+ private:
+  bool LockThroughIndex(const transaction::RowLockOptions& options);
+
+  transaction::Transaction* transaction_ = nullptr;
+  const Constraint* constraint_ = nullptr;
+  std::shared_ptr<const CatalogSnapshot> snapshot_;
+  const Table* parent_ = nullptr;
+  const Index* index_ = nullptr;
+  std::string key_;
+  std::string found_key_;
+  std::string table_key_;
+  transaction::RowBuffer entry_;
+};
+
+// Calls `visit` with each child row that has `values` in the latest committed state, after locking it in
+// `mode`, until `visit` returns false. Under snapshot isolation, a lock for writing advances the snapshot or
+// throws 40001 if the snapshot does not see that version.
+void LockChildRows(ExecutionContext& context, const WriteProgram& child, const Constraint& constraint,
+                   KeyValues values, transaction::RowLockMode mode,
+                   absl::FunctionRef<bool(std::string_view key, transaction::RowView row)> visit);
+
+// Copies the constraint's columns of a child row to `values`. Returns false if a NULL exempts the row. Throws
+// 23503 if it breaks MATCH FULL.
+bool GetChildKey(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                 std::span<const Value> row, std::span<Value> values);
+
+Error MakeMissingParentError(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                             const Table& parent, KeyValues values);
+Error MakeStillReferencedError(ExecutionContext& context, const Table& child, const Constraint& constraint,
+                               const Table& parent, KeyValues values);
+
+// Throws 23503 unless every row of `child` satisfies `constraint`. The caller's locks keep the child's rows
+// from losing their parents.
+void ValidateForeignKey(ExecutionContext& context, const Table& child, const Constraint& constraint);
+
+}  // namespace tusker::sql

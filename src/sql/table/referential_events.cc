@@ -1,0 +1,205 @@
+#include "sql/table/referential_events.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "sql/expression/execution_context.h"
+#include "sql/functions/cast.h"
+#include "sql/table/foreign_key.h"
+#include "sql/table/row_writer.h"
+#include "sql/table/table_writer.h"
+
+namespace tusker::sql {
+namespace {
+
+using Kind = ReferentialEvent::Kind;
+using transaction::RowLockMode;
+using transaction::TableLockMode;
+
+// What a transaction keeps for its deferrable constraints.
+struct DeferredConstraints : CatalogTransaction::Attachment {
+  explicit DeferredConstraints(ExecutionContext& context) : events(context.spill_space, context.accountant) {}
+
+  RecordQueue events;
+  std::optional<bool> is_all_deferred;  // SET CONSTRAINTS ALL.
+  std::map<Oid, bool> is_deferred_by_oid;
+};
+
+DeferredConstraints& GetDeferredConstraints(ExecutionContext& context) {
+  std::unique_ptr<CatalogTransaction::Attachment>& attachment = context.catalog.attachment;
+  if (attachment == nullptr) attachment = std::make_unique<DeferredConstraints>(context);
+  return static_cast<DeferredConstraints&>(*attachment);
+}
+
+bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
+  if (!constraint.is_deferrable) return false;
+  if (context.catalog.attachment == nullptr) return constraint.is_initially_deferred;
+  const DeferredConstraints& state = GetDeferredConstraints(context);
+  const auto mode = state.is_deferred_by_oid.find(constraint.oid);
+  if (mode != state.is_deferred_by_oid.end()) return mode->second;
+  return state.is_all_deferred.value_or(constraint.is_initially_deferred);
+}
+
+// One event, with the descriptors that it names.
+class EventHandler {
+ public:
+  EventHandler(ExecutionContext& context, std::string_view record)
+      : context_(context), record_(record), event_(Decode<ReferentialEvent>(record).value()) {
+    context.transaction.CheckInterruption();
+    Resolve(TableLockMode::kRowShare);
+  }
+
+  // For the end of the statement.
+  void Run(ReferentialEventQueue& queue) {
+    if (constraint_ == nullptr) return;
+    const ReferentialAction action = event_.kind == Kind::kParentMissing   ? ReferentialAction::kNoAction
+                                     : event_.kind == Kind::kParentDeleted ? constraint_->on_delete
+                                                                           : constraint_->on_update;
+    if (action == ReferentialAction::kNoAction && IsDeferred(context_, *constraint_)) {
+      GetDeferredConstraints(context_).events.Append(record_);
+    } else if (action == ReferentialAction::kNoAction) {
+      Check();
+    } else if (action == ReferentialAction::kRestrict) {
+      RequireNoChildren();
+    } else if (Resolve(TableLockMode::kRowExclusive)) {
+      ChangeChildren(action, queue);
+      if (action == ReferentialAction::kSetDefault) Check();  // The default may be the key that is gone.
+    }
+  }
+
+  void CheckIf(absl::FunctionRef<bool(const Constraint&)> is_due) {
+    if (constraint_ != nullptr && is_due(*constraint_)) Check();
+  }
+
+ private:
+  // Returns false if the constraint has been dropped.
+  bool Resolve(TableLockMode mode) {
+    child_ = LockRelatedTable(context_, event_.child_table_oid, mode, snapshot_);
+    constraint_ = child_ == nullptr ? nullptr : child_->FindConstraint(event_.constraint_oid);
+    if (constraint_ == nullptr) return false;
+    program_ = &WriteProgram::Get(context_, *child_);
+    key_ = DecodeKeyValues(event_.key);
+    return true;
+  }
+
+  std::vector<Value> DecodeKeyValues(std::string_view bytes) const {
+    const transaction::RowView row(bytes);
+    std::vector<Value> values(constraint_->columns.size());
+    for (size_t position = 0; position < values.size(); ++position) {
+      if (row.IsNull(position)) continue;
+      values[position] =
+          DecodeStored(program_->representations[constraint_->columns[position]], row.GetColumn(position));
+    }
+    return values;
+  }
+
+  const Table& GetParent() const { return *snapshot_->FindTable(constraint_->referenced_table_oid); }
+
+  void Check() {
+    ParentLookup lookup;
+    lookup.Open(context_, *constraint_);
+    if (!lookup.LockParent(key_)) RequireNoChildren();
+  }
+
+  void RequireNoChildren() {
+    LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kKeyShare, [&](auto, auto) -> bool {
+      if (event_.kind == Kind::kParentMissing) {
+        throw MakeMissingParentError(context_, *child_, *constraint_, GetParent(), key_);
+      }
+      throw MakeStillReferencedError(context_, *child_, *constraint_, GetParent(), key_);
+    });
+  }
+
+  void ChangeChildren(ReferentialAction action, ReferentialEventQueue& queue) {
+    const bool is_delete = event_.kind == Kind::kParentDeleted;
+    RowWriter writer;
+    writer.Open(context_, *child_, &queue);
+    if (is_delete && action == ReferentialAction::kCascade) {
+      LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kUpdate,
+                    [&](std::string_view key, transaction::RowView row) {
+                      writer.Delete(key, row);
+                      return true;
+                    });
+      return;
+    }
+    const std::vector<int>& columns = is_delete && !constraint_->on_delete_columns.empty()
+                                          ? constraint_->on_delete_columns
+                                          : constraint_->columns;
+    std::vector<Value> new_row(child_->columns.size());
+    memory::Arena arena(context_.accountant, memory::Consumer::kOperators);
+    LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kNoKeyUpdate,
+                  [&](std::string_view key, transaction::RowView row) {
+                    arena.Reset();
+                    for (size_t position = 0; position < columns.size(); ++position) {
+                      new_row[columns[position]] = ComputeNewValue(action, columns, position, arena);
+                    }
+                    writer.Update(key, row, new_row, columns);
+                    return true;
+                  });
+  }
+
+  Value ComputeNewValue(ReferentialAction action, std::span<const int> columns, size_t position,
+                        memory::Arena& arena) {
+    const Column& column = child_->columns[columns[position]];
+    if (action == ReferentialAction::kSetNull) return {};
+    if (action == ReferentialAction::kCascade) {
+      const Column& source = GetParent().columns[constraint_->referenced_columns[position]];
+      return CastValue(DecodeKeyValues(event_.new_key)[position], source.GetType(), column.GetType(),
+                       CastContext::kAssignment, context_.functions, arena);
+    }
+    const BindContext bind_context = MakeStoredExpressionContext(context_);
+    const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(nullptr, bind_context);
+    return EvaluateOnce(*BindColumnDefault(column, bind_context, *statement), context_.functions, arena)
+        .CopyTo(arena);
+  }
+
+  ExecutionContext& context_;
+  std::string_view record_;
+  ReferentialEvent event_;
+  std::shared_ptr<const CatalogSnapshot> snapshot_;
+  const Table* child_ = nullptr;
+  const Constraint* constraint_ = nullptr;
+  const WriteProgram* program_ = nullptr;
+  std::vector<Value> key_;
+};
+
+void CheckDeferredEvents(ExecutionContext& context, absl::FunctionRef<bool(const Constraint&)> is_due) {
+  GetDeferredConstraints(context).events.VisitRecords(
+      [&](std::string_view record) { EventHandler(context, record).CheckIf(is_due); });
+}
+
+}  // namespace
+
+void ReferentialEventQueue::Add(ExecutionContext& context, const ReferentialEvent& event) {
+  if (records_ == nullptr) records_ = std::make_unique<RecordQueue>(context.spill_space, context.accountant);
+  records_->Append(Encode(event));
+}
+
+void ReferentialEventQueue::Process(ExecutionContext& context) {
+  while (const std::unique_ptr<RecordQueue> records = std::move(records_)) {
+    records->VisitRecords([&](std::string_view record) { EventHandler(context, record).Run(*this); });
+  }
+}
+
+void CheckDeferredConstraints(ExecutionContext& context) {
+  CheckDeferredEvents(context, [](const Constraint&) { return true; });
+}
+
+void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constraint_oids, bool is_deferred) {
+  // The events stay queued: a rollback to a savepoint may undo what satisfies them now.
+  if (!is_deferred) {
+    CheckDeferredEvents(context, [&](const Constraint& constraint) {
+      return constraint_oids.empty() ||
+             std::count(constraint_oids.begin(), constraint_oids.end(), constraint.oid) > 0;
+    });
+  }
+  DeferredConstraints& state = GetDeferredConstraints(context);
+  for (const Oid constraint_oid : constraint_oids) state.is_deferred_by_oid[constraint_oid] = is_deferred;
+  if (constraint_oids.empty()) {
+    state.is_deferred_by_oid.clear();
+    state.is_all_deferred = is_deferred;
+  }
+}
+
+}  // namespace tusker::sql

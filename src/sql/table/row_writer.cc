@@ -1,0 +1,369 @@
+#include "sql/table/row_writer.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/expression/execution_context.h"
+#include "sql/table/violations.h"
+
+namespace tusker::sql {
+namespace {
+
+using transaction::ReadView;
+using transaction::RowLockMode;
+using transaction::RowStatus;
+using transaction::RowView;
+
+// The buffers for rows up to this size are not charged, and are kept between statements.
+constexpr size_t kMaxUnchargedBytes = 16 * kKiB;
+constexpr int64_t kMinBatchBytes = 256 * kKiB;
+constexpr int64_t kMaxBatchBytes = 8 * kMiB;
+
+// Whether two values have the same stored form.
+bool IsIdentical(Value left, Value right) {
+  if (left.IsNull() || right.IsNull()) return left.IsNull() == right.IsNull();
+  if (left.GetExternalSize() > 0 || right.GetExternalSize() > 0) return left.GetBytes() == right.GetBytes();
+  return left.GetInteger() == right.GetInteger() && left.GetScale() == right.GetScale();
+}
+
+}  // namespace
+
+void RowWriter::Open(ExecutionContext& context, const Table& table, ReferentialEventQueue* events) {
+  context_ = &context;
+  program_ = &WriteProgram::Get(context, table);
+  events_ = events != nullptr ? events : &own_events_;
+  row_ids_.Reset();
+  failed_row_number_.reset();
+  old_values_.resize(table.columns.size());
+  if (parent_lookups_.size() < program_->foreign_keys.size()) {
+    parent_lookups_.resize(program_->foreign_keys.size());
+  }
+}
+
+bool RowWriter::Close() {
+  for (ParentLookup& lookup : parent_lookups_) lookup.Close();
+  own_events_.Clear();
+  snapshot_ = nullptr;
+  arena_.Reset();
+  return !reservation_.has_value() && found_row_.GetRow().GetBytes().size() <= kMaxUnchargedBytes;
+}
+
+EvaluationState RowWriter::MakeState(std::span<const Value> row) {
+  return {context_->functions, &arena_, row.data()};
+}
+
+void RowWriter::ReserveBuffers(size_t byte_count) {
+  if (!reservation_.has_value()) reservation_.emplace(context_->accountant, memory::Consumer::kOperators);
+  const int64_t growth_bytes = static_cast<int64_t>(byte_count) - reservation_->GetBytes();
+  if (growth_bytes > 0) reservation_->Grow(growth_bytes);
+}
+
+// Computes the generated columns, checks the constraints that need no other row, and encodes row_.
+void RowWriter::PrepareRow(std::span<Value> row) {
+  arena_.Reset();
+  EvaluationState state = MakeState(row);
+  for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
+    row[generated.column_index] = generated.expression->Evaluate(state);
+  }
+  for (const int column : program_->not_null_columns) {
+    if (row[column].IsNull()) ThrowNotNullViolation(*context_, program_->table, column, row);
+  }
+  for (const WriteProgram::Check& check : program_->checks) {
+    const Value result = check.expression->Evaluate(state);
+    if (!result.IsNull() && !result.GetBool()) {
+      ThrowCheckViolation(*context_, program_->table, *check.constraint, row);
+    }
+  }
+  size_t row_bytes = 0;
+  for (const Value value : row) row_bytes += value.GetExternalSize();
+  if (row_bytes > kMaxUnchargedBytes) {
+    ReserveBuffers(batch_limit_bytes_ + (batches_.empty() ? 2 : 3) * row_bytes);
+  }
+  row_ = program_->EncodeRow(row, row_builder_);
+}
+
+void RowWriter::PrepareKey(std::span<const Value> row) {
+  if (program_->primary_index == nullptr) return row_ids_.GenerateKey(*context_, key_);
+  EvaluationState state = MakeState(row);
+  program_->EncodeKey(*program_->primary_index, state, key_);
+}
+
+void RowWriter::Insert(std::span<Value> row) {
+  PrepareRow(row);
+  PrepareKey(row);
+  if (const IndexProgram* index = InsertEntries(row)) {
+    ThrowUniqueViolation(*context_, program_->table, *index, row);
+  }
+  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+}
+
+// Inserts row_ under key_, and its index entries. Stops at an index that has a duplicate, and returns it.
+const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
+  if (!context_->transaction.Insert(program_->table.tree_id, key_, row_)) {
+    TUSKER_CHECK(program_->primary_index != nullptr);
+    return program_->primary_index;
+  }
+  EvaluationState state = MakeState(row);
+  for (const IndexProgram& index : program_->secondary_indexes) {
+    if (program_->EncodeEntry(index, state, key_, entry_) && !InsertEntry(index, entry_)) return &index;
+  }
+  return nullptr;
+}
+
+bool RowWriter::InsertEntry(const IndexProgram& index, const IndexEntry& entry) {
+  if (entry.must_be_unique) return context_->transaction.Insert(index.index->tree_id, entry.key, entry.row);
+  context_->transaction.Put(index.index->tree_id, entry.key, entry.row);
+  return true;
+}
+
+void RowWriter::EraseEntry(const IndexProgram& index, const IndexEntry& entry) {
+  transaction::Transaction& transaction = context_->transaction;
+  if (entry.must_be_unique && !index.index->is_valid) {
+    // A concurrent build may not have reached this row, and the key may belong to a duplicate of it.
+    transaction::RowBuffer existing;
+    if (!transaction.Get(index.index->tree_id, entry.key, existing, {.view = ReadView::kLatest}) ||
+        existing.GetRow().GetColumn(kLocatorField) != entry.row.GetColumn(kLocatorField)) {
+      return;
+    }
+  }
+  transaction.Erase(index.index->tree_id, entry.key);
+}
+
+void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_view key,
+                             std::span<const Value> row) {
+  EvaluationState state = MakeState(row);
+  for (const IndexProgram& index : indexes) {
+    if (program_->EncodeEntry(index, state, key, old_entry_)) EraseEntry(index, old_entry_);
+  }
+}
+
+void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
+  if (batches_.empty()) {
+    batch_limit_bytes_ =
+        std::clamp(context_->accountant.GetOperatorBudgetBytes() / 2, kMinBatchBytes, kMaxBatchBytes);
+    ReserveBuffers(batch_limit_bytes_);
+    batches_.resize(1 + program_->secondary_indexes.size());
+  }
+  PrepareRow(row);
+  PrepareKey(row);
+  const auto tag = static_cast<uint32_t>(batched_row_numbers_.size());
+  batched_row_numbers_.push_back(row_number);
+  EntryBatch* batch = batches_.data();
+  batch->Add(key_, row_.GetBytes(), tag);
+  size_t batch_bytes = batch->GetBytes();
+  EvaluationState state = MakeState(row);
+  for (const IndexProgram& index : program_->secondary_indexes) {
+    ++batch;
+    if (program_->EncodeEntry(index, state, key_, entry_)) batch->Add(entry_.key, entry_.row.GetBytes(), tag);
+    batch_bytes += batch->GetBytes();
+  }
+  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+  if (batch_bytes >= batch_limit_bytes_) FlushBatches();
+}
+
+void RowWriter::FlushBatches() {
+  for (size_t position = 0; position < batches_.size(); ++position) {
+    const IndexProgram* index =
+        position == 0 ? program_->primary_index : &program_->secondary_indexes[position - 1];
+    const EntryBatch::Item* duplicate = batches_[position].Insert(
+        context_->transaction, position == 0 ? program_->table.tree_id : index->index->tree_id);
+    if (duplicate == nullptr) continue;
+    TUSKER_CHECK(index != nullptr);
+    failed_row_number_ = batched_row_numbers_[duplicate->tag];
+    program_->DecodeRow(batches_[0].FindRow(duplicate->tag), old_values_);
+    ThrowUniqueViolation(*context_, program_->table, *index, old_values_);
+  }
+  for (EntryBatch& batch : batches_) batch.Clear();
+  batched_row_numbers_.clear();
+}
+
+bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
+  const auto is_arbiter = [&](const IndexProgram& index) {
+    if (arbiters.empty()) return index.index->is_unique && index.index->is_valid;
+    return std::any_of(arbiters.begin(), arbiters.end(),
+                       [&](const Index* arbiter) { return arbiter->oid == index.index->oid; });
+  };
+  PrepareRow(row);
+  PrepareKey(row);
+  while (true) {
+    for (const IndexProgram& index : program_->indexes) {
+      if (is_arbiter(index) && FindConflict(index, row)) return false;
+    }
+    const IndexProgram* duplicate = InsertEntries(row);
+    if (duplicate == nullptr) break;
+    // Another transaction has inserted a conflicting row since the probes.
+    if (duplicate != program_->primary_index) {
+      EraseEntries({program_->secondary_indexes.data(), duplicate}, key_, row);
+      context_->transaction.Erase(program_->table.tree_id, key_);
+    }
+    if (is_arbiter(*duplicate)) continue;
+    for (const IndexProgram& index : program_->indexes) {
+      if (is_arbiter(index) && FindConflict(index, row)) return false;
+    }
+    ThrowUniqueViolation(*context_, program_->table, *duplicate, row);
+  }
+  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+  return true;
+}
+
+bool RowWriter::FindConflict(const IndexProgram& index, std::span<const Value> row) {
+  transaction::Transaction& transaction = context_->transaction;
+  conflict_index_ = &index;
+  if (&index == program_->primary_index) {
+    conflict_table_key_ = key_;
+    return transaction.FindDuplicate(program_->table.tree_id, key_);
+  }
+  EvaluationState state = MakeState(row);
+  if (!program_->EncodeEntry(index, state, key_, entry_) || !entry_.must_be_unique ||
+      !transaction.FindDuplicate(index.index->tree_id, entry_.key, &found_row_)) {
+    return false;
+  }
+  conflict_index_key_ = entry_.key;
+  conflict_table_key_ = GetTableKey(entry_.key, found_row_.GetRow().GetColumn(kLocatorField));
+  return true;
+}
+
+std::optional<transaction::Entry> RowWriter::LockConflictingRow() {
+  transaction::Transaction& transaction = context_->transaction;
+  const transaction::TreeId tree = program_->table.tree_id;
+  if (transaction.IsWrittenByCurrentStatement(tree, conflict_table_key_)) {
+    throw Error(sqlstate::kCardinalityViolation,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time")
+        .WithHint("Remove the rows of this command that have the same constrained values.");
+  }
+  const bool is_snapshot = transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
+  const RowStatus status = transaction.LockRow(
+      tree, conflict_table_key_, {.view = is_snapshot ? ReadView::kCurrent : ReadView::kLatest}, &found_row_);
+  if (status == RowStatus::kNotFound) return std::nullopt;
+  if (conflict_index_ != program_->primary_index) {
+    program_->DecodeRow(found_row_.GetRow(), old_values_);
+    EvaluationState state = MakeState(old_values_);
+    if (!program_->EncodeEntry(*conflict_index_, state, conflict_table_key_, entry_) ||
+        entry_.key != conflict_index_key_) {
+      return std::nullopt;
+    }
+  }
+  return transaction::Entry{conflict_table_key_, found_row_.GetRow()};
+}
+
+bool RowWriter::IsAnyChanged(std::span<const int> columns) const {
+  return std::any_of(columns.begin(), columns.end(), [&](int column) { return is_changed_[column] != 0; });
+}
+
+void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> new_row,
+                       std::span<const int> assigned_columns) {
+  transaction::Transaction& transaction = context_->transaction;
+  const transaction::TreeId tree = program_->table.tree_id;
+  program_->DecodeRow(old_row, old_values_);
+  is_changed_.assign(old_values_.size(), 0);
+  for (const int column : assigned_columns) {
+    is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);
+  }
+  for (size_t column = 0; column < old_values_.size(); ++column) {
+    if (is_changed_[column] == 0) new_row[column] = old_values_[column];
+  }
+  PrepareRow(new_row);
+  for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
+    const int column = generated.column_index;
+    is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);
+  }
+
+  const bool changes_unique_column =
+      std::any_of(program_->indexes.begin(), program_->indexes.end(), [&](const IndexProgram& index) {
+        return index.is_referenceable &&
+               std::any_of(index.index->keys.begin(), index.index->keys.end(),
+                           [&](const IndexKey& part) { return is_changed_[part.column_index] != 0; });
+      });
+  key_ = key;
+  if (changes_unique_column) {
+    transaction.LockRow(tree, key, {.mode = RowLockMode::kUpdate, .view = ReadView::kLatest});
+    if (program_->primary_index != nullptr) PrepareKey(new_row);
+  }
+  const bool is_moved = key_ != key;
+  if (is_moved) {
+    transaction.Delete(tree, key, /*is_moved=*/true);
+    if (!transaction.Insert(tree, key_, row_)) {
+      ThrowUniqueViolation(*context_, program_->table, *program_->primary_index, new_row);
+    }
+  } else {
+    transaction.Update(tree, key, row_, changes_unique_column);
+  }
+  for (const IndexProgram& index : program_->secondary_indexes) {
+    if (is_moved || IsAnyChanged(index.input_columns)) UpdateEntry(index, key, new_row);
+  }
+  if (changes_unique_column) QueueParentEvents(new_row);
+  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) {
+    if (IsAnyChanged(program_->foreign_keys[index]->columns)) CheckParent(index, new_row);
+  }
+}
+
+void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
+                            std::span<const Value> new_row) {
+  EvaluationState old_state = MakeState(old_values_);
+  EvaluationState new_state = MakeState(new_row);
+  const bool had_entry = program_->EncodeEntry(index, old_state, old_key, old_entry_);
+  const bool has_entry = program_->EncodeEntry(index, new_state, key_, entry_);
+  if (had_entry && has_entry && old_entry_.key == entry_.key &&
+      old_entry_.row.GetBytes() == entry_.row.GetBytes()) {
+    return;
+  }
+  if (had_entry) EraseEntry(index, old_entry_);
+  if (has_entry && !InsertEntry(index, entry_))
+    ThrowUniqueViolation(*context_, program_->table, index, new_row);
+}
+
+void RowWriter::Delete(std::string_view key, RowView old_row) {
+  arena_.Reset();
+  program_->DecodeRow(old_row, old_values_);
+  context_->transaction.Delete(program_->table.tree_id, key);
+  EraseEntries(program_->secondary_indexes, key, old_values_);
+  QueueParentEvents({});
+}
+
+// The parent nearly always exists already. Only a key without one waits for the end of the statement.
+void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row) {
+  const Constraint& constraint = *program_->foreign_keys[foreign_key_index];
+  const std::span<Value> values = arena_.NewArray<Value>(constraint.columns.size());
+  if (!GetChildKey(*context_, program_->table, constraint, row, values)) return;
+  ParentLookup& lookup = parent_lookups_[foreign_key_index];
+  if (!lookup.IsOpen()) lookup.Open(*context_, constraint);
+  if (lookup.LockParent(values)) return;
+  events_->Add(*context_, {ReferentialEvent::Kind::kParentMissing, program_->table.oid, constraint.oid,
+                           EncodeColumns(constraint.columns, row, entry_.builder)});
+}
+
+// `new_row` is empty for a delete.
+void RowWriter::QueueParentEvents(std::span<const Value> new_row) {
+  if (snapshot_ == nullptr) snapshot_ = context_->catalog.GetSnapshot();
+  for (const ForeignKeyReference& reference : snapshot_->GetReferences(program_->table.oid)) {
+    const std::vector<int>& columns = snapshot_->FindTable(reference.table_oid)
+                                          ->FindConstraint(reference.constraint_oid)
+                                          ->referenced_columns;
+    if (std::any_of(columns.begin(), columns.end(),
+                    [&](int column) { return old_values_[column].IsNull(); })) {
+      continue;
+    }
+    ReferentialEvent event{ReferentialEvent::Kind::kParentDeleted, reference.table_oid,
+                           reference.constraint_oid, EncodeColumns(columns, old_values_, old_entry_.builder)};
+    if (!new_row.empty()) {
+      if (!IsAnyChanged(columns)) continue;
+      event.kind = ReferentialEvent::Kind::kParentUpdated;
+      event.new_key = EncodeColumns(columns, new_row, entry_.builder);
+    }
+    events_->Add(*context_, event);
+  }
+}
+
+std::string_view RowWriter::EncodeColumns(std::span<const int> columns, std::span<const Value> row,
+                                          transaction::RowBuilder& builder) const {
+  builder.Reset();
+  for (const int column : columns) program_->AddColumn(column, row[column], builder);
+  return builder.Finish().GetBytes();
+}
+
+void RowWriter::Finish() {
+  FlushBatches();
+  if (!own_events_.IsEmpty()) own_events_.Process(*context_);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/table/entry_batch.h"
+#include "sql/table/foreign_key.h"
+#include "sql/table/referential_events.h"
+#include "sql/table/write_program.h"
+
+namespace tusker::sql {
+
+// The implementation of TableWriter, which documents the methods. It can be opened again, and then reuses its
+// buffers.
+class RowWriter {
+ public:
+  // A referential action passes the queue that it is processing as `events`, and does not call Finish.
+  void Open(ExecutionContext& context, const Table& table, ReferentialEventQueue* events = nullptr);
+  // Never parks or throws. Returns false if the buffers have grown too large to keep.
+  bool Close();
+
+  void Insert(std::span<Value> row);
+  void InsertBatched(std::span<Value> row, int64_t row_number);
+  std::optional<int64_t> GetFailedRowNumber() const { return failed_row_number_; }
+  bool InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters);
+  std::optional<transaction::Entry> LockConflictingRow();
+  void Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
+              std::span<const int> assigned_columns);
+  void Delete(std::string_view key, transaction::RowView old_row);
+  void Finish();
+
+ private:
+  EvaluationState MakeState(std::span<const Value> row);
+  void PrepareRow(std::span<Value> row);
+  void PrepareKey(std::span<const Value> row);
+  void ReserveBuffers(size_t byte_count);
+
+  bool FindConflict(const IndexProgram& index, std::span<const Value> row);
+  const IndexProgram* InsertEntries(std::span<const Value> row);
+  bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
+  void EraseEntry(const IndexProgram& index, const IndexEntry& entry);
+  void EraseEntries(std::span<const IndexProgram> indexes, std::string_view key, std::span<const Value> row);
+  void UpdateEntry(const IndexProgram& index, std::string_view old_key, std::span<const Value> new_row);
+  bool IsAnyChanged(std::span<const int> columns) const;
+  void FlushBatches();
+
+  void CheckParent(size_t foreign_key_index, std::span<const Value> row);
+  void QueueParentEvents(std::span<const Value> new_row);
+  std::string_view EncodeColumns(std::span<const int> columns, std::span<const Value> row,
+                                 transaction::RowBuilder& builder) const;
+
+  ExecutionContext* context_ = nullptr;
+  const WriteProgram* program_ = nullptr;
+  std::shared_ptr<const CatalogSnapshot> snapshot_;  // Set when the foreign keys to this table are needed.
+  std::optional<memory::Reservation> reservation_;   // Set only for long rows and for batches.
+
+  memory::Arena arena_;  // For one row.
+  RowIdGenerator row_ids_;
+  std::string key_;
+  transaction::RowBuilder row_builder_;
+  transaction::RowView row_;
+  IndexEntry entry_;
+  IndexEntry old_entry_;
+  transaction::RowBuffer found_row_;
+  std::vector<Value> old_values_;
+  std::vector<uint8_t> is_changed_;  // By column, during Update.
+
+  const IndexProgram* conflict_index_ = nullptr;
+  std::string conflict_index_key_;
+  std::string conflict_table_key_;
+
+  std::vector<EntryBatch> batches_;  // The table's, then one for each secondary index.
+  std::vector<int64_t> batched_row_numbers_;
+  size_t batch_limit_bytes_ = 0;
+  std::optional<int64_t> failed_row_number_;
+
+  std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.
+  ReferentialEventQueue own_events_;
+  ReferentialEventQueue* events_ = nullptr;
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,215 @@
+#include "sql/table/table_builder.h"
+
+#include <memory>
+
+#include "sql/expression/execution_context.h"
+#include "sql/table/entry_batch.h"
+#include "sql/table/external_sort.h"
+#include "sql/table/violations.h"
+#include "sql/table/write_program.h"
+#include "transaction/cursor.h"
+
+namespace tusker::sql {
+namespace {
+
+using transaction::ReadView;
+using transaction::RowView;
+
+constexpr transaction::ReadOptions kBulkRead{.view = ReadView::kLatest, .is_bulk = true};
+
+// Loads an empty tree from entries in any order.
+class TreeLoader {
+ public:
+  // `report_duplicate` gets an entry whose key occurs twice, and throws.
+  // With `may_be_sorted`, entries bypass the sorter for as long as their keys ascend.
+  TreeLoader(ExecutionContext& context, transaction::TreeId tree, bool may_be_sorted,
+             std::function<void(transaction::Entry)> report_duplicate)
+      : transaction_(context.transaction),
+        tree_(tree),
+        report_duplicate_(std::move(report_duplicate)),
+        reservation_(context.accountant, memory::Consumer::kOperators),
+        sorter_(context.spill_space, context.accountant, [this] { transaction_.CheckInterruption(); }),
+        is_ascending_(may_be_sorted) {
+    reservation_.Grow(kBatchBytes);
+  }
+
+  void Add(std::string_view key, RowView row) {
+    is_ascending_ = is_ascending_ && key > last_key_;
+    if (!is_ascending_) return sorter_.Add(key, row.GetBytes());
+    last_key_ = key;
+    AddToBatch(key, row.GetBytes());
+  }
+
+  void Finish() {
+    FlushBatch();
+    sorter_.Finish();
+    while (sorter_.Next()) AddToBatch(sorter_.GetKey(), sorter_.GetPayload());
+    FlushBatch();
+  }
+
+ private:
+  static constexpr size_t kBatchBytes = 512 * kKiB;
+
+  void AddToBatch(std::string_view key, std::string_view row) {
+    batch_.Add(key, row, next_tag_++);
+    if (batch_.GetBytes() >= kBatchBytes) FlushBatch();
+  }
+
+  void FlushBatch() {
+    transaction_.CheckInterruption();
+    if (const EntryBatch::Item* duplicate = batch_.Insert(transaction_, tree_)) {
+      report_duplicate_({batch_.GetKey(*duplicate), batch_.FindRow(duplicate->tag)});
+    }
+    batch_.Clear();
+    next_tag_ = 0;
+  }
+
+  transaction::Transaction& transaction_;
+  transaction::TreeId tree_;
+  std::function<void(transaction::Entry)> report_duplicate_;
+  memory::Reservation reservation_;
+  ExternalSorter sorter_;
+  bool is_ascending_;
+  std::string last_key_;
+  EntryBatch batch_;
+  uint32_t next_tag_ = 0;
+};
+
+[[noreturn]] void ThrowDuplicateKey(ExecutionContext& context, const WriteProgram& program,
+                                    const IndexProgram& index, RowView stored_row) {
+  std::vector<Value> row(program.table.columns.size());
+  program.DecodeRow(stored_row, row);
+  throw MakeConstraintError(context, sqlstate::kUniqueViolation, program.table, index.index->name,
+                            fmt::format("could not create unique index \"{}\"", index.index->name),
+                            DescribeIndexKey(context, program.table, index, row) + " is duplicated.");
+}
+
+// Encodes the entries of one secondary index from stored rows.
+class EntryEncoder {
+ public:
+  EntryEncoder(ExecutionContext& context, const Table& table, const Index& index)
+      : program(WriteProgram::Get(context, table)),
+        index_program(program.GetIndexProgram(index.oid)),
+        arena_(context.accountant, memory::Consumer::kOperators),
+        row_(table.columns.size()),
+        state_{context.functions, &arena_, row_.data()} {}
+
+  // Returns false if the row has no entry.
+  bool Encode(std::string_view key, RowView stored_row) {
+    arena_.Reset();
+    for (const int column : index_program.input_columns)
+      row_[column] = program.DecodeColumn(stored_row, column);
+    return program.EncodeEntry(index_program, state_, key, entry);
+  }
+
+  const WriteProgram& program;
+  const IndexProgram& index_program;
+  IndexEntry entry;
+
+ private:
+  memory::Arena arena_;
+  std::vector<Value> row_;
+  EvaluationState state_;
+};
+
+}  // namespace
+
+void ScanLatestRows(ExecutionContext& context, const Table& table,
+                    absl::FunctionRef<void(std::string_view key, std::span<const Value> row)> visit) {
+  const WriteProgram& program = WriteProgram::Get(context, table);
+  std::vector<Value> row(table.columns.size());
+  transaction::Cursor cursor;
+  cursor.Open(context.transaction, table.tree_id, {}, kBulkRead);
+  while (cursor.Next()) {
+    program.DecodeRow(cursor.GetRow(), row);
+    visit(cursor.GetKey(), row);
+  }
+}
+
+void BuildIndex(ExecutionContext& context, const Table& table, const Index& index) {
+  EntryEncoder encoder(context, table, index);
+  TreeLoader loader(context, index.tree_id, /*may_be_sorted=*/false, [&](transaction::Entry duplicate) {
+    transaction::RowBuffer row;
+    context.transaction.Get(table.tree_id, GetTableKey(duplicate.key, duplicate.row.GetColumn(kLocatorField)),
+                            row, {.view = ReadView::kLatest});
+    ThrowDuplicateKey(context, encoder.program, encoder.index_program, row.GetRow());
+  });
+  transaction::Cursor cursor;
+  cursor.Open(context.transaction, table.tree_id, {}, kBulkRead);
+  while (cursor.Next()) {
+    if (encoder.Encode(cursor.GetKey(), cursor.GetRow())) loader.Add(encoder.entry.key, encoder.entry.row);
+  }
+  loader.Finish();
+}
+
+void CopyRows(ExecutionContext& context, const Table& source, const Table& target,
+              absl::FunctionRef<void(std::span<const Value>, std::span<Value>)> convert) {
+  const WriteProgram& program = WriteProgram::Get(context, target);
+  TreeLoader loader(context, target.tree_id, /*may_be_sorted=*/true, [&](transaction::Entry duplicate) {
+    ThrowDuplicateKey(context, program, *program.primary_index, duplicate.row);
+  });
+  memory::Arena arena(context.accountant, memory::Consumer::kOperators);
+  std::vector<Value> row(target.columns.size());
+  EvaluationState state{context.functions, &arena, row.data()};
+  RowIdGenerator row_ids;
+  std::string key;
+  transaction::RowBuilder builder;
+  ScanLatestRows(context, source, [&](std::string_view, std::span<const Value> source_row) {
+    arena.Reset();
+    convert(source_row, row);
+    for (const WriteProgram::GeneratedColumn& generated : program.generated_columns) {
+      row[generated.column_index] = generated.expression->Evaluate(state);
+    }
+    for (const int column : program.not_null_columns) {
+      if (row[column].IsNull()) ThrowColumnHasNulls(context, target, column);
+    }
+    if (program.primary_index == nullptr) {
+      row_ids.GenerateKey(context, key);
+    } else {
+      program.EncodeKey(*program.primary_index, state, key);
+    }
+    loader.Add(key, program.EncodeRow(row, builder));
+  });
+  loader.Finish();
+}
+
+bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& index, std::string& next_key) {
+  constexpr int kStepRowCount = 256;
+  transaction::Transaction& transaction = context.transaction;
+  EntryEncoder encoder(context, table, index);
+  const IndexEntry& entry = encoder.entry;
+  transaction::RowBuffer row;
+  transaction::RowBuffer duplicate;
+  transaction::Cursor cursor;
+  cursor.Open(transaction, table.tree_id, {.lower = next_key}, kBulkRead);
+  for (int row_count = 0; cursor.Next(); ++row_count) {
+    next_key = cursor.GetKey();
+    if (row_count == kStepRowCount) return true;
+    // Waiting only while it holds no row lock keeps the build out of deadlocks with writers.
+    const transaction::RowStatus status = transaction.LockRow(
+        table.tree_id, next_key,
+        {transaction::RowLockMode::kShare,
+         row_count == 0 ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip, ReadView::kLatest},
+        &row);
+    if (status == transaction::RowStatus::kBusy) return true;
+    if (status == transaction::RowStatus::kNotFound || !encoder.Encode(next_key, row.GetRow())) continue;
+    if (!entry.must_be_unique) {
+      transaction.Put(index.tree_id, entry.key, entry.row);
+    } else if (!transaction.Insert(index.tree_id, entry.key, entry.row, &duplicate) &&
+               duplicate.GetRow().GetColumn(kLocatorField) != entry.row.GetColumn(kLocatorField)) {
+      ThrowDuplicateKey(context, encoder.program, encoder.index_program, row.GetRow());
+    }
+  }
+  return false;
+}
+
+void ThrowColumnHasNulls(ExecutionContext& context, const Table& table, int column_index) {
+  const std::string& column_name = table.columns[column_index].name;
+  Error error = MakeConstraintError(
+      context, sqlstate::kNotNullViolation, table, "",
+      fmt::format("column \"{}\" of relation \"{}\" contains null values", column_name, table.name));
+  error.column_name = column_name;
+  throw error;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,37 @@
+// Fills new trees from the latest committed rows of a table. The caller's table lock excludes writers, except
+// where noted. Memory is bounded: what has to be sorted goes through the external sorter.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/types/value.h"
+
+namespace tusker::sql {
+
+// Calls `visit` with the key and the values of each row. They are valid during the call.
+void ScanLatestRows(ExecutionContext& context, const Table& table,
+                    absl::FunctionRef<void(std::string_view key, std::span<const Value> row)> visit);
+
+// `index` is a secondary index of `table` with an empty tree. Throws 23505 for a duplicate key.
+void BuildIndex(ExecutionContext& context, const Table& table, const Index& index);
+
+// Copies the rows of `source` to the empty tree of `target`, whose primary key and columns may differ, and
+// computes its generated columns. `convert` sets a row of `target` from one of `source`; the bytes that it
+// points to must be valid until the next call. Throws 23505 for a duplicate key and 23502 for a NULL in a
+// NOT NULL column. Builds no secondary index.
+void CopyRows(
+    ExecutionContext& context, const Table& source, const Table& target,
+    absl::FunctionRef<void(std::span<const Value> source_row, std::span<Value> target_row)> convert);
+
+// One step of a build during which writers run and maintain `index` themselves. Adds the entries of some
+// rows from `next_key` on, under row locks, and advances `next_key`. Commit after each step. Returns false
+// when no row is left.
+bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& index, std::string& next_key);
+
+[[noreturn]] void ThrowColumnHasNulls(ExecutionContext& context, const Table& table, int column_index);
+
+}  // namespace tusker::sql

@@ -1,0 +1,62 @@
+#include "sql/table/table_writer.h"
+
+#include <vector>
+
+#include "sql/table/row_writer.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxIdleWriterCount = 8;
+
+// Closed writers, whose buffers the thread's next statements reuse.
+std::vector<std::unique_ptr<RowWriter>>& GetIdleWriters() {
+  thread_local std::vector<std::unique_ptr<RowWriter>> writers;
+  return writers;
+}
+
+}  // namespace
+
+TableWriter::TableWriter(ExecutionContext& context, const Table& table) {
+  std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
+  if (idle_writers.empty()) {
+    writer_ = std::make_unique<RowWriter>();
+  } else {
+    writer_ = std::move(idle_writers.back());
+    idle_writers.pop_back();
+  }
+  writer_->Open(context, table);
+}
+
+TableWriter::~TableWriter() {
+  std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
+  if (writer_->Close() && idle_writers.size() < kMaxIdleWriterCount)
+    idle_writers.push_back(std::move(writer_));
+}
+
+void TableWriter::Insert(std::span<Value> row) { writer_->Insert(row); }
+
+void TableWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
+  writer_->InsertBatched(row, row_number);
+}
+
+std::optional<int64_t> TableWriter::GetFailedRowNumber() const { return writer_->GetFailedRowNumber(); }
+
+bool TableWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
+  return writer_->InsertUnlessConflicting(row, arbiters);
+}
+
+std::optional<transaction::Entry> TableWriter::LockConflictingRow() { return writer_->LockConflictingRow(); }
+
+void TableWriter::Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
+                         std::span<const int> assigned_columns) {
+  writer_->Update(key, old_row, new_row, assigned_columns);
+}
+
+void TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
+  writer_->Delete(key, old_row);
+}
+
+void TableWriter::Finish() { writer_->Finish(); }
+
+}  // namespace tusker::sql

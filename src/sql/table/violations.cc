@@ -1,0 +1,104 @@
+#include "sql/table/violations.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/identifiers.h"
+#include "sql/expression/execution_context.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql {
+namespace {
+
+std::string FormatValue(ExecutionContext& context, Oid type, Value value) {
+  if (value.IsNull()) return "null";
+  std::string text;
+  FormatText(type, value, context.functions, text);
+  return text;
+}
+
+std::string FormatKey(const std::vector<std::string>& names, const std::vector<std::string>& values) {
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
+}
+
+std::string DescribeFailingRow(ExecutionContext& context, const Table& table, std::span<const Value> row) {
+  constexpr size_t kMaxFieldBytes = 64;
+  std::vector<std::string> fields;
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    if (table.columns[index].is_dropped) continue;
+    const std::string text = FormatValue(context, table.columns[index].type_oid, row[index]);
+    fields.emplace_back(TruncateUtf8(text, kMaxFieldBytes));
+    if (text.size() > kMaxFieldBytes) fields.back() += "...";
+  }
+  return fmt::format("Failing row contains ({}).", fmt::join(fields, ", "));
+}
+
+}  // namespace
+
+Error MakeConstraintError(ExecutionContext& context, SqlState state, const Table& table,
+                          std::string_view constraint_name, std::string message, std::string detail) {
+  Error error(state, std::move(message));
+  error.detail = std::move(detail);
+  if (const Schema* schema = context.catalog.GetSnapshot()->FindSchema(table.schema_oid)) {
+    error.schema_name = schema->name;
+  }
+  error.table_name = table.name;
+  error.constraint_name = constraint_name;
+  return error;
+}
+
+std::string DescribeKey(ExecutionContext& context, const Table& table, std::span<const int> columns,
+                        std::span<const Value> values) {
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  for (size_t position = 0; position < columns.size(); ++position) {
+    const Column& column = table.columns[columns[position]];
+    names.push_back(column.name);
+    texts.push_back(FormatValue(context, column.type_oid, values[position]));
+  }
+  return FormatKey(names, texts);
+}
+
+std::string DescribeIndexKey(ExecutionContext& context, const Table& table, const IndexProgram& program,
+                             std::span<const Value> row) {
+  memory::Arena arena;
+  EvaluationState state{context.functions, &arena, row.data()};
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  for (size_t position = 0; position < program.keys.size(); ++position) {
+    const IndexKey& key = program.index->keys[position];
+    names.push_back(key.column_index < 0 ? key.expression
+                                         : QuoteIdentifier(table.columns[key.column_index].name));
+    texts.push_back(FormatValue(context, key.type_oid, program.keys[position].expression->Evaluate(state)));
+  }
+  return FormatKey(names, texts);
+}
+
+void ThrowNotNullViolation(ExecutionContext& context, const Table& table, int column_index,
+                           std::span<const Value> row) {
+  const std::string& column_name = table.columns[column_index].name;
+  Error error = MakeConstraintError(
+      context, sqlstate::kNotNullViolation, table, "",
+      fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint", column_name,
+                  table.name),
+      DescribeFailingRow(context, table, row));
+  error.column_name = column_name;
+  throw error;
+}
+
+void ThrowCheckViolation(ExecutionContext& context, const Table& table, const Constraint& constraint,
+                         std::span<const Value> row) {
+  throw MakeConstraintError(context, sqlstate::kCheckViolation, table, constraint.name,
+                            fmt::format("new row for relation \"{}\" violates check constraint \"{}\"",
+                                        table.name, constraint.name),
+                            DescribeFailingRow(context, table, row));
+}
+
+void ThrowUniqueViolation(ExecutionContext& context, const Table& table, const IndexProgram& program,
+                          std::span<const Value> row) {
+  throw MakeConstraintError(
+      context, sqlstate::kUniqueViolation, table, program.index->name,
+      fmt::format("duplicate key value violates unique constraint \"{}\"", program.index->name),
+      DescribeIndexKey(context, table, program, row) + " already exists.");
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,145 @@
+#include "sql/table/write_program.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/error.h"
+#include "sql/expression/execution_context.h"
+
+namespace tusker::sql {
+
+BindContext MakeStoredExpressionContext(ExecutionContext& context) {
+  return {context.catalog.GetSnapshot(), {}, context.functions};
+}
+
+const WriteProgram& WriteProgram::Get(ExecutionContext& context, const Table& table) {
+  const DerivedState::Base* program = table.write_program.Get();
+  if (program == nullptr)
+    program = table.write_program.Install(std::make_unique<WriteProgram>(context, table));
+  return *static_cast<const WriteProgram*>(program);
+}
+
+WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table) : table(written_table) {
+  const BindContext bind_context = MakeStoredExpressionContext(context);
+  statement_ = MakeExpressionStatement(&table, bind_context);
+  for (int index = 0; index < static_cast<int>(table.columns.size()); ++index) {
+    const Column& column = table.columns[index];
+    representations.push_back(GetRepresentation(column.type_oid));
+    if (column.is_not_null) not_null_columns.push_back(index);
+    if (column.generation_expression.empty()) continue;
+    const ExpressionRequest request{
+        .usage = ExpressionUsage::kGenerated, .target_type = column.GetType(), .column_name = column.name};
+    generated_columns.push_back({index, Compile(column.generation_expression, request, bind_context)});
+  }
+  for (const Constraint& constraint : table.constraints) {
+    if (constraint.kind == ConstraintKind::kForeignKey) foreign_keys.push_back(&constraint);
+    if (constraint.kind != ConstraintKind::kCheck) continue;
+    checks.push_back(
+        {&constraint, Compile(constraint.check_expression, {ExpressionUsage::kCheck}, bind_context)});
+  }
+  std::sort(checks.begin(), checks.end(), [](const Check& left, const Check& right) {
+    return left.constraint->name < right.constraint->name;
+  });
+  for (const Index& index : table.indexes) indexes.push_back(CompileIndex(index, bind_context));
+  if (table.GetPrimaryIndex() != nullptr) primary_index = indexes.data();
+  secondary_indexes = std::span(indexes).subspan(primary_index == nullptr ? 0 : 1);
+  statement_->catalog = nullptr;  // The snapshot owns the table, which owns this program.
+}
+
+const CompiledExpression* WriteProgram::Compile(std::string_view text, ExpressionRequest request,
+                                                const BindContext& context, std::vector<int>* input_columns) {
+  request.table = &table;
+  const BoundExpression* bound = BindExpression(text, request, context, *statement_);
+  if (input_columns != nullptr) VisitColumns(*bound, [&](ColumnId id) { input_columns->push_back(id); });
+  return CompileExpression(*bound, statement_->arena);
+}
+
+IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& context) {
+  IndexProgram program{.index = &index,
+                       .input_columns = index.included_columns,
+                       .is_referenceable = index.is_unique && index.predicate.empty()};
+  memory::Arena& arena = statement_->arena;
+  for (const IndexKey& key : index.keys) {
+    const CompiledExpression* expression = nullptr;
+    if (key.column_index >= 0) {
+      expression = CompileExpression(*MakeColumn(arena, key.type_oid, key.column_index), arena);
+      program.input_columns.push_back(key.column_index);
+    } else {
+      expression = Compile(key.expression, {ExpressionUsage::kIndexKey}, context, &program.input_columns);
+      program.is_referenceable = false;
+    }
+    program.keys.push_back({expression, GetRepresentation(key.type_oid), GetKeyOrder(key)});
+  }
+  if (!index.predicate.empty()) {
+    program.predicate =
+        Compile(index.predicate, {ExpressionUsage::kIndexPredicate}, context, &program.input_columns);
+  }
+  return program;
+}
+
+void WriteProgram::DecodeRow(transaction::RowView row, std::span<Value> values) const {
+  for (size_t index = 0; index < representations.size(); ++index) {
+    values[index] = table.columns[index].is_dropped ? Value() : DecodeColumn(row, index);
+  }
+}
+
+transaction::RowView WriteProgram::EncodeRow(std::span<const Value> values,
+                                             transaction::RowBuilder& builder) const {
+  builder.Reset();
+  for (size_t index = 0; index < representations.size(); ++index) AddColumn(index, values[index], builder);
+  return builder.Finish();
+}
+
+bool WriteProgram::EncodeKey(const IndexProgram& program, EvaluationState& state, std::string& key) const {
+  key.clear();
+  bool has_null = false;
+  for (const IndexProgram::Key& part : program.keys) {
+    const Value value = part.expression->Evaluate(state);
+    has_null |= value.IsNull();
+    AppendKey(part.representation, value, part.order, key);
+  }
+  if (key.size() > kMaxKeyBytes) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "index row size {} exceeds maximum {} for index \"{}\"",
+               key.size(), kMaxKeyBytes, program.index->name);
+  }
+  return has_null;
+}
+
+bool WriteProgram::EncodeEntry(const IndexProgram& program, EvaluationState& state,
+                               std::string_view table_key, IndexEntry& entry) const {
+  if (program.predicate != nullptr && !program.predicate->Evaluate(state).IsTrue()) return false;
+  const Index& index = *program.index;
+  const bool has_null = EncodeKey(program, state, entry.key);
+  entry.must_be_unique = index.is_unique && (!has_null || index.is_nulls_not_distinct);
+  entry.builder.Reset();
+  std::string& locator = entry.builder.GetColumnBuffer();
+  if (entry.must_be_unique) {
+    locator.push_back('\0');
+    locator.append(table_key);
+  } else {
+    entry.key.append(table_key);
+    AppendVarint(locator, table_key.size());
+  }
+  entry.builder.EndColumn();
+  for (const int column : index.included_columns) AddColumn(column, state.columns[column], entry.builder);
+  entry.row = entry.builder.Finish();
+  return true;
+}
+
+const IndexProgram& WriteProgram::GetIndexProgram(Oid index_oid) const {
+  const Index* index = table.FindIndex(index_oid);
+  TUSKER_CHECK(index != nullptr);
+  return indexes[index - table.indexes.data()];
+}
+
+void RowIdGenerator::GenerateKey(ExecutionContext& context, std::string& key) {
+  if (prefix_ == 0) {
+    prefix_ = context.catalog.AllocateRowIdPrefix();
+    row_count_ = 0;
+  }
+  key.clear();
+  AppendKey(Representation::kInteger, Value::FromInteger(prefix_), {}, key);
+  AppendKey(Representation::kInteger, Value::FromInteger(row_count_++), {}, key);
+}
+
+}  // namespace tusker::sql

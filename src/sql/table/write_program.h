@@ -1,0 +1,113 @@
+// What writing to a table needs, compiled once for each version of its descriptor. Immutable.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/binder.h"
+#include "sql/catalog/descriptors.h"
+#include "sql/expression/compiled_expression.h"
+#include "sql/table/key_codec.h"
+#include "transaction/row.h"
+
+namespace tusker::sql {
+
+// Stored expressions name every object with its schema, so they bind without a search path.
+BindContext MakeStoredExpressionContext(ExecutionContext& context);
+
+struct IndexProgram {
+  struct Key {
+    const CompiledExpression* expression;
+    Representation representation;
+    KeyOrder order;
+  };
+
+  const Index* index;
+  std::vector<Key> keys;
+  const CompiledExpression* predicate = nullptr;
+  std::vector<int> input_columns;  // Of the keys, the predicate and the included columns.
+  // Whether a foreign key could reference it, so that changing its columns needs a FOR UPDATE lock.
+  bool is_referenceable = false;
+};
+
+// An entry of a secondary index under construction. Reuse one: it keeps its buffers.
+struct IndexEntry {
+  std::string key;
+  bool must_be_unique = false;
+  transaction::RowView row;  // Points into `builder`.
+  transaction::RowBuilder builder;
+};
+
+class WriteProgram : public DerivedState::Base {
+ public:
+  struct Check {
+    const Constraint* constraint;
+    const CompiledExpression* expression;
+  };
+  struct GeneratedColumn {
+    int column_index;
+    const CompiledExpression* expression;
+  };
+
+  // Valid for as long as `table`, which must not change afterwards.
+  static const WriteProgram& Get(ExecutionContext& context, const Table& table);
+
+  WriteProgram(ExecutionContext& context, const Table& written_table);
+
+  Value DecodeColumn(transaction::RowView row, size_t column_index) const {
+    if (column_index >= row.GetColumnCount()) return GetMissingValue(table.columns[column_index]);
+    if (row.IsNull(column_index)) return {};
+    return DecodeStored(representations[column_index], row.GetColumn(column_index));
+  }
+  // Dropped columns become NULL.
+  void DecodeRow(transaction::RowView row, std::span<Value> values) const;
+  void AddColumn(size_t column_index, Value value, transaction::RowBuilder& builder) const {
+    if (value.IsNull()) return builder.AddNull();
+    StoredBuffer buffer;
+    builder.AddColumn(EncodeStored(representations[column_index], value, buffer));
+  }
+  transaction::RowView EncodeRow(std::span<const Value> values, transaction::RowBuilder& builder) const;
+
+  // In these, state.columns holds at least the index's input columns. They throw 54000 for a long key.
+  // Replaces `key` with the encoded keys of the index. Returns true if one of them is NULL.
+  bool EncodeKey(const IndexProgram& program, EvaluationState& state, std::string& key) const;
+  // Returns false if the row does not satisfy the index's predicate.
+  bool EncodeEntry(const IndexProgram& program, EvaluationState& state, std::string_view table_key,
+                   IndexEntry& entry) const;
+
+  const IndexProgram& GetIndexProgram(Oid index_oid) const;
+
+  const Table& table;
+  std::vector<Representation> representations;  // By column.
+  std::vector<int> not_null_columns;
+  std::vector<Check> checks;  // Ordered by name, as PostgreSQL evaluates them.
+  std::vector<GeneratedColumn> generated_columns;
+  std::vector<IndexProgram> indexes;  // Parallel to Table::indexes.
+  const IndexProgram* primary_index = nullptr;
+  std::span<const IndexProgram> secondary_indexes;
+  std::vector<const Constraint*> foreign_keys;
+
+ private:
+  const CompiledExpression* Compile(std::string_view text, ExpressionRequest request,
+                                    const BindContext& context, std::vector<int>* input_columns = nullptr);
+  IndexProgram CompileIndex(const Index& index, const BindContext& context);
+
+  std::unique_ptr<BoundStatement> statement_;
+};
+
+// Issues the keys of a table without a primary key, in ascending order.
+class RowIdGenerator {
+ public:
+  void Reset() { prefix_ = 0; }
+  // Replaces `key`.
+  void GenerateKey(ExecutionContext& context, std::string& key);
+
+ private:
+  int64_t prefix_ = 0;  // Unique to this generator, so that only its first row touches shared state.
+  int64_t row_count_ = 0;
+};
+
+}  // namespace tusker::sql
