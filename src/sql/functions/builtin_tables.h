@@ -1,0 +1,48 @@
+// The tables of built-in functions, one per file, and the helpers that those files share.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "sql/functions/function.h"
+
+namespace tusker::sql {
+
+std::span<const Function> GetAggregateFunctions();
+std::span<const Function> GetArrayFunctions();
+std::span<const Function> GetBinaryFunctions();
+std::span<const Function> GetComparisonFunctions();
+std::span<const Function> GetDatetimeFieldFunctions();
+std::span<const Function> GetDatetimeFunctions();
+std::span<const Function> GetDatetimeTemplateFunctions();
+std::span<const Function> GetFloatFunctions();
+std::span<const Function> GetIntegerFunctions();
+std::span<const Function> GetJsonAccessFunctions();
+std::span<const Function> GetJsonBuildFunctions();
+std::span<const Function> GetNumberTemplateFunctions();
+std::span<const Function> GetNumericFunctions();
+std::span<const Function> GetPatternFunctions();
+std::span<const Function> GetSessionFunctions();
+std::span<const Function> GetStringFunctions();
+
+// Throws 22003.
+[[noreturn]] void ThrowIntegerOverflow(Oid type);
+
+// Returns `value` if it fits `type`, which is int2, int4 or int8.
+inline int64_t CheckInteger(Oid type, __int128 value) {
+  const auto narrow = static_cast<int64_t>(value);
+  const bool is_in_range = type == oid::kInt8 || narrow == (type == oid::kInt4 ? static_cast<int32_t>(narrow) : static_cast<int16_t>(narrow));
+  if (narrow != value || !is_in_range) ThrowIntegerOverflow(type);
+  return narrow;
+}
+
+// Rounds `result` to `type`, float4 or float8. Throws 22003 for an infinity or zero that is not allowed.
+double CheckFloat(Oid type, double result, bool allow_infinity, bool allow_zero);
+
+// The zone of AT TIME ZONE: an abbreviation or a name. Throws 22023 if there is none.
+TimeZone ResolveTimeZone(std::string_view name);
+
+// The text format of argument `index`, which is not NULL.
+std::string FormatArgument(const FunctionCall& call, const Value* arguments, size_t index);
+
+}  // namespace tusker::sql

@@ -1,0 +1,259 @@
+// LIKE, SIMILAR TO and regular expressions.
+#include "common/error.h"
+#include "sql/functions/adapter.h"
+#include "sql/functions/builtin_tables.h"
+#include "sql/functions/owned_value.h"
+#include "sql/functions/regular_expression.h"
+#include "sql/types/array.h"
+#include "sql/types/value_list.h"
+
+namespace tusker::sql {
+namespace {
+
+using namespace oid;
+using Text = std::string_view;
+using Groups = std::vector<Text>;
+
+// On a mismatch, only the last % needs to take one more character, so there is no recursion.
+template <bool kIgnoresCase, bool kIsBinary>
+bool MatchesLike(const FunctionCall& call, Text text, Text pattern) {
+  const auto skip_character = [](Text& rest) { rest.remove_prefix(kIsBinary ? 1 : GetPrefixSize(rest, 1)); };
+  std::optional<Text> retry_pattern;
+  Text retry_text;
+  for (uint16_t step_count = 1; !text.empty(); ++step_count) {
+    if (step_count == 0) call.context.CheckInterrupts();
+    if (pattern.starts_with('%')) {
+      pattern.remove_prefix(1);
+      if (pattern.empty()) return true;
+      retry_pattern = pattern;
+      retry_text = text;
+      continue;
+    }
+    if (pattern.starts_with('_')) {
+      pattern.remove_prefix(1);
+      skip_character(text);
+      continue;
+    }
+    if (pattern.starts_with('\\')) {
+      pattern.remove_prefix(1);
+      if (pattern.empty()) ThrowError(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+    }
+    if (!pattern.empty() && (kIgnoresCase ? ToLower(pattern[0]) == ToLower(text[0]) : pattern[0] == text[0])) {
+      pattern.remove_prefix(1);
+      text.remove_prefix(1);
+      continue;
+    }
+    if (!retry_pattern) return false;
+    skip_character(retry_text);
+    text = retry_text;
+    pattern = *retry_pattern;
+  }
+  return pattern.find_first_not_of('%') == Text::npos;
+}
+
+template <bool kIgnoresCase>
+bool MatchesExpression(const FunctionCall& /*call*/, Text text, Text pattern) {
+  return RegularExpression(pattern, kIgnoresCase ? "i" : "").Matches(text);
+}
+
+template <auto kMatches>
+bool DoesNotMatch(const FunctionCall& call, Text text, Text pattern) { return !kMatches(call, text, pattern); }
+
+void CheckEscape(Text escape) {
+  if (CountCharacters(escape) > 1) ThrowError(sqlstate::kInvalidEscapeSequence, "invalid escape string");
+}
+
+// Rewrites `pattern` to use a backslash in place of `escape`.
+std::string ConvertLikeEscape(Text pattern, Text escape) {
+  CheckEscape(escape);
+  std::string result;
+  for (bool is_escaped = false; !pattern.empty();) {
+    const bool is_escape = !is_escaped && !escape.empty() && pattern.starts_with(escape);
+    if (is_escape || (pattern[0] == '\\' && !is_escaped)) result += '\\';
+    if (!is_escape) result += pattern[0];
+    pattern.remove_prefix(is_escape ? escape.size() : 1);
+    is_escaped = is_escape;
+  }
+  return result;
+}
+
+std::string ConvertSimilarPattern(Text pattern, std::optional<Text> optional_escape) {
+  const Text escape = optional_escape.value_or("\\");
+  CheckEscape(escape);
+  std::string result = "^(?:";
+  bool is_in_brackets = false;
+  int separator_count = 0;
+  for (; !pattern.empty(); pattern.remove_prefix(1)) {
+    const char byte = pattern[0];
+    if (!escape.empty() && pattern.starts_with(escape)) {
+      pattern.remove_prefix(escape.size());
+      if (pattern.empty()) break;
+      if (pattern[0] != '"' || is_in_brackets) {
+        result += {'\\', pattern[0]};
+      } else if (++separator_count <= 2) {
+        result += separator_count == 1 ? "){1,1}?(" : "){1,1}(?:";
+      } else {
+        ThrowError(sqlstate::kInvalidUseOfEscapeCharacter, "a SIMILAR pattern can have at most two escaped double quotes");
+      }
+    } else if (is_in_brackets || byte == '[') {
+      result.append(byte == '\\' ? 2 : 1, byte);
+      is_in_brackets = byte != ']';
+    } else if (byte == '%' || byte == '_') {
+      result += byte == '_' ? "." : (separator_count == 0 && pattern.find('"') != Text::npos ? ".*?" : ".*");
+    } else if (byte == '(') {
+      result += "(?:";
+    } else {
+      if (Text("\\.^$").find(byte) != Text::npos) result += '\\';
+      result += byte;
+    }
+  }
+  return result + ")$";
+}
+
+bool IsGlobal(Text flags) { return flags.find('g') != Text::npos; }
+
+Text RejectGlobal(std::optional<Text> flags) {
+  if (flags && IsGlobal(*flags)) ThrowError(sqlstate::kInvalidParameterValue, "this function does not support the \"global\" option");
+  return flags.value_or("");
+}
+
+// Calls `visit(groups)` for successive matches until it returns false.
+template <typename Visitor>
+void VisitMatches(const FunctionCall& call, Text text, Text pattern, Text flags, Visitor visit) {
+  size_t start = 0;
+  const RegularExpression expression(pattern, flags);
+  for (Groups groups; expression.Search(text, start, groups) && visit(groups);) {
+    call.context.CheckInterrupts();
+    start = groups[0].end() - text.begin();
+    if (groups[0].empty()) start += start < text.size() ? GetCharacterSize(text[start]) : 1;
+  }
+}
+
+Value MakeGroup(Text group) { return group.data() == nullptr ? Value::Null() : Value::FromBytes(group); }
+
+// One array of groups for each match.
+std::span<Value> FindMatches(const FunctionCall& call, Text text, Text pattern, Text flags) {
+  ValueList matches;
+  VisitMatches(call, text, pattern, flags, [&](const Groups& groups) {
+    std::vector<Value> values;
+    std::transform(groups.begin() + (groups.size() > 1 ? 1 : 0), groups.end(), std::back_inserter(values), MakeGroup);
+    matches.Append(MakeArray(kText, values, call.arena), call.arena);
+    return IsGlobal(flags);
+  });
+  return matches.GetValues();
+}
+
+Value FindFirstMatch(const FunctionCall& call, Text text, Text pattern, std::optional<Text> flags) {
+  const std::span<Value> matches = FindMatches(call, text, pattern, RejectGlobal(flags));
+  return matches.empty() ? Value::Null() : matches[0];
+}
+
+Value ExtractSubstring(Text text, Text pattern) {
+  Groups groups;
+  return RegularExpression(pattern, "").Search(text, 0, groups) ? MakeGroup(groups[groups.size() > 1 ? 1 : 0]) : Value::Null();
+}
+
+Text ReplaceMatches(const FunctionCall& call, Text text, Text pattern, Text replacement, std::optional<Text> flags) {
+  ArenaString result;
+  const char* copied_end = text.begin();
+  VisitMatches(call, text, pattern, flags.value_or(""), [&](const Groups& groups) {
+    result.Append({copied_end, groups[0].begin()}, call.arena);
+    copied_end = groups[0].end();
+    for (size_t index = 0; index < replacement.size(); ++index) {
+      Text part = replacement.substr(index, 1);
+      const char next = part == "\\" && index + 1 < replacement.size() ? replacement[index + 1] : '\0';
+      if (next == '&' || (next >= '1' && next <= '9')) {
+        const size_t group = next == '&' ? 0 : next - '0';
+        part = group < groups.size() ? groups[group] : Text();
+        ++index;
+      } else if (next == '\\') {
+        ++index;
+      }
+      result.Append(part, call.arena);
+    }
+    return IsGlobal(flags.value_or(""));
+  });
+  result.Append({copied_end, text.end()}, call.arena);
+  return result.Get();
+}
+
+std::span<Value> Split(const FunctionCall& call, Text text, Text pattern, Text flags) {
+  ValueList fields;
+  const char* field_start = text.begin();
+  VisitMatches(call, text, pattern, RejectGlobal(flags), [&](const Groups& groups) {
+    // An empty match does not split at either end of the text or right after another match.
+    if (groups[0].begin() != text.end() && groups[0].end() != field_start) {
+      fields.Append(Value::FromBytes({field_start, groups[0].begin()}), call.arena);
+      field_start = groups[0].end();
+    }
+    return true;
+  });
+  fields.Append(Value::FromBytes({field_start, text.end()}), call.arena);
+  return fields.GetValues();
+}
+
+Value SplitToArray(const FunctionCall& call, Text text, Text pattern, std::optional<Text> flags) {
+  return MakeArray(kText, Split(call, text, pattern, flags.value_or("")), call.arena);
+}
+
+template <auto kCollect>
+RowGenerator* OpenList(const FunctionCall& call, const Value* arguments) {
+  const Text flags = call.argument_types.size() > 2 ? arguments[2].GetBytes() : "";
+  return MakeListGenerator(call.arena, kCollect(call, arguments[0].GetBytes(), arguments[1].GetBytes(), flags));
+}
+
+bool MatchesWithFlags(Text text, Text pattern, std::optional<Text> flags) { return RegularExpression(pattern, RejectGlobal(flags)).Matches(text); }
+
+int64_t CountMatches(const FunctionCall& call, Text text, Text pattern) {
+  int64_t count = 0;
+  VisitMatches(call, text, pattern, "", [&count](const Groups&) { return ++count > 0; });
+  return count;
+}
+
+constexpr auto DefineOperators(Oid type) {
+  return std::to_array({
+      Define<MatchesLike<false, false>>("~~", {type, kText}, kBool),
+      Define<MatchesLike<true, false>>("~~*", {type, kText}, kBool),
+      Define<DoesNotMatch<MatchesLike<false, false>>>("!~~", {type, kText}, kBool),
+      Define<DoesNotMatch<MatchesLike<true, false>>>("!~~*", {type, kText}, kBool),
+      Define<MatchesExpression<false>>("~", {type, kText}, kBool),
+      Define<MatchesExpression<true>>("~*", {type, kText}, kBool),
+      Define<DoesNotMatch<MatchesExpression<false>>>("!~", {type, kText}, kBool),
+      Define<DoesNotMatch<MatchesExpression<true>>>("!~*", {type, kText}, kBool),
+  });
+}
+
+constexpr auto kFunctions = JoinTables(
+    DefineOperators(kText), DefineOperators(kBpchar), DefineOperators(kName),
+    std::to_array({
+        Define<MatchesLike<false, true>>("~~", {kBytea, kBytea}, kBool),
+        Define<DoesNotMatch<MatchesLike<false, true>>>("!~~", {kBytea, kBytea}, kBool),
+        Define<ConvertLikeEscape>("like_escape", {kText, kText}, kText),
+        Define<ConvertSimilarPattern>("similar_to_escape", {kText}, kText),
+        Define<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText),
+        Define<ExtractSubstring>("substring", {kText, kText}, kText),
+        Define("substring", {kText, kText, kText}, kText, [](Text text, Text pattern, Text escape) { return ExtractSubstring(text, ConvertSimilarPattern(pattern, escape)); }),
+        Define<MatchesWithFlags>("regexp_like", {kText, kText}, kBool),
+        Define<MatchesWithFlags>("regexp_like", {kText, kText, kText}, kBool),
+        Define<CountMatches>("regexp_count", {kText, kText}, kInt4),
+        Define("regexp_substr", {kText, kText}, kText, [](Text text, Text pattern) {
+          Groups groups;
+          return RegularExpression(pattern, "").Search(text, 0, groups) ? MakeGroup(groups[0]) : Value::Null();
+        }),
+        Define<FindFirstMatch>("regexp_match", {kText, kText}, kTextArray),
+        Define<FindFirstMatch>("regexp_match", {kText, kText, kText}, kTextArray),
+        DefineSet("regexp_matches", {kText, kText}, kTextArray, OpenList<FindMatches>),
+        DefineSet("regexp_matches", {kText, kText, kText}, kTextArray, OpenList<FindMatches>),
+        Define<ReplaceMatches>("regexp_replace", {kText, kText, kText}, kText),
+        Define<ReplaceMatches>("regexp_replace", {kText, kText, kText, kText}, kText),
+        Define<SplitToArray>("regexp_split_to_array", {kText, kText}, kTextArray),
+        Define<SplitToArray>("regexp_split_to_array", {kText, kText, kText}, kTextArray),
+        DefineSet("regexp_split_to_table", {kText, kText}, kText, OpenList<Split>),
+        DefineSet("regexp_split_to_table", {kText, kText, kText}, kText, OpenList<Split>),
+    }));
+
+}  // namespace
+
+std::span<const Function> GetPatternFunctions() { return kFunctions; }
+
+}  // namespace tusker::sql
