@@ -1,0 +1,124 @@
+#include "compute/compute_node.h"
+
+#include <cstdlib>
+
+#include "common/log.h"
+#include "common/status.h"
+#include "io/environment.h"
+#include "sql/session/local_session.h"
+#include "sql/system/system_catalog.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr int kFencedExitCode = 3;
+
+}  // namespace
+
+ComputeNode::ComputeNode(control::ComputeConfig config, io::SystemLoop& background_loop)
+    : config_(std::move(config)),
+      background_loop_(background_loop),
+      volume_thread_("volume"),
+      scheduler_(accountant_, UnitScale::GetCpuCores(config_.initial_units)),
+      spill_space_{io::GetSystemDisk(), config_.directory} {}
+
+absl::Status ComputeNode::Start() {
+  absl::Status status;
+  io::RunOnFiber(volume_thread_.GetLoop(), [&] {
+    ConnectToAgent();
+    status = OpenVolume();
+  });
+  TUSKER_RETURN_IF_ERROR(status);
+  volume_->AddListener(this);
+  OnQuorumState(volume_->GetQuorumState());
+
+  pool_.emplace(*volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
+  resizer_.emplace(background_loop_, *pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
+  scheduler_.SetPressureHandler([this] { resizer_->NotifyCpuPressure(); });
+  scheduler_.ThrottleLoop(background_loop_);
+  engine_.emplace(*pool_, *volume_, accountant_, background_loop_);
+  catalog_.emplace(*engine_, accountant_);
+  sql::RegisterSystemCatalog(*catalog_);
+  resizer_->RegisterSqlObjects(catalog_->GetVirtualTables());
+  database_.emplace(config_.assignment.database_name, *catalog_, spill_space_, background_loop_);
+  link_server_.emplace(
+      scheduler_, *database_, *volume_,
+      LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
+                        config_.assignment.commit_timeout_ns, [this] { resizer_->NotifyActivity(); }});
+  TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
+  resizer_->Start();
+  io::RunOnFiber(volume_thread_.GetLoop(), [this] {
+    ready_resizer_ = &*resizer_;
+    if (pending_assignment_) resizer_->SetAssignment(*std::exchange(pending_assignment_, std::nullopt));
+    if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
+  });
+  agent_->ReportServing(address);
+  LogInfo("serving database {} at {} with {} units", config_.assignment.database_name, address,
+          config_.initial_units);
+  return absl::OkStatus();
+}
+
+void ComputeNode::ConnectToAgent() {
+  control::AgentClient::Handlers handlers;
+  handlers.on_assignment = [this](const control::Assignment& assignment) { ApplyAssignment(assignment); };
+  handlers.on_grant = [this](int units, const std::string& shortage) {
+    if (ready_resizer_ != nullptr) return ready_resizer_->SetGrant(units, shortage);
+    pending_grant_units_ = units;
+  };
+  handlers.on_shrink_request = [this] {
+    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink();
+  };
+  handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
+  handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
+  agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
+}
+
+absl::Status ComputeNode::OpenVolume() {
+  const control::Assignment& assignment = config_.assignment;
+  volume::QuorumVolumeOptions options;
+  options.volume_id = assignment.database_id;
+  options.generation = assignment.generation;
+  options.members = assignment.members;
+  options.cluster_key = config_.cluster_key;
+  options.local_zone = config_.zone;
+  options.holds_assignment_lock = true;
+  options.confirm_generation = [this] { return agent_->ConfirmGeneration(); };
+  options.on_opening_status = [this](const std::string& waiting_for) { agent_->ReportWaiting(waiting_for); };
+  options.max_rollback_nodes = assignment.max_rollback_nodes;
+  options.commit_timeout_ns = assignment.commit_timeout_ns;
+  TUSKER_ASSIGN_OR_RETURN(
+      volume_, volume::QuorumVolume::Open(io::MakeSystemEnvironment(volume_thread_.GetLoop()), accountant_,
+                                          std::move(options)));
+  return absl::OkStatus();
+}
+
+void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
+  if (ready_resizer_ != nullptr) return ready_resizer_->SetAssignment(assignment);
+  pending_assignment_ = assignment;
+}
+
+resizing::CpuCounters ComputeNode::GetCpuCounters() {
+  const CpuLimiter& limiter = scheduler_.GetCpuLimiter();
+  return {GetProcessCpuTimeNs(), scheduler_.GetBacklogNs(), limiter.GetThrottledNs(), limiter.IsDraining()};
+}
+
+void ComputeNode::ReleaseIdleMemory() {
+  scheduler_.ReleaseCachedStacks();
+  if (link_server_) link_server_->ReleaseIdleMemory();
+  if (database_) database_->ReleaseIdleMemory();
+}
+
+void ComputeNode::RunPrewarmSql(const std::string& sql) {
+  sql::LocalSession session(*database_, config_.assignment.owner_name,
+                            {{"application_name", "prewarm"}, {"default_transaction_read_only", "on"}});
+  session.RunAndDiscard(sql);
+}
+
+void ComputeNode::OnQuorumState(volume::QuorumState state) {
+  if (state != volume::QuorumState::kFenced) return;
+  // The gateways see their links close, and send 57P02 to the clients.
+  LogWarning("exiting: another writer has opened the volume");
+  std::_Exit(kFencedExitCode);
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,74 @@
+// Assembles a compute from its parts.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "buffer/buffer_pool.h"
+#include "compute/link_server.h"
+#include "compute/scheduler.h"
+#include "control/agent_client.h"
+#include "control/assignment.h"
+#include "io/system_loop.h"
+#include "resizing/resizer.h"
+#include "sql/session/database.h"
+#include "sql/table/spill_file.h"
+#include "transaction/engine.h"
+#include "volume/quorum_volume.h"
+
+namespace tusker::compute {
+
+// A compute holds no durable state and has no orderly shutdown: it runs until it is killed, or exits when it
+// is fenced. So this object is never destroyed.
+class ComputeNode final : private resizing::ResizeHost, private volume::VolumeListener {
+ public:
+  // The caller holds the assignment's file lock. Purge, timeouts and resizing run on `background_loop`.
+  ComputeNode(control::ComputeConfig config, io::SystemLoop& background_loop);
+
+  // Opens the volume, recovers the engine and starts serving. Call it on a fiber of the background loop.
+  absl::Status Start();
+
+ private:
+  void ConnectToAgent();
+  absl::Status OpenVolume();
+  void ApplyAssignment(const control::Assignment& assignment);
+
+  resizing::CpuCounters GetCpuCounters() override;
+  void SetCpuCores(double cpu_cores) override { scheduler_.SetCpuCores(cpu_cores); }
+  int64_t GetSessionCount() override { return database_ ? database_->GetSessionCount() : 0; }
+  void ReleaseIdleMemory() override;
+  void RequestUnits(int held_units, int requested_units) override {
+    agent_->SetUnits(held_units, requested_units);
+  }
+  void RunPrewarmSql(const std::string& sql) override;
+
+  void OnQuorumState(volume::QuorumState state) override;
+
+  const control::ComputeConfig config_;
+  io::SystemLoop& background_loop_;
+  // Does the volume's and the agent's I/O. The CPU limit never pauses it, since commits and growth depend on
+  // it.
+  io::LoopThread volume_thread_;
+  memory::Accountant accountant_;
+  Scheduler scheduler_;
+  sql::SpillSpace spill_space_;
+
+  // Used only on the volume's thread. The agent's messages are kept until there is a Resizer.
+  resizing::Resizer* ready_resizer_ = nullptr;
+  std::optional<control::Assignment> pending_assignment_;
+  std::optional<int> pending_grant_units_;
+
+  std::optional<control::AgentClient> agent_;
+  std::unique_ptr<volume::QuorumVolume> volume_;
+  std::optional<buffer::BufferPool> pool_;
+  std::optional<resizing::Resizer> resizer_;
+  std::optional<transaction::Engine> engine_;
+  std::optional<sql::Catalog> catalog_;
+  std::optional<sql::Database> database_;
+  std::optional<LinkServer> link_server_;
+};
+
+}  // namespace tusker::compute

@@ -1,0 +1,269 @@
+#include "compute/connection.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "compute/link.h"
+#include "compute/link_server.h"
+#include "io/fiber.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr size_t kBaseWindowBytes = pgwire::kInitialInputCreditBytes;
+constexpr size_t kMaxPipelineWindowBytes = 32 << 10;
+constexpr size_t kCopyWindowBytes = 512 << 10;
+// Input of this size is charged when it arrives. More needs a reservation first.
+constexpr size_t kMaxUnreservedInputBytes = 16 << 10;
+
+}  // namespace
+
+static_assert(sizeof(Connection) <= 256, "sql/session charges 256 bytes for an idle connection");
+
+Connection::Connection(Link& link, pgwire::SessionId id)
+    : ProtocolSession(link.GetServer().GetDatabase(), id), link_(link) {}
+
+void Connection::ReceiveOpenLocked(std::string_view payload) {
+  GetBuffersLocked().input = payload;
+  is_opening_ = true;
+  ScheduleLocked();
+}
+
+bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view input) {
+  if (input.size() > input_credit_bytes_ - unsent_credit_bytes_) return false;
+  output_credit_bytes_ =
+      static_cast<int32_t>(std::min<int64_t>(int64_t{output_credit_bytes_} + output_credit_bytes, INT32_MAX));
+  if (!input.empty() && !is_peer_closed_) {
+    input_credit_bytes_ -= input.size();
+    has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
+    GetBuffersLocked().arrived.append(input);
+  }
+  ScheduleLocked();
+  return true;
+}
+
+void Connection::ReceiveCloseLocked() {
+  is_peer_closed_ = true;
+  ScheduleLocked();
+}
+
+bool Connection::RetryHeldOutputLocked() {
+  LinkServer& server = link_.GetServer();
+  const OutputGate::Decision decision =
+      is_peer_closed_ ? OutputGate::Decision::kRelease
+                      : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
+  is_held_ = decision == OutputGate::Decision::kHold;
+  if (is_held_) return false;
+  if (decision == OutputGate::Decision::kRelease) {
+    SendOutputLocked();
+  } else {
+    has_hold_expired_ = true;
+  }
+  ScheduleLocked();
+  return true;
+}
+
+void Connection::ScheduleLocked() {
+  if (is_scheduled_) return;
+  if (!IsRunnableLocked()) return ReleaseBuffersIfEmptyLocked();
+  is_scheduled_ = true;
+  link_.SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
+}
+
+bool Connection::IsRunnableLocked() const {
+  if (is_held_ || IsWaitingForLockLocked()) return false;
+  if (is_opening_ || has_hold_expired_ || is_terminating_ || is_peer_closed_) return true;
+  if (status_ == Status::kClosed || status_ == Status::kWaitingForLock) return true;
+  const bool has_work = status_ == Status::kOutputFull || (buffers_ != nullptr && !buffers_->arrived.empty());
+  return has_work && output_credit_bytes_ > 0 && !link_.IsCongestedLocked();
+}
+
+void Connection::WakeAfterLockWait() {
+  const std::lock_guard lock(link_.GetLock());
+  has_lock_wait_ended_ = true;
+  ScheduleLocked();
+}
+
+void Connection::WakeForTermination() {
+  const std::lock_guard lock(link_.GetLock());
+  is_terminating_ = true;
+  ScheduleLocked();
+}
+
+void Connection::Run() {
+  const Work work = BeginTurn();
+  ConnectionBuffers& buffers = *buffers_;
+  Result result;
+  switch (work) {
+    case Work::kDelete:
+      GetSession().Close();
+      link_.RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
+      delete this;
+      return;
+    case Work::kOpen: {
+      const auto request = Decode<pgwire::OpenSession>(std::exchange(buffers.input, {}));
+      result = request
+                   ? Open(*request, buffers.output)
+                   : Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
+      break;
+    }
+    case Work::kReplaceOutput:
+      result = ReplaceOutput(std::exchange(buffers.gate, {}).MakeTimeoutError(),
+                             link_.GetServer().GetVolume().GetCommitPoint(), buffers.output);
+      // Makes the next turn look at input that is already buffered.
+      if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
+      break;
+    case Work::kProcess:
+      result = ProcessInput();
+      break;
+  }
+  size_t input_window_bytes = 0;
+  if (result.status == Status::kNeedsInput) {
+    std::optional<Error> failure;
+    try {
+      input_window_bytes = ReserveInputWindow();
+    } catch (Error& error) {
+      failure = std::move(error);
+    }
+    if (failure) result = Terminate(*failure, buffers.output);
+  }
+  const sql::OutputRequirements requirements = GetSession().TakeOutputRequirements();
+  if (work != Work::kReplaceOutput) {
+    buffers.gate.AddRequirements(requirements.dependency_lsn, requirements.needs_read_lease,
+                                 requirements.has_commit);
+  }
+  if (result.should_flush) buffers.gate.RequestRelease(link_.GetServer().GetVolume());
+  EndTurn(result, input_window_bytes);
+}
+
+Connection::Work Connection::BeginTurn() {
+  const std::lock_guard lock(link_.GetLock());
+  ConnectionBuffers& buffers = GetBuffersLocked();
+  has_lock_wait_ended_ = false;
+  if (is_opening_) {
+    is_opening_ = false;
+    return Work::kOpen;
+  }
+  if (has_hold_expired_) {
+    has_hold_expired_ = false;
+    return Work::kReplaceOutput;
+  }
+  if (status_ == Status::kClosed ||
+      (is_peer_closed_ && status_ != Status::kWaitingForLock && buffers.arrived.empty())) {
+    return Work::kDelete;
+  }
+  if (buffers.input.empty() && !buffers.large_input) {
+    buffers.input.swap(buffers.arrived);
+  } else {
+    buffers.input.append(buffers.arrived);
+  }
+  buffers.arrived.clear();
+  return Work::kProcess;
+}
+
+Connection::Result Connection::ProcessInput() {
+  ConnectionBuffers& buffers = *buffers_;
+  const Result result = Process(buffers.input, buffers.output);
+  buffers.input.erase(0, result.consumed_bytes);
+  if (buffers.large_input && result.consumed_bytes > 0) {
+    buffers.input.shrink_to_fit();
+    buffers.large_input.reset();
+  }
+  return result;
+}
+
+size_t Connection::ReserveInputWindow() {
+  ConnectionBuffers& buffers = *buffers_;
+  const size_t message_bytes = pgwire::GetMessageSize(buffers.input, kMaxMessageBytes);
+  if (message_bytes <= kMaxUnreservedInputBytes) return message_bytes;
+  // The window doubles as the message arrives, so a client that only announces a length reserves little.
+  const size_t window_bytes =
+      std::min(message_bytes, std::max(kCopyWindowBytes / 4, 2 * buffers.input.size()));
+  if (!buffers.large_input)
+    buffers.large_input.emplace(link_.GetServer().GetAccountant(), memory::Consumer::kLinks);
+  if (window_bytes > buffers.input.capacity()) {
+    const auto needed_bytes = static_cast<int64_t>(window_bytes + buffers.input.size());
+    buffers.large_input->Grow(std::max<int64_t>(0, needed_bytes - buffers.large_input->GetBytes()));
+    buffers.input.reserve(window_bytes);
+  }
+  return std::min(window_bytes, buffers.input.size() + kCopyWindowBytes);
+}
+
+void Connection::ReserveLargeOutput(size_t size_bytes) {
+  auto& reservation = buffers_->large_output;
+  if (!reservation) reservation.emplace(link_.GetServer().GetAccountant(), memory::Consumer::kLinks);
+  // Two of the connection's buffer, the link's batch and the stream's buffer hold the value at a time.
+  reservation->Grow(static_cast<int64_t>(2 * size_bytes));
+}
+
+void Connection::EndTurn(Result result, size_t input_window_bytes) {
+  const bool is_lock_holder = GetSession().IsLockHolder();
+  const std::lock_guard lock(link_.GetLock());
+  is_scheduled_ = false;
+  is_lock_holder_ = is_lock_holder;
+  status_ = result.status;
+  if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
+  const bool has_output = result.should_flush && !buffers_->output.empty();
+  if (has_output && RetryHeldOutputLocked()) return;
+  if (has_output) link_.HoldOutputLocked(*this);
+  // Credit usually travels with output. The client must not wait for it when no output is coming.
+  const bool is_credit_urgent =
+      has_used_all_credit_ || (!has_output && unsent_credit_bytes_ >= kBaseWindowBytes / 4);
+  if (unsent_credit_bytes_ > 0 && is_credit_urgent && !is_peer_closed_) {
+    link_.SendLocked({pgwire::RecordKind::kCredit, GetId(), std::exchange(unsent_credit_bytes_, 0)});
+  }
+  ScheduleLocked();
+}
+
+void Connection::GrantInputCreditLocked(size_t required_window_bytes) {
+  const size_t committed_bytes = buffers_->input.size() + buffers_->arrived.size() + input_credit_bytes_;
+  // A client that fills its window gets a larger one. It narrows again only as the client uses its credit.
+  size_t extra_bytes =
+      std::min<size_t>(extra_window_bytes_, committed_bytes - std::min(committed_bytes, kBaseWindowBytes));
+  if (IsCopyingIn()) {
+    extra_bytes = kCopyWindowBytes;
+  } else if (has_used_all_credit_) {
+    extra_bytes = std::max(extra_bytes,
+                           std::min(kMaxPipelineWindowBytes, 4 * (extra_window_bytes_ + kBaseWindowBytes)));
+  }
+  if (extra_bytes != extra_window_bytes_) {
+    extra_window_bytes_ = link_.GetServer().ExchangeExtraWindow(extra_window_bytes_, extra_bytes);
+  }
+  const size_t window_bytes =
+      std::max({kBaseWindowBytes + extra_window_bytes_, required_window_bytes + kBaseWindowBytes / 2,
+                IsCopyingIn() ? kMaxUnreservedInputBytes : 0});
+  if (window_bytes <= committed_bytes) return;
+  input_credit_bytes_ += window_bytes - committed_bytes;
+  unsent_credit_bytes_ += window_bytes - committed_bytes;
+}
+
+void Connection::SendOutputLocked() {
+  ConnectionBuffers& buffers = *buffers_;
+  if (!is_peer_closed_) {
+    output_credit_bytes_ -= static_cast<int32_t>(buffers.output.size());
+    link_.SendLocked(
+        {pgwire::RecordKind::kData, GetId(), std::exchange(unsent_credit_bytes_, 0), buffers.output});
+  }
+  buffers.output.clear();
+  buffers.gate = {};
+  if (buffers.large_output) {
+    buffers.output.shrink_to_fit();
+    link_.KeepUntilSentLocked(*std::exchange(buffers.large_output, std::nullopt));
+  }
+}
+
+ConnectionBuffers& Connection::GetBuffersLocked() {
+  if (buffers_ == nullptr) buffers_ = link_.AcquireBuffersLocked();
+  return *buffers_;
+}
+
+void Connection::ReleaseBuffersIfEmptyLocked() {
+  if (buffers_ == nullptr) return;
+  if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty()) {
+    link_.ReleaseBuffersLocked(std::move(buffers_));
+  } else {
+    link_.ChargeBuffersLocked(*buffers_);
+  }
+}
+
+}  // namespace tusker::compute

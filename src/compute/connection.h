@@ -1,0 +1,93 @@
+// One client session on a gateway link: its buffers, its credit, and the job that runs its messages.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "compute/job.h"
+#include "compute/output_gate.h"
+#include "compute/protocol_session.h"
+#include "memory/accountant.h"
+
+namespace tusker::compute {
+
+class Link;
+
+// Exists only while its connection has unprocessed input or unsent output.
+struct ConnectionBuffers {
+  std::string arrived;  // Guarded by the link's lock.
+
+  // The rest belongs to the connection's job while that is scheduled, and otherwise to the link's lock.
+  std::string input;  // Starts at a message.
+  std::string output;
+  OutputGate gate;
+  size_t charged_bytes = 0;  // Of the link's reservation.
+  std::optional<memory::Reservation> large_input;
+  std::optional<memory::Reservation> large_output;
+};
+
+// A turn is one run of the job: it takes the input that has arrived, processes it without the link's lock,
+// and hands the output to the link. The connection deletes itself in its last turn. Methods that end in
+// Locked require the link's lock.
+class Connection final : public ProtocolSession, public Job {
+ public:
+  Connection(Link& link, pgwire::SessionId id);
+
+  pgwire::SessionId GetId() { return GetSession().GetProcessId(); }
+
+  void ReceiveOpenLocked(std::string_view payload);
+  // Returns false if the gateway has exceeded its credit.
+  bool ReceiveLocked(uint32_t output_credit_bytes, std::string_view input);
+  // The client has gone. Input that has arrived still runs, but its output is dropped.
+  void ReceiveCloseLocked();
+  // Returns false while the output stays held.
+  bool RetryHeldOutputLocked();
+  // Submits the job if it has something to do.
+  void ScheduleLocked();
+
+  bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
+  bool HasExpiredLocked() const { return has_hold_expired_; }
+  const OutputGate& GetGateLocked() const { return buffers_->gate; }
+
+  void Run() override;
+  void WakeAfterLockWait() override;
+  void WakeForTermination() override;
+
+ private:
+  enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kDelete };
+
+  void ReserveLargeOutput(size_t size_bytes) override;
+
+  ConnectionBuffers& GetBuffersLocked();
+  bool IsRunnableLocked() const;
+  Work BeginTurn();
+  Result ProcessInput();
+  // Returns how many bytes of input the connection can take, counted from the start of buffers_->input.
+  size_t ReserveInputWindow();
+  void EndTurn(Result result, size_t input_window_bytes);
+  void GrantInputCreditLocked(size_t window_bytes);
+  void SendOutputLocked();
+  void ReleaseBuffersIfEmptyLocked();
+
+  // All guarded by the link's lock, except that the job may use buffers_ without it.
+  Status status_ = Status::kNeedsInput;
+  bool is_scheduled_ : 1 = false;  // The job is queued or running.
+  bool is_opening_ : 1 = false;
+  bool is_held_ : 1 = false;  // In the link's list of held output.
+  bool has_hold_expired_ : 1 = false;
+  bool has_lock_wait_ended_ : 1 = false;
+  bool is_terminating_ : 1 = false;
+  bool is_peer_closed_ : 1 = false;
+  bool is_lock_holder_ : 1 = false;
+  bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
+  int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
+  uint32_t input_credit_bytes_ = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
+  uint32_t unsent_credit_bytes_ = 0;  // The part that the gateway has not been told.
+  uint32_t extra_window_bytes_ = 0;   // Taken from the server's budget.
+  Link& link_;
+  std::unique_ptr<ConnectionBuffers> buffers_;
+};
+
+}  // namespace tusker::compute

@@ -1,0 +1,95 @@
+#include "compute/cpu_limiter.h"
+
+#include <algorithm>
+#include <chrono>
+#include <ctime>
+#include <mutex>
+#include <thread>
+
+#include "common/units.h"
+#include "io/clock.h"
+
+namespace tusker::compute {
+namespace {
+
+// Reading the process's CPU time is a system call that visits every thread. With more than half of the burst
+// left, 20 threads cannot overdraw the bucket by much between two slow samples.
+constexpr int64_t kSlowSampleIntervalNs = 5 * kMillisecond;
+constexpr int64_t kFastSampleIntervalNs = 500 * kMicrosecond;
+// A pause is taken in slices, so that growth ends it at once.
+constexpr int64_t kMaxPauseSliceNs = 2 * kMillisecond;
+constexpr int64_t kPressureReportIntervalNs = 20 * kMillisecond;
+
+}  // namespace
+
+TokenBucket::TokenBucket(double cores, int64_t now_ns, int64_t cpu_time_ns)
+    : cores_(cores), tokens_ns_(GetCapacityNs()), last_update_ns_(now_ns), last_cpu_time_ns_(cpu_time_ns) {}
+
+void TokenBucket::SetCores(double cores) {
+  const double old_capacity_ns = GetCapacityNs();
+  cores_ = cores;
+  tokens_ns_ = std::min(GetCapacityNs(), tokens_ns_ + std::max(0.0, GetCapacityNs() - old_capacity_ns));
+}
+
+void TokenBucket::Update(int64_t now_ns, int64_t cpu_time_ns) {
+  if (now_ns <= last_update_ns_) return;
+  tokens_ns_ += static_cast<double>(now_ns - last_update_ns_) * cores_;
+  tokens_ns_ = std::min(GetCapacityNs(), tokens_ns_ - static_cast<double>(cpu_time_ns - last_cpu_time_ns_));
+  last_update_ns_ = now_ns;
+  last_cpu_time_ns_ = cpu_time_ns;
+}
+
+int64_t TokenBucket::GetPauseNs() const {
+  return tokens_ns_ < 0 ? static_cast<int64_t>(-tokens_ns_ / cores_) : 0;
+}
+
+int64_t GetProcessCpuTimeNs() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+CpuLimiter::CpuLimiter(double cores)
+    : bucket_(cores, io::GetSystemClock().GetMonotonicNs(), GetProcessCpuTimeNs()) {}
+
+void CpuLimiter::SetCores(double cores) {
+  const std::lock_guard lock(lock_);
+  bucket_.SetCores(cores);
+  is_draining_.store(bucket_.IsDraining(), std::memory_order_relaxed);
+}
+
+void CpuLimiter::SampleAndPause(int64_t now_ns) {
+  // The threads that are not throttled, such as the volume's, can keep the bucket in debt by themselves. The
+  // bound lets the caller, which may be the autoscaler's loop, make progress nevertheless.
+  const int64_t deadline_ns = now_ns + 50 * kMillisecond;
+  while (now_ns < deadline_ns) {
+    const int64_t pause_ns = Sample(now_ns);
+    if (pause_ns == 0) return;
+    std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns));
+    now_ns = io::GetSystemClock().GetMonotonicNs();
+  }
+}
+
+int64_t CpuLimiter::Sample(int64_t now_ns) {
+  const int64_t cpu_time_ns = GetProcessCpuTimeNs();
+  std::unique_lock lock(lock_);
+  bucket_.Update(now_ns, cpu_time_ns);
+  const int64_t pause_ns = std::min(bucket_.GetPauseNs(), kMaxPauseSliceNs);
+  const bool is_draining = bucket_.IsDraining();
+  is_draining_.store(is_draining, std::memory_order_relaxed);
+  const int64_t interval_ns = is_draining ? kFastSampleIntervalNs : kSlowSampleIntervalNs;
+  next_sample_ns_.store(pause_ns > 0 ? 0 : now_ns + interval_ns, std::memory_order_relaxed);
+  if (pause_ns > 0 && now_ns + pause_ns > paused_until_ns_) {
+    throttled_ns_.fetch_add(now_ns + pause_ns - std::max(now_ns, paused_until_ns_),
+                            std::memory_order_relaxed);
+    paused_until_ns_ = now_ns + pause_ns;
+  }
+  if (is_draining && pressure_handler_ && now_ns - last_report_ns_ >= kPressureReportIntervalNs) {
+    last_report_ns_ = now_ns;
+    lock.unlock();
+    pressure_handler_();
+  }
+  return pause_ns;
+}
+
+}  // namespace tusker::compute

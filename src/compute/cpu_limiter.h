@@ -1,0 +1,74 @@
+// The CPU limit of a compute: a token bucket over the measured CPU time of the whole process.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+
+#include "common/spin_lock.h"
+
+namespace tusker::compute {
+
+// The arithmetic of the limit, without clocks. Not thread-safe.
+class TokenBucket {
+ public:
+  // The bucket holds this many seconds of the limit, so that use over any 5 s stays below 110% of it.
+  static constexpr double kBurstSeconds = 0.4;
+
+  TokenBucket(double cores, int64_t now_ns, int64_t cpu_time_ns);
+
+  // Growth adds the difference in capacity to the tokens; a shrink discards those that no longer fit.
+  void SetCores(double cores);
+  // `cpu_time_ns` is cumulative.
+  void Update(int64_t now_ns, int64_t cpu_time_ns);
+
+  // How long all threads must pause to repay the debt. Zero if there is none.
+  int64_t GetPauseNs() const;
+  // True once half of the burst is spent: without growth, a pause will follow.
+  bool IsDraining() const { return tokens_ns_ < GetCapacityNs() / 2; }
+
+ private:
+  double GetCapacityNs() const { return cores_ * kBurstSeconds * 1e9; }
+
+  double cores_;
+  double tokens_ns_;
+  int64_t last_update_ns_;
+  int64_t last_cpu_time_ns_;
+};
+
+int64_t GetProcessCpuTimeNs();
+
+// Thread-safe.
+class CpuLimiter {
+ public:
+  explicit CpuLimiter(double cores);
+
+  void SetCores(double cores);
+  // Called, on any thread and at most every 20 ms, while the burst is being spent. Set it before Throttle.
+  void SetPressureHandler(std::function<void()> handler) { pressure_handler_ = std::move(handler); }
+
+  // Blocks the calling thread while the process is in debt. Costs one comparison between samples.
+  void Throttle(int64_t now_ns) {
+    if (now_ns >= next_sample_ns_.load(std::memory_order_relaxed)) SampleAndPause(now_ns);
+  }
+
+  // Cumulative wall time during which the process was in debt.
+  int64_t GetThrottledNs() const { return throttled_ns_.load(std::memory_order_relaxed); }
+  bool IsDraining() const { return is_draining_.load(std::memory_order_relaxed); }
+
+ private:
+  void SampleAndPause(int64_t now_ns);
+  int64_t Sample(int64_t now_ns);
+
+  std::function<void()> pressure_handler_;
+  std::atomic<int64_t> next_sample_ns_{0};
+  std::atomic<int64_t> throttled_ns_{0};
+  std::atomic<bool> is_draining_{false};
+
+  SpinLock lock_;
+  TokenBucket bucket_;           // Guarded by lock_.
+  int64_t paused_until_ns_ = 0;  // Guarded by lock_.
+  int64_t last_report_ns_ = 0;   // Guarded by lock_.
+};
+
+}  // namespace tusker::compute

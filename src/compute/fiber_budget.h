@@ -1,0 +1,57 @@
+// Bounds the number of jobs that hold a stack while they wait, and charges those stacks to the accountant.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+
+#include "memory/accountant.h"
+
+namespace tusker::compute {
+
+// Thread-safe. The limit follows the size, which keeps a storm of page misses from using memory for stacks.
+// It is extended, against the accountant, only when the waiting jobs make no progress (pg_sleep, long lock
+// waits).
+class FiberBudget {
+ public:
+  // The touched part of a statement's stack, with its page tables.
+  static constexpr int64_t kStackChargeBytes = 48 * 1024;
+
+  explicit FiberBudget(memory::Accountant& accountant);
+
+  void SetBaseLimit(int64_t job_count) { base_limit_.store(job_count, std::memory_order_relaxed); }
+
+  // Jobs of sessions that hold locks draw on a reserve above the limit.
+  bool CanAdmit(bool is_lock_holder) const {
+    return parked_count_.load(std::memory_order_relaxed) < base_limit_.load(std::memory_order_relaxed) +
+                                                               extension_.load(std::memory_order_relaxed) +
+                                                               (is_lock_holder ? kHolderReserveCount : 0);
+  }
+  // A job has waited for the first time, or such a job has ended.
+  void AddParkedJob();
+  void RemoveParkedJob();
+
+  int64_t GetParkedCount() const { return parked_count_.load(std::memory_order_relaxed); }
+  // Cumulative count of RemoveParkedJob calls.
+  int64_t GetProgressCount() const { return progress_count_.load(std::memory_order_relaxed); }
+
+  // Raises the limit by one step once the accountant has room for it. Parks the calling fiber until then.
+  // Does nothing if another call is in progress, or if the step cannot fit at the maximum size.
+  void Extend();
+
+ private:
+  static constexpr int64_t kHolderReserveCount = 16;
+  static constexpr int64_t kStepCount = 16;
+
+  memory::Accountant& accountant_;
+  std::atomic<int64_t> base_limit_{kStepCount};
+  std::atomic<int64_t> extension_{0};
+  std::atomic<int64_t> parked_count_{0};
+  std::atomic<int64_t> progress_count_{0};
+  std::atomic<bool> is_extending_{false};
+
+  std::mutex mutex_;
+  memory::Reservation reservation_;  // Guarded by mutex_.
+};
+
+}  // namespace tusker::compute

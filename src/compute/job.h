@@ -1,0 +1,70 @@
+// The units of work and of placement that the scheduler handles.
+#pragma once
+
+#include <cstddef>
+#include <utility>
+
+#include "io/event_loop.h"
+
+namespace tusker::compute {
+
+// Work that runs on a fiber of some worker. A job is in at most one queue, and may be submitted again, or
+// destroyed, before Run returns.
+class Job {
+ public:
+  virtual void Run() = 0;
+
+ protected:
+  ~Job() = default;
+
+ private:
+  friend class JobQueue;
+  Job* next_ = nullptr;
+};
+
+// An intrusive FIFO queue. Not thread-safe.
+class JobQueue {
+ public:
+  JobQueue() = default;
+  JobQueue(JobQueue&& other) noexcept { Append(other); }
+
+  size_t GetSize() const { return size_; }
+  bool IsEmpty() const { return size_ == 0; }
+
+  void Push(Job& job) {
+    job.next_ = nullptr;
+    (size_++ == 0 ? head_ : tail_->next_) = &job;
+    tail_ = &job;
+  }
+  // Requires a queue that is not empty.
+  Job& Pop() {
+    --size_;
+    return *std::exchange(head_, head_->next_);
+  }
+  // Empties `other`.
+  void Append(JobQueue& other) {
+    if (other.IsEmpty()) return;
+    (size_ == 0 ? head_ : tail_->next_) = other.head_;
+    tail_ = other.tail_;
+    size_ += std::exchange(other.size_, 0);
+  }
+
+ private:
+  Job* head_ = nullptr;
+  Job* tail_ = nullptr;
+  size_t size_ = 0;
+};
+
+// An object that lives on one worker's loop and that the scheduler can move to another: a gateway link.
+class Resident {
+ public:
+  // On the old worker, outside the resident's handlers. Returns false if it cannot move now.
+  virtual bool DetachFromLoop() = 0;
+  // On the new worker.
+  virtual void AttachToLoop(io::EventLoop& loop) = 0;
+
+ protected:
+  ~Resident() = default;
+};
+
+}  // namespace tusker::compute

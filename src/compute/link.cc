@@ -1,0 +1,315 @@
+#include "compute/link.h"
+
+#include <mutex>
+
+#include "common/log.h"
+#include "compute/link_server.h"
+#include "io/fiber.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr size_t kMaxRecordPayloadBytes = 1 << 20;
+constexpr size_t kMaxRetainedBatchBytes = 256 << 10;
+constexpr size_t kCongestionBytes = 1 << 20;
+constexpr size_t kMaxFreeBufferCount = 64;
+constexpr size_t kMaxRetainedBufferBytes = 8 << 10;
+constexpr int64_t kChargeStepBytes = 64 << 10;
+// The precision of commit_timeout.
+constexpr int64_t kHoldCheckIntervalNs = 100 * kMillisecond;
+// A client may send its last statements and close without waiting. They get this long.
+constexpr int64_t kAbandonedSessionTimeoutNs = kSecond;
+
+}  // namespace
+
+Link::Link(LinkServer& server)
+    : server_(server), reservation_(server.GetAccountant(), memory::Consumer::kLinks) {}
+
+void Link::Start(std::unique_ptr<io::Stream> stream) {
+  loop_ = io::EventLoop::GetCurrent();
+  rpc::Channel::Handlers handlers;
+  handlers.on_message = [this](rpc::Channel&, const rpc::Message& message) { HandleMessage(message); };
+  handlers.on_drain = [this](rpc::Channel&) { UpdateCongestion(); };
+  handlers.on_close = [this](rpc::Channel&, const absl::Status&) { Close(); };
+  channel_ = rpc::Channel::Accept(io::MakeSystemEnvironment(*loop_), std::move(stream),
+                                  server_.GetClusterKey(), std::move(handlers));
+  server_.GetScheduler().AddResident(*this);
+}
+
+void Link::HandleMessage(const rpc::Message& message) {
+  if (!has_hello_) {
+    const auto hello = Decode<pgwire::LinkHello>(message.payload);
+    has_hello_ =
+        message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
+    if (!has_hello_) Close();
+    return;
+  }
+  server_.NotifyActivity();
+  ByteReader batch(message.payload);
+  if (message.type != pgwire::kLinkBatch) batch.Invalidate();
+  {
+    const std::lock_guard lock(lock_);
+    while (const std::optional<pgwire::LinkRecord> record = pgwire::ReadRecord(batch)) {
+      if (!HandleRecordLocked(*record)) batch.Invalidate();
+    }
+  }
+  SignalSessions();
+  if (!batch.IsValid()) {
+    LogError("closing a gateway link after a malformed batch");
+    Close();
+  }
+}
+
+bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
+  if (record.kind == pgwire::RecordKind::kOpen) {
+    const auto [position, is_new] = connections_.try_emplace(record.session_id, nullptr);
+    if (!is_new) return false;
+    position->second = new Connection(*this, record.session_id);
+    position->second->ReceiveOpenLocked(record.payload);
+    return true;
+  }
+  if (record.kind == pgwire::RecordKind::kCancel) {
+    sessions_to_cancel_.push_back(record.session_id);
+    return true;
+  }
+  const auto position = connections_.find(record.session_id);
+  if (position == connections_.end()) return true;
+  Connection& connection = *position->second;
+  if (record.kind != pgwire::RecordKind::kClose)
+    return connection.ReceiveLocked(record.credit_bytes, record.payload);
+  (connection.IsWaitingForLockLocked() ? sessions_to_terminate_ : abandoned_sessions_)
+      .push_back(record.session_id);
+  connection.ReceiveCloseLocked();
+  return true;
+}
+
+void Link::SignalSessions() {
+  sql::Database& database = server_.GetDatabase();
+  for (const pgwire::SessionId id : std::exchange(sessions_to_cancel_, {})) database.CancelStatement(id);
+  for (const pgwire::SessionId id : std::exchange(sessions_to_terminate_, {})) database.TerminateSession(id);
+  if (!abandoned_sessions_.empty()) {
+    server_.TerminateSessionsAfter(kAbandonedSessionTimeoutNs, std::exchange(abandoned_sessions_, {}));
+  }
+}
+
+void Link::Close() {
+  const std::shared_ptr<Link> self = shared_from_this();
+  io::EventLoop::GetCurrent()->CancelTimer(hold_timer_);
+  server_.GetScheduler().RemoveResident(*this);
+  std::exchange(channel_, nullptr)->Close();
+  std::unique_lock lock(lock_);
+  is_closed_ = true;
+  loop_ = nullptr;
+  for (const auto& [id, connection] : connections_) {
+    sessions_to_terminate_.push_back(id);
+    connection->ReceiveCloseLocked();
+  }
+  RetryHeldOutputsLocked();
+  const bool is_unused = connections_.empty();
+  lock.unlock();
+  abandoned_sessions_ = sessions_to_terminate_;  // For those that are still opening.
+  SignalSessions();
+  if (is_unused) server_.RemoveLink(*this);
+}
+
+void Link::RequestClose() {
+  const std::lock_guard lock(lock_);
+  is_close_requested_ = true;
+  ScheduleServiceLocked();
+}
+
+void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBuffers> buffers,
+                            size_t extra_window_bytes) {
+  server_.ExchangeExtraWindow(extra_window_bytes, 0);
+  std::unique_lock lock(lock_);
+  AddChargeLocked(-static_cast<int64_t>(buffers->charged_bytes));
+  SendLocked({pgwire::RecordKind::kClose, connection.GetId()});
+  connections_.erase(connection.GetId());
+  if (connections_.size() < connections_.capacity() / 8) connections_.rehash(0);
+  const bool is_unused = is_closed_ && connections_.empty();
+  lock.unlock();
+  if (is_unused) server_.RemoveLink(*this);
+}
+
+bool Link::DetachFromLoop() {
+  if (!has_hello_ || !channel_->IsReady()) return false;
+  io::EventLoop::GetCurrent()->CancelTimer(std::exchange(hold_timer_, {}));
+  channel_->DetachFromLoop();
+  const std::lock_guard lock(lock_);
+  loop_ = nullptr;
+  is_hold_timer_set_ = false;
+  return true;
+}
+
+void Link::AttachToLoop(io::EventLoop& loop) {
+  channel_->AttachToLoop(loop);
+  const std::lock_guard lock(lock_);
+  loop_ = &loop;
+  is_service_scheduled_ = false;
+  ScheduleServiceLocked();
+}
+
+void Link::SubmitLocked(Connection& connection, bool is_lock_holder) {
+  // On the worker that made the job runnable, which saves a wake-up when a commit hands a lock over.
+  if (Worker* worker = Worker::GetCurrent()) return worker->Submit(connection, is_lock_holder);
+  (loop_ != nullptr ? *loop_ : server_.GetScheduler().GetFirstLoop()).Post([&connection, is_lock_holder] {
+    Worker::GetCurrent()->Submit(connection, is_lock_holder);
+  });
+}
+
+void Link::SendLocked(pgwire::LinkRecord record) {
+  if (is_closed_) return;
+  if (record.payload.size() > kMaxRecordPayloadBytes)
+    batch_.reserve(batch_.size() + record.payload.size() * 65 / 64);
+  for (; record.payload.size() > kMaxRecordPayloadBytes;
+       record.payload.remove_prefix(kMaxRecordPayloadBytes)) {
+    pgwire::AppendRecord(batch_, {pgwire::RecordKind::kPartialData, record.session_id, 0,
+                                  record.payload.substr(0, kMaxRecordPayloadBytes)});
+  }
+  pgwire::AppendRecord(batch_, record);
+  ScheduleServiceLocked();
+}
+
+void Link::HoldOutputLocked(Connection& connection) {
+  held_connections_.push_back(&connection);
+  const page::Lsn lsn = connection.GetGateLocked().GetDependencyLsn();
+  // Pairs with NotifyCommitPoint: either it sees the new LSN, or this sees the new commit point.
+  lowest_held_lsn_.exchange(std::min(lowest_held_lsn_.load(), lsn));
+  if (!is_hold_timer_set_ || server_.GetVolume().GetCommitPoint() >= lsn) ScheduleServiceLocked();
+}
+
+void Link::NotifyCommitPoint(page::Lsn commit_point) {
+  if (lowest_held_lsn_.fetch_add(0) > commit_point) return;
+  const std::lock_guard lock(lock_);
+  ScheduleServiceLocked();
+}
+
+void Link::ScheduleServiceLocked() {
+  if (loop_ == nullptr || std::exchange(is_service_scheduled_, true)) return;
+  io::Task task = [self = shared_from_this()] { self->Service(); };
+  if (loop_ == io::EventLoop::GetCurrent()) {
+    loop_->Defer(std::move(task));
+  } else {
+    loop_->Post(std::move(task));
+  }
+}
+
+void Link::Service() {
+  std::unique_lock lock(lock_);
+  if (loop_ != io::EventLoop::GetCurrent()) return;  // The link has moved or closed since this was scheduled.
+  if (is_close_requested_) {
+    lock.unlock();
+    return Close();
+  }
+  volume::Volume& volume = server_.GetVolume();
+  const page::Lsn commit_point = volume.GetCommitPoint();
+  if (!held_connections_.empty()) RetryHeldOutputsLocked();
+  is_service_scheduled_ = false;
+  const page::Lsn lowest_lsn = lowest_held_lsn_.load();
+  const bool needs_read_lease = lowest_lsn <= commit_point;
+  // An advance during the retry may have been compared with the old value of lowest_held_lsn_.
+  if (volume.GetCommitPoint() >= std::max(lowest_lsn, commit_point + 1)) ScheduleServiceLocked();
+  if (!held_connections_.empty() && !std::exchange(is_hold_timer_set_, true)) {
+    hold_timer_ = loop_->RunAfter(kHoldCheckIntervalNs, [this] {
+      const std::lock_guard timer_lock(lock_);
+      is_hold_timer_set_ = false;
+      ScheduleServiceLocked();
+    });
+  }
+  sending_batch_.swap(batch_);
+  const bool has_large_output = !unsent_reservations_.empty();
+  lock.unlock();
+  if (needs_read_lease && !volume.HasReadLease()) volume.RequestReadLease();
+  if (!sessions_to_cancel_.empty()) SignalSessions();
+  if (sending_batch_.empty()) return;
+  WriteBatch();
+  if (has_large_output || channel_->GetUnsentBytes() > kCongestionBytes) UpdateCongestion();
+}
+
+void Link::RetryHeldOutputsLocked() {
+  page::Lsn lowest_lsn = UINT64_MAX;
+  std::erase_if(held_connections_, [&](Connection* connection) {
+    if (!connection->RetryHeldOutputLocked()) {
+      lowest_lsn = std::min(lowest_lsn, connection->GetGateLocked().GetDependencyLsn());
+      return false;
+    }
+    if (connection->HasExpiredLocked() && connection->IsWaitingForLockLocked()) {
+      sessions_to_cancel_.push_back(connection->GetId());
+    }
+    return true;
+  });
+  lowest_held_lsn_.exchange(lowest_lsn);
+}
+
+void Link::WriteBatch() {
+  std::string_view rest = sending_batch_;
+  while (rest.size() > 2 * kMaxRecordPayloadBytes) {
+    ByteReader reader(rest);
+    while (rest.size() - reader.GetRemaining().size() < kMaxRecordPayloadBytes) pgwire::ReadRecord(reader);
+    channel_->Send(pgwire::kLinkBatch, rest.substr(0, rest.size() - reader.GetRemaining().size()));
+    rest = reader.GetRemaining();
+  }
+  channel_->Send(pgwire::kLinkBatch, rest);
+  channel_->Flush();
+  sending_batch_.clear();
+  if (sending_batch_.capacity() > kMaxRetainedBatchBytes) sending_batch_.shrink_to_fit();
+}
+
+void Link::UpdateCongestion() {
+  const size_t unsent_bytes = channel_->GetUnsentBytes();
+  const std::lock_guard lock(lock_);
+  if (unsent_bytes == 0 && batch_.empty()) unsent_reservations_.clear();
+  const bool was_congested = std::exchange(is_congested_, unsent_bytes > kCongestionBytes);
+  if (!was_congested || is_congested_) return;
+  for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
+}
+
+std::unique_ptr<ConnectionBuffers> Link::AcquireBuffersLocked() {
+  if (free_buffers_.empty()) {
+    auto buffers = std::make_unique<ConnectionBuffers>();
+    ChargeBuffersLocked(*buffers);
+    return buffers;
+  }
+  std::unique_ptr<ConnectionBuffers> buffers = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  return buffers;
+}
+
+void Link::ChargeBuffersLocked(ConnectionBuffers& buffers) {
+  const size_t size_bytes = sizeof buffers + buffers.arrived.capacity() +
+                            (buffers.large_input ? 0 : buffers.input.capacity()) +
+                            (buffers.large_output ? 0 : buffers.output.capacity());
+  AddChargeLocked(static_cast<int64_t>(size_bytes - std::exchange(buffers.charged_bytes, size_bytes)));
+}
+
+void Link::ReleaseBuffersLocked(std::unique_ptr<ConnectionBuffers> buffers) {
+  ChargeBuffersLocked(*buffers);
+  if (free_buffers_.size() < kMaxFreeBufferCount && buffers->charged_bytes <= kMaxRetainedBufferBytes &&
+      !buffers->large_input && !buffers->large_output) {
+    buffers->gate = {};
+    free_buffers_.push_back(std::move(buffers));
+  } else {
+    AddChargeLocked(-static_cast<int64_t>(buffers->charged_bytes));
+  }
+}
+
+void Link::ReleaseIdleMemory() {
+  const std::lock_guard lock(lock_);
+  for (const auto& buffers : std::exchange(free_buffers_, {})) {
+    AddChargeLocked(-static_cast<int64_t>(buffers->charged_bytes));
+  }
+  batch_.shrink_to_fit();
+  held_connections_.shrink_to_fit();
+}
+
+void Link::AddChargeLocked(int64_t change_bytes) {
+  buffered_bytes_ += change_bytes;
+  const int64_t slack_bytes = reservation_.GetBytes() - buffered_bytes_;
+  if (slack_bytes < 0) {
+    reservation_.ForceGrow(std::min(kChargeStepBytes, buffered_bytes_) - slack_bytes);
+  } else if (slack_bytes > 2 * kChargeStepBytes) {
+    reservation_.Shrink(slack_bytes - kChargeStepBytes);
+  }
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,101 @@
+// The compute's end of one gateway link (see pgwire/link.h).
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/spin_lock.h"
+#include "compute/connection.h"
+#include "compute/job.h"
+#include "pgwire/link.h"
+#include "rpc/channel.h"
+
+namespace tusker::compute {
+
+class LinkServer;
+
+// The channel is used only on the worker where the link resides. The link's connections may run on any
+// worker, and meet it under its lock, which usually only one thread takes. No call into a session is made
+// under that lock.
+class Link final : public Resident, public std::enable_shared_from_this<Link> {
+ public:
+  explicit Link(LinkServer& server);
+
+  // On a worker.
+  void Start(std::unique_ptr<io::Stream> stream);
+
+  // Thread-safe.
+  // Has the link look at its held output, if some of it waits only for `commit_point`.
+  void NotifyCommitPoint(page::Lsn commit_point);
+  void ReleaseIdleMemory();
+  // Closes the channel and ends the sessions.
+  void RequestClose();
+
+  bool DetachFromLoop() override;
+  void AttachToLoop(io::EventLoop& loop) override;
+
+  // For Connection.
+  LinkServer& GetServer() const { return server_; }
+  SpinLock& GetLock() { return lock_; }
+  bool IsCongestedLocked() const { return is_congested_; }
+  void SubmitLocked(Connection& connection, bool is_lock_holder);
+  void SendLocked(pgwire::LinkRecord record);
+  void HoldOutputLocked(Connection& connection);
+  void KeepUntilSentLocked(memory::Reservation reservation) {
+    unsent_reservations_.push_back(std::move(reservation));
+  }
+  std::unique_ptr<ConnectionBuffers> AcquireBuffersLocked();
+  void ChargeBuffersLocked(ConnectionBuffers& buffers);
+  void ReleaseBuffersLocked(std::unique_ptr<ConnectionBuffers> buffers);
+  // The link may be destroyed by this call.
+  void RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBuffers> buffers,
+                        size_t extra_window_bytes);
+
+ private:
+  void HandleMessage(const rpc::Message& message);
+  bool HandleRecordLocked(const pgwire::LinkRecord& record);
+  void SignalSessions();
+  void Close();
+  void ScheduleServiceLocked();
+  // Releases held output and writes the batch.
+  void Service();
+  void RetryHeldOutputsLocked();
+  void WriteBatch();
+  void UpdateCongestion();
+  void AddChargeLocked(int64_t change_bytes);
+
+  LinkServer& server_;
+
+  // Used only on the link's worker.
+  std::shared_ptr<rpc::Channel> channel_;
+  bool has_hello_ = false;
+  std::string sending_batch_;
+  io::TimerId hold_timer_;
+  std::vector<pgwire::SessionId> sessions_to_cancel_;
+  std::vector<pgwire::SessionId> sessions_to_terminate_;
+  std::vector<pgwire::SessionId> abandoned_sessions_;
+
+  // The lowest LSN that held output waits for, or the maximum.
+  std::atomic<page::Lsn> lowest_held_lsn_{UINT64_MAX};
+
+  SpinLock lock_;                  // Guards the rest.
+  io::EventLoop* loop_ = nullptr;  // Null while the link moves, and once it is closed.
+  bool is_closed_ = false;
+  bool is_close_requested_ = false;
+  bool is_service_scheduled_ = false;
+  bool is_hold_timer_set_ = false;
+  bool is_congested_ = false;  // The gateway is not reading, so sessions must not produce more.
+  absl::flat_hash_map<pgwire::SessionId, Connection*> connections_;
+  std::vector<Connection*> held_connections_;
+  std::string batch_;
+  std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
+  std::vector<memory::Reservation> unsent_reservations_;
+  int64_t buffered_bytes_ = 0;
+  memory::Reservation reservation_;
+};
+
+}  // namespace tusker::compute

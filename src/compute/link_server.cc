@@ -1,0 +1,87 @@
+#include "compute/link_server.h"
+
+#include "compute/link.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr int64_t kExtraWindowBudgetBytes = 4 * kMiB;
+
+}  // namespace
+
+LinkServer::LinkServer(Scheduler& scheduler, sql::Database& database, volume::Volume& volume,
+                       LinkServerOptions options)
+    : scheduler_(scheduler), database_(database), volume_(volume), options_(std::move(options)) {
+  volume_.AddListener(this);
+}
+
+LinkServer::~LinkServer() {
+  io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { listener_.reset(); });
+  {
+    std::unique_lock lock(mutex_);
+    for (const auto& link : links_) link->RequestClose();
+    link_removed_.Wait(lock, [this] { return links_.empty(); });
+  }
+  volume_.RemoveListener(this);
+  io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { *is_serving_ = false; });
+  scheduler_.WaitUntilIdle();
+}
+
+absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {
+  absl::StatusOr<std::string> result;
+  io::RunOnFiber(scheduler_.GetFirstLoop(), [&] {
+    auto listener = io::GetSystemNetwork().Listen(scheduler_.GetFirstLoop(), address, {},
+                                                  [this](std::unique_ptr<io::Stream> stream) {
+                                                    const auto link = std::make_shared<Link>(*this);
+                                                    link->Start(std::move(stream));
+                                                    const std::lock_guard lock(mutex_);
+                                                    links_.push_back(link);
+                                                  });
+    if (!listener.ok()) {
+      result = listener.status();
+      return;
+    }
+    listener_ = *std::move(listener);
+    result = listener_->GetAddress();
+  });
+  return result;
+}
+
+void LinkServer::ReleaseIdleMemory() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& link : links_) link->ReleaseIdleMemory();
+}
+
+size_t LinkServer::ExchangeExtraWindow(size_t held_bytes, size_t requested_bytes) {
+  const int64_t change_bytes = static_cast<int64_t>(requested_bytes) - static_cast<int64_t>(held_bytes);
+  if (extra_window_bytes_.fetch_add(change_bytes) + change_bytes <= kExtraWindowBudgetBytes ||
+      change_bytes <= 0) {
+    return requested_bytes;
+  }
+  extra_window_bytes_ -= change_bytes;
+  return held_bytes;
+}
+
+void LinkServer::TerminateSessionsAfter(int64_t delay_ns, std::vector<uint32_t> session_ids) {
+  io::EventLoop& loop = scheduler_.GetFirstLoop();
+  io::Task terminate = [this, is_serving = is_serving_, session_ids = std::move(session_ids)] {
+    if (!*is_serving) return;
+    for (const uint32_t id : session_ids) database_.TerminateSession(id);
+  };
+  loop.Post([&loop, delay_ns, terminate = std::move(terminate)]() mutable {
+    loop.RunAfter(delay_ns, std::move(terminate));
+  });
+}
+
+void LinkServer::RemoveLink(Link& link) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(links_, [&](const auto& candidate) { return candidate.get() == &link; });
+  link_removed_.NotifyAll();
+}
+
+void LinkServer::OnCommitPoint(page::Lsn commit_point) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& link : links_) link->NotifyCommitPoint(commit_point);
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,72 @@
+// The rule that keeps what is not durable, or no longer current, from reaching a client.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "common/error.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "volume/volume.h"
+
+namespace tusker::compute {
+
+// One batch of a session's output, while it waits to be sent. Header-only, so that the simulator can use it
+// without linking SQL. Never parks.
+class OutputGate {
+ public:
+  enum class Decision : uint8_t {
+    kRelease,
+    kHold,     // Ask again after VolumeListener::OnCommitPoint or OnReadLease, and at the deadline.
+    kDiscard,  // Send MakeTimeoutError instead.
+  };
+
+  // Call it after producing output, with the session's dependency LSN as it is then. `has_commit` says that
+  // the output reports a commit whose record the session has appended.
+  void AddRequirements(page::Lsn dependency_lsn, bool needs_read_lease, bool has_commit) {
+    dependency_lsn_ = std::max(dependency_lsn_, dependency_lsn);
+    needs_read_lease_ |= needs_read_lease;
+    has_commit_ |= has_commit;
+  }
+
+  // Starts the flush and the lease renewal that the output needs. The volume may call its listeners from
+  // here.
+  void RequestRelease(volume::Volume& volume) const {
+    if (volume.GetCommitPoint() < dependency_lsn_) volume.RequestFlush(dependency_lsn_);
+    if (needs_read_lease_ && !volume.HasReadLease()) volume.RequestReadLease();
+  }
+
+  // commit_timeout counts from the first call that does not release. A lease can lapse while output waits for
+  // the commit point, so call Volume::RequestReadLease after each retry that holds.
+  Decision Decide(volume::Volume& volume, int64_t commit_timeout_ns) {
+    const bool is_durable =
+        volume.GetCommitPoint() >= dependency_lsn_ || IsMutationEnabled("reply_before_durable");
+    if (is_durable && (!needs_read_lease_ || volume.HasReadLease())) return Decision::kRelease;
+    const int64_t now_ns = io::GetMonotonicNs();
+    if (deadline_ns_ == 0) deadline_ns_ = now_ns + commit_timeout_ns;
+    const bool is_hopeless = !is_durable && volume.GetQuorumState() == volume::QuorumState::kLost;
+    return now_ns >= deadline_ns_ || is_hopeless ? Decision::kDiscard : Decision::kHold;
+  }
+
+  page::Lsn GetDependencyLsn() const { return dependency_lsn_; }
+
+  Error MakeTimeoutError() const {
+    if (has_commit_) {
+      return Error(sqlstate::kTransactionResolutionUnknown,
+                   "the outcome of the commit is unknown: 4 of 6 storage nodes did not confirm it within "
+                   "commit_timeout")
+          .WithHint("pg_xact_status() reports the outcome once the storage nodes are back.");
+    }
+    return {sqlstate::kSystemError,
+            "the result was discarded and nothing was saved: too few storage nodes answered within "
+            "commit_timeout"};
+  }
+
+ private:
+  page::Lsn dependency_lsn_ = 0;
+  int64_t deadline_ns_ = 0;
+  bool needs_read_lease_ = false;
+  bool has_commit_ = false;
+};
+
+}  // namespace tusker::compute

@@ -1,0 +1,326 @@
+#include "compute/protocol_session.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <new>
+#include <optional>
+
+#include "common/log.h"
+#include "io/fiber.h"
+
+namespace tusker::compute {
+namespace {
+
+using pgwire::MessageReader;
+using pgwire::MessageWriter;
+using FormatCodes = absl::InlinedVector<int16_t, 16>;
+
+// Of the messages that hold no statement, parameter or COPY data.
+constexpr size_t kMaxSmallMessageBytes = 10'000;
+
+FormatCodes ReadFormatCodes(MessageReader& body) {
+  FormatCodes codes(body.ReadUint16());
+  for (int16_t& code : codes) {
+    code = body.ReadInt16();
+    if (code != 0 && code != 1)
+      ThrowError(sqlstate::kInvalidParameterValue, "unsupported format code: {}", code);
+  }
+  return codes;
+}
+
+std::string_view ReadLastString(MessageReader& body) {
+  const std::string_view text = body.ReadString();
+  body.ExpectEnd();
+  return text;
+}
+
+// Returns the error that `step` throws, so that the caller handles it outside a catch block and may park.
+template <typename Step>
+std::optional<Error> CatchError(const Step& step) {
+  try {
+    step();
+    return std::nullopt;
+  } catch (Error& error) {
+    return std::move(error);
+  } catch (const std::bad_alloc&) {
+    return Error(sqlstate::kOutOfMemory, "out of memory");
+  } catch (const std::exception& exception) {
+    LogError("a statement failed with an internal error: {}", exception.what());
+    return Error(sqlstate::kInternalError, exception.what());
+  }
+}
+
+}  // namespace
+
+ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request, std::string& output) {
+  output_ = &output;
+  if (const auto error = CatchError([&] { session_.Open(request.user_name, request.parameters); })) {
+    return Terminate(*error, output);
+  }
+  SendReadyForQuery();
+  return MakeResult(0);
+}
+
+ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::string& output) {
+  output_ = &output;
+  is_waiting_for_lock_ = false;
+  if (const auto error = session_.GetTerminationError()) return Terminate(*error, output);
+  if (mode_ == Mode::kPaused) RunStep([&] { HandleProgress(session_.Resume()); });
+  size_t consumed_bytes = 0;
+  while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() &&
+         consumed_bytes < input.size()) {
+    size_t size_bytes = 0;
+    if (auto error = CatchError([&] { size_bytes = FindMessage(input.substr(consumed_bytes)); })) {
+      return Terminate(*error, output);
+    }
+    if (size_bytes == 0) break;
+    const std::string_view message = input.substr(consumed_bytes, size_bytes);
+    consumed_bytes += size_bytes;
+    RunStep([&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
+    io::YieldIfNeeded();
+  }
+  return MakeResult(consumed_bytes);
+}
+
+ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint64_t commit_point,
+                                                       std::string& output) {
+  output_ = &output;
+  is_waiting_for_lock_ = false;
+  size_t ready_count = 0;
+  bool ends_inside_cycle = false;
+  for (std::string_view rest = output; !rest.empty();
+       rest.remove_prefix(pgwire::GetMessageSize(rest, SIZE_MAX))) {
+    ends_inside_cycle = rest[0] != 'Z';
+    ready_count += ends_inside_cycle ? 0 : 1;
+  }
+  output.clear();
+  if (mode_ == Mode::kClosed) return Terminate(error, output);
+
+  const bool needs_final_error = ends_inside_cycle || is_cycle_open_;
+  const bool stays_skipping = mode_ == Mode::kSkippingToSync;
+  Error unused_position = error;
+  session_.HandleError(unused_position);
+  if (needs_final_error && ends_with_ready_) ++ready_count;
+  for (size_t index = 0; index < ready_count; ++index) {
+    pgwire::AppendErrorMessage(output, pgwire::Severity::kError, error);
+    SendReadyForQuery();
+  }
+  if (needs_final_error && !ends_with_ready_)
+    pgwire::AppendErrorMessage(output, pgwire::Severity::kError, error);
+  mode_ = stays_skipping || (needs_final_error && !ends_with_ready_) ? Mode::kSkippingToSync : Mode::kReady;
+  is_cycle_open_ = false;
+  should_flush_ = true;
+  session_.AbandonDependency(commit_point);
+  return MakeResult(0);
+}
+
+ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::string& output) {
+  output_ = &output;
+  pgwire::AppendErrorMessage(output, pgwire::Severity::kFatal, error);
+  Close();
+  return MakeResult(0);
+}
+
+size_t ProtocolSession::FindMessage(std::string_view input) {
+  size_t max_size_bytes = kMaxMessageBytes;
+  switch (input[0]) {
+    case 'Q':
+    case 'P':
+    case 'B':
+    case 'd':
+    case 'F':
+      break;
+    case 'C':
+    case 'D':
+    case 'E':
+    case 'H':
+    case 'S':
+    case 'X':
+    case 'c':
+    case 'f':
+      max_size_bytes = kMaxSmallMessageBytes;
+      break;
+    default:
+      ThrowError(sqlstate::kProtocolViolation, "invalid frontend message type {}",
+                 static_cast<uint8_t>(input[0]));
+  }
+  const size_t size_bytes = pgwire::GetMessageSize(input, max_size_bytes);
+  return size_bytes <= input.size() ? size_bytes : 0;
+}
+
+template <typename Step>
+void ProtocolSession::RunStep(const Step& step) {
+  if (std::optional<Error> error = CatchError(step)) ReportError(*error);
+}
+
+void ProtocolSession::HandleMessage(char type, MessageReader body) {
+  if (type == 'X') return Close();
+  if (mode_ == Mode::kCopyIn) return HandleCopyMessage(type, body);
+  if (mode_ == Mode::kSkippingToSync && type != 'S') return;
+  // A client may go on sending the data of a COPY that has failed.
+  if (type == 'd' || type == 'c' || type == 'f') return;
+  mode_ = Mode::kReady;
+  is_cycle_open_ = true;
+  ends_with_ready_ = type == 'Q' || type == 'S' || type == 'F';
+  switch (type) {
+    case 'Q':
+      return HandleProgress(session_.RunQuery(ReadLastString(body)));
+    case 'P':
+      return HandleParse(body);
+    case 'B':
+      return HandleBind(body);
+    case 'D':
+      return HandleDescribe(body);
+    case 'E': {
+      const std::string_view portal_name = body.ReadString();
+      const int32_t row_limit = body.ReadInt32();
+      body.ExpectEnd();
+      return HandleProgress(session_.Execute(portal_name, std::max(row_limit, 0)));
+    }
+    case 'C':
+      return HandleClose(body);
+    case 'H':
+      body.ExpectEnd();
+      should_flush_ = true;
+      return;
+    case 'S':
+      body.ExpectEnd();
+      session_.Sync();
+      return SendReadyForQuery();
+    default:
+      ThrowNotSupported("the function call message");
+  }
+}
+
+void ProtocolSession::HandleCopyMessage(char type, MessageReader body) {
+  switch (type) {
+    case 'd':
+      return session_.WriteCopyData(body.GetRemaining());
+    case 'c':
+      return HandleProgress(session_.FinishCopy());
+    case 'f':
+      ThrowError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}", body.ReadString());
+    case 'H':
+    case 'S':
+      return;  // A client of the extended protocol sends these before it knows that the statement is a COPY.
+    default:
+      ThrowError(sqlstate::kProtocolViolation, "unexpected message type 0x{:02X} during COPY from stdin",
+                 int{type});
+  }
+}
+
+void ProtocolSession::HandleParse(MessageReader& body) {
+  const std::string_view name = body.ReadString();
+  const std::string_view text = body.ReadString();
+  absl::InlinedVector<sql::Oid, 16> parameter_types(body.ReadUint16());
+  for (sql::Oid& type : parameter_types) type = body.ReadInt32();
+  body.ExpectEnd();
+  if (std::optional<Error> error = CatchError([&] { session_.Parse(name, text, parameter_types); })) {
+    return ReportError(*error, text);
+  }
+  SendEmptyMessage('1');
+}
+
+void ProtocolSession::HandleBind(MessageReader& body) {
+  const std::string_view portal_name = body.ReadString();
+  const std::string_view statement_name = body.ReadString();
+  const FormatCodes parameter_formats = ReadFormatCodes(body);
+  absl::InlinedVector<sql::Value, 16> parameters(body.ReadUint16());
+  for (sql::Value& parameter : parameters) {
+    const int32_t length = body.ReadInt32();
+    if (length != -1) parameter = sql::Value::FromBytes(body.ReadBytes(static_cast<uint32_t>(length)));
+  }
+  const FormatCodes result_formats = ReadFormatCodes(body);
+  body.ExpectEnd();
+  session_.Bind({portal_name, statement_name, {parameter_formats}, parameters, {result_formats}});
+  SendEmptyMessage('2');
+}
+
+void ProtocolSession::HandleDescribe(MessageReader& body) {
+  const char kind = body.ReadByte();
+  const std::string_view name = ReadLastString(body);
+  if (kind == 'S') {
+    const std::span<const sql::Oid> types = session_.GetParameterTypes(name);
+    MessageWriter writer(*output_, 't');
+    writer.AddInt16(static_cast<int16_t>(types.size()));
+    for (const sql::Oid type : types) writer.AddInt32(static_cast<int32_t>(type));
+  } else if (kind != 'P') {
+    ThrowError(sqlstate::kProtocolViolation, "invalid DESCRIBE message subtype {}", int{kind});
+  }
+  if (!(kind == 'S' ? session_.DescribeStatement(name) : session_.DescribePortal(name)))
+    SendEmptyMessage('n');
+}
+
+void ProtocolSession::HandleClose(MessageReader& body) {
+  const char kind = body.ReadByte();
+  const std::string_view name = ReadLastString(body);
+  if (kind == 'S') {
+    session_.CloseStatement(name);
+  } else if (kind == 'P') {
+    session_.ClosePortal(name);
+  } else {
+    ThrowError(sqlstate::kProtocolViolation, "invalid CLOSE message subtype {}", int{kind});
+  }
+  SendEmptyMessage('3');
+}
+
+void ProtocolSession::HandleProgress(sql::Progress progress) {
+  switch (progress) {
+    case sql::Progress::kDone:
+      mode_ = Mode::kReady;
+      if (ends_with_ready_) SendReadyForQuery();
+      return;
+    case sql::Progress::kWaitingForLock:
+    case sql::Progress::kOutputFull:
+      mode_ = Mode::kPaused;
+      is_waiting_for_lock_ = progress == sql::Progress::kWaitingForLock;
+      return;
+    case sql::Progress::kAwaitingCopyData:
+      mode_ = Mode::kCopyIn;
+      should_flush_ = true;
+      return;
+  }
+}
+
+void ProtocolSession::ReportError(Error& error, std::string_view parsed_text) {
+  const std::string_view session_text = session_.HandleError(error);
+  const std::optional<Error> fatal_error = session_.GetTerminationError();
+  if (fatal_error || error.sqlstate == sqlstate::kCrashShutdown) {
+    Terminate(fatal_error ? *fatal_error : error, *output_);
+    return;
+  }
+  pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error,
+                             parsed_text.empty() ? session_text : parsed_text);
+  should_flush_ = true;
+  is_cycle_open_ = false;
+  mode_ = ends_with_ready_ ? Mode::kReady : Mode::kSkippingToSync;
+  if (ends_with_ready_) SendReadyForQuery();
+}
+
+void ProtocolSession::SendReadyForQuery() {
+  const char message[] = {'Z', 0, 0, 0, 5, session_.BecomeReady()};
+  output_->append(message, sizeof message);
+  is_cycle_open_ = false;
+  should_flush_ = true;
+}
+
+void ProtocolSession::Close() {
+  session_.Close();
+  mode_ = Mode::kClosed;
+}
+
+ProtocolSession::Result ProtocolSession::MakeResult(size_t consumed_bytes) {
+  Status status = Status::kNeedsInput;
+  if (mode_ == Mode::kClosed) {
+    status = Status::kClosed;
+  } else if (is_waiting_for_lock_) {
+    status = Status::kWaitingForLock;
+  } else if (mode_ == Mode::kPaused || IsOutputFull()) {
+    status = Status::kOutputFull;
+  }
+  const bool should_flush = std::exchange(should_flush_, false) || status == Status::kClosed ||
+                            status == Status::kOutputFull || IsOutputFull();
+  return {status, consumed_bytes, should_flush};
+}
+
+}  // namespace tusker::compute

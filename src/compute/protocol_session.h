@@ -1,0 +1,87 @@
+// The PostgreSQL protocol after authentication, as a function from input bytes to output bytes. It knows
+// nothing of links, threads or durability.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "compute/result_encoder.h"
+#include "pgwire/link.h"
+#include "pgwire/message.h"
+#include "sql/session/session.h"
+
+namespace tusker::compute {
+
+// Not thread-safe. Every method that takes `output` appends whole messages to it, and may park.
+class ProtocolSession : public ResultEncoder {
+ public:
+  static constexpr size_t kMaxMessageBytes = size_t{256} << 20;
+
+  enum class Status : uint8_t {
+    kNeedsInput,
+    kWaitingForLock,  // Call nothing until WakeAfterLockWait.
+    kOutputFull,      // Call Process again once the output has been taken.
+    kClosed,          // Locks are released. Send the output and close the connection.
+  };
+
+  struct Result {
+    Status status = Status::kNeedsInput;
+    size_t consumed_bytes = 0;
+    // False if the client has not asked for the output yet, so that it can wait for more.
+    bool should_flush = false;
+  };
+
+  ProtocolSession(sql::Database& database, pgwire::SessionId id) : session_(database, *this, id) {}
+
+  Result Open(const pgwire::OpenSession& request, std::string& output);
+  // Continues a paused statement, and then runs the complete messages at the start of `input`.
+  Result Process(std::string_view input, std::string& output);
+  // Replaces `output`, which must not reach the client, with `error` in the place of each of its results, and
+  // fails the transaction. `commit_point` is what the session may depend on from now on.
+  Result ReplaceOutput(const Error& error, uint64_t commit_point, std::string& output);
+  // Sends a FATAL error and closes the session.
+  Result Terminate(const Error& error, std::string& output);
+
+  sql::Session& GetSession() { return session_; }
+  bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
+
+ protected:
+  ~ProtocolSession() = default;
+
+ private:
+  enum class Mode : uint8_t {
+    kReady,
+    kPaused,  // A statement continues with Session::Resume.
+    kCopyIn,
+    kSkippingToSync,  // After an error in the extended protocol.
+    kClosed,
+  };
+
+  // Returns the size of the message at the start of `input`, or 0 if it is incomplete.
+  static size_t FindMessage(std::string_view input);
+  // Runs `step`, and reports its error.
+  template <typename Step>
+  void RunStep(const Step& step);
+  void HandleMessage(char type, pgwire::MessageReader body);
+  void HandleCopyMessage(char type, pgwire::MessageReader body);
+  void HandleParse(pgwire::MessageReader& body);
+  void HandleBind(pgwire::MessageReader& body);
+  void HandleDescribe(pgwire::MessageReader& body);
+  void HandleClose(pgwire::MessageReader& body);
+  void HandleProgress(sql::Progress progress);
+  // `parsed_text` is that of a failed Parse message.
+  void ReportError(Error& error, std::string_view parsed_text = {});
+  void SendReadyForQuery();
+  void Close();
+  Result MakeResult(size_t consumed_bytes);
+
+  sql::Session session_;
+  Mode mode_ = Mode::kReady;
+  bool ends_with_ready_ = false;  // The current message is a Query or a Sync.
+  bool is_cycle_open_ = false;    // A message has started since the last ReadyForQuery, and has not failed.
+  bool is_waiting_for_lock_ = false;
+  bool should_flush_ = false;
+};
+
+}  // namespace tusker::compute

@@ -1,0 +1,207 @@
+#include "compute/scheduler.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/check.h"
+#include "common/units.h"
+#include "io/fiber.h"
+#include "io/sync.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr int64_t kMaintenanceIntervalNs = 100 * kMillisecond;
+// Residents are spread over one worker for each this many cores that the process uses. Fewer, busier workers
+// read larger batches and sleep less often.
+constexpr double kCoresPerResidentWorker = 0.7;
+constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
+constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
+constexpr double kParkedJobsPerCore = 128;
+constexpr int64_t kMinParkedJobs = 48;
+
+int CountHardwareThreads() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(memory::Accountant& accountant, double cpu_cores)
+    : cpu_limiter_(cpu_cores), fiber_budget_(accountant), hardware_thread_count_(CountHardwareThreads()) {
+  SetCpuCores(cpu_cores);
+  const std::lock_guard lock(mutex_);
+  workers_.resize(hardware_thread_count_);
+  workers_[0] = std::make_unique<Worker>(*this, 0);
+  first_worker_ = workers_[0].get();
+}
+
+Scheduler::~Scheduler() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  std::vector<std::unique_ptr<Worker>> workers = std::move(workers_);
+  lock.unlock();
+  while (!workers.empty()) workers.pop_back();
+}
+
+void Scheduler::SetPressureHandler(std::function<void()> handler) {
+  io::RunOnFiber(GetFirstLoop(), [&] { cpu_limiter_.SetPressureHandler(std::move(handler)); });
+}
+
+void Scheduler::SetCpuCores(double cpu_cores) {
+  cpu_limiter_.SetCores(cpu_cores);
+  fiber_budget_.SetBaseLimit(std::max(kMinParkedJobs, static_cast<int64_t>(cpu_cores * kParkedJobsPerCore)));
+  // One worker more than the cores lets a burst spend the bucket's allowance in parallel.
+  const int worker_count = cpu_cores < 1 ? 1 : static_cast<int>(std::ceil(cpu_cores)) + 1;
+  max_worker_count_ = std::min(worker_count, hardware_thread_count_);
+}
+
+void Scheduler::ThrottleLoop(io::SystemLoop& loop) {
+  loop.Post([this, &loop] {
+    loop.SetIterationHook([this](bool /*has_ready_tasks*/) { cpu_limiter_.Throttle(io::GetMonotonicNs()); });
+  });
+}
+
+void Scheduler::AddResident(Resident& resident) {
+  Worker& worker = *Worker::GetCurrent();
+  const std::lock_guard lock(mutex_);
+  const auto ordinal =
+      std::find(is_ordinal_used_.begin(), is_ordinal_used_.end(), false) - is_ordinal_used_.begin();
+  if (ordinal == std::ssize(is_ordinal_used_)) is_ordinal_used_.emplace_back();
+  is_ordinal_used_[ordinal] = true;
+  worker.residents_.push_back({&resident, static_cast<int>(ordinal)});
+}
+
+void Scheduler::RemoveResident(Resident& resident) {
+  auto& residents = Worker::GetCurrent()->residents_;
+  const auto position = std::find_if(residents.begin(), residents.end(),
+                                     [&](const auto& placement) { return placement.resident == &resident; });
+  TUSKER_CHECK(position != residents.end());
+  const std::lock_guard lock(mutex_);
+  is_ordinal_used_[position->ordinal] = false;
+  residents.erase(position);
+}
+
+void Scheduler::WaitUntilIdle() {
+  while (fiber_budget_.GetParkedCount() > 0) io::SleepFor(kMillisecond);
+  for (int index = 0; index < hardware_thread_count_; ++index) {
+    std::unique_lock lock(mutex_);
+    if (workers_[index] == nullptr) continue;
+    Worker& worker = AcquireWorkerLocked(index);
+    lock.unlock();
+    io::RunOnFiber(worker.GetLoop(), [&worker] { --worker.incoming_count_; });
+  }
+}
+
+void Scheduler::ReleaseCachedStacks() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& worker : workers_) {
+    if (worker != nullptr)
+      worker->GetLoop().Post([&loop = worker->GetLoop()] { loop.ReleaseCachedStacks(); });
+  }
+}
+
+Worker* Scheduler::AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load) {
+  const int max_worker_count = max_worker_count_.load(std::memory_order_relaxed);
+  if (max_worker_count == 1 && requester.GetIndex() == 0) return nullptr;
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) return nullptr;
+  int best_index = -1;
+  // In order of preference: an idle worker, one that is not running yet, then the shortest queue.
+  int64_t best_rank = max_load + 3;
+  for (int index = 0; index < max_worker_count && best_rank > 0; ++index) {
+    if (index == requester.GetIndex()) continue;
+    Worker* worker = workers_[index].get();
+    int64_t rank = 1;
+    if (worker != nullptr) {
+      const int64_t load = worker->load_.load(std::memory_order_relaxed) + worker->incoming_count_;
+      rank = load == 0 && worker->GetLoop().IsIdle() ? 0 : load + 2;
+    }
+    if (rank < best_rank) {
+      best_rank = rank;
+      best_index = index;
+    }
+  }
+  return best_index < 0 ? nullptr : &AcquireWorkerLocked(best_index);
+}
+
+Worker& Scheduler::AcquireWorkerLocked(int index) {
+  if (workers_[index] == nullptr) {
+    workers_[index] = std::make_unique<Worker>(*this, index);
+    ++worker_count_;
+  }
+  ++workers_[index]->incoming_count_;
+  return *workers_[index];
+}
+
+void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
+  cpu_limiter_.Throttle(now_ns);
+  if (worker.GetIndex() != 0) return;
+  if (now_ns - last_maintenance_ns_ >= kMaintenanceIntervalNs) RunMaintenance(now_ns);
+  // With one worker, maintenance runs only when work wakes it.
+  if (GetWorkerCount() > 1 && !std::exchange(is_maintenance_timer_set_, true)) {
+    worker.GetLoop().RunAfter(kMaintenanceIntervalNs, [this] { is_maintenance_timer_set_ = false; });
+  }
+}
+
+void Scheduler::RunMaintenance(int64_t now_ns) {
+  const int64_t cpu_time_ns = GetProcessCpuTimeNs();
+  const double used_cores = static_cast<double>(cpu_time_ns - std::exchange(last_cpu_time_ns_, cpu_time_ns)) /
+                            static_cast<double>(now_ns - std::exchange(last_maintenance_ns_, now_ns));
+  const int max_worker_count = max_worker_count_;
+  const int needed_count = std::max(1, static_cast<int>(std::ceil(used_cores / kCoresPerResidentWorker)));
+  int resident_worker_count = resident_worker_count_;
+  if (needed_count >= resident_worker_count || now_ns - last_high_load_ns_ > kConsolidationDelayNs) {
+    resident_worker_count = needed_count;
+    last_high_load_ns_ = now_ns;
+  }
+  resident_worker_count = std::min(resident_worker_count, max_worker_count);
+  resident_worker_count_ = resident_worker_count;
+  if (resident_worker_count == 1 && GetWorkerCount() == 1) return;
+
+  const std::lock_guard lock(mutex_);
+  for (const auto& worker : workers_) {
+    if (worker == nullptr) continue;
+    const bool should_stop =
+        worker->GetIndex() >= max_worker_count ||
+        now_ns - worker->last_job_ns_.load(std::memory_order_relaxed) > kWorkerIdleTimeoutNs;
+    ++worker->incoming_count_;
+    worker->GetLoop().Post([this, &worker = *worker, should_stop] {
+      --worker.incoming_count_;
+      // Tasks for a resident that leaves now may still be queued here, so the worker stops in a later round.
+      const bool had_residents = !worker.residents_.empty();
+      MoveResidents(worker);
+      if (should_stop && !had_residents && worker.GetIndex() != 0) StopWorkerIfIdle(worker);
+    });
+  }
+}
+
+void Scheduler::MoveResidents(Worker& worker) {
+  const int resident_worker_count = resident_worker_count_;
+  std::erase_if(worker.residents_, [&](const Worker::Placement& placement) {
+    const int target_index = placement.ordinal % resident_worker_count;
+    if (target_index == worker.GetIndex() || !placement.resident->DetachFromLoop()) return false;
+    const std::lock_guard lock(mutex_);
+    Worker& target = AcquireWorkerLocked(target_index);
+    target.GetLoop().Post([&target, placement] {
+      target.residents_.push_back(placement);
+      --target.incoming_count_;
+      placement.resident->AttachToLoop(target.GetLoop());
+    });
+    return true;
+  });
+}
+
+void Scheduler::StopWorkerIfIdle(Worker& worker) {
+  if (!worker.residents_.empty() || worker.GetQueuedCount() > 0 || worker.GetLoop().GetFiberCount() > 0)
+    return;
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_ || worker.incoming_count_ > 0) return;
+  --worker_count_;
+  // A thread cannot join itself, so the first worker destroys this one.
+  first_worker_->GetLoop().Post([stopped = std::move(workers_[worker.GetIndex()])] {});
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,84 @@
+// The worker threads of a compute, their CPU limit, and the placement of links on them.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "compute/cpu_limiter.h"
+#include "compute/fiber_budget.h"
+#include "compute/worker.h"
+#include "memory/accountant.h"
+
+namespace tusker::compute {
+
+// Thread-safe. The first worker always runs. Others start when a worker has more than a time slice of work,
+// or when the load justifies spreading the residents, and stop when they are idle or above the size.
+class Scheduler {
+ public:
+  Scheduler(memory::Accountant& accountant, double cpu_cores);
+  // Requires that no job or resident remains.
+  ~Scheduler();
+
+  io::SystemLoop& GetFirstLoop() { return first_worker_->GetLoop(); }
+  CpuLimiter& GetCpuLimiter() { return cpu_limiter_; }
+
+  // See CpuLimiter::SetPressureHandler. Call it before the first job and before ThrottleLoop, not on a
+  // worker.
+  void SetPressureHandler(std::function<void()> handler);
+  void SetCpuCores(double cpu_cores);
+  // Subjects a loop that is not a worker's to the CPU limit.
+  void ThrottleLoop(io::SystemLoop& loop);
+
+  // On the worker where the resident lives.
+  void AddResident(Resident& resident);
+  void RemoveResident(Resident& resident);
+
+  // Parks until every job that has started has returned. Not on a worker.
+  void WaitUntilIdle();
+
+  int GetWorkerCount() const { return worker_count_.load(std::memory_order_relaxed); }
+  // Cumulative time, summed over the workers, during which jobs waited behind more than a time slice of work.
+  int64_t GetBacklogNs() const { return backlog_ns_.load(std::memory_order_relaxed); }
+  // Asks every worker to return its cached fiber stacks to the operating system.
+  void ReleaseCachedStacks();
+
+ private:
+  friend class Worker;
+
+  // Returns a worker other than `requester` whose load is at most `max_load`, starting one if the size
+  // allows, or null. The caller must decrement its incoming_count_ on that worker's thread.
+  Worker* AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load);
+  Worker& AcquireWorkerLocked(int index);
+  void AddBacklogTime(int64_t duration_ns) { backlog_ns_.fetch_add(duration_ns, std::memory_order_relaxed); }
+
+  void FinishIteration(Worker& worker, int64_t now_ns);
+  void RunMaintenance(int64_t now_ns);
+  void MoveResidents(Worker& worker);
+  void StopWorkerIfIdle(Worker& worker);
+
+  CpuLimiter cpu_limiter_;
+  FiberBudget fiber_budget_;
+  const int hardware_thread_count_;
+  std::atomic<int> max_worker_count_{1};
+  std::atomic<int> resident_worker_count_{1};  // Residents are spread over the first this many workers.
+  std::atomic<int> worker_count_{1};
+  std::atomic<int64_t> backlog_ns_{0};
+
+  // Used only on the first worker.
+  int64_t last_maintenance_ns_ = 0;
+  int64_t last_cpu_time_ns_ = 0;
+  int64_t last_high_load_ns_ = 0;
+  bool is_maintenance_timer_set_ = false;
+
+  std::mutex mutex_;
+  bool is_stopping_ = false;                      // Guarded by mutex_.
+  std::vector<bool> is_ordinal_used_;             // Guarded by mutex_.
+  std::vector<std::unique_ptr<Worker>> workers_;  // Guarded by mutex_. Null where stopped.
+  Worker* first_worker_ = nullptr;
+};
+
+}  // namespace tusker::compute

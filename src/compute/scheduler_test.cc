@@ -1,0 +1,118 @@
+#include "compute/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "common/units.h"
+#include "io/fiber.h"
+#include "io/sync.h"
+
+namespace tusker::compute {
+namespace {
+
+class FunctionJob final : public Job {
+ public:
+  explicit FunctionJob(std::function<void()> body) : body_(std::move(body)) {}
+  void Run() override { body_(); }
+
+ private:
+  std::function<void()> body_;
+};
+
+class SchedulerTest : public testing::Test {
+ protected:
+  void SubmitJobs(int job_count, bool is_lock_holder, const std::function<void()>& body) {
+    io::RunOnFiber(scheduler_.GetFirstLoop(), [&] {
+      for (int index = 0; index < job_count; ++index) {
+        Worker::GetCurrent()->Submit(jobs_.emplace_back([this, body] {
+          body();
+          ++finished_count_;
+        }),
+                                     is_lock_holder);
+      }
+    });
+  }
+
+  static void WaitUntil(const std::function<bool()>& condition) {
+    while (!condition()) io::SleepFor(kMillisecond);
+  }
+
+  void WaitForJobs() {
+    WaitUntil([&] { return finished_count_ == jobs_.size(); });
+    scheduler_.WaitUntilIdle();
+  }
+
+  std::deque<FunctionJob> jobs_;
+  std::atomic<size_t> finished_count_{0};
+  memory::Accountant accountant_;
+  Scheduler scheduler_{accountant_, 0.5};
+};
+
+TEST(TokenBucketTest, KeepsUseOverFiveSecondsWithinTenPercent) {
+  TokenBucket bucket(2.0, 0, 0);
+  int64_t cpu_time_ns = 0;
+  for (int64_t now_ns = 0; now_ns < 5 * kSecond; now_ns += bucket.GetPauseNs()) {
+    now_ns += kMillisecond;
+    cpu_time_ns += 8 * kMillisecond;  // Eight threads are busy whenever they may be.
+    bucket.Update(now_ns, cpu_time_ns);
+  }
+  EXPECT_GE(cpu_time_ns, 10 * kSecond);
+  EXPECT_LE(cpu_time_ns, 11 * kSecond);
+}
+
+TEST(TokenBucketTest, WarnsBeforeItPausesAndGrowthEndsThePause) {
+  TokenBucket bucket(0.25, 0, 0);
+  bucket.Update(kMillisecond, 60 * kMillisecond);
+  EXPECT_TRUE(bucket.IsDraining());
+  EXPECT_EQ(bucket.GetPauseNs(), 0);
+  bucket.Update(2 * kMillisecond, 120 * kMillisecond);
+  EXPECT_GT(bucket.GetPauseNs(), 0);
+  bucket.SetCores(0.5);
+  EXPECT_EQ(bucket.GetPauseNs(), 0);
+}
+
+TEST_F(SchedulerTest, SmallSizeUsesOneWorker) {
+  SubmitJobs(1000, false, [] { EXPECT_EQ(Worker::GetCurrent()->GetIndex(), 0); });
+  WaitForJobs();
+  EXPECT_EQ(scheduler_.GetWorkerCount(), 1);
+}
+
+TEST_F(SchedulerTest, LongJobsSpreadOverWorkersWhichStopAfterAShrink) {
+  if (std::thread::hardware_concurrency() < 2) GTEST_SKIP() << "needs two CPUs";
+  scheduler_.SetCpuCores(4);
+  std::atomic<int> started_count{0};
+  SubmitJobs(8, false, [&] {
+    ++started_count;
+    for (const int64_t end_ns = io::GetMonotonicNs() + kMillisecond;
+         started_count < 8 || io::GetMonotonicNs() < end_ns;) {
+      io::YieldIfNeeded();
+    }
+  });
+  WaitForJobs();
+  EXPECT_GT(scheduler_.GetWorkerCount(), 1);
+  scheduler_.SetCpuCores(0.5);
+  WaitUntil([&] { return scheduler_.GetWorkerCount() == 1; });
+}
+
+TEST_F(SchedulerTest, LockHolderRunsWhileStacksAreExhausted) {
+  accountant_.SetCap(6 * kMiB, 6 * kMiB);
+  io::Event lock_released;
+  std::atomic<int> waiting_count{0};
+  SubmitJobs(500, false, [&] {
+    ++waiting_count;
+    lock_released.Wait();
+  });
+  WaitUntil([&] { return waiting_count >= 64; });
+  SubmitJobs(1, true, [&] {
+    EXPECT_LT(waiting_count, 128);
+    EXPECT_LE(accountant_.GetUsedBytes(), accountant_.GetCapBytes());
+    lock_released.Set();
+  });
+  WaitForJobs();
+}
+
+}  // namespace
+}  // namespace tusker::compute

@@ -1,0 +1,157 @@
+#include "compute/worker.h"
+
+#include <fmt/core.h>
+
+#include "common/units.h"
+#include "compute/scheduler.h"
+#include "io/fiber.h"
+
+namespace tusker::compute {
+namespace {
+
+// After this long the worker sends its output, polls its links, and offers half of its queue to another
+// worker. It is a few times the cost of waking a thread, so shorter batches never pay for one.
+constexpr int64_t kDrainSliceNs = 300 * kMicrosecond;
+// A job that has not ended after this much uninterrupted work has yielded in a long loop.
+constexpr int64_t kLongJobNs = 180 * kMicrosecond;
+constexpr int64_t kAdmissionRetryNs = kMillisecond;
+// One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
+constexpr uint32_t kMaxHolderStreak = 8;
+
+thread_local Worker* current_worker = nullptr;
+
+}  // namespace
+
+Worker::Worker(Scheduler& scheduler, int index)
+    : scheduler_(scheduler),
+      index_(index),
+      last_job_ns_(io::GetMonotonicNs()),
+      thread_(fmt::format("worker-{}", index)) {
+  GetLoop().Post([this] {
+    current_worker = this;
+    GetLoop().SetIterationHook([this](bool has_ready_tasks) { FinishIteration(has_ready_tasks); });
+  });
+}
+
+Worker* Worker::GetCurrent() { return current_worker; }
+
+void Worker::Submit(Job& job, bool is_lock_holder) {
+  (is_lock_holder ? holder_jobs_ : other_jobs_).Push(job);
+  ScheduleDrain();
+}
+
+void Worker::FinishIteration(bool has_ready_tasks) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  const auto fiber_count = static_cast<int64_t>(GetLoop().GetFiberCount());
+  if (!has_ready_tasks || fiber_count == 0) {
+    computing_since_ns_ = 0;
+  } else if (computing_since_ns_ == 0 && !is_drain_scheduled_) {
+    computing_since_ns_ = now_ns;
+  }
+  load_.store(static_cast<int64_t>(GetQueuedCount()) + (IsComputing(now_ns) ? fiber_count : 0),
+              std::memory_order_relaxed);
+  scheduler_.FinishIteration(*this, now_ns);
+}
+
+bool Worker::IsComputing(int64_t now_ns) const {
+  return computing_since_ns_ != 0 && now_ns - computing_since_ns_ >= kLongJobNs;
+}
+
+void Worker::ScheduleDrain() {
+  if (std::exchange(is_drain_scheduled_, true)) return;
+  GetLoop().Post([this] { Drain(); });
+}
+
+void Worker::Drain() {
+  const int64_t start_ns = io::GetMonotonicNs();
+  last_job_ns_.store(start_ns, std::memory_order_relaxed);
+  if (backlog_since_ns_ != 0) scheduler_.AddBacklogTime(start_ns - std::exchange(backlog_since_ns_, 0));
+  if (IsComputing(start_ns)) OffloadJobs();
+  const FiberBudget& budget = scheduler_.fiber_budget_;
+  for (int64_t now_ns = start_ns; GetQueuedCount() > 0;) {
+    const bool can_start_other = !other_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/false);
+    const bool can_start_holder = !holder_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/true);
+    if (!can_start_other && !can_start_holder) {
+      WaitForAdmission();
+      break;
+    }
+    const bool is_holder_next = can_start_holder && !(can_start_other && holder_streak_ >= kMaxHolderStreak);
+    holder_streak_ = is_holder_next ? holder_streak_ + 1 : 0;
+    const bool has_ended = StartJob((is_holder_next ? holder_jobs_ : other_jobs_).Pop());
+    const int64_t job_start_ns = std::exchange(now_ns, io::GetMonotonicNs());
+    const bool is_long = !has_ended && now_ns - job_start_ns >= kLongJobNs;
+    if (is_long && computing_since_ns_ == 0) computing_since_ns_ = job_start_ns;
+    if (GetQueuedCount() > 0 && (is_long || now_ns - start_ns >= kDrainSliceNs)) {
+      OffloadJobs();
+      backlog_since_ns_ = start_ns;
+      GetLoop().Post([this] { Drain(); });
+      return;
+    }
+  }
+  is_drain_scheduled_ = false;
+}
+
+bool Worker::StartJob(Job& job) {
+  // The fiber's frame holds the flag that tells it whether this call returned before the job ended.
+  bool* is_parked_flag = nullptr;
+  GetLoop().StartFiber([this, &job, &is_parked_flag] {
+    bool is_parked = false;
+    bool** const flag_slot = &is_parked_flag;
+    *flag_slot = &is_parked;
+    job.Run();
+    if (!is_parked) {
+      *flag_slot = nullptr;
+      return;
+    }
+    scheduler_.fiber_budget_.RemoveParkedJob();
+    if (GetQueuedCount() > 0) ScheduleDrain();
+  });
+  if (is_parked_flag == nullptr) return true;
+  *is_parked_flag = true;
+  scheduler_.fiber_budget_.AddParkedJob();
+  return false;
+}
+
+void Worker::OffloadJobs() {
+  const auto queued_count = static_cast<int64_t>(GetQueuedCount());
+  const int64_t running_count =
+      IsComputing(io::GetMonotonicNs()) ? static_cast<int64_t>(GetLoop().GetFiberCount()) : 0;
+  const int64_t load = queued_count + running_count;
+  if (queued_count == 0 || load < 2) return;
+  Worker* target = scheduler_.AcquireLeastLoadedWorker(*this, /*max_load=*/(load - 1) / 2);
+  if (target == nullptr) return;
+  const int64_t moved_count = std::clamp<int64_t>((load - target->load_) / 2, 1, queued_count);
+  JobQueue holder_jobs;
+  JobQueue other_jobs;
+  for (int64_t index = 0; index < moved_count; ++index) {
+    if (other_jobs_.IsEmpty()) {
+      holder_jobs.Push(holder_jobs_.Pop());
+    } else {
+      other_jobs.Push(other_jobs_.Pop());
+    }
+  }
+  target->load_ += moved_count;
+  target->GetLoop().Post(
+      [target, holder_jobs = std::move(holder_jobs), other_jobs = std::move(other_jobs)]() mutable {
+        target->holder_jobs_.Append(holder_jobs);
+        target->other_jobs_.Append(other_jobs);
+        --target->incoming_count_;
+        target->ScheduleDrain();
+      });
+}
+
+void Worker::WaitForAdmission() {
+  if (std::exchange(is_admission_timer_set_, true)) return;
+  FiberBudget& budget = scheduler_.fiber_budget_;
+  GetLoop().RunAfter(kAdmissionRetryNs, [this, &budget, progress_count = budget.GetProgressCount()] {
+    is_admission_timer_set_ = false;
+    if (budget.GetProgressCount() == progress_count && GetQueuedCount() > 0) {
+      // The parked jobs may all be waiting for a lock whose holder is queued here.
+      if (!holder_jobs_.IsEmpty()) StartJob(holder_jobs_.Pop());
+      GetLoop().StartFiber([&budget] { budget.Extend(); });
+    }
+    ScheduleDrain();
+  });
+}
+
+}  // namespace tusker::compute

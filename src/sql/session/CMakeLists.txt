@@ -1,0 +1,9 @@
+if(NOT (TARGET sql_ddl AND TARGET sql_copy AND TARGET sql_executor AND TARGET sql_system))
+  return()
+endif()
+tusker_library(sql_session DEPENDS sql_copy sql_ddl sql_executor sql_system TEST_DEPENDS transaction_testing)
+
+if(TUSKER_BUILD_TESTS)
+  add_executable(sql_shell main.cc)
+  target_link_libraries(sql_shell PRIVATE sql_session_testing)
+endif()

@@ -1,0 +1,143 @@
+#include "sql/session/cursor_statements.h"
+
+#include "sql/session/database.h"
+#include "sql/session/portal_runner.h"
+#include "sql/session/query_planning.h"
+
+namespace tusker::sql {
+namespace {
+
+using Direction = ast::FetchStatement::Direction;
+
+constexpr uint64_t kPastLastRow = INT64_MAX;
+
+uint64_t GetMagnitude(int64_t count) { return count < 0 ? 0 - static_cast<uint64_t>(count) : count; }
+
+// A cursor's statement cannot be rerun once its DECLARE has ended.
+void OpenCursor(ActiveSession& session, Portal& cursor, std::shared_ptr<const CachedPlan> plan) {
+  StartExecution(session, cursor, std::move(plan), cursor.parameters);
+  cursor.state = Portal::State::kRunning;
+  if (cursor.is_holdable || cursor.is_scrollable) {
+    Database& database = session.data.database;
+    cursor.stored_rows = std::make_unique<StoredRows>(database.GetSpillSpace(), database.GetAccountant(),
+                                                      cursor.columns.size());
+  }
+}
+
+// Arranges that the next step forward returns row `target`, or nothing if that is before the first row.
+void PositionBefore(Portal& fetch, Portal& cursor, int64_t target) {
+  const uint64_t position = target <= 0 ? 0 : target - 1;
+  if (position != cursor.position) SeekPortal(cursor, position);
+  fetch.remaining_fetch_count = target > 0 ? 1 : 0;
+}
+
+void PlanFetch(const ast::FetchStatement& statement, Portal& fetch, Portal& cursor) {
+  const auto position = static_cast<int64_t>(cursor.position);
+  const bool is_stepwise =
+      statement.direction == Direction::kForward || statement.direction == Direction::kBackward;
+  if (is_stepwise && statement.count != 0) {
+    fetch.is_fetching_backward = (statement.direction == Direction::kBackward) != (statement.count < 0);
+    fetch.remaining_fetch_count = GetMagnitude(statement.count);
+  } else if (statement.direction != Direction::kAbsolute) {
+    int64_t target = 0;
+    if (__builtin_add_overflow(position, statement.count, &target)) target = kPastLastRow;
+    PositionBefore(fetch, cursor, target);
+  } else if (statement.count >= 0) {
+    PositionBefore(fetch, cursor, statement.count);
+  } else {
+    SeekPortal(cursor, kPastLastRow);
+    PositionBefore(fetch, cursor, static_cast<int64_t>(cursor.produced_count) + 1 + statement.count);
+  }
+}
+
+}  // namespace
+
+void DeclareCursor(ActiveSession& session, Portal& portal) {
+  const auto& statement = portal.syntax->As<ast::DeclareCursorStatement>();
+  if (!statement.with_hold && !session.IsInTransactionBlock()) {
+    ThrowError(sqlstate::kNoActiveSqlTransaction, "DECLARE CURSOR can only be used in transaction blocks");
+  }
+  BeginEngineStatement(session, portal);
+  std::shared_ptr<const CachedPlan> plan = BuildPlan(session, *statement.query, GetInnerBindOptions(portal));
+  if (plan->plan.GetStatement().has_modification)
+    ThrowNotSupported("a data-modifying statement in DECLARE CURSOR");
+  if (plan->plan.GetStatement().has_row_locks &&
+      (statement.with_hold || statement.scroll == ast::Choice::kYes)) {
+    ThrowNotSupported("a locking clause in a cursor that is declared SCROLL or WITH HOLD");
+  }
+  EndEngineStatement(portal);
+
+  Portal& cursor = session.CreatePortal(statement.name);
+  cursor.is_declared = true;
+  cursor.is_holdable = statement.with_hold;
+  cursor.is_scrollable = statement.scroll == ast::Choice::kYes;
+  cursor.text = cursor.arena.Copy(portal.text.substr(0, PlanCache::kMaxSharedTextBytes));
+  if (statement.is_binary) cursor.formats = {1};
+  for (const Value parameter : portal.parameters) cursor.parameters.push_back(parameter.CopyTo(cursor.arena));
+  BeginEngineStatement(session, cursor, {.is_rerunnable = false});
+  OpenCursor(session, cursor, std::move(plan));
+  if (cursor.is_holdable) {
+    SeekPortal(cursor, kPastLastRow);
+    cursor.position = 0;
+  }
+}
+
+void StartFetch(ActiveSession& session, Portal& portal) {
+  const auto& statement = portal.syntax->As<ast::FetchStatement>();
+  Portal& cursor = ResumeFetchedCursor(session, portal);
+  PlanFetch(statement, portal, cursor);
+  if (statement.is_move) {
+    uint64_t row_count = 0;
+    for (; FetchRow(portal, cursor) != nullptr; ++row_count) session.context.CheckInterrupts();
+    portal.row_count = row_count;
+    return;
+  }
+  portal.source = Portal::Source::kFetch;
+  portal.own_columns.assign(cursor.columns.begin(), cursor.columns.end());
+  portal.columns = portal.own_columns;
+  portal.returns_rows = portal.counts_rows = true;
+  if (portal.describes_rows && cursor.is_declared) portal.formats = cursor.formats;
+}
+
+void CloseCursor(ActiveSession& session, std::string_view name) {
+  if (!name.empty()) {
+    ClosePortal(GetCursor(session, name));
+    return;
+  }
+  for (const auto& portal : session.named_portals) {
+    if (portal.get() != session.running_portal) ClosePortal(*portal);
+  }
+}
+
+Portal& GetCursor(ActiveSession& session, std::string_view name) {
+  Portal* cursor = session.FindPortal(name);
+  if (cursor == nullptr) ThrowError(sqlstate::kInvalidCursorName, "cursor \"{}\" does not exist", name);
+  if (cursor == session.running_portal)
+    ThrowError(sqlstate::kInvalidCursorState, "cursor \"{}\" is running", name);
+  return *cursor;
+}
+
+Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch) {
+  Portal& cursor = GetCursor(session, fetch.syntax->As<ast::FetchStatement>().name);
+  if (cursor.state == Portal::State::kReady && cursor.prepared != nullptr && cursor.prepared->returns_rows) {
+    // A portal of the extended protocol that has not been executed yet.
+    BeginEngineStatement(session, cursor, {.is_rerunnable = false});
+    OpenCursor(session, cursor, AcquirePreparedPlan(session, *cursor.prepared));
+  }
+  if (cursor.source != Portal::Source::kRows || !cursor.returns_rows ||
+      (fetch.source == Portal::Source::kFetch && !std::equal(cursor.columns.begin(), cursor.columns.end(),
+                                                             fetch.columns.begin(), fetch.columns.end()))) {
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", cursor.name);
+  }
+  if (cursor.statement.IsOpen()) cursor.transaction->ResumeStatement(cursor.statement);
+  return cursor;
+}
+
+const Value* FetchRow(Portal& fetch, Portal& cursor) {
+  if (fetch.remaining_fetch_count == 0) return nullptr;
+  const Value* row = StepPortal(cursor, fetch.is_fetching_backward);
+  fetch.remaining_fetch_count = row != nullptr ? fetch.remaining_fetch_count - 1 : 0;
+  return row;
+}
+
+}  // namespace tusker::sql

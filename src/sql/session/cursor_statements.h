@@ -1,0 +1,23 @@
+// DECLARE, FETCH, MOVE and CLOSE. A cursor is a named portal. It streams from its query, and keeps the rows
+// that it has read only if it was declared SCROLL. A cursor WITH HOLD stores all of its rows when it is
+// declared.
+#pragma once
+
+#include "sql/session/active_session.h"
+
+namespace tusker::sql {
+
+// `portal` is the one that runs the statement.
+void DeclareCursor(ActiveSession& session, Portal& portal);
+void StartFetch(ActiveSession& session, Portal& portal);
+// An empty name closes all of them.
+void CloseCursor(ActiveSession& session, std::string_view name);
+
+// Throws 34000 if there is no such cursor.
+Portal& GetCursor(ActiveSession& session, std::string_view name);
+// Returns the cursor that a FETCH reads, ready to produce rows.
+Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch);
+// Returns the next row of a FETCH, or null at its end.
+const Value* FetchRow(Portal& fetch, Portal& cursor);
+
+}  // namespace tusker::sql

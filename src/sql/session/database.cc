@@ -1,0 +1,104 @@
+#include "sql/session/database.h"
+
+#include "sql/session/active_session.h"
+#include "sql/session/session_tables.h"
+
+namespace tusker::sql {
+namespace {
+
+// Before the buffer pool: plans are cheaper to fill again than pages are.
+constexpr int kReclaimOrder = 10;
+
+}  // namespace
+
+Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, io::EventLoop& timer_loop)
+    : name_(std::move(name)),
+      catalog_(catalog),
+      spill_space_(spill_space),
+      plan_cache_(GetAccountant()),
+      settings_interner_(GetAccountant()),
+      workspace_pool_(std::make_unique<ObjectPool<Workspace>>(GetAccountant())),
+      active_session_pool_(std::make_unique<ObjectPool<ActiveSessionSlot>>(GetAccountant())),
+      session_reservation_(GetAccountant(), memory::Consumer::kSessions),
+      timeout_service_(*this, timer_loop) {
+  RegisterSessionTables(catalog);
+  GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
+}
+
+Database::~Database() { GetAccountant().RemoveReclaimer(&plan_cache_); }
+
+bool Database::CancelStatement(uint32_t process_id) {
+  return VisitSession(process_id, [this](SessionData& session) {
+    const std::lock_guard lock(session.activity.lock);
+    if (session.activity.state == ActivityState::kActive) {
+      GetEngine().Interrupt(session.engine_state, transaction::Interruption::kCancel);
+    }
+  });
+}
+
+bool Database::TerminateSession(uint32_t process_id) {
+  return VisitSession(process_id,
+                      [](SessionData& session) { session.Terminate(TerminationReason::kAdministrator); });
+}
+
+uint32_t Database::AllocateProcessId() {
+  const std::lock_guard lock(mutex_);
+  do {
+    last_process_id_ = last_process_id_ % INT32_MAX + 1;
+  } while (sessions_.contains(last_process_id_));
+  return last_process_id_;
+}
+
+void Database::AddSession(SessionData& session) {
+  const std::lock_guard lock(mutex_);
+  if (std::ssize(sessions_) >= kMaxSessionCount) {
+    ThrowError(sqlstate::kTooManyConnections, "too many connections: a database can have {} sessions",
+               kMaxSessionCount);
+  }
+  if (!sessions_.emplace(session.engine_state.GetSessionId(), &session).second) {
+    ThrowError(sqlstate::kTooManyConnections, "process id {} is in use", session.engine_state.GetSessionId());
+  }
+  ++session_count_;
+}
+
+void Database::RemoveSession(SessionData& session) {
+  const std::lock_guard lock(mutex_);
+  sessions_.erase(session.engine_state.GetSessionId());
+  if (sessions_.size() < sessions_.capacity() / 8) sessions_.rehash(0);
+  --session_count_;
+}
+
+bool Database::VisitSession(uint32_t process_id, absl::FunctionRef<void(SessionData&)> visit) {
+  const std::lock_guard lock(mutex_);
+  const auto position = sessions_.find(process_id);
+  if (position == sessions_.end()) return false;
+  visit(*position->second);
+  return true;
+}
+
+std::vector<uint32_t> Database::ListProcessIds() {
+  std::vector<uint32_t> process_ids;
+  const std::lock_guard lock(mutex_);
+  process_ids.reserve(sessions_.size());
+  for (const auto& [process_id, session] : sessions_) process_ids.push_back(process_id);
+  return process_ids;
+}
+
+void Database::ChargeSessions(int64_t change_bytes, bool can_wait) {
+  // Growing can park, which is not allowed under the mutex. So a temporary reservation waits for the room.
+  memory::Reservation room(GetAccountant(), memory::Consumer::kSessions);
+  if (change_bytes > 0 && can_wait) room.Grow(change_bytes);
+  const std::lock_guard lock(mutex_);
+  if (change_bytes > 0) {
+    session_reservation_.ForceGrow(change_bytes);
+  } else {
+    session_reservation_.Shrink(-change_bytes);
+  }
+}
+
+void Database::ReleaseIdleMemory() {
+  workspace_pool_->Clear();
+  active_session_pool_->Clear();
+}
+
+}  // namespace tusker::sql

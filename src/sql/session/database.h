@@ -1,0 +1,88 @@
+// What the sessions of one database share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "io/event_loop.h"
+#include "memory/accountant.h"
+#include "sql/catalog/catalog.h"
+#include "sql/session/object_pool.h"
+#include "sql/session/plan_cache.h"
+#include "sql/session/settings.h"
+#include "sql/session/timeout_service.h"
+
+namespace tusker::sql {
+
+struct ActiveSessionSlot;
+struct SessionData;
+struct SpillSpace;
+struct Workspace;
+
+// Thread-safe. Every argument outlives it, and it outlives its sessions.
+class Database {
+ public:
+  static constexpr int64_t kMaxSessionCount = 100'000;
+
+  // Registers the virtual tables and functions that describe sessions. Timeouts run on `timer_loop`.
+  // Construct and destroy it on a fiber or outside any loop.
+  Database(std::string name, Catalog& catalog, SpillSpace& spill_space, io::EventLoop& timer_loop);
+  ~Database();
+
+  const std::string& GetName() const { return name_; }
+  Catalog& GetCatalog() const { return catalog_; }
+  transaction::Engine& GetEngine() const { return catalog_.GetEngine(); }
+  memory::Accountant& GetAccountant() const { return catalog_.GetAccountant(); }
+  SpillSpace& GetSpillSpace() const { return spill_space_; }
+  int64_t GetSessionCount() const { return session_count_.load(std::memory_order_relaxed); }
+
+  // Both return false if there is no such session. They never park.
+  bool CancelStatement(uint32_t process_id);
+  bool TerminateSession(uint32_t process_id);
+
+  // Frees the pooled objects that active sessions would reuse.
+  void ReleaseIdleMemory();
+
+  // The rest is for sql/session.
+
+  PlanCache& GetPlanCache() { return plan_cache_; }
+  SettingsInterner& GetSettingsInterner() { return settings_interner_; }
+  TimeoutService& GetTimeoutService() { return timeout_service_; }
+  ObjectPool<Workspace>& GetWorkspacePool() { return *workspace_pool_; }
+  ObjectPool<ActiveSessionSlot>& GetActiveSessionPool() { return *active_session_pool_; }
+
+  uint32_t AllocateProcessId();
+  // Throws 53300 past kMaxSessionCount.
+  void AddSession(SessionData& session);
+  void RemoveSession(SessionData& session);
+  // The visitor runs under a lock that keeps the session alive. It must not park.
+  bool VisitSession(uint32_t process_id, absl::FunctionRef<void(SessionData&)> visit);
+  std::vector<uint32_t> ListProcessIds();
+  // Adds to the memory of idle sessions, or subtracts. With `can_wait`, growth may park or throw.
+  void ChargeSessions(int64_t change_bytes, bool can_wait);
+
+ private:
+  const std::string name_;
+  Catalog& catalog_;
+  SpillSpace& spill_space_;
+  PlanCache plan_cache_;
+  SettingsInterner settings_interner_;
+  const std::unique_ptr<ObjectPool<Workspace>> workspace_pool_;
+  const std::unique_ptr<ObjectPool<ActiveSessionSlot>> active_session_pool_;
+  std::atomic<int64_t> session_count_{0};
+
+  std::mutex mutex_;
+  uint32_t last_process_id_ = 0;                          // Guarded by mutex_.
+  absl::flat_hash_map<uint32_t, SessionData*> sessions_;  // Guarded by mutex_.
+  memory::Reservation session_reservation_;               // Guarded by mutex_.
+
+  TimeoutService timeout_service_;  // Last, so that its timer stops first.
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,80 @@
+#include "sql/session/local_session.h"
+
+#include "sql/session/database.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql {
+
+LocalSession::LocalSession(Database& database, std::string_view user_name,
+                           const std::vector<std::pair<std::string, std::string>>& parameters)
+    : session_(database, *this, database.AllocateProcessId()) {
+  session_.Open(user_name, parameters);
+}
+
+std::vector<LocalResult> LocalSession::Run(std::string_view text, std::string_view copy_data) {
+  current_ = {};
+  results_.clear();
+  std::optional<Error> failure;
+  try {
+    RunToCompletion(text, copy_data);
+  } catch (Error& error) {
+    failure = std::move(error);
+  }
+  if (failure) session_.HandleError(*failure);
+  transaction_status_ = session_.BecomeReady();
+  keeps_rows_ = true;
+  if (failure) throw Error(*std::move(failure));
+  return std::move(results_);
+}
+
+void LocalSession::RunAndDiscard(std::string_view text) {
+  keeps_rows_ = false;
+  Run(text);
+}
+
+void LocalSession::RunToCompletion(std::string_view text, std::string_view copy_data) {
+  for (Progress progress = session_.RunQuery(text); progress != Progress::kDone;) {
+    if (progress == Progress::kAwaitingCopyData) {
+      session_.WriteCopyData(std::exchange(copy_data, {}));
+      progress = session_.FinishCopy();
+      continue;
+    }
+    if (progress == Progress::kWaitingForLock) {
+      std::unique_lock lock(mutex_);
+      lock_wait_ended_.Wait(lock, [this] { return std::exchange(has_lock_wait_ended_, false); });
+    }
+    progress = session_.Resume();
+  }
+}
+
+void LocalSession::SendRowDescription(const ResultShape& shape) {
+  current_.columns.assign(shape.columns.begin(), shape.columns.end());
+}
+
+bool LocalSession::SendRow(const ResultShape& shape, const Value* row, TypeContext& context) {
+  if (!keeps_rows_) return true;
+  auto& values = current_.rows.emplace_back(shape.columns.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!row[index].IsNull())
+      FormatText(shape.columns[index].type.oid, row[index], context, values[index].emplace());
+  }
+  return true;
+}
+
+void LocalSession::SendCommandComplete(std::string_view tag, std::optional<uint64_t> row_count) {
+  current_.command_tag = row_count ? fmt::format("{} {}", tag, *row_count) : std::string(tag);
+  results_.push_back(std::exchange(current_, {}));
+}
+
+bool LocalSession::SendCopyData(std::string_view data) {
+  if (keeps_rows_) current_.rows.push_back({std::string(data)});
+  return true;
+}
+
+void LocalSession::WakeAfterLockWait() {
+  const std::lock_guard lock(mutex_);
+  has_lock_wait_ended_ = true;
+  lock_wait_ended_.NotifyAll();
+}
+
+}  // namespace tusker::sql

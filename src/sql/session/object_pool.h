@@ -1,0 +1,83 @@
+// Reuses the objects that a session needs only while it is active, so that a statement neither allocates them
+// nor touches the accountant's shared counters.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "common/spin_lock.h"
+#include "memory/accountant.h"
+
+namespace tusker::sql {
+
+// Thread-safe. T is constructed from an Accountant, and is returned to the pool in a state fit for reuse.
+template <typename T>
+class ObjectPool {
+ public:
+  struct Entry : T {
+    Entry(memory::Accountant& accountant, memory::Reservation own_charge)
+        : T(accountant), charge(std::move(own_charge)) {}
+
+    memory::Reservation charge;
+  };
+
+  explicit ObjectPool(memory::Accountant& accountant) : accountant_(accountant) {}
+
+  // May park for memory, unless `is_lock_holder`: others may be waiting for that caller to end.
+  Entry* Acquire(bool is_lock_holder) {
+    Shard& shard = GetShard();
+    {
+      const std::lock_guard lock(shard.lock);
+      if (shard.count > 0) return shard.entries[--shard.count].release();
+    }
+    memory::Reservation charge(accountant_, memory::Consumer::kSessions);
+    if (is_lock_holder) {
+      charge.ForceGrow(sizeof(Entry));
+    } else {
+      charge.Grow(sizeof(Entry));
+    }
+    return new Entry(accountant_, std::move(charge));
+  }
+
+  void Release(Entry* entry) {
+    std::unique_ptr<Entry> owner(entry);
+    Shard& shard = GetShard();
+    const std::lock_guard lock(shard.lock);
+    if (shard.count < kShardCapacity) shard.entries[shard.count++] = std::move(owner);
+  }
+
+  // Frees the objects that are not in use.
+  void Clear() {
+    for (Shard& shard : shards_) {
+      std::unique_lock lock(shard.lock);
+      const auto entries = std::move(shard.entries);
+      shard.count = 0;
+      lock.unlock();
+    }
+  }
+
+ private:
+  static constexpr size_t kShardCount = 16;
+  static constexpr size_t kShardCapacity = 30;
+
+  struct alignas(64) Shard {
+    SpinLock lock;
+    size_t count = 0;
+    std::array<std::unique_ptr<Entry>, kShardCapacity> entries;
+  };
+
+  Shard& GetShard() {
+    static std::atomic<size_t> thread_count{0};
+    thread_local const size_t index = thread_count++ % kShardCount;
+    return shards_[index];
+  }
+
+  memory::Accountant& accountant_;
+  std::array<Shard, kShardCount> shards_;
+};
+
+}  // namespace tusker::sql

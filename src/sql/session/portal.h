@@ -1,0 +1,120 @@
+// A statement with its parameters and the state of its execution. Cursors are portals too.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "sql/copy/copy.h"
+#include "sql/executor/execution.h"
+#include "sql/executor/row_store.h"
+#include "sql/parser/literal_scanner.h"
+#include "sql/session/object_pool.h"
+#include "sql/session/prepared_statement.h"
+#include "transaction/transaction.h"
+
+namespace tusker::sql {
+
+// The large part of a running query. A portal that waits for a lock does not hold one.
+struct Workspace {
+  explicit Workspace(memory::Accountant& accountant) : arena(accountant, memory::Consumer::kOperators) {}
+
+  memory::Arena arena;  // Parameters made from literals, or from the arguments of EXECUTE.
+  ScannedStatement scanned;
+  bool is_scanned = false;
+  std::optional<Execution> execution;
+};
+
+// Rows that are kept: those of SHOW and EXPLAIN, and of cursors that scroll or outlive their transaction.
+class StoredRows {
+ public:
+  StoredRows(SpillSpace& space, memory::Accountant& accountant, size_t column_count)
+      : store_(space, accountant), reader_(store_), row_(column_count) {}
+
+  void Append(const Value* row);
+  // The result is valid until the next call.
+  const Value* Read(uint64_t index);
+
+ private:
+  RowStore store_;
+  RowStore::Reader reader_;
+  std::string record_;
+  std::vector<Value> row_;
+};
+
+struct Portal {
+  enum class State : uint8_t { kReady, kRunning, kDone, kClosed };
+  enum class Source : uint8_t { kNone, kRows, kFetch, kCopyIn, kCopyOut };
+
+  Portal(ObjectPool<Workspace>& pool, memory::Accountant& accountant)
+      : workspace_pool(pool), arena(accountant, memory::Consumer::kSessions) {}
+  ~Portal() { ReleaseExecution(); }
+
+  Workspace& GetWorkspace(bool is_lock_holder);
+  // Destroys the execution and the COPY state. Leaves the engine's statement open, for a rerun.
+  void ReleaseExecution();
+  ResultShape GetShape() const { return {columns, {formats}}; }
+
+  ObjectPool<Workspace>& workspace_pool;
+  std::string name;
+  State state = State::kReady;
+  Source source = Source::kNone;
+  bool is_waiting_for_lock = false;
+  bool is_producing = false;    // Inside Execution::Next, or left by an exception.
+  bool describes_rows = false;  // Simple protocol: a RowDescription precedes the rows.
+  bool returns_rows = false;
+  bool counts_rows = false;  // The command tag has the number of rows sent.
+  bool is_holdable = false;
+  bool is_scrollable = false;
+  bool is_declared = false;  // Made by DECLARE.
+  // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
+  int64_t savepoint_serial = 0;
+
+  // What to run: a prepared statement, a statement of a parsed query string, or text that ScanLiterals
+  // accepts.
+  std::shared_ptr<PreparedStatement> prepared;
+  const ast::Statement* syntax = nullptr;
+  std::string_view text;
+  int text_offset = 0;  // Of `text` in the query string.
+
+  memory::Arena arena;
+  std::string parameter_bytes;  // For short parameters, so that most portals never allocate an arena block.
+  absl::InlinedVector<Value, 8> parameters;
+  absl::InlinedVector<int16_t, 8> formats;
+
+  transaction::Statement statement;
+  transaction::Transaction* transaction = nullptr;  // In which `statement` is open.
+  size_t catalog_mark = 0;
+  std::shared_ptr<const CachedPlan> plan;
+  ObjectPool<Workspace>::Entry* workspace = nullptr;
+  std::unique_ptr<StoredRows> stored_rows;
+  std::unique_ptr<CopyIn> copy_in;
+  std::unique_ptr<CopyOut> copy_out;
+  std::span<const ResultColumn> columns;  // In `plan` or `own_columns`.
+  std::vector<ResultColumn> own_columns;
+
+  uint64_t produced_count = 0;  // Rows taken from the execution, or stored.
+  uint64_t position = 0;        // Of the last row read, from 1. produced_count + 1 is after the last row.
+  bool is_exhausted = false;    // produced_count is final.
+  bool is_fetching_backward = false;
+  uint64_t remaining_fetch_count = 0;
+
+  std::string_view command_tag;
+  std::optional<uint64_t> row_count;
+};
+
+// Moves one row forward or backward and returns that row, or null past either end. May run the query.
+const Value* StepPortal(Portal& portal, bool is_backward);
+// Moves to row `position`, from 1, and returns it. Only a portal with stored rows can move backward.
+const Value* SeekPortal(Portal& portal, uint64_t position);
+// Throws 08P01 unless the formats of a Bind message fit the result.
+void ValidateFormatCount(Formats formats, size_t column_count);
+void EndEngineStatement(Portal& portal);
+// Releases everything but the statement's text and syntax tree, which the caller may be using.
+void ClosePortal(Portal& portal);
+
+}  // namespace tusker::sql

@@ -1,0 +1,194 @@
+#include "sql/session/portal_runner.h"
+
+#include "io/fiber.h"
+#include "sql/parser/parser.h"
+#include "sql/session/cursor_statements.h"
+#include "sql/session/database.h"
+#include "sql/session/query_planning.h"
+#include "sql/session/utility_statements.h"
+
+namespace tusker::sql {
+namespace {
+
+// Returns false if the text has no plan in the cache's terms.
+bool StartTemplateQuery(ActiveSession& session, Portal& portal) {
+  Workspace& workspace = portal.GetWorkspace(session.IsLockHolder());
+  if (!std::exchange(workspace.is_scanned, false) && !ScanLiterals(portal.text, workspace.scanned))
+    return false;
+  std::shared_ptr<const CachedPlan> plan = AcquireTemplatePlan(session, portal.text, workspace.scanned);
+  if (plan == nullptr) return false;
+  const std::span<const Value> parameters = plan->plan.GetStatement().literal_template.MakeParameters(
+      workspace.scanned.literals, session.context, workspace.arena);
+  StartExecution(session, portal, std::move(plan), parameters);
+  return true;
+}
+
+void StartPortal(ActiveSession& session, Portal& portal) {
+  if (portal.syntax != nullptr && portal.syntax->kind != ast::StatementKind::kQuery) {
+    portal.command_tag = portal.syntax->command_tag;
+    StartUtilityStatement(session, portal);
+    return;
+  }
+  BeginEngineStatement(session, portal);
+  if (portal.prepared != nullptr) {
+    StartExecution(session, portal, AcquirePreparedPlan(session, *portal.prepared), portal.parameters);
+    return;
+  }
+  // Errors of the cache's own parse have offsets into this statement, not into the query string.
+  portal.text_offset = static_cast<int>(portal.text.data() - session.script->text.data());
+  if (StartTemplateQuery(session, portal)) return;
+  if (portal.syntax == nullptr) {
+    EndEngineStatement(portal);
+    portal.syntax = ParseStatements(portal.text, portal.arena, &session.data.database.GetAccountant())[0];
+    StartPortal(session, portal);
+    return;
+  }
+  portal.text_offset = 0;
+  StartExecution(session, portal, BuildPlan(session, *portal.syntax->As<ast::QueryStatement>().query, {}),
+                 {});
+}
+
+// Called before output of an unfinished statement leaves the session.
+void PrepareToPause(Portal& portal) {
+  if (!portal.statement.IsOpen()) return;
+  if (portal.source == Portal::Source::kRows && portal.plan->plan.GetStatement().has_modification) {
+    // Finishing the writes first keeps the statement atomic, and able to rerun until it is complete.
+    portal.workspace->execution->BufferRemainingRows();
+    EndEngineStatement(portal);
+  } else {
+    portal.transaction->ForbidRerun();
+  }
+}
+
+Progress SendRows(ActiveSession& session, Portal& portal) {
+  SessionClient& client = session.data.client;
+  const ResultShape shape = portal.GetShape();
+  Portal* cursor = portal.source == Portal::Source::kFetch ? &ResumeFetchedCursor(session, portal) : nullptr;
+  while (const Value* row =
+             cursor != nullptr ? FetchRow(portal, *cursor) : StepPortal(portal, /*is_backward=*/false)) {
+    const bool has_room = client.SendRow(shape, row, session.context);
+    const bool is_at_limit = ++session.sent_row_count == session.row_limit;
+    if (is_at_limit || !has_room) {
+      PrepareToPause(portal);
+      return is_at_limit ? Progress::kDone : Progress::kOutputFull;
+    }
+    if (portal.stored_rows != nullptr || cursor != nullptr) session.context.CheckInterrupts();
+  }
+  if (portal.returns_rows && portal.counts_rows) portal.row_count = session.sent_row_count;
+  portal.state = Portal::State::kDone;
+  return Progress::kDone;
+}
+
+Progress SendCopyData(ActiveSession& session, Portal& portal) {
+  std::string message;
+  for (; portal.copy_out->ReadMessage(message); message.clear()) {
+    if (session.data.client.SendCopyData(message)) continue;
+    PrepareToPause(portal);
+    return Progress::kOutputFull;
+  }
+  session.data.client.SendCopyDone();
+  portal.row_count = portal.copy_out->GetRowCount();
+  portal.source = Portal::Source::kNone;
+  return Progress::kDone;
+}
+
+Progress ContinuePortal(ActiveSession& session, Portal& portal) {
+  if (portal.state == Portal::State::kReady) {
+    StartPortal(session, portal);
+    if (portal.state == Portal::State::kClosed)
+      return Progress::kDone;  // By its own statement, such as COMMIT.
+    portal.state = Portal::State::kRunning;
+    ValidateFormatCount(portal.GetShape().formats,
+                        portal.returns_rows ? portal.columns.size() : portal.formats.size());
+    if (portal.describes_rows && portal.returns_rows)
+      session.data.client.SendRowDescription(portal.GetShape());
+  } else if (portal.statement.IsOpen()) {
+    portal.transaction->ResumeStatement(portal.statement);
+  }
+  switch (portal.source) {
+    case Portal::Source::kRows:
+    case Portal::Source::kFetch:
+      return SendRows(session, portal);
+    case Portal::Source::kCopyIn:
+      return Progress::kAwaitingCopyData;
+    case Portal::Source::kCopyOut:
+      if (SendCopyData(session, portal) == Progress::kOutputFull) return Progress::kOutputFull;
+      break;
+    case Portal::Source::kNone:
+      break;
+  }
+  portal.ReleaseExecution();
+  EndEngineStatement(portal);
+  portal.state = Portal::State::kDone;
+  return Progress::kDone;
+}
+
+void ResetForRerun(ActiveSession& session, Portal& portal) {
+  portal.ReleaseExecution();
+  portal.stored_rows.reset();
+  portal.state = Portal::State::kReady;
+  portal.is_producing = portal.is_exhausted = false;
+  portal.produced_count = portal.position = 0;
+  session.sent_row_count = 0;
+  session.block.GetScope().catalog.RollbackTo(portal.catalog_mark);
+}
+
+}  // namespace
+
+Progress RunPortal(ActiveSession& session) {
+  Portal& portal = *session.running_portal;
+  SessionClient& client = session.data.client;
+  if (std::exchange(portal.is_waiting_for_lock, false)) portal.transaction->FinishLockWait();
+  const size_t output_mark = client.GetOutputMark();
+  while (true) {
+    try {
+      return ContinuePortal(session, portal);
+    } catch (const transaction::RerunStatement&) {
+    }
+    client.DiscardOutput(output_mark);
+    ResetForRerun(session, portal);
+    if (!portal.transaction->PrepareRerun()) break;
+    session.context.CheckInterrupts();
+  }
+  portal.is_waiting_for_lock = true;
+  portal.transaction->NotifyWhenLockWaitEnds([&client] { client.WakeAfterLockWait(); });
+  return Progress::kWaitingForLock;
+}
+
+void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::StatementOptions options) {
+  if (portal.statement.IsOpen()) return;
+  TransactionScope& scope = session.block.GetScope();
+  options.lock_timeout_ns = session.data.settings->lock_timeout_ns;
+  portal.transaction = &scope.transaction;
+  portal.catalog_mark = scope.catalog.GetMark();
+  scope.transaction.BeginStatement(portal.statement, options);
+}
+
+void RequirePlanAllowed(ActiveSession& session, const CachedPlan& plan) {
+  const BoundStatement& statement = plan.plan.GetStatement();
+  if (statement.has_modification) {
+    session.block.RequireWritable(plan.command_tag.substr(0, plan.command_tag.find(' ')));
+  } else if (statement.has_row_locks) {
+    session.block.RequireWritable("SELECT FOR UPDATE");
+  }
+}
+
+void StartExecution(ActiveSession& session, Portal& portal, std::shared_ptr<const CachedPlan> plan,
+                    std::span<const Value> parameters) {
+  RequirePlanAllowed(session, *plan);
+  portal.plan = std::move(plan);
+  portal.source = Portal::Source::kRows;
+  portal.columns = portal.plan->columns;
+  portal.returns_rows = portal.plan->plan.ReturnsRows();
+  portal.command_tag = portal.plan->command_tag;
+  portal.counts_rows = true;
+  portal.GetWorkspace(session.IsLockHolder())
+      .execution.emplace(portal.plan->plan, session.block.GetScope().context, parameters);
+}
+
+BindOptions GetInnerBindOptions(const Portal& portal) {
+  if (portal.prepared == nullptr || portal.prepared->parameter_types.empty()) return {};
+  return {.allows_parameters = true, .parameter_types = portal.prepared->parameter_types};
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,75 @@
+// Statements and plans that sessions share.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/spin_lock.h"
+#include "memory/arena.h"
+#include "sql/parser/ast_statement.h"
+#include "sql/planner/plan.h"
+#include "sql/session/session_client.h"
+
+namespace tusker::sql {
+
+std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement);
+
+// A plan with what a session needs to run it. Immutable.
+struct CachedPlan {
+  CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog);
+
+  Plan plan;
+  const uint64_t catalog_version;
+  const std::vector<ResultColumn> columns;
+  const std::string_view command_tag;
+};
+
+// The text of a statement, what Describe says about it, and its plans. The public fields are immutable once
+// the statement is shared. The methods are thread-safe.
+class PreparedStatement {
+ public:
+  enum class Kind : uint8_t {
+    kEmpty,
+    kQuery,     // SELECT, INSERT, UPDATE or DELETE, with $n.
+    kTemplate,  // Stands for all queries that differ only in literals. `text` is for display.
+    kUtility,   // Everything else.
+  };
+
+  // May park for memory.
+  PreparedStatement(memory::Accountant& accountant, std::string_view statement_text,
+                    std::string_view search_path_setting);
+
+  // Returns the first plan that can run with `literals`, whatever its catalog version, or null.
+  std::shared_ptr<const CachedPlan> FindPlan(std::span<const Literal> literals) const;
+  // Replaces the plan that FindPlan returns for `literals`.
+  void StorePlan(std::shared_ptr<const CachedPlan> plan, std::span<const Literal> literals);
+  void DropPlans();
+
+  Kind kind = Kind::kEmpty;
+  const uint32_t id;  // Unique in the process, and not zero.
+  bool returns_rows = false;
+  bool is_private = false;  // Has constants that depend on the session, so it is not in the cache.
+  memory::Reservation reservation;
+  const std::string text;
+  const std::string search_path;
+  std::vector<Oid> parameter_types;
+  std::vector<ResultColumn> columns;  // kQuery.
+  memory::Arena arena;
+  const ast::Statement* syntax = nullptr;  // kUtility. In `arena`.
+
+  // The newest catalog version against which the description above is known to hold.
+  std::atomic<uint64_t> described_version{0};
+  std::atomic<uint32_t> last_use_epoch{0};
+
+ private:
+  static constexpr size_t kMaxPlanCount = 16;
+
+  alignas(64) mutable SpinLock lock_;
+  std::vector<std::shared_ptr<const CachedPlan>> plans_;  // Guarded by lock_.
+};
+
+}  // namespace tusker::sql

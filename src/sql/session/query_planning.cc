@@ -1,0 +1,236 @@
+#include "sql/session/query_planning.h"
+
+#include <algorithm>
+
+#include "common/encoding.h"
+#include "sql/parser/parser.h"
+#include "sql/session/database.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql {
+namespace {
+
+// The described_version of a statement whose description does not depend on the catalog.
+constexpr uint64_t kAnyVersion = UINT64_MAX;
+
+// The last byte of a key keeps the two kinds apart.
+std::string MakePreparedKey(ActiveSession& session, std::string_view text,
+                            std::span<const Oid> declared_types) {
+  const std::string_view search_path = session.data.settings->search_path;
+  std::string key;
+  key.reserve(text.size() + declared_types.size_bytes() + search_path.size() + 16);
+  AppendLengthPrefixed(key, text);
+  AppendLengthPrefixed(key, search_path);
+  for (const Oid type : declared_types) Append<Oid>(key, type);
+  key.push_back('P');
+  return key;
+}
+
+void ExtendTemplateKey(ActiveSession& session, std::string& key) {
+  const std::string_view search_path = session.data.settings->search_path;
+  key.append(search_path);
+  Append<uint32_t>(key, search_path.size());
+  key.push_back('T');
+}
+
+// Shows the literals as $1, $2 and so on.
+std::string MakeTemplateText(std::string_view key) {
+  std::string text;
+  int literal_count = 0;
+  for (size_t index = 0; index < key.size(); ++index) {
+    if (key[index] != '\0') {
+      text.push_back(key[index]);
+    } else {
+      text += fmt::format("${}", ++literal_count);
+      ++index;
+    }
+  }
+  return text;
+}
+
+// The query whose parameters are the statement's, or null.
+const ast::Query* FindInnerQuery(const ast::Statement& statement) {
+  switch (statement.kind) {
+    case ast::StatementKind::kQuery:
+      return statement.As<ast::QueryStatement>().query;
+    case ast::StatementKind::kDeclareCursor:
+      return statement.As<ast::DeclareCursorStatement>().query;
+    case ast::StatementKind::kExplain:
+      return FindInnerQuery(*statement.As<ast::ExplainStatement>().statement);
+    default:
+      return nullptr;
+  }
+}
+
+void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<const Oid> declared_types) {
+  memory::Accountant& accountant = session.data.database.GetAccountant();
+  const auto statements = ParseStatements(prepared.text, prepared.arena, &accountant);
+  if (statements.size() > 1) {
+    ThrowError(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+  }
+  prepared.parameter_types.assign(declared_types.begin(), declared_types.end());
+  prepared.described_version = kAnyVersion;
+  if (statements.empty()) return;
+  prepared.kind = PreparedStatement::Kind::kUtility;
+  prepared.syntax = statements[0];
+  const ast::Query* query = FindInnerQuery(*statements[0]);
+  if (query == nullptr) return;
+
+  RequireUsableTransaction(session, nullptr);
+  const SessionBindContext bind(session);
+  const std::unique_ptr<BoundStatement> bound =
+      BindQuery(*query, bind.context, {.allows_parameters = true, .parameter_types = declared_types});
+  prepared.parameter_types.clear();
+  for (const Type type : bound->parameter_types) prepared.parameter_types.push_back(type.oid);
+  prepared.described_version = bind.context.catalog->GetVersion();
+  prepared.is_private = bound->has_session_constants;
+  if (statements[0]->kind != ast::StatementKind::kQuery) return;
+  prepared.kind = PreparedStatement::Kind::kQuery;
+  prepared.returns_rows = bound->query->modification == nullptr || bound->query->modification->has_returning;
+  prepared.columns = DescribeOutputs(*bound);
+  prepared.syntax = nullptr;
+  std::destroy_at(&prepared.arena);  // Reset would keep a block.
+  std::construct_at(&prepared.arena, accountant, memory::Consumer::kPlans);
+}
+
+void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement) {
+  for (const BoundRelation& relation : statement.relations) {
+    if (relation.table->kind == TableKind::kVirtual) continue;
+    transaction.LockTable(relation.table->oid,
+                          static_cast<transaction::TableLockMode>(relation.lock_mode - 1));
+  }
+}
+
+bool LockAndValidate(ActiveSession& session, const CachedPlan* plan) {
+  TransactionScope& scope = session.block.GetScope();
+  if (plan == nullptr || plan->catalog_version != scope.catalog.GetVersion()) return false;
+  LockRelations(scope.transaction, plan->plan.GetStatement());
+  return plan->catalog_version == scope.catalog.GetVersion() &&
+         !plan->plan.IsStale(session.data.database.GetCatalog());
+}
+
+std::shared_ptr<const CachedPlan> ParseAndBuildPlan(ActiveSession& session, std::string_view text,
+                                                    const BindOptions& options) {
+  memory::Accountant& accountant = session.data.database.GetAccountant();
+  memory::Arena arena(accountant, memory::Consumer::kParser);
+  const auto statements = ParseStatements(text, arena, &accountant);
+  if (statements.size() != 1) ThrowError(sqlstate::kSyntaxError, "syntax error: expected one statement");
+  if (statements[0]->kind != ast::StatementKind::kQuery) return nullptr;
+  return BuildPlan(session, *statements[0]->As<ast::QueryStatement>().query, options);
+}
+
+void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& plan) {
+  const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
+    return left.type == right.type && left.name == right.name;
+  };
+  if (!std::equal(statement.columns.begin(), statement.columns.end(), plan.columns.begin(),
+                  plan.columns.end(), is_same)) {
+    ThrowError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+  }
+}
+
+}  // namespace
+
+SessionBindContext::SessionBindContext(ActiveSession& session)
+    : context{session.block.GetScope().catalog.GetSnapshot(),
+              {},
+              session.context,
+              &session.data.database.GetAccountant()} {
+  search_path =
+      context.catalog->ResolveSearchPath(session.data.settings->search_path, session.context.GetUserName());
+  context.search_path = search_path;
+}
+
+std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std::string_view text,
+                                                    std::span<const Oid> declared_types) {
+  PlanCache& cache = session.data.database.GetPlanCache();
+  const bool is_shareable = text.size() + declared_types.size_bytes() <= PlanCache::kMaxSharedTextBytes;
+  const std::string key = is_shareable ? MakePreparedKey(session, text, declared_types) : "";
+  std::shared_ptr<PreparedStatement> cached = is_shareable ? cache.Find(key) : nullptr;
+  if (cached != nullptr) {
+    const uint64_t version = cached->described_version.load(std::memory_order_relaxed);
+    if (version == kAnyVersion || version == session.block.GetScope().catalog.GetVersion()) return cached;
+  }
+  ValidateUtf8(text);
+  auto prepared = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), text,
+                                                      session.data.settings->search_path);
+  Describe(session, *prepared, declared_types);
+  if (!is_shareable || prepared->is_private) return prepared;
+  if (cached != nullptr && cached->columns == prepared->columns &&
+      cached->parameter_types == prepared->parameter_types) {
+    cached->described_version = prepared->described_version.load();
+    return cached;
+  }
+  cache.Insert(key, prepared);
+  return prepared;
+}
+
+std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, std::string_view text) {
+  std::shared_ptr<PreparedStatement> cached =
+      session.data.database.GetPlanCache().Find(MakePreparedKey(session, text, {}));
+  const bool is_usable = cached != nullptr && cached->kind == PreparedStatement::Kind::kUtility &&
+                         cached->parameter_types.empty();
+  return is_usable ? cached : nullptr;
+}
+
+std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement) {
+  if (statement.search_path != session.data.settings->search_path) {
+    const auto sibling = PrepareStatement(session, statement.text, statement.parameter_types);
+    std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *sibling);
+    RequireSameColumns(statement, *plan);
+    return plan;
+  }
+  PlanCache& cache = session.data.database.GetPlanCache();
+  cache.MarkUsed(statement);
+  std::shared_ptr<const CachedPlan> plan = statement.FindPlan({});
+  if (LockAndValidate(session, plan.get())) return plan;
+  plan = ParseAndBuildPlan(session, statement.text,
+                           {.allows_parameters = true, .parameter_types = statement.parameter_types});
+  RequireSameColumns(statement, *plan);
+  if (statement.is_private || !plan->plan.GetStatement().has_session_constants) {
+    statement.StorePlan(plan, {});
+    cache.EnforceBudget();
+  }
+  return plan;
+}
+
+std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, std::string_view text,
+                                                      ScannedStatement& scanned) {
+  PlanCache& cache = session.data.database.GetPlanCache();
+  const size_t scanned_bytes = scanned.key.size();
+  ExtendTemplateKey(session, scanned.key);
+  std::shared_ptr<PreparedStatement> statement = cache.Find(scanned.key);
+  if (statement != nullptr) {
+    session.last_statement_id = statement->id;
+    std::shared_ptr<const CachedPlan> plan = statement->FindPlan(scanned.literals);
+    if (LockAndValidate(session, plan.get())) return plan;
+  }
+  std::shared_ptr<const CachedPlan> plan = ParseAndBuildPlan(session, text, {.literals = scanned.literals});
+  if (plan == nullptr || plan->plan.GetStatement().has_session_constants) return plan;
+  if (statement == nullptr) {
+    statement = std::make_shared<PreparedStatement>(
+        session.data.database.GetAccountant(),
+        MakeTemplateText(std::string_view(scanned.key).substr(0, scanned_bytes)), "");
+    statement->kind = PreparedStatement::Kind::kTemplate;
+    session.last_statement_id = statement->id;
+    cache.Insert(scanned.key, statement);
+  }
+  statement->StorePlan(plan, scanned.literals);
+  cache.EnforceBudget();
+  return plan;
+}
+
+std::shared_ptr<const CachedPlan> BuildPlan(ActiveSession& session, const ast::Query& query,
+                                            const BindOptions& options) {
+  TransactionScope& scope = session.block.GetScope();
+  while (true) {
+    const SessionBindContext bind(session);
+    std::unique_ptr<BoundStatement> bound = BindQuery(query, bind.context, options);
+    LockRelations(scope.transaction, *bound);
+    if (bind.context.catalog->GetVersion() == scope.catalog.GetVersion()) {
+      return std::make_shared<CachedPlan>(std::move(bound), bind.context, session.data.database.GetCatalog());
+    }
+  }
+}
+
+}  // namespace tusker::sql

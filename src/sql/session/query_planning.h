@@ -1,0 +1,42 @@
+// Gets statements and plans from the plan cache, and makes those that are missing or out of date.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/binder.h"
+#include "sql/session/active_session.h"
+
+namespace tusker::sql {
+
+// A BindContext with the storage of its search path.
+struct SessionBindContext {
+  explicit SessionBindContext(ActiveSession& session);
+  SessionBindContext(const SessionBindContext&) = delete;
+
+  std::vector<Oid> search_path;
+  BindContext context;
+};
+
+// Parses and describes one statement. A type of 0 in `declared_types` is inferred. Takes no lock.
+std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std::string_view text,
+                                                    std::span<const Oid> declared_types);
+// Returns the cached utility statement without parameters that has this text, or null.
+std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, std::string_view text);
+
+// These require a current statement in the session's transaction. They lock the plan's tables, and return a
+// plan that is valid for the catalog as it is under those locks.
+
+// Throws 0A000 if the result columns are no longer those that were described.
+std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement);
+// For text that ScanLiterals has turned into `scanned`. Extends scanned.key. Returns null if the text
+// turns out not to be a query, as with SELECT INTO.
+std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, std::string_view text,
+                                                      ScannedStatement& scanned);
+// Does not use the cache.
+std::shared_ptr<const CachedPlan> BuildPlan(ActiveSession& session, const ast::Query& query,
+                                            const BindOptions& options);
+
+}  // namespace tusker::sql

@@ -1,0 +1,104 @@
+// One client's session: its settings, prepared statements, portals and transaction. The methods follow the
+// messages of the PostgreSQL protocol, but know nothing of its encoding.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/session/session_client.h"
+#include "sql/session/session_data.h"
+
+namespace tusker::sql {
+
+struct BindRequest {
+  std::string_view portal_name;
+  std::string_view statement_name;
+  Formats parameter_formats;
+  std::span<const Value> parameters;  // NULL, or the bytes that the client sent.
+  Formats result_formats;
+};
+
+// What must be true before the output of the calls since the last TakeOutputRequirements may leave the
+// process.
+struct OutputRequirements {
+  uint64_t dependency_lsn = 0;    // The commit point has reached it.
+  bool needs_read_lease = false;  // No other writer can have answered a client.
+  bool has_commit = false;        // The output reports a commit of this session.
+};
+
+// Not thread-safe, but each call may run on another thread. Calls may park, and hold no fiber afterwards. No
+// argument needs to outlive a call. After a call has thrown tusker::Error, call HandleError, outside the
+// catch block. End each query string, and each Sync, with BecomeReady, also after an error.
+class Session {
+ public:
+  Session(Database& database, SessionClient& client, uint32_t process_id)
+      : data_(database, client, process_id) {}
+  ~Session();
+
+  // Applies the startup packet and sends the reported settings. If it throws, only destruction is allowed.
+  void Open(std::string_view user_name, const std::vector<std::pair<std::string, std::string>>& parameters);
+  // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
+  // end that with Database::TerminateSession first.
+  void Close();
+
+  // The simple protocol.
+  Progress RunQuery(std::string_view text);
+
+  // The extended protocol. An empty name is that of the unnamed statement or portal.
+  void Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types);
+  void Bind(const BindRequest& request);
+  // Valid until the next call.
+  std::span<const Oid> GetParameterTypes(std::string_view statement_name);
+  // Both send a RowDescription, or return false if there are no rows.
+  bool DescribeStatement(std::string_view name);
+  bool DescribePortal(std::string_view name);
+  // A `row_limit` of zero means all rows.
+  Progress Execute(std::string_view portal_name, uint64_t row_limit);
+  void CloseStatement(std::string_view name);
+  void ClosePortal(std::string_view name);
+  // Commits an implicit transaction.
+  void Sync();
+
+  Progress Resume();
+  void WriteCopyData(std::string_view data);
+  Progress FinishCopy();
+
+  // Ends the running statement and fails the transaction. Adjusts error.query_offset, and returns the text
+  // that it refers to, which is valid until the next call. That is empty after Parse, whose own argument
+  // applies.
+  std::string_view HandleError(Error& error);
+  // Sends the settings that have changed, starts the idle timeout, and returns the status for ReadyForQuery.
+  char BecomeReady();
+
+  OutputRequirements TakeOutputRequirements();
+  // The output since the commit point was `commit_point` has been discarded. Call HandleError too.
+  void AbandonDependency(uint64_t commit_point);
+  // The FATAL error with which the session has to end, if any. Thread-safe.
+  std::optional<Error> GetTerminationError() const;
+
+  uint32_t GetProcessId() const { return data_.engine_state.GetSessionId(); }
+  Database& GetDatabase() const { return data_.database; }
+  // True if other sessions may be waiting for this one.
+  bool IsLockHolder() const;
+
+ private:
+  ActiveSession& Activate();
+  void Deactivate();
+  Progress ContinueScript();
+  Progress ContinueExecute();
+  void StartStatement(Portal& portal, uint64_t row_limit);
+  void EndStatement();
+  const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name) const;
+  Portal& GetPortal(std::string_view name);
+  void ReportSettings(const Settings* reported);
+  void UpdateCharge();
+
+  SessionData data_;
+};
+
+}  // namespace tusker::sql

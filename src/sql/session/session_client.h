@@ -1,0 +1,81 @@
+// Where a session sends its results. The protocol layer implements it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/error.h"
+#include "sql/types/type.h"
+#include "sql/types/type_context.h"
+#include "sql/types/value.h"
+
+namespace tusker::sql {
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+  Oid table_oid = 0;
+  int16_t column_number = 0;
+  int16_t type_length = -1;  // pg_type.typlen.
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+// The protocol's format codes: none (all text), one for all values, or one for each.
+struct Formats {
+  std::span<const int16_t> codes;
+
+  bool IsBinary(size_t index) const { return !codes.empty() && codes[codes.size() == 1 ? 0 : index] != 0; }
+};
+
+struct ResultShape {
+  std::span<const ResultColumn> columns;
+  Formats formats;
+};
+
+// Why a call that runs statements has returned.
+enum class Progress : uint8_t {
+  kDone,
+  kWaitingForLock,    // Call nothing until WakeAfterLockWait, and then Resume.
+  kOutputFull,        // Call Resume when the client has room for more output.
+  kAwaitingCopyData,  // Call WriteCopyData and then FinishCopy, or HandleError.
+};
+
+// Except for the two Wake methods, a session calls it only from within its own methods.
+class SessionClient {
+ public:
+  virtual void SendRowDescription(const ResultShape& shape) = 0;
+  // Returns false once so much output is buffered that the statement should pause.
+  virtual bool SendRow(const ResultShape& shape, const Value* row, TypeContext& context) = 0;
+  virtual void SendCommandComplete(std::string_view tag, std::optional<uint64_t> row_count) = 0;
+  virtual void SendEmptyQueryResponse() = 0;
+  virtual void SendPortalSuspended() = 0;
+  virtual void SendNotice(std::string_view severity, const Error& notice) = 0;
+  virtual void SendParameterStatus(std::string_view name, std::string_view value) = 0;
+
+  virtual void SendCopyInResponse(bool is_binary, int column_count) = 0;
+  virtual void SendCopyOutResponse(bool is_binary, int column_count) = 0;
+  // Returns false like SendRow.
+  virtual bool SendCopyData(std::string_view data) = 0;
+  virtual void SendCopyDone() = 0;
+
+  // A statement that is rerun discards what it has sent during the current call.
+  virtual size_t GetOutputMark() = 0;
+  virtual void DiscardOutput(size_t mark) = 0;
+  virtual bool IsOutputFull() = 0;
+
+  // These run on any thread, and must only schedule work.
+  // Exactly once after each Progress::kWaitingForLock, possibly before the session has returned it.
+  virtual void WakeAfterLockWait() = 0;
+  // Session::GetTerminationError has a value now.
+  virtual void WakeForTermination() = 0;
+
+ protected:
+  ~SessionClient() = default;
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,162 @@
+#include "sql/session/session_context.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+#include "io/clock.h"
+#include "io/fiber.h"
+#include "sql/session/active_session.h"
+#include "sql/session/database.h"
+#include "sql/session/setting_definition.h"
+
+namespace tusker::sql {
+namespace {
+
+// How long a cancel of pg_sleep() can take.
+constexpr int64_t kSleepSliceNs = 20 * kMillisecond;
+
+}  // namespace
+
+TimeZone SessionContext::GetTimeZone() { return session_.data.settings->time_zone; }
+int SessionContext::GetExtraFloatDigits() { return session_.data.settings->extra_float_digits; }
+int64_t SessionContext::GetTransactionTimestamp() { return UnixUsToTimestamp(session_.block.GetStartUs()); }
+int64_t SessionContext::GetStatementTimestamp() { return UnixUsToTimestamp(session_.statement_start_us); }
+int64_t SessionContext::GetClockTimestamp() {
+  return UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
+}
+
+void SessionContext::CheckInterrupts() {
+  session_.data.engine_state.CheckInterruption();
+  io::YieldIfNeeded();
+}
+
+void SessionContext::Sleep(int64_t duration_ns) {
+  const int64_t start_ns = io::GetMonotonicNs();
+  for (int64_t elapsed_ns = 0; elapsed_ns < duration_ns; elapsed_ns = io::GetMonotonicNs() - start_ns) {
+    io::SleepFor(std::min(duration_ns - elapsed_ns, kSleepSliceNs));
+    session_.data.engine_state.CheckInterruption();
+  }
+}
+
+std::string SessionContext::GetDatabaseName() { return session_.data.database.GetName(); }
+std::string SessionContext::GetUserName() {
+  return std::string(*session_.data.settings->Find("session_authorization"));
+}
+int32_t SessionContext::GetBackendPid() {
+  return static_cast<int32_t>(session_.data.engine_state.GetSessionId());
+}
+CatalogTransaction& SessionContext::GetCatalogTransaction() { return session_.block.GetScope().catalog; }
+std::string_view SessionContext::GetSearchPathSetting() { return session_.data.settings->search_path; }
+
+std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
+  const std::string lower_name = ToLowerAscii(name);
+  if (lower_name == "transaction_read_only") return session_.block.IsReadOnly() ? "on" : "off";
+  if (lower_name == "transaction_isolation") {
+    return std::string(GetIsolationLevelName(session_.block.GetIsolationLevel()));
+  }
+  const std::optional<std::string_view> value = session_.data.settings->Find(lower_name);
+  return value ? std::optional<std::string>(*value) : std::nullopt;
+}
+
+void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
+  const std::string lower_name = ToLowerAscii(name);
+  if (lower_name == "transaction_isolation" || lower_name == "transaction_read_only") {
+    const std::string canonical_value =
+        value ? CanonicalizeSettingValue(*FindSettingDefinition(lower_name), *value)
+              : std::string(*session_.data.settings->Find("default_" + lower_name));
+    ast::TransactionModes modes;
+    if (lower_name == "transaction_isolation") {
+      modes.isolation = ParseIsolationLevel(canonical_value);
+    } else {
+      modes.read_only = canonical_value == "on" ? ast::Choice::kYes : ast::Choice::kNo;
+    }
+    session_.block.SetModes(modes);
+    return;
+  }
+  session_.block.ChangeSettings([&](const Settings& settings) { return settings.With(name, value); },
+                                is_local);
+}
+
+int64_t SessionContext::AdvanceSequence(Oid sequence) {
+  session_.block.RequireWritable("nextval()");
+  const int64_t value = CatalogFunctionContext::AdvanceSequence(sequence);
+  RememberSequenceValue(sequence, value);
+  return value;
+}
+
+void SessionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_called) {
+  session_.block.RequireWritable("setval()");
+  CatalogFunctionContext::SetSequenceValue(sequence, value, is_called);
+  if (is_called) RememberSequenceValue(sequence, value);
+}
+
+void SessionContext::RememberSequenceValue(Oid sequence, int64_t value) {
+  std::vector<SequenceValue>& values = session_.data.sequence_values;
+  std::erase_if(values, [&](const SequenceValue& entry) { return entry.sequence == sequence; });
+  values.reserve(values.size() + 1);
+  values.push_back({sequence, value});
+}
+
+int64_t SessionContext::GetCurrentSequenceValue(Oid sequence) {
+  for (const SequenceValue& entry : session_.data.sequence_values) {
+    if (entry.sequence == sequence) return entry.value;
+  }
+  const Table* table = GetCatalogSnapshot().FindTable(sequence);
+  if (table == nullptr)
+    ThrowError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", sequence);
+  if (table->kind != TableKind::kSequence) {
+    ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table->name);
+  }
+  ThrowError(sqlstate::kObjectNotInPrerequisiteState,
+             "currval of sequence \"{}\" is not yet defined in this session", table->name);
+}
+
+int64_t SessionContext::GetLastSequenceValue() {
+  const std::vector<SequenceValue>& values = session_.data.sequence_values;
+  if (values.empty() || GetCatalogSnapshot().FindTable(values.back().sequence) == nullptr) {
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState, "lastval is not yet defined in this session");
+  }
+  return values.back().value;
+}
+
+bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) {
+  return session_.block.GetScope().transaction.LockAdvisory(
+      {static_cast<uint64_t>(key.key), key.is_pair, mode.is_shared, !mode.is_transaction_level},
+      should_wait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip);
+}
+
+bool SessionContext::ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) {
+  transaction::Transaction& transaction = session_.block.GetScope().transaction;
+  transaction.ForbidRerun();
+  if (transaction.UnlockAdvisory({static_cast<uint64_t>(key.key), key.is_pair, is_shared, true})) return true;
+  session_.SendWarning(sqlstate::kWarning, fmt::format("you don't own a lock of type {}",
+                                                       is_shared ? "ShareLock" : "ExclusiveLock"));
+  return false;
+}
+
+void SessionContext::ReleaseAllAdvisoryLocks() {
+  session_.data.database.GetEngine().ReleaseSessionLocks(session_.data.engine_state);
+}
+
+std::optional<uint64_t> SessionContext::GetTransactionId(bool should_assign) {
+  transaction::Transaction& transaction = session_.block.GetScope().transaction;
+  const uint64_t id = should_assign || transaction.GetIdIfAssigned() != 0 ? transaction.GetOrAssignId() : 0;
+  return id != 0 ? std::optional(id) : std::nullopt;
+}
+
+TransactionOutcome SessionContext::GetTransactionOutcome(uint64_t transaction_id) {
+  switch (session_.data.database.GetEngine().GetTransactionStatus(transaction_id)) {
+    case transaction::TransactionStatus::kInProgress:
+      return TransactionOutcome::kInProgress;
+    case transaction::TransactionStatus::kCommitted:
+      return TransactionOutcome::kCommitted;
+    case transaction::TransactionStatus::kAborted:
+      return TransactionOutcome::kAborted;
+    case transaction::TransactionStatus::kExpired:
+      return TransactionOutcome::kForgotten;
+    default:
+      ThrowError(sqlstate::kInvalidParameterValue, "transaction ID {} is in the future", transaction_id);
+  }
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "sql/catalog/catalog_function_context.h"
+
+namespace tusker::sql {
+
+struct ActiveSession;
+
+// Answers what SQL functions ask about their session.
+class SessionContext final : public CatalogFunctionContext {
+ public:
+  explicit SessionContext(ActiveSession& session) : session_(session) {}
+
+  ActiveSession& GetSession() const { return session_; }
+
+  TimeZone GetTimeZone() override;
+  int GetExtraFloatDigits() override;
+  int64_t GetTransactionTimestamp() override;
+  int64_t GetStatementTimestamp() override;
+  int64_t GetClockTimestamp() override;
+
+  void CheckInterrupts() override;
+  void Sleep(int64_t duration_ns) override;
+
+  std::string GetDatabaseName() override;
+  std::string GetUserName() override;
+  int32_t GetBackendPid() override;
+  CatalogTransaction& GetCatalogTransaction() override;
+  std::string_view GetSearchPathSetting() override;
+
+  std::optional<std::string> FindSetting(std::string_view name) override;
+  void SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) override;
+
+  int64_t AdvanceSequence(Oid sequence) override;
+  int64_t GetCurrentSequenceValue(Oid sequence) override;
+  int64_t GetLastSequenceValue() override;
+  void SetSequenceValue(Oid sequence, int64_t value, bool is_called) override;
+
+  bool AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) override;
+  bool ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) override;
+  void ReleaseAllAdvisoryLocks() override;
+
+  std::optional<uint64_t> GetTransactionId(bool should_assign) override;
+  TransactionOutcome GetTransactionOutcome(uint64_t transaction_id) override;
+
+ private:
+  void RememberSequenceValue(Oid sequence, int64_t value);
+
+  ActiveSession& session_;
+};
+
+// Converts microseconds since 1970 to a timestamptz.
+constexpr int64_t UnixUsToTimestamp(int64_t unix_us) { return unix_us - kEpochUnixSeconds * 1'000'000; }
+
+}  // namespace tusker::sql

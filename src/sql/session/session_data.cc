@@ -1,0 +1,46 @@
+#include "sql/session/session_data.h"
+
+#include <mutex>
+
+#include "io/clock.h"
+#include "io/fiber.h"
+#include "sql/session/database.h"
+#include "transaction/engine.h"
+
+namespace tusker::sql {
+
+SessionData::SessionData(Database& own_database, SessionClient& own_client, uint32_t process_id)
+    : database(own_database), client(own_client), engine_state(process_id) {
+  activity.backend_start_us = activity.state_change_us = io::GetSystemClock().GetWallTimeUs();
+}
+
+SessionData::~SessionData() {
+  if (activity.next_check_ns != 0) {
+    database.GetTimeoutService().MoveCheck(engine_state.GetSessionId(), activity.next_check_ns, 0);
+  }
+  statements.Clear(database.GetPlanCache());
+  database.ChargeSessions(-static_cast<int64_t>(charged_bytes), /*can_wait=*/false);
+}
+
+void SessionData::ReplaceSettings(SettingsPointer new_settings) {
+  const std::lock_guard lock(activity.lock);
+  settings.swap(new_settings);
+}
+
+void SessionData::Terminate(TerminationReason reason) {
+  TerminationReason expected = TerminationReason::kNone;
+  if (!activity.termination_reason.compare_exchange_strong(expected, reason)) return;
+  database.GetEngine().Interrupt(engine_state, transaction::Interruption::kTerminate);
+  client.WakeForTermination();
+}
+
+void SessionData::SetDeadline(int64_t timeout_ns) {
+  activity.deadline_ns = timeout_ns == 0 ? 0 : io::GetMonotonicNs() + timeout_ns;
+  if (timeout_ns == 0 || (activity.next_check_ns != 0 && activity.next_check_ns <= activity.deadline_ns))
+    return;
+  database.GetTimeoutService().MoveCheck(engine_state.GetSessionId(), activity.next_check_ns,
+                                         activity.deadline_ns);
+  activity.next_check_ns = activity.deadline_ns;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,76 @@
+// What a session keeps while it is idle. There are tens of thousands of these, so every byte counts; what
+// only a running statement or an open transaction needs is in ActiveSession.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/codec.h"
+#include "common/spin_lock.h"
+#include "sql/session/session_client.h"
+#include "sql/session/settings.h"
+#include "sql/session/statement_table.h"
+#include "transaction/session_state.h"
+
+namespace tusker::sql {
+
+class Database;
+struct ActiveSession;
+struct Portal;
+
+enum class ActivityState : uint8_t { kIdle, kActive, kIdleInTransaction, kIdleInFailedTransaction };
+enum class TerminationReason : uint8_t {
+  kNone,
+  kAdministrator,
+  kIdleInTransactionTimeout,
+  kIdleSessionTimeout
+};
+
+// What other threads read: pg_stat_activity and the timeout service.
+struct Activity {
+  SpinLock lock;  // Guards this struct, and changes of SessionData::settings and SessionData::active.
+  ActivityState state = ActivityState::kIdle;
+  std::atomic<TerminationReason> termination_reason{TerminationReason::kNone};
+  uint32_t statement_id = 0;  // Of the last statement, if it is in the plan cache.
+  int64_t backend_start_us = 0;
+  int64_t state_change_us = 0;
+  // Of the statement timeout while active, and otherwise of the idle timeout. Zero: none.
+  int64_t deadline_ns = 0;
+  int64_t next_check_ns = 0;  // When the timeout service will next look at this session. Zero: never.
+};
+
+// currval() of each sequence. The last entry is lastval().
+struct SequenceValue {
+  Oid sequence;
+  int64_t value;
+  TUSKER_FIELDS(sequence, value)
+};
+
+struct SessionData {
+  SessionData(Database& own_database, SessionClient& own_client, uint32_t process_id);
+  ~SessionData();
+
+  void ReplaceSettings(SettingsPointer new_settings);
+  // From any thread, while the database keeps the session alive.
+  void Terminate(TerminationReason reason);
+  // Arms the timeout, unless `timeout_ns` is zero. The caller holds activity.lock.
+  void SetDeadline(int64_t timeout_ns);
+
+  Database& database;
+  SessionClient& client;
+  transaction::SessionState engine_state;
+  SettingsPointer settings;
+  StatementTable statements;
+  std::shared_ptr<PreparedStatement> unnamed_statement;
+  std::vector<SequenceValue> sequence_values;
+  ActiveSession* active = nullptr;
+  Activity activity;
+  uint32_t charged_bytes = 0;  // This session's part of the database's reservation for sessions.
+  bool is_registered = false;  // In the database.
+  // Since the last Session::TakeOutputRequirements.
+  bool has_committed = false;
+  bool has_read_data = false;
+};
+
+}  // namespace tusker::sql

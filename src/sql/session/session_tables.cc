@@ -1,0 +1,271 @@
+#include "sql/session/session_tables.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+#include "sql/functions/function.h"
+#include "sql/session/active_session.h"
+#include "sql/session/database.h"
+#include "sql/session/setting_definition.h"
+#include "sql/types/array.h"
+#include "transaction/engine.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxQueryTextBytes = 1024;
+
+ActiveSession& GetSession(FunctionContext& context) {
+  return static_cast<SessionContext&>(context).GetSession();
+}
+
+Value MakeText(std::string_view text) { return Value::FromBytes(text); }
+Value MakeTextOrNull(std::string_view text) { return text.empty() ? Value::Null() : MakeText(text); }
+Value MakeInteger(int64_t integer) { return Value::FromInteger(integer); }
+Value MakeTimestampOrNull(int64_t unix_us) {
+  return unix_us == 0 ? Value::Null() : MakeInteger(UnixUsToTimestamp(unix_us));
+}
+
+// Cuts at a character boundary. `text` may itself have been cut anywhere after kMaxQueryTextBytes.
+std::string_view TruncateQuery(std::string_view text) {
+  size_t size = std::min(text.size(), kMaxQueryTextBytes);
+  while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;
+  return text.substr(0, size);
+}
+
+struct ActivityRow {
+  SettingsPointer settings;
+  ActivityState state;
+  bool is_waiting_for_lock;
+  uint32_t statement_id;
+  int64_t backend_start_us;
+  int64_t state_change_us;
+  int64_t transaction_start_us = 0;
+  int64_t statement_start_us = 0;
+  std::string statement_text;
+};
+
+ActivityRow ReadActivity(SessionData& session) {
+  const std::lock_guard lock(session.activity.lock);
+  const Activity& activity = session.activity;
+  ActivityRow row{session.settings,
+                  activity.state,
+                  session.engine_state.IsWaitingForLock(),
+                  activity.statement_id,
+                  activity.backend_start_us,
+                  activity.state_change_us};
+  if (session.active != nullptr) {
+    row.transaction_start_us = session.active->transaction_start_us.load(std::memory_order_relaxed);
+    row.statement_start_us = session.active->statement_start_us;
+    row.statement_text = TruncateQuery(session.active->statement_text);
+  }
+  return row;
+}
+
+void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
+  constexpr std::string_view kStateNames[] = {"idle", "active", "idle in transaction",
+                                              "idle in transaction (aborted)"};
+  Database& database = GetSession(context.functions).data.database;
+  const auto cached_texts = database.GetPlanCache().ListTexts(kMaxQueryTextBytes + 1);
+  std::vector<uint32_t> process_ids = database.ListProcessIds();
+  std::sort(process_ids.begin(), process_ids.end());
+  for (const uint32_t process_id : process_ids) {
+    context.functions.CheckInterrupts();
+    ActivityRow row;
+    if (!database.VisitSession(process_id, [&](SessionData& session) { row = ReadActivity(session); }))
+      continue;
+    const auto cached_text = cached_texts.find(row.statement_id);
+    if (row.statement_text.empty() && cached_text != cached_texts.end()) {
+      row.statement_text = TruncateQuery(cached_text->second);
+    }
+    const bool is_idle = row.state != ActivityState::kActive;
+    sink.AddRow({MakeInteger(kDatabaseOid),
+                 MakeText(database.GetName()),
+                 MakeInteger(process_id),
+                 Value::Null(),
+                 MakeInteger(kOwnerRoleOid),
+                 MakeText(*row.settings->Find("session_authorization")),
+                 MakeText(*row.settings->Find("application_name")),
+                 Value::Null(),
+                 Value::Null(),
+                 Value::Null(),
+                 MakeTimestampOrNull(row.backend_start_us),
+                 MakeTimestampOrNull(row.transaction_start_us),
+                 MakeTimestampOrNull(row.statement_start_us),
+                 MakeTimestampOrNull(row.state_change_us),
+                 MakeTextOrNull(is_idle                   ? "Client"
+                                : row.is_waiting_for_lock ? "Lock"
+                                                          : ""),
+                 MakeTextOrNull(is_idle                   ? "ClientRead"
+                                : row.is_waiting_for_lock ? "object"
+                                                          : ""),
+                 MakeText(kStateNames[static_cast<size_t>(row.state)]),
+                 Value::Null(),
+                 Value::Null(),
+                 Value::Null(),
+                 MakeText(row.statement_text),
+                 MakeText("client backend")});
+  }
+}
+
+void ProduceLockRows(ExecutionContext& context, VirtualRowSink& sink) {
+  using transaction::LockKind;
+  constexpr std::string_view kKindNames[] = {"relation", "tuple", "transactionid", "advisory", "advisory"};
+  constexpr std::string_view kTableModeNames[] = {
+      "AccessShareLock", "RowShareLock",          "RowExclusiveLock", "ShareUpdateExclusiveLock",
+      "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
+  constexpr std::string_view kRowModeNames[] = {"AccessShareLock", "RowShareLock", "ExclusiveLock",
+                                                "AccessExclusiveLock"};
+  for (const transaction::LockDescription& lock : context.transaction.GetEngine().ListLocks()) {
+    const auto get_if = [](bool condition, uint64_t value) {
+      return condition ? MakeInteger(static_cast<uint32_t>(value)) : Value::Null();
+    };
+    const bool has_key = lock.kind != LockKind::kTable && lock.kind != LockKind::kTransaction;
+    sink.AddRow(
+        {MakeText(kKindNames[static_cast<size_t>(lock.kind)]),
+         get_if(lock.kind != LockKind::kTransaction, kDatabaseOid),
+         get_if(lock.kind == LockKind::kTable, lock.key), Value::Null(), Value::Null(), Value::Null(),
+         get_if(lock.kind == LockKind::kTransaction, lock.key), get_if(has_key, lock.key >> 32),
+         get_if(has_key, lock.key), get_if(has_key, lock.kind == LockKind::kAdvisoryPair ? 2 : 1),
+         Value::Null(), MakeInteger(lock.session_id),
+         MakeText(lock.kind == LockKind::kRow ? kRowModeNames[lock.mode] : kTableModeNames[lock.mode]),
+         Value::FromBool(lock.is_granted), Value::FromBool(false), Value::Null()});
+  }
+}
+
+void ProduceSettingRows(ExecutionContext& context, VirtualRowSink& sink) {
+  constexpr std::string_view kTypeNames[] = {"bool", "integer", "integer", "integer",
+                                             "real", "enum",    "string"};
+  ActiveSession& session = GetSession(context.functions);
+  for (const SettingDefinition& definition : GetSettingDefinitions()) {
+    const std::string_view unit = definition.type == SettingType::kMilliseconds ? "ms"
+                                  : definition.type == SettingType::kKilobytes  ? "kB"
+                                                                                : "";
+    const auto in_base_unit = [&](std::string_view value) {
+      return unit.empty() ? std::string(value) : std::to_string(GetSettingInteger(definition, value));
+    };
+    const std::string value = in_base_unit(*session.context.FindSetting(definition.name));
+    const std::string boot_value = in_base_unit(definition.default_value);
+    const std::string reset_value = in_base_unit(*session.data.settings->FindResetValue(definition.name));
+    sink.AddRow({MakeText(definition.name), MakeText(value), MakeTextOrNull(unit), MakeText("Tusker"),
+                 MakeText(definition.description), Value::Null(),
+                 MakeText(definition.access == SettingAccess::kReadOnly ? "internal" : "user"),
+                 MakeText(kTypeNames[static_cast<size_t>(definition.type)]),
+                 MakeText(value != reset_value  ? "session"
+                          : value != boot_value ? "client"
+                                                : "default"),
+                 Value::Null(), Value::Null(), Value::Null(), MakeText(boot_value), MakeText(reset_value),
+                 Value::Null(), Value::Null(), Value::FromBool(false)});
+  }
+}
+
+void ProducePreparedStatementRows(ExecutionContext& context, VirtualRowSink& sink) {
+  memory::Arena arena(context.accountant, memory::Consumer::kOperators);
+  for (const NamedStatement* named : GetSession(context.functions).data.statements.GetAll()) {
+    arena.Reset();
+    std::vector<Value> types;
+    for (const Oid type : named->statement->parameter_types) types.push_back(MakeInteger(type));
+    sink.AddRow({MakeText(named->name), MakeText(named->statement->text), Value::Null(),
+                 MakeArray(oid::kRegtype, types, arena), Value::FromBool(named->is_from_sql), Value::Null(),
+                 Value::Null()});
+  }
+}
+
+void ProduceCursorRows(ExecutionContext& context, VirtualRowSink& sink) {
+  for (const auto& portal : GetSession(context.functions).named_portals) {
+    if (portal->state == Portal::State::kClosed) continue;
+    sink.AddRow({MakeText(portal->name), MakeText(TruncateQuery(portal->text)),
+                 Value::FromBool(portal->is_holdable),
+                 Value::FromBool(portal->is_declared && !portal->formats.empty()),
+                 Value::FromBool(portal->is_scrollable), Value::Null()});
+  }
+}
+
+Value GetBlockingPids(const FunctionCall& call, const Value* arguments) {
+  std::vector<Value> process_ids;
+  transaction::Engine& engine = GetSession(call.context).data.database.GetEngine();
+  for (const uint32_t process_id : engine.GetBlockingSessionIds(arguments[0].GetInteger())) {
+    process_ids.push_back(MakeInteger(process_id));
+  }
+  return MakeArray(oid::kInt4, process_ids, call.arena);
+}
+
+Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database::*signal)(uint32_t)) {
+  ActiveSession& session = GetSession(call.context);
+  const bool is_found = (session.data.database.*signal)(process_id);
+  if (!is_found)
+    session.SendWarning(sqlstate::kWarning, fmt::format("PID {} is not a Tusker session", process_id));
+  session.context.CheckInterrupts();
+  return Value::FromBool(is_found);
+}
+
+Value CancelBackend(const FunctionCall& call, const Value* arguments) {
+  return SignalBackend(call, arguments[0].GetInteger(), &Database::CancelStatement);
+}
+
+Value TerminateBackend(const FunctionCall& call, const Value* arguments) {
+  return SignalBackend(call, arguments[0].GetInteger(), &Database::TerminateSession);
+}
+
+Value TerminateBackendAndWait(const FunctionCall& call, const Value* arguments) {
+  constexpr int64_t kPollIntervalMs = 5;
+  const int64_t timeout_ms = arguments[1].GetInteger();
+  if (timeout_ms < 0) ThrowError(sqlstate::kNumericValueOutOfRange, "\"timeout\" must not be negative");
+  const Value is_found = TerminateBackend(call, arguments);
+  if (!is_found.GetBool() || timeout_ms == 0) return is_found;
+  Database& database = GetSession(call.context).data.database;
+  for (int64_t waited_ms = 0; waited_ms < timeout_ms; waited_ms += kPollIntervalMs) {
+    call.context.Sleep(kPollIntervalMs * kMillisecond);
+    if (!database.VisitSession(arguments[0].GetInteger(), [](SessionData&) {})) return is_found;
+  }
+  return Value::FromBool(false);
+}
+
+constexpr Function kFunctions[] = {
+    DefineScalar("pg_blocking_pids", {oid::kInt4}, oid::kInt4Array, GetBlockingPids).Volatile(),
+    DefineScalar("pg_cancel_backend", {oid::kInt4}, oid::kBool, CancelBackend).Volatile(),
+    DefineScalar("pg_terminate_backend", {oid::kInt4}, oid::kBool, TerminateBackend).Volatile(),
+    DefineScalar("pg_terminate_backend", {oid::kInt4, oid::kInt8}, oid::kBool, TerminateBackendAndWait)
+        .Volatile(),
+};
+
+}  // namespace
+
+void RegisterSessionTables(Catalog& catalog) {
+  RegisterFunctions(kFunctions);
+  catalog.RegisterVirtualTable(
+      {"pg_stat_activity",
+       "datid oid, datname name, pid int4, leader_pid int4, usesysid oid, usename name, application_name "
+       "text, "
+       "client_addr inet, client_hostname text, client_port int4, backend_start timestamptz, "
+       "xact_start timestamptz, query_start timestamptz, state_change timestamptz, wait_event_type text, "
+       "wait_event text, state text, backend_xid xid, backend_xmin xid, query_id int8, query text, "
+       "backend_type text",
+       ProduceActivityRows});
+  catalog.RegisterVirtualTable(
+      {"pg_locks",
+       "locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text, transactionid "
+       "xid, "
+       "classid oid, objid oid, objsubid int2, virtualtransaction text, pid int4, mode text, granted bool, "
+       "fastpath bool, waitstart timestamptz",
+       ProduceLockRows});
+  catalog.RegisterVirtualTable(
+      {"pg_settings",
+       "name text, setting text, unit text, category text, short_desc text, extra_desc text, context text, "
+       "vartype text, source text, min_val text, max_val text, enumvals text[], boot_val text, reset_val "
+       "text, "
+       "sourcefile text, sourceline int4, pending_restart bool",
+       ProduceSettingRows});
+  catalog.RegisterVirtualTable(
+      {"pg_prepared_statements",
+       "name text, statement text, prepare_time timestamptz, parameter_types regtype[], "
+       "from_sql bool, generic_plans int8, custom_plans int8",
+       ProducePreparedStatementRows});
+  catalog.RegisterVirtualTable(
+      {"pg_cursors",
+       "name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool, "
+       "creation_time timestamptz",
+       ProduceCursorRows});
+}
+
+}  // namespace tusker::sql

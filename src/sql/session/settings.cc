@@ -1,0 +1,145 @@
+#include "sql/session/settings.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "common/error.h"
+#include "common/units.h"
+#include "sql/session/setting_definition.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxSettingCount = 1000;
+constexpr size_t kMaxSettingBytes = size_t{1} << 20;
+
+template <typename Values>
+auto FindPosition(Values& values, std::string_view lower_name) {
+  return std::lower_bound(values.begin(), values.end(), lower_name,
+                          [](const auto& entry, std::string_view name) { return entry.first < name; });
+}
+
+std::optional<std::string_view> FindValue(const SettingValues& values, std::string_view lower_name) {
+  const auto position = FindPosition(values, lower_name);
+  if (position == values.end() || position->first != lower_name) return std::nullopt;
+  return position->second;
+}
+
+// Returns null for a custom setting, and throws for an unknown one.
+const SettingDefinition* ResolveName(std::string_view name) {
+  const SettingDefinition* definition = FindSettingDefinition(name);
+  if (definition == nullptr && name.find('.') == std::string_view::npos) {
+    ThrowError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+  }
+  return definition;
+}
+
+}  // namespace
+
+Settings::Settings(SettingValues reset_values, SettingValues values)
+    : reset_values_(std::move(reset_values)), values_(std::move(values)) {
+  statement_timeout_ns = GetDurationNs("statement_timeout");
+  lock_timeout_ns = GetDurationNs("lock_timeout");
+  idle_in_transaction_timeout_ns = GetDurationNs("idle_in_transaction_session_timeout");
+  idle_session_timeout_ns = GetDurationNs("idle_session_timeout");
+  log_min_duration_ns = GetDurationNs("log_min_duration_statement");
+  const std::string_view time_zone_name = *Find("timezone");
+  time_zone = time_zone_name == "UTC" ? TimeZone() : TimeZone::Find(time_zone_name).value_or(TimeZone());
+  search_path = *Find("search_path");
+  extra_float_digits = std::stoi(std::string(*Find("extra_float_digits")));
+  default_isolation = ParseIsolationLevel(*Find("default_transaction_isolation"));
+  is_default_read_only = Find("default_transaction_read_only") == "on";
+  const std::string_view message_level = *Find("client_min_messages");
+  sends_warnings = message_level != "error";
+  sends_notices = sends_warnings && message_level != "warning";
+}
+
+int64_t Settings::GetDurationNs(std::string_view name) const {
+  return GetSettingInteger(*FindSettingDefinition(name), *Find(name)) * kMillisecond;
+}
+
+void Settings::Assign(SettingValues& values, std::string_view name, std::string_view value) {
+  const SettingDefinition* definition = ResolveName(name);
+  if (value.size() > kMaxSettingBytes || values.size() >= kMaxSettingCount) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "a session can have {} settings of up to {} bytes each",
+               kMaxSettingCount, kMaxSettingBytes);
+  }
+  std::string canonical_value =
+      definition != nullptr ? CanonicalizeSettingValue(*definition, value) : std::string(value);
+  std::string lower_name = ToLowerAscii(name);
+  auto position = FindPosition(values, lower_name);
+  if (position == values.end() || position->first != lower_name) {
+    position = values.emplace(position, std::move(lower_name), "");
+  }
+  position->second = std::move(canonical_value);
+}
+
+SettingsPointer Settings::With(std::string_view name, std::optional<std::string_view> value) const {
+  SettingValues values = values_;
+  if (value) {
+    Assign(values, name, *value);
+  } else if (ResolveName(name) == nullptr) {
+    // A custom setting exists from its first mention on.
+    Assign(values, name, FindResetValue(name).value_or(""));
+  } else {
+    std::erase_if(values,
+                  [lower_name = ToLowerAscii(name)](const auto& entry) { return entry.first == lower_name; });
+  }
+  return std::make_shared<Settings>(reset_values_, std::move(values));
+}
+
+std::optional<std::string_view> Settings::Find(std::string_view name) const {
+  if (!values_.empty()) {
+    if (const auto value = FindValue(values_, ToLowerAscii(name))) return value;
+  }
+  return FindResetValue(name);
+}
+
+std::optional<std::string_view> Settings::FindResetValue(std::string_view name) const {
+  if (const auto value = FindValue(reset_values_, ToLowerAscii(name))) return value;
+  if (const SettingDefinition* definition = FindSettingDefinition(name)) return definition->default_value;
+  return std::nullopt;
+}
+
+ast::IsolationLevel ParseIsolationLevel(std::string_view canonical_value) {
+  if (canonical_value == "read committed") return ast::IsolationLevel::kReadCommitted;
+  if (canonical_value == "read uncommitted") return ast::IsolationLevel::kReadUncommitted;
+  return ast::IsolationLevel::kRepeatableRead;
+}
+
+std::string_view GetIsolationLevelName(ast::IsolationLevel level) {
+  switch (level) {
+    case ast::IsolationLevel::kReadUncommitted:
+      return "read uncommitted";
+    case ast::IsolationLevel::kReadCommitted:
+      return "read committed";
+    case ast::IsolationLevel::kSerializable:
+      return "serializable";
+    default:
+      return "repeatable read";
+  }
+}
+
+SettingsPointer SettingsInterner::Intern(const SettingValues& reset_values, const SettingValues& values) {
+  std::string key = Encode(reset_values) + Encode(values);
+  const std::lock_guard lock(mutex_);
+  std::weak_ptr<const Settings>& entry = entries_[key];
+  if (SettingsPointer existing = entry.lock()) return existing;
+  const auto size_bytes =
+      static_cast<int64_t>(sizeof(Settings) + 192 + 3 * key.size() +
+                           (reset_values.size() + values.size()) * 2 * sizeof(std::string));
+  reservation_.ForceGrow(size_bytes);
+  SettingsPointer created(new Settings(reset_values, values),
+                          [this, key = std::move(key), size_bytes](const Settings* settings) {
+                            delete settings;
+                            const std::lock_guard deleter_lock(mutex_);
+                            reservation_.Shrink(size_bytes);
+                            const auto position = entries_.find(key);
+                            if (position != entries_.end() && position->second.expired())
+                              entries_.erase(position);
+                          });
+  entry = created;
+  return created;
+}
+
+}  // namespace tusker::sql

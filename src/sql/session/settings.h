@@ -1,0 +1,83 @@
+// The values of a session's settings. A value set is immutable, and sessions with equal values share one.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "memory/accountant.h"
+#include "sql/parser/ast_statement.h"
+#include "sql/types/time_zone.h"
+
+namespace tusker::sql {
+
+class Settings;
+using SettingsPointer = std::shared_ptr<const Settings>;
+// Lower-case names with canonical values, ordered by name.
+using SettingValues = std::vector<std::pair<std::string, std::string>>;
+
+class Settings {
+ public:
+  // `reset_values` are what RESET restores: the database's defaults and the startup packet's options.
+  // `values` are the result of SET, and take precedence. Both must be valid.
+  Settings(SettingValues reset_values, SettingValues values);
+
+  // Validates as SET does, and stores the canonical value under the lower-case name.
+  static void Assign(SettingValues& values, std::string_view name, std::string_view value);
+
+  // Without a value, resets the setting. Throws like Assign.
+  SettingsPointer With(std::string_view name, std::optional<std::string_view> value) const;
+  SettingsPointer WithAllReset() const { return std::make_shared<Settings>(reset_values_, SettingValues()); }
+
+  // Empty if the setting is unknown, or is a custom one that was never set.
+  std::optional<std::string_view> Find(std::string_view name) const;
+  std::optional<std::string_view> FindResetValue(std::string_view name) const;
+
+  const SettingValues& GetResetValues() const { return reset_values_; }
+  const SettingValues& GetValues() const { return values_; }
+
+  // The values that statements read, converted.
+  int64_t statement_timeout_ns;
+  int64_t lock_timeout_ns;
+  int64_t idle_in_transaction_timeout_ns;
+  int64_t idle_session_timeout_ns;
+  int64_t log_min_duration_ns;  // Negative: off.
+  TimeZone time_zone;
+  std::string_view search_path;
+  int extra_float_digits;
+  ast::IsolationLevel default_isolation;
+  bool is_default_read_only;
+  bool sends_notices;
+  bool sends_warnings;
+
+ private:
+  int64_t GetDurationNs(std::string_view name) const;
+
+  const SettingValues reset_values_;
+  const SettingValues values_;
+};
+
+ast::IsolationLevel ParseIsolationLevel(std::string_view canonical_value);
+std::string_view GetIsolationLevelName(ast::IsolationLevel level);
+
+// Thread-safe. Must outlive its results.
+class SettingsInterner {
+ public:
+  explicit SettingsInterner(memory::Accountant& accountant)
+      : reservation_(accountant, memory::Consumer::kSessions) {}
+
+  SettingsPointer Intern(const SettingValues& reset_values, const SettingValues& values);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<const Settings>> entries_;  // Guarded by mutex_.
+  memory::Reservation reservation_;                               // Guarded by mutex_.
+};
+
+}  // namespace tusker::sql

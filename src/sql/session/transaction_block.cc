@@ -1,0 +1,245 @@
+#include "sql/session/transaction_block.h"
+
+#include "common/check.h"
+#include "sql/session/active_session.h"
+#include "sql/session/database.h"
+#include "sql/table/table_writer.h"
+
+namespace tusker::sql {
+namespace {
+
+using Action = ast::TransactionStatement::Action;
+
+constexpr size_t kMaxSavepointCount = 100'000;
+
+transaction::IsolationLevel ToEngineLevel(ast::IsolationLevel level) {
+  return level == ast::IsolationLevel::kRepeatableRead ? transaction::IsolationLevel::kSnapshot
+                                                       : transaction::IsolationLevel::kReadCommitted;
+}
+
+[[noreturn]] void ThrowOutsideBlock(std::string_view command) {
+  ThrowError(sqlstate::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", command);
+}
+
+}  // namespace
+
+TransactionScope::TransactionScope(ActiveSession& session, transaction::IsolationLevel level)
+    : transaction(session.data.database.GetEngine(), session.data.engine_state, level),
+      catalog(session.data.database.GetCatalog(), transaction),
+      context{transaction, catalog, session.context, session.data.database.GetAccountant(),
+              session.data.database.GetSpillSpace()} {}
+
+void TransactionBlock::BeginImplicit() {
+  state_ = State::kImplicit;
+  isolation_level_ = session_.data.settings->default_isolation;
+  is_read_only_ = session_.data.settings->is_default_read_only;
+  session_.transaction_start_us.store(session_.statement_start_us, std::memory_order_relaxed);
+}
+
+TransactionScope& TransactionBlock::GetScope() {
+  if (!scope_) {
+    BeginIfNeeded();
+    scope_.emplace(session_, ToEngineLevel(isolation_level_));
+  }
+  return *scope_;
+}
+
+int64_t TransactionBlock::GetStartUs() {
+  BeginIfNeeded();
+  return session_.transaction_start_us.load(std::memory_order_relaxed);
+}
+
+ast::IsolationLevel TransactionBlock::GetIsolationLevel() {
+  BeginIfNeeded();
+  return isolation_level_;
+}
+
+bool TransactionBlock::IsReadOnly() {
+  BeginIfNeeded();
+  return is_read_only_;
+}
+
+void TransactionBlock::RequireWritable(std::string_view command) {
+  if (IsReadOnly()) {
+    ThrowError(sqlstate::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", command);
+  }
+}
+
+void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
+  BeginIfNeeded();
+  const bool has_run_query = scope_ && scope_->transaction.HasTakenSnapshot();
+  if (modes.isolation == ast::IsolationLevel::kSerializable)
+    ThrowNotSupported("isolation level SERIALIZABLE");
+  if (modes.isolation != ast::IsolationLevel::kUnspecified && modes.isolation != isolation_level_) {
+    if (has_run_query || !savepoints_.empty()) {
+      ThrowError(sqlstate::kActiveSqlTransaction, "SET TRANSACTION ISOLATION LEVEL must {}",
+                 has_run_query ? "be called before any query" : "not be called in a subtransaction");
+    }
+    isolation_level_ = modes.isolation;
+    if (scope_) scope_->transaction.SetIsolationLevel(ToEngineLevel(isolation_level_));
+  }
+  if (modes.read_only == ast::Choice::kNo && is_read_only_ && (has_run_query || !savepoints_.empty())) {
+    ThrowError(sqlstate::kActiveSqlTransaction, "transaction read-write mode must be set before any query");
+  }
+  if (modes.read_only != ast::Choice::kUnspecified) is_read_only_ = modes.read_only == ast::Choice::kYes;
+}
+
+void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Settings&)> change,
+                                      bool is_local) {
+  BeginIfNeeded();
+  const SettingsPointer current = session_.data.settings;
+  SettingsPointer changed = change(*current);
+  if (settings_at_start_ == nullptr) settings_at_start_ = settings_after_commit_ = current;
+  if (!is_local) {
+    settings_after_commit_ = settings_after_commit_ == current ? changed : change(*settings_after_commit_);
+  }
+  session_.ReplaceSettings(std::move(changed));
+}
+
+std::string_view TransactionBlock::Execute(const ast::TransactionStatement& statement) {
+  switch (statement.action) {
+    case Action::kBegin:
+      if (IsExplicit()) {
+        session_.SendWarning(sqlstate::kActiveSqlTransaction, "there is already a transaction in progress");
+      }
+      SetModes(statement.modes);
+      state_ = State::kExplicit;
+      break;
+    case Action::kCommit:
+    case Action::kRollback:
+      return ExecuteEnd(statement);
+    case Action::kSavepoint:
+      if (!IsExplicit()) ThrowOutsideBlock("SAVEPOINT");
+      CreateSavepoint(statement.savepoint_name);
+      break;
+    case Action::kRelease:
+      if (!IsExplicit()) ThrowOutsideBlock("RELEASE SAVEPOINT");
+      savepoints_.resize(FindSavepoint(statement.savepoint_name));
+      break;
+    case Action::kRollbackTo:
+      if (!IsExplicit()) ThrowOutsideBlock("ROLLBACK TO SAVEPOINT");
+      savepoints_.resize(FindSavepoint(statement.savepoint_name) + 1);
+      RestoreSavepoint(savepoints_.back());
+      state_ = State::kExplicit;
+      break;
+  }
+  return statement.command_tag;
+}
+
+std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& statement) {
+  if (!IsExplicit()) {
+    if (statement.is_chained) ThrowOutsideBlock(fmt::format("{} AND CHAIN", statement.command_tag));
+    session_.SendWarning(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");
+  }
+  const ast::IsolationLevel isolation_level = isolation_level_;
+  const bool is_read_only = is_read_only_;
+  const bool is_commit = statement.action == Action::kCommit && state_ != State::kFailed;
+  if (is_commit) {
+    Commit();
+  } else {
+    Rollback();
+  }
+  if (statement.is_chained) {
+    BeginImplicit();
+    state_ = State::kExplicit;
+    isolation_level_ = isolation_level;
+    is_read_only_ = is_read_only;
+  }
+  return is_commit ? "COMMIT" : "ROLLBACK";
+}
+
+void TransactionBlock::Commit() {
+  if (scope_) {
+    // An error from here on ends the block instead of leaving it failed.
+    state_ = State::kImplicit;
+    savepoints_.clear();
+    session_.EndPortalExecutions();
+    if (scope_->catalog.attachment != nullptr) RunDeferredChecks();
+    const uint64_t commit_lsn = scope_->catalog.Commit([this] { return scope_->transaction.Commit(); });
+    if (commit_lsn != 0) session_.data.has_committed = true;
+  }
+  End(/*is_committed=*/true);
+}
+
+void TransactionBlock::RunDeferredChecks() {
+  transaction::Statement statement;
+  scope_->transaction.BeginStatement(statement, {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
+                                                 .allows_stackless_wait = false});
+  while (true) {
+    try {
+      CheckDeferredConstraints(scope_->context);
+      break;
+    } catch (const transaction::RerunStatement&) {
+    }
+    TUSKER_CHECK(scope_->transaction.PrepareRerun());
+  }
+  scope_->transaction.EndStatement(statement);
+}
+
+void TransactionBlock::Rollback() { End(/*is_committed=*/false); }
+
+void TransactionBlock::End(bool is_committed) {
+  session_.EndPortals(/*first_serial=*/0, is_committed);
+  scope_.reset();
+  state_ = State::kNone;
+  has_run_statement_ = false;
+  savepoints_.clear();
+  session_.transaction_start_us.store(0, std::memory_order_relaxed);
+  if (settings_at_start_ == nullptr) return;
+  if (is_committed && settings_after_commit_ != settings_at_start_) {
+    settings_at_start_ = session_.data.database.GetSettingsInterner().Intern(
+        settings_after_commit_->GetResetValues(), settings_after_commit_->GetValues());
+  }
+  settings_after_commit_ = nullptr;
+  session_.ReplaceSettings(std::move(settings_at_start_));
+}
+
+void TransactionBlock::Fail() {
+  if (state_ == State::kFailed) return;
+  const bool is_explicit = IsExplicit();
+  if (savepoints_.empty()) {
+    Rollback();
+  } else {
+    try {
+      RestoreSavepoint(savepoints_.back());
+    } catch (const Error&) {
+      // The engine now refuses to commit, unless a later ROLLBACK TO succeeds.
+    }
+  }
+  if (is_explicit) state_ = State::kFailed;
+}
+
+void TransactionBlock::CreateSavepoint(std::string_view name) {
+  if (savepoints_.size() == kMaxSavepointCount) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "a transaction can have at most {} savepoints",
+               kMaxSavepointCount);
+  }
+  TransactionScope& scope = GetScope();
+  const SettingsPointer& settings = session_.data.settings;
+  savepoints_.push_back({std::string(name),
+                         ++savepoint_serial_,
+                         scope.transaction.CreateSavepoint(),
+                         scope.catalog.GetMark(),
+                         {settings, settings_after_commit_ != nullptr ? settings_after_commit_ : settings},
+                         is_read_only_});
+}
+
+size_t TransactionBlock::FindSavepoint(std::string_view name) const {
+  for (size_t index = savepoints_.size(); index-- > 0;) {
+    if (savepoints_[index].name == name) return index;
+  }
+  ThrowError(sqlstate::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist", name);
+}
+
+void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
+  session_.EndPortals(savepoint.serial, /*is_committed=*/false);
+  is_read_only_ = savepoint.is_read_only;
+  if (settings_at_start_ != nullptr) {
+    settings_after_commit_ = savepoint.settings.after_commit;
+    session_.ReplaceSettings(savepoint.settings.current);
+  }
+  scope_->catalog.RollbackTo(savepoint.catalog_mark);
+  scope_->transaction.RollbackToSavepoint(savepoint.engine_savepoint);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,108 @@
+// The transaction of a session as SQL sees it: implicit or explicit, failed or not, with its savepoints and
+// the settings that end with it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog_transaction.h"
+#include "sql/expression/execution_context.h"
+#include "sql/parser/ast_statement.h"
+#include "sql/session/settings.h"
+#include "transaction/transaction.h"
+
+namespace tusker::sql {
+
+struct ActiveSession;
+
+// The objects that live from a transaction's first use of the engine to its end.
+struct TransactionScope {
+  TransactionScope(ActiveSession& session, transaction::IsolationLevel level);
+
+  transaction::Transaction transaction;
+  CatalogTransaction catalog;
+  ExecutionContext context;
+};
+
+class TransactionBlock {
+ public:
+  enum class State : uint8_t {
+    kNone,
+    kImplicit,  // Ends with the query string, or at Sync.
+    kExplicit,
+    kFailed,  // Explicit, after an error.
+  };
+
+  explicit TransactionBlock(ActiveSession& session) : session_(session) {}
+
+  State GetState() const { return state_; }
+  bool IsExplicit() const { return state_ == State::kExplicit || state_ == State::kFailed; }
+  // True once a statement of this transaction has completed, so that it may hold locks.
+  bool HasRunStatement() const { return has_run_statement_; }
+  void CountStatement() { has_run_statement_ = state_ != State::kNone; }
+  int64_t GetSavepointSerial() const { return savepoint_serial_; }
+
+  // These begin an implicit transaction if there is none.
+  void BeginIfNeeded() {
+    if (state_ == State::kNone) BeginImplicit();
+  }
+  TransactionScope& GetScope();
+  int64_t GetStartUs();
+  ast::IsolationLevel GetIsolationLevel();
+  bool IsReadOnly();
+  // Throws 25006 in a read-only transaction.
+  void RequireWritable(std::string_view command);
+  void SetModes(const ast::TransactionModes& modes);
+  void ChangeSettings(absl::FunctionRef<SettingsPointer(const Settings&)> change, bool is_local);
+
+  // BEGIN, COMMIT, ROLLBACK and the savepoint statements. Returns the command tag.
+  std::string_view Execute(const ast::TransactionStatement& statement);
+
+  // Both end the transaction, in any state. If Commit throws, it has rolled back.
+  void Commit();
+  void Rollback();
+  // After an error: releases the work and the locks since the last savepoint. An explicit block becomes
+  // kFailed. Does not throw.
+  void Fail();
+
+ private:
+  struct SettingsState {
+    SettingsPointer current;
+    SettingsPointer after_commit;  // Differs from `current` by SET LOCAL.
+  };
+  struct Savepoint {
+    std::string name;
+    int64_t serial;
+    transaction::Savepoint engine_savepoint;
+    size_t catalog_mark;
+    SettingsState settings;
+    bool is_read_only;
+  };
+
+  void BeginImplicit();
+  void RunDeferredChecks();
+  void End(bool is_committed);
+  std::string_view ExecuteEnd(const ast::TransactionStatement& statement);
+  void CreateSavepoint(std::string_view name);
+  size_t FindSavepoint(std::string_view name) const;
+  void RestoreSavepoint(const Savepoint& savepoint);
+
+  ActiveSession& session_;
+  State state_ = State::kNone;
+  ast::IsolationLevel isolation_level_ = ast::IsolationLevel::kRepeatableRead;
+  bool is_read_only_ = false;
+  bool has_run_statement_ = false;
+  int64_t savepoint_serial_ = 0;
+  std::vector<Savepoint> savepoints_;
+  // Both are null until a setting changes.
+  SettingsPointer settings_at_start_;
+  SettingsPointer settings_after_commit_;
+  std::optional<TransactionScope> scope_;
+};
+
+}  // namespace tusker::sql
