@@ -1,1 +1,1 @@
-tusker_library(transaction DEPENDS common io memory)
+tusker_library(transaction DEPENDS btree TEST_DEPENDS volume_testing)

@@ -1,10 +1,16 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
 #include <string_view>
 
+#include "btree/cursor.h"
 #include "transaction/row.h"
 #include "transaction/transaction.h"
 #include "transaction/types.h"
+#include "transaction/version.h"
 
 namespace tusker::transaction {
 
@@ -14,7 +20,7 @@ namespace tusker::transaction {
 // consumed counts as read. Destroy or close it before its statement ends or is rerun.
 class Cursor {
  public:
-  Cursor() = default;
+  Cursor() {}  // NOLINT(modernize-use-equals-default): value-initialization would zero the buffers.
   Cursor(const Cursor&) = delete;
   Cursor& operator=(const Cursor&) = delete;
   ~Cursor() { Close(); }
@@ -32,6 +38,29 @@ class Cursor {
   RowView GetRow() const { return RowView(row_); }
 
  private:
+  enum class State : uint8_t { kClosed, kBeforeFirst, kMoving, kOnEntry, kAtEnd };
+
+  KeyRange GetRange() const {
+    return {{bounds_.data(), lower_bytes_}, {bounds_.data() + lower_bytes_, bounds_.size() - lower_bytes_}};
+  }
+  bool MoveTreeCursor(bool is_first_move);
+  bool ResolveEntry(const btree::Entry& entry, const VersionHeader& header);
+  void RecordRead();
+
+  Transaction* transaction_ = nullptr;
+  Statement* statement_ = nullptr;
+  TreeId tree_ = 0;
+  State state_ = State::kClosed;
+  ScanDirection direction_ = ScanDirection::kForward;
+  ReadOptions options_;
+  Visibility visibility_;
+  TransactionId settled_limit_ = 0;  // Every version below it is visible.
+  uint64_t entry_count_ = 0;
+  RegisteredSnapshot latest_snapshot_;
+  size_t lower_bytes_ = 0;
+  absl::InlinedVector<char, 96> bounds_;
+  std::string value_;  // An older version, or a row with its overflow.
+  std::optional<btree::Cursor> tree_cursor_;
   std::string_view key_;
   std::string_view row_;
 };

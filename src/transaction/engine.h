@@ -5,6 +5,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "transaction/session_state.h"
@@ -46,6 +47,8 @@ struct SequenceOptions {
   int64_t minimum = 1;
   int64_t maximum = std::numeric_limits<int64_t>::max();
   bool is_cyclic = false;
+
+  bool operator==(const SequenceOptions&) const = default;
 };
 
 struct SequenceState {
@@ -87,7 +90,8 @@ class Engine {
   // outlive the engine.
   Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Accountant& accountant,
          io::EventLoop& background_loop, const EngineOptions& options = {});
-  // Stops the background fibers, and parks until they end. No transaction may be open.
+  // Stops the background fibers, and parks until they end, which a stalled volume may delay until its
+  // commit_timeout. No transaction may be open.
   ~Engine();
 
   // Exists from the start, initially empty, and is never dropped.
@@ -95,11 +99,20 @@ class Engine {
 
   // Reads a few pages. For the planner.
   TreeEstimate EstimateTree(TreeId tree);
+  // The approximate share of the tree's entries that are in `range`, from two descents.
+  double EstimateFraction(TreeId tree, KeyRange range);
+  // The first keys of up to `sample_count` random leaves, ascending and distinct. For ANALYZE.
+  std::vector<std::string> SampleKeys(TreeId tree, size_t sample_count, uint64_t seed);
+
+  // The newest commit that this process has appended, or zero.
+  Lsn GetNewestCommitLsn() const;
 
   // From any thread, while the session exists: makes its current statement throw, also out of a lock wait.
   void Interrupt(SessionState& session, Interruption reason);
   // Releases the session-level advisory locks. Never parks.
   void ReleaseSessionLocks(SessionState& session);
+  // One element for each hold. For moving an idle session to another compute.
+  std::vector<AdvisoryLock> ListSessionLocks(const SessionState& session) const;
 
   // Sequences are not transactional, need no creation, and skip values after a crash. They also serve for
   // hidden row ids and object ids. These calls raise the session's dependency LSN.
@@ -110,6 +123,9 @@ class Engine {
   void SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state);
   // Returns nothing for a sequence that has never been used or set.
   std::optional<SequenceState> GetSequenceState(SessionState& session, SequenceId sequence);
+
+  // Before a clean shutdown or a move, so that the successor skips no values.
+  void ReturnUnusedSequenceValues();
 
   // kInProgress until the commit is durable. Outcomes are kept for at least a day.
   TransactionStatus GetTransactionStatus(TransactionId id);

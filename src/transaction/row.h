@@ -31,6 +31,9 @@ class RowView {
     width_shift_ = header >> 14;
   }
 
+  // True if `prefix`, the first bytes of a row, holds all of the columns below `column_count`.
+  static bool HasColumns(std::string_view prefix, size_t column_count);
+
   std::string_view GetBytes() const { return bytes_; }
   // Columns from this index on are missing: they were added after the row was written.
   size_t GetColumnCount() const { return column_count_; }
@@ -53,6 +56,11 @@ class RowView {
   std::string_view bytes_;
   uint32_t column_count_ = 0;
   uint32_t width_shift_ = 0;
+};
+
+struct Entry {
+  std::string_view key;
+  RowView row;
 };
 
 // Builds rows column by column. Reuse one builder: it keeps its buffers.

@@ -26,6 +26,9 @@ class SessionState {
   Lsn GetDependencyLsn() const { return dependency_lsn_; }
   void RaiseDependencyLsn(Lsn lsn) { dependency_lsn_ = std::max(dependency_lsn_, lsn); }
 
+  // Only without a transaction, and after all held output has been discarded.
+  void ResetDependencyLsn(Lsn commit_point) { dependency_lsn_ = std::min(dependency_lsn_, commit_point); }
+
   // Throws 57014 or 57P01 after Engine::Interrupt. One load. Cursors, writes and lock waits call it; call it
   // in other long loops too.
   void CheckInterruption() const {

@@ -22,17 +22,30 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "transaction/engine.h"
+#include "transaction/read_set.h"
 #include "transaction/row.h"
 #include "transaction/session_state.h"
 #include "transaction/snapshot.h"
+#include "transaction/table_lock_set.h"
 #include "transaction/types.h"
 
 namespace tusker::transaction {
+
+struct LockArguments;
+struct LockGrant;
+struct LockWait;
+struct VersionTrail;
+struct Visibility;
+struct WriteOrigin;
+struct WriteRequest;
+struct WriteResult;
 
 struct StatementOptions {
   int64_t lock_timeout_ns = 0;  // For each wait. Zero: no limit.
@@ -46,8 +59,8 @@ struct StatementOptions {
 
 // A point to which a transaction can roll back. Releasing a savepoint needs no call: drop the value.
 struct Savepoint {
-  uint64_t undo_pointer = 0;
-  uint32_t lock_sequence = 0;
+  uint32_t first_command = 0;
+  uint32_t first_lock_sequence = 0;
 };
 
 // The engine's state for one statement or portal.
@@ -63,13 +76,30 @@ class Statement {
   friend class Cursor;
   friend class Transaction;
 
-  class Transaction* transaction_ = nullptr;
-  RegisteredSnapshot snapshot_;
-};
+  // Inserts into `tree` from `lowest_key` on need no undo record.
+  struct CoveredRange {
+    TreeId tree;
+    std::string lowest_key;
+  };
+  // The state that a rerun resets.
+  struct Attempt {
+    uint32_t read_count = 0;  // Entries. Saturating, as is write_count.
+    uint32_t write_count = 0;
+    bool has_read = false;     // From the snapshot, without a lock that keeps the result true.
+    bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
+    std::vector<CoveredRange> covered_ranges;
+    std::vector<AdvisoryLock> session_locks;  // One element for each acquisition.
+  };
 
-struct Entry {
-  std::string_view key;
-  RowView row;
+  class Transaction* transaction_ = nullptr;
+  Statement* next_open_ = nullptr;
+  RegisteredSnapshot* snapshot_ = nullptr;  // The transaction's, or private_snapshot_.
+  RegisteredSnapshot private_snapshot_;
+  StatementOptions options_;
+  Savepoint start_;
+  uint32_t command_limit_ = 0;  // For ReadView::kStatement.
+  uint32_t attempt_number_ = 1;
+  Attempt attempt_;
 };
 
 // Not thread-safe, but may move between threads between calls. Everything may park, except where noted.
@@ -111,8 +141,8 @@ class Transaction {
   // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
   // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
   void AdvanceCommand();
-  // READ COMMITTED, after RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a
-  // rerun at a new snapshot, or 40001 if the statement cannot be rerun.
+  // After RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a rerun at a snapshot
+  // that sees the change, or 40001 if the statement cannot be rerun.
   [[noreturn]] void RerunAtNewSnapshot();
 
   // After RerunStatement: undoes the statement's writes and keeps its locks. Returns true if it can run again
@@ -155,13 +185,16 @@ class Transaction {
   // Advances the snapshot to include `writer`, which has committed, or throws 40001. For a table that
   // `writer` has truncated or rewritten.
   void RequireVisible(TransactionId writer);
+  // Moves the snapshot to the newest appended commit if that needs no rerun and changes nothing that has been
+  // read. Always succeeds under READ COMMITTED, where the statement must have no open cursor.
+  bool TryAdvanceSnapshot();
 
   // Writes.
 
   // Locks a row, and stores in `row` (if not null) the version to use. Under snapshot isolation, a
-  // conflicting change after the snapshot advances the snapshot or throws 40001. It needs no earlier Get, and
-  // a statement that locks before it reads anything advances without a rerun: prefer it for a write by
-  // primary key. kKeyShare conflicts only with deletes and kUpdate, and alone is a complete foreign key check
+  // conflicting change after the snapshot advances the snapshot or throws 40001. That needs no rerun if the
+  // statement has read nothing yet (LockRow needs no earlier Get), or, with options.can_recheck, only this
+  // key by Get. kKeyShare conflicts only with deletes and kUpdate, and alone is a complete foreign key check
   // (use ReadView::kCurrent under snapshot isolation, and kLatest under READ COMMITTED).
   RowStatus LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
                     RowBuffer* row = nullptr);
@@ -201,11 +234,79 @@ class Transaction {
  private:
   friend class Cursor;
 
+  // transaction.cc
+  Statement& GetStatement() const;
+  void AssignId();
+  void StartCommand();
+  void LeaveStatement();
+  bool CanRerun() const;
+  bool TryMoveSnapshot();
+  void AdvanceSnapshot(bool can_recheck = false);
+  void HonorStamp(Lsn stamp, bool is_required);
+  [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
+  void UndoWrites(uint32_t first_command);
+  void Finish(bool is_committed);
+
+  // transaction_locks.cc
+  LockGrant TryAcquire(const LockArguments& arguments);
+  LockGrant Acquire(const LockArguments& arguments);
+  void AdoptRequest(LockRequest* request);
+  bool IsUnclaimed(const LockRequest& request) const;
+  void ReleaseRequest(LockRequest*& link, Lsn stamp);
+  void ReleaseUnclaimedRequest(const LockRequest* request);
+  void ReleaseUnclaimedRequests();
+  void ReleaseLocks(uint32_t first_sequence, bool is_committed);
+  LockWait& NewWait();
+  void AwaitLock();
+  std::unique_ptr<LockWait> SettleWait();
+  void ThrowIfFailed(const LockWait& wait);
+  void WaitForTransaction(TransactionId holder);
+  void UncountSessionLock(const AdvisoryLock& lock);
+  void SpillRowLocks();
+
+  // transaction_rows.cc
+  Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);
+  bool FindVersion(TreeId tree, std::string_view key, const Visibility& visibility, ColumnMask columns,
+                   RowBuffer& row, VersionTrail& trail);
+  bool IsRowVisible(TreeId tree, std::string_view key, ReadView view);
+  void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
+  RowStatus ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options);
+  void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
+  void MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode);
+  WriteOrigin GetWriteOrigin();
+  const std::string& CoverRange(TreeId tree);
+  WriteResult Write(const WriteRequest& request);
+  WriteResult WriteNewEntry(WriteRequest request);
+
   Engine& engine_;
+  EngineCore& core_;
   SessionState& session_;
+  Statement* statement_ = nullptr;  // The current one.
+  Statement* open_statements_ = nullptr;
+  RegisteredSnapshot snapshot_;  // Under snapshot isolation.
+  ReadSet read_set_;
+  uint32_t charged_bytes_ = 0;
+
+  uint32_t status_page_ = 0;
   TransactionId id_ = 0;
+  uint64_t last_undo_record_ = 0;
+  uint32_t command_ = 0;                       // Of new writes.
+  uint32_t failed_undo_command_ = UINT32_MAX;  // The target of a rollback that did not complete.
+
+  TableLockSet table_locks_;
+  LockRequest* id_lock_ = nullptr;   // Those who wait for this transaction's end wait for this lock.
+  LockRequest* requests_ = nullptr;  // Row and advisory locks, newest first.
+  std::unique_ptr<LockWait> wait_;
+  uint32_t next_lock_sequence_ = 1;
+  uint32_t row_lock_count_ = 0;   // In requests_.
+  uint32_t spillable_count_ = 0;  // Those with a spill key.
+  TreeId lock_tree_ = 0;
+
   IsolationLevel level_;
   bool has_taken_snapshot_ = false;
+  bool has_savepoint_ = false;
+  bool has_unclaimed_session_locks_ = false;
+  bool is_finished_ = false;
 };
 
 }  // namespace tusker::transaction

@@ -36,7 +36,7 @@ enum class ReadView : uint8_t {
 
 struct ReadOptions {
   // The columns that the caller uses, in filters too. A change to any other does not prevent a snapshot
-  // advance.
+  // advance. The caller must not access any other: the end of a large row may be left out.
   ColumnMask columns = kAllColumns;
   ReadView view = ReadView::kStatement;
   // Set on every access path of a table whose rows the statement locks with SKIP LOCKED. Such a read is not
@@ -80,9 +80,9 @@ struct AdvisoryLock {
 };
 
 enum class RowStatus : uint8_t {
-  kLocked,        // Locked, and the version that the view sees is the one to use.
-  kChanged,       // READ COMMITTED only. Locked, but changed since the snapshot: recheck the newest version.
-  kNotFound,      // Not locked. The view has no such row, or (READ COMMITTED) it has been deleted since.
+  kLocked,    // Locked, and the version that the view sees is the one to use.
+  kChanged,   // Locked, but changed since the statement read it: recheck the version that LockRow returns.
+  kNotFound,  // Not locked. The view has no such row, or it has been deleted since the statement read it.
   kSelfModified,  // ReadView::kStatement only. The current statement has already written the row.
   kBusy,          // WaitPolicy::kSkip only. Not locked.
 };
@@ -91,6 +91,8 @@ struct RowLockOptions {
   RowLockMode mode = RowLockMode::kNoKeyUpdate;
   WaitPolicy wait_policy = WaitPolicy::kWait;
   ReadView view = ReadView::kStatement;
+  // The caller has kept nothing from its Get of this row, and handles kChanged under snapshot isolation too.
+  bool can_recheck = false;
 };
 
 // Why the current statement ends early. Later values take precedence.

@@ -1,0 +1,158 @@
+#include "transaction/engine.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/error.h"
+#include "io/event_loop.h"
+#include "io/fiber.h"
+#include "transaction/atomic_maximum.h"
+#include "transaction/engine_core.h"
+#include "transaction/lock_monitor.h"
+
+namespace tusker::transaction {
+namespace {
+
+void FormatVolume(buffer::BufferPool& pool) {
+  buffer::MiniTransaction mini_transaction(pool);
+  for (const TreeId tree : {kCatalogTree, kGarbageTree, kStatusTree, kSequenceTree}) {
+    btree::Tree::CreateAt(mini_transaction, tree);
+  }
+  mini_transaction.WriteValue<uint64_t>(mini_transaction.Latch(kRootPage), kFormatVersionOffset,
+                                        kFormatVersion);
+}
+
+}  // namespace
+
+Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Accountant& accountant,
+               io::EventLoop& background_loop, const EngineOptions& options)
+    : core_(std::make_unique<EngineCore>(pool, volume, accountant, background_loop.GetClock(), options)) {
+  EngineCore& core = *core_;
+  for (const page::PageId page_id : {kStatusTree, kCatalogTree}) pool.Prefetch(page_id);
+  const RootPage root = RootPage::Read(pool);
+  if (root.format_version == 0) {
+    FormatVolume(pool);
+  } else if (root.format_version != kFormatVersion) {
+    ThrowError(sqlstate::kFeatureNotSupported,
+               "the volume has transaction format version {}, but this program supports only version {}",
+               root.format_version, kFormatVersion);
+  }
+  core.undo_logs.Open(root);
+  if (core.status_log.Open(root.finished_limit)) {
+    core.background_fibers.Spawn(background_loop, [&core, end_positions = core.undo_logs.GetTailPositions()] {
+      core.rollback_worker.Recover(end_positions);
+    });
+  }
+  core.background_fibers.Spawn(background_loop, [&core] { core.rollback_worker.Run(); });
+  core.background_fibers.Spawn(background_loop, [&core] { core.purge_worker.Run(); });
+  core.background_fibers.Spawn(background_loop,
+                               [&core] { RunLockMonitor(core.locks, core.options.deadlock_check_delay_ns); });
+}
+
+Engine::~Engine() {
+  core_->rollback_worker.Stop();
+  core_->purge_signal.Stop();
+  core_->locks.GetMonitorSignal().Stop();
+  core_->background_fibers.Join();
+}
+
+TreeId Engine::GetCatalogTree() const { return kCatalogTree; }
+
+Lsn Engine::GetNewestCommitLsn() const { return core_->GetNewestCommitLsn(); }
+
+TreeEstimate Engine::EstimateTree(TreeId tree) {
+  const btree::SizeEstimate estimate = btree::Tree(core_->pool, tree).EstimateSize();
+  return {estimate.entry_count, estimate.leaf_count};
+}
+
+double Engine::EstimateFraction(TreeId tree_id, KeyRange range) {
+  const btree::Tree tree(core_->pool, tree_id);
+  const double end_position = range.upper.empty() ? 1 : tree.EstimatePosition(range.upper);
+  return std::max(0.0, end_position - tree.EstimatePosition(range.lower));
+}
+
+std::vector<std::string> Engine::SampleKeys(TreeId tree, size_t sample_count, uint64_t seed) {
+  std::vector<std::string> keys;
+  for (size_t index = 0; index < sample_count; ++index, io::YieldIfNeeded()) {
+    keys.push_back(btree::Tree(core_->pool, tree).SampleKey(HashInteger(HashInteger(seed) + index)));
+  }
+  std::sort(keys.begin(), keys.end());
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  return keys;
+}
+
+void Engine::Interrupt(SessionState& session, Interruption reason) {
+  RaiseAtomic(session.interruption_, reason);
+  core_->locks.InterruptWait(session);
+}
+
+void Engine::ReleaseSessionLocks(SessionState& session) {
+  while (LockRequest* request = session.session_locks_) {
+    session.session_locks_ = request->owner_next;
+    core_->locks.Release(request, core_->GetNewestCommitLsn());
+  }
+}
+
+std::vector<AdvisoryLock> Engine::ListSessionLocks(const SessionState& session) const {
+  std::vector<AdvisoryLock> locks;
+  for (const LockRequest* request = session.session_locks_; request != nullptr;
+       request = request->owner_next) {
+    const LockName name = request->head->name;
+    locks.insert(locks.end(), request->use_count,
+                 {.key = name.key,
+                  .is_key_pair = name.kind == LockKind::kAdvisoryPair,
+                  .is_shared = static_cast<RowLockMode>(request->mode) == RowLockMode::kShare,
+                  .is_session_level = true});
+  }
+  return locks;
+}
+
+std::optional<int64_t> Engine::GetNextSequenceValue(SessionState& session, SequenceId sequence,
+                                                    const SequenceOptions& options) {
+  return core_->sequences.GetNextValue(session, sequence, options);
+}
+
+void Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state) {
+  core_->sequences.SetState(session, sequence, state);
+}
+
+std::optional<SequenceState> Engine::GetSequenceState(SessionState& session, SequenceId sequence) {
+  return core_->sequences.GetState(session, sequence);
+}
+
+void Engine::ReturnUnusedSequenceValues() { core_->sequences.ReturnUnusedValues(); }
+
+TransactionStatus Engine::GetTransactionStatus(TransactionId id) { return core_->status_log.GetStatus(id); }
+
+std::vector<LockDescription> Engine::ListLocks() {
+  std::vector<LockDescription> descriptions;
+  core_->table_locks.ListFastLocks(descriptions);
+  core_->locks.ListLocks(descriptions);
+  return descriptions;
+}
+
+std::vector<uint32_t> Engine::GetBlockingSessionIds(uint32_t session_id) {
+  return core_->locks.GetBlockingSessionIds(session_id);
+}
+
+EngineStatistics Engine::GetStatistics() {
+  EngineStatistics total{.undo_page_count = core_->undo_logs.GetPageCount()};
+  for (EngineStatistics& shard : core_->statistics) {
+    for (const auto counter :
+         {&EngineStatistics::commit_count, &EngineStatistics::abort_count,
+          &EngineStatistics::snapshot_advance_count, &EngineStatistics::serialization_failure_count,
+          &EngineStatistics::deadlock_count}) {
+      total.*counter += std::atomic_ref(shard.*counter).load(std::memory_order_relaxed);
+    }
+  }
+  return total;
+}
+
+void Engine::WaitForPurge() {
+  while (!core_->rollback_worker.IsIdle() || !core_->transactions.IsRecoveryFinished())
+    io::SleepFor(kMillisecond);
+  core_->volume.WaitForCommitPoint(core_->volume.GetAppendedLsn(), io::kNoDeadline);
+  core_->purge_worker.WaitUntilIdle();
+}
+
+}  // namespace tusker::transaction

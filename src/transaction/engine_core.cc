@@ -1,0 +1,45 @@
+#include "transaction/engine_core.h"
+
+#include "common/error.h"
+#include "common/log.h"
+
+namespace tusker::transaction {
+
+EngineCore::EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
+                       memory::Accountant& accountant, io::Clock& clock, const EngineOptions& engine_options)
+    : options(engine_options),
+      pool(buffer_pool),
+      volume(log_volume),
+      transaction_memory(accountant, memory::Consumer::kTransactions),
+      lock_memory(accountant, memory::Consumer::kLocks),
+      transactions(options.recent_transaction_count, transaction_memory),
+      snapshots(volume, transactions, purge_signal),
+      status_log(pool, transactions, clock),
+      undo_logs(pool),
+      reader(pool, transactions, undo_logs),
+      writer(pool, transactions, undo_logs),
+      garbage(pool, undo_logs, writer),
+      sequences(pool, transaction_memory),
+      locks(lock_memory),
+      table_locks(locks),
+      spilled_locks(pool, transactions, status_log.GetNewestCommitLsn()),
+      rollback_worker(*this),
+      purge_worker(*this) {
+  transaction_memory.Add(sizeof *this);
+}
+
+bool EngineCore::RunWithRetries(WakeSignal& signal, absl::FunctionRef<void()> work) {
+  constexpr int64_t kRetryDelayNs = 200 * kMillisecond;
+  while (!signal.IsStopped() && volume.GetQuorumState() != volume::QuorumState::kFenced) {
+    try {
+      work();
+      return !signal.IsStopped();
+    } catch (const Error& error) {
+      LogDebug("background rollback or purge failed and will be retried: {}", error.message);
+    }
+    signal.SleepFor(kRetryDelayNs);
+  }
+  return false;
+}
+
+}  // namespace tusker::transaction

@@ -1,0 +1,62 @@
+// The parts of an Engine. Internal to this directory.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <atomic>
+
+#include "transaction/engine.h"
+#include "transaction/garbage.h"
+#include "transaction/lock_table.h"
+#include "transaction/purge_worker.h"
+#include "transaction/rollback_worker.h"
+#include "transaction/sequences.h"
+#include "transaction/snapshot_registry.h"
+#include "transaction/spilled_row_locks.h"
+#include "transaction/status_log.h"
+#include "transaction/table_locks.h"
+#include "transaction/version_reader.h"
+#include "transaction/version_writer.h"
+
+namespace tusker::transaction {
+
+struct EngineCore {
+  EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume, memory::Accountant& accountant,
+             io::Clock& clock, const EngineOptions& engine_options);
+
+  Lsn GetNewestCommitLsn() const { return status_log.GetNewestCommitLsn().load(); }
+  void Count(int64_t EngineStatistics::*counter) {
+    std::atomic_ref(statistics[GetThreadShardIndex()].*counter).fetch_add(1, std::memory_order_relaxed);
+  }
+  // For background work: repeats `work` while it fails because storage is unreachable. Returns false once
+  // `signal` is stopped or the volume is fenced.
+  bool RunWithRetries(WakeSignal& signal, absl::FunctionRef<void()> work);
+
+  struct alignas(64) ShardStatistics : EngineStatistics {};
+
+  const EngineOptions options;
+  buffer::BufferPool& pool;
+  volume::Volume& volume;
+  ShardedReservation transaction_memory;
+  ShardedReservation lock_memory;
+  WakeSignal purge_signal;
+  TransactionTable transactions;
+  SnapshotRegistry snapshots;
+  StatusLog status_log;
+  UndoLogs undo_logs;
+  VersionReader reader;
+  VersionWriter writer;
+  Garbage garbage;
+  Sequences sequences;
+  LockTable locks;
+  TableLocks table_locks;
+  SpilledRowLocks spilled_locks;
+  RollbackWorker rollback_worker;
+  PurgeWorker purge_worker;
+  io::FiberGroup background_fibers;
+  alignas(64) std::atomic<int> parked_waiter_count{0};
+  std::array<ShardStatistics, kShardCount> statistics;
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,124 @@
+// The nodes of the lock table.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "io/sync.h"
+#include "transaction/engine.h"
+
+namespace tusker::transaction {
+
+// Tables use TableLockMode. Every other kind uses RowLockMode: kShare for shared and kUpdate for exclusive.
+inline constexpr size_t kLockModeCount = 8;
+using LockModeSet = uint8_t;
+
+constexpr LockModeSet GetConflictingModes(LockKind kind, uint8_t mode) {
+  constexpr LockModeSet kRowConflicts[] = {0b1000, 0b1100, 0b1110, 0b1111};
+  constexpr LockModeSet kTableConflicts[] = {0b10000000, 0b11000000, 0b11110000, 0b11111000,
+                                             0b11101100, 0b11111100, 0b11111110, 0b11111111};
+  return kind == LockKind::kTable ? kTableConflicts[mode] : kRowConflicts[mode];
+}
+
+constexpr bool DoModesConflict(LockKind kind, uint8_t mode, uint8_t other_mode) {
+  return (GetConflictingModes(kind, mode) >> other_mode & 1) != 0;
+}
+
+struct LockName {
+  uint64_t key;
+  LockKind kind;
+
+  bool operator==(const LockName&) const = default;
+};
+
+struct LockHead;
+struct LockWait;
+
+// One session's hold on a lock in one mode, or its wait for one.
+struct LockRequest {
+  // Guarded by the bucket's lock.
+  LockHead* head = nullptr;
+  LockRequest* previous = nullptr;
+  LockRequest* next = nullptr;
+  LockWait* wait = nullptr;  // Null once granted.
+  uint64_t serial = 0;       // Orders the grants and barriers of one bucket.
+  SessionState* session = nullptr;
+  uint8_t mode = 0;
+  bool is_session_level = false;
+  bool is_upgrade = false;  // The session already held the lock, in another mode, when it began to wait.
+
+  // Only the owner uses the rest.
+  bool is_written = false;   // The row has been changed, so the release needs no stamp.
+  bool is_implicit = false;  // The row's version header carries the lock, so the request can go.
+  uint32_t sequence = 0;     // The order of acquisition within the transaction, from 1.
+  // For a session-level lock, acquisitions minus releases. Otherwise the last attempt of its statement that
+  // used it, from 1.
+  uint32_t use_count = 0;
+  std::unique_ptr<std::string> spill_key;  // Set if the row lock is to move to SpilledRowLocks.
+  LockRequest* owner_next = nullptr;
+};
+
+struct LockRequestList {
+  void InsertBefore(LockRequest* request, LockRequest* position) {
+    request->next = position;
+    request->previous = position != nullptr ? position->previous : last;
+    (request->previous != nullptr ? request->previous->next : first) = request;
+    (position != nullptr ? position->previous : last) = request;
+  }
+  void Remove(LockRequest* request) {
+    (request->previous != nullptr ? request->previous->next : first) = request->next;
+    (request->next != nullptr ? request->next->previous : last) = request->previous;
+  }
+
+  LockRequest* first = nullptr;
+  LockRequest* last = nullptr;
+};
+
+// A list of requests, with a count for each mode.
+struct CountedRequestList : LockRequestList {
+  void InsertBefore(LockRequest* request, LockRequest* position) {
+    LockRequestList::InsertBefore(request, position);
+    ++counts[request->mode];
+    modes |= 1 << request->mode;
+  }
+  void Remove(LockRequest* request) {
+    LockRequestList::Remove(request);
+    if (--counts[request->mode] == 0) modes &= ~(1 << request->mode);
+  }
+
+  std::array<uint32_t, kLockModeCount> counts{};
+  LockModeSet modes = 0;
+};
+
+// A lock that is held or awaited. Guarded by the bucket's lock; `name` and `bucket_index` are constant.
+struct LockHead {
+  LockName name;
+  LockHead* next = nullptr;
+  uint16_t bucket_index = 0;
+  CountedRequestList holders;  // Newest first.
+  CountedRequestList waiters;  // In the order of service.
+  LockRequestList barriers;    // They wait for the holders of their time to leave, and block nobody.
+};
+
+enum class WaitResult : uint8_t { kPending, kGranted, kDeadlock, kTimeout, kInterrupted };
+
+// Owned by the waiting transaction. Guarded by the bucket's lock while the result is kPending.
+struct LockWait {
+  int64_t deadline_ns = io::kNoDeadline;
+  uint64_t wait_id = 0;            // Ascends with the start of the wait.
+  LockRequest* request = nullptr;  // Null after a failure, and after a barrier has ended.
+  absl::AnyInvocable<void()> callback;
+  uint32_t blocking_session_id = 0;  // For kDeadlock.
+  LockName name{};
+  uint8_t mode = 0;
+  bool is_explicit = false;  // For a table lock.
+  uint16_t bucket_index = 0;
+  bool is_barrier = false;
+  WaitResult result = WaitResult::kPending;
+};
+
+}  // namespace tusker::transaction

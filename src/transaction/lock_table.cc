@@ -1,0 +1,426 @@
+#include "transaction/lock_table.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "common/check.h"
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+
+namespace tusker::transaction {
+namespace {
+
+uint64_t HashName(LockName name) {
+  return HashInteger(name.key + 0x9e3779b97f4a7c15 * static_cast<uint64_t>(name.kind));
+}
+
+bool IsSufficient(const LockRequest& request, const LockArguments& arguments) {
+  return request.is_session_level == arguments.is_session_level &&
+         (request.mode == arguments.mode ||
+          (arguments.name.kind == LockKind::kRow && request.mode > arguments.mode));
+}
+
+// Searches the holders and the owner's requests in step, so that the shorter list sets the cost.
+LockRequest* FindOwnedRequest(const LockHead& head, const LockArguments& arguments) {
+  LockRequest* holder = head.holders.first;
+  for (LockRequest* owned = arguments.owned_requests; holder != nullptr && owned != nullptr;
+       holder = holder->next, owned = owned->owner_next) {
+    if (holder->session == &arguments.session && IsSufficient(*holder, arguments)) return holder;
+    if (owned->head == &head && IsSufficient(*owned, arguments)) return owned;
+  }
+  return nullptr;
+}
+
+bool IsHeldBy(const LockHead& head, const SessionState* session) {
+  for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
+    if (holder->session == session) return true;
+  }
+  return false;
+}
+
+// Considers the holders that were granted before `serial_limit`.
+bool HasConflictingHolder(const LockHead& head, const SessionState* session, uint8_t mode,
+                          uint64_t serial_limit = UINT64_MAX) {
+  for (const LockRequest* holder = head.holders.last; holder != nullptr && holder->serial < serial_limit;
+       holder = holder->previous) {
+    if (holder->session != session && DoModesConflict(head.name.kind, mode, holder->mode)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// Holds a bucket's lock, and runs the callbacks of ended waits after it has released the lock.
+class LockTable::BucketGuard {
+ public:
+  explicit BucketGuard(Bucket& locked_bucket) : bucket(locked_bucket) { bucket.lock.lock(); }
+  ~BucketGuard() {
+    bucket.lock.unlock();
+    for (auto& callback : callbacks) callback();
+  }
+
+  Bucket& bucket;
+  Callbacks callbacks;
+};
+
+LockTable::LockTable(ShardedReservation& memory)
+    : memory_(memory), buckets_(std::make_unique<Bucket[]>(kBucketCount)) {
+  static_assert(sizeof(Bucket) == 128);
+  memory_.Add(kBucketCount * sizeof(Bucket));
+}
+
+LockTable::~LockTable() {
+  // Sessions may outlive the engine with session-level locks held.
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    while (LockHead* head = buckets_[index].heads) {
+      buckets_[index].heads = head->next;
+      while (LockRequest* holder = head->holders.first) {
+        head->holders.Remove(holder);
+        delete holder;
+      }
+      delete head;
+    }
+  }
+}
+
+Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) {
+  if (name.kind == LockKind::kTable || name.kind == LockKind::kTransaction) return 0;
+  const uint64_t name_hash = HashName(name);
+  Lsn lsn = 0;
+  for (const Stamp& stamp : bucket.stamps) {
+    if (stamp.name_hash == name_hash && DoModesConflict(name.kind, mode, stamp.mode)) {
+      lsn = std::max<Lsn>(lsn, stamp.lsn);
+    }
+  }
+  for (size_t other_mode = 0; other_mode < bucket.evicted_stamps.size(); ++other_mode) {
+    if (DoModesConflict(name.kind, mode, other_mode)) lsn = std::max(lsn, bucket.evicted_stamps[other_mode]);
+  }
+  return lsn;
+}
+
+void LockTable::SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn) {
+  const uint64_t name_hash = HashName(name);
+  Stamp* oldest = bucket.stamps.data();
+  for (Stamp& stamp : bucket.stamps) {
+    if (stamp.name_hash == name_hash && stamp.mode == mode) {
+      stamp.lsn = std::max<Lsn>(stamp.lsn, lsn);
+      return;
+    }
+    if (stamp.lsn < oldest->lsn) oldest = &stamp;
+  }
+  bucket.evicted_stamps[oldest->mode] = std::max<Lsn>(bucket.evicted_stamps[oldest->mode], oldest->lsn);
+  *oldest = {name_hash, lsn, mode};
+}
+
+LockHead* LockTable::FindHead(const Bucket& bucket, LockName name) {
+  LockHead* head = bucket.heads;
+  while (head != nullptr && head->name != name) head = head->next;
+  return head;
+}
+
+LockHead* LockTable::FindOrAddHead(size_t bucket_index, LockName name) {
+  Bucket& bucket = buckets_[bucket_index];
+  if (LockHead* head = FindHead(bucket, name)) return head;
+  memory_.Add(sizeof(LockHead));
+  return bucket.heads = new LockHead{
+             .name = name, .next = bucket.heads, .bucket_index = static_cast<uint16_t>(bucket_index)};
+}
+
+void LockTable::RemoveHeadIfUnused(Bucket& bucket, LockHead* head) {
+  if (head->holders.first != nullptr) return;  // Without holders, every waiter has been granted.
+  LockHead** link = &bucket.heads;
+  while (*link != head) link = &(*link)->next;
+  *link = head->next;
+  delete head;
+  memory_.Add(-int64_t{sizeof(LockHead)});
+}
+
+LockRequest* LockTable::NewRequest(const LockArguments& arguments, LockHead* head) {
+  memory_.Add(sizeof(LockRequest));
+  return new LockRequest{.head = head,
+                         .session = &arguments.session,
+                         .mode = arguments.mode,
+                         .is_session_level = arguments.is_session_level};
+}
+
+void LockTable::DeleteRequest(LockRequest* request) {
+  delete request;
+  memory_.Add(-int64_t{sizeof(LockRequest)});
+}
+
+void LockTable::Grant(Bucket& bucket, LockRequest* request) {
+  request->serial = ++bucket.last_serial;
+  request->head->holders.InsertBefore(request, request->head->holders.first);
+}
+
+LockGrant LockTable::Acquire(const LockArguments& arguments, LockWait* wait) {
+  const size_t bucket_index = HashName(arguments.name) % kBucketCount;
+  BucketGuard guard(buckets_[bucket_index]);
+  LockHead* head = FindOrAddHead(bucket_index, arguments.name);
+  const Lsn stamp = GetStamp(guard.bucket, arguments.name, arguments.mode);
+  if (LockRequest* owned = FindOwnedRequest(*head, arguments)) return {owned, false, stamp};
+
+  bool is_busy = (GetConflictingModes(arguments.name.kind, arguments.mode) &
+                  (head->holders.modes | head->waiters.modes)) != 0;
+  // A holder goes ahead of the waiters, which may be waiting for it.
+  const bool is_upgrade = is_busy && IsHeldBy(*head, &arguments.session);
+  if (is_upgrade) is_busy = HasConflictingHolder(*head, &arguments.session, arguments.mode);
+  if (is_busy && wait == nullptr) return {};
+
+  LockRequest* request = NewRequest(arguments, head);
+  if (!is_busy) {
+    Grant(guard.bucket, request);
+    return {request, true, stamp};
+  }
+  request->is_upgrade = is_upgrade;
+  head->waiters.InsertBefore(request, is_upgrade ? head->waiters.first : nullptr);
+  StartWait(request, *wait, guard);
+  return {};
+}
+
+LockRequest* LockTable::AddHolder(const LockArguments& arguments) {
+  const size_t bucket_index = HashName(arguments.name) % kBucketCount;
+  const BucketGuard guard(buckets_[bucket_index]);
+  LockRequest* request = NewRequest(arguments, FindOrAddHead(bucket_index, arguments.name));
+  Grant(guard.bucket, request);
+  return request;
+}
+
+bool LockTable::StartBarrier(const LockArguments& arguments, LockWait& wait) {
+  BucketGuard guard(buckets_[HashName(arguments.name) % kBucketCount]);
+  LockHead* head = FindHead(guard.bucket, arguments.name);
+  if (head == nullptr || !HasConflictingHolder(*head, &arguments.session, arguments.mode)) return false;
+  LockRequest* request = NewRequest(arguments, head);
+  request->serial = ++guard.bucket.last_serial;
+  head->barriers.InsertBefore(request, nullptr);
+  wait.is_barrier = true;
+  StartWait(request, wait, guard);
+  return true;
+}
+
+void LockTable::EndBarriers(const LockRequest& request) {
+  BucketGuard guard(buckets_[request.head->bucket_index]);
+  while (LockRequest* barrier = request.head->barriers.first) EndWait(barrier, WaitResult::kGranted, guard);
+}
+
+void LockTable::StartWait(LockRequest* request, LockWait& wait, BucketGuard& guard) {
+  SessionState& session = *request->session;
+  request->wait = &wait;
+  wait.request = request;
+  wait.name = request->head->name;
+  wait.mode = request->mode;
+  wait.bucket_index = request->head->bucket_index;
+  wait.wait_id = next_wait_id_.fetch_add(1);
+  session.waiting_request_ = request;
+  // InterruptWait runs after the interruption is stored, so one of the two sides sees the other.
+  session.waiting_bucket_.store(wait.bucket_index);
+  if (session.interruption_.load() != Interruption::kNone) {
+    FailWait(request, WaitResult::kInterrupted, guard);
+    return;
+  }
+  const bool is_first_wait = !has_new_waits_.load() && !has_new_waits_.exchange(true);
+  const bool is_first_deadline = wait.deadline_ns < next_deadline_ns_.load();
+  if (is_first_deadline) LowerNextDeadline(wait.deadline_ns);
+  if (is_first_wait || is_first_deadline) guard.callbacks.emplace_back([this] { monitor_signal_.Notify(); });
+}
+
+void LockTable::LowerNextDeadline(int64_t deadline_ns) {
+  int64_t current_ns = next_deadline_ns_.load();
+  while (deadline_ns < current_ns && !next_deadline_ns_.compare_exchange_weak(current_ns, deadline_ns)) {
+  }
+}
+
+void LockTable::EndWait(LockRequest* request, WaitResult result, BucketGuard& guard) {
+  LockWait& wait = *std::exchange(request->wait, nullptr);
+  request->session->waiting_request_ = nullptr;
+  request->session->waiting_bucket_.store(SessionState::kNoBucket);
+  wait.is_barrier ? request->head->barriers.Remove(request) : request->head->waiters.Remove(request);
+  if (result == WaitResult::kGranted && !wait.is_barrier) {
+    Grant(guard.bucket, request);
+  } else {
+    DeleteRequest(std::exchange(wait.request, nullptr));
+  }
+  wait.result = result;
+  if (wait.callback) guard.callbacks.push_back(std::move(wait.callback));
+}
+
+void LockTable::FailWait(LockRequest* request, WaitResult result, BucketGuard& guard) {
+  LockHead& head = *request->head;
+  EndWait(request, result, guard);
+  GrantWaiters(head, guard);
+}
+
+void LockTable::GrantWaiters(LockHead& head, BucketGuard& guard) {
+  const LockKind kind = head.name.kind;
+  LockModeSet blocked_modes = 0;  // They conflict with a waiter that stays ahead.
+  for (LockRequest* waiter = head.waiters.first; waiter != nullptr;) {
+    if (!waiter->is_upgrade && (head.waiters.modes & ~blocked_modes) == 0) break;
+    LockRequest* next_waiter = waiter->next;
+    const LockModeSet conflicting_modes = GetConflictingModes(kind, waiter->mode);
+    const bool is_blocked = waiter->is_upgrade ? HasConflictingHolder(head, waiter->session, waiter->mode)
+                                               : (conflicting_modes & head.holders.modes) != 0 ||
+                                                     (blocked_modes >> waiter->mode & 1) != 0;
+    if (is_blocked) {
+      blocked_modes |= conflicting_modes;
+    } else {
+      EndWait(waiter, WaitResult::kGranted, guard);
+    }
+    waiter = next_waiter;
+  }
+}
+
+void LockTable::Release(LockRequest* request, Lsn stamp) {
+  LockHead* head = request->head;
+  BucketGuard guard(buckets_[head->bucket_index]);
+  if (stamp != 0) SetStamp(guard.bucket, head->name, request->mode, stamp);
+  head->holders.Remove(request);
+  DeleteRequest(request);
+  for (LockRequest* barrier = head->barriers.first; barrier != nullptr;) {
+    LockRequest* next_barrier = barrier->next;
+    if (!HasConflictingHolder(*head, barrier->session, barrier->mode, barrier->serial)) {
+      EndWait(barrier, WaitResult::kGranted, guard);
+    }
+    barrier = next_barrier;
+  }
+  GrantWaiters(*head, guard);
+  RemoveHeadIfUnused(guard.bucket, head);
+}
+
+void LockTable::SetCallback(LockWait& wait, absl::AnyInvocable<void()> callback) {
+  BucketGuard guard(buckets_[wait.bucket_index]);
+  if (wait.result == WaitResult::kPending) {
+    wait.callback = std::move(callback);
+  } else {
+    guard.callbacks.push_back(std::move(callback));
+  }
+}
+
+void LockTable::CancelWait(LockWait& wait) {
+  BucketGuard guard(buckets_[wait.bucket_index]);
+  if (wait.result == WaitResult::kPending) FailWait(wait.request, WaitResult::kInterrupted, guard);
+}
+
+void LockTable::InterruptWait(SessionState& session) {
+  const uint16_t bucket_index = session.waiting_bucket_.load();
+  if (bucket_index == SessionState::kNoBucket) return;
+  BucketGuard guard(buckets_[bucket_index]);
+  // A wait that starts in another bucket from now on sees the interruption itself.
+  if (session.waiting_bucket_.load() != bucket_index) return;
+  CountRarePath("transaction.lock_wait_interrupted");
+  FailWait(session.waiting_request_, WaitResult::kInterrupted, guard);
+}
+
+void LockTable::ForEachHead(absl::FunctionRef<void(const LockHead&)> visit) {
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    const std::lock_guard lock(buckets_[index].lock);
+    for (const LockHead* head = buckets_[index].heads; head != nullptr; head = head->next) visit(*head);
+  }
+}
+
+void LockTable::ListLocks(std::vector<LockDescription>& descriptions) {
+  ForEachHead([&](const LockHead& head) {
+    const LockKind kind = head.name.kind;
+    for (const LockRequest* first : {head.holders.first, head.waiters.first, head.barriers.first}) {
+      for (const LockRequest* request = first; request != nullptr; request = request->next) {
+        uint8_t mode = request->mode;
+        if (kind != LockKind::kTable && kind != LockKind::kRow) {
+          const bool is_shared = static_cast<RowLockMode>(mode) == RowLockMode::kShare;
+          mode = static_cast<uint8_t>(is_shared ? TableLockMode::kShare : TableLockMode::kExclusive);
+        }
+        descriptions.push_back({kind, head.name.key, mode, request->session->GetSessionId(),
+                                request->wait == nullptr, request->is_session_level});
+      }
+    }
+  });
+}
+
+std::vector<uint32_t> LockTable::GetBlockingSessionIds(uint32_t session_id) {
+  std::vector<uint32_t> session_ids;
+  ForEachHead([&](const LockHead& head) {
+    for (const LockRequest* first : {head.waiters.first, head.barriers.first}) {
+      const LockRequest* waiter = first;
+      while (waiter != nullptr && waiter->session->GetSessionId() != session_id) waiter = waiter->next;
+      if (waiter == nullptr) continue;
+      const auto add_if_conflicting = [&](const LockRequest* other) {
+        if (other->session != waiter->session && DoModesConflict(head.name.kind, waiter->mode, other->mode)) {
+          session_ids.push_back(other->session->GetSessionId());
+        }
+      };
+      for (const LockRequest* other = head.holders.first; other != nullptr; other = other->next) {
+        if (!waiter->wait->is_barrier || other->serial < waiter->serial) add_if_conflicting(other);
+      }
+      if (waiter->wait->is_barrier) continue;
+      for (const LockRequest* other = first; other != waiter; other = other->next) add_if_conflicting(other);
+    }
+  });
+  std::sort(session_ids.begin(), session_ids.end());
+  session_ids.erase(std::unique(session_ids.begin(), session_ids.end()), session_ids.end());
+  return session_ids;
+}
+
+uint64_t LockTable::ClearNewWaits() {
+  has_new_waits_.store(false);
+  return next_wait_id_.load();
+}
+
+void LockTable::FailExpiredWaits(int64_t now_ns) {
+  next_deadline_ns_.store(io::kNoDeadline);
+  int64_t next_deadline_ns = io::kNoDeadline;
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    BucketGuard guard(buckets_[index]);
+    for (LockHead* head = guard.bucket.heads; head != nullptr; head = head->next) {
+      for (LockRequest* request : {head->waiters.first, head->barriers.first}) {
+        while (request != nullptr) {
+          LockRequest* next_request = request->next;
+          if (request->wait->deadline_ns <= now_ns) {
+            EndWait(request, WaitResult::kTimeout, guard);
+          } else {
+            next_deadline_ns = std::min(next_deadline_ns, request->wait->deadline_ns);
+          }
+          request = next_request;
+        }
+      }
+      GrantWaiters(*head, guard);
+    }
+  }
+  LowerNextDeadline(next_deadline_ns);
+}
+
+LockRequest* LockTable::FindWait(const Bucket& bucket, LockName name, uint64_t wait_id) {
+  const LockHead* head = FindHead(bucket, name);
+  if (head == nullptr) return nullptr;
+  for (LockRequest* request : {head->waiters.first, head->barriers.first}) {
+    for (; request != nullptr; request = request->next) {
+      if (request->wait->wait_id == wait_id) return request;
+    }
+  }
+  return nullptr;
+}
+
+bool LockTable::IsWaiting(LockName name, uint64_t wait_id) {
+  const BucketGuard guard(buckets_[HashName(name) % kBucketCount]);
+  return FindWait(guard.bucket, name, wait_id) != nullptr;
+}
+
+void LockTable::FailAsDeadlock(LockName name, uint64_t wait_id, uint32_t blocking_session_id) {
+  BucketGuard guard(buckets_[HashName(name) % kBucketCount]);
+  LockRequest* request = FindWait(guard.bucket, name, wait_id);
+  if (request == nullptr) return;
+  request->wait->blocking_session_id = blocking_session_id;
+  FailWait(request, WaitResult::kDeadlock, guard);
+}
+
+void LockTable::MoveToFront(LockName name, uint64_t wait_id) {
+  BucketGuard guard(buckets_[HashName(name) % kBucketCount]);
+  LockRequest* request = FindWait(guard.bucket, name, wait_id);
+  if (request == nullptr) return;
+  TUSKER_CHECK(!request->wait->is_barrier);
+  LockHead& head = *request->head;
+  head.waiters.Remove(request);
+  // As an upgrade, it waits for holders only. Upgrades stay together at the front.
+  request->is_upgrade = true;
+  head.waiters.InsertBefore(request, head.waiters.first);
+  GrantWaiters(head, guard);
+}
+
+}  // namespace tusker::transaction

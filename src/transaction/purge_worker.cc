@@ -1,0 +1,192 @@
+#include "transaction/purge_worker.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "transaction/engine_core.h"
+
+namespace tusker::transaction {
+namespace {
+
+// Bounds one log's share of a pass, and the memory for its deleted keys.
+constexpr size_t kPagesPerBatch = 16;
+constexpr size_t kMaxGarbageItemCount = 256;
+constexpr size_t kDropPageCount = 64;
+// A successor reads one status page for about this many ids above the stored limit.
+constexpr TransactionId kFinishedLimitStep = 16384;
+
+}  // namespace
+
+void PurgeWorker::Run() {
+  WakeSignal& signal = core_.purge_signal;
+  core_.volume.AddListener(this);
+  while (!signal.IsStopped()) {
+    const uint64_t pass_index = (std::lock_guard(idle_mutex_), ++started_pass_count_);
+    signal.Clear();
+    bool has_progress = false;
+    if (!core_.RunWithRetries(signal, [&] { has_progress = RunPass(); })) break;
+    if (has_progress) {
+      io::Yield();
+      continue;
+    }
+    if (PrepareToSleep()) {
+      {
+        const std::lock_guard lock(idle_mutex_);
+        last_idle_pass_ = pass_index;
+        idle_condition_.NotifyAll();
+      }
+      signal.Wait();
+    }
+    signal.SleepFor(core_.options.purge_delay_ns);
+  }
+  core_.volume.RemoveListener(this);
+}
+
+void PurgeWorker::WaitUntilIdle() {
+  std::unique_lock lock(idle_mutex_);
+  const uint64_t pass_index = started_pass_count_ + 1;
+  core_.purge_signal.Notify();
+  idle_condition_.Wait(lock, [&] { return last_idle_pass_ >= pass_index; });
+}
+
+void PurgeWorker::OnCommitPoint(page::Lsn /*commit_point*/) {
+  if (needs_commit_point_.load()) core_.purge_signal.Notify();
+}
+
+bool PurgeWorker::HasBacklog() const {
+  // Every undo record belongs to a transaction, and purge has passed those of all that were settled.
+  return core_.transactions.GetSettledLimit() < core_.transactions.GetNextId();
+}
+
+// Asks for a notification when the horizon can move. Returns false if it has moved already.
+bool PurgeWorker::PrepareToSleep() {
+  const bool has_backlog = HasBacklog();
+  core_.snapshots.SetWakeLimit(has_backlog ? horizon_.lsn + 1 : 0);
+  needs_commit_point_.store(has_backlog);
+  if (!has_backlog) return true;
+  const Snapshot horizon = core_.snapshots.Collect().front();
+  return horizon.lsn == horizon_.lsn && horizon.id_limit == horizon_.id_limit;
+}
+
+// Returns true only if more can be done at once.
+bool PurgeWorker::RunPass() {
+  const std::vector<Snapshot> snapshots = core_.snapshots.Collect();
+  horizon_ = snapshots.front();
+  core_.transactions.Prune(snapshots);
+  if (core_.transactions.IsRecovered(core_.transactions.GetSettledLimit())) return false;
+  core_.writer.PublishHorizon(horizon_);
+
+  bool has_more_work = false;
+  const UndoLogs::Positions tail_positions = core_.undo_logs.GetTailPositions();
+  for (size_t log_index = 0; log_index < kShardCount; ++log_index) {
+    if (cursors_[log_index].position < tail_positions[log_index]) has_more_work |= PurgeLog(log_index);
+  }
+  StoreFinishedLimit(kFinishedLimitStep);
+  return CollectGarbage() || has_more_work;
+}
+
+bool PurgeWorker::PurgeLog(size_t log_index) {
+  UndoCursor& stored_cursor = cursors_[log_index];
+  if (stored_cursor.page_id == page::kNoPage) stored_cursor = core_.undo_logs.GetFirstCursor(log_index);
+  UndoCursor cursor = stored_cursor;
+  std::vector<UndoCursor> page_starts;
+  PurgeRecords(cursor, page_starts);
+  for (const UndoCursor& page_start : page_starts) {
+    buffer::MiniTransaction mini_transaction(core_.pool);
+    core_.undo_logs.Truncate(mini_transaction, log_index, page_start, stored_cursor.page_id);
+    stored_cursor = page_start;
+  }
+  stored_cursor = cursor;
+  return page_starts.size() == kPagesPerBatch;
+}
+
+// Moves `cursor` past settled records, and notes where it entered each new page. Repeating it does no harm.
+void PurgeWorker::PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page_starts) {
+  struct DeletedKey {
+    TreeId tree;
+    uint32_t offset;
+    uint32_t length;
+  };
+  std::string key_bytes;
+  std::vector<DeletedKey> deleted_keys;
+  const auto visit = [&](UndoPointer pointer, const UndoRecord& record) {
+    if (!core_.transactions.IsSettled(record.writer, horizon_)) return false;
+    if (record.tree == kGarbageTree) should_find_garbage_ = true;
+    if (record.Has(UndoRecord::kDeletes)) {
+      deleted_keys.push_back(
+          {record.tree, static_cast<uint32_t>(key_bytes.size()), static_cast<uint32_t>(record.key.size())});
+      key_bytes.append(record.key);
+    }
+    if (record.Has(UndoRecord::kOwnsOverflow)) {
+      buffer::MiniTransaction mini_transaction(core_.pool);
+      if (UndoLogs::TakeOverflow(mini_transaction, pointer)) {
+        buffer::FreeOverflow(mini_transaction, record.previous_overflow);
+      }
+    }
+    return true;
+  };
+  while (page_starts.size() < kPagesPerBatch &&
+         core_.undo_logs.ScanPage(cursor, visit) == UndoLogs::ScanResult::kEndOfPage) {
+    page_starts.push_back(cursor);
+  }
+
+  const auto get_key = [&](const DeletedKey& key) {
+    return std::string_view(key_bytes).substr(key.offset, key.length);
+  };
+  std::sort(deleted_keys.begin(), deleted_keys.end(), [&](const DeletedKey& left, const DeletedKey& right) {
+    return left.tree != right.tree ? left.tree < right.tree : get_key(left) < get_key(right);
+  });
+  std::vector<std::string_view> keys;
+  for (size_t index = 0; index < deleted_keys.size(); ++index) {
+    keys.push_back(get_key(deleted_keys[index]));
+    if (index + 1 < deleted_keys.size() && deleted_keys[index + 1].tree == deleted_keys[index].tree) continue;
+    core_.writer.PurgeDeleted(deleted_keys[index].tree, keys, horizon_);
+    keys.clear();
+  }
+}
+
+void PurgeWorker::StoreFinishedLimit(TransactionId min_gain) {
+  if (stored_finished_limit_ == 0) stored_finished_limit_ = RootPage::Read(core_.pool).finished_limit;
+  const TransactionId finished_limit = core_.transactions.GetFinishedLimit();
+  if (finished_limit < stored_finished_limit_ + min_gain) return;
+  buffer::MiniTransaction mini_transaction(core_.pool);
+  mini_transaction.WriteValue<TransactionId>(mini_transaction.Latch(kRootPage), kFinishedLimitOffset,
+                                             finished_limit);
+  stored_finished_limit_ = finished_limit;
+}
+
+bool PurgeWorker::CollectGarbage() {
+  if (garbage_items_.empty()) {
+    if (!should_find_garbage_) return false;
+    garbage_items_ = core_.garbage.FindItems(core_.transactions, horizon_, kMaxGarbageItemCount);
+    should_find_garbage_ = garbage_items_.size() == kMaxGarbageItemCount;
+    garbage_barrier_ = core_.undo_logs.GetTailPositions();
+    is_barrier_stored_ = false;
+    return !garbage_items_.empty();
+  }
+  if (!is_barrier_stored_) {
+    for (size_t log_index = 0; log_index < kShardCount; ++log_index) {
+      if (cursors_[log_index].position < garbage_barrier_[log_index]) return false;
+    }
+    buffer::MiniTransaction mini_transaction(core_.pool);
+    for (size_t log_index = 0; log_index < kShardCount; ++log_index) {
+      if (cursors_[log_index].page_id == page::kNoPage) continue;
+      core_.undo_logs.Truncate(mini_transaction, log_index, cursors_[log_index], page::kNoPage);
+    }
+    is_barrier_stored_ = true;
+  }
+  const GarbageItem& item = garbage_items_.back();
+  if (item.kind == GarbageItem::Kind::kSequence) {
+    core_.sequences.Remove(item.object_id);
+  } else if (!btree::Tree(core_.pool, item.object_id).DropSomePages(kDropPageCount)) {
+    return true;
+  }
+  CountRarePath("transaction.garbage_freed");
+  core_.garbage.Remove(item);
+  garbage_items_.pop_back();
+  return true;
+}
+
+}  // namespace tusker::transaction

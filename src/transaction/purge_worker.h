@@ -1,0 +1,60 @@
+// Follows the undo logs as far as every snapshot allows: removes deleted entries, frees old overflow values,
+// undo pages and dropped trees, and prunes the transaction table. It has no timer while there is nothing to
+// do.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "io/sync.h"
+#include "transaction/garbage.h"
+#include "transaction/undo_logs.h"
+#include "volume/volume.h"
+
+namespace tusker::transaction {
+
+struct EngineCore;
+
+class PurgeWorker final : public volume::VolumeListener {
+ public:
+  explicit PurgeWorker(EngineCore& core) : core_(core) {}
+
+  // Runs on a fiber until the purge signal is stopped.
+  void Run();
+  // Parks until a pass that starts after this call finds nothing to do.
+  void WaitUntilIdle();
+
+  void OnCommitPoint(page::Lsn commit_point) override;
+
+ private:
+  // These return true if they changed anything.
+  bool RunPass();
+  bool PurgeLog(size_t log_index);
+  bool CollectGarbage();
+
+  void PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page_starts);
+  void StoreFinishedLimit(TransactionId min_gain);
+  bool HasBacklog() const;
+  bool PrepareToSleep();
+
+  EngineCore& core_;
+  Snapshot horizon_;
+  std::array<UndoCursor, kShardCount> cursors_;
+  TransactionId stored_finished_limit_ = 0;
+
+  // A tree is freed only after purge has passed every undo record that may name it.
+  bool should_find_garbage_ = true;
+  std::vector<GarbageItem> garbage_items_;
+  UndoLogs::Positions garbage_barrier_{};
+  bool is_barrier_stored_ = false;
+
+  std::atomic<bool> needs_commit_point_{false};
+
+  std::mutex idle_mutex_;
+  io::ConditionVariable idle_condition_;
+  uint64_t started_pass_count_ = 0;  // Guarded by idle_mutex_.
+  uint64_t last_idle_pass_ = 0;      // Guarded by idle_mutex_.
+};
+
+}  // namespace tusker::transaction

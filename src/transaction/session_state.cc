@@ -1,0 +1,25 @@
+#include "transaction/session_state.h"
+
+#include "common/error.h"
+
+namespace tusker::transaction {
+
+void SessionState::ClearInterruption() {
+  Interruption current = GetInterruption();
+  while (current != Interruption::kNone && current != Interruption::kTerminate &&
+         !interruption_.compare_exchange_weak(current, Interruption::kNone)) {
+  }
+}
+
+void SessionState::ThrowInterruption() const {
+  switch (GetInterruption()) {
+    case Interruption::kTerminate:
+      ThrowError(sqlstate::kAdminShutdown, "terminating connection due to administrator command");
+    case Interruption::kStatementTimeout:
+      ThrowError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout");
+    default:
+      ThrowError(sqlstate::kQueryCanceled, "canceling statement due to user request");
+  }
+}
+
+}  // namespace tusker::transaction

@@ -1,0 +1,150 @@
+#include "transaction/spilled_row_locks.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "btree/cursor.h"
+#include "btree/entry_editor.h"
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "transaction/lock_request.h"
+
+namespace tusker::transaction {
+namespace {
+
+// The value of an entry: for each mode, the sequence with which it was first acquired, or zero.
+using ModeSequences = std::array<uint32_t, 4>;
+
+size_t HashTree(TreeId tree) { return HashInteger(tree) % 64; }
+
+std::string_view AsBytes(const ModeSequences& sequences) {
+  return {reinterpret_cast<const char*>(sequences.data()), sizeof sequences};
+}
+
+}  // namespace
+
+std::string SpilledRowLocks::MakeKey(TreeId tree, std::string_view row_key) {
+  constexpr size_t kMaxPrefixBytes = 48;
+  std::string key;
+  AppendBigEndian<TreeId>(key, tree);
+  key.append(row_key.substr(0, kMaxPrefixBytes));
+  if (row_key.size() > kMaxPrefixBytes) Append<uint64_t>(key, HashBytes(row_key));
+  return key;
+}
+
+std::vector<SpilledRowLocks::Holder>::iterator SpilledRowLocks::FindHolder(TransactionId id) {
+  return std::find_if(holders_.begin(), holders_.end(),
+                      [id](const Holder& holder) { return holder.id == id; });
+}
+
+void SpilledRowLocks::Add(TransactionId holder_id, TreeId lock_tree, std::string_view key, RowLockMode mode,
+                          uint32_t sequence) {
+  const auto mode_index = static_cast<size_t>(mode);
+  {
+    const std::lock_guard lock(lock_);
+    auto holder = FindHolder(holder_id);
+    if (holder == holders_.end()) {
+      CountRarePath("transaction.row_locks_spilled");
+      holder = holders_.insert(holder, {holder_id, lock_tree});
+      holder_count_.store(holders_.size());
+    }
+    holder->last_sequence = std::max(holder->last_sequence, sequence);
+    holder->tree_hash_sets[mode_index] |= uint64_t{1} << HashTree(LoadBigEndian<TreeId>(key.data()));
+  }
+  btree::EntryEditor editor(btree::Tree(pool_, lock_tree), key);
+  while (!editor.Reserve(sizeof(ModeSequences))) {
+  }
+  auto sequences = editor.Exists() ? Load<ModeSequences>(editor.GetEntry().value.data()) : ModeSequences{};
+  if (sequences[mode_index] != 0) return;
+  sequences[mode_index] = sequence;
+  editor.Put(AsBytes(sequences));
+  editor.Commit();
+}
+
+void SpilledRowLocks::RollBack(TransactionId holder_id, uint32_t first_sequence) {
+  TreeId lock_tree = 0;
+  {
+    const std::lock_guard lock(lock_);
+    const auto holder = FindHolder(holder_id);
+    if (holder == holders_.end() || holder->last_sequence < first_sequence) return;
+    Stamp(*holder);
+    lock_tree = holder->lock_tree;
+  }
+  const btree::Tree tree(pool_, lock_tree);
+  btree::Cursor cursor(tree, buffer::AccessHint::kScan);
+  for (bool has_entry = cursor.SeekToFirst(); has_entry; has_entry = cursor.Next(), io::YieldIfNeeded()) {
+    auto sequences = Load<ModeSequences>(cursor.GetEntry().value.data());
+    if (*std::max_element(sequences.begin(), sequences.end()) < first_sequence) continue;
+    for (uint32_t& sequence : sequences) sequence = sequence < first_sequence ? sequence : 0;
+    if (sequences == ModeSequences{}) {
+      tree.Erase(cursor.GetEntry().key);
+    } else {
+      tree.Put(cursor.GetEntry().key, AsBytes(sequences));
+    }
+  }
+  const std::lock_guard lock(lock_);
+  FindHolder(holder_id)->last_sequence = first_sequence - 1;
+}
+
+void SpilledRowLocks::Stamp(const Holder& holder) {
+  const Lsn stamp = newest_commit_lsn_.load();
+  for (size_t tree_hash = 0; tree_hash < kTreeHashCount; ++tree_hash) {
+    for (size_t mode = 0; mode < kModeCount; ++mode) {
+      if ((holder.tree_hash_sets[mode] >> tree_hash & 1) != 0) stamps_[tree_hash][mode] = stamp;
+    }
+  }
+  newest_stamp_.store(stamp);
+}
+
+void SpilledRowLocks::Release(TransactionId holder_id) {
+  const std::lock_guard lock(lock_);
+  const auto holder = FindHolder(holder_id);
+  if (holder == holders_.end()) return;
+  Stamp(*holder);
+  holders_.erase(holder);
+  holder_count_.store(holders_.size());
+}
+
+SpilledRowLocks::Conflict SpilledRowLocks::Search(TransactionId requester, TreeId tree,
+                                                  std::string_view row_key, RowLockMode mode) {
+  const auto conflicts_with = [mode](size_t other_mode) {
+    return DoModesConflict(LockKind::kRow, static_cast<uint8_t>(mode), other_mode);
+  };
+  const size_t tree_hash = HashTree(tree);
+  Conflict conflict;
+  absl::InlinedVector<Holder, 2> candidates;
+  {
+    const std::lock_guard lock(lock_);
+    for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
+      if (conflicts_with(other_mode))
+        conflict.stamp = std::max(conflict.stamp, stamps_[tree_hash][other_mode]);
+    }
+    for (const Holder& holder : holders_) {
+      bool may_conflict = false;
+      for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
+        may_conflict |=
+            conflicts_with(other_mode) && (holder.tree_hash_sets[other_mode] >> tree_hash & 1) != 0;
+      }
+      if (may_conflict && holder.id != requester) candidates.push_back(holder);
+    }
+  }
+  std::string value;
+  for (const Holder& holder : candidates) {
+    // If the holder is active now, the caller's snapshot keeps its tree from being freed.
+    const Outcome outcome = transactions_.GetOutcome(holder.id);
+    if (outcome.kind != Outcome::Kind::kActive) {
+      conflict.stamp = newest_commit_lsn_.load();
+    } else if (btree::Tree(pool_, holder.lock_tree).Get(MakeKey(tree, row_key), value)) {
+      const auto sequences = Load<ModeSequences>(value.data());
+      for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
+        if (sequences[other_mode] != 0 && conflicts_with(other_mode)) conflict.holder = holder.id;
+      }
+    }
+  }
+  return conflict;
+}
+
+}  // namespace tusker::transaction

@@ -1,0 +1,319 @@
+// Statements, snapshot advance, savepoints, commit and abort.
+#include "transaction/transaction.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/error.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "transaction/engine_core.h"
+
+namespace tusker::transaction {
+namespace {
+
+// A rerun keeps its row locks, so a short statement gets further each time. A long one may meet new conflicts
+// faster than it locks rows.
+constexpr uint32_t kMaxAttemptCount = 10000;
+constexpr uint32_t kMaxLongAttemptCount = 8;
+constexpr uint32_t kMaxShortWriteCount = 1024;
+
+}  // namespace
+
+Statement::~Statement() {
+  if (transaction_ != nullptr) transaction_->EndStatement(*this);
+}
+
+Transaction::Transaction(Engine& engine, SessionState& session, IsolationLevel level)
+    : engine_(engine), core_(*engine.core_), session_(session), table_locks_(session), level_(level) {}
+
+Transaction::~Transaction() { Abort(); }
+
+void Transaction::SetIsolationLevel(IsolationLevel level) {
+  TUSKER_CHECK(!has_taken_snapshot_ || level == level_);
+  level_ = level;
+}
+
+Statement& Transaction::GetStatement() const {
+  TUSKER_CHECK(statement_ != nullptr);
+  return *statement_;
+}
+
+void Transaction::AssignId() {
+  TUSKER_CHECK(!is_finished_);
+  const StatusLog::Assignment assignment = core_.status_log.AllocateId();
+  id_ = assignment.id;
+  status_page_ = assignment.status_page;
+  id_lock_ = core_.locks.AddHolder(
+      {session_, {id_, LockKind::kTransaction}, static_cast<uint8_t>(RowLockMode::kUpdate)});
+}
+
+TransactionId Transaction::GetOrAssignId() {
+  if (id_ == 0) AssignId();
+  session_.RaiseDependencyLsn(core_.status_log.GetReservationLsn());
+  return id_;
+}
+
+void Transaction::StartCommand() {
+  if (command_ >= Visibility::kAllCommands - 2) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "cannot have more than 2^32-3 commands in a transaction");
+  }
+  ++command_;
+}
+
+void Transaction::BeginStatement(Statement& statement, const StatementOptions& options) {
+  TUSKER_CHECK(!statement.IsOpen() && !is_finished_);
+  LeaveStatement();
+  StartCommand();
+  statement.transaction_ = this;
+  statement.next_open_ = std::exchange(open_statements_, &statement);
+  statement.options_ = options;
+  statement.start_ = {command_, next_lock_sequence_};
+  statement.command_limit_ = command_;
+  statement.attempt_number_ = 1;
+  statement.attempt_ = {};
+  statement_ = &statement;
+
+  has_taken_snapshot_ |= options.needs_snapshot;
+  const bool is_shared = level_ == IsolationLevel::kSnapshot && has_taken_snapshot_;
+  statement.snapshot_ = is_shared ? &snapshot_ : &statement.private_snapshot_;
+  if (!statement.snapshot_->IsRegistered())
+    core_.snapshots.Take(*statement.snapshot_, session_.GetDependencyLsn());
+}
+
+void Transaction::ResumeStatement(Statement& statement) {
+  TUSKER_CHECK(statement.transaction_ == this);
+  if (statement_ == &statement) return;
+  LeaveStatement();
+  StartCommand();
+  statement.start_ = {command_, next_lock_sequence_};
+  statement_ = &statement;
+}
+
+// Afterwards no statement is current.
+void Transaction::LeaveStatement() {
+  if (statement_ == nullptr) return;
+  if (wait_ != nullptr) SettleWait();
+  if (statement_->attempt_number_ > 1 || has_unclaimed_session_locks_) ReleaseUnclaimedRequests();
+  statement_->attempt_number_ = 1;
+  statement_->options_.is_rerunnable = false;
+  statement_->attempt_.covered_ranges.clear();
+  statement_ = nullptr;
+  read_set_.StartStatement();
+  if (read_set_.GetHeapBytes() != charged_bytes_) {
+    core_.transaction_memory.Add(static_cast<int64_t>(read_set_.GetHeapBytes()) - charged_bytes_);
+    charged_bytes_ = read_set_.GetHeapBytes();
+  }
+}
+
+void Transaction::EndStatement(Statement& statement) {
+  if (!statement.IsOpen()) return;
+  TUSKER_CHECK(statement.transaction_ == this);
+  if (statement_ == &statement) LeaveStatement();
+  Statement** link = &open_statements_;
+  while (*link != &statement) link = &(*link)->next_open_;
+  *link = statement.next_open_;
+  statement.transaction_ = nullptr;
+  core_.snapshots.Release(statement.private_snapshot_);
+}
+
+void Transaction::ForbidRerun() {
+  if (statement_ != nullptr) statement_->options_.is_rerunnable = false;
+}
+
+void Transaction::AdvanceCommand() {
+  StartCommand();
+  GetStatement().command_limit_ = command_;
+}
+
+bool Transaction::CanRerun() const {
+  const Statement& statement = GetStatement();
+  const bool is_short = statement.attempt_.write_count <= kMaxShortWriteCount;
+  return statement.options_.is_rerunnable &&
+         statement.attempt_number_ < (is_short ? kMaxAttemptCount : kMaxLongAttemptCount);
+}
+
+// Considers only what earlier statements have read.
+bool Transaction::TryMoveSnapshot() {
+  RegisteredSnapshot& snapshot = *GetStatement().snapshot_;
+  const bool is_shared = &snapshot == &snapshot_;
+  if (is_shared && open_statements_->next_open_ != nullptr) return false;
+  const Lsn min_lsn = std::max(core_.GetNewestCommitLsn(), session_.GetDependencyLsn());
+  if (is_shared && read_set_.HasEarlierReads()) {
+    ScopedSnapshot candidate(core_.snapshots);
+    core_.snapshots.Take(candidate, min_lsn);
+    // Whether the check fails tells something about the commits up to the candidate.
+    session_.RaiseDependencyLsn(candidate.lsn);
+    if (!read_set_.AreEarlierReadsUnchanged(core_, id_, snapshot, candidate) &&
+        !IsMutationEnabled("advance_without_read_check")) {
+      return false;
+    }
+    core_.snapshots.Copy(snapshot, candidate);
+  } else {
+    core_.snapshots.Take(snapshot, min_lsn);
+  }
+  session_.RaiseDependencyLsn(snapshot.lsn);
+  if (is_shared) {
+    CountRarePath("transaction.snapshot_advanced");
+    core_.Count(&EngineStatistics::snapshot_advance_count);
+  }
+  return true;
+}
+
+// Returns only if the statement can go on at the new snapshot.
+void Transaction::AdvanceSnapshot(bool can_recheck) {
+  const bool needs_rerun = GetStatement().attempt_.has_read && !can_recheck;
+  if (needs_rerun && !CanRerun()) {
+    ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
+  }
+  if (!TryMoveSnapshot()) {
+    ThrowSerializationFailure(
+        open_statements_->next_open_ != nullptr
+            ? "An open cursor keeps the transaction at its snapshot."
+            : "Rows that the transaction has read may have changed since its snapshot.");
+  }
+  if (needs_rerun) throw RerunStatement{};
+}
+
+bool Transaction::TryAdvanceSnapshot() {
+  const Statement& statement = GetStatement();
+  return (statement.snapshot_ != &snapshot_ || !statement.attempt_.has_read) && TryMoveSnapshot();
+}
+
+void Transaction::RerunAtNewSnapshot() {
+  Statement& statement = GetStatement();
+  statement.attempt_.has_read = true;
+  // Under snapshot isolation, LockRow has advanced the snapshot already.
+  if (statement.snapshot_ == &snapshot_ && CanRerun()) throw RerunStatement{};
+  AdvanceSnapshot();
+  TUSKER_UNREACHABLE();
+}
+
+void Transaction::HonorStamp(Lsn stamp, bool is_required) {
+  const Statement& statement = GetStatement();
+  if (stamp <= statement.snapshot_->lsn || IsMutationEnabled("ignore_lock_stamps")) return;
+  CountRarePath("transaction.stamp_past_snapshot");
+  session_.RaiseDependencyLsn(stamp);
+  const bool is_shared = statement.snapshot_ == &snapshot_;
+  if (is_shared && is_required) {
+    AdvanceSnapshot();
+  } else if (!statement.attempt_.has_read && !(is_shared && read_set_.HasEarlierReads())) {
+    TryMoveSnapshot();
+  }
+}
+
+void Transaction::ThrowSerializationFailure(std::string_view detail) {
+  CountRarePath("transaction.serialization_failure");
+  core_.Count(&EngineStatistics::serialization_failure_count);
+  // A retry then starts at a snapshot that includes the conflicting commit.
+  session_.RaiseDependencyLsn(core_.GetNewestCommitLsn());
+  throw Error(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update")
+      .WithDetail(std::string(detail));
+}
+
+bool Transaction::IsVisible(TransactionId writer) {
+  if (writer == id_ || writer == kFrozenTransactionId) return true;
+  return VersionReader::IsCommitVisible(writer, core_.transactions.GetOutcome(writer),
+                                        *GetStatement().snapshot_);
+}
+
+void Transaction::RequireVisible(TransactionId writer) {
+  if (!IsVisible(writer)) AdvanceSnapshot();
+}
+
+bool Transaction::PrepareRerun() {
+  Statement& statement = GetStatement();
+  CountRarePath("transaction.statement_rerun");
+  ++statement.attempt_number_;
+  for (const AdvisoryLock& lock : statement.attempt_.session_locks) UncountSessionLock(lock);
+  const bool has_written = statement.attempt_.write_count != 0;
+  statement.attempt_ = {};
+  read_set_.DiscardStatement();
+  if (has_written) UndoWrites(statement.start_.first_command);
+  return wait_ == nullptr;
+}
+
+void Transaction::UndoWrites(uint32_t first_command) {
+  first_command = failed_undo_command_ = std::min(first_command, failed_undo_command_);
+  std::string record_buffer;
+  bool has_undone = false;
+  while (last_undo_record_ != 0) {
+    const UndoRecord record = core_.undo_logs.Read(last_undo_record_, record_buffer);
+    if (record.command < first_command) break;
+    core_.writer.UndoActive(last_undo_record_, record);
+    last_undo_record_ = record.previous_record;
+    has_undone = true;
+    io::YieldIfNeeded();
+  }
+  failed_undo_command_ = UINT32_MAX;
+  if (!has_undone) return;
+  for (LockRequest* request = requests_; request != nullptr; request = request->owner_next) {
+    request->is_written = request->is_implicit = false;
+  }
+  core_.locks.EndBarriers(*id_lock_);
+}
+
+Savepoint Transaction::CreateSavepoint() {
+  has_savepoint_ = true;
+  StartCommand();
+  return {command_, next_lock_sequence_};
+}
+
+void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
+  TUSKER_CHECK(!is_finished_);
+  CountRarePath("transaction.savepoint_rollback");
+  if (wait_ != nullptr) SettleWait();
+  if (statement_ != nullptr) statement_->attempt_.covered_ranges.clear();
+  UndoWrites(savepoint.first_command);
+  if (lock_tree_ != 0) {
+    core_.spilled_locks.RollBack(id_, savepoint.first_lock_sequence);
+    core_.locks.EndBarriers(*id_lock_);
+  }
+  ReleaseLocks(savepoint.first_lock_sequence, /*is_committed=*/false);
+}
+
+Lsn Transaction::Commit() {
+  TUSKER_CHECK(!is_finished_);
+  Lsn lsn = 0;
+  if (id_ != 0) {
+    try {
+      if (failed_undo_command_ != UINT32_MAX) {
+        ThrowError(sqlstate::kSystemError, "the transaction cannot commit because a partial rollback failed");
+      }
+      lsn = core_.status_log.Commit({id_, status_page_});
+    } catch (const Error&) {
+      Abort();
+      throw;
+    }
+    session_.RaiseDependencyLsn(lsn);
+  }
+  Finish(/*is_committed=*/true);
+  if (lsn != 0) {
+    core_.volume.RequestFlush(lsn);
+    core_.Count(&EngineStatistics::commit_count);
+    core_.purge_signal.Notify();
+  }
+  return lsn;
+}
+
+void Transaction::Abort() {
+  if (is_finished_) return;
+  if (id_ != 0) core_.transactions.SetOutcome(id_, Outcome::Kind::kActive, {Outcome::Kind::kAborted});
+  Finish(/*is_committed=*/false);
+  if (id_ != 0) {
+    core_.Count(&EngineStatistics::abort_count);
+    core_.rollback_worker.Enqueue(id_, last_undo_record_);
+  }
+}
+
+void Transaction::Finish(bool is_committed) {
+  is_finished_ = true;
+  while (open_statements_ != nullptr) EndStatement(*open_statements_);
+  if (lock_tree_ != 0) core_.spilled_locks.Release(id_);
+  ReleaseLocks(/*first_sequence=*/0, is_committed);
+  if (id_lock_ != nullptr) core_.locks.Release(std::exchange(id_lock_, nullptr), /*stamp=*/0);
+  core_.snapshots.Release(snapshot_);
+  if (charged_bytes_ != 0) core_.transaction_memory.Add(-int64_t{charged_bytes_});
+}
+
+}  // namespace tusker::transaction

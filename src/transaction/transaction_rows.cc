@@ -1,0 +1,333 @@
+// Point reads, row locks and writes.
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "transaction/engine_core.h"
+#include "transaction/transaction.h"
+
+namespace tusker::transaction {
+namespace {
+
+// From this many writes on, a statement covers its appends with one undo record for each tree.
+constexpr uint32_t kMinCoveringWriteCount = 128;
+
+LockName GetRowLockName(TreeId tree, std::string_view key) { return {HashBytes(key, tree), LockKind::kRow}; }
+
+// Whether versions with these header flags conflict with a lock in `mode`.
+bool DoVersionsConflict(RowLockMode mode, uint8_t flags) {
+  return mode != RowLockMode::kKeyShare || (flags & VersionHeader::kChangesKey) != 0;
+}
+
+void AddSaturating(uint32_t& counter, size_t amount) {
+  counter = std::min<uint64_t>(counter + amount, UINT32_MAX);
+}
+
+}  // namespace
+
+Visibility Transaction::GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot) {
+  if (view == ReadView::kLatest) {
+    core_.snapshots.Take(latest_snapshot, core_.GetNewestCommitLsn());
+    return {&latest_snapshot, id_};
+  }
+  const Statement& statement = GetStatement();
+  return {statement.snapshot_, id_,
+          view == ReadView::kStatement ? statement.command_limit_ : Visibility::kAllCommands};
+}
+
+bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibility& visibility,
+                              ColumnMask columns, RowBuffer& row, VersionTrail& trail) {
+  buffer::OverflowReference overflow;
+  const bool is_found = core_.reader.Find(visibility, tree, key, row.bytes_, overflow, trail);
+  session_.RaiseDependencyLsn(trail.visible_commit_lsn);
+  row.row_offset_ = is_found ? VersionHeader::kBytes : row.bytes_.size();
+  if (is_found) core_.reader.AppendOverflow(row.bytes_, overflow, columns);
+  return is_found;
+}
+
+bool Transaction::IsRowVisible(TreeId tree, std::string_view key, ReadView view) {
+  ScopedSnapshot latest_snapshot(core_.snapshots);
+  RowBuffer row;
+  VersionTrail trail;
+  return FindVersion(tree, key, GetVisibility(view, latest_snapshot), /*columns=*/0, row, trail);
+}
+
+void Transaction::RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns) {
+  Statement& statement = GetStatement();
+  statement.attempt_.has_read = true;
+  AddSaturating(statement.attempt_.read_count, 1);
+  if (statement.snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns);
+}
+
+bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const ReadOptions& options) {
+  CheckInterruption();
+  ScopedSnapshot latest_snapshot(core_.snapshots);
+  VersionTrail trail;
+  const bool is_found =
+      FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), options.columns, row, trail);
+  if (options.view == ReadView::kLatest) return is_found;
+  if (options.is_skip_locked) {
+    statement_->attempt_.has_read = statement_->attempt_.has_scanned = true;
+  } else {
+    RecordKeyRead(tree, key, options.columns);
+  }
+  return is_found;
+}
+
+RowStatus Transaction::ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options) {
+  if (options.view != ReadView::kLatest) RecordKeyRead(tree, key, /*columns=*/0);
+  return RowStatus::kNotFound;
+}
+
+void Transaction::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key) {
+  if (!IsUnclaimed(request)) return;
+  request.use_count = statement_->attempt_number_;
+  if (row_lock_count_ > static_cast<uint32_t>(core_.options.max_memory_row_locks) &&
+      request.spill_key == nullptr) {
+    request.spill_key = std::make_unique<std::string>(SpilledRowLocks::MakeKey(tree, key));
+    ++spillable_count_;
+  }
+}
+
+RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
+                               RowBuffer* row) {
+  CheckInterruption();
+  Statement& statement = GetStatement();
+  if (spillable_count_ >= static_cast<uint32_t>(core_.options.max_memory_row_locks)) SpillRowLocks();
+  const bool is_latest = options.view == ReadView::kLatest;
+  const bool is_snapshot_isolation = statement.snapshot_ == &snapshot_;
+  const bool should_skip = options.wait_policy == WaitPolicy::kSkip;
+  const ColumnMask columns = row != nullptr ? kAllColumns : 0;
+  RowBuffer unused_row;
+  RowBuffer& version = row != nullptr ? *row : unused_row;
+  RowStatus status = RowStatus::kLocked;
+  LockGrant grant;
+  while (true) {
+    if (grant.request == nullptr) {
+      const LockArguments arguments{session_, GetRowLockName(tree, key), static_cast<uint8_t>(options.mode),
+                                    /*is_session_level=*/false, requests_};
+      grant = TryAcquire(arguments);
+      if (grant.request == nullptr) {
+        const bool is_known_visible = should_skip && statement.attempt_.has_scanned;
+        if (!is_known_visible && !IsRowVisible(tree, key, options.view))
+          return ReportMissingRow(tree, key, options);
+        if (should_skip) return RowStatus::kBusy;
+        grant = Acquire(arguments);
+      }
+      if (!IsUnclaimed(*grant.request)) grant.stamp = 0;
+    }
+
+    // The lock may also be held in a tree of spilled locks, or by the writer of the newest version.
+    const SpilledRowLocks::Conflict spilled =
+        core_.spilled_locks.FindConflict(id_, *statement.snapshot_, tree, key, options.mode);
+    ScopedSnapshot latest_snapshot(core_.snapshots);
+    VersionTrail trail;
+    const bool is_found =
+        FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), columns, version, trail);
+    if (!is_found || trail.has_hidden_own_version) {
+      if (is_found && IsUnclaimed(*grant.request)) ClaimRowLock(*grant.request, tree, key);
+      if (is_found) return RowStatus::kSelfModified;
+      ReleaseUnclaimedRequest(grant.request);
+      return ReportMissingRow(tree, key, options);
+    }
+    const bool is_being_written =
+        trail.active_writer != 0 && DoVersionsConflict(options.mode, trail.active_flags);
+    if (is_being_written || spilled.holder != 0) {
+      CountRarePath("transaction.row_lock_outside_memory");
+      ReleaseUnclaimedRequest(std::exchange(grant.request, nullptr));  // The holder may need it again.
+      if (should_skip) return RowStatus::kBusy;
+      WaitForTransaction(is_being_written ? trail.active_writer : spilled.holder);
+      continue;
+    }
+
+    const bool is_changed = trail.has_newer_commit && DoVersionsConflict(options.mode, trail.newer_flags);
+    const Lsn stamp = IsUnclaimed(*grant.request) ? std::max(grant.stamp, spilled.stamp) : 0;
+    const bool is_stamped = stamp > statement.snapshot_->lsn && !IsMutationEnabled("ignore_lock_stamps");
+    if (is_stamped) session_.RaiseDependencyLsn(stamp);
+    if (is_latest && is_changed) continue;
+    if (!is_latest && (is_changed || is_stamped) && (is_snapshot_isolation || !statement.attempt_.has_read)) {
+      const bool can_recheck =
+          options.can_recheck && !statement.attempt_.has_scanned && read_set_.HasStatementReadOnly(tree, key);
+      AdvanceSnapshot(can_recheck);
+      if (can_recheck && trail.has_newer_commit) status = RowStatus::kChanged;
+      continue;
+    }
+    if (is_changed) {
+      // READ COMMITTED follows the row to its newest version, but not past a delete to another row with its
+      // key.
+      session_.RaiseDependencyLsn(core_.GetNewestCommitLsn());
+      if ((trail.newer_flags & VersionHeader::kMoved) != 0) RerunAtNewSnapshot();
+      if ((trail.newer_flags & VersionHeader::kDeleted) != 0) {
+        ReleaseUnclaimedRequest(grant.request);
+        return RowStatus::kNotFound;
+      }
+      const bool is_live =
+          FindVersion(tree, key, GetVisibility(ReadView::kLatest, latest_snapshot), columns, version, trail);
+      TUSKER_CHECK(is_live);
+      status = RowStatus::kChanged;
+    }
+    ClaimRowLock(*grant.request, tree, key);
+    // The lock keeps the row as it was read, unless it is kKeyShare or a rollback to a savepoint releases it.
+    if (row != nullptr && !is_latest && options.mode == RowLockMode::kKeyShare) {
+      RecordKeyRead(tree, key, kAllColumns);
+    } else if (has_savepoint_ && is_snapshot_isolation && !is_latest) {
+      read_set_.AddKey(tree, key, columns);
+    }
+    return status;
+  }
+}
+
+void Transaction::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
+  // The lock is nearly always among the newest. Missing it costs only a needless stamp or spill.
+  constexpr int kMaxSearchCount = 16;
+  const LockName name = GetRowLockName(tree, key);
+  LockRequest* request = requests_;
+  for (int count = 0; request != nullptr && count < kMaxSearchCount; ++count, request = request->owner_next) {
+    if (request->head->name != name) continue;
+    request->is_written = true;
+    // A lock from before a savepoint must outlive the rollback of the write.
+    request->is_implicit |= request->mode <= static_cast<uint8_t>(implied_mode) &&
+                            request->sequence >= statement_->start_.first_lock_sequence;
+  }
+}
+
+WriteOrigin Transaction::GetWriteOrigin() {
+  AddSaturating(GetStatement().attempt_.write_count, 1);
+  if (id_ == 0) AssignId();
+  return {id_, command_, last_undo_record_};
+}
+
+// Returns the lowest key that the current statement can insert without an undo record.
+const std::string& Transaction::CoverRange(TreeId tree) {
+  std::vector<Statement::CoveredRange>& ranges = GetStatement().attempt_.covered_ranges;
+  for (const Statement::CoveredRange& range : ranges) {
+    if (range.tree == tree) return range.lowest_key;
+  }
+  ranges.push_back({tree, core_.writer.CoverRange(GetWriteOrigin(), tree)});
+  return ranges.back().lowest_key;
+}
+
+// Never returns kBlocked or kConflict.
+WriteResult Transaction::Write(const WriteRequest& request) {
+  CheckInterruption();
+  io::YieldIfNeeded();
+  while (true) {
+    const WriteResult result = core_.writer.Write(GetWriteOrigin(), request);
+    session_.RaiseDependencyLsn(result.previous_commit_lsn);
+    if (result.kind == WriteResult::Kind::kBlocked) {
+      WaitForTransaction(result.previous_writer);
+    } else if (result.kind == WriteResult::Kind::kConflict) {
+      AdvanceSnapshot();
+    } else {
+      return result;
+    }
+  }
+}
+
+WriteResult Transaction::WriteNewEntry(WriteRequest request) {
+  request.flags = VersionHeader::kChangesKey;
+  request.is_covered = GetStatement().attempt_.write_count >= kMinCoveringWriteCount &&
+                       request.key >= CoverRange(request.tree);
+  return Write(request);
+}
+
+bool Transaction::Insert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate) {
+  const Snapshot* snapshot = GetStatement().snapshot_ == &snapshot_ ? &snapshot_ : nullptr;
+  while (WriteNewEntry({.kind = WriteRequest::Kind::kInsert,
+                        .tree = tree,
+                        .key = key,
+                        .row = row.GetBytes(),
+                        .snapshot = snapshot})
+             .kind != WriteResult::Kind::kWritten) {
+    if (duplicate == nullptr || Get(tree, key, *duplicate, {.view = ReadView::kLatest})) return false;
+  }
+  return true;
+}
+
+bool Transaction::FindDuplicate(TreeId tree, std::string_view key, RowBuffer* duplicate) {
+  CheckInterruption();
+  const bool is_snapshot_isolation = GetStatement().snapshot_ == &snapshot_;
+  RowBuffer unused_row;
+  while (true) {
+    ScopedSnapshot latest_snapshot(core_.snapshots);
+    const ReadView view = is_snapshot_isolation ? ReadView::kCurrent : ReadView::kLatest;
+    VersionTrail trail;
+    const bool is_found =
+        FindVersion(tree, key, GetVisibility(view, latest_snapshot), duplicate != nullptr ? kAllColumns : 0,
+                    duplicate != nullptr ? *duplicate : unused_row, trail);
+    if (trail.active_writer != 0) {
+      core_.snapshots.Release(latest_snapshot);
+      WaitForTransaction(trail.active_writer);
+    } else if (!trail.has_newer_commit) {
+      // The caller inserts a missing key, which then stays as it was read.
+      if (is_found && is_snapshot_isolation) RecordKeyRead(tree, key, /*columns=*/0);
+      return is_found;
+    } else if (is_snapshot_isolation) {
+      AdvanceSnapshot();
+    }
+  }
+}
+
+bool Transaction::IsWrittenByCurrentStatement(TreeId tree, std::string_view key) {
+  const Statement& statement = GetStatement();
+  if (statement.attempt_.write_count == 0) return false;
+  RowBuffer row;
+  VersionTrail trail;
+  FindVersion(tree, key, {statement.snapshot_, id_, statement.start_.first_command}, /*columns=*/0, row,
+              trail);
+  return trail.has_hidden_own_version;
+}
+
+void Transaction::Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column) {
+  Write({WriteRequest::Kind::kPut, tree, key, row.GetBytes(),
+         changes_unique_column ? VersionHeader::kChangesKey : uint8_t{0}});
+  MarkRowWritten(tree, key, changes_unique_column ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate);
+}
+
+void Transaction::Delete(TreeId tree, std::string_view key, bool is_moved) {
+  const uint8_t flags = VersionHeader::kChangesKey | (is_moved ? VersionHeader::kMoved : 0);
+  Write({WriteRequest::Kind::kDelete, tree, key, {}, flags});
+  MarkRowWritten(tree, key, RowLockMode::kUpdate);
+}
+
+void Transaction::Put(TreeId tree, std::string_view key, RowView row) {
+  WriteNewEntry({WriteRequest::Kind::kPut, tree, key, row.GetBytes()});
+}
+
+void Transaction::Erase(TreeId tree, std::string_view key) {
+  Write({WriteRequest::Kind::kDelete, tree, key, {}, VersionHeader::kChangesKey});
+}
+
+size_t Transaction::InsertSorted(TreeId tree, std::span<const Entry> entries) {
+  constexpr size_t kMinCoveredEntryCount = 16;
+  size_t index = 0;
+  while (index < entries.size()) {
+    CheckInterruption();
+    size_t inserted_count = 0;
+    if (entries.size() >= kMinCoveredEntryCount && entries[index].key >= CoverRange(tree)) {
+      inserted_count = core_.writer.InsertCovered(GetWriteOrigin(), tree, entries.subspan(index));
+      AddSaturating(statement_->attempt_.write_count, inserted_count);
+      io::YieldIfNeeded();
+    }
+    if (inserted_count == 0 && !Insert(tree, entries[index].key, entries[index].row)) break;
+    index += std::max<size_t>(inserted_count, 1);
+  }
+  return index;
+}
+
+TreeId Transaction::CreateTree() {
+  return core_.garbage.CreateTree(GetWriteOrigin(), /*is_temporary=*/false);
+}
+
+void Transaction::DropTree(TreeId tree) {
+  TUSKER_CHECK(tree >= buffer::kFirstAllocatedPage);
+  core_.garbage.AddDrop(GetWriteOrigin(), GarbageItem::Kind::kDroppedTree, tree);
+}
+
+void Transaction::DropSequence(SequenceId sequence) {
+  core_.garbage.AddDrop(GetWriteOrigin(), GarbageItem::Kind::kSequence, sequence);
+}
+
+}  // namespace tusker::transaction
