@@ -1,0 +1,263 @@
+#include <deque>
+
+#include "transaction/testing/engine_fixture.h"
+
+namespace tusker::transaction {
+namespace {
+
+// The parameter is max_parked_lock_waiters: with zero, every wait is stackless.
+class LockTest : public EngineFixture, public testing::WithParamInterface<int> {
+ protected:
+  LockTest() : EngineFixture(GetOptions()) {}
+
+  static EngineOptions GetOptions() {
+    EngineOptions options = kOptions;
+    options.max_parked_lock_waiters = GetParam();
+    return options;
+  }
+  static bool LockAdvisory(TestSession& session, const AdvisoryLock& lock,
+                           WaitPolicy policy = WaitPolicy::kWait) {
+    bool is_locked = false;
+    session.Run([&](Transaction& transaction) { is_locked = transaction.LockAdvisory(lock, policy); });
+    return is_locked;
+  }
+  static bool LockTable(TestSession& session, uint32_t table_id, TableLockMode mode,
+                        WaitPolicy policy = WaitPolicy::kWait) {
+    bool is_locked = false;
+    session.Run(
+        [&](Transaction& transaction) { is_locked = transaction.LockTable(table_id, mode, policy, true); });
+    return is_locked;
+  }
+  void InsertNumberedRows(int row_count) {
+    for (int index = 0; index < row_count; ++index) first_.Insert(tree_, MakeNumberKey(index), "0");
+    first_.Commit();
+  }
+
+  TestSession first_{GetEngine(), 1};
+  TestSession second_{GetEngine(), 2};
+  TestSession third_{GetEngine(), 3};
+};
+
+INSTANTIATE_TEST_SUITE_P(ParkedAndStackless, LockTest, testing::Values(32, 0));
+
+TEST_P(LockTest, RowModesConflictAsInPostgreSql) {
+  constexpr const char* kConflicts[] = {"...X", "..XX", ".XXX", "XXXX"};
+  for (int held = 0; held < 4; ++held) {
+    for (int requested = 0; requested < 4; ++requested) {
+      first_.LockRow(tree_, "a", static_cast<RowLockMode>(held));
+      EXPECT_EQ(second_.LockRow(tree_, "a", static_cast<RowLockMode>(requested), WaitPolicy::kSkip),
+                kConflicts[held][requested] == 'X' ? RowStatus::kBusy : RowStatus::kLocked);
+      first_.Abort();
+      second_.Abort();
+    }
+  }
+}
+
+TEST_P(LockTest, TableModesConflictAsInPostgreSql) {
+  constexpr const char* kConflicts[] = {".......X", "......XX", "....XXXX", "...XXXXX",
+                                        "..XX.XXX", "..XXXXXX", ".XXXXXXX", "XXXXXXXX"};
+  for (int held = 0; held < 8; ++held) {
+    for (int requested = 0; requested < 8; ++requested) {
+      LockTable(first_, 7, static_cast<TableLockMode>(held));
+      EXPECT_EQ(LockTable(second_, 7, static_cast<TableLockMode>(requested), WaitPolicy::kSkip),
+                kConflicts[held][requested] != 'X');
+      first_.Abort();
+      second_.Abort();
+    }
+  }
+  EXPECT_TRUE(GetEngine().ListLocks().empty());
+}
+
+TEST_P(LockTest, KeyShareIgnoresNonKeyUpdates) {
+  second_.Get(tree_, "a");
+  CommitValue("a", "10");
+  first_.Update(tree_, "a", "11");
+  EXPECT_EQ(second_.LockRow(tree_, "a", RowLockMode::kKeyShare), RowStatus::kLocked);
+  EXPECT_EQ(GetEngine().GetStatistics().snapshot_advance_count, 0);
+  auto deletion = StartBlocked(first_, [&] { first_.Delete(tree_, "a"); });
+  second_.Commit();
+  EXPECT_EQ(deletion.get(), "");
+}
+
+TEST_P(LockTest, QueueIsFair) {
+  first_.LockRow(tree_, "a", RowLockMode::kShare);
+  auto update = StartBlocked(second_, [&] { second_.Update(tree_, "a", "10"); });
+  auto share = StartBlocked(third_, [&] { third_.LockRow(tree_, "a", RowLockMode::kShare); });
+  EXPECT_EQ(GetEngine().GetBlockingSessionIds(3), std::vector<uint32_t>{2});
+  first_.Update(tree_, "a", "a holder goes ahead of the waiters");
+  first_.Commit();
+  EXPECT_EQ(update.get(), "");
+  EXPECT_TRUE(third_.GetState().IsWaitingForLock());
+  second_.Commit();
+  EXPECT_EQ(share.get(), "");
+  EXPECT_EQ(third_.Get(tree_, "a"), "10");
+}
+
+TEST_P(LockTest, DeadlockFailsTheLastWaiter) {
+  first_.Update(tree_, "a", "first");
+  second_.Insert(tree_, "d", "second");
+  LockAdvisory(third_, {.key = 1});
+  auto insert = StartBlocked(first_, [&] { first_.Insert(tree_, "d", "first"); });
+  auto lock = StartBlocked(second_, [&] { LockAdvisory(second_, {.key = 1}); });
+  EXPECT_EQ(GetSqlState([&] { third_.Update(tree_, "a", "third"); }), "40P01");
+  third_.Abort();
+  EXPECT_EQ(lock.get(), "");
+  second_.Abort();
+  EXPECT_EQ(insert.get(), "");
+}
+
+TEST_P(LockTest, CycleThroughQueueOrderNeedsNoVictim) {
+  LockTable(first_, 1, TableLockMode::kAccessShare);
+  LockTable(third_, 2, TableLockMode::kAccessExclusive);
+  auto exclusive = StartBlocked(second_, [&] { LockTable(second_, 1, TableLockMode::kAccessExclusive); });
+  auto queued = StartBlocked(third_, [&] {
+    LockTable(third_, 1, TableLockMode::kAccessShare);
+    third_.Commit();
+  });
+  LockTable(first_, 2, TableLockMode::kAccessShare);
+  first_.Commit();
+  EXPECT_EQ(queued.get(), "");
+  EXPECT_EQ(exclusive.get(), "");
+}
+
+TEST_P(LockTest, TimeoutAndInterruptionEndTheWait) {
+  first_.Update(tree_, "a", "10");
+  const auto lock_row = [&](Transaction& transaction) { transaction.LockRow(tree_, "a", {}); };
+  EXPECT_EQ(GetSqlState([&] { second_.Run(lock_row, {.lock_timeout_ns = 5'000'000}); }), "55P03");
+  auto update = StartBlocked(third_, [&] { third_.Run(lock_row); });
+  GetEngine().Interrupt(third_.GetState(), Interruption::kCancel);
+  EXPECT_EQ(update.get(), "57014");
+}
+
+TEST_P(LockTest, StampOutlivesAnAbortedHolder) {
+  // The first session sells the last ticket, the second sees that and rolls back, and the third must see it
+  // too.
+  third_.Run([](Transaction&) {});
+  LockAdvisory(first_, {.key = 1});
+  first_.Insert(tree_, "ticket", "sold");
+  first_.Commit();
+  LockAdvisory(second_, {.key = 1});
+  second_.Abort();
+  for (uint64_t key = 2; key < 20000; ++key) {
+    LockAdvisory(second_, {.key = key});
+    second_.Abort();
+  }
+  LockAdvisory(third_, {.key = 1});
+  EXPECT_EQ(third_.Get(tree_, "ticket"), "sold");
+}
+
+TEST_P(LockTest, RowAndTableLocksLeaveStamps) {
+  const std::function<void(TestSession&)> lock_operations[] = {
+      [&](TestSession& session) { session.LockRow(tree_, "a", RowLockMode::kUpdate); },
+      [&](TestSession& session) { LockTable(session, 7, TableLockMode::kExclusive); }};
+  for (const auto& take_lock : lock_operations) {
+    second_.Run([](Transaction&) {});
+    third_.Get(tree_, "b");
+    const std::string value = std::to_string(GetVolume().GetAppendedLsn());
+    take_lock(first_);
+    first_.Update(tree_, "b", value);
+    first_.Commit();
+    take_lock(second_);
+    EXPECT_EQ(second_.Get(tree_, "b"), value);
+    second_.Abort();
+    EXPECT_EQ(GetSqlState([&] { take_lock(third_); }), "40001");
+    third_.Abort();
+  }
+}
+
+TEST_P(LockTest, RerunCountsSessionLockOnce) {
+  const AdvisoryLock session_lock{.key = 5, .is_session_level = true};
+  first_.Update(tree_, "a", "10");
+  auto update = StartBlocked(second_, [&] {
+    second_.Run([&](Transaction& transaction) {
+      transaction.LockAdvisory(session_lock);
+      RowBuffer row;
+      transaction.Get(tree_, "b", row);
+      transaction.LockRow(tree_, "a", {});
+    });
+  });
+  first_.Commit();
+  EXPECT_EQ(update.get(), "");
+  second_.Commit();
+  EXPECT_FALSE(LockAdvisory(first_, {.key = 5, .is_shared = true}, WaitPolicy::kSkip));
+  EXPECT_TRUE(second_.GetTransaction().UnlockAdvisory(session_lock));
+  EXPECT_FALSE(second_.GetTransaction().UnlockAdvisory(session_lock));
+  EXPECT_TRUE(LockAdvisory(first_, {.key = 5}, WaitPolicy::kSkip));
+}
+
+TEST_P(LockTest, WaitForHoldersDoesNotBlockNewOnes) {
+  LockTable(first_, 7, TableLockMode::kRowExclusive);
+  auto wait = StartBlocked(second_, [&] {
+    second_.Run(
+        [](Transaction& transaction) { transaction.WaitForTableLockHolders(7, TableLockMode::kShare); });
+  });
+  EXPECT_TRUE(LockTable(third_, 7, TableLockMode::kRowExclusive, WaitPolicy::kSkip));
+  first_.Commit();
+  EXPECT_EQ(wait.get(), "");
+}
+
+TEST_P(LockTest, SpilledLocksStillConflictAndRollBack) {
+  constexpr int kRowCount = 2000;
+  InsertNumberedRows(kRowCount);
+  Savepoint savepoint;
+  for (int index = 0; index < kRowCount; ++index) {
+    if (index == kRowCount / 2) savepoint = first_.GetTransaction().CreateSavepoint();
+    const std::string key = MakeNumberKey(index);
+    index % 2 == 0 ? void(first_.LockRow(tree_, key, RowLockMode::kShare))
+                   : void(first_.Update(tree_, key, "1"));
+  }
+  EXPECT_LT(GetEngine().ListLocks().size(), 20);
+  first_.GetTransaction().RollbackToSavepoint(savepoint);
+  for (int index = 0; index < kRowCount; ++index) {
+    const std::string key = MakeNumberKey(index);
+    const bool is_held = index < kRowCount / 2;
+    ASSERT_EQ(second_.LockRow(tree_, key, RowLockMode::kKeyShare, WaitPolicy::kSkip), RowStatus::kLocked);
+    ASSERT_EQ(second_.LockRow(tree_, key, RowLockMode::kShare, WaitPolicy::kSkip) == RowStatus::kBusy,
+              is_held && index % 2 != 0);
+    ASSERT_EQ(second_.LockRow(tree_, key, RowLockMode::kUpdate, WaitPolicy::kSkip) == RowStatus::kBusy,
+              is_held);
+  }
+  second_.Abort();
+  auto update = StartBlocked(second_, [&] { second_.Update(tree_, MakeNumberKey(500), "2"); });
+  first_.Update(tree_, MakeNumberKey(500), "the holder is not blocked by its waiter");
+  first_.Commit();
+  EXPECT_EQ(update.get(), "");
+}
+
+TEST_P(LockTest, ThousandsWaitWithoutStacks) {
+  if (GetParam() != 0) GTEST_SKIP();
+  struct Waiter {
+    explicit Waiter(Engine& engine) : transaction(engine, session) {}
+    SessionState session;
+    Transaction transaction;
+    Statement statement;
+  };
+  constexpr size_t kWaiterCount = 20000;
+  static_assert(sizeof(Waiter) <= 640);
+  first_.Update(tree_, "a", "0");
+  std::deque<Waiter> waiters;
+  std::vector<size_t> granted_indexes;
+  for (size_t index = 0; index < kWaiterCount; ++index) {
+    Waiter& waiter = waiters.emplace_back(GetEngine());
+    waiter.transaction.BeginStatement(waiter.statement);
+    EXPECT_THROW(waiter.transaction.LockRow(tree_, "a", {}), RerunStatement);
+    ASSERT_FALSE(waiter.transaction.PrepareRerun());
+    waiter.transaction.NotifyWhenLockWaitEnds(
+        [&granted_indexes, index] { granted_indexes.push_back(index); });
+  }
+  first_.Commit();
+  for (size_t index = 0; index < kWaiterCount; ++index) {
+    ASSERT_EQ(granted_indexes.size(), index + 1);
+    ASSERT_EQ(granted_indexes.back(), index);
+    Transaction& transaction = waiters[index].transaction;
+    transaction.FinishLockWait();
+    RowBuffer row;
+    ASSERT_EQ(transaction.LockRow(tree_, "a", {}, &row), RowStatus::kLocked);
+    ASSERT_EQ(row.GetRow().GetColumn(0), std::to_string(index));
+    transaction.Update(tree_, "a", RowView(MakeTestRow({std::to_string(index + 1)})));
+    transaction.Commit();
+  }
+}
+
+}  // namespace
+}  // namespace tusker::transaction
