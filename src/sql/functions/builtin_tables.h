@@ -19,6 +19,7 @@ std::span<const Function> GetFloatFunctions();
 std::span<const Function> GetIntegerFunctions();
 std::span<const Function> GetJsonAccessFunctions();
 std::span<const Function> GetJsonBuildFunctions();
+std::span<const Function> GetJsonbFunctions();
 std::span<const Function> GetNumberTemplateFunctions();
 std::span<const Function> GetNumericFunctions();
 std::span<const Function> GetPatternFunctions();
@@ -31,7 +32,9 @@ std::span<const Function> GetStringFunctions();
 // Returns `value` if it fits `type`, which is int2, int4 or int8.
 inline int64_t CheckInteger(Oid type, __int128 value) {
   const auto narrow = static_cast<int64_t>(value);
-  const bool is_in_range = type == oid::kInt8 || narrow == (type == oid::kInt4 ? static_cast<int32_t>(narrow) : static_cast<int16_t>(narrow));
+  const bool is_in_range =
+      type == oid::kInt8 ||
+      narrow == (type == oid::kInt4 ? static_cast<int32_t>(narrow) : static_cast<int16_t>(narrow));
   if (narrow != value || !is_in_range) ThrowIntegerOverflow(type);
   return narrow;
 }
@@ -41,6 +44,9 @@ double CheckFloat(Oid type, double result, bool allow_infinity, bool allow_zero)
 
 // The zone of AT TIME ZONE: an abbreviation or a name. Throws 22023 if there is none.
 TimeZone ResolveTimeZone(std::string_view name);
+
+// A step of a JSON path as an array index. Empty unless it is an integer.
+std::optional<int64_t> ParseJsonIndex(std::string_view text);
 
 // The text format of argument `index`, which is not NULL.
 std::string FormatArgument(const FunctionCall& call, const Value* arguments, size_t index);

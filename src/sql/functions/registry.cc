@@ -24,9 +24,10 @@ const std::vector<const Function*>& GetBuiltinIndex() {
     auto* functions = new std::vector<const Function*>;
     for (const std::span<const Function> table :
          {GetAggregateFunctions(), GetArrayFunctions(), GetBinaryFunctions(), GetComparisonFunctions(),
-          GetDatetimeFieldFunctions(), GetDatetimeFunctions(),  GetFloatFunctions(),
-          GetIntegerFunctions(),   
-          GetNumericFunctions(), GetPatternFunctions(), GetSessionFunctions(), GetStringFunctions()}) {
+          GetDatetimeFieldFunctions(), GetDatetimeFunctions(), GetFloatFunctions(), GetIntegerFunctions(),
+          GetDatetimeTemplateFunctions(), GetJsonAccessFunctions(), GetJsonBuildFunctions(),
+          GetJsonbFunctions(), GetNumberTemplateFunctions(), GetNumericFunctions(), GetPatternFunctions(),
+          GetSessionFunctions(), GetStringFunctions()}) {
       for (const Function& function : table) functions->push_back(&function);
     }
     std::stable_sort(functions->begin(), functions->end(),
@@ -53,11 +54,13 @@ std::vector<const Function*> FindFunctions(std::string_view name) {
   const std::vector<const Function*>& index = GetBuiltinIndex();
   const auto first = std::lower_bound(index.begin(), index.end(), name, IsNameLess);
   std::vector<const Function*> functions(
-      first, std::find_if(first, index.end(), [name](const Function* function) { return function->name != name; }));
+      first,
+      std::find_if(first, index.end(), [name](const Function* function) { return function->name != name; }));
   for (const std::span<const Function> table : std::span(registered_tables, registered_table_count.load())) {
     for (const Function& function : table) {
       if (function.name != name) continue;
-      std::erase_if(functions, [&](const Function* known) { return known->argument_types == function.argument_types; });
+      std::erase_if(functions,
+                    [&](const Function* known) { return known->argument_types == function.argument_types; });
       functions.push_back(&function);
     }
   }
