@@ -13,6 +13,9 @@ namespace {
 // Other consumers cannot push the pool below this many chunks.
 constexpr int64_t kMinChunkCount = memory::Accountant::kMinBufferPoolBytes / (2 * kMiB);
 constexpr int64_t kEvictionsPerHandlerCall = 256;
+constexpr int kMaxGrowthAttempts = 1000;
+// While the pool fills, this many chunks are faulted in ahead of the misses.
+constexpr size_t kSpareChunkCount = 2;
 
 }  // namespace
 
@@ -51,7 +54,7 @@ bool FrameAllocator::CanAddChunk() const {
          (accountant_.GetWaitingBytes() == 0 && accountant_.GetFreeBytes() >= GetChargedChunkBytes() * 3 / 2);
 }
 
-bool FrameAllocator::TryAddChunk(bool should_populate) {
+bool FrameAllocator::TryAddChunk() {
   if (!CanAddChunk()) return false;
   const std::unique_lock lock(resize_mutex_, std::try_to_lock);
   if (!lock || !CanAddChunk()) return false;
@@ -60,24 +63,27 @@ bool FrameAllocator::TryAddChunk(bool should_populate) {
   } else if (!reservation_.TryGrow(GetChargedChunkBytes())) {
     return false;
   }
-  pool_.frames.ActivateChunk(chunk_count_, should_populate);
+  pool_.frames.ActivateChunk(chunk_count_);
   pool_.queues.RaiseBoundary(/*is_new_chunk=*/true);
   ++chunk_count_;
   pool_.accesses.SetFrameCount(pool_.queues.GetBoundary());
   return true;
 }
 
+bool FrameAllocator::NeedsSpareChunk() const {
+  return pool_.queues.GetCount(FrameQueue::kFree) < kSpareChunkCount * pool_.frames.GetFramesPerChunk();
+}
+
 void FrameAllocator::AddChunkInBackground() {
-  if (background_loop_ == nullptr || chunk_count_ < kMinChunkCount || !CanAddChunk() ||
+  if (background_loop_ == nullptr || chunk_count_ <= kMinChunkCount || !CanAddChunk() ||
       is_background_growth_pending_.exchange(true)) {
     return;
   }
   background_loop_->Post([this, lifetime = pool_.lifetime] {
     lifetime->RunIfAlive([&] {
-      if (pool_.queues.GetCount(FrameQueue::kFree) < pool_.frames.GetFramesPerChunk()) {
-        TryAddChunk(/*should_populate=*/true);
-      }
       is_background_growth_pending_ = false;
+      const int64_t chunk_index = chunk_count_;
+      if (NeedsSpareChunk() && TryAddChunk()) pool_.frames.PopulateChunk(chunk_index);
     });
   });
 }
@@ -90,10 +96,13 @@ void FrameAllocator::ReleaseLastChunk() {
 
 Frame* FrameAllocator::TryAcquireUnusedFrame() {
   Frame* frame = pool_.queues.PopFreeFrame();
-  if (frame == nullptr && TryAddChunk(/*should_populate=*/false)) frame = pool_.queues.PopFreeFrame();
-  if (frame != nullptr && pool_.queues.GetCount(FrameQueue::kFree) < pool_.frames.GetFramesPerChunk()) {
-    AddChunkInBackground();
+  // An attempt fails while another thread adds a chunk, which takes microseconds.
+  for (int attempt = 0; frame == nullptr && attempt < kMaxGrowthAttempts && CanAddChunk() && !is_shrinking_;
+       ++attempt) {
+    if (!TryAddChunk()) _mm_pause();
+    frame = pool_.queues.PopFreeFrame();
   }
+  if (frame != nullptr && NeedsSpareChunk()) AddChunkInBackground();
   return frame;
 }
 

@@ -42,7 +42,8 @@ class FrameAllocator final : public memory::Reclaimer {
   friend class PoolShrinker;
 
   bool CanAddChunk() const;
-  bool TryAddChunk(bool should_populate);
+  bool TryAddChunk();
+  bool NeedsSpareChunk() const;
   void AddChunkInBackground();
   // Requires resize_mutex_, and that every frame of the last chunk is retired.
   void ReleaseLastChunk();

@@ -29,12 +29,18 @@ FrameTable::FrameTable(size_t max_chunk_count, size_t frames_per_chunk)
   if (frames_per_chunk * page::kPageBytes % kHugePageBytes == 0) pages_.EnableHugePages(kSmallPageRangeBytes);
 }
 
-void FrameTable::ActivateChunk(size_t chunk_index, bool should_populate) {
+void FrameTable::ActivateChunk(size_t chunk_index) {
   const size_t first_index = chunk_index * frames_per_chunk_;
   for (size_t index = first_index; index < first_index + frames_per_chunk_; ++index) {
     descriptors_[index].version.store(first_unused_version_, std::memory_order_release);
   }
-  if (should_populate && first_index * page::kPageBytes >= kSmallPageRangeBytes) {
+  active_chunk_count_ = chunk_index + 1;
+}
+
+void FrameTable::PopulateChunk(size_t chunk_index) {
+  const size_t first_index = chunk_index * frames_per_chunk_;
+  const std::lock_guard lock(populate_mutex_);
+  if (chunk_index < active_chunk_count_ && first_index * page::kPageBytes >= kSmallPageRangeBytes) {
     pages_.Populate(first_index * page::kPageBytes, frames_per_chunk_ * page::kPageBytes);
   }
 }
@@ -45,6 +51,8 @@ void FrameTable::ReleaseChunk(size_t chunk_index) {
     first_unused_version_ =
         std::max(first_unused_version_, descriptors_[index].version.load() + Frame::kVersionStep);
   }
+  const std::lock_guard lock(populate_mutex_);
+  active_chunk_count_ = chunk_index;
   descriptors_.Release(first_index, frames_per_chunk_);
   pages_.Release(first_index * page::kPageBytes, frames_per_chunk_ * page::kPageBytes);
 }

@@ -22,8 +22,10 @@ class FrameTable {
   size_t GetIndex(const Frame& frame) const { return &frame - &descriptors_[0]; }
   char* GetData(const Frame& frame) const { return pages_.GetData() + GetIndex(frame) * page::kPageBytes; }
 
-  // Initializes the chunk's descriptors. With `should_populate`, also faults in a chunk that has huge pages.
-  void ActivateChunk(size_t chunk_index, bool should_populate);
+  // Initializes the descriptors of the chunk after the last active one.
+  void ActivateChunk(size_t chunk_index);
+  // Faults in the chunk if it is still active and has huge pages. Needs no serialization.
+  void PopulateChunk(size_t chunk_index);
   // Requires that no frame of the chunk holds a page or is in use.
   void ReleaseChunk(size_t chunk_index);
 
@@ -51,6 +53,8 @@ class FrameTable {
   memory::MappedRegion pages_;
   memory::MappedArray<Frame> descriptors_;
   uint64_t first_unused_version_ = Frame::kVersionStep;  // Above every version in a released chunk.
+  std::atomic<size_t> active_chunk_count_{0};
+  std::mutex populate_mutex_;  // Keeps a chunk from being faulted in after its release.
   std::array<WaitQueue, 128> wait_queues_;
 };
 

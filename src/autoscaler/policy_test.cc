@@ -1,0 +1,159 @@
+#include "autoscaler/policy.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+
+#include "autoscaler/demand.h"
+#include "buffer/working_set_estimator.h"
+
+namespace tusker::autoscaler {
+namespace {
+
+constexpr int64_t kStepNs = 100 * kMillisecond;
+
+// Replays a trace of offered CPU load, with every decision applied at once.
+class TraceReplay {
+ public:
+  void Run(double seconds, const std::function<double(double seconds)>& get_cpu_cores) {
+    for (const int64_t end_ns = inputs.now_ns + static_cast<int64_t>(seconds * kSecond);
+         inputs.now_ns < end_ns;) {
+      inputs.now_ns += kStepNs;
+      const double offered_cores = get_cpu_cores(static_cast<double>(inputs.now_ns) / kSecond);
+      inputs.cpu_cores = std::min(offered_cores, UnitScale::GetCpuCores(inputs.units));
+      inputs.is_cpu_saturated = offered_cores > inputs.cpu_cores;
+      inputs.is_idle = offered_cores == 0;
+      decision = Decide(settings, std::move(decision.state), inputs);
+      const int change = decision.state.target_units - inputs.units;
+      reversal_count += change * last_change_ < 0;
+      if (change != 0) last_change_ = change;
+      inputs.units = decision.state.target_units;
+    }
+  }
+  void Run(double seconds, double cpu_cores) {
+    Run(seconds, [=](double) { return cpu_cores; });
+  }
+
+  Settings settings;
+  Inputs inputs{.max_units = 64};
+  Decision decision;
+  int reversal_count = 0;
+
+ private:
+  int last_change_ = 0;
+};
+
+TEST(PolicyTest, DoublesToMaximumWithinOneSecond) {
+  TraceReplay replay;
+  replay.Run(1, 16.0);
+  EXPECT_EQ(replay.inputs.units, 64);
+}
+
+TEST(PolicyTest, HoldsThenShrinksToMinimumAndSettles) {
+  TraceReplay replay;
+  replay.Run(60, 10.0);
+  replay.Run(29, 0.0);
+  EXPECT_GE(replay.inputs.units, 58);
+  EXPECT_FALSE(replay.decision.is_settled);
+  replay.Run(30, 0.0);
+  EXPECT_EQ(replay.inputs.units, 1);
+  EXPECT_TRUE(replay.decision.is_settled);
+  EXPECT_EQ(replay.reversal_count, 1);
+}
+
+TEST(PolicyTest, NoiseAndBurstsReverseAtMostFourTimesInTenMinutes) {
+  for (const int period_seconds : {5, 10, 20, 35, 45, 60}) {
+    std::mt19937_64 random(period_seconds);
+    const auto get_cpu_cores = [&](double seconds) {
+      const bool is_burst = static_cast<int>(seconds) % period_seconds < std::max(period_seconds / 6, 2);
+      return (is_burst ? 4.0 : 0.5) * (0.7 + static_cast<double>(random() % 600) / 1000);
+    };
+    TraceReplay replay;
+    replay.Run(600, get_cpu_cores);
+    EXPECT_LE(replay.reversal_count, 4) << period_seconds;
+    TraceReplay naive;
+    naive.settings.follows_demand = true;
+    naive.Run(600, get_cpu_cores);
+    EXPECT_GT(naive.reversal_count, 15) << period_seconds;
+  }
+}
+
+TEST(PolicyTest, IdleDatabaseShrinksDespiteLengthenedHold) {
+  TraceReplay replay;
+  replay.decision.state.hold_doubling_count = 4;
+  replay.Run(60, 10.0);
+  replay.Run(100, 0.0);
+  EXPECT_EQ(replay.inputs.units, 1);
+}
+
+TEST(PolicyTest, CacheDemandWaitsForFullPool) {
+  TraceReplay replay;
+  replay.inputs.cache_units = 20;
+  replay.inputs.has_unused_frames = true;
+  replay.Run(5, 0.1);
+  EXPECT_EQ(replay.inputs.units, 1);
+  replay.inputs.has_unused_frames = false;
+  replay.Run(0.1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 20);
+}
+
+TEST(PolicyTest, BoundsAndHostShortageApplyAtOnce) {
+  TraceReplay replay;
+  replay.inputs.min_units = 40;
+  replay.Run(0.1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 40);
+  replay.inputs.min_units = 1;
+  replay.inputs.max_units = 8;
+  replay.Run(0.1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 8);
+  replay.inputs.is_host_short = true;
+  replay.Run(0.1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 1);
+}
+
+TEST(PolicyTest, UnpredictedMissesStopShrink) {
+  TraceReplay replay;
+  replay.inputs.units = 40;
+  replay.Run(32, 0.1);
+  const int units = replay.inputs.units;
+  ASSERT_LT(units, 40);
+  replay.inputs.excess_miss_ratio = 0.05;
+  replay.Run(20, 0.1);
+  EXPECT_EQ(replay.inputs.units, units);
+}
+
+TEST(DemandTest, MemoryUnitsInvertTheCap) {
+  const UnitScale scale;
+  for (int units = 1; units <= 100; ++units) {
+    EXPECT_EQ(GetMemoryUnits(scale.GetMemoryCapBytes(units), scale), units);
+    EXPECT_EQ(GetMemoryUnits(scale.GetMemoryCapBytes(units) + 1, scale), units + 1);
+  }
+}
+
+TEST(DemandTest, WorkingSetFollowsHotSetAndIgnoresColdTraffic) {
+  buffer::WorkingSetEstimator estimator(kGiB / page::kPageBytes);
+  std::mt19937_64 random(1);
+  int64_t now_ns = 1000 * kSecond;
+  int64_t access_count = 0;
+  const auto run = [&](int seconds, int64_t hot_bytes, uint64_t cold_percent) {
+    buffer::MissRatioCurve curve;
+    for (int second = 0; second < seconds; ++second) {
+      for (int step = 0; step < 100'000; ++step, ++access_count) {
+        now_ns += 10 * kMicrosecond;
+        const int64_t range_bytes = random() % 100 < cold_percent ? 4 * kGiB : hot_bytes;
+        const auto page_id = static_cast<page::PageId>(1 + random() % (range_bytes / page::kPageBytes));
+        if (estimator.IsSampled(page_id)) estimator.RecordAccess(page_id, now_ns);
+      }
+      curve = estimator.GetCurve(now_ns, access_count);
+    }
+    return static_cast<double>(ChooseWorkingSetBytes(curve, UnitScale()));
+  };
+  EXPECT_NEAR(run(20, 60 * kMiB, 1), 60 * kMiB, 9 * kMiB);
+  EXPECT_NEAR(run(3, 300 * kMiB, 1), 300 * kMiB, 45 * kMiB);
+  EXPECT_NEAR(run(400, 300 * kMiB, 5), 300 * kMiB, 45 * kMiB);
+  EXPECT_NEAR(run(30, 60 * kMiB, 5), 60 * kMiB, 9 * kMiB);
+}
+
+}  // namespace
+}  // namespace tusker::autoscaler

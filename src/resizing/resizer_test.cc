@@ -1,0 +1,175 @@
+#include "resizing/resizer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <optional>
+
+#include "buffer/mini_transaction.h"
+#include "buffer/testing/test_pool.h"
+#include "common/error.h"
+#include "io/fiber.h"
+#include "io/system_loop.h"
+#include "resizing/hot_page_list.h"
+#include "resizing/memory_monitor.h"
+#include "resizing/resize_options.h"
+#include "resizing/schedules.h"
+
+namespace tusker::resizing {
+namespace {
+
+using testing::HasSubstr;
+
+void ReadPages(buffer::BufferPool& pool, page::PageId first_page_id, page::PageId page_count,
+               int round_count = 1) {
+  for (int round = 0; round < round_count; ++round) {
+    for (page::PageId index = 0; index < page_count; ++index) pool.FindPage(first_page_id + index);
+  }
+}
+
+class ResizerTest : public testing::Test, public ResizeHost {
+ protected:
+  void StartAt(int units) {
+    config_.initial_units = units;
+    pool_.emplace(volume_, accountant_, MakePoolOptions(config_, loop_thread_.GetLoop()));
+    resizer_.emplace(loop_thread_.GetLoop(), *pool_, accountant_, *this, config_);
+    resizer_->Start();
+  }
+  void SetBounds(int min_units, int max_units) {
+    config_.assignment.min_units = min_units;
+    config_.assignment.max_units = max_units;
+    resizer_->SetAssignment(config_.assignment);
+  }
+  template <typename Predicate>
+  bool WaitUntil(Predicate is_done) {
+    const int64_t deadline_ns = io::GetMonotonicNs() + 20 * kSecond;
+    while (!is_done() && io::GetMonotonicNs() < deadline_ns) io::SleepFor(kMillisecond);
+    return is_done();
+  }
+  bool WaitForUnits(int units) {
+    return WaitUntil([&] { return resizer_->GetStatus().units == units; });
+  }
+  std::string WaitForDelay(const std::string& keyword) {
+    WaitUntil([&] { return resizer_->GetStatus().resize_reason.find(keyword) != std::string::npos; });
+    return resizer_->GetStatus().resize_state;
+  }
+
+  CpuCounters GetCpuCounters() override { return {}; }
+  void SetCpuCores(double cpu_cores) override { cpu_cores_ = cpu_cores; }
+  int64_t GetSessionCount() override { return 0; }
+  void ReleaseIdleMemory() override {}
+  void RequestUnits(int held_units, int requested_units) override {
+    const int units = std::max(held_units, std::min(requested_units, host_units_.load()));
+    resizer_->SetGrant(units, units < requested_units ? "the host is full" : "");
+  }
+  void RunPrewarmSql(const std::string& /*sql*/) override { ++prewarm_count_; }
+
+  std::atomic<double> cpu_cores_ = 0;
+  std::atomic<int> host_units_ = 1000;
+  std::atomic<int> prewarm_count_ = 0;
+  control::ComputeConfig config_;
+  io::LoopThread loop_thread_{"background"};
+  volume::MemoryVolume volume_;
+  memory::Accountant accountant_;
+  std::optional<buffer::BufferPool> pool_;
+  std::optional<Resizer> resizer_;
+};
+
+TEST_F(ResizerTest, ShrinkReturnsMemoryToTheSystem) {
+  StartAt(1);
+  SetBounds(8, 8);
+  ASSERT_TRUE(WaitForUnits(8));
+  ReadPages(*pool_, 1000, 20000);
+  EXPECT_GT(pool_->GetStatistics().resident_bytes, 100 * kMiB);
+  SetBounds(1, 2);
+  ASSERT_TRUE(WaitForUnits(2));
+  EXPECT_LE(MeasureProcessMemoryBytes(), 56 * kMiB);
+  EXPECT_TRUE(WaitUntil([&] { return cpu_cores_ == 0.5; }));
+  EXPECT_THAT(resizer_->GetHistory().back().reason, HasSubstr("maximum"));
+}
+
+TEST_F(ResizerTest, LargeReservationGrowsAndDelaysShrink) {
+  StartAt(1);
+  std::optional<memory::Reservation> parser(std::in_place, accountant_, memory::Consumer::kParser);
+  parser->Grow(200 * kMiB);
+  EXPECT_THAT(resizer_->GetHistory().back().reason, HasSubstr("memory"));
+  SetBounds(1, 2);
+  EXPECT_EQ(WaitForDelay("parser"), "delayed");
+  parser->Grow(100 * kMiB);  // Running work keeps the old maximum.
+  parser.reset();
+  EXPECT_TRUE(WaitForUnits(2));
+}
+
+TEST_F(ResizerTest, StalledQuorumDelaysShrink) {
+  config_.assignment.min_units = 8;
+  StartAt(8);
+  ReadPages(*pool_, 1000, 16000);
+  volume_.SetStalled(true);
+  for (page::PageId page_id = 1000; page_id < 6000; ++page_id) {
+    buffer::MiniTransaction mini_transaction(*pool_);
+    mini_transaction.Write(mini_transaction.Latch(page_id), 100, "x");
+  }
+  SetBounds(2, 2);
+  EXPECT_EQ(WaitForDelay("quorum"), "delayed");
+  volume_.SetStalled(false);
+  EXPECT_TRUE(WaitForUnits(2));
+}
+
+TEST_F(ResizerTest, PartialGrantIsReportedAsDelay) {
+  StartAt(1);
+  host_units_ = 4;
+  SetBounds(16, 16);
+  EXPECT_EQ(WaitForDelay("the host is full"), "delayed");
+  EXPECT_EQ(resizer_->GetStatus().units, 4);
+  resizer_->SetGrant(16, "");
+  EXPECT_TRUE(WaitForUnits(16));
+}
+
+TEST_F(ResizerTest, ScheduleRaisesMinimumAndPrewarms) {
+  StartAt(1);
+  const int64_t start_us = io::GetSystemClock().GetWallTimeUs() + kScheduleLeadUs + 100'000;
+  config_.assignment.schedules = {{1, start_us, start_us + 60'000'000, 24, "SELECT 1"}};
+  resizer_->SetAssignment(config_.assignment);
+  EXPECT_TRUE(WaitForUnits(24));
+  EXPECT_TRUE(WaitUntil([&] { return prewarm_count_ == 1; }));
+  EXPECT_THAT(resizer_->GetHistory().back().reason, HasSubstr("schedule"));
+}
+
+TEST_F(ResizerTest, PrewarmsFromStoredListAtStart) {
+  {
+    buffer::BufferPool previous_pool(volume_, accountant_);
+    ReadPages(previous_pool, 1000, 2000, 4);
+    SaveHotPages(previous_pool, 10000);
+    volume_.WaitForCommitPoint(volume_.GetAppendedLsn(), io::kNoDeadline);
+  }
+  StartAt(2);
+  EXPECT_TRUE(WaitUntil([&] { return pool_->IsCached(1000) && pool_->IsCached(2999); }));
+}
+
+TEST(HotPageListTest, KeepsEvictedPagesBelowCurrentOnes) {
+  buffer::TestPool test_pool(2048);
+  ReadPages(test_pool.GetPool(), 10000, 1000, 5);
+  SaveHotPages(test_pool.GetPool(), 1500);
+  test_pool.Flush();
+  test_pool.Crash();
+  ReadPages(test_pool.GetPool(), 20000, 1000, 5);
+  ReadPages(test_pool.GetPool(), 30000, 500);
+  SaveHotPages(test_pool.GetPool(), 1500);
+  const std::vector<buffer::RankedPage> pages = LoadHotPages(test_pool.GetPool());
+  ASSERT_EQ(pages.size(), 1500U);
+  for (size_t index = 0; index < pages.size(); ++index)
+    ASSERT_EQ(pages[index].page_id / 10000, index < 1000 ? 2U : 1U);
+}
+
+TEST(ResizeOptionsTest, RejectsUnknownNamesAndValues) {
+  ResizeOptions options;
+  options.Set("hold_seconds", "5");
+  EXPECT_EQ(options.autoscaler.hold_ns, 5 * kSecond);
+  for (const char* value : {"", "-1", "5s", "301"}) EXPECT_THROW(options.Set("hold_seconds", value), Error);
+  EXPECT_THROW(options.Set("prewarm", "yes"), Error);
+  EXPECT_THROW(options.Set("unknown", "on"), Error);
+}
+
+}  // namespace
+}  // namespace tusker::resizing
