@@ -3,6 +3,9 @@
 namespace tusker::sql {
 namespace {
 
+// libpg_query renumbers LimitOption, so the server's header has the wrong values.
+constexpr int kLimitOptionWithTies = 2;
+
 ast::LockingClause ConvertLockingMode(const LockingClause& raw) {
   ast::LockingClause clause;
   static_assert(LCS_FORKEYSHARE == static_cast<int>(RowLockStrength::kKeyShare) &&
@@ -158,7 +161,7 @@ ast::Query* Converter::ConvertSelect(const SelectStmt& raw, bool allows_into) {
   query->order_by = ConvertSortKeys(raw.sortClause);
   query->offset = ConvertExpression(raw.limitOffset);
   query->limit = ConvertExpression(raw.limitCount);
-  query->with_ties = raw.limitOption == LIMIT_OPTION_WITH_TIES;
+  query->with_ties = static_cast<int>(raw.limitOption) == kLimitOptionWithTies;
   query->locking = ConvertList<LockingClause>(raw.lockingClause, [&](const LockingClause* locking) {
     ast::LockingClause clause = ConvertLockingMode(*locking);
     clause.tables = ConvertRelationNames(locking->lockedRels);

@@ -11,10 +11,16 @@ namespace {
 
 // The grammar's peak memory, as measured in journal/parser-adapter.md. A token becomes nodes and list cells.
 // A byte is copied for the scanner, and then into a literal buffer that doubles and into its node.
-constexpr int64_t kGrammarBytesPerToken = 160;
 constexpr int64_t kGrammarBytesPerTextByte = 6;
 // Shorter text needs at most a few blocks, which Consumer::kRuntime covers without a shared counter.
 constexpr size_t kMaxUnreservedTextBytes = 256;
+
+int64_t GetGrammarBytes(const Token& token) {
+  if (token.kind == TokenKind::kWord || token.kind == TokenKind::kQuotedIdentifier) return 300;
+  if (token.kind != TokenKind::kSymbol) return 112;
+  if (token.text == "," || token.text == "(" || token.text == ")") return 24;
+  return token.text == ";" ? 400 : 256;
+}
 
 void CheckText(std::string_view text) {
   if (text.size() > kMaxStatementBytes) {
@@ -43,9 +49,12 @@ auto ConvertStoredText(std::string_view text, RawParseMode mode, memory::Arena& 
 }  // namespace
 
 int64_t EstimateGrammarBytes(std::string_view text) {
-  int64_t token_count = 0;
-  for (Lexer lexer(text); lexer.ReadToken().kind != TokenKind::kEnd;) ++token_count;
-  return token_count * kGrammarBytesPerToken + static_cast<int64_t>(text.size()) * kGrammarBytesPerTextByte;
+  int64_t total_bytes = static_cast<int64_t>(text.size()) * kGrammarBytesPerTextByte;
+  Lexer lexer(text);
+  for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
+    total_bytes += GetGrammarBytes(token);
+  }
+  return total_bytes;
 }
 
 int64_t MeasureGrammarBytes(std::string_view text) {
