@@ -46,8 +46,11 @@ struct VolumeStatus {
   uint64_t stored_bytes = 0;
   bool is_catching_up = false;
   std::vector<Member> members;
+  bool is_membership_committed = false;  // `members` is final: no change is in progress in this node's log.
+  uint64_t damaged_page_count = 0;       // Found and not yet repaired.
+  bool is_scrubbing = false;
   TUSKER_FIELDS(volume_id, database_name, trust, promised_epoch, flushed_lsn, commit_point, stored_bytes,
-                is_catching_up, members)
+                is_catching_up, members, is_membership_committed, damaged_page_count, is_scrubbing)
 };
 
 struct NodeStatus {
@@ -73,6 +76,47 @@ struct NodeStatusRequest {
   bool includes_all_volumes = false;
   std::vector<VolumeId> volume_ids;  // Otherwise these. Unknown ones are omitted.
   TUSKER_FIELDS(includes_all_volumes, volume_ids)
+};
+
+// Asks the volume's writer, through any node that it is attached to, to move the volume to `members`. The
+// writer copies the volume to the newcomers, changes the membership and deletes the retired copies. It
+// forgets the request when it restarts, so repeat it until a member of the new set reports `members` with
+// `is_membership_committed`. Fails with kUnavailable if no writer is attached to this node.
+struct ChangeMembersRequest {
+  static constexpr uint16_t kType = 4;
+  using Reply = EmptyReply;
+
+  VolumeId volume_id = 0;
+  std::vector<Member> members;
+  TUSKER_FIELDS(volume_id, members)
+};
+
+// Starts verifying every stored page of the volume, and repairing the bad ones from peers.
+struct ScrubRequest {
+  static constexpr uint16_t kType = 5;
+  using Reply = EmptyReply;
+
+  VolumeId volume_id = 0;
+  TUSKER_FIELDS(volume_id)
+};
+
+struct PageDigest {
+  Lsn lsn = 0;
+  uint64_t page_count = 0;
+  uint64_t hash = 0;
+  TUSKER_FIELDS(lsn, page_count, hash)
+
+  bool operator==(const PageDigest&) const = default;
+};
+
+// Hashes every page as of the node's commit point. Correct copies at equal LSNs have equal digests. Fails
+// with kAborted if writes overtake the scan, so use it on an idle volume.
+struct PageDigestRequest {
+  static constexpr uint16_t kType = 6;
+  using Reply = PageDigest;
+
+  VolumeId volume_id = 0;
+  TUSKER_FIELDS(volume_id)
 };
 
 }  // namespace tusker::storage

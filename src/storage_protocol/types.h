@@ -33,6 +33,14 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// Returns null if no member has that name.
+inline const Member* FindMember(const std::vector<Member>& members, std::string_view name) {
+  for (const Member& member : members) {
+    if (member.name == name) return &member;
+  }
+  return nullptr;
+}
+
 // How far a node's copy of a volume can be relied on.
 enum class Trust : uint8_t {
   kEmpty,    // Wiped, damaged or a newcomer. Persists until the copy is rebuilt and admitted.

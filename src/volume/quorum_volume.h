@@ -3,41 +3,16 @@
 
 #include <absl/status/statusor.h>
 
-#include <functional>
 #include <memory>
-#include <string>
 #include <vector>
 
-#include "common/units.h"
 #include "io/environment.h"
 #include "io/sync.h"
 #include "memory/accountant.h"
-#include "storage_protocol/types.h"
+#include "volume/options.h"
 #include "volume/volume.h"
 
 namespace tusker::volume {
-
-struct QuorumVolumeOptions {
-  storage::VolumeId volume_id = 0;
-  uint64_t generation = 0;  // Of the assignment.
-  // Where to start. The membership that the nodes store takes precedence, except for addresses.
-  std::vector<storage::Member> members;
-  std::string cluster_key;
-  std::string local_zone;
-
-  // Set it only if this process holds the assignment's file lock, so that every earlier writer of this
-  // generation has exited. Opening then need not wait out such a writer's read lease.
-  bool holds_assignment_lock = false;
-  // Optional. Runs on a fiber of the volume's loop, and returns true only after a fresh, linearizable check
-  // that `generation` is still current. It lets restarted nodes be readmitted when too few others answer.
-  std::function<bool()> confirm_generation;
-  // Optional. Receives what the opening is waiting for, whenever that changes.
-  std::function<void(const std::string&)> on_opening_status;
-
-  int max_rollback_nodes = 2;
-  int64_t commit_timeout_ns = 10 * kSecond;
-  int64_t log_buffer_limit_bytes = 4 * kMiB;
-};
 
 class QuorumVolume : public Volume {
  public:
@@ -53,6 +28,17 @@ class QuorumVolume : public Volume {
   // Fails the reads in flight and ends the volume's fibers. Call it on a fiber of the loop before
   // destruction, unless the loop has stopped for good.
   virtual void Close() = 0;
+
+  // Thread-safe. Starts moving the volume to `members`; see storage::ChangeMembersRequest.
+  virtual void ChangeMembers(std::vector<storage::Member> members) = 0;
 };
+
+// For a volume of which fewer than four members survive. Fences the survivors, which must be sufficient,
+// adopts their highest log with its tail, and makes `options.members` the membership without a quorum of the
+// old one. Returns once four of the new members hold the log; the next writer rebuilds the rest.
+// `options.generation` must be new. The old writer and the lost members must be known to be dead: if they are
+// only cut off, that writer can go on answering reads. Call it on a fiber of `environment.loop`.
+absl::Status RebuildVolume(const io::Environment& environment, QuorumVolumeOptions options,
+                           int64_t deadline_ns);
 
 }  // namespace tusker::volume

@@ -1,0 +1,242 @@
+#include "storage/catch_up.h"
+
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "storage/replica.h"
+
+namespace tusker::storage {
+namespace {
+
+// After this many failures in a row, a replica gives up until its writer or a reader prompts it again.
+constexpr int kMaxFailureCount = 8;
+constexpr int kMaxBackoffShift = 4;
+
+bool SleepAfterFailure(NodeContext& context, int failure_count) {
+  return context.fibers.Sleep(context.options.retry_delay_ns
+                              << std::min(failure_count - 1, kMaxBackoffShift));
+}
+
+template <typename Request>
+absl::StatusOr<typename Request::Reply> CallPeer(NodeContext& context, const Member& peer,
+                                                 const Request& request) {
+  std::lock_guard lock(context.fetch_slots);
+  return context.peers.Call(peer.address, request);
+}
+
+struct Source {
+  Member peer;
+  FetchLogReply range;
+
+  bool HasLogAt(Lsn lsn) const { return range.first_lsn <= lsn && lsn < range.end_lsn; }
+};
+
+// Asks all peers what they have, and returns those that can supply something after `lsn`. It does not wait
+// long for a peer that is paused or cut off.
+std::vector<Source> FindSources(Replica& replica, Lsn lsn) {
+  struct Survey {
+    std::vector<Source> sources;
+    size_t pending_count = 0;
+    io::ConditionVariable changed;
+  };
+  NodeContext& context = replica.GetContext();
+  const auto survey = std::make_shared<Survey>();
+  const FetchLogRequest request{replica.MakePeerCredentials(), lsn, 0};
+  for (const Member& peer : replica.GetPeers()) {
+    ++survey->pending_count;
+    context.fibers.Start([&context, survey, peer, request, lsn] {
+      auto reply = context.peers.Call(peer.address, request);
+      if (reply.ok() && reply->end_lsn > lsn) survey->sources.push_back({peer, *std::move(reply)});
+      --survey->pending_count;
+      survey->changed.NotifyAll();
+    });
+  }
+  while (survey->pending_count > 0 && survey->sources.empty()) survey->changed.Wait();
+  const int64_t deadline_ns = context.fibers.GetNowNs() + context.options.retry_delay_ns;
+  const auto has_log = [&] {
+    return std::any_of(survey->sources.begin(), survey->sources.end(),
+                       [&](const Source& source) { return source.HasLogAt(lsn); });
+  };
+  while (survey->pending_count > 0 && !has_log() && survey->changed.WaitUntil(deadline_ns)) {
+  }
+  return survey->sources;
+}
+
+bool NeedsLog(Replica& replica) {
+  return !replica.IsShuttingDown() && replica.GetGapEnd() > replica.GetStored().GetLog().GetEndLsn();
+}
+
+// Returns true if the log grew.
+bool CopyLog(Replica& replica, const Member& peer) {
+  NodeContext& context = replica.GetContext();
+  StoredVolume& stored = replica.GetStored();
+  bool has_progressed = false;
+  while (NeedsLog(replica)) {
+    if (!replica.HasRoomForFrames()) {
+      context.request_maintenance();
+      context.fibers.Sleep(context.options.retry_delay_ns / 8);
+      continue;
+    }
+    const FetchLogRequest request{replica.MakePeerCredentials(), stored.GetLog().GetEndLsn(),
+                                  static_cast<uint32_t>(context.options.fetch_log_bytes)};
+    auto reply = CallPeer(context, peer, request);
+    if (!reply.ok() || reply->frame.empty() || replica.IsShuttingDown()) break;
+    if (request.credentials.epoch != replica.GetPromisedEpoch()) break;
+    if (request.start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
+    if (ComputeChecksum(reply->frame, request.start_lsn) != reply->checksum ||
+        !IsWellFormedFrame(request.start_lsn, reply->frame)) {
+      break;
+    }
+    CountRarePath("log_fetched_from_peer");
+    const size_t frame_bytes = reply->frame.size();
+    context.counters.fetched_log_bytes += frame_bytes;
+    stored.RaiseCommitPoint(reply->committed.end_lsn);
+    replica.AppendFrame(std::move(reply->frame));
+    replica.Advance();
+    has_progressed = true;
+    context.repair_rate.Pace(frame_bytes);
+  }
+  return has_progressed;
+}
+
+// Returns nothing if the peer fails, or its reply does not verify.
+std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member& peer,
+                                                 const FetchPagesRequest& request, uint64_t& next_page_id) {
+  const auto reply = CallPeer(replica.GetContext(), peer, request);
+  if (!reply.ok() || reply->images.size() != reply->page_ids.size() * page::kPageBytes ||
+      reply->next_page_id <= request.first_page_id) {
+    return std::nullopt;
+  }
+  const uint64_t lineage_id = replica.GetStored().GetRecord().identity.lineage_id;
+  std::vector<PageImage> images;
+  for (const page::PageId page_id : reply->page_ids) {
+    const char* bytes = reply->images.data() + images.size() * page::kPageBytes;
+    const bool is_unwritten = std::string_view(bytes, page::kPageBytes) == GetZeroBlock()->GetView();
+    if (!is_unwritten && !page::VerifyPageChecksum(bytes, lineage_id, page_id)) return std::nullopt;
+    images.push_back({page_id, CopyBlock(bytes)});
+  }
+  next_page_id = reply->next_page_id;
+  return images;
+}
+
+// Copies the pages that changed after the replica's checkpoint, each as of `target` or later, from the
+// sources in turn. Redo after `target` that an image already includes is skipped when it arrives.
+absl::Status CopyChangedPages(Replica& replica, std::vector<Source> sources, const LogSummary& target) {
+  NodeContext& context = replica.GetContext();
+  StoredVolume& stored = replica.GetStored();
+  const Lsn checkpoint_lsn = stored.GetRecord().checkpoint.end_lsn;
+  int failure_count = 0;
+  uint64_t next_page_id = 0;
+  for (size_t turn = 0; next_page_id < kPageIdLimit; ++turn) {
+    if (replica.IsShuttingDown() || failure_count > kMaxFailureCount) {
+      CountRarePath("page_copy_abandoned");
+      return absl::CancelledError("no peer supplies the pages");
+    }
+    if (sources.empty()) {
+      SleepAfterFailure(context, ++failure_count);
+      sources = FindSources(replica, stored.GetLog().GetEndLsn());
+      continue;
+    }
+    const size_t source_index = turn % sources.size();
+    const FetchPagesRequest request{replica.MakePeerCredentials(), target.end_lsn,
+                                    static_cast<page::PageId>(next_page_id), checkpoint_lsn};
+    const auto images = FetchPages(replica, sources[source_index].peer, request, next_page_id);
+    if (!images.has_value()) {
+      sources.erase(sources.begin() + static_cast<ptrdiff_t>(source_index));
+      continue;
+    }
+    failure_count = 0;
+    if (absl::Status status = stored.GetPages().StorePeerImages(*images, target.end_lsn); !status.ok())
+      return status;
+    context.counters.fetched_page_count += images->size();
+    context.repair_rate.Pace(images->size() * page::kPageBytes);
+  }
+  return stored.SkipTo(target);
+}
+
+// Returns true if the log moved forward.
+bool CopyPages(Replica& replica, std::vector<Source> sources) {
+  StoredVolume& stored = replica.GetStored();
+  const LogSummary target =
+      std::max_element(sources.begin(), sources.end(), [](const Source& left, const Source& right) {
+        return left.range.committed.end_lsn < right.range.committed.end_lsn;
+      })->range.committed;
+  std::lock_guard store_lock(stored.GetStoreMutex());
+  if (!NeedsLog(replica) || target.end_lsn <= stored.GetLog().GetEndLsn()) return false;
+
+  CountRarePath("pages_fetched_from_peer");
+  LogInfo("volume {}: copying the pages that changed between LSN {} and {}", stored.GetId(),
+          stored.GetRecord().checkpoint.end_lsn, target.end_lsn);
+  stored.RaiseCommitPoint(target.end_lsn);
+  replica.SetCopyingPages(true);
+  const absl::Status status = CopyChangedPages(replica, std::move(sources), target);
+  replica.SetCopyingPages(false);
+  if (!status.ok() && !IsRecoverableStoreError(status)) replica.GetContext().fail(status);
+  replica.NoteActivity();
+  replica.GetContext().request_maintenance();
+  replica.Advance();
+  return status.ok();
+}
+
+bool FillGap(Replica& replica) {
+  const Epoch epoch = replica.GetPromisedEpoch();
+  const Lsn end_lsn = replica.GetStored().GetLog().GetEndLsn();
+  std::vector<Source> sources = FindSources(replica, end_lsn);
+  if (epoch != replica.GetPromisedEpoch() || end_lsn != replica.GetStored().GetLog().GetEndLsn()) return true;
+  for (const Source& source : sources) {
+    if (source.HasLogAt(end_lsn)) return CopyLog(replica, source.peer);
+  }
+  return !sources.empty() && CopyPages(replica, std::move(sources));
+}
+
+bool RepairPage(Replica& replica, page::PageId page_id, Lsn required_lsn, size_t& peer_turn) {
+  const std::vector<Member> peers = replica.GetPeers();
+  for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt, ++peer_turn) {
+    const FetchPagesRequest request{replica.MakePeerCredentials(), required_lsn, page_id};
+    uint64_t next_page_id = 0;
+    const auto images = FetchPages(replica, peers[peer_turn % peers.size()], request, next_page_id);
+    if (!images.has_value() || images->size() != 1 || images->front().page_id != page_id) continue;
+    const bool is_repaired = replica.GetStored().GetPages().RepairPage(images->front(), required_lsn);
+    replica.GetContext().repair_rate.Pace(page::kPageBytes);
+    return is_repaired;
+  }
+  return false;
+}
+
+}  // namespace
+
+void CatchUp(Replica& replica) {
+  for (int failure_count = 0; NeedsLog(replica);) {
+    if (FillGap(replica)) {
+      failure_count = 0;
+    } else if (++failure_count > kMaxFailureCount && replica.GetWriterChannel() == nullptr) {
+      return;
+    } else {
+      SleepAfterFailure(replica.GetContext(), failure_count);
+    }
+  }
+}
+
+void RepairDamagedPages(Replica& replica) {
+  const auto& damaged_pages = replica.GetStored().GetPages().GetDamagedPages();
+  size_t peer_turn = 0;
+  page::PageId previous_page_id = 0;
+  for (int failure_count = 0; !damaged_pages.empty() && !replica.IsShuttingDown();) {
+    // Going round keeps one page that no peer has from blocking the others.
+    auto damaged = damaged_pages.upper_bound(previous_page_id);
+    if (damaged == damaged_pages.end()) damaged = damaged_pages.begin();
+    previous_page_id = damaged->first;
+    if (RepairPage(replica, damaged->first, damaged->second, peer_turn)) {
+      failure_count = 0;
+    } else if (++failure_count > kMaxFailureCount) {
+      LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(),
+               previous_page_id);
+      break;
+    } else {
+      SleepAfterFailure(replica.GetContext(), failure_count);
+    }
+  }
+  replica.StartCheckpoint();
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,26 @@
+// The layout of a node's data directory:
+//
+//   identity                  format version, node name and journal salt, in three copies
+//   journal/NNNNNN.segment
+//   pages/VOLUME_ID.pages
+#pragma once
+
+#include <string>
+
+#include "io/environment.h"
+#include "storage_protocol/types.h"
+
+namespace tusker::storage {
+
+inline std::string GetJournalDirectory(const std::string& data_directory) {
+  return data_directory + "/journal";
+}
+inline std::string GetPagesDirectory(const std::string& data_directory) { return data_directory + "/pages"; }
+inline std::string GetPageFileName(VolumeId volume_id) { return std::to_string(volume_id) + ".pages"; }
+
+// Initializes an unused directory, and returns the journal's salt. Refuses, without changing it, a directory
+// of another node or of an unknown format. Parks.
+absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
+                                           const std::string& node_name);
+
+}  // namespace tusker::storage

@@ -1,0 +1,66 @@
+#include "storage/fiber_scope.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace tusker::storage {
+
+void FiberScope::Start(io::Task body) {
+  ++fiber_count_;
+  loop_.StartFiber([this, body = std::move(body)]() mutable {
+    body();
+    body = nullptr;  // Its captures must be destroyed before Join returns.
+    FinishFiber();
+  });
+}
+
+void FiberScope::StartDeferred(io::Task body) {
+  ++fiber_count_;
+  loop_.Defer([this, body = std::move(body)]() mutable {
+    Start(std::move(body));
+    FinishFiber();
+  });
+}
+
+void FiberScope::RunInParallel(size_t count, size_t concurrency, absl::FunctionRef<void(size_t)> body) {
+  size_t next_index = 0;
+  size_t running_count = 0;
+  io::ConditionVariable finished;
+  for (size_t started_count = 0; started_count < concurrency && next_index < count; ++started_count) {
+    ++running_count;
+    Start([&] {
+      while (next_index < count) body(next_index++);
+      if (--running_count == 0) finished.NotifyAll();
+    });
+  }
+  while (running_count > 0) finished.Wait();
+}
+
+bool FiberScope::Sleep(int64_t duration_ns) {
+  if (!is_stopping_) stop_requested_.WaitUntil(GetNowNs() + duration_ns);
+  return !is_stopping_;
+}
+
+void FiberScope::RequestStop() {
+  is_stopping_ = true;
+  stop_requested_.NotifyAll();
+}
+
+void FiberScope::Join() {
+  while (fiber_count_ > 0) all_finished_.Wait();
+}
+
+void FiberScope::FinishFiber() {
+  if (--fiber_count_ == 0) all_finished_.NotifyAll();
+}
+
+void RateLimiter::Pace(int64_t byte_count) {
+  const int64_t now_ns = fibers_.GetNowNs();
+  const int64_t cost_ns = byte_count * kSecond / bytes_per_second_;
+  // The time that the transfer itself took counts toward its cost.
+  next_start_ns_ = std::max(next_start_ns_ + cost_ns, now_ns);
+  if (next_start_ns_ > now_ns) fibers_.Sleep(next_start_ns_ - now_ns);
+}
+
+}  // namespace tusker::storage

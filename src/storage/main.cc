@@ -1,0 +1,120 @@
+// tusker-storage: one storage node.
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/file.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <filesystem>
+
+#include "common/log.h"
+#include "common/status.h"
+#include "service/metrics.h"
+#include "service/program.h"
+#include "service/signals.h"
+#include "storage/storage_node.h"
+
+namespace tusker::storage {
+namespace {
+
+struct Flags {
+  StorageNodeOptions node;
+  std::string cluster_key_path;
+  std::string metrics_address;
+};
+
+void AddMebibytesFlag(CLI::App& app, const std::string& name, int64_t& bytes, int64_t min_mib,
+                      const std::string& description) {
+  app.add_option_function<int64_t>(
+         name, [&bytes](int64_t mib) { bytes = mib * kMiB; }, description)
+      ->default_str(std::to_string(bytes / kMiB))
+      ->check(CLI::Range(min_mib, kMiB));
+}
+
+Flags ParseFlags(int argument_count, char** arguments) {
+  Flags flags;
+  StorageNodeOptions& node = flags.node;
+  CLI::App app("A Tusker storage node", "tusker-storage");
+  app.add_option("--name", node.name, "The node's name in the memberships of its volumes")->required();
+  app.add_option("--listen", node.listen_address, "host:port for writers, peers and the controller")
+      ->required();
+  app.add_option("--data-dir", node.data_directory, "The directory of the journal and the pages")->required();
+  app.add_option("--cluster-key-file", flags.cluster_key_path, "The file with the cluster key")->required();
+  app.add_option("--metrics-listen", flags.metrics_address, "host:port for /metrics and /health");
+  AddMebibytesFlag(app, "--redo-memory-mib", node.redo_memory_bytes, 8,
+                   "Memory for redo that awaits a checkpoint");
+  AddMebibytesFlag(app, "--page-cache-mib", node.page_cache_bytes, 1, "Memory for stored pages");
+  AddMebibytesFlag(app, "--journal-mib", node.journal.target_bytes, 64,
+                   "The size at which the journal is recycled");
+  AddMebibytesFlag(app, "--repair-mib-per-second", node.repair_bytes_per_second, 1,
+                   "The rate of copying from peers");
+  AddMebibytesFlag(app, "--scrub-mib-per-second", node.scrub_bytes_per_second, 1, "The rate of scrubbing");
+  int64_t scrub_interval_hours = 24;
+  app.add_option("--scrub-interval-hours", scrub_interval_hours, "The time between scrubs; 0 disables them")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 24 * 365));
+  service::ParseFlags(app, argument_count, arguments);
+
+  node.scrub_interval_ns = scrub_interval_hours * 3600 * kSecond;
+  node.checkpoint_bytes = node.redo_memory_bytes / 3;
+  node.early_frame_bytes = node.redo_memory_bytes / 6;
+  node.retained_log_bytes = node.redo_memory_bytes / 12;
+  return flags;
+}
+
+// Two processes on one journal would destroy it. The lock lasts as long as the process.
+absl::Status LockDataDirectory(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return MakeErrnoStatus(error.value(), "create directory " + path);
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return MakeErrnoStatus(errno, "open " + path);
+  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError("another process is using " + path);
+}
+
+std::vector<service::Sample> CollectSamples(const StorageNode& node) {
+  NodeStatus status = node.GetStatus({});
+  status.counters.insert(status.counters.end(), {{"volumes", status.volume_count},
+                                                 {"trusted_volumes", status.trusted_volume_count},
+                                                 {"empty_volumes", status.empty_volume_count},
+                                                 {"journal_bytes", status.journal_bytes},
+                                                 {"stored_bytes", status.stored_bytes},
+                                                 {"disk_full", status.is_disk_full}});
+  std::vector<service::Sample> samples;
+  for (const auto& [name, value] : status.counters) {
+    samples.push_back({"tusker_storage_" + name, static_cast<double>(value)});
+  }
+  return samples;
+}
+
+void Run(int argument_count, char** arguments) {
+  Flags flags = ParseFlags(argument_count, arguments);
+  service::InitializeProcess(flags.node.name);
+  flags.node.cluster_key = service::ExitOnError(service::ReadSecretFile(flags.cluster_key_path));
+  flags.node.on_failure = [](const absl::Status&) { std::_Exit(1); };
+  service::ExitOnError(LockDataDirectory(flags.node.data_directory));
+  // Each checkpoint frees the frames that the next seconds allocate again. Returning that memory to the
+  // kernel would put its page faults on the commit path.
+  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min(flags.node.redo_memory_bytes, kGiB)));
+
+  io::SystemLoop loop;
+  // Everything that was acknowledged is durable, so there is nothing to save.
+  const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [](int) { std::_Exit(0); });
+  const io::Environment environment = io::MakeSystemEnvironment(loop);
+  std::unique_ptr<StorageNode> node;
+  std::unique_ptr<io::Listener> metrics_listener;
+  loop.SpawnFiber([&] {
+    node = service::ExitOnError(StorageNode::Start(environment, flags.node));
+    metrics_listener = service::ExitOnError(
+        service::ServeMetrics(environment, flags.metrics_address, [&] { return CollectSamples(*node); }));
+    LogInfo("serving {} volumes on {}", node->GetStatus({}).volume_count, node->GetAddress());
+  });
+  loop.Run();
+}
+
+}  // namespace
+}  // namespace tusker::storage
+
+int main(int argument_count, char** arguments) { tusker::storage::Run(argument_count, arguments); }

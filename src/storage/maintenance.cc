@@ -1,0 +1,121 @@
+#include "storage/maintenance.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "common/fault_injection.h"
+
+namespace tusker::storage {
+
+void Maintenance::Start() {
+  RequestReview();
+  NoteActivity();
+  if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
+}
+
+void Maintenance::RequestReview() {
+  if (std::exchange(is_review_scheduled_, true)) return;
+  context_.fibers.Start([this] {
+    if (!context_.fibers.Sleep(context_.options.retry_delay_ns)) return;
+    is_review_scheduled_ = false;
+    RelieveMemory();
+    RelieveJournal();
+  });
+}
+
+void Maintenance::NoteActivity() {
+  if (std::exchange(is_sweeping_, true)) return;
+  context_.fibers.Start([this] {
+    while (context_.fibers.Sleep(context_.options.idle_timeout_ns) && SweepIdleVolumes()) {
+    }
+    is_sweeping_ = false;
+  });
+}
+
+void Maintenance::RelieveMemory() {
+  std::vector<std::pair<int64_t, VolumeId>> candidates;
+  int64_t excess_bytes = context_.redo_bytes - context_.options.redo_memory_bytes / 2;
+  for (const auto& [volume_id, replica] : replicas_) {
+    if (replica->IsWaitingForMemory()) replica->Advance();
+    if (excess_bytes <= 0) continue;
+    const StoredVolume& stored = replica->GetStored();
+    if (replica->IsCheckpointing()) {
+      excess_bytes -= stored.GetRedoBytes();
+    } else if (stored.NeedsCheckpoint()) {
+      candidates.emplace_back(stored.GetRedoBytes(), volume_id);
+    }
+  }
+  std::sort(candidates.rbegin(), candidates.rend());
+  for (const auto& [redo_bytes, volume_id] : candidates) {
+    if (excess_bytes <= 0) return;
+    CountRarePath("checkpoint_for_memory");
+    Replica& replica = *replicas_.at(volume_id);
+    replica.StartCheckpoint();
+    if (replica.IsCheckpointing()) excess_bytes -= redo_bytes;
+  }
+}
+
+void Maintenance::RelieveJournal() {
+  Journal& journal = *context_.journal;
+  uint64_t oldest_batch_number = UINT64_MAX;
+  for (const auto& [volume_id, replica] : replicas_) {
+    oldest_batch_number = std::min(oldest_batch_number, replica->GetStored().GetOldestBatchNumber());
+  }
+  journal.Release(oldest_batch_number);
+
+  // Tails that cannot be folded raise the limit. Otherwise each copy would cause the next one.
+  const JournalOptions& options = context_.options.journal;
+  const int64_t limit_bytes = std::max(options.target_bytes * 3 / 4, 3 * last_copied_bytes_);
+  context_.is_journal_short = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
+  if (oldest_batch_number > journal.FindLastBatchBeyond(limit_bytes)) return;
+
+  const uint64_t last_batch_to_release = journal.FindLastBatchBeyond(limit_bytes / 2);
+  const uint64_t copied_bytes_before = context_.counters.copied_forward_bytes;
+  for (const auto& [volume_id, replica] : replicas_) {
+    StoredVolume& stored = replica->GetStored();
+    if (stored.GetOldestBatchNumber() > last_batch_to_release) continue;
+    // A checkpoint that fails for a damaged page must not hold the journal for good.
+    if (stored.GetFoldableBytes() >= context_.options.copy_forward_bytes &&
+        stored.GetPages().GetDamagedPages().empty()) {
+      replica->StartCheckpoint();
+      if (replica->IsCheckpointing()) continue;
+    }
+    stored.CopyForward();
+  }
+  if (context_.counters.copied_forward_bytes > copied_bytes_before || !context_.is_journal_short) {
+    last_copied_bytes_ = static_cast<int64_t>(context_.counters.copied_forward_bytes - copied_bytes_before);
+  }
+}
+
+bool Maintenance::SweepIdleVolumes() {
+  bool has_more_work = false;
+  for (const auto& [volume_id, replica] : replicas_) {
+    StoredVolume& stored = replica->GetStored();
+    if (replica->TakeActivityFlag() || replica->IsCheckpointing()) {
+      has_more_work = true;
+    } else if (stored.NeedsCheckpoint()) {
+      replica->StartCheckpoint();
+      has_more_work = true;
+    } else if (stored.HoldsIdleResources()) {
+      CountRarePath("idle_volume_unloaded");
+      stored.ReleaseIdleResources();
+      has_more_work = has_more_work || stored.HoldsIdleResources();
+    }
+  }
+  return has_more_work;
+}
+
+void Maintenance::ScrubPeriodically() {
+  const int64_t interval_ns = context_.options.scrub_interval_ns;
+  // A random start keeps the nodes apart, and lets a node that restarts often still scrub.
+  int64_t delay_ns = static_cast<int64_t>(context_.environment.random.GenerateUint64() % interval_ns);
+  for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns) {
+    for (auto position = replicas_.begin(); position != replicas_.end() && !context_.fibers.IsStopping();) {
+      const auto [volume_id, replica] = *position;
+      replica->Scrub();
+      position = replicas_.upper_bound(volume_id);
+    }
+  }
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,187 @@
+#include "storage/materializer.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "io/fiber.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr size_t kReadConcurrency = 8;
+// Folding yields to appends and reads after this many pages.
+constexpr int kPagesPerYield = 16;
+
+absl::Status MakeCancelledError() {
+  return absl::CancelledError("the volume was deleted or the node is stopping");
+}
+
+}  // namespace
+
+Materializer::Materializer(NodeContext& context, VolumeId volume_id, const VolumeRecord& record,
+                           std::function<void()> on_damage)
+    : context_(context),
+      volume_id_(volume_id),
+      lineage_id_(record.identity.lineage_id),
+      on_damage_(std::move(on_damage)),
+      store_(context.store_resources, volume_id, lineage_id_, record.root),
+      index_(context.options, context.redo_bytes),
+      fold_limit_(record.checkpoint.end_lsn) {}
+
+absl::StatusOr<BlockPointer> Materializer::BuildPage(page::PageId page_id, Lsn lsn, CachePolicy policy) {
+  if (IsCancelled()) return MakeCancelledError();
+  BlockPointer base = index_.FindBase(page_id, lsn);
+  if (base == nullptr) {
+    absl::StatusOr<BlockPointer> stored = store_.Read(page_id, policy);
+    // The page may have been folded or repaired during the read.
+    base = index_.FindBase(page_id, lsn);
+    if (base == nullptr) {
+      if (!stored.ok()) return absl::IsDataLoss(stored.status()) ? ReportDamage(page_id) : stored.status();
+      base = *std::move(stored);
+    }
+  }
+  BlockPointer image = index_.ApplyRecords(page_id, std::move(base), lsn, lineage_id_);
+  if (image != nullptr) return image;
+  CountRarePath("redo_does_not_apply");
+  return ReportDamage(page_id);
+}
+
+std::vector<absl::StatusOr<BlockPointer>> Materializer::BuildPages(const std::vector<page::PageId>& page_ids,
+                                                                   Lsn lsn, CachePolicy policy) {
+  std::vector<absl::StatusOr<BlockPointer>> images(page_ids.size());
+  context_.fibers.RunInParallel(page_ids.size(), kReadConcurrency, [&](size_t index) {
+    images[index] = BuildPage(page_ids[index], lsn, policy);
+    if (index % kPagesPerYield == kPagesPerYield - 1) io::Yield();
+  });
+  return images;
+}
+
+absl::StatusOr<std::vector<page::PageId>> Materializer::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
+                                                                       size_t max_count) {
+  if (IsCancelled()) return MakeCancelledError();
+  // Pages move from the index to the store, so this order misses none.
+  const std::vector<page::PageId> pending_ids = index_.ListPagesAfter(lsn, first_page_id, max_count);
+  const auto stored_ids = store_.ListPagesAfter(lsn, first_page_id, max_count);
+  if (!stored_ids.ok()) return stored_ids.status();
+  std::vector<page::PageId> page_ids;
+  std::set_union(pending_ids.begin(), pending_ids.end(), stored_ids->begin(), stored_ids->end(),
+                 std::back_inserter(page_ids));
+  page_ids.resize(std::min(page_ids.size(), max_count));
+  return page_ids;
+}
+
+void Materializer::FoldPages() {
+  for (int folded_count = 1; !IsCancelled(); ++folded_count) {
+    const std::optional<page::PageId> page_id = index_.TakePageToFold(fold_limit_);
+    if (!page_id.has_value()) return;
+    auto image = BuildPage(*page_id, fold_limit_, CachePolicy::kNoFill);
+    if (image.ok()) {
+      index_.SetFoldedImage(*page_id, *std::move(image));
+      damaged_pages_.erase(*page_id);
+    }
+    if (folded_count % kPagesPerYield == 0) io::Yield();
+  }
+}
+
+absl::Status Materializer::ScrubPages() {
+  for (uint64_t next_page_id = 0; !IsCancelled();) {
+    const auto page_ids = store_.ListPagesAfter(0, next_page_id, context_.options.pages_per_transfer);
+    if (!page_ids.ok() || page_ids->empty()) return page_ids.status();
+    context_.fibers.RunInParallel(page_ids->size(), kReadConcurrency / 2, [&](size_t index) {
+      const page::PageId page_id = (*page_ids)[index];
+      if (absl::IsDataLoss(store_.Read(page_id, CachePolicy::kBypass).status())) {
+        CountRarePath("scrub_found_damage");
+        ReportDamage(page_id).IgnoreError();
+      }
+    });
+    next_page_id = uint64_t{page_ids->back()} + 1;
+    context_.counters.scrubbed_page_count += page_ids->size();
+    context_.scrub_rate.Pace(page_ids->size() * page::kPageBytes);
+  }
+  return MakeCancelledError();
+}
+
+absl::StatusOr<PageDigest> Materializer::ComputeDigest() {
+  PageDigest digest{.lsn = fold_limit_};
+  for (uint64_t next_page_id = 0;;) {
+    const auto page_ids = ListPagesAfter(0, next_page_id, context_.options.pages_per_transfer);
+    if (!page_ids.ok()) return page_ids.status();
+    if (page_ids->empty()) return digest;
+    const auto images = BuildPages(*page_ids, digest.lsn, CachePolicy::kNoFill);
+    for (size_t index = 0; index < images.size(); ++index) {
+      if (!images[index].ok()) return images[index].status();
+      const Block& image = **images[index];
+      if (page::GetPageLsn(image.bytes) > digest.lsn) return absl::AbortedError("writes overtook the digest");
+      if (page::GetPageLsn(image.bytes) == 0) continue;
+      ++digest.page_count;
+      digest.hash += HashBytes(image.GetView(), (*page_ids)[index]);
+    }
+    next_page_id = uint64_t{page_ids->back()} + 1;
+  }
+}
+
+absl::Status Materializer::WritePagesThrough(Lsn lsn) {
+  absl::Status first_error;
+  for (uint64_t next_page_id = 0; !IsCancelled();) {
+    const auto page_ids = index_.ListPagesThrough(lsn, next_page_id, context_.options.pages_per_transfer);
+    if (page_ids.empty()) return first_error;
+    next_page_id = uint64_t{page_ids.back()} + 1;
+    // Newer committed redo is folded too, which spares the next checkpoint a write if the page then cools.
+    auto blocks = BuildPages(page_ids, fold_limit_, CachePolicy::kNoFill);
+    std::vector<PageImage> images;
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      first_error.Update(blocks[index].status());
+      if (blocks[index].ok()) images.push_back({page_ids[index], *std::move(blocks[index])});
+    }
+    if (IsCancelled()) break;
+    if (absl::Status status = StoreImages(images, CachePolicy::kFill); !status.ok()) return status;
+    if (!context_.IsMemoryShort() && !context_.is_journal_short) {
+      context_.checkpoint_rate.Pace(images.size() * page::kPageBytes);
+    }
+  }
+  return MakeCancelledError();
+}
+
+absl::Status Materializer::StorePeerImages(std::span<const PageImage> images, Lsn min_lsn) {
+  if (IsCancelled()) return MakeCancelledError();
+  peer_image_lsn_ = std::max(peer_image_lsn_, min_lsn);
+  return StoreImages(images, CachePolicy::kNoFill);
+}
+
+absl::Status Materializer::StoreImages(std::span<const PageImage> images, CachePolicy policy) {
+  if (images.empty()) return absl::OkStatus();
+  if (absl::Status status = store_.Write(images, policy); !status.ok()) return status;
+  for (const PageImage& image : images) {
+    index_.MarkStored(image.page_id, page::GetPageLsn(image.block->bytes));
+    damaged_pages_.erase(image.page_id);
+  }
+  return absl::OkStatus();
+}
+
+bool Materializer::RepairPage(const PageImage& image, Lsn included_lsn) {
+  const auto damaged = damaged_pages_.find(image.page_id);
+  if (damaged == damaged_pages_.end()) return true;
+  if (included_lsn < damaged->second) return false;
+  damaged_pages_.erase(damaged);
+  index_.SetFoldedImage(image.page_id, image.block);
+  ++context_.counters.repaired_page_count;
+  CountRarePath("page_repaired");
+  return true;
+}
+
+absl::Status Materializer::ReportDamage(page::PageId page_id) {
+  const absl::Status error =
+      absl::DataLossError(fmt::format("page {} of volume {} is damaged on this node", page_id, volume_id_));
+  // The index may have dropped the page's records up to either LSN.
+  if (damaged_pages_.try_emplace(page_id, std::max(fold_limit_, peer_image_lsn_)).second) {
+    if (std::has_single_bit(++damage_count_)) {
+      LogWarning("{}; fetching it from a peer ({} so far)", std::string(error.message()), damage_count_);
+    }
+    on_damage_();
+  }
+  return error;
+}
+
+}  // namespace tusker::storage

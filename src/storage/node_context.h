@@ -1,0 +1,64 @@
+// What the volumes of one storage node share.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "io/environment.h"
+#include "storage/data_directory.h"
+#include "storage/journal.h"
+#include "storage/page_store.h"
+#include "storage/peer_pool.h"
+
+namespace tusker::storage {
+
+struct NodeCounters {
+  uint64_t appended_log_bytes = 0;
+  uint64_t served_page_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t copied_forward_bytes = 0;
+  uint64_t fetched_log_bytes = 0;
+  uint64_t fetched_page_count = 0;
+  uint64_t repaired_page_count = 0;
+  uint64_t scrubbed_page_count = 0;
+};
+
+struct NodeContext {
+  NodeContext(const io::Environment& node_environment, StorageNodeOptions node_options)
+      : environment(node_environment), options(std::move(node_options)) {}
+
+  bool IsMemoryShort() const { return redo_bytes > options.redo_memory_bytes / 2; }
+
+  const io::Environment environment;
+  const StorageNodeOptions options;
+  const uint64_t boot_id = environment.random.GenerateUint64() | 1;
+
+  // Memory, against the limits of the same names in `options`.
+  int64_t redo_bytes = 0;
+  int64_t early_frame_bytes = 0;
+  int64_t retained_log_bytes = 0;
+  NodeCounters counters;
+
+  FiberScope fibers{environment.loop};
+  BlockCache cache{options.page_cache_bytes};
+  StoreResources store_resources{environment.disk, fibers, cache, GetPagesDirectory(options.data_directory),
+                                 options.max_dirty_map_blocks};
+  PeerPool peers{environment, options.cluster_key, options.peer_timeout_ns};
+  std::unique_ptr<Journal> journal;
+
+  Semaphore checkpoint_slots{options.max_concurrent_checkpoints};
+  Semaphore fetch_slots{options.max_concurrent_fetches};
+  RateLimiter checkpoint_rate{fibers, options.checkpoint_bytes_per_second};
+  RateLimiter repair_rate{fibers, options.repair_bytes_per_second};
+  RateLimiter scrub_rate{fibers, options.scrub_bytes_per_second};
+  bool is_journal_short = false;
+
+  // Has the node review its memory and its journal soon.
+  std::function<void()> request_maintenance;
+  // Has the node look for idle volumes from now on.
+  std::function<void()> note_activity;
+  // Stops the node for good.
+  std::function<void(const absl::Status&)> fail;
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "common/units.h"
+
+namespace tusker::storage {
+
+struct JournalOptions {
+  int64_t segment_bytes = 16 * kMiB;  // A multiple of 4 KiB.
+  // Volumes that pin old segments are checkpointed or copied forward to stay below this size.
+  int64_t target_bytes = 512 * kMiB;
+  int64_t max_batch_bytes = kMiB;
+  // A spare segment is prewritten only after this many batches, so that an unused node stays small.
+  int64_t prewrite_after_batch_count = 64;
+  int64_t disk_full_retry_ns = 200 * kMillisecond;
+};
+
+struct StorageNodeOptions {
+  std::string name;
+  std::string listen_address;
+  std::string data_directory;
+  std::string cluster_key;
+  // Called once, after a failed fsync or write. The node has then stopped answering. The default aborts.
+  std::function<void(const absl::Status&)> on_failure;
+
+  JournalOptions journal;
+
+  // Redo that no checkpoint covers yet, with its index and folded images. Appends wait at this limit.
+  int64_t redo_memory_bytes = 384 * kMiB;
+  // Frames that wait for memory or for a gap before them to be filled. The oldest are dropped at this limit.
+  int64_t early_frame_bytes = 64 * kMiB;
+  // Checkpointed log that is kept for peers that lag.
+  int64_t retained_log_bytes = 32 * kMiB;
+  int64_t page_cache_bytes = 256 * kMiB;
+
+  // A page is folded in memory at this many records or bytes.
+  int64_t fold_record_count = 32;
+  int64_t fold_bytes = 16 * kKiB;
+  // A volume is checkpointed at about this much redo memory.
+  int64_t checkpoint_bytes = 128 * kMiB;
+  // Checkpoints write at this rate unless memory or the journal is short.
+  int64_t checkpoint_bytes_per_second = 96 * kMiB;
+  // A volume that pins old journal is copied forward below this much foldable log, and checkpointed above.
+  int64_t copy_forward_bytes = 32 * kKiB;
+  int64_t pages_per_transfer = 64;  // In one write of a checkpoint, and in one reply to a peer.
+  int64_t max_dirty_map_blocks = 64;
+  int64_t max_history_length = 32;
+
+  int64_t fetch_log_bytes = 512 * kKiB;
+  int64_t repair_bytes_per_second = 256 * kMiB;
+  int64_t scrub_bytes_per_second = 64 * kMiB;
+  int64_t scrub_interval_ns = int64_t{24} * 3600 * kSecond;  // Zero: only on request.
+  int64_t peer_timeout_ns = 2 * kSecond;
+  int64_t retry_delay_ns = 20 * kMillisecond;  // Doubles up to peer_timeout_ns.
+  // After this long without appends or reads, a volume is checkpointed and then unloaded.
+  int64_t idle_timeout_ns = 15 * kSecond;
+
+  int max_concurrent_reads = 256;
+  int max_concurrent_checkpoints = 4;
+  int max_concurrent_fetches = 16;
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,162 @@
+#include "storage/redo_index.h"
+
+#include <algorithm>
+
+#include "storage_protocol/log_format.h"
+
+namespace tusker::storage {
+namespace {
+
+// Of a page's entry in the tree, with the allocator's overhead.
+constexpr int64_t kEntryBytes = 96;
+
+}  // namespace
+
+int64_t RedoIndex::PendingPage::GetMemoryBytes() const {
+  if (records.empty() && folded_image == nullptr) return 0;
+  return kEntryBytes + records.capacity() * sizeof(Record) + (folded_image != nullptr ? sizeof(Block) : 0);
+}
+
+template <typename Change>
+RedoIndex::Pages::iterator RedoIndex::UpdatePage(Pages::iterator position, Change change) {
+  PendingPage& page = position->second;
+  charge_.Add(-page.GetMemoryBytes());
+  folded_count_ -= page.folded_image != nullptr ? 1 : 0;
+  change(page);
+  charge_.Add(page.GetMemoryBytes());
+  folded_count_ += page.folded_image != nullptr ? 1 : 0;
+  if (page.GetMemoryBytes() == 0) return pages_.erase(position);
+  page.body_bytes = 0;
+  for (const Record& record : page.records) page.body_bytes += record.body.size();
+  return ++position;
+}
+
+template <typename Predicate>
+std::vector<page::PageId> RedoIndex::ListPages(uint64_t first_page_id, size_t max_count,
+                                               Predicate is_selected) const {
+  std::vector<page::PageId> page_ids;
+  if (first_page_id > UINT32_MAX) return page_ids;
+  for (auto page = pages_.lower_bound(first_page_id); page != pages_.end() && page_ids.size() < max_count;
+       ++page) {
+    if (is_selected(page->second)) page_ids.push_back(page->first);
+  }
+  return page_ids;
+}
+
+void RedoIndex::AddFrame(Lsn start_lsn, std::string_view frame) {
+  FrameReader frame_reader(start_lsn, frame);
+  for (LogEntry entry; frame_reader.ReadEntry(entry);) {
+    if (entry.kind != EntryKind::kRedo) continue;
+    page::RedoReader redo_reader(entry.body);
+    for (page::RedoRecord record; redo_reader.ReadRecord(record);) {
+      PendingPage& page = pages_[record.page_id];
+      const int64_t old_bytes = page.GetMemoryBytes();
+      page.records.push_back({entry.end_lsn, record.previous_lsn, record.body});
+      page.body_bytes += record.body.size();
+      charge_.Add(page.GetMemoryBytes() - old_bytes);
+      QueueIfFoldable(record.page_id, page);
+    }
+  }
+}
+
+void RedoIndex::QueueIfFoldable(page::PageId page_id, PendingPage& page) {
+  if (page.is_queued || page.records.empty()) return;
+  if (std::ssize(page.records) < options_.fold_record_count && page.body_bytes < options_.fold_bytes) return;
+  page.is_queued = true;
+  fold_queue_.emplace_back(page.records.back().lsn, page_id);
+}
+
+void RedoIndex::DropRecordsAfter(Lsn lsn) {
+  fold_queue_.clear();
+  for (auto position = pages_.begin(); position != pages_.end();) {
+    position = UpdatePage(position, [&](PendingPage& page) {
+      while (!page.records.empty() && page.records.back().lsn > lsn) page.records.pop_back();
+      page.is_queued = false;
+    });
+  }
+}
+
+BlockPointer RedoIndex::FindBase(page::PageId page_id, Lsn lsn) const {
+  const auto position = pages_.find(page_id);
+  if (position == pages_.end()) return nullptr;
+  const PendingPage& page = position->second;
+  if (page.folded_image != nullptr) return page.folded_image;
+  for (const Record& record : page.records) {
+    if (record.lsn > lsn) break;
+    if (record.GetRedo(page_id).InitializesPage()) return GetZeroBlock();
+  }
+  return nullptr;
+}
+
+BlockPointer RedoIndex::ApplyRecords(page::PageId page_id, BlockPointer base, Lsn lsn,
+                                     uint64_t lineage_id) const {
+  const auto position = pages_.find(page_id);
+  if (position == pages_.end()) return base;
+  const std::vector<Record>& records = position->second.records;
+  const auto find_first_after = [&](Lsn bound) {
+    return std::partition_point(records.begin(), records.end(),
+                                [&](const Record& record) { return record.lsn <= bound; });
+  };
+  auto first = find_first_after(page::GetPageLsn(base->bytes));
+  const auto end = find_first_after(lsn);
+  if (first >= end) return base;
+  for (auto record = first; record != end; ++record) {
+    if (record->previous_lsn == 0 && record->GetRedo(page_id).InitializesPage()) first = record;
+  }
+
+  std::shared_ptr<Block> image = CopyBlock(base->bytes);
+  for (auto record = first; record != end; ++record) {
+    if (page::ApplyRedo(image->bytes, record->GetRedo(page_id), record->lsn) != page::ApplyResult::kApplied) {
+      return nullptr;
+    }
+  }
+  page::SetPageChecksum(image->bytes, lineage_id, page_id);
+  return image;
+}
+
+void RedoIndex::SetFoldedImage(page::PageId page_id, BlockPointer image) {
+  const Lsn page_lsn = page::GetPageLsn(image->bytes);
+  UpdatePage(pages_.try_emplace(page_id).first, [&](PendingPage& page) {
+    std::erase_if(page.records, [&](const Record& record) { return record.lsn <= page_lsn; });
+    if (page.records.empty()) page.records = std::vector<Record>();
+    page.folded_image = std::move(image);
+  });
+  QueueIfFoldable(page_id, pages_.at(page_id));
+}
+
+void RedoIndex::MarkStored(page::PageId page_id, Lsn page_lsn) {
+  const auto position = pages_.find(page_id);
+  if (position == pages_.end()) return;
+  UpdatePage(position, [&](PendingPage& page) {
+    std::erase_if(page.records, [&](const Record& record) { return record.lsn <= page_lsn; });
+    if (page.folded_image != nullptr && page::GetPageLsn(page.folded_image->bytes) <= page_lsn) {
+      page.folded_image = nullptr;
+    }
+  });
+}
+
+std::optional<page::PageId> RedoIndex::TakePageToFold(Lsn lsn) {
+  while (HasPageToFold(lsn)) {
+    const page::PageId page_id = fold_queue_.front().second;
+    fold_queue_.pop_front();
+    const auto position = pages_.find(page_id);
+    if (position != pages_.end() && std::exchange(position->second.is_queued, false)) return page_id;
+  }
+  return std::nullopt;
+}
+
+std::vector<page::PageId> RedoIndex::ListPagesThrough(Lsn lsn, uint64_t first_page_id,
+                                                      size_t max_count) const {
+  return ListPages(first_page_id, max_count, [&](const PendingPage& page) {
+    return page.folded_image != nullptr || page.records.front().lsn <= lsn;
+  });
+}
+
+std::vector<page::PageId> RedoIndex::ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) const {
+  return ListPages(first_page_id, max_count, [&](const PendingPage& page) {
+    return (page.folded_image != nullptr && page::GetPageLsn(page.folded_image->bytes) > lsn) ||
+           (!page.records.empty() && page.records.back().lsn > lsn);
+  });
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,86 @@
+// The redo of one volume that its page store does not include yet, by page. Never parks.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "page/redo.h"
+#include "storage/block_cache.h"
+#include "storage/fiber_scope.h"
+#include "storage/options.h"
+#include "storage_protocol/types.h"
+
+namespace tusker::storage {
+
+// A page's base is its folded image if it has one, and otherwise its stored image. The index holds every
+// record of the log that is newer than the base. Bases contain only committed redo.
+class RedoIndex {
+ public:
+  RedoIndex(const StorageNodeOptions& options, int64_t& total_bytes)
+      : options_(options), charge_(total_bytes) {}
+
+  // `frame` must be well formed, and stay valid until its records are dropped.
+  void AddFrame(Lsn start_lsn, std::string_view frame);
+  void DropRecordsAfter(Lsn lsn);
+  // Drops records, but not folded images.
+  void DropAllRecords() { DropRecordsAfter(0); }
+
+  // The image to pass to ApplyRecords, or null if that is the stored one.
+  BlockPointer FindBase(page::PageId page_id, Lsn lsn) const;
+  // Returns the page as of `lsn` (or `base` if that is newer), with its checksum set. Returns null if a
+  // record does not apply.
+  BlockPointer ApplyRecords(page::PageId page_id, BlockPointer base, Lsn lsn, uint64_t lineage_id) const;
+
+  void SetFoldedImage(page::PageId page_id, BlockPointer image);
+  // Drops what the newly stored image, whose LSN is `page_lsn`, makes obsolete.
+  void MarkStored(page::PageId page_id, Lsn page_lsn);
+
+  // The next page that reached the folding threshold at or before `lsn`.
+  bool HasPageToFold(Lsn lsn) const { return !fold_queue_.empty() && fold_queue_.front().first <= lsn; }
+  std::optional<page::PageId> TakePageToFold(Lsn lsn);
+
+  // Each returns up to `max_count` ids from `first_page_id` on, ascending. The first selects the pages that a
+  // checkpoint at `lsn` must write, and the second those with changes after `lsn`.
+  std::vector<page::PageId> ListPagesThrough(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
+  std::vector<page::PageId> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
+
+  bool HasFoldedImages() const { return folded_count_ > 0; }
+  int64_t GetBytes() const { return charge_.GetBytes(); }
+
+ private:
+  struct Record {
+    Lsn lsn;
+    Lsn previous_lsn;
+    std::string_view body;
+
+    page::RedoRecord GetRedo(page::PageId page_id) const { return {page_id, previous_lsn, body}; }
+  };
+  struct PendingPage {
+    std::vector<Record> records;
+    BlockPointer folded_image;
+    uint32_t body_bytes = 0;
+    bool is_queued = false;
+
+    int64_t GetMemoryBytes() const;
+  };
+  using Pages = absl::btree_map<page::PageId, PendingPage>;
+
+  // Calls `change` on the page, and maintains the accounting. Erases the page if nothing remains. Returns the
+  // next page.
+  template <typename Change>
+  Pages::iterator UpdatePage(Pages::iterator position, Change change);
+  template <typename Predicate>
+  std::vector<page::PageId> ListPages(uint64_t first_page_id, size_t max_count, Predicate is_selected) const;
+  void QueueIfFoldable(page::PageId page_id, PendingPage& page);
+
+  const StorageNodeOptions& options_;
+  MemoryCharge charge_;
+  Pages pages_;
+  int64_t folded_count_ = 0;
+  std::deque<std::pair<Lsn, page::PageId>> fold_queue_;
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,294 @@
+#include "storage/request_handler.h"
+
+#include <fmt/core.h>
+
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "storage/peer_service.h"
+#include "storage_protocol/quorum.h"
+
+namespace tusker::storage {
+namespace {
+
+// Idle writers hear of a restart in groups, so that the busy ones, which reconnect unprompted, come first.
+constexpr int kWritersPerNotice = 100;
+
+}  // namespace
+
+bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
+  switch (message.type) {
+    case AppendMessage::kType:
+      return HandleAppend(channel, message.payload);
+    case GetPageRequest::kType:
+      return QueueRead(channel, message);
+    case AdmitMessage::kType:
+      return HandleNotice<AdmitMessage>(message);
+    case RetireMessage::kType:
+      return HandleNotice<RetireMessage>(message);
+    case NodeRestartedMessage::kType:
+      return HandleNotice<NodeRestartedMessage>(message);
+    case InspectRequest::kType:
+      return StartCall<InspectRequest>(channel, message);
+    case FenceRequest::kType:
+      return StartCall<FenceRequest>(channel, message);
+    case AttachRequest::kType:
+      return StartCall<AttachRequest>(channel, message);
+    case FetchLogRequest::kType:
+      return StartCall<FetchLogRequest>(channel, message);
+    case FetchPagesRequest::kType:
+      return StartCall<FetchPagesRequest>(channel, message);
+    case CreateVolumeRequest::kType:
+      return StartCall<CreateVolumeRequest>(channel, message);
+    case DeleteVolumeRequest::kType:
+      return StartCall<DeleteVolumeRequest>(channel, message);
+    case NodeStatusRequest::kType:
+      return StartCall<NodeStatusRequest>(channel, message);
+    case ChangeMembersRequest::kType:
+      return StartCall<ChangeMembersRequest>(channel, message);
+    case ScrubRequest::kType:
+      return StartCall<ScrubRequest>(channel, message);
+    case PageDigestRequest::kType:
+      return StartCall<PageDigestRequest>(channel, message);
+    default:
+      return false;
+  }
+}
+
+template <typename Request>
+bool RequestHandler::StartCall(rpc::Channel& channel, const rpc::Message& message) {
+  std::optional<Request> request = Decode<Request>(message.payload);
+  if (!request.has_value() || message.call_id == 0) return false;
+  context_.fibers.Start(
+      [this, request = *std::move(request), channel = channel.shared_from_this(), call_id = message.call_id] {
+        const auto reply = Serve(request, *channel);
+        reply.ok() ? channel->Reply(call_id, Encode(*reply)) : channel->ReplyError(call_id, reply.status());
+      });
+  return true;
+}
+
+template <typename Notice>
+bool RequestHandler::HandleNotice(const rpc::Message& message) {
+  const std::optional<Notice> notice = Decode<Notice>(message.payload);
+  if (notice.has_value()) Handle(*notice);
+  return notice.has_value();
+}
+
+bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payload) {
+  ByteReader reader(payload);
+  AppendMessage message;
+  ReadEncoded(reader, message);
+  const std::string_view frame = reader.GetRemaining();
+  if (!reader.IsValid() || ComputeChecksum(frame, message.start_lsn) != message.checksum ||
+      !IsWellFormedFrame(message.start_lsn, frame)) {
+    return false;
+  }
+  if (const auto replica = volumes_.Find(message.volume_id)) replica->Append(message, frame, channel);
+  return true;
+}
+
+bool RequestHandler::QueueRead(rpc::Channel& channel, const rpc::Message& message) {
+  const auto request = Decode<GetPageRequest>(message.payload);
+  if (!request.has_value() || message.call_id == 0) return false;
+  queued_reads_.push_back({*request, channel.weak_from_this(), message.call_id});
+  if (reader_count_ < context_.options.max_concurrent_reads)
+    context_.fibers.Start([this] { ServeQueuedReads(); });
+  return true;
+}
+
+void RequestHandler::ServeQueuedReads() {
+  ++reader_count_;
+  while (!queued_reads_.empty()) {
+    const QueuedRead read = std::move(queued_reads_.front());
+    queued_reads_.pop_front();
+    const auto replica = FindReplica(read.request.volume_id);
+    const auto image = replica.ok() ? (*replica)->GetPage(read.request) : replica.status();
+    const std::shared_ptr<rpc::Channel> channel = read.channel.lock();
+    if (channel == nullptr) continue;
+    if (!image.ok()) {
+      channel->ReplyError(read.call_id, image.status());
+    } else {
+      channel->Reply(read.call_id,
+                     page::GetPageLsn((*image)->bytes) == 0 ? std::string_view() : (*image)->GetView());
+    }
+  }
+  --reader_count_;
+}
+
+void RequestHandler::Handle(const AdmitMessage& message) {
+  if (const auto replica = volumes_.Find(message.volume_id)) replica->Admit(message);
+}
+
+void RequestHandler::Handle(const RetireMessage& message) {
+  const auto replica = volumes_.Find(message.volume_id);
+  if (replica == nullptr || replica->GetPromisedEpoch() != message.epoch) return;
+  CountRarePath("copy_retired");
+  context_.fibers.Start([this, volume_id = message.volume_id] { volumes_.Delete(volume_id); });
+}
+
+void RequestHandler::Handle(const NodeRestartedMessage& message) {
+  context_.fibers.Start([this, message] {
+    const Replicas& replicas = volumes_.GetReplicas();
+    int notified_count = 0;
+    for (auto position = replicas.begin(); position != replicas.end();) {
+      const auto [volume_id, replica] = *position;
+      const auto channel = replica->GetWriterChannel();
+      if (channel != nullptr && FindMember(replica->GetPeers(), message.node_name) != nullptr) {
+        channel->Send(message);
+        if (++notified_count % kWritersPerNotice == 0 &&
+            !context_.fibers.Sleep(context_.options.retry_delay_ns))
+          return;
+      }
+      position = replicas.upper_bound(volume_id);
+    }
+  });
+}
+
+absl::StatusOr<std::shared_ptr<Replica>> RequestHandler::FindReplica(VolumeId volume_id) const {
+  if (auto replica = volumes_.Find(volume_id)) return replica;
+  return absl::NotFoundError(fmt::format("node {} has no volume {}", context_.options.name, volume_id));
+}
+
+absl::StatusOr<std::shared_ptr<Replica>> RequestHandler::FindReplicaToFence(const FenceRequest& request) {
+  if (request.boot_id != context_.boot_id) return absl::FailedPreconditionError("the node has restarted");
+  if (!request.empty_copy.has_value()) return FindReplica(request.volume_id);
+  return volumes_.FindOrCreate(request.volume_id, *request.empty_copy, true);
+}
+
+absl::StatusOr<ReplicaState> RequestHandler::GetDurableState(const std::shared_ptr<Replica>& replica) {
+  ReplicaState state{.node_name = context_.options.name, .boot_id = context_.boot_id};
+  if (replica == nullptr) return state;
+  StoredVolume& stored = replica->GetStored();
+  if (!stored.WaitForMetadata(context_.fibers.GetNowNs() + context_.options.peer_timeout_ns) ||
+      stored.IsDeleted()) {
+    return absl::UnavailableError("the node cannot write its journal");
+  }
+  replica->DescribeState(state);
+  return state;
+}
+
+absl::StatusOr<ReplicaState> RequestHandler::Serve(const InspectRequest& request, rpc::Channel& /*channel*/) {
+  return GetDurableState(volumes_.Find(request.volume_id));
+}
+
+absl::StatusOr<ReplicaState> RequestHandler::Serve(const FenceRequest& request, rpc::Channel& /*channel*/) {
+  const auto replica = FindReplicaToFence(request);
+  if (!replica.ok()) return replica.status();
+  (*replica)->Fence(request.epoch);
+  return GetDurableState(*replica);
+}
+
+absl::StatusOr<ReplicaState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
+  const auto replica = FindReplicaToFence(request.fence);
+  if (!replica.ok()) return replica.status();
+  if (absl::Status status = (*replica)->Attach(request, channel); !status.ok()) return status;
+  return GetDurableState(*replica);
+}
+
+absl::StatusOr<FetchLogReply> RequestHandler::Serve(const FetchLogRequest& request,
+                                                    rpc::Channel& /*channel*/) {
+  const auto replica = FindReplica(request.credentials.volume_id);
+  if (!replica.ok()) return replica.status();
+  return ServeFetchLog((*replica)->GetStored(), request);
+}
+
+absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& request,
+                                                      rpc::Channel& /*channel*/) {
+  const auto replica = FindReplica(request.credentials.volume_id);
+  if (!replica.ok()) return replica.status();
+  (*replica)->NoteActivity();
+  return ServeFetchPages((*replica)->GetStored(), request, context_.options.pages_per_transfer);
+}
+
+absl::StatusOr<EmptyReply> RequestHandler::Serve(const CreateVolumeRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
+  if (FindMember(request.members, context_.options.name) == nullptr) {
+    return absl::InvalidArgumentError(
+        fmt::format("node {} is not a member of volume {}", context_.options.name, request.volume_id));
+  }
+  const VolumeIdentity identity{request.database_name, HashInteger(request.volume_id), request.members};
+  const auto replica = volumes_.FindOrCreate(request.volume_id, identity, false);
+  if (!replica.ok()) return replica.status();
+  const auto state = GetDurableState(*replica);
+  if (!state.ok()) return state.status();
+  if (state->identity.database_name != request.database_name) {
+    return absl::AlreadyExistsError(fmt::format("volume {} belongs to database \"{}\"", request.volume_id,
+                                                state->identity.database_name));
+  }
+  return EmptyReply{};
+}
+
+absl::StatusOr<EmptyReply> RequestHandler::Serve(const DeleteVolumeRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  volumes_.Delete(request.volume_id);
+  return EmptyReply{};
+}
+
+absl::StatusOr<EmptyReply> RequestHandler::Serve(const ChangeMembersRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
+  const auto replica = FindReplica(request.volume_id);
+  if (!replica.ok()) return replica.status();
+  const auto writer_channel = (*replica)->GetWriterChannel();
+  if (writer_channel == nullptr) return absl::UnavailableError("no writer is attached to this node");
+  writer_channel->Send(request);
+  return EmptyReply{};
+}
+
+absl::StatusOr<EmptyReply> RequestHandler::Serve(const ScrubRequest& request, rpc::Channel& /*channel*/) {
+  const auto replica = FindReplica(request.volume_id);
+  if (!replica.ok()) return replica.status();
+  (*replica)->StartScrub();
+  return EmptyReply{};
+}
+
+absl::StatusOr<PageDigest> RequestHandler::Serve(const PageDigestRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  const auto replica = FindReplica(request.volume_id);
+  if (!replica.ok()) return replica.status();
+  (*replica)->NoteActivity();
+  return (*replica)->GetStored().GetPages().ComputeDigest();
+}
+
+absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  return GetStatus(request);
+}
+
+NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
+  const Journal& journal = *context_.journal;
+  NodeStatus status{.name = context_.options.name, .boot_id = context_.boot_id};
+  status.journal_bytes = journal.GetFileBytes();
+  status.is_disk_full = journal.IsDiskFull();
+  for (const auto& [volume_id, replica] : volumes_.GetReplicas()) {
+    ++status.volume_count;
+    status.trusted_volume_count += replica->GetTrust() == Trust::kTrusted ? 1 : 0;
+    status.empty_volume_count += replica->GetTrust() == Trust::kEmpty ? 1 : 0;
+    status.max_promised_generation =
+        std::max(status.max_promised_generation, replica->GetPromisedEpoch().generation);
+    status.stored_bytes += replica->GetStored().GetRecord().root.block_count * page::kPageBytes;
+    if (request.includes_all_volumes) status.volumes.push_back(replica->GetStatus());
+  }
+  for (const VolumeId volume_id : request.volume_ids) {
+    const auto replica = volumes_.Find(volume_id);
+    if (replica != nullptr && !request.includes_all_volumes) status.volumes.push_back(replica->GetStatus());
+  }
+  const NodeCounters& counters = context_.counters;
+  status.counters = {{"appended_log_bytes_total", counters.appended_log_bytes},
+                     {"journal_batches_total", journal.GetBatchCount()},
+                     {"journal_written_bytes_total", journal.GetWrittenBytes()},
+                     {"copied_forward_bytes_total", counters.copied_forward_bytes},
+                     {"checkpoints_total", counters.checkpoint_count},
+                     {"served_pages_total", counters.served_page_count},
+                     {"read_blocks_total", context_.store_resources.read_block_count},
+                     {"written_blocks_total", context_.store_resources.written_block_count},
+                     {"fetched_log_bytes_total", counters.fetched_log_bytes},
+                     {"fetched_pages_total", counters.fetched_page_count},
+                     {"repaired_pages_total", counters.repaired_page_count},
+                     {"scrubbed_pages_total", counters.scrubbed_page_count},
+                     {"redo_memory_bytes", context_.redo_bytes},
+                     {"early_frame_bytes", context_.early_frame_bytes}};
+  return status;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,126 @@
+#include "storage/storage_node.h"
+
+#include <absl/container/btree_set.h>
+
+#include <cstdlib>
+
+#include "common/log.h"
+#include "storage/request_handler.h"
+
+namespace tusker::storage {
+namespace {
+
+absl::Status ValidateOptions(const StorageNodeOptions& options) {
+  const JournalOptions& journal = options.journal;
+  if (journal.segment_bytes <= 0 || journal.segment_bytes % kBatchAlignment != 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("journal.segment_bytes is {}, but must be a positive multiple of {}",
+                    journal.segment_bytes, kBatchAlignment));
+  }
+  if (options.max_history_length < 1 || options.pages_per_transfer < 1) {
+    return absl::InvalidArgumentError("max_history_length and pages_per_transfer must be positive");
+  }
+  return absl::OkStatus();
+}
+
+class RunningNode final : public StorageNode {
+ public:
+  RunningNode(const io::Environment& environment, StorageNodeOptions options)
+      : context_(environment, std::move(options)) {
+    context_.request_maintenance = [this] { maintenance_.RequestReview(); };
+    context_.note_activity = [this] { maintenance_.NoteActivity(); };
+    context_.fail = [this](const absl::Status& error) { Fail(error); };
+  }
+
+  absl::Status Initialize() {
+    if (absl::Status status = volumes_.Recover(); !status.ok()) return status;
+    if (context_.fibers.IsStopping()) return absl::InternalError("the node failed during recovery");
+    auto listener = context_.environment.network.Listen(
+        context_.environment.loop, context_.options.listen_address, {},
+        [this](std::unique_ptr<io::Stream> stream) { Accept(std::move(stream)); });
+    if (!listener.ok()) return listener.status();
+    listener_ = *std::move(listener);
+    address_ = listener_->GetAddress();
+    maintenance_.Start();
+    AnnounceRestart();
+    return absl::OkStatus();
+  }
+
+  void Stop() override {
+    RequestStop();
+    context_.fibers.Join();
+  }
+
+  std::string GetAddress() const override { return address_; }
+  NodeStatus GetStatus(const NodeStatusRequest& request) const override {
+    return handler_.GetStatus(request);
+  }
+
+ private:
+  void Accept(std::unique_ptr<io::Stream> stream) {
+    const uint64_t connection_id = ++last_connection_id_;
+    rpc::Channel::Handlers handlers;
+    handlers.on_message = [this, connection_id](rpc::Channel& channel, const rpc::Message& message) {
+      if (handler_.HandleMessage(channel, message)) return;
+      LogWarning("closing a connection that sent a malformed message of type {}", message.type);
+      channel.Close();
+      channels_.erase(connection_id);
+    };
+    handlers.on_close = [this, connection_id](rpc::Channel&, const absl::Status&) {
+      channels_.erase(connection_id);
+    };
+    channels_.emplace(connection_id, rpc::Channel::Accept(context_.environment, std::move(stream),
+                                                          context_.options.cluster_key, std::move(handlers)));
+  }
+
+  // An idle writer does not poll. The peers pass this on to it, so that it readmits this node.
+  void AnnounceRestart() {
+    absl::btree_set<std::string> addresses;
+    for (const auto& [volume_id, replica] : volumes_.GetReplicas()) {
+      for (const Member& peer : replica->GetPeers()) addresses.insert(peer.address);
+    }
+    for (const std::string& address : addresses) {
+      context_.peers.GetChannel(address)->Send(NodeRestartedMessage{context_.options.name});
+    }
+  }
+
+  void RequestStop() {
+    context_.fibers.RequestStop();
+    listener_ = nullptr;
+    for (const auto& [connection_id, channel] : std::exchange(channels_, {})) channel->Close();
+    context_.peers.Close();
+    for (const auto& [volume_id, replica] : volumes_.GetReplicas()) replica->GetStored().Interrupt();
+  }
+
+  void Fail(const absl::Status& error) {
+    if (context_.fibers.IsStopping()) return;
+    LogError("stopping after a disk failure: {}", error.ToString());
+    RequestStop();
+    if (!context_.options.on_failure) std::abort();
+    context_.options.on_failure(error);
+  }
+
+  NodeContext context_;
+  VolumeTable volumes_{context_};
+  Maintenance maintenance_{context_, volumes_.GetReplicas()};
+  RequestHandler handler_{context_, volumes_};
+  std::unique_ptr<io::Listener> listener_;
+  std::string address_;
+  uint64_t last_connection_id_ = 0;
+  absl::btree_map<uint64_t, std::shared_ptr<rpc::Channel>> channels_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<StorageNode>> StorageNode::Start(const io::Environment& environment,
+                                                                StorageNodeOptions options) {
+  if (absl::Status status = ValidateOptions(options); !status.ok()) return status;
+  auto node = std::make_unique<RunningNode>(environment, std::move(options));
+  if (absl::Status status = node->Initialize(); !status.ok()) {
+    node->Stop();
+    return status;
+  }
+  return node;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,146 @@
+#include "storage/testing/local_nodes.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <future>
+
+#include "common/check.h"
+#include "common/log.h"
+
+namespace tusker::storage {
+namespace {
+
+// A bound socket that does not listen lets only other SO_REUSEADDR sockets share its port.
+int ReservePort(uint16_t& port) {
+  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int is_enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t length = sizeof address;
+  TUSKER_CHECK(bind(descriptor, reinterpret_cast<sockaddr*>(&address), length) == 0);
+  TUSKER_CHECK(getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &length) == 0);
+  port = ntohs(address.sin_port);
+  return descriptor;
+}
+
+}  // namespace
+
+StorageNodeOptions MakeSmallNodeOptions() {
+  return {.journal = {.segment_bytes = 256 * kKiB, .target_bytes = 2 * kMiB, .max_batch_bytes = 64 * kKiB},
+          .redo_memory_bytes = 4 * kMiB,
+          .early_frame_bytes = kMiB,
+          .retained_log_bytes = 128 * kKiB,
+          .page_cache_bytes = 512 * kKiB,
+          .checkpoint_bytes = 512 * kKiB,
+          .pages_per_transfer = 16,
+          .max_dirty_map_blocks = 2,
+          .max_history_length = 3,
+          .fetch_log_bytes = 32 * kKiB,
+          .scrub_interval_ns = 0,
+          .retry_delay_ns = 5 * kMillisecond,
+          .idle_timeout_ns = 100 * kMillisecond};
+}
+
+TemporaryDirectory::TemporaryDirectory()
+    : path_(std::filesystem::temp_directory_path() / "tusker-storage-XXXXXX") {
+  TUSKER_CHECK(mkdtemp(path_.data()) != nullptr);
+}
+
+TemporaryDirectory::~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+void FlipBit(const std::string& path, uint64_t byte_offset) {
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  const int byte = file.seekg(static_cast<std::streamoff>(byte_offset)).get();
+  file.seekp(static_cast<std::streamoff>(byte_offset)).put(static_cast<char>(byte ^ 0x10)).flush();
+  TUSKER_CHECK(file.good());
+}
+
+LocalNodes::LocalNodes(size_t node_count, StorageNodeOptions options) : options_(std::move(options)) {
+  for (size_t index = 0; index < node_count; ++index) {
+    Node& node = *nodes_.emplace_back(std::make_unique<Node>());
+    uint16_t port = 0;
+    node.reserved_socket = ReservePort(port);
+    node.member = {fmt::format("storage-{}", index), fmt::format("127.0.0.1:{}", port),
+                   fmt::format("zone-{}", index / 2 % 3)};
+    StartNode(index);
+  }
+}
+
+LocalNodes::~LocalNodes() {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    StopNode(index);
+    close(nodes_[index]->reserved_socket);
+  }
+}
+
+void LocalNodes::StartNode(size_t index) {
+  Node& node = *nodes_[index];
+  StorageNodeOptions options = options_;
+  options.name = node.member.name;
+  options.listen_address = node.member.address;
+  options.data_directory = GetDirectory(index);
+  options.cluster_key = kClusterKey;
+  io::RunOnFiber(node.thread.GetLoop(), [&] {
+    auto started = StorageNode::Start(io::MakeSystemEnvironment(node.thread.GetLoop()), options);
+    if (!started.ok()) LogError("{}", started.status().ToString());
+    TUSKER_CHECK(started.ok());
+    node.node = *std::move(started);
+  });
+}
+
+void LocalNodes::StopNode(size_t index) {
+  Node& node = *nodes_[index];
+  ResumeNode(index);
+  io::RunOnFiber(node.thread.GetLoop(), [&] {
+    if (node.node != nullptr) node.node->Stop();
+    node.node = nullptr;
+  });
+}
+
+void LocalNodes::WipeNode(size_t index) { std::filesystem::remove_all(GetDirectory(index)); }
+
+void LocalNodes::PauseNode(size_t index) {
+  nodes_[index]->thread.GetLoop().Post(
+      [resumed = nodes_[index]->resumed.emplace().get_future()] { resumed.wait(); });
+}
+
+void LocalNodes::ResumeNode(size_t index) {
+  if (auto resumed = std::exchange(nodes_[index]->resumed, std::nullopt)) resumed->set_value();
+}
+
+std::string LocalNodes::GetDirectory(size_t index) const {
+  return directory_.GetPath() + "/" + nodes_[index]->member.name;
+}
+
+std::vector<Member> LocalNodes::GetMembers(const std::vector<size_t>& indexes) const {
+  std::vector<Member> members;
+  for (const size_t index : indexes) members.push_back(GetMember(index));
+  return members;
+}
+
+void LocalNodes::CreateVolume(VolumeId volume_id) {
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    TUSKER_CHECK(Call(index, CreateVolumeRequest{volume_id, "test", GetMembers()}).ok());
+  }
+}
+
+std::optional<VolumeStatus> LocalNodes::GetVolumeStatus(size_t index, VolumeId volume_id) {
+  const auto status = Call(index, NodeStatusRequest{.volume_ids = {volume_id}});
+  if (!status.ok() || status->volumes.empty()) return std::nullopt;
+  return status->volumes.front();
+}
+
+uint64_t LocalNodes::GetCounter(size_t index, std::string_view name) {
+  const auto status = Call(index, NodeStatusRequest{});
+  TUSKER_CHECK(status.ok());
+  for (const auto& [counter_name, value] : status->counters) {
+    if (counter_name == name) return value;
+  }
+  TUSKER_UNREACHABLE();
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,89 @@
+#include "storage/volume_table.h"
+
+#include <absl/container/btree_set.h>
+
+#include "common/fault_injection.h"
+#include "common/log.h"
+
+namespace tusker::storage {
+
+absl::Status VolumeTable::Recover() {
+  const StorageNodeOptions& options = context_.options;
+  const auto salt = OpenDataDirectory(context_.environment, options.data_directory, options.name);
+  if (!salt.ok()) return salt.status();
+
+  const std::string directory = GetJournalDirectory(options.data_directory);
+  ReplayedVolumes volumes;
+  bool are_records_valid = true;
+  const auto recovered = RecoverJournal(context_.environment.disk, directory, *salt, [&](const Batch& batch) {
+    if (!ReplayBatch(batch, volumes)) are_records_valid = false;
+  });
+  if (!recovered.ok()) return recovered.status();
+  const bool is_damaged = recovered->is_damaged || !are_records_valid;
+  if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
+  context_.journal = std::make_unique<Journal>(
+      context_.environment.disk, context_.fibers, options.journal, directory, *salt, *recovered,
+      Journal::Callbacks{.on_new_segment = context_.request_maintenance, .on_failure = context_.fail});
+
+  for (auto& [volume_id, replayed] : volumes) {
+    if (!replayed.record.has_value()) continue;
+    // The lost batches may have held a promise or a frame of any volume.
+    if (is_damaged) replayed.record->is_empty = true;
+    const auto replica = std::make_shared<Replica>(context_, volume_id, std::move(replayed), false);
+    replicas_.emplace(volume_id, replica);
+    // Once every volume has been copied forward, the next recovery starts after the damage.
+    if (is_damaged) replica->GetStored().CopyForward();
+  }
+  RemoveOrphanedPageFiles();
+  return absl::OkStatus();
+}
+
+void VolumeTable::RemoveOrphanedPageFiles() {
+  io::Disk& disk = context_.environment.disk;
+  const std::string& directory = context_.store_resources.directory;
+  absl::btree_set<std::string> used_names;
+  for (const auto& [volume_id, replica] : replicas_) used_names.insert(GetPageFileName(volume_id));
+  for (const std::string& name : disk.ListDirectory(directory).value_or(std::vector<std::string>())) {
+    if (used_names.contains(name) || !name.ends_with(".pages")) continue;
+    CountRarePath("orphaned_page_file_removed");
+    disk.Remove(directory + "/" + name).IgnoreError();
+  }
+}
+
+std::shared_ptr<Replica> VolumeTable::Find(VolumeId volume_id) const {
+  const auto position = replicas_.find(volume_id);
+  if (position == replicas_.end() || position->second->GetStored().IsDeleted()) return nullptr;
+  return position->second;
+}
+
+absl::StatusOr<std::shared_ptr<Replica>> VolumeTable::FindOrCreate(VolumeId volume_id,
+                                                                   const VolumeIdentity& identity,
+                                                                   bool is_empty) {
+  if (auto replica = Find(volume_id)) return replica;
+  if (volume_id == 0) return absl::InvalidArgumentError("the volume id must not be zero");
+  if (replicas_.contains(volume_id)) {
+    return absl::UnavailableError(fmt::format("volume {} is being deleted", volume_id));
+  }
+  if (is_empty) CountRarePath("empty_copy_created");
+  VolumeRecord record{.identity = identity, .is_empty = is_empty};
+  record.checkpoint.configuration.members = identity.first_members;
+  auto replica =
+      std::make_shared<Replica>(context_, volume_id, ReplayedVolume{.record = std::move(record)}, !is_empty);
+  replica->GetStored().SaveRecord();
+  replicas_.emplace(volume_id, replica);
+  return replica;
+}
+
+void VolumeTable::Delete(VolumeId volume_id) {
+  if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
+    replica->GetStored().Delete();
+    if (context_.fibers.IsStopping()) return;
+    replicas_.erase(volume_id);
+    context_.request_maintenance();
+  }
+  const auto is_being_deleted = [&] { return replicas_.contains(volume_id) && Find(volume_id) == nullptr; };
+  while (is_being_deleted() && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
+  }
+}
+
+}  // namespace tusker::storage

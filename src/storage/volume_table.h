@@ -1,0 +1,34 @@
+// The volumes of a node: their recovery, creation and deletion. Loop thread only.
+#pragma once
+
+#include <memory>
+
+#include "storage/maintenance.h"
+
+namespace tusker::storage {
+
+class VolumeTable {
+ public:
+  explicit VolumeTable(NodeContext& context) : context_(context) {}
+
+  // Opens the data directory and the journal, and restores every volume as suspect or empty. Parks.
+  absl::Status Recover();
+
+  const Replicas& GetReplicas() const { return replicas_; }
+  // Returns null for a volume that is unknown or being deleted.
+  std::shared_ptr<Replica> Find(VolumeId volume_id) const;
+
+  // Returns the existing copy, or a new one whose record is on its way to the journal.
+  absl::StatusOr<std::shared_ptr<Replica>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
+                                                        bool is_empty);
+  // Parks.
+  void Delete(VolumeId volume_id);
+
+ private:
+  void RemoveOrphanedPageFiles();
+
+  NodeContext& context_;
+  Replicas replicas_;
+};
+
+}  // namespace tusker::storage

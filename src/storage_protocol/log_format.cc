@@ -1,0 +1,78 @@
+#include "storage_protocol/log_format.h"
+
+#include <algorithm>
+
+#include "page/redo.h"
+
+namespace tusker::storage {
+namespace {
+
+bool IsWellFormedEntry(const LogEntry& entry) {
+  switch (entry.kind) {
+    case EntryKind::kRedo: {
+      page::RedoReader reader(entry.body);
+      for (page::RedoRecord record; reader.ReadRecord(record);) {
+      }
+      return reader.IsValid();
+    }
+    case EntryKind::kMarker: {
+      const auto marker = Decode<EpochStart>(entry.body);
+      return marker.has_value() && marker->start_lsn == entry.start_lsn;
+    }
+    case EntryKind::kConfiguration:
+      return Decode<Configuration>(entry.body).has_value();
+  }
+  return false;
+}
+
+}  // namespace
+
+bool FrameReader::ReadEntry(LogEntry& entry) {
+  if (reader_.IsAtEnd()) return false;
+  const auto header = reader_.Read<uint32_t>();
+  entry.kind = static_cast<EntryKind>(header >> kEntryKindShift);
+  entry.body = reader_.ReadBytes(header & ((1U << kEntryKindShift) - 1));
+  entry.start_lsn = lsn_;
+  lsn_ += kEntryHeaderBytes + entry.body.size();
+  entry.end_lsn = lsn_;
+  return reader_.IsValid();
+}
+
+bool IsWellFormedFrame(Lsn start_lsn, std::string_view frame) {
+  if (start_lsn + frame.size() < start_lsn) return false;
+  FrameReader reader(start_lsn, frame);
+  for (LogEntry entry; reader.ReadEntry(entry);) {
+    if (!IsWellFormedEntry(entry)) return false;
+  }
+  return reader.IsValid();
+}
+
+Epoch GetEpochAt(const History& history, Lsn lsn) {
+  for (auto start = history.rbegin(); start != history.rend(); ++start) {
+    if (start->start_lsn < lsn) return start->epoch;
+  }
+  return {};
+}
+
+Lsn FindCommonPrefix(const History& history, Lsn end_lsn, const History& other_history) {
+  for (auto start = history.rbegin(); start != history.rend(); ++start) {
+    if (start->start_lsn >= end_lsn) continue;
+    auto other = std::find_if(other_history.begin(), other_history.end(),
+                              [&](const EpochStart& candidate) { return candidate.epoch == start->epoch; });
+    if (other != other_history.end()) {
+      return ++other == other_history.end() ? end_lsn : std::min(end_lsn, other->start_lsn);
+    }
+    end_lsn = start->start_lsn;
+  }
+  return 0;
+}
+
+std::vector<Member> Configuration::GetAllMembers() const {
+  std::vector<Member> all_members = members;
+  for (const Member& member : next_members) {
+    if (FindMember(members, member.name) == nullptr) all_members.push_back(member);
+  }
+  return all_members;
+}
+
+}  // namespace tusker::storage

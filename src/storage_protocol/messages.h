@@ -1,0 +1,191 @@
+// Messages between a writer and a storage node, and between storage nodes. docs/storage.md has the protocol.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "page/page.h"
+#include "storage_protocol/admin.h"
+#include "storage_protocol/log_format.h"
+
+namespace tusker::storage {
+
+struct VolumeIdentity {
+  std::string database_name;
+  uint64_t lineage_id = 0;            // Seeds the page checksums. A clone of the volume would keep it.
+  std::vector<Member> first_members;  // The membership at LSN 0.
+  TUSKER_FIELDS(database_name, lineage_id, first_members)
+};
+
+// A node's durable state of one volume.
+struct ReplicaState {
+  std::string node_name;
+  uint64_t boot_id = 0;
+  bool exists = false;
+  Trust trust = Trust::kEmpty;
+  Epoch promised_epoch;
+  LogSummary log;  // Through the flushed LSN.
+  Lsn commit_point = 0;
+  VolumeIdentity identity;
+  TUSKER_FIELDS(node_name, boot_id, exists, trust, promised_epoch, log, commit_point, identity)
+};
+
+struct InspectRequest {
+  static constexpr uint16_t kType = 10;
+  using Reply = ReplicaState;
+
+  VolumeId volume_id = 0;
+  TUSKER_FIELDS(volume_id)
+};
+
+// Raises the promise durably. The reply shows a higher promise if there is one.
+struct FenceRequest {
+  static constexpr uint16_t kType = 11;
+  using Reply = ReplicaState;
+
+  VolumeId volume_id = 0;
+  Epoch epoch;
+  uint64_t boot_id = 0;
+  // If set, a node that does not know the volume creates an empty copy, which may promise but not vote.
+  std::optional<VolumeIdentity> empty_copy;
+  TUSKER_FIELDS(volume_id, epoch, boot_id, empty_copy)
+};
+
+// Fences, durably cuts the suffix that conflicts with `history`, and opens the stream of AppendMessages.
+// Repeating it cuts nothing more.
+struct AttachRequest {
+  static constexpr uint16_t kType = 12;
+  using Reply = ReplicaState;
+
+  FenceRequest fence;
+  History history;  // Ends with the writer's own epoch.
+  std::vector<Member> peers;
+  TUSKER_FIELDS(fence, history, peers)
+};
+
+// A frame, which may be empty. The node fetches from its peers whatever it lacks before `start_lsn`.
+struct AppendMessage {
+  static constexpr uint16_t kType = 13;
+
+  VolumeId volume_id = 0;
+  Epoch epoch;
+  Lsn start_lsn = 0;
+  Lsn commit_point = 0;
+  uint64_t token = 0;  // The writer's clock. Acknowledgements echo it, which proves that they are fresh.
+  bool needs_reply = false;  // Acknowledge at once, not only after the next flush.
+  uint32_t checksum = 0;     // Of the frame, seeded with `start_lsn`.
+  TUSKER_FIELDS(volume_id, epoch, start_lsn, commit_point, token, needs_reply, checksum)
+  // The frame follows the encoded struct.
+};
+
+// Sent only while the node's promise is the writer's epoch.
+struct AcknowledgementMessage {
+  static constexpr uint16_t kType = 14;
+
+  Lsn flushed_lsn = 0;
+  Lsn received_lsn = 0;  // Gap-free.
+  uint64_t token = 0;
+  Trust trust = Trust::kEmpty;
+  TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust)
+};
+
+// Tells a writer that the node has promised a higher epoch.
+struct FencedMessage {
+  static constexpr uint16_t kType = 15;
+
+  Epoch promised_epoch;
+  TUSKER_FIELDS(promised_epoch)
+};
+
+// The node becomes trusted once it has flushed `required_lsn`, if its promise is still `epoch`.
+struct AdmitMessage {
+  static constexpr uint16_t kType = 16;
+
+  VolumeId volume_id = 0;
+  Epoch epoch;
+  uint64_t boot_id = 0;
+  Lsn required_lsn = 0;
+  TUSKER_FIELDS(volume_id, epoch, boot_id, required_lsn)
+};
+
+// The reply is the page with its checksum set, or nothing for a page that was never written.
+struct GetPageRequest {
+  static constexpr uint16_t kType = 17;
+
+  VolumeId volume_id = 0;
+  Epoch epoch;
+  page::PageId page_id = 0;
+  Lsn min_lsn = 0;
+  TUSKER_FIELDS(volume_id, epoch, page_id, min_lsn)
+};
+
+// Deletes a copy that a committed configuration no longer includes, if the node's promise is still `epoch`.
+struct RetireMessage {
+  static constexpr uint16_t kType = 18;
+
+  VolumeId volume_id = 0;
+  Epoch epoch;
+  TUSKER_FIELDS(volume_id, epoch)
+};
+
+// From a restarted node to its peers, which pass it on to the writers that are attached to them.
+struct NodeRestartedMessage {
+  static constexpr uint16_t kType = 19;
+
+  std::string node_name;
+  TUSKER_FIELDS(node_name)
+};
+
+// What a node tells the peer that it copies from. The peer refuses if it has promised a higher epoch.
+struct PeerCredentials {
+  VolumeId volume_id = 0;
+  Epoch epoch;
+  History history;       // Of the log that the requester follows.
+  Lsn commit_point = 0;  // Of that log.
+  TUSKER_FIELDS(volume_id, epoch, history, commit_point)
+};
+
+struct FetchLogReply {
+  Lsn first_lsn = 0;  // The peer has recycled its log before this.
+  Lsn end_lsn = 0;    // The end of the part that matches the requester's history.
+  LogSummary committed;
+  std::string frame;  // Starts at the requested LSN. Empty if that is outside the range.
+  uint32_t checksum = 0;
+  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum)
+};
+
+struct FetchLogRequest {
+  static constexpr uint16_t kType = 20;
+  using Reply = FetchLogReply;
+
+  PeerCredentials credentials;
+  Lsn start_lsn = 0;
+  uint32_t max_bytes = 0;  // Zero asks only for the range.
+  TUSKER_FIELDS(credentials, start_lsn, max_bytes)
+};
+
+inline constexpr uint64_t kPageIdLimit = uint64_t{1} << 32;
+
+struct FetchPagesReply {
+  std::vector<page::PageId> page_ids;
+  std::string images;
+  uint64_t next_page_id = 0;  // kPageIdLimit at the end.
+  TUSKER_FIELDS(page_ids, images, next_page_id)
+};
+
+// Committed images, each at least as new as `min_lsn`, which the peer must know to be committed.
+struct FetchPagesRequest {
+  static constexpr uint16_t kType = 21;
+  using Reply = FetchPagesReply;
+
+  PeerCredentials credentials;
+  Lsn min_lsn = 0;
+  page::PageId first_page_id = 0;
+  // If set, the next pages that changed after this LSN. Otherwise only the first page, even if it is
+  // unwritten.
+  std::optional<Lsn> changed_after_lsn;
+  TUSKER_FIELDS(credentials, min_lsn, first_page_id, changed_after_lsn)
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,192 @@
+#include "volume/node_link.h"
+
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+
+namespace tusker::volume {
+
+using storage::ReplicaState;
+
+NodeLink::NodeLink(LogStream& stream, Owner& owner, storage::Member member)
+    : stream_(stream), owner_(owner), member_(std::move(member)), routing_seed_(HashBytes(member_.name)) {}
+
+void NodeLink::Connect() {
+  if (channel_ != nullptr || lifetime_.HasEnded()) return;
+  stream_.environment.loop.CancelTimer(std::exchange(reconnect_timer_, {}));
+  connect_time_ns_ = stream_.GetNowNs();
+  channel_ = rpc::Channel::Connect(
+      stream_.environment, member_.address, stream_.options.cluster_key,
+      {.on_message = [this](rpc::Channel&, const rpc::Message& message) { OnMessage(message); },
+       .on_drain = [this](rpc::Channel&) { SendLog(); },
+       .on_close = [this](rpc::Channel&, const absl::Status&) { Disconnect(); }});
+  CallForState(storage::InspectRequest{stream_.options.volume_id}, &NodeLink::OnInspected);
+}
+
+void NodeLink::Disconnect() {
+  if (channel_ == nullptr) return;
+  std::exchange(channel_, nullptr)->Close();
+  ++connection_number_;
+  const bool was_attached = std::exchange(session_, {}).is_attached;
+  reply_deadline_ns_ = io::kNoDeadline;
+  if (was_attached) {
+    LogInfo("volume {}: lost the connection to storage node {}", stream_.options.volume_id, member_.name);
+    owner_.OnLinkChange(*this);
+  }
+  reconnect_delay_ns_ = std::min(std::max(2 * reconnect_delay_ns_, stream_.options.monitor_interval_ns / 4),
+                                 owner_.GetMaxReconnectDelayNs());
+  reconnect_timer_ =
+      stream_.environment.loop.RunAfter(reconnect_delay_ns_, lifetime_.Guard([this] { Connect(); }));
+}
+
+void NodeLink::Close() {
+  if (lifetime_.HasEnded()) return;
+  lifetime_.End();
+  stream_.environment.loop.CancelTimer(reconnect_timer_);
+  if (channel_ != nullptr) std::exchange(channel_, nullptr)->Close();
+  session_ = {};
+}
+
+template <typename Request>
+void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(const ReplicaState&)) {
+  channel_->StartCall(
+      Request::kType, Encode(request), stream_.options.node_timeout_ns,
+      lifetime_.Guard([this, on_state, number = connection_number_](absl::StatusOr<std::string_view> reply) {
+        if (number != connection_number_) return;
+        const std::optional<ReplicaState> state = reply.ok() ? Decode<ReplicaState>(*reply) : std::nullopt;
+        if (!state.has_value() || state->node_name != member_.name) {
+          LogDebug("storage node {}: {}", member_.name,
+                   reply.ok() ? "wrong identity" : reply.status().ToString());
+          return Disconnect();
+        }
+        if (state->promised_epoch > stream_.epoch) return owner_.OnHigherEpoch();
+        (this->*on_state)(*state);
+      }));
+}
+
+void NodeLink::OnInspected(const ReplicaState& state) {
+  CallForState(owner_.MakeAttachRequest(state), &NodeLink::OnAttached);
+}
+
+void NodeLink::OnAttached(const ReplicaState& state) {
+  if (state.promised_epoch != stream_.epoch || state.log.end_lsn > stream_.released_lsn) return Disconnect();
+  session_ = {.is_attached = true,
+              .boot_id = state.boot_id,
+              .trust = state.trust,
+              .flushed_lsn = state.log.end_lsn,
+              .received_lsn = state.log.end_lsn,
+              .attach_token = stream_.TakeToken()};
+  reconnect_delay_ns_ = 0;
+  sent_lsn_ = state.log.end_lsn;
+  progress_time_ns_ = stream_.GetNowNs();
+  needs_reply_ = true;
+  owner_.OnLinkChange(*this);
+  SendLog();
+}
+
+void NodeLink::OnMessage(const rpc::Message& message) {
+  if (message.type == storage::FencedMessage::kType) return owner_.OnHigherEpoch();
+  if (message.type != storage::AcknowledgementMessage::kType) return owner_.OnNotice(message);
+  const auto acknowledgement = Decode<storage::AcknowledgementMessage>(message.payload);
+  if (!acknowledgement.has_value() || acknowledgement->received_lsn > stream_.released_lsn ||
+      acknowledgement->flushed_lsn > acknowledgement->received_lsn ||
+      acknowledgement->token > stream_.last_token) {
+    return Disconnect();
+  }
+  if (session_.is_attached) OnAcknowledgement(*acknowledgement);
+}
+
+void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message) {
+  const int64_t now_ns = stream_.GetNowNs();
+  if (message.received_lsn > session_.received_lsn) progress_time_ns_ = now_ns;
+  if (message.token > session_.echoed_token) {
+    min_round_trip_ns_ = std::min(min_round_trip_ns_, now_ns - static_cast<int64_t>(message.token));
+  }
+  reply_deadline_ns_ =
+      message.token >= reply_request_token_ ? io::kNoDeadline : now_ns + stream_.options.node_timeout_ns;
+  session_.flushed_lsn = std::max(session_.flushed_lsn, message.flushed_lsn);
+  session_.received_lsn = message.received_lsn;
+  session_.echoed_token = message.token;
+  if (std::exchange(session_.trust, message.trust) != message.trust) return owner_.OnLinkChange(*this);
+  owner_.OnAcknowledgement();
+}
+
+bool NodeLink::HasSocketRoom() {
+  const auto has_room = [&] {
+    return static_cast<int64_t>(channel_->GetUnsentBytes()) < stream_.options.max_unsent_bytes;
+  };
+  if (has_room()) return true;
+  channel_->Flush();
+  return has_room();
+}
+
+void NodeLink::SendLog() {
+  if (!session_.is_attached) return;
+  if (sent_lsn_ < stream_.buffer.GetStartLsn()) {
+    // The buffer does not wait for a laggard. The node sees the gap, and fills it from its peers.
+    CountRarePath("laggard_detached");
+    sent_lsn_ = stream_.buffer.GetStartLsn();
+    needs_empty_frame_ = true;
+  }
+  if (reply_request_token_ < stream_.required_token) needs_reply_ = true;
+  if (session_.received_lsn >= sent_lsn_ && sent_lsn_ < stream_.released_lsn)
+    progress_time_ns_ = stream_.GetNowNs();
+  while (sent_lsn_ < stream_.released_lsn && HasSocketRoom()) {
+    SendFrame(stream_.buffer.GetFrame(sent_lsn_, stream_.released_lsn));
+  }
+  if ((needs_empty_frame_ || needs_reply_) && HasSocketRoom()) SendFrame({});
+}
+
+void NodeLink::SendFrame(std::string_view frame) {
+  const storage::AppendMessage message{.volume_id = stream_.options.volume_id,
+                                       .epoch = stream_.epoch,
+                                       .start_lsn = sent_lsn_,
+                                       .commit_point = stream_.commit_point,
+                                       .token = stream_.TakeToken(),
+                                       .needs_reply = std::exchange(needs_reply_, false),
+                                       .checksum = ComputeChecksum(frame, sent_lsn_)};
+  channel_->Send(storage::AppendMessage::kType, Encode(message), frame);
+  sent_lsn_ += frame.size();
+  sent_commit_point_ = message.commit_point;
+  needs_empty_frame_ = false;
+  if (!message.needs_reply) return;
+  reply_request_token_ = message.token;
+  reply_deadline_ns_ = std::min(reply_deadline_ns_, stream_.GetNowNs() + stream_.options.node_timeout_ns);
+}
+
+void NodeLink::SendCommitPoint() {
+  if (sent_commit_point_ < stream_.commit_point) needs_empty_frame_ = true;
+  SendLog();
+}
+
+void NodeLink::SendAdmission(Lsn required_lsn) {
+  session_.is_admission_sent = true;
+  channel_->Send(
+      storage::AdmitMessage{stream_.options.volume_id, stream_.epoch, session_.boot_id, required_lsn});
+}
+
+void NodeLink::CheckProgress() {
+  const QuorumVolumeOptions& options = stream_.options;
+  const int64_t now_ns = stream_.GetNowNs();
+  if (now_ns - connect_time_ns_ >= 2 * options.monitor_interval_ns) Connect();
+  if (!session_.is_attached) return;
+  if (now_ns >= reply_deadline_ns_) {
+    CountRarePath("node_timed_out");
+    return Disconnect();
+  }
+  if (session_.flushed_lsn >= stream_.released_lsn || now_ns - progress_time_ns_ < options.stall_threshold_ns)
+    return;
+
+  if (reply_deadline_ns_ != io::kNoDeadline) return;
+  // The node answers, but lacks log that only this buffer may hold: it has dropped frames for lack of memory.
+  if (now_ns - progress_time_ns_ >= options.node_timeout_ns / 2 && session_.received_lsn < sent_lsn_ &&
+      session_.received_lsn >= stream_.buffer.GetStartLsn()) {
+    CountRarePath("log_resent");
+    sent_lsn_ = session_.received_lsn;
+  }
+  needs_reply_ = true;
+  reply_deadline_ns_ = now_ns + options.node_timeout_ns;
+  SendLog();
+}
+
+}  // namespace tusker::volume

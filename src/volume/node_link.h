@@ -1,0 +1,131 @@
+// The writer's connection to one storage node: connects, attaches, streams the log and records what the node
+// acknowledges. Loop thread only.
+#pragma once
+
+#include <memory>
+
+#include "rpc/channel.h"
+#include "storage_protocol/messages.h"
+#include "volume/lifetime.h"
+#include "volume/log_buffer.h"
+#include "volume/options.h"
+
+namespace tusker::volume {
+
+// What every link of a volume sends.
+struct LogStream {
+  // A time on the writer's clock, made unique.
+  uint64_t TakeToken() { return last_token = std::max<uint64_t>(last_token + 1, GetNowNs()); }
+  int64_t GetNowNs() const { return environment.GetClock().GetMonotonicNs(); }
+
+  const io::Environment environment;
+  const QuorumVolumeOptions& options;
+  LogBuffer& buffer;
+  const storage::Epoch epoch;
+  Lsn released_lsn = 0;  // The log is sent through here.
+  Lsn commit_point = 0;
+  uint64_t last_token = 0;
+  uint64_t required_token = 0;  // Every node is asked for a reply at least this fresh.
+};
+
+class NodeLink {
+ public:
+  // Calls may destroy other links, but not the calling one.
+  class Owner {
+   public:
+    virtual storage::AttachRequest MakeAttachRequest(const storage::ReplicaState& state) = 0;
+    virtual int64_t GetMaxReconnectDelayNs() = 0;
+    // The link has attached or disconnected, or the node's trust has changed.
+    virtual void OnLinkChange(NodeLink& link) = 0;
+    virtual void OnAcknowledgement() = 0;
+    virtual void OnHigherEpoch() = 0;
+    // Any other message from the node.
+    virtual void OnNotice(const rpc::Message& message) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // What the node has reported on the current connection, and so during one boot.
+  struct Session {
+    bool is_attached = false;
+    uint64_t boot_id = 0;
+    storage::Trust trust = storage::Trust::kEmpty;
+    Lsn flushed_lsn = 0;
+    Lsn received_lsn = 0;
+    uint64_t echoed_token = 0;
+    uint64_t attach_token = 0;  // Taken after the boot id was seen.
+    bool is_admission_sent = false;
+  };
+
+  // Kept by the page reader.
+  struct ReadLoad {
+    int in_flight_count = 0;
+    int64_t progress_time_ns = 0;  // Of the last reply, or of a request to an unloaded node.
+  };
+
+  NodeLink(LogStream& stream, Owner& owner, storage::Member member);
+  ~NodeLink() { Close(); }
+
+  const storage::Member& GetMember() const { return member_; }
+  const Session& GetSession() const { return session_; }
+  bool IsTrusted() const { return session_.trust == storage::Trust::kTrusted; }
+  // Requires an attached link.
+  rpc::Channel& GetChannel() { return *channel_; }
+  Lsn GetSentLsn() const { return sent_lsn_; }
+  bool IsAwaitingReply() const { return reply_deadline_ns_ != io::kNoDeadline; }
+  int64_t GetMinRoundTripNs() const { return min_round_trip_ns_; }
+  uint64_t GetRoutingSeed() const { return routing_seed_; }
+  ReadLoad& GetReadLoad() { return read_load_; }
+
+  // Does nothing if there is a connection.
+  void Connect();
+  // Forgets the session, and reconnects after a delay.
+  void Disconnect();
+  void Close();
+
+  // Sends the released log, as far as the socket takes it.
+  void SendLog();
+  // Also sends the commit point if no frame carries it.
+  void SendCommitPoint();
+  void SendAdmission(Lsn required_lsn);
+  // Reconnects, probes or resends if the node is not making progress.
+  void CheckProgress();
+
+  uint8_t set_mask = 0;  // See storage::GetSetMask.
+
+ private:
+  template <typename Request>
+  void CallForState(const Request& request, void (NodeLink::*on_state)(const storage::ReplicaState&));
+  void OnInspected(const storage::ReplicaState& state);
+  void OnAttached(const storage::ReplicaState& state);
+  void OnMessage(const rpc::Message& message);
+  void OnAcknowledgement(const storage::AcknowledgementMessage& message);
+  bool HasSocketRoom();
+  void SendFrame(std::string_view frame);
+
+  LogStream& stream_;
+  Owner& owner_;
+  const storage::Member member_;
+  const uint64_t routing_seed_;
+
+  std::shared_ptr<rpc::Channel> channel_;
+  uint64_t connection_number_ = 0;
+  int64_t connect_time_ns_ = 0;
+  int64_t reconnect_delay_ns_ = 0;
+  io::TimerId reconnect_timer_;
+
+  Session session_;
+  Lsn sent_lsn_ = 0;
+  Lsn sent_commit_point_ = 0;
+  bool needs_empty_frame_ = false;  // To tell the node where the stream or the commit point is.
+  bool needs_reply_ = false;
+  uint64_t reply_request_token_ = 0;
+  int64_t reply_deadline_ns_ = io::kNoDeadline;
+  int64_t progress_time_ns_ = 0;  // When the node last had everything, or received more.
+  int64_t min_round_trip_ns_ = INT64_MAX;
+  ReadLoad read_load_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tusker::volume

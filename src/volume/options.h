@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+#include "storage_protocol/types.h"
+
+namespace tusker::volume {
+
+struct QuorumVolumeOptions {
+  storage::VolumeId volume_id = 0;
+  uint64_t generation = 0;  // Of the assignment.
+  // Where to start. The membership that the nodes store takes precedence, except for addresses.
+  std::vector<storage::Member> members;
+  std::string cluster_key;
+  std::string local_zone;
+
+  // Set it only if this process holds the assignment's file lock, so that every earlier writer of this
+  // generation has exited. Opening then need not wait out such a writer's read lease.
+  bool holds_assignment_lock = false;
+  // If nonzero, a generation whose writers are all known to have exited, with the same effect.
+  uint64_t exited_generation = 0;
+  // Optional. Runs on a fiber of the volume's loop, and returns true only after a fresh, linearizable check
+  // that `generation` is still current. It lets restarted nodes be readmitted when too few others answer.
+  std::function<bool()> confirm_generation;
+  // Optional. Receives what the opening is waiting for, whenever that changes.
+  std::function<void(const std::string&)> on_opening_status;
+
+  int max_rollback_nodes = 2;
+  int64_t commit_timeout_ns = 10 * kSecond;
+  int64_t log_buffer_limit_bytes = 4 * kMiB;
+
+  int64_t lease_ns = kSecond;
+  // A flush waits while this many batches are uncommitted, so batches grow with the load.
+  int max_batches_in_flight = 3;
+  int64_t log_chunk_bytes = 64 * kKiB;       // Also the usual limit of a frame.
+  int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.
+  int64_t lazy_flush_ns = 4 * kMillisecond;  // For log whose flush nobody has requested.
+
+  int max_reads_in_flight = 128;
+  int64_t min_hedge_delay_ns = kMillisecond;
+
+  int64_t monitor_interval_ns = 50 * kMillisecond;
+  // A node that has not answered for this long is reconnected.
+  int64_t node_timeout_ns = 2 * kSecond;
+  // The quorum counts as stalled after this long without a commit.
+  int64_t stall_threshold_ns = 250 * kMillisecond;
+  // An idle writer that has a quorum retries a missing node this often.
+  int64_t idle_reconnect_ns = 10 * kSecond;
+};
+
+}  // namespace tusker::volume

@@ -1,0 +1,302 @@
+#include "volume/quorum_volume.h"
+
+#include <deque>
+#include <mutex>
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "volume/page_reader.h"
+
+namespace tusker::volume {
+namespace {
+
+// While the accountant has no memory to spare, the log buffer is limited to this many chunks.
+constexpr int64_t kChunksWhenMemoryIsShort = 8;
+// This many chunks of unsent log leave at once, however many batches are in flight.
+constexpr int64_t kChunksPerFullBatch = 2;
+
+// The thread-safe side of an open volume. Workers append and set flags; the volume's loop does the rest.
+class OpenVolume final : public QuorumVolume, private Replicator::Observer {
+ public:
+  OpenVolume(const io::Environment& environment, memory::Accountant& accountant, QuorumVolumeOptions options,
+             const Opening& opening)
+      : loop_(environment.loop),
+        clock_(environment.GetClock()),
+        options_(std::move(options)),
+        limit_bytes_(options_.log_buffer_limit_bytes),
+        full_batch_shift_(std::bit_width<uint64_t>(kChunksPerFullBatch * options_.log_chunk_bytes) - 1),
+        buffer_(accountant, options_.log_chunk_bytes, SetAppendedLsn(opening.log.end_lsn)),
+        replicator_(environment, options_, opening, buffer_, *this),
+        reader_(replicator_, opening.identity.lineage_id) {}
+
+  // Returns false if the marker has not committed by the deadline.
+  bool CommitMarker(int64_t deadline_ns) {
+    opening_lsn_ = replicator_.Start();
+    released_lsn_ = opening_lsn_;
+    return WaitForCommitPoint(opening_lsn_, deadline_ns);
+  }
+
+  void Close() override {
+    lifetime_.End();
+    OnQuorumState(QuorumState::kFenced, false);
+    replicator_.Close();
+  }
+
+  void ChangeMembers(std::vector<storage::Member> members) override {
+    Post([this, members = std::move(members)] { replicator_.ChangeMembers(members); });
+  }
+
+  bool HasLogSpace() const override {
+    int64_t limit_bytes = limit_bytes_.load(std::memory_order_relaxed);
+    if (buffer_.IsMemoryShort())
+      limit_bytes = std::min(limit_bytes, kChunksWhenMemoryIsShort * options_.log_chunk_bytes);
+    const Lsn commit_point = GetCommitPoint();
+    return GetQuorumState() < QuorumState::kLost &&
+           static_cast<int64_t>(GetAppendedLsn() - commit_point) < limit_bytes;
+  }
+
+  void WaitForLogSpace() override {
+    while (!HasLogSpace()) {
+      CountRarePath("log_buffer_full");
+      RequestFlush(GetAppendedLsn());
+      // A refused write is a reason to look for the missing nodes now.
+      if (GetQuorumState() == QuorumState::kLost) ArmLazyFlush();
+      std::unique_lock lock(wait_mutex_);
+      ThrowIfUnwritable(GetQuorumState());
+      if (!HasLogSpace()) commit_point_changed_.Wait(lock);
+    }
+  }
+
+  Lsn Append(std::string_view redo) override {
+    TUSKER_CHECK(!redo.empty() && redo.size() <= kMaxRedoBytes);
+    const Lsn end_lsn = buffer_.Append(storage::EntryKind::kRedo, redo);
+    if (end_lsn >> full_batch_shift_ !=
+        (end_lsn - storage::kEntryHeaderBytes - redo.size()) >> full_batch_shift_) {
+      Post([this] { ReleaseBatch(); });
+    }
+    ArmLazyFlush();
+    return end_lsn;
+  }
+
+  void RequestFlush(Lsn lsn) override {
+    if (lsn <= released_lsn_.load(std::memory_order_relaxed) || !RaiseFlag(is_flush_requested_)) return;
+    Post([this] { ReleaseBatchIfAllowed(); });
+  }
+
+  bool WaitForCommitPoint(Lsn lsn, int64_t deadline_ns) override {
+    if (GetCommitPoint() >= lsn) return true;
+    RequestFlush(lsn);
+    std::unique_lock lock(wait_mutex_);
+    while (GetCommitPoint() < lsn && GetQuorumState() != QuorumState::kFenced &&
+           commit_point_changed_.WaitUntil(lock, deadline_ns)) {
+    }
+    return GetCommitPoint() >= lsn;
+  }
+
+  bool HasReadLease() override {
+    const int64_t remaining_ns = lease_expiry_ns_.load(std::memory_order_acquire) - clock_.GetMonotonicNs();
+    if (remaining_ns > 0 && remaining_ns < options_.lease_ns / 2) RequestReadLease();
+    return remaining_ns > 0;
+  }
+
+  void RequestReadLease() override {
+    if (!is_lease_requested_.exchange(true)) Post([this] { replicator_.RenewLease(); });
+  }
+
+  bool WaitForReadLease(int64_t deadline_ns) override {
+    if (HasReadLease()) return true;
+    std::unique_lock lock(wait_mutex_);
+    while (!HasReadLease()) {
+      RequestReadLease();
+      if (GetQuorumState() == QuorumState::kFenced || !lease_renewed_.WaitUntil(lock, deadline_ns))
+        return false;
+    }
+    return true;
+  }
+
+  void ReadPage(page::PageId page_id, Lsn min_lsn, ReadCallback callback) override {
+    reader_.ReadPage(page_id, min_lsn, std::move(callback));
+  }
+
+  void SetLogBufferLimit(int64_t limit_bytes) override {
+    TUSKER_CHECK(limit_bytes > 0);
+    if (limit_bytes_.exchange(limit_bytes) == limit_bytes) return;
+    Notify(commit_point_changed_);
+    Post([this] { replicator_.SetBufferLimit(limit_bytes_.load()); });
+  }
+
+  void AddListener(VolumeListener* listener) override {
+    const std::lock_guard lock(listener_mutex_);
+    listeners_.push_back(listener);
+  }
+
+  void RemoveListener(VolumeListener* listener) override {
+    const std::lock_guard lock(listener_mutex_);
+    std::erase(listeners_, listener);
+  }
+
+ private:
+  std::atomic<Lsn>& SetAppendedLsn(Lsn lsn) {
+    appended_lsn_ = lsn;
+    return appended_lsn_;
+  }
+
+  // Returns true for the one caller that raises it. The loop lowers such a flag before it calls
+  // SynchronizeEndLsn, so an entry is either seen by the loop or followed by a new request.
+  static bool RaiseFlag(std::atomic<bool>& flag) {
+    return !flag.load(std::memory_order_relaxed) && !flag.exchange(true);
+  }
+
+  template <typename Callback>
+  void Post(Callback callback) {
+    loop_.Post(lifetime_.Guard(std::move(callback)));
+  }
+
+  void Notify(io::ConditionVariable& condition) {
+    const std::lock_guard lock(wait_mutex_);
+    condition.NotifyAll();
+  }
+
+  // Leaves the request standing while too many batches are in flight. The next commit then releases it.
+  void ReleaseBatchIfAllowed() {
+    if (is_flush_requested_.load() && std::ssize(batch_end_lsns_) < options_.max_batches_in_flight)
+      ReleaseBatch();
+  }
+
+  void ReleaseBatch() {
+    is_flush_requested_.store(false);
+    const Lsn end_lsn = buffer_.SynchronizeEndLsn();
+    if (end_lsn <= released_lsn_.load(std::memory_order_relaxed)) return;
+    released_lsn_.store(end_lsn, std::memory_order_relaxed);
+    if (end_lsn > GetCommitPoint()) batch_end_lsns_.push_back(end_lsn);
+    replicator_.Release(end_lsn);
+  }
+
+  void ArmLazyFlush() {
+    if (RaiseFlag(is_lazy_flush_armed_)) Post([this] { ScheduleLazyFlush(); });
+  }
+
+  // Sends the log that has waited a whole interval for a flush request. Stops after an interval without
+  // appends.
+  void ScheduleLazyFlush() {
+    replicator_.NoteActivity();
+    loop_.RunAfter(options_.lazy_flush_ns, lifetime_.Guard([this, end_lsn = GetAppendedLsn()] {
+      RequestFlush(end_lsn);
+      if (GetAppendedLsn() != end_lsn) return ScheduleLazyFlush();
+      is_lazy_flush_armed_.store(false);
+      if (buffer_.SynchronizeEndLsn() != end_lsn) ArmLazyFlush();
+    }));
+  }
+
+  void OnCommitPoint(Lsn commit_point) override {
+    commit_point_.store(commit_point, std::memory_order_release);
+    {
+      const std::lock_guard lock(listener_mutex_);
+      for (VolumeListener* listener : listeners_) listener->OnCommitPoint(commit_point);
+    }
+    Notify(commit_point_changed_);
+    while (!batch_end_lsns_.empty() && batch_end_lsns_.front() <= commit_point) batch_end_lsns_.pop_front();
+    ReleaseBatchIfAllowed();
+  }
+
+  void OnQuorumState(QuorumState state) override { OnQuorumState(state, true); }
+
+  void OnQuorumState(QuorumState state, bool notifies_listeners) {
+    if (state == QuorumState::kFenced) lease_expiry_ns_ = 0;
+    quorum_state_.store(state, std::memory_order_release);
+    Notify(commit_point_changed_);
+    Notify(lease_renewed_);
+    if (notifies_listeners) {
+      const std::lock_guard lock(listener_mutex_);
+      for (VolumeListener* listener : listeners_) listener->OnQuorumState(state);
+    }
+    if (state == QuorumState::kFenced) reader_.Close();
+  }
+
+  void OnLease(int64_t expiry_ns, bool is_renewal_complete) override {
+    // Every worker reads this line for each statement, so appends extend the lease only in steps.
+    if (is_renewal_complete ||
+        expiry_ns - lease_expiry_ns_.load(std::memory_order_relaxed) > options_.lease_ns / 16) {
+      lease_expiry_ns_.store(expiry_ns, std::memory_order_release);
+    }
+    if (!is_renewal_complete) return;
+    is_lease_requested_.exchange(false);
+    Notify(lease_renewed_);
+    const std::lock_guard lock(listener_mutex_);
+    for (VolumeListener* listener : listeners_) listener->OnReadLease();
+  }
+
+  void OnLinkChange() override { reader_.RetryBlockedReads(); }
+
+  // Rarely written.
+  alignas(64) io::EventLoop& loop_;
+  io::Clock& clock_;
+  const QuorumVolumeOptions options_;
+  std::atomic<int64_t> limit_bytes_;
+  const int full_batch_shift_;
+  std::atomic<int64_t> lease_expiry_ns_{0};
+  std::atomic<bool> is_lease_requested_{false};
+  std::atomic<bool> is_lazy_flush_armed_{false};
+
+  alignas(64) std::atomic<Lsn> released_lsn_{0};
+  std::atomic<bool> is_flush_requested_{false};
+
+  LogBuffer buffer_;
+  Replicator replicator_;
+  PageReader reader_;
+  std::deque<Lsn> batch_end_lsns_;  // Of the batches in flight.
+
+  std::mutex wait_mutex_;
+  io::ConditionVariable commit_point_changed_;
+  io::ConditionVariable lease_renewed_;
+  std::mutex listener_mutex_;
+  std::vector<VolumeListener*> listeners_;
+  Lifetime lifetime_;
+};
+
+absl::StatusOr<std::unique_ptr<QuorumVolume>> OpenInMode(const io::Environment& environment,
+                                                         memory::Accountant& accountant,
+                                                         const QuorumVolumeOptions& options, OpeningMode mode,
+                                                         int64_t deadline_ns) {
+  if (absl::Status status = storage::ValidateMembers(options.members); !status.ok()) return status;
+  // The only holder of the chosen log may die before the others have copied it. A new opening then chooses
+  // again, and the copying that is under way goes on.
+  for (int64_t timeout_ns = options.node_timeout_ns;;
+       timeout_ns = std::min(2 * timeout_ns, 8 * options.node_timeout_ns)) {
+    const absl::StatusOr<Opening> opening = FenceAndChooseLog(environment, options, mode, deadline_ns);
+    if (!opening.ok()) return opening.status();
+    auto volume = std::make_unique<OpenVolume>(environment, accountant, options, *opening);
+    if (volume->CommitMarker(std::min(deadline_ns, environment.GetClock().GetMonotonicNs() + timeout_ns)))
+      return volume;
+    volume->Close();
+
+    CountRarePath("opening_restarted");
+    const std::string status =
+        fmt::format("volume {} is waiting for 4 storage nodes to hold its log through LSN {}",
+                    options.volume_id, opening->log.end_lsn);
+    if (environment.GetClock().GetMonotonicNs() >= deadline_ns) return absl::DeadlineExceededError(status);
+    LogInfo("{}", status);
+    if (options.on_opening_status) options.on_opening_status(status);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<QuorumVolume>> QuorumVolume::Open(const io::Environment& environment,
+                                                                 memory::Accountant& accountant,
+                                                                 QuorumVolumeOptions options,
+                                                                 int64_t deadline_ns) {
+  return OpenInMode(environment, accountant, options, OpeningMode::kNormal, deadline_ns);
+}
+
+absl::Status RebuildVolume(const io::Environment& environment, QuorumVolumeOptions options,
+                           int64_t deadline_ns) {
+  memory::Accountant accountant;
+  options.lease_ns = 0;  // It serves no reads, so its successor need not wait.
+  const auto volume = OpenInMode(environment, accountant, options, OpeningMode::kRebuild, deadline_ns);
+  if (volume.ok()) (*volume)->Close();
+  return volume.status();
+}
+
+}  // namespace tusker::volume

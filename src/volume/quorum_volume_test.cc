@@ -1,0 +1,394 @@
+// The writer against six real storage nodes. tests/simulation covers the interleavings.
+#include "volume/quorum_volume.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "common/error.h"
+#include "storage/data_directory.h"
+#include "storage/journal_recovery.h"
+#include "storage/testing/local_nodes.h"
+#include "volume/testing/local_writer.h"
+#include "volume/testing/page_workload.h"
+
+namespace tusker::volume {
+namespace {
+
+using storage::Trust;
+
+constexpr storage::VolumeId kVolumeId = 7;
+constexpr int64_t kTimeoutNs = 60 * kSecond;
+// For operations that must not succeed.
+constexpr int64_t kShortTimeoutNs = 300 * kMillisecond;
+const std::vector<size_t> kFirstSix = {0, 1, 2, 3, 4, 5};
+
+template <typename Predicate>
+bool WaitUntil(Predicate is_done) {
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + kTimeoutNs; !is_done();
+       io::SleepFor(5 * kMillisecond)) {
+    if (io::GetMonotonicNs() > deadline_ns) return false;
+  }
+  return true;
+}
+
+class QuorumVolumeTest : public testing::Test {
+ protected:
+  explicit QuorumVolumeTest(const storage::StorageNodeOptions& node_options = storage::MakeSmallNodeOptions())
+      : nodes_(9, node_options) {}
+
+  void SetUp() override {
+    nodes_.CreateVolume(kVolumeId);
+    ASSERT_EQ(writer_.Open(options_, kTimeoutNs), absl::OkStatus());
+  }
+
+  Volume& GetVolume() { return writer_.GetVolume(); }
+  bool Commit(size_t count) { return workload_.Commit(GetVolume(), count, kTimeoutNs); }
+
+  void Reopen() {
+    ASSERT_EQ(writer_.Open(options_, kTimeoutNs), absl::OkStatus());
+    ASSERT_EQ(workload_.FindMismatch(GetVolume()), "");
+  }
+
+  void StopNodes(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) nodes_.StopNode(index);
+  }
+  void StartNodes(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) nodes_.StartNode(index);
+  }
+
+  storage::VolumeStatus GetStatus(size_t index) {
+    return nodes_.GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus());
+  }
+
+  void ExpectIdenticalCopies(const std::vector<size_t>& indexes = kFirstSix) {
+    std::vector<storage::PageDigest> digests;
+    for (const size_t index : indexes) {
+      ASSERT_TRUE(WaitUntil([&] {
+        const storage::VolumeStatus status = GetStatus(index);
+        const Lsn lsn = GetVolume().GetAppendedLsn();
+        return status.trust == Trust::kTrusted && status.commit_point == lsn && status.flushed_lsn == lsn;
+      })) << "node "
+          << index;
+      const auto digest = nodes_.Call(index, storage::PageDigestRequest{kVolumeId});
+      ASSERT_EQ(digest.status(), absl::OkStatus());
+      digests.push_back(*digest);
+      EXPECT_TRUE(digests.back() == digests.front()) << "node " << index;
+    }
+    EXPECT_GT(digests.front().page_count, 0);
+    EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+  }
+
+  // The node must be stopped.
+  void CopyDisk(const std::string& source, const std::string& destination) {
+    std::filesystem::remove_all(destination);
+    std::filesystem::copy(source, destination, std::filesystem::copy_options::recursive);
+  }
+
+  using Lsn = page::Lsn;
+  storage::LocalNodes nodes_;
+  QuorumVolumeOptions options_{.volume_id = kVolumeId,
+                               .generation = 1,
+                               .members = nodes_.GetMembers(),
+                               .cluster_key = storage::LocalNodes::kClusterKey,
+                               .holds_assignment_lock = true,
+                               .log_buffer_limit_bytes = 128 * kKiB,
+                               .lease_ns = 400 * kMillisecond,
+                               .log_chunk_bytes = 8 * kKiB,
+                               .monitor_interval_ns = 10 * kMillisecond,
+                               .idle_reconnect_ns = 200 * kMillisecond};
+  LocalWriter writer_;
+  PageWorkload workload_{1, 300, 7};
+};
+
+TEST_F(QuorumVolumeTest, ReadsBackWhatItCommits) {
+  EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+  for (int round = 0; round < 20; ++round) ASSERT_TRUE(Commit(1));
+  EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+  ASSERT_TRUE(Commit(20000));
+  ExpectIdenticalCopies();
+  EXPECT_GT(nodes_.GetCounter(0, "checkpoints_total"), 1);
+  EXPECT_LT(nodes_.Call(0, storage::NodeStatusRequest{})->journal_bytes, 5 * kMiB);
+}
+
+TEST_F(QuorumVolumeTest, SendsLogWithoutAFlushRequestAndThenFreesTheBuffer) {
+  const Lsn lsn = workload_.Append(GetVolume(), 3);
+  EXPECT_TRUE(WaitUntil([&] { return GetVolume().GetCommitPoint() == lsn; }));
+  EXPECT_TRUE(WaitUntil([&] { return writer_.GetAccountant().GetUsedBytes() == 0; }));
+}
+
+TEST_F(QuorumVolumeTest, KeepsCommitsAcrossMoreOpeningsThanTheHistoryHolds) {
+  nodes_.StopNode(5);
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_TRUE(Commit(1000));
+    ASSERT_NO_FATAL_FAILURE(Reopen());
+  }
+  nodes_.StartNode(5);
+  ExpectIdenticalCopies();
+}
+
+TEST_F(QuorumVolumeTest, CommitsWithTwoNodesDownOrPaused) {
+  ASSERT_TRUE(Commit(100));
+  nodes_.StopNode(0);
+  nodes_.PauseNode(3);
+  ASSERT_TRUE(Commit(20000));
+  EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+  nodes_.StartNode(0);
+  nodes_.ResumeNode(3);
+  ASSERT_TRUE(Commit(2000));
+  ExpectIdenticalCopies();
+  EXPECT_GT(nodes_.GetCounter(0, "fetched_pages_total"), 0);
+}
+
+TEST_F(QuorumVolumeTest, RefusesWritesWithThreeNodesDownAndResumesWhenOneReturns) {
+  options_.commit_timeout_ns = kSecond;
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(100));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  const PageWorkload committed = workload_;
+  StopNodes({0, 2, 4});
+  EXPECT_FALSE(workload_.Commit(GetVolume(), 5, kShortTimeoutNs));
+  ASSERT_TRUE(WaitUntil([&] { return GetVolume().GetQuorumState() == QuorumState::kLost; }));
+  EXPECT_THROW(GetVolume().WaitForLogSpace(), Error);
+  EXPECT_TRUE(GetVolume().WaitForReadLease(io::GetMonotonicNs() + kTimeoutNs));
+  EXPECT_EQ(committed.FindMismatch(GetVolume()), "");
+
+  nodes_.StartNode(2);
+  ASSERT_TRUE(WaitUntil([&] { return GetVolume().GetQuorumState() == QuorumState::kAvailable; }));
+  ASSERT_TRUE(Commit(5));
+  ExpectIdenticalCopies({1, 2, 3, 5});
+}
+
+TEST_F(QuorumVolumeTest, NeedsFiveNodesAfterAColdStart) {
+  ASSERT_TRUE(Commit(5000));
+  writer_.Close();
+  StopNodes(kFirstSix);
+  StartNodes({0, 1, 2, 3});
+  const absl::Status status = writer_.Open(options_, kShortTimeoutNs);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(status));
+  EXPECT_NE(status.ToString().find("storage-4 is unreachable"), std::string::npos) << status;
+  nodes_.StartNode(4);
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(10));
+}
+
+TEST_F(QuorumVolumeTest, ReadmitsFourRestartedNodesOnlyWithAConfirmedGeneration) {
+  std::atomic<bool> is_confirmed{false};
+  options_.confirm_generation = [&] { return is_confirmed.load(); };
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(100));
+  StopNodes(kFirstSix);
+  StartNodes({0, 1, 2, 3});
+  EXPECT_FALSE(workload_.Commit(GetVolume(), 1, kShortTimeoutNs));
+  is_confirmed = true;
+  ASSERT_TRUE(Commit(1));
+  ExpectIdenticalCopies({0, 1, 2, 3});
+  writer_.Close();
+}
+
+TEST_F(QuorumVolumeTest, ARestartedNodeWakesAnIdleWriter) {
+  options_.idle_reconnect_ns = 3600 * kSecond;
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(10));
+  nodes_.StopNode(1);
+  io::SleepFor(kShortTimeoutNs);
+  nodes_.StartNode(1);
+  ExpectIdenticalCopies();
+}
+
+TEST_F(QuorumVolumeTest, CutsATailThatTheNextWriterDidNotAdopt) {
+  ASSERT_TRUE(Commit(100));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  StopNodes({0, 1, 2, 3, 4});
+  const Lsn tail_lsn = PageWorkload(workload_).Append(GetVolume(), 50);
+  ASSERT_TRUE(WaitUntil([&] { return GetStatus(5).flushed_lsn == tail_lsn; }));
+  writer_.Close();
+  nodes_.StopNode(5);
+  StartNodes({0, 1, 2, 3, 4});
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  workload_.Reseed(2);
+  ASSERT_TRUE(Commit(3));
+
+  // Node 5 now has the longest log, but from an older epoch.
+  writer_.Close();
+  nodes_.StartNode(5);
+  StopNodes({0, 1});
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  StartNodes({0, 1});
+  nodes_.StopNode(5);
+  nodes_.StartNode(5);
+  ExpectIdenticalCopies();
+}
+
+TEST_F(QuorumVolumeTest, ASuccessorWaitsOutTheLeaseAndFencesTheWriter) {
+  ASSERT_TRUE(Commit(100));
+  ASSERT_TRUE(GetVolume().WaitForReadLease(io::GetMonotonicNs() + kTimeoutNs));
+  // The old writer's loop is paused, so only its clock can tell it.
+  std::promise<void> resumed;
+  writer_.GetLoop().Post([future = resumed.get_future()] { future.wait(); });
+  QuorumVolumeOptions successor_options = options_;
+  successor_options.generation = 2;
+  LocalWriter successor;
+  EXPECT_EQ(successor.Open(successor_options, kTimeoutNs), absl::OkStatus());
+  EXPECT_FALSE(GetVolume().HasReadLease());
+  resumed.set_value();
+
+  EXPECT_FALSE(GetVolume().WaitForReadLease(io::GetMonotonicNs() + kTimeoutNs));
+  EXPECT_EQ(GetVolume().GetQuorumState(), QuorumState::kFenced);
+  EXPECT_FALSE(ReadPageAndWait(GetVolume(), 1, 0).ok());
+  EXPECT_TRUE(absl::IsAborted(writer_.Open(options_, kTimeoutNs)));
+  EXPECT_EQ(workload_.FindMismatch(successor.GetVolume()), "");
+}
+
+TEST_F(QuorumVolumeTest, DoesNotTrustAZoneThatWasRolledBack) {
+  const storage::TemporaryDirectory snapshots;
+  ASSERT_TRUE(Commit(100));
+  StopNodes({2, 3});
+  for (const size_t index : {2, 3})
+    CopyDisk(nodes_.GetDirectory(index), snapshots.GetPath() + "/" + std::to_string(index));
+  StartNodes({2, 3});
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  StopNodes({4, 5});
+  ASSERT_TRUE(Commit(100));
+  writer_.Close();
+  StopNodes({0, 1, 2, 3});
+  for (const size_t index : {2, 3})
+    CopyDisk(snapshots.GetPath() + "/" + std::to_string(index), nodes_.GetDirectory(index));
+  StartNodes({2, 3, 4, 5});
+  EXPECT_TRUE(absl::IsDeadlineExceeded(writer_.Open(options_, kShortTimeoutNs)));
+  StartNodes({0, 1});
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ExpectIdenticalCopies();
+}
+
+TEST_F(QuorumVolumeTest, RebuildsThreeWipedNodes) {
+  ASSERT_TRUE(Commit(10000));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  for (const size_t index : {0, 1, 2}) {
+    nodes_.StopNode(index);
+    nodes_.WipeNode(index);
+  }
+  StartNodes({0, 1, 2});
+  ASSERT_TRUE(Commit(2000));
+  ExpectIdenticalCopies();
+}
+
+TEST_F(QuorumVolumeTest, RepairsDamagedPagesAndMapBlocksWhenScrubbing) {
+  ASSERT_TRUE(Commit(10000));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  for (const size_t step : {7, 1}) {
+    ASSERT_TRUE(WaitUntil([&] { return nodes_.GetCounter(0, "redo_memory_bytes") == 0; }));
+    nodes_.StopNode(0);
+    const std::string path =
+        storage::GetPagesDirectory(nodes_.GetDirectory(0)) + "/" + storage::GetPageFileName(kVolumeId);
+    for (uint64_t offset = 100; offset < std::filesystem::file_size(path);
+         offset += step * page::kPageBytes) {
+      storage::FlipBit(path, offset + step);
+    }
+    nodes_.StartNode(0);
+    EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+    ASSERT_TRUE(nodes_.Call(0, storage::ScrubRequest{kVolumeId}).ok());
+    ASSERT_TRUE(WaitUntil([&] { return !GetStatus(0).is_scrubbing; }));
+    EXPECT_GT(nodes_.GetCounter(0, "repaired_pages_total"), 0);
+    ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  }
+}
+
+TEST_F(QuorumVolumeTest, MovesToOtherNodesUnderLoad) {
+  ASSERT_TRUE(Commit(5000));
+  const std::vector<size_t> new_indexes = {6, 7, 2, 3, 4, 5};
+  ASSERT_TRUE(nodes_.Call(2, storage::ChangeMembersRequest{kVolumeId, nodes_.GetMembers(new_indexes)}).ok());
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(Commit(20));
+    const storage::VolumeStatus status = GetStatus(6);
+    return status.is_membership_committed && status.members == nodes_.GetMembers(new_indexes);
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return !nodes_.GetVolumeStatus(0, kVolumeId).has_value(); }));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies(new_indexes));
+
+  // The writer still starts from the old membership.
+  StopNodes({4, 5});
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(10));
+  EXPECT_FALSE(nodes_.GetVolumeStatus(0, kVolumeId).has_value());
+}
+
+TEST_F(QuorumVolumeTest, RebuildsFromThreeSurvivorsWithTheirTail) {
+  ASSERT_TRUE(Commit(5000));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  ASSERT_TRUE(Commit(1));
+  writer_.Close();
+  StopNodes({0, 1, 2});
+  options_.generation = 2;
+  options_.members = nodes_.GetMembers({6, 7, 8, 3, 4, 5});
+  EXPECT_TRUE(absl::IsDeadlineExceeded(writer_.Open(options_, kShortTimeoutNs)));
+  io::RunOnFiber(writer_.GetLoop(), [&] {
+    EXPECT_EQ(RebuildVolume(io::MakeSystemEnvironment(writer_.GetLoop()), options_,
+                            io::GetMonotonicNs() + kTimeoutNs),
+              absl::OkStatus());
+  });
+  options_.generation = 3;
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(10));
+  ExpectIdenticalCopies({6, 7, 8, 3, 4, 5});
+}
+
+TEST_F(QuorumVolumeTest, AnIdleVolumeDoesNotPinTheJournal) {
+  // Its tail cannot be folded, because no node learns that it committed.
+  ASSERT_TRUE(Commit(20));
+  writer_.Close();
+  nodes_.CreateVolume(kVolumeId + 1);
+  QuorumVolumeOptions busy_options = options_;
+  busy_options.volume_id = kVolumeId + 1;
+  LocalWriter busy_writer;
+  ASSERT_EQ(busy_writer.Open(busy_options, kTimeoutNs), absl::OkStatus());
+  ASSERT_TRUE(PageWorkload(2, 100).Commit(busy_writer.GetVolume(), 40000, kTimeoutNs));
+  EXPECT_LT(nodes_.Call(0, storage::NodeStatusRequest{})->journal_bytes, 5 * kMiB);
+
+  ASSERT_TRUE(nodes_.Call(0, storage::DeleteVolumeRequest{kVolumeId + 1}).ok());
+  busy_writer.Close();
+  StopNodes(kFirstSix);
+  StartNodes(kFirstSix);
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  EXPECT_FALSE(nodes_.GetVolumeStatus(0, kVolumeId + 1).has_value());
+}
+
+// The nodes never checkpoint by themselves, and copy from their peers slowly.
+class SlowRepairTest : public QuorumVolumeTest {
+ protected:
+  SlowRepairTest() : QuorumVolumeTest({.repair_bytes_per_second = 512 * kKiB, .scrub_interval_ns = 0}) {}
+};
+
+TEST_F(SlowRepairTest, ANodeThatRestartsDuringItsRebuildIsStillEmpty) {
+  ASSERT_TRUE(Commit(10000));
+  nodes_.StopNode(0);
+  nodes_.WipeNode(0);
+  nodes_.StartNode(0);
+  ASSERT_TRUE(WaitUntil([&] { return GetStatus(0).flushed_lsn > 0; }));
+  writer_.Close();
+  nodes_.StopNode(0);
+  nodes_.StartNode(0);
+  const storage::VolumeStatus status = GetStatus(0);
+  EXPECT_GT(status.flushed_lsn, 0);
+  EXPECT_EQ(status.trust, Trust::kEmpty);
+}
+
+TEST_F(SlowRepairTest, RecoversThroughTwoNodesWithDamageInTheMiddleOfTheLog) {
+  for (int round = 0; round < 20; ++round) ASSERT_TRUE(Commit(5));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  writer_.Close();
+  for (const size_t index : {0, 1}) {
+    nodes_.StopNode(index);
+    storage::FlipBit(storage::GetSegmentPath(storage::GetJournalDirectory(nodes_.GetDirectory(index)), 1),
+                     (4 + index) * storage::kBatchAlignment + 50);
+    nodes_.StartNode(index);
+    EXPECT_EQ(GetStatus(index).trust, Trust::kEmpty);
+  }
+  nodes_.StopNode(5);
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(5));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies({0, 1, 2, 3, 4}));
+}
+
+}  // namespace
+}  // namespace tusker::volume

@@ -1,0 +1,112 @@
+// The quorum logic of an open volume: the commit point, the read lease, readmission and membership changes.
+// Loop thread only.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage_protocol/quorum.h"
+#include "volume/node_link.h"
+#include "volume/opening.h"
+#include "volume/volume.h"
+
+namespace tusker::volume {
+
+using NodeLinks = std::vector<std::shared_ptr<NodeLink>>;
+
+class Replicator final : private NodeLink::Owner {
+ public:
+  class Observer {
+   public:
+    virtual void OnCommitPoint(Lsn commit_point) = 0;
+    virtual void OnQuorumState(QuorumState state) = 0;
+    // `is_renewal_complete` is true once for each RenewLease.
+    virtual void OnLease(int64_t expiry_ns, bool is_renewal_complete) = 0;
+    virtual void OnLinkChange() = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  // `buffer` must be empty, and start at the end of the chosen log.
+  Replicator(const io::Environment& environment, const QuorumVolumeOptions& options, const Opening& opening,
+             LogBuffer& buffer, Observer& observer);
+
+  // Appends the marker and connects. Returns the LSN that must commit before the volume may serve.
+  Lsn Start();
+  // Parks while a confirmation of the generation is running.
+  void Close();
+
+  const NodeLinks& GetLinks() const { return links_; }
+  const LogStream& GetStream() const { return stream_; }
+  // Sends the log through `lsn`, which must be the end of an entry.
+  void Release(Lsn lsn);
+  // Log that has committed is kept for slower nodes only as long as the buffer is within this limit.
+  void SetBufferLimit(int64_t limit_bytes) { buffer_limit_bytes_ = limit_bytes; }
+  void RenewLease();
+  void ChangeMembers(std::vector<storage::Member> members);
+  // Starts the monitor, which runs until the volume is idle.
+  void NoteActivity();
+
+ private:
+  storage::AttachRequest MakeAttachRequest(const storage::ReplicaState& state) override;
+  int64_t GetMaxReconnectDelayNs() override;
+  void OnLinkChange(NodeLink& link) override;
+  void OnAcknowledgement() override;
+  void OnHigherEpoch() override;
+  void OnNotice(const rpc::Message& message) override;
+
+  template <typename GetValue>
+  storage::Votes CollectVotes(GetValue get_value) const;
+  bool HasTrustedQuorum() const;
+  NodeLink* FindLink(std::string_view name) const;
+  void CloseLinks();
+
+  void UpdateCommitPoint();
+  void DiscardSentLog();
+  void RequestFreshReplies();
+  void UpdateFreshToken();
+  bool IsAdmissionPending() const;
+  void AdmitNodes();
+  void StartConfirmation();
+
+  void AppendConfiguration(storage::Configuration configuration);
+  void UpdateLinks();
+  bool IsMembershipChanging() const;
+  void AdvanceMembership();
+
+  void RunMonitor();
+  void UpdateQuorumState();
+  void SetQuorumState(QuorumState state);
+
+  const QuorumVolumeOptions& options_;
+  Observer& observer_;
+  LogStream stream_;
+  const Opening opening_;
+  storage::History history_;  // Ends with this writer's epoch.
+  NodeLinks links_;
+  int64_t buffer_limit_bytes_;
+  Lsn serving_lsn_ = 0;  // No lower LSN is a commit point.
+
+  storage::Configuration configuration_;  // The last one appended.
+  Lsn configuration_lsn_ = 0;
+  std::vector<storage::Member> desired_members_;  // Empty unless a change has yet to append its JOINT entry.
+
+  // At these times, no higher epoch existed: by sufficient replies, and by the controller's confirmation.
+  uint64_t fresh_token_ = 0;
+  uint64_t confirmed_token_ = 0;
+  std::optional<uint64_t> renewal_token_;
+  bool is_confirming_ = false;
+  int64_t next_confirmation_ns_ = 0;
+  io::ConditionVariable confirmation_ended_;
+
+  QuorumState state_ = QuorumState::kAvailable;
+  int64_t progress_time_ns_ = 0;  // When the commit point last moved, or log last became outstanding.
+  std::optional<int64_t> stall_start_ns_;
+  bool is_monitoring_ = false;
+  bool was_active_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tusker::volume
