@@ -58,6 +58,7 @@ class RowStore {
   std::vector<ChunkLocation> chunks_;
   size_t spilled_count_ = 0;  // A prefix of chunks_.
   int64_t resident_bytes_ = 0;
+  int64_t total_bytes_ = 0;
   uint64_t record_count_ = 0;
   uint64_t generation_ = 0;  // Counts the calls of Clear.
   std::unique_ptr<SpillFile> file_;

@@ -9,6 +9,10 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/bound_statement.h"
 
+namespace tusker::transaction {
+class Transaction;
+}  // namespace tusker::transaction
+
 namespace tusker::sql {
 
 class Catalog;
@@ -20,8 +24,10 @@ class Plan {
  public:
   // `context` is the one with which `statement` was bound. The caller holds the locks of
   // statement->relations. Reads a few pages of each table, so it may park. Planning may pin literals, so read
-  // GetStatement().literal_template only afterwards.
-  Plan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog);
+  // GetStatement().literal_template only afterwards. With `reader`, the plan uses only the indexes that its
+  // current statement can read, and should not be cached.
+  Plan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog,
+       transaction::Transaction* reader = nullptr);
   ~Plan();
 
   // Has the parameter types, the relations to lock, and the catalog snapshot that the plan is valid for.
@@ -38,6 +44,10 @@ class Plan {
   // Whether a table has grown or shrunk so much that the statement should be planned again. Call it before
   // each execution, holding the table locks. It usually only reads the clock, but may park.
   bool IsStale(Catalog& catalog) const;
+
+  // False if the plan uses an index that is newer than the snapshot of the transaction's current statement.
+  // Then plan the statement again, with `reader`.
+  bool CanRunIn(transaction::Transaction& transaction) const;
 
   const PlanTree& GetTree() const { return *tree_; }
 

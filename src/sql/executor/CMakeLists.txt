@@ -1,0 +1,1 @@
+tusker_library(sql_executor DEPENDS sql_planner sql_table)

@@ -1,0 +1,146 @@
+#include "sql/executor/cte_rows.h"
+
+#include <optional>
+
+#include "sql/executor/key_table.h"
+
+namespace tusker::sql {
+namespace {
+
+class CteScanOperator final : public Operator {
+ public:
+  CteScanOperator(ExecutionState& state, const CteScanNode& node)
+      : Operator(state), node_(node), cte_(state.GetCte(*node.cte)) {}
+
+  void Open() override {
+    if (node_.kind == PlanKind::kCteScan) cte_.Open();
+    rows_ = node_.kind == PlanKind::kCteScan ? &cte_.GetRows() : cte_.work_table;
+    reader_.emplace(*rows_);
+    row_index_ = 0;
+  }
+
+  bool Next() override {
+    if (row_index_ == rows_->GetRecordCount() &&
+        (node_.kind != PlanKind::kCteScan || !cte_.EnsureRow(row_index_))) {
+      return false;
+    }
+    state_.CheckInterruption();
+    const char* input = reader_->Read(row_index_++).data();
+    for (uint32_t index = 0; index < node_.from->column_count; ++index) {
+      input = ReadValue(input, slots_[node_.from->first_column + index]);
+    }
+    return true;
+  }
+
+ private:
+  const CteScanNode& node_;
+  CteRows& cte_;
+  RowStore* rows_ = nullptr;
+  std::optional<RowStore::Reader> reader_;
+  uint64_t row_index_ = 0;
+};
+
+class RecursiveUnionOperator final : public Operator {
+ public:
+  RecursiveUnionOperator(ExecutionState& state, const RecursiveUnionNode& node)
+      : Operator(state),
+        node_(node),
+        first_term_(state.MakeOperator(*node.inputs[0])),
+        recursive_term_(state.MakeOperator(*node.inputs[1])),
+        stores_{{state.GetContext().spill_space, state.GetAccountant()},
+                {state.GetContext().spill_space, state.GetAccountant()}},
+        seen_rows_(state.GetAccountant(), 0) {}
+
+  void Open() override {
+    new_rows_->Clear();
+    seen_rows_.Clear();
+    term_ = first_term_;
+    term_->Open();
+  }
+
+  bool Next() override {
+    do {
+      while (term_->Next()) {
+        if (!node_.cte->cte->is_union_all && !IsNewRow()) continue;
+        EncodeColumns(node_.cte->outputs, slots_, record_);
+        new_rows_->Append(record_);
+        return true;
+      }
+    } while (StartIteration());
+    return false;
+  }
+
+ private:
+  bool IsNewRow() {
+    EncodeEqualityKey(node_.columns, slots_, record_);
+    bool is_new = false;
+    seen_rows_.FindOrInsert(record_, is_new);
+    return is_new;
+  }
+
+  bool StartIteration() {
+    if (new_rows_->GetRecordCount() == 0) return false;
+    state_.GetCte(*node_.cte).work_table = new_rows_;
+    new_rows_ = new_rows_ == &stores_[0] ? &stores_[1] : &stores_[0];
+    new_rows_->Clear();
+    slots_[node_.cte->iteration_column] = Value::FromInteger(++iteration_count_);
+    term_ = recursive_term_;
+    term_->Open();
+    return true;
+  }
+
+  const RecursiveUnionNode& node_;
+  Operator* const first_term_;
+  Operator* const recursive_term_;
+  Operator* term_ = nullptr;
+  RowStore stores_[2];
+  RowStore* new_rows_ = &stores_[0];
+  KeyTable seen_rows_;  // Cannot spill: past the budget, it waits for memory.
+  std::string record_;
+  int64_t iteration_count_ = 0;
+};
+
+}  // namespace
+
+CteRows::CteRows(ExecutionState& state, const CtePlan& plan)
+    : state_(state),
+      plan_(plan),
+      correlation_(plan.outer_columns),
+      rows_(state.GetContext().spill_space, state.GetAccountant()) {}
+
+void CteRows::Open() {
+  if (!correlation_.HasChanged(state_.GetSlots())) return;
+  if (root_ == nullptr) root_ = state_.MakeOperator(*plan_.root);
+  rows_.Clear();
+  is_exhausted_ = false;
+  root_->Open();
+  // A suspended plan could keep pointers to the bytes of an outer row that is gone when it resumes.
+  if (!plan_.outer_columns.empty()) EnsureRow(std::numeric_limits<uint64_t>::max());
+}
+
+bool CteRows::EnsureRow(uint64_t row_index) {
+  while (row_index >= rows_.GetRecordCount()) {
+    is_exhausted_ = is_exhausted_ || !root_->Next();
+    if (is_exhausted_) return false;
+    EncodeColumns(plan_.outputs, state_.GetSlots(), record_);
+    rows_.Append(record_);
+  }
+  return true;
+}
+
+void CteRows::RunToEnd() {
+  Open();
+  // Another data-modifying CTE may still read the rows.
+  if (plan_.cte->reference_count > 0) EnsureRow(std::numeric_limits<uint64_t>::max());
+  while (!is_exhausted_) is_exhausted_ = !root_->Next();
+}
+
+Operator* MakeCteScanOperator(ExecutionState& state, const CteScanNode& node) {
+  return state.New<CteScanOperator>(state, node);
+}
+
+Operator* MakeRecursiveUnionOperator(ExecutionState& state, const RecursiveUnionNode& node) {
+  return state.New<RecursiveUnionOperator>(state, node);
+}
+
+}  // namespace tusker::sql

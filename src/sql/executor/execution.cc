@@ -1,0 +1,19 @@
+#include "sql/executor/execution.h"
+
+#include "sql/executor/execution_state.h"
+
+namespace tusker::sql {
+
+Execution::Execution(const Plan& plan, ExecutionContext& context, std::span<const Value> parameters)
+    : state_(new(inline_memory_) ExecutionState(plan, context, parameters,
+                                                std::span(inline_memory_).subspan(sizeof(ExecutionState)))) {}
+
+Execution::~Execution() { state_->~ExecutionState(); }
+
+const Value* Execution::Next() { return state_->Next(); }
+
+void Execution::BufferRemainingRows() { state_->BufferRemainingRows(); }
+
+uint64_t Execution::GetRowCount() const { return state_->GetRowCount(); }
+
+}  // namespace tusker::sql

@@ -1,0 +1,195 @@
+#include "sql/executor/execution_state.h"
+
+#include "common/check.h"
+#include "sql/catalog/table_access.h"
+#include "sql/executor/cte_rows.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/row_store.h"
+#include "sql/executor/subquery_evaluator.h"
+#include "sql/table/table_writer.h"
+
+namespace tusker::sql {
+namespace {
+
+Operator* MakePlainOperator(ExecutionState& state, const PlanNode& node) {
+  switch (node.kind) {
+    case PlanKind::kScan:
+      return MakeScanOperator(state, node.As<ScanNode>());
+    case PlanKind::kVirtualScan:
+      return MakeVirtualScanOperator(state, node.As<VirtualScanNode>());
+    case PlanKind::kValues:
+      return MakeValuesOperator(state, node.As<ValuesNode>());
+    case PlanKind::kSetCall:
+      return MakeSetCallOperator(state, node.As<SetCallNode>());
+    case PlanKind::kCteScan:
+    case PlanKind::kWorkTableScan:
+      return MakeCteScanOperator(state, node.As<CteScanNode>());
+    case PlanKind::kFilter:
+      return MakeFilterOperator(state, node.As<FilterNode>());
+    case PlanKind::kProject:
+      return MakeProjectOperator(state, node.As<ProjectNode>());
+    case PlanKind::kMaterialize:
+      return MakeMaterializeOperator(state, node.As<MaterializeNode>());
+    case PlanKind::kNestedLoop:
+      return MakeNestedLoopOperator(state, node.As<NestedLoopNode>());
+    case PlanKind::kHashJoin:
+      return MakeHashJoinOperator(state, node.As<HashJoinNode>());
+    case PlanKind::kAggregate:
+      return MakeAggregateOperator(state, node.As<AggregateNode>());
+    case PlanKind::kSort:
+      return MakeSortOperator(state, node.As<SortNode>());
+    case PlanKind::kLimit:
+      return MakeLimitOperator(state, node.As<LimitNode>());
+    case PlanKind::kAppend:
+      return MakeAppendOperator(state, node);
+    case PlanKind::kRecursiveUnion:
+      return MakeRecursiveUnionOperator(state, node.As<RecursiveUnionNode>());
+    case PlanKind::kWindow:
+      return MakeWindowOperator(state, node.As<WindowNode>());
+    case PlanKind::kLockRows:
+      return MakeLockRowsOperator(state, node.As<LockRowsNode>());
+    case PlanKind::kModify:
+      return MakeModifyOperator(state, node.As<ModifyNode>());
+  }
+  TUSKER_UNREACHABLE();
+}
+
+class InstrumentedOperator final : public Operator {
+ public:
+  InstrumentedOperator(ExecutionState& state, Operator* input, NodeStatistics& statistics, bool measures_time)
+      : Operator(state), input_(input), statistics_(statistics), measures_time_(measures_time) {}
+
+  void Open() override {
+    const int64_t start_ns = ReadClock();
+    input_->Open();
+    const int64_t elapsed_ns = ReadClock() - start_ns;
+    ++statistics_.open_count;
+    statistics_.first_row_ns += elapsed_ns;
+    statistics_.total_ns += elapsed_ns;
+    is_first_row_ = true;
+  }
+
+  bool Next() override {
+    const int64_t start_ns = ReadClock();
+    const bool has_row = input_->Next();
+    const int64_t elapsed_ns = ReadClock() - start_ns;
+    if (std::exchange(is_first_row_, false)) statistics_.first_row_ns += elapsed_ns;
+    statistics_.total_ns += elapsed_ns;
+    statistics_.row_count += has_row ? 1 : 0;
+    return has_row;
+  }
+
+ private:
+  int64_t ReadClock() const { return measures_time_ ? io::GetMonotonicNs() : 0; }
+
+  Operator* input_;
+  NodeStatistics& statistics_;
+  const bool measures_time_;
+  bool is_first_row_ = false;
+};
+
+}  // namespace
+
+struct ExecutionState::BufferedRows {
+  explicit BufferedRows(ExecutionContext& context) : store(context.spill_space, context.accountant) {}
+
+  RowStore store;
+  RowStore::Reader reader{store};
+  uint64_t next_index = 0;
+};
+
+ExecutionState::ExecutionState(const Plan& plan, ExecutionContext& context, std::span<const Value> parameters,
+                               std::span<char> inline_memory)
+    : plan_(plan),
+      tree_(plan.GetTree()),
+      context_(context),
+      inline_memory_(inline_memory),
+      arena_(context.accountant, memory::Consumer::kOperators),
+      evaluation_{.functions = context.functions,
+                  .parameters = parameters.data(),
+                  .cache_arena = &arena_,
+                  .subqueries = this} {}
+
+void ExecutionState::Start() {
+  for (const BoundRelation& relation : plan_.GetStatement().relations)
+    RequireReadable(GetTransaction(), *relation.table);
+  slots_ = NewArray<Value>(tree_.slot_count + tree_.outputs.size());
+  row_ = slots_ + tree_.slot_count;
+  evaluation_.columns = slots_;
+  if (tree_.cache_count > 0) evaluation_.caches = NewArray<ExpressionCache>(tree_.cache_count);
+  if (!tree_.subplans.empty()) subqueries_ = NewArray<SubqueryEvaluator*>(tree_.subplans.size());
+  if (!tree_.ctes.empty()) ctes_ = NewArray<CteRows*>(tree_.ctes.size());
+  root_ = MakeOperator(*tree_.root);
+  root_->Open();
+}
+
+const Value* ExecutionState::Next() {
+  if (is_complete_) {
+    if (buffered_rows_ == nullptr || buffered_rows_->next_index == buffered_rows_->store.GetRecordCount())
+      return nullptr;
+    const char* input = buffered_rows_->reader.Read(buffered_rows_->next_index++).data();
+    for (size_t index = 0; index < tree_.outputs.size(); ++index) input = ReadValue(input, row_[index]);
+    return row_;
+  }
+  if (root_ == nullptr) Start();
+  while (root_->Next()) {
+    if (!tree_.returns_rows) continue;
+    if (!tree_.is_modification) ++row_count_;
+    for (size_t index = 0; index < tree_.outputs.size(); ++index) row_[index] = slots_[tree_.outputs[index]];
+    return row_;
+  }
+  Complete();
+  return nullptr;
+}
+
+void ExecutionState::Complete() {
+  for (const CtePlan* cte : tree_.ctes) {
+    if (cte->cte->query->modification != nullptr) GetCte(*cte).RunToEnd();
+  }
+  for (TableWriter* writer : writers_) writer->Finish();
+  DestroyObjects();
+  is_complete_ = true;
+}
+
+void ExecutionState::BufferRemainingRows() {
+  if (is_complete_) return;
+  auto* rows = arena_.New<BufferedRows>(context_);
+  std::string record;
+  while (Next() != nullptr) {
+    EncodeColumns(tree_.outputs, slots_, record);
+    rows->store.Append(record);
+  }
+  buffered_rows_ = rows;
+}
+
+void ExecutionState::DestroyObjects() {
+  for (; cleanups_ != nullptr; cleanups_ = cleanups_->previous) cleanups_->destroy(cleanups_ + 1);
+}
+
+Operator* ExecutionState::MakeOperator(const PlanNode& node) {
+  io::CheckStackDepth();
+  Operator* result = MakePlainOperator(*this, node);
+  if (statistics_ == nullptr) return result;
+  return New<InstrumentedOperator>(*this, result, statistics_[node.id], measures_time_);
+}
+
+CteRows& ExecutionState::GetCte(const CtePlan& plan) {
+  if (ctes_[plan.index] == nullptr) ctes_[plan.index] = New<CteRows>(*this, plan);
+  return *ctes_[plan.index];
+}
+
+TableWriter& ExecutionState::AddWriter(const Table& table) {
+  return *writers_.emplace_back(New<TableWriter>(context_, table));
+}
+
+Value ExecutionState::RunSubquery(uint32_t subplan_index, const Value* operands, EvaluationState& state) {
+  io::CheckStackDepth();
+  memory::Arena* const arena = state.arena;
+  SubqueryEvaluator*& evaluator = subqueries_[subplan_index];
+  if (evaluator == nullptr) evaluator = MakeSubqueryEvaluator(*this, *tree_.subplans[subplan_index]);
+  const Value result = evaluator->Evaluate(operands, *arena);
+  state.arena = arena;
+  return result;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,342 @@
+// A hash join of any type. If the build side exceeds the operator budget, both sides are sorted by their key
+// bytes and merged instead, which needs no assumption about the distribution of keys.
+#include <memory>
+#include <vector>
+
+#include "sql/executor/key_table.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/operator_sorter.h"
+#include "sql/executor/row_store.h"
+
+namespace tusker::sql {
+namespace {
+
+// Evaluates the key of one side. A key with a NULL matches nothing.
+class KeyEncoder {
+ public:
+  KeyEncoder(ExecutionState& state, const HashJoinNode& node) : state_(state), node_(node), arena_(state) {}
+
+  // No other key is equal to this or starts with it.
+  static constexpr std::string_view kNullKey = "\xff";
+
+  std::string_view Encode(PlanExpression HashKey::*side) {
+    arena_.Reset();
+    key_.clear();
+    for (const HashKey& key : node_.keys) {
+      const Value value = state_.Evaluate(key.*side, arena_);
+      if (value.IsNull()) return kNullKey;
+      AppendEqualityKey(key.representation, value, key_);
+    }
+    return key_;
+  }
+
+ private:
+  ExecutionState& state_;
+  const HashJoinNode& node_;
+  OperatorArena arena_;
+  std::string key_;
+};
+
+bool KeepsBuildRows(JoinType type) { return type == JoinType::kRight || type == JoinType::kFull; }
+bool KeepsProbeRows(JoinType type) {
+  return type == JoinType::kLeft || type == JoinType::kFull || type == JoinType::kAnti;
+}
+
+// MergeSource and HashSource both list the probe rows and, for each, its candidate build rows. A call that
+// returns true has loaded a row's slots. If NextProbeRow sets `is_unmatched_build_row`, it has loaded a build
+// row that matched nothing instead of a probe row.
+class MergeSource {
+ public:
+  MergeSource(ExecutionState& state, const HashJoinNode& node)
+      : state_(state),
+        node_(node),
+        build_rows_(state),
+        probe_rows_(state),
+        group_(state.GetContext().spill_space, state.GetAccountant()) {}
+
+  void AddBuildRow(std::string_view key, std::string_view payload) { build_rows_.Add(key, payload); }
+
+  void Start(Operator& probe, KeyEncoder& encoder) {
+    build_rows_.Finish();
+    std::string payload;
+    for (probe.Open(); probe.Next();) {
+      const std::string_view key = encoder.Encode(&HashKey::probe);
+      if (key == KeyEncoder::kNullKey && !KeepsProbeRows(node_.type)) continue;
+      EncodeColumns(node_.probe_columns, state_.GetSlots(), payload);
+      probe_rows_.Add(key, payload);
+    }
+    probe_rows_.Finish();
+    has_build_row_ = build_rows_.Next();
+  }
+
+  bool NextProbeRow(bool& is_unmatched_build_row) {
+    if (!std::exchange(is_probe_row_pending_, false)) has_probe_row_ = probe_rows_.Next();
+    // Pass the groups of build rows that come before the probe row.
+    while (!has_probe_row_ || !has_group_ || group_key_ < probe_rows_.GetKey()) {
+      if (has_group_ && LoadUnmatchedRow()) return is_probe_row_pending_ = is_unmatched_build_row = true;
+      if (!LoadGroup()) break;
+    }
+    if (!has_probe_row_) return false;
+    const bool has_candidates =
+        has_group_ && group_key_ == probe_rows_.GetKey() && group_key_ != KeyEncoder::kNullKey;
+    candidate_index_ = has_candidates ? 0 : group_.GetRecordCount();
+    DecodeColumns(node_.probe_columns, probe_rows_.GetPayload().data(), state_.GetSlots());
+    return true;
+  }
+
+  bool NextCandidate() {
+    if (candidate_index_ == group_.GetRecordCount()) return false;
+    LoadBuildRow(candidate_index_++);
+    return true;
+  }
+
+  void MarkCandidateMatched() { is_matched_[candidate_index_ - 1] = true; }
+
+ private:
+  void LoadBuildRow(uint64_t index) {
+    DecodeColumns(node_.build.columns, reader_.Read(index).data(), state_.GetSlots());
+  }
+
+  bool LoadUnmatchedRow() {
+    if (!KeepsBuildRows(node_.type)) return false;
+    while (unmatched_index_ < is_matched_.size() && is_matched_[unmatched_index_]) ++unmatched_index_;
+    if (unmatched_index_ == is_matched_.size()) return false;
+    LoadBuildRow(unmatched_index_++);
+    return true;
+  }
+
+  // Reads the build rows with the next key.
+  bool LoadGroup() {
+    group_.Clear();
+    has_group_ = has_build_row_ && (has_probe_row_ || KeepsBuildRows(node_.type));
+    if (!has_group_) return false;
+    group_key_ = build_rows_.GetKey();
+    do {
+      state_.CheckInterruption();
+      group_.Append(build_rows_.GetPayload());
+      has_build_row_ = build_rows_.Next();
+    } while (has_build_row_ && build_rows_.GetKey() == group_key_);
+    is_matched_.assign(group_.GetRecordCount(), false);
+    unmatched_index_ = 0;
+    return true;
+  }
+
+  ExecutionState& state_;
+  const HashJoinNode& node_;
+  OperatorSorter build_rows_;
+  OperatorSorter probe_rows_;
+  bool has_build_row_ = false;
+  bool has_probe_row_ = false;
+  bool is_probe_row_pending_ = false;
+
+  RowStore group_;
+  RowStore::Reader reader_{group_};
+  std::string group_key_;
+  bool has_group_ = false;
+  std::vector<bool> is_matched_;
+  uint64_t candidate_index_ = 0;
+  uint64_t unmatched_index_ = 0;
+};
+
+class HashSource {
+ public:
+  HashSource(ExecutionState& state, const HashJoinNode& node, Operator& probe, KeyEncoder& encoder)
+      : node_(node),
+        slots_(state.GetSlots()),
+        probe_(probe),
+        encoder_(encoder),
+        table_(state.GetAccountant(), sizeof(RowList)) {}
+
+  void Clear() { table_.Clear(); }
+  bool IsOverBudget() const { return table_.IsOverBudget(); }
+
+  void AddBuildRow(std::string_view key, std::string_view payload) {
+    bool is_new = false;
+    RowList& list = GetList(table_.FindOrInsert(key, is_new));
+    auto* row = new (table_.GetArena().Allocate(sizeof(Row) + payload.size()))
+        Row{nullptr, static_cast<uint32_t>(payload.size()), false};
+    std::copy(payload.begin(), payload.end(), row->GetPayload());
+    (is_new ? list.first : list.last->next) = row;
+    list.last = row;
+  }
+
+  void MoveTo(MergeSource& merge) {
+    for (KeyTable::Entry* entry = table_.GetFirst(); entry != nullptr; entry = entry->next) {
+      for (Row* row = GetList(entry).first; row != nullptr; row = row->next) {
+        merge.AddBuildRow(table_.GetKey(*entry), {row->GetPayload(), row->payload_bytes});
+        io::YieldIfNeeded();
+      }
+    }
+    table_.Clear();
+  }
+
+  void Start() {
+    is_probing_ = table_.GetFirst() != nullptr || KeepsProbeRows(node_.type);
+    if (is_probing_) probe_.Open();
+    unmatched_entry_ = KeepsBuildRows(node_.type) ? table_.GetFirst() : nullptr;
+    for (KeyTable::Entry* entry = unmatched_entry_; entry != nullptr; entry = entry->next) {
+      for (Row* row = GetList(entry).first; row != nullptr; row = row->next) row->is_matched = false;
+    }
+    next_row_ = nullptr;
+  }
+
+  bool NextProbeRow(bool& is_unmatched_build_row) {
+    if (is_probing_) {
+      next_row_ = nullptr;
+      is_probing_ = probe_.Next();
+      if (is_probing_) {
+        const std::string_view key = encoder_.Encode(&HashKey::probe);
+        KeyTable::Entry* entry = key == KeyEncoder::kNullKey ? nullptr : table_.Find(key);
+        if (entry != nullptr) next_row_ = GetList(entry).first;
+        return true;
+      }
+    }
+    return is_unmatched_build_row = LoadUnmatchedRow();
+  }
+
+  bool NextCandidate() {
+    if (next_row_ == nullptr) return false;
+    row_ = std::exchange(next_row_, next_row_->next);
+    DecodeColumns(node_.build.columns, row_->GetPayload(), slots_);
+    return true;
+  }
+
+  void MarkCandidateMatched() { row_->is_matched = true; }
+
+ private:
+  // The payload follows it in memory.
+  struct Row {
+    Row* next;
+    uint32_t payload_bytes;
+    bool is_matched;
+
+    char* GetPayload() { return reinterpret_cast<char*>(this + 1); }
+  };
+  struct RowList {
+    Row* first;
+    Row* last;
+  };
+
+  static RowList& GetList(KeyTable::Entry* entry) { return *reinterpret_cast<RowList*>(entry->GetValue()); }
+
+  bool LoadUnmatchedRow() {
+    while (true) {
+      while (next_row_ != nullptr && next_row_->is_matched) next_row_ = next_row_->next;
+      if (NextCandidate()) return true;
+      if (unmatched_entry_ == nullptr) return false;
+      next_row_ = GetList(std::exchange(unmatched_entry_, unmatched_entry_->next)).first;
+      io::YieldIfNeeded();
+    }
+  }
+
+  const HashJoinNode& node_;
+  Value* const slots_;
+  Operator& probe_;
+  KeyEncoder& encoder_;
+  KeyTable table_;
+  bool is_probing_ = false;
+  Row* row_ = nullptr;
+  Row* next_row_ = nullptr;
+  KeyTable::Entry* unmatched_entry_ = nullptr;
+};
+
+class HashJoinOperator final : public Operator {
+ public:
+  HashJoinOperator(ExecutionState& state, const HashJoinNode& node)
+      : Operator(state),
+        node_(node),
+        probe_(state.MakeOperator(*node.inputs[0])),
+        build_(state.MakeOperator(*node.inputs[1])),
+        encoder_(state, node),
+        correlation_(node.build.outer_columns),
+        arena_(state),
+        hash_(state, node, *probe_, encoder_) {}
+
+  void Open() override {
+    if (correlation_.HasChanged(slots_) || merge_ != nullptr) Build();
+    merge_ != nullptr ? merge_->Start(*probe_, encoder_) : hash_.Start();
+    has_probe_row_ = false;
+  }
+
+  bool Next() override { return merge_ != nullptr ? Join(*merge_) : Join(hash_); }
+
+ private:
+  void Build() {
+    hash_.Clear();
+    merge_.reset();
+    for (build_->Open(); build_->Next();) {
+      const std::string_view key = encoder_.Encode(&HashKey::build);
+      if (key == KeyEncoder::kNullKey && !KeepsBuildRows(node_.type)) continue;
+      EncodeColumns(node_.build.columns, slots_, payload_);
+      if (merge_ != nullptr) {
+        merge_->AddBuildRow(key, payload_);
+        continue;
+      }
+      hash_.AddBuildRow(key, payload_);
+      if (hash_.IsOverBudget()) {
+        merge_ = std::make_unique<MergeSource>(state_, node_);
+        hash_.MoveTo(*merge_);
+      }
+    }
+  }
+
+  template <typename Source>
+  bool Join(Source& source) {
+    while (true) {
+      if (!has_probe_row_) {
+        state_.CheckInterruption();
+        bool is_unmatched_build_row = false;
+        if (!source.NextProbeRow(is_unmatched_build_row)) return false;
+        if (is_unmatched_build_row) {
+          SetToNull(node_.probe_columns, slots_);
+          return true;
+        }
+        has_probe_row_ = true;
+        is_probe_row_matched_ = false;
+      }
+      if (FindMatch(source)) {
+        is_probe_row_matched_ = true;
+        has_probe_row_ = node_.type != JoinType::kSemi && node_.type != JoinType::kAnti;
+        if (node_.type != JoinType::kAnti) return true;
+        continue;
+      }
+      has_probe_row_ = false;
+      if (!is_probe_row_matched_ && KeepsProbeRows(node_.type)) {
+        SetToNull(node_.build.columns, slots_);
+        return true;
+      }
+    }
+  }
+
+  template <typename Source>
+  bool FindMatch(Source& source) {
+    while (source.NextCandidate()) {
+      if (is_probe_row_matched_ || node_.condition.compiled != nullptr) state_.CheckInterruption();
+      arena_.Reset();
+      if (!state_.Test(node_.condition, arena_)) continue;
+      if (KeepsBuildRows(node_.type)) source.MarkCandidateMatched();
+      return true;
+    }
+    return false;
+  }
+
+  const HashJoinNode& node_;
+  Operator* const probe_;
+  Operator* const build_;
+  KeyEncoder encoder_;
+  CorrelationTracker correlation_;
+  OperatorArena arena_;
+  std::string payload_;
+  HashSource hash_;
+  std::unique_ptr<MergeSource> merge_;
+  bool has_probe_row_ = false;
+  bool is_probe_row_matched_ = false;
+};
+
+}  // namespace
+
+Operator* MakeHashJoinOperator(ExecutionState& state, const HashJoinNode& node) {
+  return state.New<HashJoinOperator>(state, node);
+}
+
+}  // namespace tusker::sql

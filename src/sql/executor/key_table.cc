@@ -1,0 +1,75 @@
+#include "sql/executor/key_table.h"
+
+#include <cstring>
+
+#include "common/checksum.h"
+#include "io/fiber.h"
+
+namespace tusker::sql {
+
+KeyTable::KeyTable(memory::Accountant& accountant, size_t value_bytes)
+    : accountant_(accountant),
+      value_bytes_(value_bytes),
+      arena_(accountant, memory::Consumer::kOperators),
+      reservation_(accountant, memory::Consumer::kOperators) {}
+
+uint32_t KeyTable::Hash(std::string_view key) { return static_cast<uint32_t>(HashBytes(key)); }
+
+size_t KeyTable::FindSlot(std::string_view key, uint32_t hash) const {
+  const uint64_t tag = GetTag(hash);
+  for (size_t index = hash;; ++index) {
+    index &= slot_count_ - 1;
+    const uint64_t slot = slots_[index];
+    if (slot == 0 || (slot >> kAddressBits == tag && GetKey(*GetEntry(slot)) == key)) return index;
+  }
+}
+
+KeyTable::Entry* KeyTable::FindOrInsert(std::string_view key, bool& is_new) {
+  const uint32_t hash = Hash(key);
+  uint64_t& slot = slots_[FindSlot(key, hash)];
+  is_new = slot == 0;
+  if (!is_new) return GetEntry(slot);
+  auto* entry = new (arena_.Allocate(sizeof(Entry) + value_bytes_ + key.size()))
+      Entry{nullptr, hash, static_cast<uint32_t>(key.size())};
+  std::memset(entry->GetValue(), 0, value_bytes_);
+  std::copy(key.begin(), key.end(), entry->GetValue() + value_bytes_);
+  slot = reinterpret_cast<uint64_t>(entry) | GetTag(hash) << kAddressBits;
+  *std::exchange(last_link_, &entry->next) = entry;
+  if (++entry_count_ * 3 > slot_count_ * 2) Grow();
+  return entry;
+}
+
+// The entries are linked, so the old slots can be freed first.
+void KeyTable::Grow() {
+  const size_t slot_count = slot_count_ * (slot_count_ < 4096 ? 4 : 2);
+  reservation_.Grow(static_cast<int64_t>(slot_count * sizeof(uint64_t)) - reservation_.GetBytes());
+  allocated_slots_.reset();
+  allocated_slots_ = std::make_unique<uint64_t[]>(slot_count);
+  slots_ = allocated_slots_.get();
+  slot_count_ = slot_count;
+  for (Entry* entry = first_; entry != nullptr; entry = entry->next) {
+    size_t index = entry->hash & (slot_count - 1);
+    while (slots_[index] != 0) index = (index + 1) & (slot_count - 1);
+    slots_[index] = reinterpret_cast<uint64_t>(entry) | GetTag(entry->hash) << kAddressBits;
+    io::YieldIfNeeded();
+  }
+}
+
+bool KeyTable::IsOverBudget() const {
+  return static_cast<int64_t>(arena_.GetAllocatedBytes()) + reservation_.GetBytes() >
+         accountant_.GetOperatorBudgetBytes();
+}
+
+void KeyTable::Clear() {
+  arena_.Reset();
+  allocated_slots_.reset();
+  reservation_.Shrink(reservation_.GetBytes());
+  inline_slots_.fill(0);
+  slots_ = inline_slots_.data();
+  slot_count_ = kInlineSlotCount;
+  entry_count_ = 0;
+  first_ = nullptr;
+  last_link_ = &first_;
+}
+
+}  // namespace tusker::sql

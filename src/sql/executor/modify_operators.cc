@@ -1,0 +1,200 @@
+// Row locks, and INSERT, UPDATE and DELETE.
+#include "common/error.h"
+#include "sql/executor/operator.h"
+#include "sql/table/table_writer.h"
+
+namespace tusker::sql {
+namespace {
+
+using transaction::RowStatus;
+
+// An INSERT that is expected to have this many rows writes them in sorted batches.
+constexpr double kMinBatchedRowCount = 500;
+
+// Yields the rows of its input that could be locked, with the columns of the locked versions.
+class LockRowsOperator final : public Operator {
+ public:
+  LockRowsOperator(ExecutionState& state, const PlanNode& node, const RowLocks& locks)
+      : Operator(state),
+        locks_(locks),
+        input_(state.MakeOperator(*node.inputs[0])),
+        input_row_(state, locks.written_columns),
+        rows_(locks.targets.size()) {}
+
+  void Open() override {
+    input_row_.Discard();
+    input_->Open();
+  }
+
+  bool Next() override {
+    do {
+      input_row_.Restore();
+      if (!input_->Next()) return false;
+      input_row_.Save();
+    } while (!LockCurrentRow());
+    return true;
+  }
+
+  std::string_view GetKey(size_t target_index) const {
+    return slots_[locks_.targets[target_index].key_column].GetBytes();
+  }
+  transaction::RowView GetRow(size_t target_index) const { return rows_[target_index].GetRow(); }
+
+ private:
+  bool LockCurrentRow() {
+    transaction::Transaction& transaction = state_.GetTransaction();
+    bool has_changed = false;
+    for (size_t index = 0; index < locks_.targets.size(); ++index) {
+      const LockTarget& target = locks_.targets[index];
+      const auto wait_policy =
+          target.wait == RowLockWait::kWait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip;
+      const RowStatus status = transaction.LockRow(target.from->table->tree_id, GetKey(index),
+                                                   {target.mode, wait_policy}, &rows_[index]);
+      if (status == RowStatus::kBusy && target.wait == RowLockWait::kNoWait) {
+        ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                   target.from->table->name);
+      }
+      if (status != RowStatus::kLocked && status != RowStatus::kChanged) return false;
+      has_changed |= status == RowStatus::kChanged;
+      LoadFields(target.loads, GetRow(index), slots_);
+    }
+    if (!has_changed) return true;
+    if (!locks_.can_recheck) transaction.RerunAtNewSnapshot();
+    OperatorArena arena(state_);
+    return state_.Test(locks_.recheck, arena);
+  }
+
+  const RowLocks& locks_;
+  Operator* const input_;
+  SlotBackup input_row_;
+  absl::InlinedVector<transaction::RowBuffer, 1> rows_;  // Parallel to locks_.targets.
+};
+
+// The target's slots serve as the row that the table writer takes.
+class ModifyOperator : public Operator {
+ protected:
+  ModifyOperator(ExecutionState& state, const ModifyNode& node)
+      : Operator(state),
+        node_(node),
+        row_(slots_ + node.modification->target->first_column, node.modification->target->column_count),
+        arena_(state) {}
+  ~ModifyOperator() = default;
+
+  TableWriter& GetWriter() {
+    if (writer_ == nullptr) writer_ = &state_.AddWriter(*node_.modification->target->table);
+    return *writer_;
+  }
+
+  // Every expression sees the old row.
+  void Update(std::string_view key, transaction::RowView old_row, const Assignments& assignments) {
+    if (new_values_ == nullptr) new_values_ = state_.NewArray<Value>(assignments.values.size());
+    for (size_t index = 0; index < assignments.values.size(); ++index) {
+      new_values_[index] = state_.Evaluate(assignments.values[index], arena_);
+    }
+    for (size_t index = 0; index < assignments.values.size(); ++index) {
+      row_[assignments.column_indexes[index]] = new_values_[index];
+    }
+    GetWriter().Update(key, old_row, row_, assignments.column_indexes);
+  }
+
+  void CountRow() {
+    if (node_.is_outermost) state_.CountModifiedRow();
+  }
+
+  const ModifyNode& node_;
+  const std::span<Value> row_;
+  OperatorArena arena_;
+
+ private:
+  TableWriter* writer_ = nullptr;
+  Value* new_values_ = nullptr;
+};
+
+class InsertOperator final : public ModifyOperator {
+ public:
+  InsertOperator(ExecutionState& state, const ModifyNode& node)
+      : ModifyOperator(state, node),
+        input_(state.MakeOperator(*node.inputs[0])),
+        on_conflict_(node.modification->on_conflict),
+        is_batched_(on_conflict_ == nullptr && !node.modification->has_returning && node.is_outermost &&
+                    state.GetTree().ctes.empty() && node.estimate.row_count >= kMinBatchedRowCount) {}
+
+  void Open() override { input_->Open(); }
+
+  bool Next() override {
+    while (input_->Next()) {
+      arena_.Reset();
+      const Assignments& assignments = node_.assignments;
+      for (size_t index = 0; index < assignments.values.size(); ++index) {
+        row_[assignments.column_indexes[index]] = state_.Evaluate(assignments.values[index], arena_);
+      }
+      if (is_batched_) {
+        GetWriter().InsertBatched(row_, ++row_number_);
+      } else if (on_conflict_ == nullptr) {
+        GetWriter().Insert(row_);
+      } else if (!InsertOrResolveConflict()) {
+        continue;
+      }
+      CountRow();
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  // Returns false if nothing was written.
+  bool InsertOrResolveConflict() {
+    while (!GetWriter().InsertUnlessConflicting(row_, on_conflict_->arbiters)) {
+      if (!on_conflict_->is_update) return false;
+      const std::optional<transaction::Entry> existing = GetWriter().LockConflictingRow();
+      if (!existing) continue;
+      std::copy(row_.begin(), row_.end(), slots_ + on_conflict_->first_excluded_column);
+      LoadFields(node_.conflict_loads, existing->row, slots_);
+      if (!state_.Test(node_.conflict_condition, arena_)) return false;
+      Update(existing->key, existing->row, node_.conflict_assignments);
+      break;
+    }
+    return true;
+  }
+
+  Operator* const input_;
+  const BoundOnConflict* const on_conflict_;
+  const bool is_batched_;
+  int64_t row_number_ = 0;
+};
+
+class UpdateOrDeleteOperator final : public ModifyOperator {
+ public:
+  UpdateOrDeleteOperator(ExecutionState& state, const ModifyNode& node)
+      : ModifyOperator(state, node), input_(state, node, node.locks) {}
+
+  void Open() override { input_.Open(); }
+
+  bool Next() override {
+    if (!input_.Next()) return false;
+    arena_.Reset();
+    if (node_.modification->kind == ModificationKind::kUpdate) {
+      Update(input_.GetKey(0), input_.GetRow(0), node_.assignments);
+    } else {
+      GetWriter().Delete(input_.GetKey(0), input_.GetRow(0));
+    }
+    CountRow();
+    return true;
+  }
+
+ private:
+  LockRowsOperator input_;
+};
+
+}  // namespace
+
+Operator* MakeLockRowsOperator(ExecutionState& state, const LockRowsNode& node) {
+  return state.New<LockRowsOperator>(state, node, node.locks);
+}
+
+Operator* MakeModifyOperator(ExecutionState& state, const ModifyNode& node) {
+  if (node.modification->kind == ModificationKind::kInsert) return state.New<InsertOperator>(state, node);
+  return state.New<UpdateOrDeleteOperator>(state, node);
+}
+
+}  // namespace tusker::sql

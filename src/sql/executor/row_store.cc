@@ -1,0 +1,122 @@
+#include "sql/executor/row_store.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/encoding.h"
+#include "io/fiber.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr int64_t kMinChunkBytes = 1 * kKiB;
+constexpr int64_t kMaxChunkBytes = 128 * kKiB;
+// Small stores are common, and are not worth the accountant's shared counters.
+constexpr int64_t kUnchargedBytes = 4 * kKiB;
+
+}  // namespace
+
+// Records grow from the front of `bytes`, and their end offsets from the back.
+struct RowStore::Reader::Chunk {
+  explicit Chunk(memory::Accountant& accountant) : reservation(accountant, memory::Consumer::kOperators) {}
+
+  void Allocate(size_t byte_count) {
+    bytes = std::make_unique_for_overwrite<char[]>(byte_count);
+    size_bytes = byte_count;
+  }
+  char* GetOffsetAddress(size_t position) const { return bytes.get() + size_bytes - 4 * (position + 1); }
+  size_t GetBegin(size_t position) const {
+    return position == 0 ? 0 : Load<uint32_t>(GetOffsetAddress(position - 1));
+  }
+  bool HasRoomFor(size_t record_bytes) const {
+    return GetBegin(record_count) + record_bytes + 4 * (record_count + 1) <= size_bytes;
+  }
+
+  memory::Reservation reservation;
+  std::unique_ptr<char[]> bytes;
+  size_t size_bytes = 0;
+  uint64_t first_index = 0;
+  size_t record_count = 0;
+};
+
+std::string_view RowStore::Reader::Read(uint64_t index) {
+  if (chunk_ == nullptr || generation_ != store_.generation_ ||
+      index - chunk_->first_index >= chunk_->record_count) {
+    chunk_ = store_.LoadChunk(index);
+    generation_ = store_.generation_;
+  }
+  const size_t position = index - chunk_->first_index;
+  const size_t begin = chunk_->GetBegin(position);
+  return {chunk_->bytes.get() + begin, chunk_->GetBegin(position + 1) - begin};
+}
+
+void RowStore::Append(std::string_view record) {
+  if (chunks_.empty() || !chunks_.back().chunk->HasRoomFor(record.size())) AddChunk(record.size());
+  Chunk& chunk = *chunks_.back().chunk;
+  const size_t begin = chunk.GetBegin(chunk.record_count);
+  std::copy(record.begin(), record.end(), chunk.bytes.get() + begin);
+  Store<uint32_t>(chunk.GetOffsetAddress(chunk.record_count++), begin + record.size());
+  ++record_count_;
+}
+
+void RowStore::Clear() {
+  chunks_.clear();
+  file_.reset();
+  spilled_count_ = 0;
+  resident_bytes_ = 0;
+  total_bytes_ = 0;
+  record_count_ = 0;
+  ++generation_;
+}
+
+void RowStore::AddChunk(size_t record_bytes) {
+  const int64_t size_bytes = std::max(static_cast<int64_t>(record_bytes) + 4,
+                                      std::clamp(total_bytes_ / 2, kMinChunkBytes, kMaxChunkBytes));
+  auto chunk = std::make_shared<Chunk>(accountant_);
+  if (total_bytes_ + size_bytes > kUnchargedBytes &&
+      (resident_bytes_ + size_bytes > accountant_.GetOperatorBudgetBytes() ||
+       !chunk->reservation.TryGrowOrReclaim(size_bytes))) {
+    SpillChunks();
+    chunk->reservation.Grow(size_bytes);
+  }
+  chunk->Allocate(size_bytes);
+  chunk->first_index = record_count_;
+  chunks_.push_back({record_count_, std::move(chunk)});
+  resident_bytes_ += size_bytes;
+  total_bytes_ += size_bytes;
+}
+
+void RowStore::SpillChunks() {
+  if (file_ == nullptr) file_ = std::make_unique<SpillFile>(space_, accountant_);
+  for (; spilled_count_ < chunks_.size(); ++spilled_count_) {
+    ChunkLocation& location = chunks_[spilled_count_];
+    location.extent.begin_offset = file_->Flush();
+    const Chunk& chunk = *location.chunk;
+    file_->Append({chunk.GetOffsetAddress(chunk.record_count - 1), 4 * chunk.record_count},
+                  {chunk.bytes.get(), chunk.GetBegin(chunk.record_count)});
+    location.extent.end_offset = file_->Flush();
+    location.chunk.reset();
+  }
+  resident_bytes_ = 0;
+}
+
+std::shared_ptr<const RowStore::Chunk> RowStore::LoadChunk(uint64_t index) {
+  const ChunkLocation& location =
+      *std::prev(std::partition_point(chunks_.begin(), chunks_.end(), [&](const ChunkLocation& chunk) {
+        return chunk.first_index <= index;
+      }));
+  if (location.chunk != nullptr) return location.chunk;
+  SpillReader reader(*file_, location.extent);
+  reader.Next();
+  const std::string_view offsets = reader.GetKey();
+  const std::string_view records = reader.GetPayload();
+  auto chunk = std::make_shared<Chunk>(accountant_);
+  chunk->reservation.Grow(static_cast<int64_t>(records.size() + offsets.size()));
+  chunk->Allocate(records.size() + offsets.size());
+  std::copy(offsets.begin(), offsets.end(), std::copy(records.begin(), records.end(), chunk->bytes.get()));
+  chunk->first_index = location.first_index;
+  chunk->record_count = offsets.size() / 4;
+  return chunk;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,161 @@
+// Reads stored tables, through their own tree or a secondary index.
+#include "sql/executor/key_ranges.h"
+#include "sql/executor/operator.h"
+#include "sql/table/key_codec.h"
+#include "transaction/cursor.h"
+
+namespace tusker::sql {
+namespace {
+
+// The parts that point lookups and range scans share.
+class ScanOperator : public Operator {
+ protected:
+  ScanOperator(ExecutionState& state, const ScanNode& node)
+      : Operator(state),
+        node_(node),
+        ranges_(state, node),
+        arena_(state),
+        is_secondary_(node.IsSecondary()) {}
+  ~ScanOperator() = default;
+
+  transaction::TreeId GetTree() const {
+    return is_secondary_ ? node_.index->tree_id : node_.from->table->tree_id;
+  }
+
+  transaction::ReadOptions GetReadOptions(bool is_for_index) const {
+    return {.columns = is_for_index ? transaction::kAllColumns : node_.table_columns,
+            .is_skip_locked = node_.from->lock_wait == RowLockWait::kSkipLocked,
+            .is_bulk = node_.is_bulk};
+  }
+
+  // Loads the slots from an entry of GetTree(). Returns false if the filter rejects it.
+  bool Accept(std::string_view key, transaction::RowView row) {
+    arena_.Reset();
+    if (is_secondary_) return AcceptIndexEntry(key, row);
+    if (node_.filter.compiled != nullptr) {
+      LoadFields(node_.filter_loads, row, slots_);
+      if (!state_.Evaluate(node_.filter, arena_).IsTrue()) return false;
+    }
+    LoadFields(node_.output_loads, row, slots_);
+    SetTableKey(key);
+    return true;
+  }
+
+  void SetTableKey(std::string_view key) {
+    if (node_.key_column != kNoColumn) slots_[node_.key_column] = Value::FromBytes(key);
+  }
+
+  const ScanNode& node_;
+  KeyRanges ranges_;
+
+ private:
+  bool AcceptIndexEntry(std::string_view key, transaction::RowView entry) {
+    const std::string_view table_key = GetTableKey(key, entry.GetColumn(kLocatorField));
+    LoadKey(node_.index_key_loads, key);
+    LoadKey(node_.table_key_loads, table_key);
+    LoadFields(node_.included_loads, entry, slots_);
+    const bool is_fetched_first = !node_.filter_loads.empty();
+    if (is_fetched_first && !Fetch(table_key, node_.filter_loads)) return false;
+    if (!state_.Test(node_.filter, arena_)) return false;
+    if (is_fetched_first) {
+      LoadFields(node_.output_loads, table_row_.GetRow(), slots_);
+    } else if (!node_.output_loads.empty() && !Fetch(table_key, node_.output_loads)) {
+      return false;
+    }
+    SetTableKey(table_key);
+    return true;
+  }
+
+  bool Fetch(std::string_view table_key, std::span<const FieldLoad> loads) {
+    if (!state_.GetTransaction().Get(node_.from->table->tree_id, table_key, table_row_,
+                                     GetReadOptions(false))) {
+      return false;
+    }
+    LoadFields(loads, table_row_.GetRow(), slots_);
+    return true;
+  }
+
+  void LoadKey(std::span<const KeyColumn> parts, std::string_view key) {
+    for (const KeyColumn& part : parts) {
+      if (part.column == kNoColumn) {
+        SkipKey(part.representation, part.order, key);
+      } else {
+        slots_[part.column] = DecodeKey(part.representation, part.order, key, arena_);
+      }
+    }
+  }
+
+  OperatorArena arena_;
+  const bool is_secondary_;
+  transaction::RowBuffer table_row_;
+};
+
+class PointScanOperator final : public ScanOperator {
+ public:
+  PointScanOperator(ExecutionState& state, const ScanNode& node) : ScanOperator(state, node) {}
+
+  void Open() override { ranges_.Open(); }
+
+  bool Next() override {
+    while (ranges_.Next()) {
+      state_.CheckInterruption();
+      const std::string_view key = ranges_.GetLower();
+      if (key.size() > kMaxKeyBytes) continue;
+      if (node_.skips_read) {
+        SetTableKey(key);
+        return true;
+      }
+      if (state_.GetTransaction().Get(GetTree(), key, entry_, GetReadOptions(node_.IsSecondary())) &&
+          Accept(key, entry_.GetRow())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  transaction::RowBuffer entry_;
+};
+
+class RangeScanOperator final : public ScanOperator {
+ public:
+  RangeScanOperator(ExecutionState& state, const ScanNode& node) : ScanOperator(state, node) {}
+
+  void Open() override {
+    ranges_.Open();
+    is_in_range_ = false;
+  }
+
+  bool Next() override {
+    while (is_in_range_ || OpenNextRange()) {
+      while (cursor_.Next()) {
+        if (Accept(cursor_.GetKey(), cursor_.GetRow())) return true;
+      }
+      is_in_range_ = false;
+    }
+    return false;
+  }
+
+ private:
+  bool OpenNextRange() {
+    if (!ranges_.Next()) return false;
+    state_.CheckInterruption();
+    cursor_.Open(
+        state_.GetTransaction(), GetTree(), {ranges_.GetLower(), ranges_.GetUpper()},
+        GetReadOptions(node_.IsSecondary()),
+        node_.is_backward ? transaction::ScanDirection::kBackward : transaction::ScanDirection::kForward);
+    return is_in_range_ = true;
+  }
+
+  transaction::Cursor cursor_;
+  bool is_in_range_ = false;
+};
+
+}  // namespace
+
+Operator* MakeScanOperator(ExecutionState& state, const ScanNode& node) {
+  if (node.is_point) return state.New<PointScanOperator>(state, node);
+  return state.New<RangeScanOperator>(state, node);
+}
+
+}  // namespace tusker::sql

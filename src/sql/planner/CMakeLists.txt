@@ -1,0 +1,1 @@
+tusker_library(sql_planner DEPENDS sql_expression)

@@ -1,0 +1,41 @@
+// Costs, in nanoseconds on cached data. Only their ratios matter.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "sql/planner/plan_node.h"
+
+namespace tusker::sql::cost {
+
+inline constexpr double kRow = 10;          // Passing one row through a simple node.
+inline constexpr double kCondition = 10;    // Evaluating one condition.
+inline constexpr double kSubquery = 1000;   // Evaluating one correlated subquery.
+inline constexpr double kScanRow = 50;      // One step of a cursor.
+inline constexpr double kSeek = 700;        // Opening a cursor.
+inline constexpr double kLookup = 600;      // Reading one row by its key.
+inline constexpr double kHashSetup = 500;   // Allocating a hash table or a sorter.
+inline constexpr double kHashInsert = 100;  // Copying one row into a hash table.
+inline constexpr double kHashProbe = 40;
+
+// A smaller table is planned as if it had this many rows. It may be about to grow, and reading it through an
+// index keeps a transaction's read set narrow.
+inline constexpr double kMinTableRowCount = 100;
+// Assumed for a LIMIT whose value is unknown.
+inline constexpr double kDefaultLimit = 10;
+inline constexpr double kNoRowLimit = std::numeric_limits<double>::infinity();
+
+inline double GetSortCost(double row_count, double row_limit = kNoRowLimit) {
+  return kHashSetup + row_count * (40 + 10 * std::log2(1 + std::min(row_count, row_limit)));
+}
+
+// The cost of reading `fraction` of the rows.
+inline double GetPartialCost(const Estimate& estimate, double fraction) {
+  return estimate.startup_cost + std::min(fraction, 1.0) * (estimate.total_cost - estimate.startup_cost);
+}
+
+// Keeps products of estimates finite.
+inline double ClampRowCount(double row_count) { return std::clamp(row_count, 1.0, 1e30); }
+
+}  // namespace tusker::sql::cost

@@ -1,0 +1,39 @@
+// Logical facts about simplified expressions.
+#pragma once
+
+#include <optional>
+
+#include "sql/functions/function.h"
+#include "sql/planner/planning_context.h"
+
+namespace tusker::sql {
+
+// Appends conditions that are all true exactly when `condition` is true. Accepts null.
+void SplitConjuncts(BoundExpression* condition, ExpressionList& conjuncts);
+
+// Removes the casts that change neither the value nor its representation.
+BoundExpression* StripCasts(BoundExpression* expression);
+
+// `subject` compared with `operand`. Only `subject` uses the columns that were asked for.
+struct ColumnComparison {
+  BoundExpression* subject;
+  Comparison comparison;
+  BoundExpression* operand;
+};
+// Recognizes a comparison that an index or a hash table can evaluate. Both sides are stripped of casts.
+std::optional<ColumnComparison> MatchComparison(BoundExpression* condition, const ColumnSet& columns);
+
+// Whether `condition` cannot be true when all of `columns` are NULL.
+bool RejectsNulls(const BoundExpression& condition, const ColumnSet& columns);
+
+// The value of a constant, or the sample value of a literal.
+std::optional<Value> FindKnownValue(BoundExpression* expression);
+// Makes the plan specific to the current values of the literals in `expression`.
+void PinLiterals(PlanningContext& context, const BoundExpression& expression);
+
+// Whether `expression` of the query is `pattern` of an index. Pins the literals that decide it.
+bool MatchesIndexExpression(PlanningContext& context, BoundExpression* expression, BoundExpression* pattern);
+// Whether `predicate` of an index is true whenever `condition` is. Pins the literals that decide it.
+bool ImpliesPredicate(PlanningContext& context, BoundExpression* condition, BoundExpression* predicate);
+
+}  // namespace tusker::sql

@@ -1,0 +1,209 @@
+#include "sql/planner/from_planner.h"
+
+#include "sql/expression/expression_compiler.h"
+#include "sql/functions/resolve.h"
+#include "sql/planner/cost_model.h"
+#include "sql/planner/node_builders.h"
+#include "sql/planner/query_planner.h"
+#include "sql/planner/simplifier.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr double kVirtualTableRowCount = 200;
+constexpr double kRecursionIterationCount = 10;
+
+BoundExpression* MakeInteger(PlanningContext& context, int64_t value) {
+  return MakeConstant(context.arena, oid::kInt8, Value::FromInteger(value));
+}
+
+bool AcceptsCondition(const BoundQuery& query, const BoundFrom& from, const BoundExpression& condition) {
+  if (query.modification != nullptr || query.limit != nullptr || query.offset != nullptr ||
+      !query.windows.empty() || !query.set_calls.empty() || query.distinct_on_count > 0) {
+    return false;
+  }
+  bool is_accepted = true;
+  VisitColumns(condition, [&](ColumnId column) {
+    const BoundExpression& output = *query.outputs[column - from.first_column].expression;
+    is_accepted = is_accepted && !ContainsExpression(output, IsSubquery) && !IsVolatile(output);
+  });
+  return is_accepted;
+}
+
+void PushCondition(PlanningContext& context, BoundQuery& query, const BoundFrom& from,
+                   BoundExpression* condition) {
+  condition = ReplaceColumns(context.arena, condition, [&](ColumnId column) {
+    return query.outputs[column - from.first_column].expression;
+  });
+  BoundExpression*& clause = query.is_grouped ? query.having : query.where;
+  clause = MakeConjunction(context.arena, std::array{clause, condition});
+}
+
+AggregateCall MakeSideCount(PlanningContext& context, BoundExpression* filter) {
+  return {.function = ResolveFunction("count", {}).function,
+          .column = context.statement.AddColumn("count", oid::kInt8),
+          .result_type = oid::kInt8,
+          .filter = {filter}};
+}
+
+// Repeats each row of `input` as often as `count` says.
+PlanNode* AddRepetition(PlanningContext& context, PlanNode* input, BoundExpression* count) {
+  const std::span<BoundSetCall> calls = context.arena.NewArray<BoundSetCall>(1);
+  calls[0].function = ResolveFunction("generate_series", std::array{oid::kInt8, oid::kInt8}).function;
+  calls[0].arguments = context.CopyArray(ExpressionList{MakeInteger(context, 1), count});
+  calls[0].first_column = context.statement.AddColumn("copy", oid::kInt8);
+  PlanNode* node = MakeSetCalls(context, input, calls);
+  node->estimate = input->estimate;
+  return node;
+}
+
+// INTERSECT and EXCEPT count how often each row occurs on either side.
+PlanNode* PlanSetOperation(PlanningContext& context, const BoundFrom& from) {
+  PlanNode* left = PlanQueryInto(context, *from.left_query, from.first_column);
+  PlanNode* right = PlanQueryInto(context, *from.right_query, from.first_column);
+  std::vector<ColumnId> columns;
+  std::vector<KeyColumn> keys;
+  for (ColumnId column = from.first_column; column < from.first_column + from.column_count; ++column) {
+    context.column_origins.erase(column);
+    columns.push_back(column);
+    keys.push_back(context.MakeKeyColumn(column));
+  }
+  if (from.set_operator == SetOperator::kUnion) {
+    PlanNode* all_rows = MakeAppend(context, {left, right});
+    return from.is_all ? all_rows : AddDistinct(context, all_rows, columns, all_rows->estimate.row_count);
+  }
+  const ColumnId side = context.statement.AddColumn("is_left", oid::kBool);
+  const auto add_side = [&](PlanNode* input, bool is_left) {
+    return AddProjections(context, input,
+                          {{side, {MakeConstant(context.arena, oid::kBool, Value::FromBool(is_left))}}});
+  };
+  BoundExpression* is_left = context.MakeColumnReference(side);
+  const std::vector<AggregateCall> counts = {
+      MakeSideCount(context, is_left),
+      MakeSideCount(context, MakeExpression(context.arena, ExpressionKind::kNot, oid::kBool, {&is_left, 1}))};
+  PlanNode* node = AddAggregate(context, MakeAppend(context, {add_side(left, true), add_side(right, false)}),
+                                keys, counts, /*is_hashed=*/!keys.empty(), left->estimate.row_count);
+  const std::array sides = {context.MakeColumnReference(counts[0].column),
+                            context.MakeColumnReference(counts[1].column)};
+  const bool is_intersect = from.set_operator == SetOperator::kIntersect;
+  if (from.is_all) {
+    return AddRepetition(context, node,
+                         is_intersect
+                             ? MakeExpression(context.arena, ExpressionKind::kLeast, oid::kInt8, sides)
+                             : context.MakeOperatorCall("-", sides[0], sides[1]));
+  }
+  PlanNode* filter =
+      AddFilter(context, node,
+                {context.MakeOperatorCall(">", sides[0], MakeInteger(context, 0)),
+                 context.MakeOperatorCall(is_intersect ? ">" : "=", sides[1], MakeInteger(context, 0))});
+  filter->estimate.row_count = cost::ClampRowCount(node->estimate.row_count / 2);
+  return filter;
+}
+
+PlanNode* PlanCteScan(PlanningContext& context, const BoundFrom& from, ColumnSet& outer_columns) {
+  auto* node = context.MakeNode<CteScanNode>();
+  node->from = &from;
+  node->cte = &GetCtePlan(context, *from.cte);
+  // While the recursive term is being planned, the root is still the non-recursive one.
+  node->estimate.row_count = node->cte->root->estimate.row_count;
+  node->estimate.total_cost = node->estimate.row_count * cost::kRow;
+  if (from.kind == FromKind::kWorkTable) {
+    node->kind = PlanKind::kWorkTableScan;
+    return node;
+  }
+  for (const BoundQuery* query : {from.cte->query, from.cte->recursive_query}) {
+    if (query != nullptr) outer_columns.Add(GetOuterColumns(context, *query));
+  }
+  return node;
+}
+
+}  // namespace
+
+BoundQuery* FindInlinedQuery(const BoundFrom& from) {
+  if (from.kind == FromKind::kSubquery) return from.query;
+  if (from.kind != FromKind::kCte) return nullptr;
+  const BoundCte& cte = *from.cte;
+  const bool can_inline =
+      !cte.is_recursive && cte.reference_count == 1 && cte.materialization != Materialization::kAlways &&
+      cte.query->modification == nullptr && !cte.query->has_row_locks && !IsVolatile(*cte.query);
+  return can_inline ? cte.query : nullptr;
+}
+
+PlanNode* PlanLeafItem(PlanningContext& context, const BoundFrom& from, ColumnSet& outer_columns) {
+  if (from.kind == FromKind::kTable) {
+    auto* node = context.MakeNode<VirtualScanNode>();
+    node->from = &from;
+    node->estimate = {kVirtualTableRowCount, 0, kVirtualTableRowCount * cost::kScanRow};
+    return node;
+  }
+  if (from.kind == FromKind::kValues) {
+    auto* node = context.MakeNode<ValuesNode>();
+    node->first_column = from.first_column;
+    node->column_count = from.column_count;
+    node->row_count = from.row_count;
+    node->values = SimplifyAll(context, from.values);
+    node->estimate = {static_cast<double>(from.row_count), 0, from.row_count * cost::kRow};
+    for (const PlanExpression& value : node->values) outer_columns.AddColumnsOf(*value.bound);
+    return node;
+  }
+  if (from.kind != FromKind::kFunctions) return PlanCteScan(context, from, outer_columns);
+  SetCallNode* node = MakeSetCalls(context, nullptr, from.calls);
+  if (from.has_ordinality) node->ordinality_column = from.first_column + from.column_count - 1;
+  for (const SetCall& call : node->calls) {
+    for (const PlanExpression& argument : call.arguments) outer_columns.AddColumnsOf(*argument.bound);
+  }
+  return node;
+}
+
+PlanNode* PlanSubqueryItem(PlanningContext& context, const BoundFrom& from) {
+  BoundQuery* query = FindInlinedQuery(from);
+  PlanNode* node =
+      query != nullptr ? PlanQueryInto(context, *query, from.first_column) : PlanSetOperation(context, from);
+  return from.is_lateral ? node : AddMaterialize(context, node);
+}
+
+bool TryPushCondition(PlanningContext& context, const BoundFrom& from, BoundExpression* condition) {
+  if (ContainsExpression(*condition, IsSubquery) || IsVolatile(*condition)) return false;
+  const std::array queries = {FindInlinedQuery(from), from.left_query, from.right_query};
+  for (const BoundQuery* query : queries) {
+    if (query != nullptr && !AcceptsCondition(*query, from, *condition)) return false;
+  }
+  for (BoundQuery* query : queries) {
+    if (query != nullptr) PushCondition(context, *query, from, condition);
+  }
+  return true;
+}
+
+CtePlan& GetCtePlan(PlanningContext& context, BoundCte& cte) {
+  for (CtePlan* plan : context.ctes) {
+    if (plan->cte == &cte) return *plan;
+  }
+  auto* plan = context.arena.New<CtePlan>(CtePlan{&cte, static_cast<uint32_t>(context.ctes.size())});
+  context.ctes.push_back(plan);
+  std::vector<ColumnId> outputs;
+  std::vector<KeyColumn> columns;
+  const auto first_column = static_cast<ColumnId>(context.statement.columns.size());
+  for (const BoundOutput& output : cte.query->outputs.first(cte.query->visible_count)) {
+    outputs.push_back(context.statement.AddColumn(output.name, output.expression->type));
+    columns.push_back(context.MakeKeyColumn(outputs.back()));
+  }
+  plan->outputs = context.CopyArray(outputs);
+  plan->root = PlanQueryInto(context, *cte.query, first_column);
+  if (!cte.is_recursive) return *plan;
+
+  plan->iteration_column = context.statement.AddColumn("iteration", oid::kInt8);
+  PlanNode* recursive_term = PlanQueryInto(context, *cte.recursive_query, first_column);
+  auto* node = context.MakeNode<RecursiveUnionNode>({plan->root, recursive_term});
+  node->cte = plan;
+  node->columns = context.CopyArray(columns);
+  node->estimate.row_count += kRecursionIterationCount * recursive_term->estimate.row_count;
+  node->estimate.total_cost += kRecursionIterationCount * recursive_term->estimate.total_cost;
+  plan->root = node;
+  return *plan;
+}
+
+PlanNode* AddMaterialize(PlanningContext& context, PlanNode* input) {
+  return context.MakeNode<MaterializeNode>({input});
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,100 @@
+// Turns the result of the join search into plan nodes.
+#include "io/fiber.h"
+#include "sql/planner/join_path.h"
+#include "sql/planner/node_builders.h"
+
+namespace tusker::sql {
+namespace {
+
+struct JoinSide {
+  PlanNode* node;
+  const ColumnSet& columns;
+};
+
+PlanNode* MakeHashJoin(PlanningContext& context, JoinType type, JoinSide probe, JoinSide build,
+                       const ExpressionList& conditions) {
+  auto* node = context.MakeNode<HashJoinNode>({probe.node, build.node});
+  node->type = type;
+  std::vector<HashKey> keys;
+  ExpressionList remaining;
+  for (BoundExpression* condition : conditions) {
+    if (const std::optional<ColumnComparison> key = MatchHashKey(condition, build.columns, probe.columns)) {
+      keys.push_back({{key->operand}, {key->subject}, GetRepresentation(key->subject->type.oid)});
+    } else {
+      remaining.push_back(condition);
+    }
+  }
+  node->keys = context.CopyArray(keys);
+  node->condition.bound = context.MakeCondition(remaining);
+  return node;
+}
+
+PlanNode* BuildInput(PlanningContext& context, const InputPath& input) {
+  if (input.access) return BuildAccessPath(context, *input.access);
+  if (input.item->group != nullptr) return BuildJoinPlan(context, input.group);
+  return AddFilter(context, input.item->plan, input.filters);
+}
+
+// Adds the columns of the step's items to `columns`.
+PlanNode* BuildStep(PlanningContext& context, const JoinStep& step, ColumnSet& columns) {
+  const JoinItem& item = *step.input->item;
+  PlanNode* prefix = step.previous != nullptr ? BuildStep(context, *step.previous, columns) : nullptr;
+  PlanNode* node = BuildInput(context, *step.input);
+  switch (step.method) {
+    case JoinMethod::kFirst:
+      break;
+    case JoinMethod::kFirstDistinct: {
+      Projector projector(context);
+      std::vector<ColumnId> keys;
+      for (BoundExpression* key : step.conditions) keys.push_back(projector.Add(key));
+      node = AddDistinct(context, projector.Finish(node), keys, step.row_count);
+      break;
+    }
+    case JoinMethod::kNestedLoop:
+      node = context.MakeNode<NestedLoopNode>({prefix, node});
+      node->As<NestedLoopNode>().type = item.type;
+      break;
+    case JoinMethod::kHashItem:
+      node = MakeHashJoin(context, item.type, {prefix, columns}, {node, item.columns}, step.conditions);
+      break;
+    case JoinMethod::kHashPrefix:
+      node = MakeHashJoin(context, item.type == JoinType::kLeft ? JoinType::kRight : item.type,
+                          {node, item.columns}, {prefix, columns}, step.conditions);
+      break;
+  }
+  columns.Add(item.columns);
+  if (prefix == nullptr) return node;
+  node->estimate = step.estimate;
+  node = AddFilter(context, node, step.filters);
+  node->estimate.row_count = step.row_count;
+  return node;
+}
+
+}  // namespace
+
+PlanNode* BuildJoinPlan(PlanningContext& context, const JoinChoice& choice) {
+  io::CheckStackDepth();
+  ColumnSet columns;
+  PlanNode* node = BuildStep(context, *choice.path->last_step, columns);
+  if (choice.path->one_time_filters.empty()) return node;
+  auto* filter = context.MakeNode<FilterNode>({node});
+  filter->condition.bound = context.MakeCondition(choice.path->one_time_filters);
+  filter->is_one_time = true;
+  return filter;
+}
+
+PlanNode* PlanFullJoin(PlanningContext& context, const JoinGroup& left, const JoinGroup& right,
+                       const ExpressionList& conditions) {
+  const JoinSide left_side{BuildJoinPlan(context, ChooseJoinPlan(context, left, {})), left.columns};
+  const JoinSide right_side{BuildJoinPlan(context, ChooseJoinPlan(context, right, {})), right.columns};
+  const bool is_left_larger = left_side.node->estimate.row_count >= right_side.node->estimate.row_count;
+  PlanNode* node = MakeHashJoin(context, JoinType::kFull, is_left_larger ? left_side : right_side,
+                                is_left_larger ? right_side : left_side, conditions);
+  const Estimate& build = node->inputs[1]->estimate;
+  const double build_cost = build.total_cost + build.row_count * cost::kHashInsert;
+  node->estimate.startup_cost += build_cost;
+  node->estimate.total_cost += build_cost + node->estimate.row_count * cost::kHashProbe;
+  return node;
+}
+
+}  // namespace tusker::sql

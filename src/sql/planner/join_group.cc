@@ -1,0 +1,361 @@
+#include "sql/planner/join_group.h"
+
+#include "common/error.h"
+#include "io/fiber.h"
+#include "sql/expression/expression_compiler.h"
+#include "sql/planner/expression_analysis.h"
+#include "sql/planner/from_planner.h"
+#include "sql/planner/join_search.h"
+#include "sql/planner/node_builders.h"
+#include "sql/planner/query_planner.h"
+#include "sql/planner/simplifier.h"
+
+namespace tusker::sql {
+namespace {
+
+// A group with this many items absorbs no further subqueries.
+constexpr size_t kMaxMergingItemCount = 20;
+
+bool HasOnlyFromAndWhere(const BoundQuery& query) {
+  return query.modification == nullptr && !query.is_grouped && query.windows.empty() &&
+         query.set_calls.empty() && query.offset == nullptr;
+}
+
+bool IsSimpleQuery(const BoundQuery& query) {
+  return HasOnlyFromAndWhere(query) && !query.is_distinct && query.order_by.empty() && query.limit == nullptr;
+}
+
+ColumnSet GetGroupOuterColumns(const JoinGroup& group) {
+  ColumnSet columns;
+  for (const BoundExpression* conjunct : group.conjuncts) columns.AddColumnsOf(*conjunct);
+  for (const JoinItem& item : group.items) {
+    columns.Add(item.outer_columns);
+    for (const BoundExpression* condition : item.conditions) columns.AddColumnsOf(*condition);
+  }
+  columns.Remove(group.columns);
+  return columns;
+}
+
+void AddItem(JoinGroup& group, JoinItem item) {
+  if (group.items.size() == kMaxJoinItemCount) {
+    ThrowError(sqlstate::kStatementTooComplex, "a query may join at most {} tables", kMaxJoinItemCount);
+  }
+  group.columns.Add(item.columns);
+  group.items.push_back(std::move(item));
+}
+
+// An equality of two expressions that can stand for each other.
+struct Equality {
+  BoundExpression* left;
+  BoundExpression* right;
+};
+
+std::optional<Equality> MatchEquality(BoundExpression* conjunct) {
+  if (conjunct->kind != ExpressionKind::kFunction || conjunct->function->comparison != Comparison::kEqual ||
+      IsVolatile(*conjunct)) {
+    return std::nullopt;
+  }
+  return Equality{StripCasts(conjunct->arguments[0]), StripCasts(conjunct->arguments[1])};
+}
+
+// Replaces a = b by b = c if a = c for a constant c, so that each table can use an index on its own.
+void PropagateConstants(PlanningContext& context, JoinGroup& group) {
+  if (group.items.size() < 2) return;
+  absl::flat_hash_map<ColumnId, BoundExpression*> constants;
+  const auto is_own_column = [&](const BoundExpression* side) {
+    return side->kind == ExpressionKind::kColumn && group.columns.Contains(side->index);
+  };
+  for (BoundExpression* conjunct : group.conjuncts) {
+    const std::optional<ColumnComparison> match = MatchComparison(conjunct, group.columns);
+    if (match && match->comparison == Comparison::kEqual && is_own_column(match->subject)) {
+      constants.emplace(match->subject->index, match->operand);
+    }
+  }
+  for (bool has_changed = !constants.empty(); std::exchange(has_changed, false);) {
+    for (BoundExpression*& conjunct : group.conjuncts) {
+      std::optional<Equality> equality = MatchEquality(conjunct);
+      if (!equality || !is_own_column(equality->left) || !is_own_column(equality->right)) continue;
+      if (!constants.contains(equality->left->index)) std::swap(equality->left, equality->right);
+      if (!constants.contains(equality->left->index) || constants.contains(equality->right->index)) continue;
+      BoundExpression* constant = constants[equality->left->index];
+      constants[equality->right->index] = constant;
+      conjunct = context.MakeCall(conjunct->function, oid::kBool, {equality->right, constant});
+      has_changed = true;
+    }
+  }
+}
+
+// Makes a left join inner if a condition above it discards the rows that it pads with NULLs.
+void ReduceOuterJoins(JoinGroup& group, const ExpressionList& enclosing_conditions) {
+  for (size_t index = 0; index < group.items.size(); ++index) {
+    JoinItem& item = group.items[index];
+    if (item.type != JoinType::kLeft || group.items.size() + item.group->items.size() > kMaxJoinItemCount)
+      continue;
+    const auto rejects = [&](const BoundExpression* conjunct) {
+      return RejectsNulls(*conjunct, item.columns);
+    };
+    if (std::none_of(group.conjuncts.begin(), group.conjuncts.end(), rejects) &&
+        std::none_of(enclosing_conditions.begin(), enclosing_conditions.end(), rejects)) {
+      continue;
+    }
+    const JoinItem removed = std::move(item);
+    group.items.erase(group.items.begin() + static_cast<ptrdiff_t>(index));
+    for (JoinItem& nested : removed.group->items) group.items.push_back(std::move(nested));
+    group.conjuncts.insert(group.conjuncts.end(), removed.conditions.begin(), removed.conditions.end());
+    group.conjuncts.insert(group.conjuncts.end(), removed.group->conjuncts.begin(),
+                           removed.group->conjuncts.end());
+    return ReduceOuterJoins(group, enclosing_conditions);
+  }
+}
+
+class GroupBuilder {
+ public:
+  GroupBuilder(PlanningContext& context, const BoundQuery& query)
+      : context_(context),
+        can_lock_rows_(HasOnlyFromAndWhere(query) && !query.is_distinct && query.distinct_on_count == 0) {}
+
+  JoinGroup Build(BoundQuery& query) {
+    JoinGroup group;
+    AddQuery(group, query, Position::kOutermost);
+    Complete(group, {});
+    group.locked_tables = std::move(locked_tables_);
+    return group;
+  }
+
+ private:
+  enum class Position : uint8_t { kOutermost, kInSemiJoin, kNullable };
+
+  void AddQuery(JoinGroup& group, BoundQuery& query, Position position) {
+    if (query.from != nullptr) AddFrom(group, *query.from, position);
+    AddCondition(group, query.where);
+  }
+
+  void AddFrom(JoinGroup& group, const BoundFrom& from, Position position) {
+    io::CheckStackDepth();
+    if (from.kind == FromKind::kJoin) return AddJoin(group, from, position);
+    BoundQuery* query = FindInlinedQuery(from);
+    if (query != nullptr && CanMerge(group, *query, from.first_column, position)) {
+      AddQuery(group, *query, position);
+      for (uint32_t index = 0; index < from.column_count; ++index) {
+        context_.substitutions[from.first_column + index] = {query->outputs[index].expression};
+      }
+      return;
+    }
+    JoinItem item;
+    item.columns.AddRange(from.first_column, from.column_count);
+    if (from.kind == FromKind::kTable && from.table->kind == TableKind::kTable) {
+      item.table = &context_.GetTableSource(from);
+      if (from.lock_strength != RowLockStrength::kNone) locked_tables_.push_back(item.table);
+    } else if (query != nullptr || from.kind == FromKind::kSetOperation) {
+      item.subquery = &from;
+      for (const BoundQuery* nested : {query, from.left_query, from.right_query}) {
+        if (nested != nullptr) item.outer_columns.Add(GetOuterColumns(context_, *nested));
+      }
+    } else {
+      item.plan = PlanLeafItem(context_, from, item.outer_columns);
+    }
+    AddItem(group, std::move(item));
+  }
+
+  bool CanMerge(const JoinGroup& group, const BoundQuery& query, ColumnId first_column,
+                Position position) const {
+    if (!IsSimpleQuery(query) || group.items.size() >= kMaxMergingItemCount) return false;
+    if (query.has_row_locks && (position != Position::kOutermost || !can_lock_rows_)) return false;
+    if (query.where != nullptr && IsVolatile(*query.where)) return false;
+    for (uint32_t index = 0; index < query.visible_count; ++index) {
+      const BoundExpression& output = *query.outputs[index].expression;
+      if (IsVolatile(output)) return false;
+      // Only a column of the subquery's own tables becomes NULL when an outer join finds no match.
+      if (position == Position::kNullable && context_.statement.columns[first_column + index].is_referenced &&
+          (output.kind != ExpressionKind::kColumn ||
+           std::binary_search(query.outer_columns.begin(), query.outer_columns.end(), output.index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void AddJoin(JoinGroup& group, const BoundFrom& join, Position position) {
+    if (join.join_kind == JoinKind::kFull) return AddFullJoin(group, join);
+    if (join.join_kind == JoinKind::kInner) {
+      AddFrom(group, *join.left, position);
+      AddFrom(group, *join.right, position);
+      return AddCondition(group, join.condition);
+    }
+    const bool is_left = join.join_kind == JoinKind::kLeft;
+    AddFrom(group, is_left ? *join.left : *join.right, position);
+    JoinItem item{.type = JoinType::kLeft, .group = std::make_unique<JoinGroup>()};
+    AddFrom(*item.group, is_left ? *join.right : *join.left, Position::kNullable);
+    SplitConjuncts(Simplify(context_, join.condition), item.conditions);
+    AddNestedGroup(group, std::move(item));
+  }
+
+  void AddFullJoin(JoinGroup& group, const BoundFrom& join) {
+    JoinGroup left;
+    JoinGroup right;
+    AddFrom(left, *join.left, Position::kNullable);
+    AddFrom(right, *join.right, Position::kNullable);
+    ExpressionList conditions;
+    SplitConjuncts(Simplify(context_, join.condition), conditions);
+    JoinItem item;
+    for (JoinGroup* side : {&left, &right}) {
+      Complete(*side, {});
+      item.columns.Add(side->columns);
+      item.outer_columns.Add(GetGroupOuterColumns(*side));
+    }
+    for (const BoundExpression* condition : conditions) item.outer_columns.AddColumnsOf(*condition);
+    item.outer_columns.Remove(item.columns);
+    item.plan = PlanFullJoin(context_, left, right, conditions);
+    AddItem(group, std::move(item));
+  }
+
+  // The conjuncts of the nested group that read outer columns become join conditions.
+  static void AddNestedGroup(JoinGroup& group, JoinItem item) {
+    item.columns = item.group->columns;
+    std::erase_if(item.group->conjuncts, [&](BoundExpression* conjunct) {
+      const bool is_correlated = !item.columns.ContainsColumnsOf(*conjunct);
+      if (is_correlated) item.conditions.push_back(conjunct);
+      return is_correlated;
+    });
+    item.outer_columns = GetGroupOuterColumns(*item.group);
+    AddItem(group, std::move(item));
+  }
+
+  void AddCondition(JoinGroup& group, BoundExpression* condition) {
+    ExpressionList conjuncts;
+    SplitConjuncts(condition, conjuncts);
+    for (BoundExpression* conjunct : conjuncts) {
+      if (group.items.size() >= kMaxMergingItemCount || !TryAddSemiJoin(group, *conjunct)) {
+        SplitConjuncts(Simplify(context_, conjunct), group.conjuncts);
+      }
+    }
+  }
+
+  bool TryAddSemiJoin(JoinGroup& group, const BoundExpression& conjunct) {
+    const bool is_negated = conjunct.kind == ExpressionKind::kNot;
+    const BoundExpression& test = is_negated ? *conjunct.arguments[0] : conjunct;
+    const bool is_exists = test.kind == ExpressionKind::kExists;
+    if (!is_exists && (is_negated || test.kind != ExpressionKind::kAnySubquery)) return false;
+    BoundQuery& query = *test.subquery;
+    if (context_.planned_subqueries.contains(&query) || IsVolatile(test)) return false;
+    JoinItem item{.type = is_negated ? JoinType::kAnti : JoinType::kSemi,
+                  .group = std::make_unique<JoinGroup>()};
+    if (is_exists) {
+      if (!HasOnlyFromAndWhere(query) || query.has_row_locks ||
+          !GetOuterColumns(context_, query).Intersects(group.columns) || !IgnoreLimit(query)) {
+        return false;
+      }
+      AddQuery(*item.group, query, Position::kInSemiJoin);
+    } else {
+      const ExpressionList outputs = AddSemiJoinInput(*item.group, query);
+      for (size_t index = 0; index < test.arguments.size(); ++index) {
+        item.conditions.push_back(context_.MakeCall(
+            test.functions[index], oid::kBool, {Simplify(context_, test.arguments[index]), outputs[index]}));
+      }
+    }
+    AddNestedGroup(group, std::move(item));
+    return true;
+  }
+
+  // Whether the LIMIT of an EXISTS, if any, lets a row through.
+  bool IgnoreLimit(const BoundQuery& query) {
+    if (query.limit == nullptr) return true;
+    const std::optional<Value> limit = FindKnownValue(query.limit);
+    if (limit) PinLiterals(context_, *query.limit);
+    return limit && limit->GetInteger() > 0;
+  }
+
+  // Returns the expressions for the outputs of `query`.
+  ExpressionList AddSemiJoinInput(JoinGroup& group, BoundQuery& query) {
+    ExpressionList outputs;
+    if (IsSimpleQuery(query) && !query.has_row_locks) {
+      AddQuery(group, query, Position::kInSemiJoin);
+      for (const BoundOutput& output : query.outputs)
+        outputs.push_back(Simplify(context_, output.expression));
+      return outputs;
+    }
+    JoinItem item{.outer_columns = GetOuterColumns(context_, query)};
+    const auto first_column = static_cast<ColumnId>(context_.statement.columns.size());
+    for (const BoundOutput& output : query.outputs.first(query.visible_count)) {
+      outputs.push_back(
+          context_.MakeColumnReference(context_.statement.AddColumn(output.name, output.expression->type)));
+    }
+    item.columns.AddRange(first_column, query.visible_count);
+    item.plan = AddMaterialize(context_, PlanQueryInto(context_, query, first_column));
+    AddItem(group, std::move(item));
+    return outputs;
+  }
+
+  // `conditions` are those under which the enclosing group joins this one.
+  void Complete(JoinGroup& group, const ExpressionList& conditions) {
+    io::CheckStackDepth();
+    ReduceOuterJoins(group, conditions);
+    PropagateConstants(context_, group);
+    bool has_inner_item = false;
+    for (JoinItem& item : group.items) {
+      has_inner_item |= item.type == JoinType::kInner;
+      if (item.group != nullptr) Complete(*item.group, item.conditions);
+      if (item.subquery == nullptr) continue;
+      std::erase_if(group.conjuncts, [&](BoundExpression* conjunct) {
+        return item.columns.IsUsedBy(*conjunct) && item.columns.ContainsColumnsOf(*conjunct) &&
+               TryPushCondition(context_, *item.subquery, conjunct);
+      });
+      item.plan = PlanSubqueryItem(context_, *std::exchange(item.subquery, nullptr));
+    }
+    if (!has_inner_item) AddItem(group, {.plan = MakeSingleRow(context_)});
+  }
+
+  PlanningContext& context_;
+  const bool can_lock_rows_;  // A row of the query is still a row of its tables.
+  std::vector<const TableSource*> locked_tables_;
+};
+
+transaction::RowLockMode GetLockMode(RowLockStrength strength) {
+  switch (strength) {
+    case RowLockStrength::kKeyShare:
+      return transaction::RowLockMode::kKeyShare;
+    case RowLockStrength::kShare:
+      return transaction::RowLockMode::kShare;
+    case RowLockStrength::kNoKeyUpdate:
+      return transaction::RowLockMode::kNoKeyUpdate;
+    default:
+      return transaction::RowLockMode::kUpdate;
+  }
+}
+
+}  // namespace
+
+JoinGroup MakeJoinGroup(PlanningContext& context, BoundQuery& query) {
+  return GroupBuilder(context, query).Build(query);
+}
+
+RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
+                      const std::vector<const TableSource*>& tables) {
+  RowLocks locks;
+  ColumnSet columns;
+  std::vector<LockTarget> targets;
+  for (const TableSource* table : tables) {
+    columns.Add(table->columns);
+    targets.push_back(
+        {table->from, table->key_column, GetLockMode(table->from->lock_strength), table->from->lock_wait});
+  }
+  locks.targets = context.CopyArray(targets);
+
+  // The recheck pairs the new version with the same rows of the other items, as PostgreSQL does.
+  ExpressionList conditions;
+  for (BoundExpression* conjunct : group.conjuncts) {
+    if (columns.IsUsedBy(*conjunct)) conditions.push_back(conjunct);
+  }
+  for (const JoinItem& item : group.items) {
+    if (item.outer_columns.Intersects(columns)) locks.can_recheck = false;
+    for (BoundExpression* condition : item.conditions) {
+      if (!columns.IsUsedBy(*condition)) continue;
+      conditions.push_back(condition);
+      if (item.type != JoinType::kSemi) locks.can_recheck = false;
+    }
+  }
+  if (locks.can_recheck) locks.recheck.bound = context.MakeCondition(conditions);
+  return locks;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,387 @@
+#include "sql/planner/plan_compiler.h"
+
+#include "common/check.h"
+#include "io/fiber.h"
+#include "sql/expression/expression_compiler.h"
+#include "sql/functions/function.h"
+#include "sql/planner/scan_compiler.h"
+
+namespace tusker::sql {
+namespace {
+
+// How a subtree relates to the slots.
+struct Footprint {
+  ColumnSet written;
+  ColumnSet outer;  // Read, but not written.
+
+  void Add(const Footprint& other) {
+    written.Add(other.written);
+    outer.Add(other.outer);
+  }
+};
+
+ColumnSet Unite(ColumnSet first, const ColumnSet& second) {
+  first.Add(second);
+  return first;
+}
+
+// The scan that produces each row of `node` last and unconditionally, or null.
+ScanNode* FindFinalScan(PlanNode* node) {
+  if (node->kind == PlanKind::kNestedLoop && node->As<NestedLoopNode>().type == JoinType::kInner)
+    node = node->inputs[1];
+  return node->kind == PlanKind::kScan ? &node->As<ScanNode>() : nullptr;
+}
+
+// Each Visit function takes the columns that the nodes above need, and adds those that the node itself reads
+// to `used`.
+class PlanCompiler {
+ public:
+  explicit PlanCompiler(PlanningContext& context) : context_(context), expressions_(context.arena) {}
+
+  const PlanTree* Compile(const QueryPlan& plan) {
+    auto* tree = context_.arena.New<PlanTree>();
+    tree->root = plan.root;
+    tree->outputs = context_.CopyArray(plan.outputs);
+    CompileRoot(tree->root, tree->outputs, /*is_reopened=*/false);
+    for (CtePlan* cte : context_.ctes) {
+      if (cte->cte->query->modification != nullptr) CompileCte(*cte);
+    }
+    tree->subplans = context_.CopyArray(context_.subplans);
+    tree->ctes = context_.CopyArray(context_.ctes);
+    tree->scans = context_.CopyArray(scans_);
+    tree->slot_count = context_.statement.columns.size();
+    tree->cache_count = expressions_.GetCacheCount();
+    tree->node_count = node_count_;
+    const BoundModification* modification = context_.statement.query->modification;
+    tree->is_modification = modification != nullptr;
+    tree->returns_rows = modification == nullptr || modification->has_returning;
+    return tree;
+  }
+
+ private:
+  // Returns the outer columns.
+  ColumnList CompileRoot(PlanNode*& root, ColumnList outputs, bool is_reopened) {
+    ColumnSet needed;
+    needed.Add(outputs);
+    const bool was_reopened = std::exchange(is_reopened_, is_reopened);
+    const Footprint footprint = Visit(root, needed);
+    is_reopened_ = was_reopened;
+    needed.Remove(footprint.written);
+    return ToList(Unite(needed, footprint.outer));
+  }
+
+  void CompileCte(CtePlan& cte) {
+    if (std::exchange(cte.is_compiled, true)) return;
+    cte.outer_columns = CompileRoot(cte.root, cte.outputs, !cte.cte->query->outer_columns.empty());
+  }
+
+  ColumnList ToList(const ColumnSet& columns) { return context_.CopyArray(columns.ToVector()); }
+  ColumnList Intersect(ColumnSet first, const ColumnSet& second) {
+    first.Intersect(second);
+    return ToList(first);
+  }
+
+  void CompileExpression(PlanExpression& expression, ColumnSet& used, bool uses_caches = true) {
+    if (expression.bound == nullptr) return;
+    ContainsExpression(*expression.bound, [&](const BoundExpression& node) {
+      if (node.kind == ExpressionKind::kColumn) used.Add(node.index);
+      if (!IsSubquery(node)) return false;
+      SubqueryPlan& subplan = *context_.subplans[node.index];
+      if (!std::exchange(subplan.is_compiled, true)) {
+        subplan.outer_columns =
+            CompileRoot(subplan.root, subplan.outputs, !node.subquery->outer_columns.empty());
+      }
+      used.Add(subplan.outer_columns);
+      return false;
+    });
+    expression.compiled = expressions_.Compile(*expression.bound, uses_caches);
+  }
+  void CompileExpressions(std::span<PlanExpression> expressions, ColumnSet& used, bool uses_caches = true) {
+    for (PlanExpression& expression : expressions) CompileExpression(expression, used, uses_caches);
+  }
+  static void AddKeys(std::span<const KeyColumn> keys, ColumnSet& used) {
+    for (const KeyColumn& key : keys) used.Add(key.column);
+  }
+
+  // May replace `node` by its input.
+  Footprint Visit(PlanNode*& node, const ColumnSet& needed) {
+    io::CheckStackDepth();
+    node->id = node_count_++;
+    ColumnSet used;
+    Footprint footprint = VisitKind(*node, needed, used);
+    footprint.outer.Add(used);
+    footprint.outer.Remove(footprint.written);
+    if ((node->kind == PlanKind::kProject && node->As<ProjectNode>().projections.empty()) ||
+        (node->kind == PlanKind::kMaterialize && !is_reopened_)) {
+      node = node->inputs[0];
+    }
+    return footprint;
+  }
+  Footprint VisitInput(PlanNode& node, const ColumnSet& needed, const ColumnSet& used) {
+    return Visit(node.inputs[0], Unite(needed, used));
+  }
+  Footprint VisitReopened(PlanNode*& node, const ColumnSet& needed) {
+    const bool was_reopened = std::exchange(is_reopened_, true);
+    Footprint footprint = Visit(node, needed);
+    is_reopened_ = was_reopened;
+    return footprint;
+  }
+
+  Footprint VisitKind(PlanNode& node, const ColumnSet& needed, ColumnSet& used) {
+    switch (node.kind) {
+      case PlanKind::kScan:
+        return VisitScan(node.As<ScanNode>(), needed, used);
+      case PlanKind::kVirtualScan:
+        return VisitVirtualScan(node.As<VirtualScanNode>(), needed);
+      case PlanKind::kValues:
+        return VisitValues(node.As<ValuesNode>(), used);
+      case PlanKind::kSetCall:
+        return VisitSetCall(node.As<SetCallNode>(), needed, used);
+      case PlanKind::kCteScan:
+      case PlanKind::kWorkTableScan:
+        return VisitCteScan(node.As<CteScanNode>(), used);
+      case PlanKind::kFilter:
+        CompileExpression(node.As<FilterNode>().condition, used);
+        return VisitInput(node, needed, used);
+      case PlanKind::kProject:
+        return VisitProject(node.As<ProjectNode>(), needed, used);
+      case PlanKind::kMaterialize:
+        return VisitBuffered(node.inputs[0], needed, {}, node.As<MaterializeNode>().input);
+      case PlanKind::kNestedLoop:
+        return VisitNestedLoop(node.As<NestedLoopNode>(), needed);
+      case PlanKind::kHashJoin:
+        return VisitHashJoin(node.As<HashJoinNode>(), needed, used);
+      case PlanKind::kAggregate:
+        return VisitAggregate(node.As<AggregateNode>(), needed, used);
+      case PlanKind::kSort:
+        return VisitSort(node.As<SortNode>(), needed, used);
+      case PlanKind::kLimit:
+        CompileExpression(node.As<LimitNode>().offset, used, false);
+        CompileExpression(node.As<LimitNode>().limit, used, false);
+        AddKeys(node.As<LimitNode>().tie_keys, used);
+        return VisitInput(node, needed, used);
+      case PlanKind::kAppend:
+        return VisitAppend(node, needed);
+      case PlanKind::kRecursiveUnion:
+        return VisitRecursiveUnion(node.As<RecursiveUnionNode>(), needed);
+      case PlanKind::kWindow:
+        return VisitWindow(node.As<WindowNode>(), needed, used);
+      case PlanKind::kLockRows:
+        return VisitLockedInput(node, node.As<LockRowsNode>().locks, needed, used);
+      case PlanKind::kModify:
+        return VisitModify(node.As<ModifyNode>(), needed, used);
+    }
+    TUSKER_UNREACHABLE();
+  }
+
+  Footprint VisitScan(ScanNode& node, const ColumnSet& needed, ColumnSet& used) {
+    CompileExpression(node.filter, used);
+    Footprint footprint{CompileScanLoads(context_, node, used, needed)};
+    for (KeyCondition& condition : node.conditions) CompileExpressions(condition.values, used, is_reopened_);
+    for (KeyBound& bound : node.bounds) CompileExpression(bound.value, used, is_reopened_);
+    scans_.push_back(&node);
+    return footprint;
+  }
+
+  Footprint VisitVirtualScan(VirtualScanNode& node, const ColumnSet& needed) {
+    Footprint footprint;
+    footprint.written.AddRange(node.from->first_column, node.from->column_count);
+    footprint.written.Intersect(needed);
+    node.columns = ToList(footprint.written);
+    return footprint;
+  }
+
+  Footprint VisitValues(ValuesNode& node, ColumnSet& used) {
+    CompileExpressions(node.values, used, false);
+    Footprint footprint;
+    footprint.written.AddRange(node.first_column, node.column_count);
+    return footprint;
+  }
+
+  Footprint VisitSetCall(SetCallNode& node, const ColumnSet& needed, ColumnSet& used) {
+    for (SetCall& call : node.calls) CompileExpressions(call.arguments, used, false);
+    Footprint footprint = node.inputs.empty() ? Footprint() : VisitInput(node, needed, used);
+    for (const SetCall& call : node.calls)
+      footprint.written.AddRange(call.call->first_column, call.call->column_count);
+    if (node.ordinality_column != kNoColumn) footprint.written.Add(node.ordinality_column);
+    return footprint;
+  }
+
+  Footprint VisitCteScan(CteScanNode& node, ColumnSet& used) {
+    if (node.kind == PlanKind::kWorkTableScan) {
+      used.Add(node.cte->iteration_column);
+    } else {
+      CompileCte(*node.cte);
+      used.Add(node.cte->outer_columns);
+    }
+    Footprint footprint;
+    footprint.written.AddRange(node.from->first_column, node.from->column_count);
+    return footprint;
+  }
+
+  Footprint VisitProject(ProjectNode& node, const ColumnSet& needed, ColumnSet& used) {
+    const auto end =
+        std::remove_if(node.projections.begin(), node.projections.end(), [&](const Projection& projection) {
+          return !needed.Contains(projection.column) && !IsVolatile(*projection.expression.bound);
+        });
+    node.projections = node.projections.first(end - node.projections.begin());
+    const bool is_repeated = is_reopened_ || node.inputs[0]->kind != PlanKind::kValues;
+    for (Projection& projection : node.projections)
+      CompileExpression(projection.expression, used, is_repeated);
+    Footprint footprint = VisitInput(node, needed, used);
+    for (const Projection& projection : node.projections) footprint.written.Add(projection.column);
+    return footprint;
+  }
+
+  // `key_columns` are read while the input is copied, and are not copied themselves.
+  Footprint VisitBuffered(PlanNode*& input, const ColumnSet& needed, const ColumnSet& key_columns,
+                          BufferedInput& buffered) {
+    Footprint footprint = Visit(input, Unite(needed, key_columns));
+    buffered.columns = Intersect(needed, footprint.written);
+    ColumnSet outer_columns = Unite(footprint.outer, key_columns);
+    outer_columns.Remove(footprint.written);
+    buffered.outer_columns = ToList(outer_columns);
+    return footprint;
+  }
+
+  Footprint VisitNestedLoop(NestedLoopNode& node, const ColumnSet& needed) {
+    Footprint footprint = VisitReopened(node.inputs[1], needed);
+    node.inner_columns = Intersect(needed, footprint.written);
+    footprint.Add(VisitInput(node, needed, footprint.outer));
+    return footprint;
+  }
+
+  Footprint VisitHashJoin(HashJoinNode& node, const ColumnSet& needed, ColumnSet& used) {
+    CompileExpression(node.condition, used);
+    const ColumnSet copied = Unite(needed, used);
+    ColumnSet build_key_columns;
+    for (HashKey& key : node.keys) {
+      CompileExpression(key.probe, used);
+      CompileExpression(key.build, build_key_columns);
+    }
+    Footprint footprint = VisitInput(node, needed, used);
+    node.probe_columns = Intersect(copied, footprint.written);
+    footprint.Add(VisitBuffered(node.inputs[1], copied, build_key_columns, node.build));
+    used.Add(build_key_columns);
+    return footprint;
+  }
+
+  Footprint VisitAggregate(AggregateNode& node, const ColumnSet& needed, ColumnSet& used) {
+    const auto end = std::remove_if(node.calls.begin(), node.calls.end(), [&](const AggregateCall& call) {
+      return !needed.Contains(call.column) &&
+             std::none_of(call.arguments.begin(), call.arguments.end(),
+                          [](const PlanExpression& argument) { return IsVolatile(*argument.bound); });
+    });
+    node.calls = node.calls.first(end - node.calls.begin());
+    for (AggregateCall& call : node.calls) {
+      CompileExpressions(call.arguments, used);
+      CompileExpression(call.filter, used);
+      for (SortExpression& key : call.order) CompileExpression(key.expression, used);
+      call.state_offset = node.state_bytes;
+      node.state_bytes += (call.function->aggregate->state_bytes + 7) & ~size_t{7};
+    }
+    AddKeys(node.keys, used);
+    Footprint footprint = VisitInput(node, needed, used);
+    node.carried_columns = Intersect(needed, footprint.written);
+    node.input_columns = Intersect(Unite(needed, used), footprint.written);
+    for (const AggregateCall& call : node.calls) footprint.written.Add(call.column);
+    return footprint;
+  }
+
+  Footprint VisitSort(SortNode& node, const ColumnSet& needed, ColumnSet& used) {
+    CompileExpression(node.offset, used, false);
+    CompileExpression(node.limit, used, false);
+    AddKeys(node.keys, used);
+    Footprint footprint = VisitInput(node, needed, used);
+    node.columns = Intersect(needed, footprint.written);
+    return footprint;
+  }
+
+  Footprint VisitAppend(PlanNode& node, const ColumnSet& needed) {
+    Footprint footprint;
+    for (PlanNode*& input : node.inputs) footprint.Add(Visit(input, needed));
+    return footprint;
+  }
+
+  Footprint VisitRecursiveUnion(RecursiveUnionNode& node, const ColumnSet& needed) {
+    Footprint footprint = Visit(node.inputs[0], needed);
+    footprint.Add(VisitReopened(node.inputs[1], needed));
+    footprint.written.Add(node.cte->iteration_column);
+    return footprint;
+  }
+
+  Footprint VisitWindow(WindowNode& node, const ColumnSet& needed, ColumnSet& used) {
+    for (WindowCall& call : node.calls) {
+      CompileExpressions(call.arguments, used);
+      CompileExpression(call.filter, used);
+    }
+    for (FrameEdge* edge : {&node.start, &node.end}) {
+      CompileExpression(edge->offset, used);
+      CompileExpression(edge->range_limit, used);
+    }
+    AddKeys(node.partition_keys, used);
+    AddKeys(node.order_keys, used);
+    Footprint footprint = VisitInput(node, needed, used);
+    node.columns = Intersect(Unite(needed, used), footprint.written);
+    for (const WindowCall& call : node.calls) footprint.written.Add(call.call->column);
+    return footprint;
+  }
+
+  // The columns of a locked table come from the locked version, so the input need not read them. FOR KEY
+  // SHARE does not keep them from changing, so there the input's read must be recorded.
+  Footprint VisitLockedInput(PlanNode& node, RowLocks& locks, const ColumnSet& needed, ColumnSet& used) {
+    CompileExpression(locks.recheck, used, false);
+    const ColumnSet loaded = Unite(needed, used);
+    ColumnSet input_columns = loaded;
+    ColumnSet target_columns;
+    for (LockTarget& target : locks.targets) {
+      target.loads = MakeFieldLoads(context_, *target.from, loaded);
+      target_columns.AddRange(target.from->first_column, target.from->column_count);
+      input_columns.Add(target.key_column);
+      if (target.mode == transaction::RowLockMode::kKeyShare) continue;
+      for (const FieldLoad& load : target.loads) input_columns.Remove(load.column);
+    }
+    Footprint footprint = Visit(node.inputs[0], input_columns);
+    locks.written_columns = Intersect(target_columns, footprint.written);
+    ScanNode* scan = FindFinalScan(node.inputs[0]);
+    if (scan != nullptr && locks.targets.size() == 1 && scan->from == locks.targets[0].from &&
+        scan->is_point && !scan->IsSecondary() && scan->filter.bound == nullptr &&
+        scan->output_loads.empty()) {
+      scan->skips_read = true;
+    }
+    footprint.written.Add(target_columns);
+    return footprint;
+  }
+
+  Footprint VisitModify(ModifyNode& node, const ColumnSet& needed, ColumnSet& used) {
+    const BoundModification& modification = *node.modification;
+    const BoundFrom& target = *modification.target;
+    const bool is_repeated = node.inputs[0]->estimate.row_count > 1;
+    CompileExpressions(node.assignments.values, used, is_repeated);
+    if (modification.kind != ModificationKind::kInsert)
+      return VisitLockedInput(node, node.locks, needed, used);
+    CompileExpressions(node.conflict_assignments.values, used, is_repeated);
+    CompileExpression(node.conflict_condition, used, is_repeated);
+    Footprint footprint = VisitInput(node, needed, used);
+    footprint.written.AddRange(target.first_column, target.column_count);
+    if (modification.on_conflict != nullptr && modification.on_conflict->is_update) {
+      footprint.written.AddRange(modification.on_conflict->first_excluded_column, target.column_count);
+      node.conflict_loads = MakeFieldLoads(context_, target, Unite(needed, used));
+    }
+    return footprint;
+  }
+
+  PlanningContext& context_;
+  ExpressionCompiler expressions_;
+  std::vector<const ScanNode*> scans_;
+  uint32_t node_count_ = 0;
+  bool is_reopened_ = false;  // The current subtree may be opened many times in one execution.
+};
+
+}  // namespace
+
+const PlanTree* CompilePlan(PlanningContext& context, const QueryPlan& plan) {
+  return PlanCompiler(context).Compile(plan);
+}
+
+}  // namespace tusker::sql
