@@ -14,6 +14,7 @@ constexpr uint32_t kScanLeafCount = 64;
 constexpr uint32_t kFirstReadAheadLeafCount = 2;
 constexpr uint32_t kMaxReadAheadCount = 64;
 constexpr uint32_t kReadAheadInterval = 8;
+constexpr size_t kPrefetchDistance = 6;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ bool Cursor::TryCopyCell(size_t slot) {
   CellCopy& copy = copies_[current_index_ ^ 1];
   const buffer::OptimisticReadScope scope;
   const page::Cell cell = Node(leaf.page.data).GetCell(slot);
+  Node(leaf.page.data).PrefetchCell(std::min<size_t>(slot + kPrefetchDistance, leaf.cell_count - 1));
   const size_t cell_bytes = cell.key.size() + cell.value.size();
   if (cell_bytes > page::kPageBytes) return false;
   if (cell_bytes > copy.small_data.size() && !copy.large_data) {

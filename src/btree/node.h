@@ -45,6 +45,9 @@ class Node : public page::SlottedPage {
     is_exact = false;
     while (low < high) {
       const size_t middle = (low + high) / 2;
+      // The next probe's cache miss overlaps this one's, whichever way the comparison goes.
+      PrefetchCell((low + middle) / 2);
+      PrefetchCell((middle + 1 + high) / 2);
       const int order = CompareKeys(GetKey(middle), key);
       if (order == 0) {
         is_exact = true;

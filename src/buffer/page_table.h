@@ -21,6 +21,8 @@ class PageTable {
     uint32_t link = buckets_[page_id & bucket_mask_].load(std::memory_order_acquire);
     for (int step = 0; link != 0 && step < kMaxUnlockedSteps; ++step) {
       Frame& frame = frames_.GetFrame(link - 1);
+      // The start of the page is needed next, and its cache misses can overlap the descriptor's.
+      for (size_t offset = 0; offset < 256; offset += 64) __builtin_prefetch(frames_.GetData(frame) + offset);
       if (frame.GetPageId() == page_id) return &frame;
       link = frame.hash_next.load(std::memory_order_acquire);
     }

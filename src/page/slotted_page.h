@@ -54,6 +54,7 @@ class SlottedPage {
     return slot == LoadField(kNextSlotOffset) ? Load<uint8_t>(page_ + kRunLengthOffset) : 0;
   }
 
+  void PrefetchCell(size_t slot) const { __builtin_prefetch(page_ + GetCellOffset(slot)); }
   std::string_view GetKey(size_t slot) const {
     const size_t offset = GetCellOffset(slot);
     return {page_ + offset + kCellHeaderBytes, LoadMasked(offset)};

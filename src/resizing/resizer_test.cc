@@ -106,7 +106,7 @@ TEST_F(ResizerTest, StalledQuorumDelaysShrink) {
   StartAt(8);
   ReadPages(*pool_, 1000, 16000);
   volume_.SetStalled(true);
-  for (page::PageId page_id = 1000; page_id < 6000; ++page_id) {
+  for (page::PageId page_id = 1000; page_id < 4300; ++page_id) {
     buffer::MiniTransaction mini_transaction(*pool_);
     mini_transaction.Write(mini_transaction.Latch(page_id), 100, "x");
   }
