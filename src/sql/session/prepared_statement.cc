@@ -47,8 +47,9 @@ std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement) {
 }
 
 CachedPlan::CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context,
-                       Catalog& catalog)
-    : plan(std::move(statement), context, catalog),
+                       Catalog& catalog, transaction::Transaction* reader)
+    : plan(std::move(statement), context, catalog, reader),
+      is_for_one_snapshot(reader != nullptr),
       catalog_version(context.catalog->GetVersion()),
       columns(DescribeOutputs(plan.GetStatement())),
       command_tag(GetCommandTag(*plan.GetStatement().query)) {}

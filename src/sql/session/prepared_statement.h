@@ -20,9 +20,11 @@ std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement);
 
 // A plan with what a session needs to run it. Immutable.
 struct CachedPlan {
-  CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog);
+  CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog,
+             transaction::Transaction* reader);
 
   Plan plan;
+  const bool is_for_one_snapshot;  // Avoids indexes that are newer than that of `reader`.
   const uint64_t catalog_version;
   const std::vector<ResultColumn> columns;
   const std::string_view command_tag;

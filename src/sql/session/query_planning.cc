@@ -106,7 +106,7 @@ bool LockAndValidate(ActiveSession& session, const CachedPlan* plan) {
   if (plan == nullptr || plan->catalog_version != scope.catalog.GetVersion()) return false;
   LockRelations(scope.transaction, plan->plan.GetStatement());
   return plan->catalog_version == scope.catalog.GetVersion() &&
-         !plan->plan.IsStale(session.data.database.GetCatalog());
+         !plan->plan.IsStale(session.data.database.GetCatalog()) && plan->plan.CanRunIn(scope.transaction);
 }
 
 std::shared_ptr<const CachedPlan> ParseAndBuildPlan(ActiveSession& session, std::string_view text,
@@ -187,7 +187,8 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
   plan = ParseAndBuildPlan(session, statement.text,
                            {.allows_parameters = true, .parameter_types = statement.parameter_types});
   RequireSameColumns(statement, *plan);
-  if (statement.is_private || !plan->plan.GetStatement().has_session_constants) {
+  if (!plan->is_for_one_snapshot &&
+      (statement.is_private || !plan->plan.GetStatement().has_session_constants)) {
     statement.StorePlan(plan, {});
     cache.EnforceBudget();
   }
@@ -206,7 +207,8 @@ std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, st
     if (LockAndValidate(session, plan.get())) return plan;
   }
   std::shared_ptr<const CachedPlan> plan = ParseAndBuildPlan(session, text, {.literals = scanned.literals});
-  if (plan == nullptr || plan->plan.GetStatement().has_session_constants) return plan;
+  if (plan == nullptr || plan->is_for_one_snapshot || plan->plan.GetStatement().has_session_constants)
+    return plan;
   if (statement == nullptr) {
     statement = std::make_shared<PreparedStatement>(
         session.data.database.GetAccountant(),
@@ -223,13 +225,16 @@ std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, st
 std::shared_ptr<const CachedPlan> BuildPlan(ActiveSession& session, const ast::Query& query,
                                             const BindOptions& options) {
   TransactionScope& scope = session.block.GetScope();
+  transaction::Transaction* reader = nullptr;
   while (true) {
     const SessionBindContext bind(session);
     std::unique_ptr<BoundStatement> bound = BindQuery(query, bind.context, options);
     LockRelations(scope.transaction, *bound);
-    if (bind.context.catalog->GetVersion() == scope.catalog.GetVersion()) {
-      return std::make_shared<CachedPlan>(std::move(bound), bind.context, session.data.database.GetCatalog());
-    }
+    if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
+    auto plan = std::make_shared<CachedPlan>(std::move(bound), bind.context,
+                                             session.data.database.GetCatalog(), reader);
+    if (reader != nullptr || plan->plan.CanRunIn(scope.transaction)) return plan;
+    reader = &scope.transaction;
   }
 }
 

@@ -1,0 +1,223 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "compute/link_server.h"
+#include "compute/testing/client_messages.h"
+#include "io/fiber.h"
+#include "rpc/channel.h"
+#include "sql/session/testing/test_database.h"
+
+namespace tusker::compute {
+namespace {
+
+using pgwire::RecordKind;
+using pgwire::SessionId;
+
+constexpr uint64_t kDatabaseId = 7;
+constexpr char kClusterKey[] = "key of the link test";
+
+// The gateway's end of a link. Used on fibers of its loop.
+class TestGateway {
+ public:
+  TestGateway(io::EventLoop& loop, const std::string& address) {
+    rpc::Channel::Handlers handlers;
+    handlers.on_message = [this](rpc::Channel&, const rpc::Message& message) {
+      HandleBatch(message.payload);
+    };
+    channel_ =
+        rpc::Channel::Connect(io::MakeSystemEnvironment(loop), address, kClusterKey, std::move(handlers));
+    channel_->Send(pgwire::LinkHello{kDatabaseId});
+  }
+
+  void Open(SessionId id) {
+    SendRecord({RecordKind::kOpen, id, 0, Encode(pgwire::OpenSession{.user_name = "tusker"})});
+    EXPECT_EQ(Receive(id), "Z(I)");
+  }
+
+  void SendRecord(const pgwire::LinkRecord& record) {
+    std::string batch;
+    pgwire::AppendRecord(batch, record);
+    channel_->Send(pgwire::kLinkBatch, batch);
+  }
+
+  void Send(SessionId id, std::string_view input) {
+    for (Client& client = clients_[id]; !input.empty();) {
+      while (client.credit_bytes == 0) changed_.Wait();
+      const std::string_view part = input.substr(0, client.credit_bytes);
+      client.credit_bytes -= part.size();
+      input.remove_prefix(part.size());
+      SendRecord({RecordKind::kData, id, 0, part});
+    }
+  }
+
+  // Returns the summary of the output up to a ReadyForQuery, or to the end of the session.
+  std::string Receive(SessionId id) {
+    Client& client = clients_[id];
+    const std::string_view ready("Z\0\0\0\5", 5);
+    for (size_t credited_bytes = 0;; changed_.Wait()) {
+      const size_t size_bytes = client.output.size();
+      if (size_bytes > credited_bytes) {
+        SendRecord({RecordKind::kCredit, id,
+                    static_cast<uint32_t>(size_bytes - std::exchange(credited_bytes, size_bytes))});
+      }
+      if (client.is_closed || (size_bytes >= 6 && client.output.compare(size_bytes - 6, 5, ready) == 0))
+        break;
+    }
+    return SummarizeMessages(std::exchange(client.output, {}));
+  }
+
+  std::string Query(SessionId id, std::string_view text) {
+    Send(id, MakeQuery(text));
+    return Receive(id);
+  }
+
+  size_t GetUnreadBytes(SessionId id) { return clients_[id].output.size(); }
+
+ private:
+  struct Client {
+    std::string output;
+    size_t credit_bytes = pgwire::kInitialInputCreditBytes;
+    bool is_closed = false;
+  };
+
+  void HandleBatch(std::string_view payload) {
+    ByteReader batch(payload);
+    while (const auto record = pgwire::ReadRecord(batch)) {
+      Client& client = clients_[record->session_id];
+      client.output += record->payload;
+      client.credit_bytes += record->credit_bytes;
+      client.is_closed |= record->kind == RecordKind::kClose;
+    }
+    changed_.NotifyAll();
+  }
+
+  std::shared_ptr<rpc::Channel> channel_;
+  std::map<SessionId, Client> clients_;
+  io::ConditionVariable changed_;
+};
+
+class LinkTest : public testing::Test {
+ protected:
+  // Runs `body` with sessions 1 and 2 open and a table t (id, v) with the row (1, 0).
+  void RunWithGateway(const std::function<void(TestGateway&)>& body,
+                      int64_t commit_timeout_ns = 600 * kSecond) {
+    LinkServer server(scheduler_, database_.GetDatabase(), GetVolume(),
+                      {kDatabaseId, kClusterKey, commit_timeout_ns});
+    address_ = *server.Listen("127.0.0.1:0");
+    io::RunOnFiber(thread_.GetLoop(), [&] {
+      TestGateway gateway(thread_.GetLoop(), address_);
+      gateway.Open(1);
+      gateway.Open(2);
+      gateway.Query(1, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)");
+      body(gateway);
+    });
+  }
+
+  static void WaitForResult(TestGateway& gateway, std::string_view text, std::string_view value) {
+    while (gateway.Query(2, text) != fmt::format("T D({}) C(SELECT 1) Z(I)", value))
+      io::SleepFor(kMillisecond);
+  }
+
+  volume::MemoryVolume& GetVolume() { return database_.GetEngine().GetVolume(); }
+
+  sql::TestDatabase database_{{.max_parked_lock_waiters = 4}};
+  Scheduler scheduler_{database_.GetDatabase().GetAccountant(), 4};
+  io::LoopThread thread_{"gateway"};
+  std::string address_;
+};
+
+TEST_F(LinkTest, OutputWaitsForTheCommitPointWithoutBlockingReaders) {
+  RunWithGateway([&](TestGateway& gateway) {
+    GetVolume().SetStalled(true);
+    const int64_t commit_count = database_.GetEngine().GetEngine().GetStatistics().commit_count;
+    gateway.Send(1, MakeQuery("UPDATE t SET v = 1 RETURNING v"));
+    while (database_.GetEngine().GetEngine().GetStatistics().commit_count == commit_count)
+      io::SleepFor(kMillisecond);
+    EXPECT_EQ(gateway.Query(2, "SELECT v FROM t"), "T D(0) C(SELECT 1) Z(I)");
+    EXPECT_EQ(gateway.GetUnreadBytes(1), 0);
+    GetVolume().SetStalled(false);
+    EXPECT_EQ(gateway.Receive(1), "T D(1) C(UPDATE 1) Z(I)");
+  });
+}
+
+TEST_F(LinkTest, CommitTimeoutReplacesOutputAndKeepsTheSession) {
+  RunWithGateway(
+      [&](TestGateway& gateway) {
+        GetVolume().SetStalled(true);
+        EXPECT_EQ(gateway.Query(1, "UPDATE t SET v = 1 RETURNING v"), "E(08007) Z(I)");
+        EXPECT_EQ(gateway.Query(2, "BEGIN; SELECT v FROM t FOR UPDATE"), "E(58000) Z(E)");
+        EXPECT_EQ(gateway.Query(1, "SELECT v FROM t"), "T D(0) C(SELECT 1) Z(I)");
+        GetVolume().SetStalled(false);
+        EXPECT_EQ(gateway.Query(1, "SELECT v FROM t"), "T D(1) C(SELECT 1) Z(I)");
+      },
+      /*commit_timeout_ns=*/kMillisecond);
+}
+
+TEST_F(LinkTest, ClientThatStopsReadingGetsBoundedOutput) {
+  RunWithGateway([&](TestGateway& gateway) {
+    gateway.Send(1, MakeQuery("SELECT repeat('x', 100) FROM generate_series(1, 20000)"));
+    while (gateway.GetUnreadBytes(1) < pgwire::kInitialOutputCreditBytes) gateway.Query(2, "SELECT 1");
+    for (int round = 0; round < 20; ++round) gateway.Query(2, "SELECT 1");
+    EXPECT_LE(gateway.GetUnreadBytes(1), 2 * pgwire::kInitialOutputCreditBytes);
+    EXPECT_TRUE(gateway.Receive(1).ends_with("C(SELECT 20000) Z(I)"));
+  });
+}
+
+TEST_F(LinkTest, LargeMessagesPassInBothDirections) {
+  RunWithGateway([&](TestGateway& gateway) {
+    const std::string value(5 << 20, 'x');
+    gateway.Send(1,
+                 MakeParse("", "SELECT $1") + MakeBind("", "", {value}) + MakeExecute("") + MakeMessage('S'));
+    EXPECT_TRUE(gateway.Receive(1) == "1 2 D(" + value + ") C(SELECT 1) Z(I)");
+    const memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
+    while (accountant.GetUsedBytes(memory::Consumer::kLinks) > kMiB) gateway.Query(1, "SELECT 1");
+  });
+}
+
+TEST_F(LinkTest, HolderCommitsPastManyWaiters) {
+  constexpr SessionId kEndId = 503;
+  RunWithGateway([&](TestGateway& gateway) {
+    gateway.Query(1, "BEGIN; UPDATE t SET v = v + 1 WHERE id = 1");
+    for (SessionId id = 3; id < kEndId; ++id) gateway.Open(id);
+    for (SessionId id = 3; id < kEndId; ++id)
+      gateway.Send(id, MakeQuery("UPDATE t SET v = v + 1 WHERE id = 1"));
+    WaitForResult(gateway, "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'", "500");
+    EXPECT_EQ(gateway.Query(1, "COMMIT"), "C(COMMIT) Z(I)");
+    for (SessionId id = 3; id < kEndId; ++id) EXPECT_EQ(gateway.Receive(id), "C(UPDATE 1) Z(I)");
+    EXPECT_EQ(gateway.Query(1, "SELECT v FROM t"), "T D(501) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST_F(LinkTest, CancelTerminateAndIdleTimeout) {
+  RunWithGateway([&](TestGateway& gateway) {
+    gateway.Send(1, MakeQuery("SELECT pg_sleep(600)"));
+    WaitForResult(gateway, "SELECT state FROM pg_stat_activity WHERE pid = 1", "active");
+    gateway.SendRecord({RecordKind::kCancel, 1});
+    EXPECT_EQ(gateway.Receive(1), "T E(57014) Z(I)");
+    gateway.Query(2, "SELECT pg_terminate_backend(1)");
+    EXPECT_EQ(gateway.Receive(1), "E(57P01)");
+    gateway.Send(2, MakeQuery("SET idle_in_transaction_session_timeout = 1; BEGIN"));
+    std::string output = gateway.Receive(2);
+    if (output.ends_with("Z(T)")) output += " " + gateway.Receive(2);
+    EXPECT_EQ(output, "C(SET) C(BEGIN) Z(T) E(25P03)");
+  });
+}
+
+TEST_F(LinkTest, ClosedLinkEndsItsSessionsAndReleasesTheirLocks) {
+  RunWithGateway([&](TestGateway& gateway) {
+    {
+      TestGateway other(thread_.GetLoop(), address_);
+      for (SessionId id = 10; id < 30; ++id) other.Open(id);
+      other.Query(10, "BEGIN; SELECT pg_advisory_lock(1); UPDATE t SET v = 9");
+      for (SessionId id = 11; id < 30; ++id) other.Send(id, MakeQuery("SELECT pg_advisory_lock(1)"));
+      WaitForResult(gateway, "SELECT count(*) FROM pg_locks WHERE NOT granted", "19");
+    }
+    WaitForResult(gateway, "SELECT count(*) FROM pg_stat_activity", "2");
+    EXPECT_EQ(gateway.Query(1, "SELECT v, pg_try_advisory_lock(1) FROM t FOR UPDATE NOWAIT"),
+              "T D(0|t) C(SELECT 1) Z(I)");
+  });
+}
+
+}  // namespace
+}  // namespace tusker::compute

@@ -1,0 +1,49 @@
+// Links: compute_testing
+// Feeds client messages to a session of a database in memory. Whatever the input, the output must be well
+// framed.
+#include <cstdint>
+#include <string>
+
+#include "common/check.h"
+#include "compute/testing/client_messages.h"
+#include "sql/session/testing/test_database.h"
+
+namespace tusker::compute {
+namespace {
+
+// Input with an even first byte is a sequence of (type, length, body) with one-byte lengths, which reaches
+// message bodies much sooner than raw framing does.
+std::string FrameInput(std::string_view input) {
+  if (input.empty() || input[0] % 2 != 0) return std::string(input);
+  std::string framed;
+  for (input.remove_prefix(1); input.size() >= 2;) {
+    const std::string_view body = input.substr(2, static_cast<uint8_t>(input[1]));
+    framed += MakeMessage(input[0], body);
+    input.remove_prefix(2 + body.size());
+  }
+  return framed;
+}
+
+void RunInput(std::string_view input) {
+  static sql::TestDatabase* const database = new sql::TestDatabase();
+  DirectSession session(database->GetDatabase());
+  session.Exchange(
+      MakeQuery("SET statement_timeout = 200; BEGIN; CREATE TABLE t (a int PRIMARY KEY, b text)") +
+      MakeParse("s", "SELECT $1::int, $2::text, $3::numeric, $4::int[] FROM generate_series(1, 3)") +
+      MakeParse("c", "COPY t FROM STDIN") + MakeParse("i", "INSERT INTO t VALUES ($1, $2) RETURNING *") +
+      MakeBind("p", "s", {"1", "a", "2.5", "{1}"}));
+  std::string_view output = session.Exchange(FrameInput(input));
+  while (!output.empty()) {
+    const size_t size_bytes = pgwire::GetMessageSize(output, SIZE_MAX);
+    TUSKER_CHECK(size_bytes > 0 && size_bytes <= output.size());
+    output.remove_prefix(size_bytes);
+  }
+}
+
+}  // namespace
+}  // namespace tusker::compute
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  tusker::compute::RunInput({reinterpret_cast<const char*>(data), size});
+  return 0;
+}
