@@ -38,7 +38,10 @@ Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Account
                root.format_version, kFormatVersion);
   }
   core.undo_logs.Open(root);
-  if (core.status_log.Open(root.finished_limit)) {
+  const bool needs_rollback = core.status_log.Open(root.finished_limit);
+  // Every snapshot sees all commits of a predecessor, whose purge may have passed any of its deletes.
+  core.writer.PublishHorizon({.lsn = 0, .id_limit = core.transactions.GetNextId()});
+  if (needs_rollback) {
     core.background_fibers.Spawn(background_loop, [&core, end_positions = core.undo_logs.GetTailPositions()] {
       core.rollback_worker.Recover(end_positions);
     });
