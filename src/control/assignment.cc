@@ -9,6 +9,17 @@ std::string GetLockPath(const std::string& directory) { return directory + "/ass
 
 }  // namespace
 
+int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us) {
+  int units = assignment.min_units;
+  for (const Schedule& schedule : assignment.schedules) {
+    if (schedule.start_time_us - kScheduleReservationLeadUs <= last_time_us &&
+        first_time_us < schedule.end_time_us) {
+      units = std::max(units, schedule.units);
+    }
+  }
+  return std::min(units, assignment.max_units);
+}
+
 absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path) {
   return LoadState<ComputeConfig>(path);
 }

@@ -48,6 +48,13 @@ struct Assignment {
   bool operator==(const Assignment&) const = default;
 };
 
+// A host keeps a schedule's units free from this long before its start, so that neighbors have time to
+// shrink.
+inline constexpr int64_t kScheduleReservationLeadUs = 120 * kSecond / kMicrosecond;
+
+// The most units that the database's host has to keep for it at any moment of the interval.
+int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us);
+
 // The agent writes this file and runs `tusker-compute FILE`.
 struct ComputeConfig {
   Assignment assignment;

@@ -1,0 +1,1 @@
+tusker_library(agent DEPENDS control service PROGRAM tusker-agent)

@@ -1,0 +1,85 @@
+#include <sched.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "agent/agent.h"
+#include "control/state_file.h"
+#include "service/program.h"
+
+namespace tusker::agent {
+namespace {
+
+// As many units as the CPUs that this process may use, and three quarters of the memory, can back.
+int GetDefaultBudgetUnits() {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  const UnitScale scale;
+  const int64_t bytes_per_unit = scale.GetMemoryCapBytes(3) - scale.GetMemoryCapBytes(2);
+  const int64_t memory_units = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) * 3 / 4 / bytes_per_unit;
+  return static_cast<int>(std::min<double>(CPU_COUNT(&cpus) / UnitScale::GetCpuCores(1), memory_units));
+}
+
+std::unique_ptr<SupervisedProcess> SuperviseGateway(io::SystemLoop& loop, const std::string& directory) {
+  return std::make_unique<SupervisedProcess>(
+      loop, SupervisedProcess::Options{
+                .arguments = {service::GetSiblingProgram("tusker-gateway"), "--config",
+                              directory + "/config.toml", "--data-dir", directory},
+                .log_path = directory + "/log",
+                .find_lock_holder = [=] { return control::FindLockHolder(directory + "/lock"); },
+                .prepare_start = [=] { return !std::filesystem::exists(directory + "/stopped"); }});
+}
+
+}  // namespace
+}  // namespace tusker::agent
+
+int main(int argument_count, char** arguments) {
+  using namespace tusker;
+  agent::AgentOptions options{.compute_program = service::GetSiblingProgram("tusker-compute"),
+                              .budget_units = agent::GetDefaultBudgetUnits()};
+  std::string cluster_key_path;
+  std::string metrics_address;
+  std::vector<int> compute_ports;
+  std::vector<std::string> gateway_directories;
+  CLI::App app("Runs the computes of one host, and grants them units from its budget.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--name", options.name, "The host's name, unique in the cluster")->required();
+  app.add_option("--zone", options.zone);
+  app.add_option("--listen", options.address, "host:port at which other nodes reach this one")->required();
+  app.add_option("--controller", options.controller_addresses, "host:port of each controller")->required();
+  app.add_option("--cluster-key-file", cluster_key_path)->required();
+  app.add_option("--data-dir", options.data_directory, "Holds assignments, logs and spill files")->required();
+  app.add_option("--budget-units", options.budget_units,
+                 "Units for all computes, not counting the first of each")
+      ->check(CLI::Range(1, 1 << 20));
+  app.add_option("--compute-ports", compute_ports, "The first and last port for computes")
+      ->expected(2)
+      ->check(CLI::Range(1, 65535));
+  app.add_option("--gateway-dir", gateway_directories,
+                 "Keeps a gateway running from DIR/config.toml, unless DIR/stopped exists");
+  app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
+  service::ParseFlags(app, argument_count, arguments);
+
+  service::InitializeProcess(options.name);
+  if (!compute_ports.empty()) {
+    std::tie(options.first_compute_port, options.last_compute_port) =
+        std::minmax(compute_ports[0], compute_ports[1]);
+  }
+  options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
+  service::ExitOnError(io::GetSystemDisk().CreateDirectories(options.data_directory));
+  service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
+
+  io::SystemLoop loop;
+  agent::Agent agent(loop, options);
+  std::vector<std::unique_ptr<agent::SupervisedProcess>> gateways;
+  for (const std::string& directory : gateway_directories)
+    gateways.push_back(agent::SuperviseGateway(loop, directory));
+  std::unique_ptr<io::Listener> metrics;
+  loop.SpawnFiber([&] {
+    service::ExitOnError(agent.Start());
+    metrics = service::ExitOnError(service::ServeMetrics(io::MakeSystemEnvironment(loop), metrics_address,
+                                                         [&] { return agent.CollectMetrics(); }));
+  });
+  loop.Run();
+}

@@ -1,0 +1,1 @@
+tusker_library(controller DEPENDS control service PROGRAM tusker-controller)

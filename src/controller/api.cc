@@ -1,0 +1,370 @@
+#include "controller/api.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/crypto.h"
+#include "common/status.h"
+#include "io/parallel.h"
+
+namespace tusker::controller {
+
+using control::NodeRole;
+using nlohmann::json;
+
+struct Api::Call {
+  std::vector<std::string> arguments;  // The path's segments that match "*".
+  std::string query;
+  json body;
+};
+
+namespace {
+
+constexpr int kMaxJsonDepth = 16;
+constexpr size_t kMaxFiberCount = 64;
+
+int GetHttpStatus(const absl::Status& status) {
+  switch (status.code()) {
+    case absl::StatusCode::kInvalidArgument:
+      return 400;
+    case absl::StatusCode::kUnauthenticated:
+      return 401;
+    case absl::StatusCode::kNotFound:
+      return 404;
+    case absl::StatusCode::kAlreadyExists:
+    case absl::StatusCode::kFailedPrecondition:
+    case absl::StatusCode::kResourceExhausted:
+      return 409;
+    case absl::StatusCode::kUnavailable:
+      return 503;
+    default:
+      return 500;
+  }
+}
+
+bool MatchPath(const std::string& pattern, const std::string& path, std::vector<std::string>& arguments) {
+  const std::vector<std::string> expected = absl::StrSplit(pattern, '/');
+  const std::vector<std::string> actual = absl::StrSplit(path, '/');
+  arguments.clear();
+  return std::equal(expected.begin(), expected.end(), actual.begin(), actual.end(),
+                    [&](const auto& left, const auto& right) {
+                      if (left == "*") arguments.push_back(right);
+                      return left == "*" || left == right;
+                    });
+}
+
+std::optional<int> GetOptionalInteger(const json& object, const char* name) {
+  if (!object.contains(name)) return std::nullopt;
+  const json& value = object.at(name);
+  if (!value.is_number_integer() || value != value.get<int>()) {
+    throw std::invalid_argument(fmt::format("{} must be a 32-bit integer", name));
+  }
+  return value.get<int>();
+}
+
+std::string FormatTime(int64_t time_us) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
+}
+
+int64_t ParseTimeUs(const json& object, const char* name) {
+  absl::Time time;
+  std::string error;
+  if (!absl::ParseTime(absl::RFC3339_full, object.at(name).get<std::string>(), &time, &error) ||
+      time < absl::UnixEpoch() || time == absl::InfiniteFuture()) {
+    throw std::invalid_argument(fmt::format("{} must be an RFC 3339 time after 1970", name));
+  }
+  return absl::ToUnixMicros(time);
+}
+
+json DescribeSchedule(const control::Schedule& schedule) {
+  return {{"id", schedule.id},
+          {"start_time", FormatTime(schedule.start_time_us)},
+          {"end_time", FormatTime(schedule.end_time_us)},
+          {"units", schedule.units},
+          {"prewarm_sql", schedule.prewarm_sql}};
+}
+
+json DescribeStatus(const control::ComputeStatus& status) {
+  return {{"units", status.units},
+          {"target_units", status.target_units},
+          {"min_units", status.min_units},
+          {"max_units", status.max_units},
+          {"resize_state", status.resize_state},
+          {"resize_reason", status.resize_reason},
+          {"buffer_pool_bytes", status.buffer_pool_bytes},
+          {"buffer_pool_limit_bytes", status.buffer_pool_limit_bytes},
+          {"working_set_bytes", status.working_set_bytes},
+          {"memory_used_bytes", status.memory_used_bytes},
+          {"memory_cap_bytes", status.memory_cap_bytes},
+          {"session_count", status.session_count},
+          {"page_hits", status.page_hits},
+          {"page_misses", status.page_misses},
+          {"unit_seconds", status.unit_seconds}};
+}
+
+absl::StatusOr<json> MakeEmptyReply(const absl::Status& status) {
+  TUSKER_RETURN_IF_ERROR(status);
+  return json::object();
+}
+
+absl::Status MakeUnknownNodeError(const std::string& name) {
+  return absl::NotFoundError(fmt::format("node \"{}\" does not exist", name));
+}
+
+}  // namespace
+
+service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
+  Result result;
+  try {
+    result = Dispatch(request);
+  } catch (const json::exception& error) {
+    result = absl::InvalidArgumentError(error.what());
+  } catch (const std::invalid_argument& error) {
+    result = absl::InvalidArgumentError(error.what());
+  }
+  const json body = result.ok() ? *std::move(result) : json{{"error", GetStatusMessage(result.status())}};
+  return {result.ok() ? 200 : GetHttpStatus(result.status()),
+          body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
+}
+
+Api::Result Api::Dispatch(const service::HttpRequest& request) {
+  struct Route {
+    const char* method;
+    const char* pattern;
+    Result (Api::*handle)(const Call&);
+  };
+  static constexpr Route kRoutes[] = {
+      {"GET", "/v1/nodes", &Api::ListNodes},
+      {"POST", "/v1/nodes", &Api::AddStorageNode},
+      {"PATCH", "/v1/nodes/*", &Api::DrainNode},
+      {"DELETE", "/v1/nodes/*", &Api::RemoveNode},
+      {"GET", "/v1/databases", &Api::ListDatabases},
+      {"POST", "/v1/databases", &Api::CreateDatabase},
+      {"GET", "/v1/databases/*", &Api::GetDatabase},
+      {"PATCH", "/v1/databases/*", &Api::ResizeDatabase},
+      {"DELETE", "/v1/databases/*", &Api::DropDatabase},
+      {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
+      {"POST", "/v1/databases/*/password", &Api::RotatePassword},
+      {"GET", "/v1/databases/*/history", &Api::GetHistory},
+      {"GET", "/v1/databases/*/schedules", &Api::ListSchedules},
+      {"POST", "/v1/databases/*/schedules", &Api::AddSchedule},
+      {"DELETE", "/v1/databases/*/schedules/*", &Api::RemoveSchedule},
+  };
+  if (!AreSecretsEqual(request.bearer_token, options_.token)) {
+    return absl::UnauthenticatedError("the bearer token is missing or wrong");
+  }
+  if (!store_.IsLeader()) return MakeNotLeaderError();
+  const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
+  Call call{.query = target.second};
+  call.body =
+      json::parse(request.body.empty() ? "{}" : request.body, [](int depth, json::parse_event_t, json&) {
+        if (depth > kMaxJsonDepth) throw std::invalid_argument("the body is nested too deeply");
+        return true;
+      });
+  for (const Route& route : kRoutes) {
+    if (request.method == route.method && MatchPath(route.pattern, target.first, call.arguments)) {
+      return (this->*route.handle)(call);
+    }
+  }
+  return absl::NotFoundError(fmt::format("the API has no {} {}", request.method, target.first));
+}
+
+Api::Result Api::ListNodes(const Call& /*call*/) {
+  constexpr const char* kRoleNames[] = {"storage", "agent", "gateway", "controller"};
+  std::map<std::string, int> database_counts;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    database_counts[record.host] += record.state == DatabaseState::kReady;
+    for (const storage::Member& member : record.assignment.members) ++database_counts[member.name];
+  }
+  json nodes = json::array();
+  for (const auto& [name, node] : store_.GetNodes()) {
+    json& entry = nodes.emplace_back(json{{"name", name},
+                                          {"role", kRoleNames[static_cast<int>(node.role)]},
+                                          {"zone", node.zone},
+                                          {"address", node.address},
+                                          {"state", nodes_.IsUp(name) ? "up" : "down"},
+                                          {"is_draining", node.is_draining}});
+    if (node.role != NodeRole::kGateway) entry["database_count"] = database_counts[name];
+    if (node.role == NodeRole::kAgent) entry["budget_units"] = node.budget_units;
+    if (const storage::NodeStatus* status = nodes_.FindStorageStatus(name);
+        status != nullptr && nodes_.IsUp(name)) {
+      entry.update({{"trusted_volume_count", status->trusted_volume_count},
+                    {"stored_bytes", status->stored_bytes},
+                    {"journal_bytes", status->journal_bytes},
+                    {"is_disk_full", status->is_disk_full}});
+    }
+  }
+  return json{{"nodes", nodes}};
+}
+
+Api::Result Api::AddStorageNode(const Call& call) {
+  const NodeRecord node{call.body.at("name"), NodeRole::kStorage, call.body.at("zone"),
+                        call.body.at("address")};
+  if (node.name.empty() || node.zone.empty() || node.address.find(':') == std::string::npos) {
+    return absl::InvalidArgumentError(
+        "a storage node needs a name, a zone, and an address of the form host:port");
+  }
+  if (const NodeRecord* existing = store_.FindNode(node.name)) {
+    if (existing->role != node.role || existing->zone != node.zone || existing->address != node.address) {
+      return absl::AlreadyExistsError(
+          fmt::format("node \"{}\" exists with another role, zone or address", node.name));
+    }
+  } else {
+    TUSKER_RETURN_IF_ERROR(store_.PutNode(node));
+  }
+  nodes_.PollStorageNode(node.name);
+  return json{{"state", nodes_.IsUp(node.name) ? "up" : "down"}};
+}
+
+Api::Result Api::DrainNode(const Call& call) {
+  const NodeRecord* const stored = store_.FindNode(call.arguments[0]);
+  if (stored == nullptr) return MakeUnknownNodeError(call.arguments[0]);
+  if (stored->role == NodeRole::kGateway) return absl::InvalidArgumentError("SIGUSR1 drains a gateway");
+  NodeRecord node = *stored;
+  node.is_draining = call.body.at("is_draining");
+  return MakeEmptyReply(store_.PutNode(node));
+}
+
+Api::Result Api::RemoveNode(const Call& call) {
+  const std::string& name = call.arguments[0];
+  if (store_.FindNode(name) == nullptr) return MakeUnknownNodeError(name);
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    bool is_used = record.state <= DatabaseState::kReady && record.host == name;
+    for (const auto* members : {&record.assignment.members, &record.next_members}) {
+      for (const storage::Member& member : *members)
+        is_used |= record.state != DatabaseState::kPurging && member.name == name;
+    }
+    if (is_used) {
+      return absl::FailedPreconditionError(fmt::format(
+          "node \"{}\" still holds database \"{}\"; drain it first", name, record.assignment.database_name));
+    }
+  }
+  return MakeEmptyReply(store_.DeleteNode(name));
+}
+
+json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
+  constexpr const char* kStateNames[] = {"creating", "ready", "dropped", "purging"};
+  const control::Assignment& assignment = record.assignment;
+  json description = {{"name", assignment.database_name},
+                      {"id", fmt::format("{:016x}", assignment.database_id)},
+                      {"state", kStateNames[static_cast<int>(record.state)]},
+                      {"host", record.host},
+                      {"generation", assignment.generation},
+                      {"min_units", assignment.min_units},
+                      {"max_units", assignment.max_units}};
+  for (const storage::Member& member : assignment.members)
+    description["storage_nodes"].push_back(member.name);
+  if (record.state == DatabaseState::kDropped) description["drop_time"] = FormatTime(record.drop_time_us);
+  if (!includes_status || record.state != DatabaseState::kReady) return description;
+  const control::ComputeDescription compute = fleet_.DescribeCompute(record, false);
+  description["pid"] = compute.pid != 0 ? json(compute.pid) : json();
+  if (compute.waiting_for.empty()) {
+    description.update(DescribeStatus(compute.status));
+  } else {
+    description.update({{"state", "starting"}, {"waiting_for", compute.waiting_for}});
+  }
+  return description;
+}
+
+Api::Result Api::ListDatabases(const Call& call) {
+  std::vector<DatabaseRecord> records;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state != DatabaseState::kPurging) records.push_back(record);
+  }
+  std::sort(records.begin(), records.end(), [](const auto& left, const auto& right) {
+    return left.assignment.database_name < right.assignment.database_name;
+  });
+  std::vector<json> databases(records.size());
+  io::ForEachConcurrently(records.size(), kMaxFiberCount, [&](size_t index) {
+    databases[index] = DescribeDatabase(records[index], call.query == "status=true");
+  });
+  return json{{"databases", databases}};
+}
+
+Api::Result Api::MakeUrlReply(const std::string& name, const absl::StatusOr<std::string>& password) const {
+  TUSKER_RETURN_IF_ERROR(password.status());
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
+  return json{{"url", fmt::format("postgresql://{}:{}@{}/{}", record.assignment.owner_name, *password,
+                                  options_.client_address, name)}};
+}
+
+Api::Result Api::CreateDatabase(const Call& call) {
+  const std::string name = call.body.at("name");
+  const control::Assignment defaults;
+  const int min_units = GetOptionalInteger(call.body, "min_units").value_or(defaults.min_units);
+  const int max_units =
+      GetOptionalInteger(call.body, "max_units").value_or(std::max(min_units, defaults.max_units));
+  return MakeUrlReply(name, fleet_.CreateDatabase(name, min_units, max_units));
+}
+
+Api::Result Api::GetDatabase(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  return DescribeDatabase(record, true);
+}
+
+Api::Result Api::ResizeDatabase(const Call& call) {
+  TUSKER_RETURN_IF_ERROR(fleet_.ResizeDatabase(call.arguments[0], GetOptionalInteger(call.body, "min_units"),
+                                               GetOptionalInteger(call.body, "max_units")));
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  return DescribeDatabase(record, false);
+}
+
+Api::Result Api::DropDatabase(const Call& call) {
+  return MakeEmptyReply(fleet_.DropDatabase(call.arguments[0], call.query == "purge=true"));
+}
+
+Api::Result Api::UndropDatabase(const Call& call) {
+  return MakeEmptyReply(fleet_.UndropDatabase(call.arguments[0]));
+}
+
+Api::Result Api::RotatePassword(const Call& call) {
+  return MakeUrlReply(call.arguments[0], fleet_.RotatePassword(call.arguments[0]));
+}
+
+Api::Result Api::GetHistory(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  const control::ComputeDescription compute = fleet_.DescribeCompute(record, true);
+  if (!compute.waiting_for.empty())
+    return absl::FailedPreconditionError("the database is not serving: " + compute.waiting_for);
+  json events = json::array();
+  for (const control::ResizeEvent& event : compute.history) {
+    events.push_back({{"time", FormatTime(event.time_us)},
+                      {"old_units", event.old_units},
+                      {"new_units", event.new_units},
+                      {"reason", event.reason}});
+  }
+  return json{{"history", events}};
+}
+
+Api::Result Api::ListSchedules(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  json schedules = json::array();
+  for (const control::Schedule& schedule : record.assignment.schedules) {
+    if (schedule.end_time_us > io::GetSystemClock().GetWallTimeUs())
+      schedules.push_back(DescribeSchedule(schedule));
+  }
+  return json{{"schedules", schedules}};
+}
+
+Api::Result Api::AddSchedule(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(
+      const control::Schedule schedule,
+      fleet_.AddSchedule(call.arguments[0], {.start_time_us = ParseTimeUs(call.body, "start_time"),
+                                             .end_time_us = ParseTimeUs(call.body, "end_time"),
+                                             .units = GetOptionalInteger(call.body, "units").value_or(0),
+                                             .prewarm_sql = call.body.value("prewarm_sql", "")}));
+  return DescribeSchedule(schedule);
+}
+
+Api::Result Api::RemoveSchedule(const Call& call) {
+  uint64_t id = 0;
+  if (!absl::SimpleAtoi(call.arguments[1], &id))
+    return absl::InvalidArgumentError("a schedule's id is an integer");
+  return MakeEmptyReply(fleet_.RemoveSchedule(call.arguments[0], id));
+}
+
+}  // namespace tusker::controller

@@ -1,0 +1,97 @@
+#include "controller/etcd_client.h"
+
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/crypto.h"
+#include "common/status.h"
+#include "common/units.h"
+
+namespace tusker::controller {
+namespace {
+
+using nlohmann::json;
+
+constexpr int64_t kRequestTimeoutNs = 2 * kSecond;
+
+// etcd sends 64-bit integers as strings, and omits those that are zero.
+int64_t GetInteger(const json& object, const char* name) {
+  int64_t value = 0;
+  return absl::SimpleAtoi(object.value(name, "0"), &value) ? value : 0;
+}
+
+std::string GetBytes(const json& object, const char* name) {
+  return DecodeBase64(object.value(name, "")).value_or("");
+}
+
+absl::StatusOr<json> ParseReply(const absl::StatusOr<std::string>& body) {
+  TUSKER_RETURN_IF_ERROR(body.status());
+  json reply = json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  if (!reply.is_object() || reply.contains("error"))
+    return absl::UnavailableError("etcd replied: " + body->substr(0, 200));
+  return reply;
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(const io::Environment& environment, const std::vector<std::string>& urls,
+                       const io::TlsClient& tls) {
+  for (const std::string& url : urls) members_.emplace_back(environment, url, tls);
+}
+
+absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std::string& body) {
+  const size_t index = member_index_;
+  absl::StatusOr<service::HttpResponse> response =
+      members_[index].Send({"POST", path, body}, kRequestTimeoutNs);
+  if (response.ok() && response->status == 200) return std::move(response->body);
+  member_index_ = (index + 1) % members_.size();
+  return absl::UnavailableError("etcd: " +
+                                (response.ok() ? response->body : GetStatusMessage(response.status())));
+}
+
+absl::StatusOr<std::vector<EtcdClient::Entry>> EtcdClient::ReadPrefix(const std::string& prefix) {
+  std::string range_end = prefix;
+  ++range_end.back();
+  const json request = {{"key", EncodeBase64(prefix)}, {"range_end", EncodeBase64(range_end)}};
+  TUSKER_ASSIGN_OR_RETURN(const json reply, ParseReply(Post("/v3/kv/range", request.dump())));
+  std::vector<Entry> entries;
+  for (const json& entry : reply.value("kvs", json::array())) {
+    entries.push_back({GetBytes(entry, "key"), GetBytes(entry, "value"), GetInteger(entry, "mod_revision")});
+  }
+  return entries;
+}
+
+absl::StatusOr<int64_t> EtcdClient::ApplyIfUnchanged(const std::string& guard_key, int64_t guard_revision,
+                                                     const std::vector<Change>& changes) {
+  json request;
+  request["compare"].push_back({{"key", EncodeBase64(guard_key)},
+                                {"target", "MOD"},
+                                {"result", "EQUAL"},
+                                {"mod_revision", std::to_string(guard_revision)}});
+  for (const Change& change : changes) {
+    json operation = {{"key", EncodeBase64(change.key)}};
+    if (change.value)
+      operation.update({{"value", EncodeBase64(*change.value)}, {"lease", std::to_string(change.lease_id)}});
+    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
+  }
+  TUSKER_ASSIGN_OR_RETURN(const json reply, ParseReply(Post("/v3/kv/txn", request.dump())));
+  if (!reply.value("succeeded", false)) return absl::AbortedError("etcd key " + guard_key + " has changed");
+  return GetInteger(reply.value("header", json::object()), "revision");
+}
+
+absl::StatusOr<int64_t> EtcdClient::GrantLease(int ttl_seconds) {
+  TUSKER_ASSIGN_OR_RETURN(const json reply,
+                          ParseReply(Post("/v3/lease/grant", json{{"TTL", ttl_seconds}}.dump())));
+  return GetInteger(reply, "ID");
+}
+
+absl::Status EtcdClient::RenewLease(int64_t lease_id) {
+  const json request = {{"ID", std::to_string(lease_id)}};
+  TUSKER_ASSIGN_OR_RETURN(const json reply, ParseReply(Post("/v3/lease/keepalive", request.dump())));
+  if (GetInteger(reply.value("result", json::object()), "TTL") <= 0)
+    return absl::AbortedError("the lease has expired");
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::controller

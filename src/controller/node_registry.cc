@@ -1,0 +1,237 @@
+#include "controller/node_registry.h"
+
+#include <set>
+
+#include "common/log.h"
+#include "common/status.h"
+#include "io/fiber.h"
+#include "io/parallel.h"
+
+namespace tusker::controller {
+namespace {
+
+using control::NodeRole;
+
+constexpr int64_t kPublishTimeoutNs = 5 * kSecond;
+constexpr int64_t kPollTimeoutNs = 2 * kSecond;
+constexpr size_t kMaxFiberCount = 64;
+
+template <typename Update>
+void SendWithoutWaiting(rpc::Channel& channel, const Update& update) {
+  channel.StartCall(Update::kType, Encode(update), kPublishTimeoutNs,
+                    [](absl::StatusOr<std::string_view>) {});
+}
+
+}  // namespace
+
+NodeRegistry::NodeRegistry(const io::Environment& environment, StateStore& store,
+                           const std::string& cluster_key)
+    : environment_(environment),
+      store_(store),
+      cluster_key_(cluster_key),
+      channels_(environment, cluster_key) {}
+
+absl::Status NodeRegistry::Listen(const std::string& address, MessageHandler on_message) {
+  on_message_ = std::move(on_message);
+  const auto on_close = [this](rpc::Channel& channel, const absl::Status&) {
+    if (NodeState* state = FindState(channel)) state->is_answering = false;
+  };
+  TUSKER_ASSIGN_OR_RETURN(
+      server_, rpc::Server::Listen(environment_, address, cluster_key_,
+                                   {.on_message = std::bind_front(&NodeRegistry::HandleMessage, this),
+                                    .on_close = on_close}));
+  return absl::OkStatus();
+}
+
+void NodeRegistry::HandleLeadershipChange() {
+  leadership_start_ns_ = io::GetMonotonicNs();
+  computes_.clear();
+  for (const auto& [name, state] : std::exchange(states_, {})) {
+    if (state.channel != nullptr) server_->CloseChannel(*state.channel);
+  }
+}
+
+bool NodeRegistry::IsUp(const std::string& name) const {
+  const auto entry = states_.find(name);
+  if (entry == states_.end() || !entry->second.is_answering) return false;
+  return entry->second.channel == nullptr ||
+         io::GetMonotonicNs() - entry->second.last_answer_ns < control::kHeartbeatTimeoutNs;
+}
+
+int64_t NodeRegistry::GetDowntimeNs(const std::string& name) const {
+  if (IsUp(name)) return 0;
+  const auto entry = states_.find(name);
+  return io::GetMonotonicNs() -
+         std::max(leadership_start_ns_, entry == states_.end() ? 0 : entry->second.last_answer_ns);
+}
+
+const storage::NodeStatus* NodeRegistry::FindStorageStatus(const std::string& name) const {
+  const auto entry = states_.find(name);
+  return entry != states_.end() && entry->second.storage_status ? &*entry->second.storage_status : nullptr;
+}
+
+control::ComputeSummary NodeRegistry::GetComputeSummary(control::DatabaseId id) const {
+  const auto entry = computes_.find(id);
+  return entry == computes_.end() ? control::ComputeSummary() : entry->second;
+}
+
+NodeRegistry::NodeState* NodeRegistry::FindState(const rpc::Channel& channel) {
+  for (auto& [name, state] : states_) {
+    if (state.channel.get() == &channel) return &state;
+  }
+  return nullptr;
+}
+
+void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
+  if (!store_.IsLeader()) return server_->CloseChannel(channel);
+  if (message.type == control::RegisterNode::kType) {
+    const auto request = Decode<control::RegisterNode>(message.payload);
+    if (!request) return server_->CloseChannel(channel);
+    // Heartbeats wait until the node is registered.
+    channel.SetReading(false);
+    environment_.loop.StartFiber([this, shared = channel.shared_from_this(), request = *request] {
+      const absl::Status status = Register(shared, request);
+      if (status.ok()) return shared->SetReading(true);
+      LogWarning("cannot register {}: {}", request.name, GetStatusMessage(status));
+      server_->CloseChannel(*shared);
+    });
+    return;
+  }
+  rpc::AnswerCall<control::Heartbeat>(channel, message, [&](const control::Heartbeat& heartbeat) {
+    if (NodeState* state = FindState(channel)) state->last_answer_ns = io::GetMonotonicNs();
+    for (const control::ComputeSummary& summary : heartbeat.changed_computes)
+      computes_[summary.database_id] = summary;
+    return control::Acknowledgement();
+  });
+  on_message_(channel, message);
+}
+
+absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel,
+                                    const control::RegisterNode& request) {
+  const std::lock_guard lock(registration_mutex_);
+  const NodeRecord* const stored = store_.FindNode(request.name);
+  if (stored != nullptr && stored->role != request.role)
+    return absl::AlreadyExistsError("another kind of node has this name");
+  NodeRecord record = stored != nullptr ? *stored : NodeRecord{request.name, request.role};
+  record.zone = request.zone;
+  record.address = request.address;
+  record.budget_units = request.budget_units;
+  if (stored == nullptr && request.role == NodeRole::kGateway) {
+    std::set<uint32_t> used_indexes;
+    for (const control::GatewayPeer& peer : MakeRouteUpdate(false).gateways) used_indexes.insert(peer.index);
+    while (used_indexes.contains(record.gateway_index)) ++record.gateway_index;
+    if (record.gateway_index >= control::kMaxGatewayCount)
+      return absl::ResourceExhaustedError("too many gateways");
+  }
+  if (stored == nullptr || *stored != record) {
+    TUSKER_RETURN_IF_ERROR(store_.PutNode(record));
+    // Routes name the agents, and every gateway knows the others.
+    const control::RouteUpdate update = MakeRouteUpdate(request.role == NodeRole::kAgent);
+    for (const control::GatewayPeer& peer : update.gateways) {
+      if (const auto& gateway = states_[peer.name].channel) SendWithoutWaiting(*gateway, update);
+    }
+  }
+  if (!store_.IsLeader()) return MakeNotLeaderError();
+
+  NodeState& state = states_[request.name];
+  if (state.channel != nullptr) server_->CloseChannel(*state.channel);
+  state = {.channel = channel, .last_answer_ns = io::GetMonotonicNs(), .is_answering = true};
+  if (request.role == NodeRole::kGateway) {
+    SendWithoutWaiting(*channel, MakeRouteUpdate(true));
+    return absl::OkStatus();
+  }
+  control::HostUpdate update{.is_complete = true};
+  for (const auto& [id, database] : store_.GetDatabases()) {
+    if (database.state == DatabaseState::kReady && database.host == request.name)
+      update.assignments.push_back(database.assignment);
+  }
+  SendWithoutWaiting(*channel, update);
+  return absl::OkStatus();
+}
+
+control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
+  const control::Assignment& assignment = record.assignment;
+  const NodeRecord* const host = store_.FindNode(record.host);
+  return {assignment.database_id,
+          assignment.database_name,
+          assignment.owner_name,
+          record.verifier,
+          host != nullptr ? host->address : "",
+          assignment.generation};
+}
+
+control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool is_complete) const {
+  control::RouteUpdate update{.is_complete = is_complete};
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == NodeRole::kGateway) update.gateways.push_back({name, node.gateway_index, node.address});
+  }
+  if (!is_complete) return update;
+  for (const auto& [id, database] : store_.GetDatabases()) {
+    if (database.state == DatabaseState::kReady) update.routes.push_back(MakeRoute(database));
+  }
+  return update;
+}
+
+void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& previous_host) {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  const bool is_served = record != nullptr && record->state == DatabaseState::kReady;
+  io::Event answered;
+  int pending_count = 0;
+  // Sent without parking, so that updates reach each node in the order in which they were stored.
+  const auto send_update = [&](const std::string& name, const auto& update) {
+    const auto entry = states_.find(name);
+    if (entry == states_.end() || entry->second.channel == nullptr) return;
+    if (!IsUp(name)) return SendWithoutWaiting(*entry->second.channel, update);
+    ++pending_count;
+    entry->second.channel->StartCall(update.kType, Encode(update), kPublishTimeoutNs,
+                                     [&](absl::StatusOr<std::string_view>) {
+                                       if (--pending_count == 0) answered.Set();
+                                     });
+  };
+
+  control::RouteUpdate route_update = MakeRouteUpdate(false);
+  if (is_served) {
+    route_update.routes.push_back(MakeRoute(*record));
+    send_update(record->host, control::HostUpdate{.assignments = {record->assignment}});
+  } else {
+    route_update.removed_database_ids.push_back(id);
+  }
+  for (const control::GatewayPeer& peer : route_update.gateways) send_update(peer.name, route_update);
+  if (!is_served || record->host != previous_host) {
+    computes_.erase(id);
+    send_update(previous_host, control::HostUpdate{.removed_database_ids = {id}});
+  }
+  if (pending_count > 0) answered.Wait();
+}
+
+bool NodeRegistry::Probe(const std::string& address, int64_t timeout_ns) {
+  io::Event finished;
+  const auto channel =
+      rpc::Channel::Connect(environment_, address, cluster_key_,
+                            {.on_ready = [&](rpc::Channel&) { finished.Set(); },
+                             .on_close = [&](rpc::Channel&, const absl::Status&) { finished.Set(); }});
+  finished.WaitUntil(io::GetMonotonicNs() + timeout_ns);
+  return channel->IsReady();
+}
+
+void NodeRegistry::PollStorageNode(const std::string& name) {
+  const NodeRecord* const node = store_.FindNode(name);
+  if (node == nullptr) return;
+  absl::StatusOr<storage::NodeStatus> status =
+      channels_.Call(node->address, storage::NodeStatusRequest(), kPollTimeoutNs);
+  NodeState& state = states_[name];
+  state.is_answering = status.ok() && status->name == name;
+  if (!state.is_answering) return;
+  state.last_answer_ns = io::GetMonotonicNs();
+  state.storage_status = *std::move(status);
+}
+
+void NodeRegistry::PollStorageNodes() {
+  std::vector<std::string> names;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == NodeRole::kStorage) names.push_back(name);
+  }
+  io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) { PollStorageNode(names[index]); });
+}
+
+}  // namespace tusker::controller

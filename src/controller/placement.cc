@@ -1,0 +1,69 @@
+#include "controller/placement.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+namespace tusker::controller {
+namespace {
+
+void SortByPreference(std::vector<Candidate>& candidates) {
+  std::erase_if(candidates, [](const Candidate& candidate) { return candidate.node.is_draining; });
+  std::stable_sort(candidates.begin(), candidates.end(), [](const Candidate& left, const Candidate& right) {
+    return std::pair(!left.is_up, left.load) < std::pair(!right.is_up, right.load);
+  });
+}
+
+storage::Member MakeMember(const NodeRecord& node) { return {node.name, node.address, node.zone}; }
+
+}  // namespace
+
+absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate> storage_nodes) {
+  SortByPreference(storage_nodes);
+  std::map<std::string, std::vector<storage::Member>> zones;
+  std::vector<storage::Member> members;
+  for (const Candidate& candidate : storage_nodes) {
+    std::vector<storage::Member>& zone = zones[candidate.node.zone];
+    zone.push_back(MakeMember(candidate.node));
+    if (zone.size() == kCopiesPerZone) members.insert(members.end(), zone.begin(), zone.end());
+    if (members.size() == kZoneCount * kCopiesPerZone) return members;
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("a volume needs {} storage nodes in each of {} zones, and only {} zones have that many",
+                  kCopiesPerZone, kZoneCount, members.size() / kCopiesPerZone));
+}
+
+std::optional<storage::Member> ChooseReplacement(std::vector<Candidate> storage_nodes,
+                                                 const std::vector<storage::Member>& members, size_t index) {
+  SortByPreference(storage_nodes);
+  for (const Candidate& candidate : storage_nodes) {
+    const bool is_member = std::any_of(members.begin(), members.end(), [&](const storage::Member& member) {
+      return member.name == candidate.node.name;
+    });
+    if (candidate.is_up && !is_member && candidate.node.zone == members[index].zone)
+      return MakeMember(candidate.node);
+  }
+  return std::nullopt;
+}
+
+int GetPeakReservedUnits(const std::vector<const control::Assignment*>& assignments, int64_t now_us) {
+  // The sum rises only when a reservation begins.
+  std::vector<int64_t> times_us = {now_us};
+  for (const control::Assignment* assignment : assignments) {
+    for (const control::Schedule& schedule : assignment->schedules) {
+      times_us.push_back(std::max(now_us, schedule.start_time_us - control::kScheduleReservationLeadUs));
+    }
+  }
+  int peak_units = 0;
+  for (const int64_t time_us : times_us) {
+    int units = 0;
+    for (const control::Assignment* assignment : assignments) {
+      units += control::GetReservedUnits(*assignment, time_us, time_us) - 1;
+    }
+    peak_units = std::max(peak_units, units);
+  }
+  return peak_units;
+}
+
+}  // namespace tusker::controller

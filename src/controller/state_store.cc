@@ -1,0 +1,151 @@
+#include "controller/state_store.h"
+
+#include "common/log.h"
+#include "control/state_file.h"
+#include "io/fiber.h"
+
+namespace tusker::controller {
+namespace {
+
+constexpr char kLeaderKey[] = "/tusker/leader";
+constexpr char kDatabasePrefix[] = "/tusker/databases/";
+constexpr char kNodePrefix[] = "/tusker/nodes/";
+constexpr int kLeaseTtlSeconds = 3;
+constexpr int64_t kRenewIntervalNs = 500 * kMillisecond;
+constexpr int64_t kCampaignIntervalNs = 100 * kMillisecond;
+
+std::string GetDatabaseKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kDatabasePrefix, id); }
+
+template <typename Map>
+const typename Map::mapped_type* FindValue(const Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+}  // namespace
+
+absl::Status MakeNotLeaderError() {
+  return absl::UnavailableError("this controller does not lead: another one does, or etcd has no quorum");
+}
+
+void StateStore::MaintainLeadership(const std::function<void()>& on_change) {
+  on_change_ = on_change;
+  absl::Status last_status;
+  int64_t last_renewal_ns = 0;
+  while (true) {
+    const int64_t start_ns = io::GetMonotonicNs();
+    const absl::Status status = IsLeader() ? etcd_.RenewLease(lease_id_) : TryToLead();
+    if (status.ok()) {
+      last_renewal_ns = start_ns;
+    } else if (absl::IsAborted(status) ||
+               io::GetMonotonicNs() - last_renewal_ns > kLeaseTtlSeconds * kSecond) {
+      StepDown(status);
+    }
+    if (!status.ok() && status.code() != last_status.code()) LogInfo("{}", GetStatusMessage(status));
+    last_status = status;
+    io::SleepFor(status.ok() ? kRenewIntervalNs : kCampaignIntervalNs);
+  }
+}
+
+absl::Status StateStore::TryToLead() {
+  TUSKER_ASSIGN_OR_RETURN(const auto leaders, etcd_.ReadPrefix(kLeaderKey));
+  // Replacing its own earlier claim is safe, because that fails the writes that were conditional on it.
+  if (!leaders.empty() && leaders[0].value != controller_name_) {
+    return absl::FailedPreconditionError("standing by for " + leaders[0].value);
+  }
+  TUSKER_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTtlSeconds));
+  TUSKER_ASSIGN_OR_RETURN(const int64_t revision,
+                          etcd_.ApplyIfUnchanged(kLeaderKey, leaders.empty() ? 0 : leaders[0].revision,
+                                                 {{kLeaderKey, controller_name_, lease_id_}}));
+  TUSKER_RETURN_IF_ERROR(LoadRecords());
+  leader_revision_ = revision;
+  LogInfo("leading, with {} databases and {} nodes", databases_.size(), nodes_.size());
+  on_change_();
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::LoadRecords() {
+  TUSKER_ASSIGN_OR_RETURN(const auto database_entries, etcd_.ReadPrefix(kDatabasePrefix));
+  TUSKER_ASSIGN_OR_RETURN(const auto node_entries, etcd_.ReadPrefix(kNodePrefix));
+  databases_.clear();
+  live_database_ids_.clear();
+  nodes_.clear();
+  for (const EtcdClient::Entry& entry : database_entries) {
+    TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, control::DecodeState<DatabaseRecord>(entry.value));
+    CacheDatabase(std::move(record));
+  }
+  for (const EtcdClient::Entry& entry : node_entries) {
+    TUSKER_ASSIGN_OR_RETURN(const NodeRecord record, control::DecodeState<NodeRecord>(entry.value));
+    nodes_[record.name] = record;
+  }
+  return absl::OkStatus();
+}
+
+void StateStore::StepDown(const absl::Status& reason) {
+  if (std::exchange(leader_revision_, 0) == 0) return;
+  LogWarning("no longer leading: {}", GetStatusMessage(reason));
+  on_change_();
+}
+
+absl::Status StateStore::ConfirmLeadership() {
+  const int64_t revision = leader_revision_;
+  TUSKER_ASSIGN_OR_RETURN(const auto leaders, etcd_.ReadPrefix(kLeaderKey));
+  const bool is_leader = !leaders.empty() && leaders[0].revision == revision && leader_revision_ == revision;
+  return is_leader ? absl::OkStatus() : MakeNotLeaderError();
+}
+
+absl::Status StateStore::Write(EtcdClient::Change change) {
+  const int64_t revision = leader_revision_;
+  if (revision == 0) return MakeNotLeaderError();
+  const absl::Status status = etcd_.ApplyIfUnchanged(kLeaderKey, revision, {std::move(change)}).status();
+  if (status.ok() && revision == leader_revision_) return status;
+  if (revision == leader_revision_) StepDown(status);
+  return absl::UnknownError("the change may or may not have been saved: " +
+                            (status.ok() ? "the controller stopped leading" : GetStatusMessage(status)));
+}
+
+const DatabaseRecord* StateStore::FindDatabase(control::DatabaseId id) const {
+  return FindValue(databases_, id);
+}
+
+const DatabaseRecord* StateStore::FindLiveDatabase(const std::string& name) const {
+  const control::DatabaseId* id = FindValue(live_database_ids_, name);
+  const DatabaseRecord* record = id != nullptr ? FindDatabase(*id) : nullptr;
+  return record != nullptr && record->state <= DatabaseState::kReady ? record : nullptr;
+}
+
+const NodeRecord* StateStore::FindNode(const std::string& name) const { return FindValue(nodes_, name); }
+
+void StateStore::CacheDatabase(DatabaseRecord record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  if (record.state <= DatabaseState::kReady) live_database_ids_[record.assignment.database_name] = id;
+  databases_[id] = std::move(record);
+}
+
+absl::Status StateStore::PutDatabase(DatabaseRecord record) {
+  TUSKER_RETURN_IF_ERROR(
+      Write({GetDatabaseKey(record.assignment.database_id), control::EncodeState(record)}));
+  CacheDatabase(std::move(record));
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
+  TUSKER_RETURN_IF_ERROR(Write({GetDatabaseKey(id)}));
+  databases_.erase(id);
+  std::erase_if(live_database_ids_, [&](const auto& entry) { return entry.second == id; });
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::PutNode(NodeRecord record) {
+  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + record.name, control::EncodeState(record)}));
+  nodes_[record.name] = record;
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::DeleteNode(const std::string& name) {
+  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + name}));
+  nodes_.erase(name);
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::controller
