@@ -1,0 +1,150 @@
+"""Runs seeded random statements, or an SQL script, on both servers and collects the differences."""
+
+import contextlib
+import dataclasses
+import pathlib
+import random
+import re
+import typing
+
+from .outcome import Difference, Protocol, Request, ServerPair
+from .queries import QueryGenerator
+from .scalars import generate_scalar_query
+from .schema import Table, generate_schema
+from .syntax import Node, change_literals, minimize_tree, render_request
+from .writes import WriteGenerator
+
+SCRIPT_DIRECTORY = pathlib.Path(__file__).parent / "scripts"
+MAX_DIFFERENCES_PER_SEED = 5
+
+
+@dataclasses.dataclass
+class Report:
+    statement_count: int = 0
+    error_count: int = 0  # Of statements that fail on PostgreSQL.
+    differences: list[str] = dataclasses.field(default_factory=list)
+
+
+def is_reference_limitation(difference: Difference) -> bool:
+    """PostgreSQL cannot plan a FULL JOIN whose equality it has simplified away."""
+    return difference.expected.message.startswith("ERROR:  FULL JOIN is only supported")
+
+
+class SeedRun:
+    """One schema and its statements. The seed alone determines them."""
+
+    def __init__(self, servers: ServerPair, seed: int) -> None:
+        self.servers = servers
+        self.random = random.Random(seed)
+        self.tables: list[Table] = []
+        self.differences: list[Difference] = []
+
+    def check_text(self, text: str) -> bool:
+        difference = self.servers.compare(Request(text, ignores_numeric_scale=True))
+        if difference is not None:
+            self.differences.append(difference)
+        return difference is None
+
+    def check_read(self, root: Node, template: Request) -> None:
+        difference = self.servers.compare(render_request(root, template))
+        if difference is None or is_reference_limitation(difference):
+            return
+        smallest = difference
+
+        def still_differs() -> bool:
+            nonlocal smallest
+            candidate = self.servers.compare(render_request(root, template))
+            if candidate is None or candidate.get_field() != difference.get_field():
+                return False
+            if (candidate.expected.sqlstate, candidate.actual.sqlstate) != (
+                difference.expected.sqlstate, difference.actual.sqlstate
+            ):
+                return False
+            smallest = candidate
+            return True
+
+        minimize_tree(root, still_differs)
+        self.differences.append(smallest)
+
+    def run_read(self) -> None:
+        if self.random.random() < 0.3:
+            root = generate_scalar_query(self.random)
+            template = Request("", self.random.choice(list(Protocol)), is_ordered=True)
+        else:
+            root, is_ordered = QueryGenerator(self.random, self.tables).generate_statement()
+            protocol = self.random.choice([Protocol.SIMPLE, Protocol.SIMPLE, Protocol.EXTENDED])
+            template = Request("", protocol, is_ordered=is_ordered, ignores_numeric_scale=True)
+        literal_random = random.Random(self.random.random())
+        difference_count = len(self.differences)
+        self.check_read(root, template)
+        if literal_random.random() < 0.4 and len(self.differences) == difference_count:
+            change_literals(root, literal_random)
+            self.check_read(root, template)
+
+    def run_writes(self) -> bool:
+        """Returns whether the two databases are still equal."""
+        block_end = self.random.choice([None, None, "COMMIT", "ROLLBACK"])
+        if block_end is not None:
+            self.check_text("BEGIN")
+        for _ in range(1 if block_end is None else self.random.randint(1, 4)):
+            if block_end is not None:
+                self.check_text("SAVEPOINT s")
+            generator = WriteGenerator(self.random, self.tables)
+            protocol = self.random.choice([Protocol.SIMPLE, Protocol.EXTENDED])
+            template = Request("", protocol, ignores_numeric_scale=True, ignores_constraint_kind=True)
+            request = render_request(generator.generate_write(), template)
+            error_count = self.servers.error_count
+            difference = self.servers.compare(request)
+            if difference is not None:
+                if not is_reference_limitation(difference):
+                    self.differences.append(difference)
+                return False
+            is_undone = self.random.random() < 0.2
+            if block_end is not None and (is_undone or self.servers.error_count > error_count):
+                self.check_text("ROLLBACK TO s")
+            if not self.check_text(f"SELECT * FROM {generator.target.name} /* after: {request.text} */"):
+                return False
+        return block_end is None or self.check_text(block_end)
+
+    def run(self, statement_count: int) -> None:
+        self.tables, statements = generate_schema(self.random)
+        if not all(self.check_text(text) for text in statements):
+            return
+        while self.servers.statement_count < statement_count and len(self.differences) < MAX_DIFFERENCES_PER_SEED:
+            if self.random.random() >= 0.08:
+                self.run_read()
+            elif not self.run_writes():
+                return
+
+
+def run_seed(reference_url: str, subject_url: str, seed: int, statement_count: int) -> Report:
+    with contextlib.closing(ServerPair(reference_url, subject_url, f"seed_{seed}")) as servers:
+        run = SeedRun(servers, seed)
+        run.run(statement_count)
+        differences = [f"-- seed {seed}\n{difference}" for difference in run.differences]
+        return Report(servers.statement_count, servers.error_count, differences)
+
+
+def read_script(path: pathlib.Path) -> typing.Iterator[str]:
+    """A statement ends with a semicolon at the end of a line."""
+    text = re.sub(r"^--.*\n", "", path.read_text(encoding="utf-8"), flags=re.MULTILINE)
+    return (statement.strip() for statement in text.split(";\n") if statement.strip())
+
+
+def make_script_request(text: str, protocol: Protocol) -> Request:
+    """The comment /* bind: a | b */ gives values for parameters whose types the server infers."""
+    outer_text = text
+    while re.search(r"\([^()]*\)", outer_text):
+        outer_text = re.sub(r"\([^()]*\)", "", outer_text)
+    request = Request(text, protocol, is_ordered="ORDER BY" in outer_text or text.startswith("FETCH"))
+    if match := re.search(r"/\* bind: (.*) \*/", text):
+        request.protocol = Protocol.EXTENDED
+        request.parameters = [None if value == "NULL" else value.encode() for value in match[1].split(" | ")]
+    return request
+
+
+def run_script(reference_url: str, subject_url: str, path: pathlib.Path, protocol: Protocol) -> Report:
+    with contextlib.closing(ServerPair(reference_url, subject_url, f"script_{path.stem}")) as servers:
+        outcomes = [servers.compare(make_script_request(text, protocol)) for text in read_script(path)]
+        differences = [f"-- {path.name}\n{difference}" for difference in outcomes if difference is not None]
+        return Report(servers.statement_count, servers.error_count, differences)

@@ -1,0 +1,18 @@
+CREATE TABLE document (id int PRIMARY KEY, numbers int[], words varchar(3)[], body jsonb, raw json);
+INSERT INTO document VALUES (1, '{1,2,3}', ARRAY['a', 'é'], '{"a": {"b": [1, 2.50]}, "n": null}', '{"b": 1,  "b": 2}'), (2, '{}', NULL, '[]', 'null'), (3, NULL, '{NULL}', NULL, NULL);
+INSERT INTO document (id, words) VALUES (4, '{long}');
+INSERT INTO document (id, body) VALUES (4, '{"a"');
+SELECT numbers[1], numbers[9], numbers[NULL], numbers[2:], numbers[:1], numbers[3:2], words[2], numbers[1][1] FROM document;
+SELECT ARRAY[[1, 2], [3, 4]], (ARRAY[[1, 2], [3, 4]])[2][1], (ARRAY[[1, 2], [3, 4]])[1:2][2], ARRAY[1, 2.5], ARRAY['a', NULL], ARRAY[]::int[], ARRAY['1']::int[];
+SELECT ARRAY[[1], [2, 3]];
+SELECT id, 2 = ANY (numbers), 2 < ALL (numbers), 'a' = ANY (words), id = ANY ('{1,NULL}'), id::int8 = ANY (ARRAY[2.0]) FROM document;
+SELECT numbers || 4, 0 || numbers, numbers || '{9}', numbers::text[], numbers @> '{2}', ARRAY(SELECT n * 2 FROM unnest(numbers) n ORDER BY n DESC) FROM document;
+SELECT id, generate_subscripts(numbers, 1) FROM document;
+SELECT id FROM document ORDER BY numbers DESC;
+SELECT body -> 'a' -> 'b' ->> -1, body #> '{a,b}', body['a']['b'][0], body ? 'n', body @> '{"a": {}}', raw, raw -> 'b', raw::jsonb FROM document;
+SELECT (body #>> '{a,b,0}')::int + 1, (body #> '{a,b,1}')::numeric, jsonb_extract_path_text(body, 'a', 'b') FROM document;
+SELECT id, key, value FROM document, jsonb_each_text(body) WHERE id = 1;
+SELECT jsonb_agg(d ORDER BY id), json_agg(numbers ORDER BY id), jsonb_object_agg(id, words) FROM document d;
+SELECT json_build_object('id', id, 'at', timestamptz '2020-01-02 03:04+01', 'raw', raw), jsonb_build_array(1, 'a', NULL, numbers) FROM document;
+UPDATE document SET body = jsonb_set(body, '{a,c}', to_jsonb(id)) || '{"z": true}' WHERE body -> 'a' IS NOT NULL RETURNING body;
+SELECT ('_name'::name)[0] = '_', ('abc'::name)[1];

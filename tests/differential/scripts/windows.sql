@@ -1,0 +1,17 @@
+CREATE TABLE sale (id int PRIMARY KEY, region text, amount int, big bigint, price numeric, sold_on date, sold_at timestamp);
+INSERT INTO sale SELECT n, (ARRAY['n', 's', NULL])[1 + n % 3], NULLIF(n * 7 % 5, 2), 9223372036854775807 - n / 2, n / 4 * 0.5, date '2024-01-01' + n / 2, timestamp '2024-01-01' + n * interval '7 hours' FROM generate_series(1, 14) n;
+SELECT id, row_number() OVER (ORDER BY id DESC), rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w FROM sale WINDOW w AS (PARTITION BY region ORDER BY amount);
+SELECT id, ntile(4) OVER w, lag(amount) OVER w, lead(amount, 2, -1) OVER w, lag(region, -1, 'x') OVER w, nth_value(id, 3) OVER w FROM sale WINDOW w AS (ORDER BY id);
+SELECT id, sum(amount) OVER (), avg(amount) OVER (PARTITION BY region), count(*) FILTER (WHERE amount > 1) OVER (ORDER BY amount) FROM sale;
+SELECT id, first_value(id) OVER (w ROWS BETWEEN 2 FOLLOWING AND 3 FOLLOWING), array_agg(id) OVER (w ROWS 1 PRECEDING) FROM sale WINDOW p AS (PARTITION BY region), w AS (p ORDER BY id);
+SELECT id, count(*) OVER (ORDER BY amount GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) FROM sale;
+SELECT id, sum(id) OVER (ORDER BY amount DESC RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING), sum(id) OVER (ORDER BY big RANGE BETWEEN 1 PRECEDING AND 5 FOLLOWING) FROM sale;
+SELECT id, count(*) OVER (ORDER BY price RANGE 0.5 PRECEDING), count(*) OVER (ORDER BY sold_on RANGE BETWEEN '1 day' PRECEDING AND '1 day' FOLLOWING), count(*) OVER (ORDER BY sold_at RANGE interval '1 day' PRECEDING) FROM sale;
+SELECT region, sum(amount), sum(sum(amount)) OVER (ORDER BY region), rank() OVER (ORDER BY count(*)) FROM sale GROUP BY region;
+SELECT id FROM sale ORDER BY row_number() OVER (ORDER BY amount, id) LIMIT 3;
+SELECT DISTINCT region, max(amount) OVER (PARTITION BY region) FROM sale;
+SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY region ORDER BY id) AS n FROM sale) s WHERE n = 2 AND id > 4;
+SELECT row_number() OVER () FROM sale WHERE false;
+SELECT ntile(0) OVER () FROM sale;
+SELECT sum(id) OVER (ORDER BY id RANGE -1 PRECEDING) FROM sale;
+SELECT sum(id) OVER (ROWS NULL PRECEDING) FROM sale;
