@@ -1,1 +1,1 @@
-tusker_library(sql_catalog DEPENDS sql_functions transaction abseil TEST_DEPENDS transaction_testing)
+tusker_library(sql_catalog DEPENDS sql_functions sql_parser transaction abseil TEST_DEPENDS transaction_testing)

@@ -56,6 +56,7 @@ uint64_t Catalog::CommitAndPublish(std::span<const CatalogChange> changes,
   version_ = kPublishing;
   const absl::Cleanup restore_version = [this] { version_ = snapshot_->GetVersion(); };
   const uint64_t lsn = commit();
+  commit_lsn_ = lsn;
   Publish(std::move(next));
   return lsn;
 }

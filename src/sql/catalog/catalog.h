@@ -29,6 +29,8 @@ class Catalog {
     virtual_tables_.Register(std::move(definition));
   }
 
+  VirtualTableRegistry& GetVirtualTables() { return virtual_tables_; }
+
   // The version of the latest committed snapshot. One atomic load, unless a schema change is committing.
   uint64_t GetVersion();
   // Writes no cache line that another thread uses.
@@ -50,6 +52,7 @@ class Catalog {
   VirtualTableRegistry virtual_tables_;
 
   std::atomic<uint64_t> version_{kPublishing};
+  std::atomic<uint64_t> commit_lsn_{0};  // Of the latest version. Stored before version_.
   io::FiberMutex mutex_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;  // Guarded by mutex_.
   memory::Reservation reservation_;                  // Guarded by mutex_.

@@ -47,6 +47,8 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
     if (const Schema* schema = catalog.FindSchema(object_name)) return schema->oid;
   } else if (alias_type == oid::kRegrole && object_name == GetUserName()) {
     return kOwnerRoleOid;
+  } else if (alias_type == oid::kRegproc && object_name == "array_in") {
+    return kArrayInputFunctionOid;
   }
   return std::nullopt;
 }
@@ -65,6 +67,8 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
     if (const Schema* schema = catalog.FindSchema(object)) return QuoteIdentifier(schema->name);
   } else if (alias_type == oid::kRegrole && object == kOwnerRoleOid) {
     return QuoteIdentifier(GetUserName());
+  } else if (alias_type == oid::kRegproc && object == kArrayInputFunctionOid) {
+    return "array_in";
   }
   return std::nullopt;
 }

@@ -131,6 +131,24 @@ const EnumType* CatalogSnapshot::FindEnum(std::string_view schema_name, std::str
   return nullptr;
 }
 
+std::vector<Oid> CatalogSnapshot::FindOwnedSequences(Oid table_oid, int column_index) const {
+  std::vector<Oid> oids;
+  for (const auto& [oid, table] : tables_) {
+    if (table->sequence.has_value() && table->sequence->owner_table_oid == table_oid &&
+        (column_index < 0 || table->sequence->owner_column_index == column_index)) {
+      oids.push_back(oid);
+    }
+  }
+  return oids;
+}
+
+bool CatalogSnapshot::IsIdentitySequence(const Table& sequence) const {
+  const Table* owner = FindIn(tables_, sequence.sequence->owner_table_oid);
+  if (owner == nullptr) return false;
+  const Column& column = owner->columns[sequence.sequence->owner_column_index];
+  return column.identity != IdentityKind::kNone && column.default_sequence_oid == sequence.oid;
+}
+
 const TableStatistics* CatalogSnapshot::FindStatistics(Oid table_oid) const {
   return FindIn(statistics_, table_oid);
 }

@@ -74,6 +74,10 @@ class CatalogSnapshot {
   const EnumType* FindEnum(Oid oid) const;
   const EnumType* FindEnum(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
 
+  // The sequences that belong to a column of the table, or with -1 to any of its columns.
+  std::vector<Oid> FindOwnedSequences(Oid table_oid, int column_index = -1) const;
+  bool IsIdentitySequence(const Table& sequence) const;
+
   // From the last ANALYZE.
   const TableStatistics* FindStatistics(Oid table_oid) const;
   // The foreign keys that reference a table.

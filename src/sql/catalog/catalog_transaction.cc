@@ -15,11 +15,23 @@ constexpr transaction::SequenceId kRowIdCounter = 2;
 
 }  // namespace
 
+void CatalogTransaction::DependOnLatestVersion() {
+  transaction_.GetSession().RaiseDependencyLsn(catalog_.commit_lsn_.load(std::memory_order_relaxed));
+}
+
+uint64_t CatalogTransaction::GetVersion() {
+  if (!changes_.empty()) return GetSnapshot()->GetVersion();
+  const uint64_t version = catalog_.GetVersion();
+  DependOnLatestVersion();
+  return version;
+}
+
 const std::shared_ptr<const CatalogSnapshot>& CatalogTransaction::GetSnapshot() {
   if (snapshot_ == nullptr || base_version_ != catalog_.GetVersion()) {
     snapshot_ = catalog_.GetSnapshot();
     base_version_ = snapshot_->GetVersion();
     applied_count_ = 0;
+    DependOnLatestVersion();
   }
   if (applied_count_ < changes_.size()) {
     snapshot_ = snapshot_->Apply(std::span(changes_).subspan(applied_count_));

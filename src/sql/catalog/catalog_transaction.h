@@ -40,7 +40,8 @@ class CatalogTransaction {
   Catalog& GetCatalog() const { return catalog_; }
   transaction::Transaction& GetTransaction() const { return transaction_; }
 
-  uint64_t GetVersion() { return changes_.empty() ? catalog_.GetVersion() : GetSnapshot()->GetVersion(); }
+  // Both make the session's output wait until the version is durable.
+  uint64_t GetVersion();
   // The current version. Copy the pointer to use descriptors after the next call on this object.
   const std::shared_ptr<const CatalogSnapshot>& GetSnapshot();
 
@@ -77,6 +78,7 @@ class CatalogTransaction {
   std::unique_ptr<Attachment> attachment;
 
  private:
+  void DependOnLatestVersion();
   void Record(CatalogChange change);
 
   Catalog& catalog_;

@@ -1,5 +1,7 @@
 #include "sql/catalog/descriptors.h"
 
+#include "common/error.h"
+
 namespace tusker::sql {
 
 bool IsSystemColumnName(std::string_view name) {
@@ -12,6 +14,21 @@ int Table::FindColumn(std::string_view column_name) const {
     if (!columns[index].is_dropped && columns[index].name == column_name) return static_cast<int>(index);
   }
   return -1;
+}
+
+int Table::GetColumnIndex(std::string_view column_name) const {
+  const int index = FindColumn(column_name);
+  if (index >= 0) return index;
+  ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", column_name,
+             name);
+}
+
+const Constraint* Table::FindOwningConstraint(Oid index_oid) const {
+  for (const Constraint& constraint : constraints) {
+    if (constraint.kind != ConstraintKind::kForeignKey && constraint.index_oid == index_oid)
+      return &constraint;
+  }
+  return nullptr;
 }
 
 const Index* Table::FindIndex(Oid index_oid) const {

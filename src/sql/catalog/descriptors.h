@@ -27,7 +27,9 @@ inline constexpr Oid kOwnerRoleOid = 10;
 inline constexpr Oid kPgCatalogSchemaOid = 11;
 inline constexpr Oid kPublicSchemaOid = 2200;
 inline constexpr Oid kInformationSchemaOid = 13000;
+inline constexpr Oid kDatabaseOid = 16383;
 inline constexpr Oid kFirstUserObjectOid = 16384;
+inline constexpr Oid kArrayInputFunctionOid = 750;  // JDBC recognizes array types by this regproc.
 inline constexpr int kMaxColumnCount = 1600;
 inline constexpr size_t kMaxIndexKeyCount = 32;
 
@@ -36,9 +38,10 @@ struct Collation {
   std::string_view name;
 };
 inline constexpr Oid kDefaultCollationOid = 100;
+inline constexpr Oid kCCollationOid = 950;
 // All of them order strings by their bytes.
 inline constexpr Collation kCollations[] = {
-    {kDefaultCollationOid, "default"}, {950, "C"}, {951, "POSIX"}, {12340, "ucs_basic"}};
+    {kDefaultCollationOid, "default"}, {kCCollationOid, "C"}, {951, "POSIX"}, {12340, "ucs_basic"}};
 
 // PostgreSQL reserves these names in every table.
 bool IsSystemColumnName(std::string_view name);
@@ -210,12 +213,16 @@ struct Table {
 
   // Returns -1 if there is no such column.
   int FindColumn(std::string_view column_name) const;
+  // Throws 42703 instead.
+  int GetColumnIndex(std::string_view column_name) const;
   const Index* GetPrimaryIndex() const {
     return !indexes.empty() && indexes[0].is_primary ? indexes.data() : nullptr;
   }
   const Index* FindIndex(Oid index_oid) const;
   const Constraint* FindConstraint(Oid constraint_oid) const;
   const Constraint* FindConstraint(std::string_view constraint_name) const;
+  // The primary key or unique constraint that the index enforces, or null.
+  const Constraint* FindOwningConstraint(Oid index_oid) const;
 };
 
 struct Schema {

@@ -19,6 +19,20 @@ Column ParseColumn(std::string_view declaration) {
   return {.name = std::string(declaration.substr(0, space)), .type_oid = is_array ? type->array : type->oid};
 }
 
+Table MakeDescriptor(const VirtualTableDefinition& definition) {
+  Table table{.oid = definition.oid,
+              .schema_oid = definition.schema_oid,
+              .name = std::string(definition.name),
+              .kind = TableKind::kVirtual,
+              .produce_rows = definition.produce_rows};
+  for (std::string_view columns = definition.columns; !columns.empty();) {
+    const size_t length = std::min(columns.find(','), columns.size());
+    table.columns.push_back(ParseColumn(columns.substr(0, length)));
+    columns.remove_prefix(std::min(length + 1, columns.size()));
+  }
+  return table;
+}
+
 }  // namespace
 
 void VirtualTableRegistry::Register(VirtualTableDefinition definition) {
@@ -43,27 +57,13 @@ const Table* VirtualTableRegistry::Find(Oid oid) const {
   return nullptr;
 }
 
-std::vector<const Table*> VirtualTableRegistry::GetAll() const {
-  std::vector<const Table*> tables;
-  for (const Entry& entry : entries_) tables.push_back(GetDescriptor(entry));
-  return tables;
+void VirtualTableRegistry::VisitAll(absl::FunctionRef<void(const Table&)> visit) const {
+  for (const Entry& entry : entries_) visit(MakeDescriptor(entry.definition));
 }
 
 const Table* VirtualTableRegistry::GetDescriptor(const Entry& entry) const {
   const std::lock_guard lock(mutex_);
-  if (entry.table != nullptr) return entry.table.get();
-  auto table = std::make_unique<Table>();
-  table->oid = entry.definition.oid;
-  table->schema_oid = entry.definition.schema_oid;
-  table->name = entry.definition.name;
-  table->kind = TableKind::kVirtual;
-  table->produce_rows = entry.definition.produce_rows;
-  for (std::string_view columns = entry.definition.columns; !columns.empty();) {
-    const size_t length = std::min(columns.find(','), columns.size());
-    table->columns.push_back(ParseColumn(columns.substr(0, length)));
-    columns.remove_prefix(std::min(length + 1, columns.size()));
-  }
-  entry.table = std::move(table);
+  if (entry.table == nullptr) entry.table = std::make_unique<Table>(MakeDescriptor(entry.definition));
   return entry.table.get();
 }
 

@@ -1,6 +1,8 @@
 // Tables whose rows are computed when a query scans them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <initializer_list>
 #include <memory>
 #include <mutex>
@@ -43,7 +45,8 @@ class VirtualTableRegistry {
   // Returns 0 if there is no such table.
   Oid FindOid(Oid schema_oid, std::string_view name) const;
   const Table* Find(Oid oid) const;
-  std::vector<const Table*> GetAll() const;
+  // The descriptors are temporary.
+  void VisitAll(absl::FunctionRef<void(const Table&)> visit) const;
 
  private:
   struct Entry {

@@ -9,11 +9,7 @@ namespace tusker::sql {
 namespace {
 
 int ResolveColumn(const Table& table, std::string_view name) {
-  const int index = table.FindColumn(name);
-  if (index < 0) {
-    ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
-               table.name);
-  }
+  const int index = table.GetColumnIndex(name);
   if (!table.columns[index].generation_expression.empty()) {
     ThrowError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name);
   }

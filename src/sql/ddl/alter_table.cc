@@ -99,7 +99,7 @@ bool RequireProperty(const SchemaChange& change, const Table& table, const Actio
 
 // The actions that change only the description of one column.
 void AlterColumn(const SchemaChange& change, const Table& table, const Action& action) {
-  const int column_index = GetColumnIndex(table, action.name);
+  const int column_index = table.GetColumnIndex(action.name);
   if (action.kind == Kind::kSetNotNull && !table.columns[column_index].is_not_null) {
     VerifyNotNull(change, table, column_index);
   }
@@ -179,7 +179,7 @@ void DropMember(const SchemaChange& change, const Table& table, const Action& ac
 void RunAction(const SchemaChange& change, const Table& table, const Action& action) {
   if (action.kind == Kind::kSetOwner) return RequireOwnerRole(change, action.name);
   if (action.kind == Kind::kStorageHint) {
-    if (!action.name.empty()) GetColumnIndex(table, action.name);
+    if (!action.name.empty()) table.GetColumnIndex(action.name);
     return;
   }
   if (table.kind != TableKind::kTable)

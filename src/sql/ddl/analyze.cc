@@ -104,7 +104,7 @@ void Vacuum(SchemaChange& change, const ast::VacuumStatement& statement) {
   std::vector<Oid> oids;
   for (const auto& [name, columns] : statement.tables) {
     const Table& table = catalog->GetTable(name.schema, name.name, change.GetSearchPath());
-    for (const std::string_view column : columns) GetColumnIndex(table, column);
+    for (const std::string_view column : columns) table.GetColumnIndex(column);
     oids.push_back(table.oid);
   }
   if (!statement.is_analyze) return;

@@ -192,7 +192,7 @@ void RejectNestedGeneration(const SchemaChange& change, const Table& table) {
   for (const Column& column : table.columns) {
     for (const std::string& name :
          FindReferences(*change.GetCatalog(), column.generation_expression).column_names) {
-      if (table.columns[GetColumnIndex(table, name)].generation_expression.empty()) continue;
+      if (table.columns[table.GetColumnIndex(name)].generation_expression.empty()) continue;
       ThrowError(sqlstate::kInvalidObjectDefinition,
                  "cannot use generated column \"{}\" in column generation expression", name);
     }
@@ -251,7 +251,7 @@ void AddColumn(const SchemaChange& change, const Table& table, const ast::AlterT
 }
 
 void ChangeColumnType(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action) {
-  const int column_index = GetColumnIndex(table, action.name);
+  const int column_index = table.GetColumnIndex(action.name);
   const Type old_type = table.columns[column_index].GetType();
   const Type type = change.OpenType(action.column->type);
   RequireStorableType(action.name, type.oid);

@@ -77,10 +77,7 @@ void PutKeyConstraint(const SchemaChange& change, Oid table_oid, const Index& in
 }
 
 void CheckIndexFitsConstraint(const Table& table, const Index& index) {
-  const bool is_taken =
-      std::any_of(table.constraints.begin(), table.constraints.end(), [&](const auto& other) {
-        return other.kind != ConstraintKind::kForeignKey && other.index_oid == index.oid;
-      });
+  const bool is_taken = table.FindOwningConstraint(index.oid) != nullptr;
   if (is_taken || !index.is_valid) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "index \"{}\" {}", index.name,
                is_taken ? "is already associated with a constraint" : "is not valid");

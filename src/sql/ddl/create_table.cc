@@ -68,13 +68,9 @@ void CopyChecks(const SchemaChange& change, const LikeSource& source, Table& tab
 }
 
 void CopyIndexes(const SchemaChange& change, const LikeSource& source, Oid table_oid) {
-  const std::vector<Constraint>& constraints = source.table->constraints;
   for (Index index : source.table->indexes) {
     const TablePointer table = change.FindTable(table_oid);
-    const bool is_constraint =
-        std::any_of(constraints.begin(), constraints.end(), [&](const Constraint& each) {
-          return each.kind != ConstraintKind::kForeignKey && each.index_oid == index.oid;
-        });
+    const bool is_constraint = source.table->FindOwningConstraint(index.oid) != nullptr;
     index.oid = 0;
     index.name.clear();
     index.is_valid = true;

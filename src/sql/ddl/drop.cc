@@ -4,7 +4,6 @@
 
 #include "io/fiber.h"
 #include "sql/catalog/object_names.h"
-#include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
@@ -20,14 +19,6 @@ bool AnyIndexExpression(const Index& index, absl::FunctionRef<bool(const std::st
   return predicate(index.predicate) ||
          std::any_of(index.keys.begin(), index.keys.end(),
                      [&](const auto& key) { return predicate(key.expression); });
-}
-
-const Constraint* FindOwningConstraint(const Table& table, Oid index_oid) {
-  for (const Constraint& constraint : table.constraints) {
-    if (constraint.kind != ConstraintKind::kForeignKey && constraint.index_oid == index_oid)
-      return &constraint;
-  }
-  return nullptr;
 }
 
 [[noreturn]] void ThrowRequired(const std::string& dropped, const std::string& owner) {
@@ -70,7 +61,7 @@ void DropRelations(const SchemaChange& change, const ast::DropStatement& stateme
     const auto [table, index] = catalog->FindIndex(oid);
     if (index == nullptr) {
       if (oid != 0) dropper.DropRelation(oid);
-    } else if (const Constraint* constraint = FindOwningConstraint(*table, oid)) {
+    } else if (const Constraint* constraint = table->FindOwningConstraint(oid)) {
       ThrowRequired("index " + index->name,
                     fmt::format("constraint {} on table {}", constraint->name, table->name));
     } else {
@@ -182,7 +173,7 @@ void ObjectDropper::DropRelation(Oid oid) {
     for (const Constraint& constraint : table->constraints) {
       if (constraint.kind == ConstraintKind::kForeignKey) LockExclusively(constraint.referenced_table_oid);
     }
-    for (const Oid sequence_oid : FindOwnedSequences(*change_.GetCatalog(), oid)) DropRelation(sequence_oid);
+    for (const Oid sequence_oid : change_.GetCatalog()->FindOwnedSequences(oid)) DropRelation(sequence_oid);
     DropTrees(change_, *table);
     catalog.Remove(Kind::kStatistics, oid);
   }
@@ -193,7 +184,7 @@ void ObjectDropper::DropIndex(Oid table_oid, Oid index_oid) {
   TablePointer table = LockExclusively(table_oid);
   if (table == nullptr || table->FindIndex(index_oid) == nullptr) return;
   const Index index = *table->FindIndex(index_oid);
-  const Constraint* owner = FindOwningConstraint(*table, index_oid);
+  const Constraint* owner = table->FindOwningConstraint(index_oid);
   DropReferences(*table,
                  owner == nullptr ? "index " + index.name
                                   : fmt::format("constraint {} on {}", owner->name, Describe(*table)),
@@ -260,7 +251,7 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
                                     .type_oid = oid::kBytea,
                                     .is_dropped = true};
   });
-  for (const Oid sequence_oid : FindOwnedSequences(*catalog, table_oid, column_index))
+  for (const Oid sequence_oid : catalog->FindOwnedSequences(table_oid, column_index))
     DropRelation(sequence_oid);
 }
 

@@ -1,7 +1,6 @@
 // RENAME, SET SCHEMA and COMMENT.
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
-#include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
@@ -73,7 +72,7 @@ void RenameConstraint(const SchemaChange& change, const Table& table, std::strin
 
 void RenameColumn(const SchemaChange& change, const Table& table, std::string_view old_name,
                   std::string_view name) {
-  const int column_index = GetColumnIndex(table, old_name);
+  const int column_index = table.GetColumnIndex(old_name);
   if (table.kind == TableKind::kSequence)
     ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   if (table.FindColumn(name) >= 0 || (table.kind == TableKind::kTable && IsSystemColumnName(name))) {
@@ -93,7 +92,7 @@ void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid
   if (table.kind != TableKind::kSequence) change.RequireUnusedTypeName(schema_oid, name);
   if (schema_oid != table.schema_oid) {
     for (const Index& index : table.indexes) change.ClaimRelationName(schema_oid, index.name);
-    for (const Oid oid : FindOwnedSequences(*change.GetCatalog(), table.oid)) {
+    for (const Oid oid : change.GetCatalog()->FindOwnedSequences(table.oid)) {
       const TablePointer sequence = change.LockTable(oid, TableLockMode::kAccessExclusive);
       MoveRelation(change, *sequence, schema_oid, sequence->name);
     }
@@ -211,7 +210,7 @@ void SetComment(SchemaChange& change, const ast::CommentStatement& statement) {
     std::string* comment = &edited.comment;
     if (object.kind == ObjectKind::kIndex) comment = &GetByOid(edited.indexes, index_oid).comment;
     if (object.kind == ObjectKind::kColumn)
-      comment = &edited.columns[GetColumnIndex(edited, object.member)].comment;
+      comment = &edited.columns[edited.GetColumnIndex(object.member)].comment;
     if (object.kind == ObjectKind::kConstraint) {
       comment = &GetByOid(edited.constraints, GetConstraint(edited, object.member).oid).comment;
     }

@@ -230,15 +230,6 @@ std::string_view GetKindName(TableKind kind) {
   return kind == TableKind::kView ? "view" : kind == TableKind::kSequence ? "sequence" : "table";
 }
 
-int GetColumnIndex(const Table& table, std::string_view name) {
-  const int index = table.FindColumn(name);
-  if (index < 0) {
-    ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
-               table.name);
-  }
-  return index;
-}
-
 const Constraint& GetConstraint(const Table& table, std::string_view name) {
   const Constraint* constraint = table.FindConstraint(name);
   if (constraint == nullptr) {

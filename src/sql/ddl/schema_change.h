@@ -98,8 +98,6 @@ class SchemaChange {
 std::string FormatWrittenName(const ast::QualifiedName& name);
 // "table", "view" or "sequence".
 std::string_view GetKindName(TableKind kind);
-// Throws 42703.
-int GetColumnIndex(const Table& table, std::string_view name);
 // Throws 42704.
 const Constraint& GetConstraint(const Table& table, std::string_view name);
 void RequirePermanent(ast::Persistence persistence);

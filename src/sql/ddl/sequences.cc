@@ -99,17 +99,10 @@ std::optional<int64_t> ApplyOptions(const SchemaChange& change, std::span<const 
   return restart_value;
 }
 
-bool IsIdentitySequence(const SchemaChange& change, const Table& sequence) {
-  const TablePointer owner = change.FindTable(sequence.sequence->owner_table_oid);
-  if (owner == nullptr) return false;
-  const Column& column = owner->columns[sequence.sequence->owner_column_index];
-  return column.identity != IdentityKind::kNone && column.default_sequence_oid == sequence.oid;
-}
-
 void ApplyOwner(const SchemaChange& change, std::span<const ast::Option> options, Table& sequence) {
   const ast::Option* option = FindOption(options, "owned_by");
   if (option == nullptr) return;
-  if (IsIdentitySequence(change, sequence)) {
+  if (change.GetCatalog()->IsIdentitySequence(sequence)) {
     ThrowError(sqlstate::kFeatureNotSupported, "cannot change ownership of identity sequence");
   }
   const ast::NameList names = option->names;
@@ -124,7 +117,7 @@ void ApplyOwner(const SchemaChange& change, std::span<const ast::Option> options
                "sequence must be in same schema as table it is linked to");
   }
   sequence.sequence->owner_table_oid = owner->oid;
-  sequence.sequence->owner_column_index = GetColumnIndex(*owner, names.back());
+  sequence.sequence->owner_column_index = owner->GetColumnIndex(names.back());
 }
 
 Table MakeSequence(const SchemaChange& change, Oid schema_oid, std::string_view name, Oid type,
@@ -181,17 +174,6 @@ void ChangeSequence(const SchemaChange& change, Oid sequence_oid, std::span<cons
 void RestartSequence(const SchemaChange& change, Oid sequence_oid) {
   const ast::Option restart{.name = "restart"};
   ChangeSequence(change, sequence_oid, {&restart, 1});
-}
-
-std::vector<Oid> FindOwnedSequences(const CatalogSnapshot& catalog, Oid table_oid, int column_index) {
-  std::vector<Oid> oids;
-  for (const auto& [oid, table] : catalog.GetTables()) {
-    if (table->sequence.has_value() && table->sequence->owner_table_oid == table_oid &&
-        (column_index < 0 || table->sequence->owner_column_index == column_index)) {
-      oids.push_back(oid);
-    }
-  }
-  return oids;
 }
 
 void CreateSequence(SchemaChange& change, const ast::CreateSequenceStatement& statement) {

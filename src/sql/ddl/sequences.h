@@ -16,7 +16,4 @@ void ChangeSequence(const SchemaChange& change, Oid sequence_oid, std::span<cons
 
 void RestartSequence(const SchemaChange& change, Oid sequence_oid);
 
-// The sequences that belong to a column of the table, or with -1 to any of its columns.
-std::vector<Oid> FindOwnedSequences(const CatalogSnapshot& catalog, Oid table_oid, int column_index = -1);
-
 }  // namespace tusker::sql

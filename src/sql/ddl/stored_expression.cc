@@ -1,6 +1,5 @@
 #include "sql/ddl/stored_expression.h"
 
-#include "sql/catalog/identifiers.h"
 #include "sql/catalog/object_names.h"
 #include "sql/expression/compiled_expression.h"
 #include "sql/parser/deparser.h"
@@ -11,34 +10,6 @@ namespace tusker::sql {
 namespace {
 
 using Kind = ast::ExpressionKind;
-
-bool IsCallOf(const ast::Expression& node, std::string_view name) {
-  return node.kind == Kind::kCall && node.names.back() == name && !node.arguments.empty();
-}
-
-// The string literal by which `node` names a relation, or null.
-ast::Expression* FindRelationLiteral(const ast::Expression& node) {
-  const bool names_relation = IsCallOf(node, "nextval") || IsCallOf(node, "currval") ||
-                              IsCallOf(node, "setval") ||
-                              (node.kind == Kind::kCast && node.type->name.name == "regclass");
-  return names_relation && node.arguments[0]->kind == Kind::kString ? node.arguments[0] : nullptr;
-}
-
-// The enum or relation that `node` itself names, or 0.
-Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, const ast::Expression& node) {
-  if (const ast::Expression* literal = FindRelationLiteral(node)) {
-    const std::vector<std::string> parts =
-        SplitIdentifiers(literal->text, '.').value_or(std::vector<std::string>());
-    if (parts.empty()) return 0;
-    return catalog.FindRelationOid(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back(),
-                                   search_path);
-  }
-  if (node.kind != Kind::kCast) return 0;
-  const ast::QualifiedName& name = node.type->name;
-  if (name.schema.empty() && FindBuiltinType(name.name) != nullptr) return 0;
-  const EnumType* type = catalog.FindEnum(name.schema, name.name, search_path);
-  return type == nullptr ? 0 : type->oid;
-}
 
 void SetObjectName(const CatalogSnapshot& catalog, Oid oid, ast::Expression& node, memory::Arena& arena) {
   if (ast::Expression* literal = FindRelationLiteral(node)) {
@@ -127,17 +98,6 @@ void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Exp
   column.default_expression = expression->kind == Kind::kString
                                   ? FormatTypedLiteral(change, expression->text, column.type_oid)
                                   : std::move(text);
-}
-
-ExpressionReferences FindReferences(const CatalogSnapshot& catalog, std::string_view text) {
-  ExpressionReferences references;
-  if (text.empty()) return references;
-  memory::Arena arena;
-  VisitExpression(*ParseExpression(text, arena), [&](ast::Expression& node) {
-    if (node.kind == Kind::kColumn) references.column_names.emplace_back(node.names.back());
-    if (const Oid oid = FindNamedObject(catalog, {}, node); oid != 0) references.object_oids.push_back(oid);
-  });
-  return references;
 }
 
 void VisitStoredExpressions(Table& table, absl::FunctionRef<void(std::string& text)> visit) {

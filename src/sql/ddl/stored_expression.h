@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/catalog/expression_references.h"
 #include "sql/ddl/schema_change.h"
 
 namespace tusker::sql {
@@ -23,13 +24,6 @@ Type RebindExpression(const SchemaChange& change, std::string_view text, const E
 
 // Sets the default of `column`, whose type is final. A null `expression` removes it.
 void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Expression* expression);
-
-// The objects that stored text names.
-struct ExpressionReferences {
-  std::vector<std::string> column_names;
-  std::vector<Oid> object_oids;  // Enums and relations.
-};
-ExpressionReferences FindReferences(const CatalogSnapshot& catalog, std::string_view text);
 
 // Calls `visit` with each stored expression of `table`.
 void VisitStoredExpressions(Table& table, absl::FunctionRef<void(std::string& text)> visit);

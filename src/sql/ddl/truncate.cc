@@ -31,7 +31,7 @@ void Truncate(SchemaChange& change, const ast::TruncateStatement& statement) {
   for (const Oid oid : oids) {
     EmptyTable(change, *change.FindTable(oid));
     if (!statement.restarts_identity) continue;
-    for (const Oid sequence_oid : FindOwnedSequences(*change.GetCatalog(), oid))
+    for (const Oid sequence_oid : change.GetCatalog()->FindOwnedSequences(oid))
       RestartSequence(change, sequence_oid);
   }
 }

@@ -1,7 +1,39 @@
 #include "sql/system/system_catalog.h"
 
-namespace tusker::sql {
+#include "sql/system/system_functions.h"
+#include "sql/system/system_scan.h"
+#include "sql/system/table_layouts.h"
 
-void RegisterSystemCatalog(Catalog& /*catalog*/) {}
+namespace tusker::sql {
+namespace {
+
+VirtualRowProducer FindProducer(const TableLayout& layout) {
+  for (const std::span<const SystemProducer> producers :
+       {GetRelationProducers(), GetDatabaseProducers(), GetDependencyProducers(),
+        GetInformationSchemaProducers()}) {
+    for (const SystemProducer& producer : producers) {
+      if (producer.table_name != layout.name) continue;
+      return [produce = producer.produce, oid = layout.oid](ExecutionContext& context, VirtualRowSink& sink) {
+        SystemScan scan(context, *context.functions.GetCatalogSnapshot().FindTable(oid), sink);
+        produce(scan);
+      };
+    }
+  }
+  return nullptr;
+}
+
+void RegisterTables(Catalog& catalog, Oid schema_oid, std::span<const TableLayout> layouts) {
+  for (const TableLayout& layout : layouts) {
+    catalog.RegisterVirtualTable({layout.name, layout.columns, FindProducer(layout), schema_oid, layout.oid});
+  }
+}
+
+}  // namespace
+
+void RegisterSystemCatalog(Catalog& catalog) {
+  RegisterTables(catalog, kPgCatalogSchemaOid, GetPgCatalogLayouts());
+  RegisterTables(catalog, kInformationSchemaOid, GetInformationSchemaLayouts());
+  RegisterFunctions(GetSystemFunctions());
+}
 
 }  // namespace tusker::sql

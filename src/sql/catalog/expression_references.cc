@@ -1,0 +1,48 @@
+#include "sql/catalog/expression_references.h"
+
+#include "sql/catalog/identifiers.h"
+#include "sql/parser/deparser.h"
+#include "sql/parser/parser.h"
+
+namespace tusker::sql {
+
+using Kind = ast::ExpressionKind;
+
+bool IsCallOf(const ast::Expression& node, std::string_view name) {
+  return node.kind == Kind::kCall && node.names.back() == name && !node.arguments.empty();
+}
+
+ast::Expression* FindRelationLiteral(const ast::Expression& node) {
+  const bool names_relation = IsCallOf(node, "nextval") || IsCallOf(node, "currval") ||
+                              IsCallOf(node, "setval") ||
+                              (node.kind == Kind::kCast && node.type->name.name == "regclass");
+  return names_relation && node.arguments[0]->kind == Kind::kString ? node.arguments[0] : nullptr;
+}
+
+Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, const ast::Expression& node) {
+  if (const ast::Expression* literal = FindRelationLiteral(node)) {
+    const std::vector<std::string> parts =
+        SplitIdentifiers(literal->text, '.').value_or(std::vector<std::string>());
+    if (parts.empty()) return 0;
+    return catalog.FindRelationOid(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back(),
+                                   search_path);
+  }
+  if (node.kind != Kind::kCast) return 0;
+  const ast::QualifiedName& name = node.type->name;
+  if (name.schema.empty() && FindBuiltinType(name.name) != nullptr) return 0;
+  const EnumType* type = catalog.FindEnum(name.schema, name.name, search_path);
+  return type == nullptr ? 0 : type->oid;
+}
+
+ExpressionReferences FindReferences(const CatalogSnapshot& catalog, std::string_view text) {
+  ExpressionReferences references;
+  if (text.empty()) return references;
+  memory::Arena arena;
+  VisitExpression(*ParseExpression(text, arena), [&](ast::Expression& node) {
+    if (node.kind == Kind::kColumn) references.column_names.emplace_back(node.names.back());
+    if (const Oid oid = FindNamedObject(catalog, {}, node); oid != 0) references.object_oids.push_back(oid);
+  });
+  return references;
+}
+
+}  // namespace tusker::sql

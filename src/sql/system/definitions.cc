@@ -1,0 +1,153 @@
+#include "sql/system/definitions.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/object_names.h"
+#include "sql/parser/deparser.h"
+#include "sql/parser/parser.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql {
+namespace {
+
+std::string FormatColumnList(const Table& table, std::span<const int> columns) {
+  std::vector<std::string> names;
+  for (const int column : columns) names.push_back(QuoteIdentifier(table.columns[column].name));
+  return fmt::format("({})", fmt::join(names, ", "));
+}
+
+std::string FormatIncludeClause(const Table& table, const Index& index) {
+  return index.included_columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, index.included_columns);
+}
+
+std::string FormatAction(std::string_view event, ReferentialAction action) {
+  if (action == ReferentialAction::kNoAction) return "";
+  return fmt::format(" ON {} {}", event, GetActionName(action));
+}
+
+}  // namespace
+
+std::string_view StripOuterParentheses(std::string_view expression) {
+  if (!expression.starts_with('(')) return expression;
+  int depth = 0;
+  char quote = 0;
+  for (size_t offset = 0; offset + 1 < expression.size(); ++offset) {
+    const char character = expression[offset];
+    if (quote != 0) {
+      if (character == quote) quote = 0;
+    } else if (character == '\'' || character == '"') {
+      quote = character;
+    } else if ((depth += (character == '(') - (character == ')')) == 0) {
+      return expression;
+    }
+  }
+  return expression.substr(1, expression.size() - 2);
+}
+
+std::string_view GetActionName(ReferentialAction action) {
+  constexpr std::string_view kNames[] = {"NO ACTION", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"};
+  return kNames[static_cast<int>(action)];
+}
+
+char GetStorageCode(Oid type) {
+  if (GetTypeLength(type) > 0) return 'p';
+  return type == oid::kNumeric || type == oid::kInet ? 'm' : 'x';
+}
+
+Oid GetCollationOid(Oid type, Oid declared_collation_oid) {
+  if (declared_collation_oid != 0) return declared_collation_oid;
+  if (type == oid::kName || type == oid::kNameArray) return kCCollationOid;
+  return IsCollatable(type) ? kDefaultCollationOid : 0;
+}
+
+std::string DefinitionFormatter::FormatExpression(std::string_view stored_text) const {
+  if (catalog_.GetEnums().empty() || stored_text.find('.') == std::string_view::npos)
+    return std::string(stored_text);
+  memory::Arena arena;
+  ast::Expression* root = ParseExpression(stored_text, arena);
+  VisitExpression(*root, [&](ast::Expression& node) {
+    if (node.kind != ast::ExpressionKind::kCast) return;
+    ast::QualifiedName& name = node.type->name;
+    const EnumType* type = catalog_.FindEnum(name.schema, name.name, {});
+    if (type != nullptr && FormatEnumName(catalog_, *type, search_path_) == QuoteIdentifier(name.name))
+      name.schema = {};
+  });
+  return DeparseExpression(*root);
+}
+
+std::string DefinitionFormatter::FormatDefault(const Column& column) const {
+  if (column.default_oid == 0) return "";
+  if (column.default_sequence_oid != 0) {
+    return fmt::format("nextval({}::regclass)",
+                       QuoteLiteral(FormatRelationName(catalog_, column.default_sequence_oid, search_path_)));
+  }
+  return FormatExpression(column.generation_expression.empty() ? column.default_expression
+                                                               : column.generation_expression);
+}
+
+std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Index& index,
+                                                   size_t position) const {
+  const int column = position < index.keys.size() ? index.keys[position].column_index
+                                                  : index.included_columns[position - index.keys.size()];
+  if (column >= 0) return QuoteIdentifier(table.columns[column].name);
+  const std::string text = FormatExpression(index.keys[position].expression);
+  memory::Arena arena;
+  const bool is_call =
+      ParseExpression(text, arena)->kind == ast::ExpressionKind::kCall && !text.starts_with('(');
+  return is_call ? text : "(" + text + ")";
+}
+
+std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& index, bool is_pretty) const {
+  std::vector<std::string> keys;
+  for (const IndexKey& key : index.keys) {
+    std::string text = FormatIndexColumn(table, index, keys.size());
+    if (key.operator_class.ends_with("_pattern_ops")) text += " " + key.operator_class;
+    if (key.is_descending) text += " DESC";
+    if (key.is_nulls_first != key.is_descending) text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+    keys.push_back(std::move(text));
+  }
+  std::string text = fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}",
+                                 index.is_unique ? "UNIQUE " : "", QuoteIdentifier(index.name),
+                                 is_pretty ? FormatRelationName(catalog_, table.oid, search_path_)
+                                           : FormatQualifiedName(catalog_, table.schema_oid, table.name),
+                                 fmt::join(keys, ", "), FormatIncludeClause(table, index),
+                                 index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
+  if (index.predicate.empty()) return text;
+  const std::string predicate = FormatExpression(index.predicate);
+  return fmt::format("{} WHERE {}", text, is_pretty ? StripOuterParentheses(predicate) : predicate);
+}
+
+std::string DefinitionFormatter::FormatForeignKey(const Table& table, const Constraint& constraint) const {
+  const Table& parent = *catalog_.FindTable(constraint.referenced_table_oid);
+  return fmt::format(
+      "FOREIGN KEY {} REFERENCES {}{}{}{}{}{}", FormatColumnList(table, constraint.columns),
+      FormatRelationName(catalog_, parent.oid, search_path_),
+      FormatColumnList(parent, constraint.referenced_columns), constraint.is_match_full ? " MATCH FULL" : "",
+      FormatAction("UPDATE", constraint.on_update), FormatAction("DELETE", constraint.on_delete),
+      constraint.on_delete_columns.empty() ? ""
+                                           : " " + FormatColumnList(table, constraint.on_delete_columns));
+}
+
+std::string DefinitionFormatter::FormatConstraint(const Table& table, const Constraint& constraint,
+                                                  bool is_pretty) const {
+  std::string text;
+  if (constraint.kind == ConstraintKind::kForeignKey) {
+    text = FormatForeignKey(table, constraint);
+  } else if (constraint.kind == ConstraintKind::kCheck) {
+    const std::string condition = FormatExpression(constraint.check_expression);
+    text = fmt::format("CHECK ({})", is_pretty ? StripOuterParentheses(condition) : condition);
+  } else {
+    const Index& index = *table.FindIndex(constraint.index_oid);
+    text = fmt::format("{}{} {}{}", index.is_primary ? "PRIMARY KEY" : "UNIQUE",
+                       index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "",
+                       FormatColumnList(table, constraint.columns), FormatIncludeClause(table, index));
+  }
+  if (constraint.is_deferrable) text += " DEFERRABLE";
+  if (constraint.is_initially_deferred) text += " INITIALLY DEFERRED";
+  if (!constraint.is_validated) text += " NOT VALID";
+  return text;
+}
+
+std::string DefinitionFormatter::FormatView(const Table& view) const { return " " + view.view->query + ";"; }
+
+}  // namespace tusker::sql

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog_function_context.h"
+
+namespace tusker::sql {
+
+// Writes the definitions of objects as SQL, as the pg_get_* functions do. A name is qualified unless the
+// session's search path finds it. Valid until the statement ends.
+class DefinitionFormatter {
+ public:
+  explicit DefinitionFormatter(CatalogFunctionContext& context)
+      : catalog_(context.GetCatalogSnapshot()), search_path_(context.GetSearchPathOids()) {}
+
+  const CatalogSnapshot& GetCatalog() const { return catalog_; }
+  SearchPath GetSearchPath() const { return search_path_; }
+
+  std::string FormatExpression(std::string_view stored_text) const;
+  // The default or the generation expression. Empty if the column has neither.
+  std::string FormatDefault(const Column& column) const;
+  // `position` counts the keys and then the included columns.
+  std::string FormatIndexColumn(const Table& table, const Index& index, size_t position) const;
+  std::string FormatIndex(const Table& table, const Index& index, bool is_pretty) const;
+  std::string FormatConstraint(const Table& table, const Constraint& constraint, bool is_pretty) const;
+  std::string FormatView(const Table& view) const;
+
+ private:
+  std::string FormatForeignKey(const Table& table, const Constraint& constraint) const;
+
+  const CatalogSnapshot& catalog_;
+  const std::vector<Oid> search_path_;
+};
+
+// Removes parentheses that enclose all of `expression`.
+std::string_view StripOuterParentheses(std::string_view expression);
+
+// "NO ACTION", "SET NULL" and so on.
+std::string_view GetActionName(ReferentialAction action);
+
+// For pg_type.typstorage and pg_attribute.attstorage.
+char GetStorageCode(Oid type);
+// The collation that pg_attribute reports.
+Oid GetCollationOid(Oid type, Oid declared_collation_oid = 0);
+
+}  // namespace tusker::sql

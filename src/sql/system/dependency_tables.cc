@@ -1,0 +1,137 @@
+// pg_depend, by which pg_dump orders objects, and pg_description.
+#include "sql/catalog/expression_references.h"
+#include "sql/system/system_scan.h"
+#include "sql/system/table_layouts.h"
+
+namespace tusker::sql {
+namespace {
+
+struct ObjectAddress {
+  Oid class_oid;
+  Oid oid;
+  int column_number = 0;
+};
+
+// The values of pg_depend.deptype.
+constexpr char kNormal = 'n';
+constexpr char kAutomatic = 'a';
+constexpr char kInternal = 'i';
+
+void AddDependency(SystemScan& scan, ObjectAddress dependent, ObjectAddress referenced, char type) {
+  scan.AddRow({{"classid", dependent.class_oid},
+               {"objid", dependent.oid},
+               {"objsubid", dependent.column_number},
+               {"refclassid", referenced.class_oid},
+               {"refobjid", referenced.oid},
+               {"refobjsubid", referenced.column_number},
+               {"deptype", type}});
+}
+
+void AddExpressionDependencies(SystemScan& scan, ObjectAddress dependent, std::string_view text) {
+  for (const Oid oid : FindReferences(scan.catalog, text).object_oids) {
+    AddDependency(scan, dependent, {scan.catalog.FindEnum(oid) != nullptr ? kPgTypeOid : kPgClassOid, oid},
+                  kNormal);
+  }
+}
+
+void AddColumnDependencies(SystemScan& scan, const Table& table, int column_index) {
+  const Column& column = table.columns[column_index];
+  const ObjectAddress address{kPgClassOid, table.oid, column_index + 1};
+  if (column.type_oid >= kFirstUserObjectOid)
+    AddDependency(scan, address, {kPgTypeOid, column.type_oid}, kNormal);
+  if (column.default_oid == 0) return;
+  const ObjectAddress default_address{kPgAttrdefOid, column.default_oid};
+  AddDependency(scan, default_address, address,
+                column.generation_expression.empty() ? kAutomatic : kInternal);
+  if (column.default_sequence_oid != 0) {
+    AddDependency(scan, default_address, {kPgClassOid, column.default_sequence_oid}, kNormal);
+  }
+  AddExpressionDependencies(scan, default_address, column.default_expression);
+  AddExpressionDependencies(scan, default_address, column.generation_expression);
+}
+
+void AddConstraintDependencies(SystemScan& scan, const Table& table, const Constraint& constraint) {
+  const ObjectAddress address{kPgConstraintOid, constraint.oid};
+  for (const int column : constraint.columns)
+    AddDependency(scan, address, {kPgClassOid, table.oid, column + 1}, kAutomatic);
+  for (const int column : constraint.referenced_columns) {
+    AddDependency(scan, address, {kPgClassOid, constraint.referenced_table_oid, column + 1}, kNormal);
+  }
+  if (constraint.kind == ConstraintKind::kForeignKey) {
+    AddDependency(scan, address, {kPgClassOid, constraint.index_oid}, kNormal);
+  } else if (constraint.kind != ConstraintKind::kCheck) {
+    AddDependency(scan, {kPgClassOid, constraint.index_oid}, address, kInternal);
+  }
+  AddExpressionDependencies(scan, address, constraint.check_expression);
+}
+
+void AddIndexDependencies(SystemScan& scan, const Table& table, const Index& index) {
+  if (table.FindOwningConstraint(index.oid) != nullptr) return;
+  const ObjectAddress address{kPgClassOid, index.oid};
+  for (const IndexKey& key : index.keys) {
+    AddDependency(scan, address, {kPgClassOid, table.oid, key.column_index + 1}, kAutomatic);
+    AddExpressionDependencies(scan, address, key.expression);
+  }
+  AddExpressionDependencies(scan, address, index.predicate);
+}
+
+void AddViewDependencies(SystemScan& scan, const Table& view) {
+  const ObjectAddress rule{kPgRewriteOid, GetRuleOid(view.oid)};
+  AddDependency(scan, rule, {kPgClassOid, view.oid}, kInternal);
+  for (const ViewDependency& dependency : view.view->dependencies) {
+    AddDependency(scan, rule, {kPgClassOid, dependency.table_oid}, kNormal);
+  }
+  for (const Oid type : view.view->enum_oids) AddDependency(scan, rule, {kPgTypeOid, type}, kNormal);
+}
+
+void AddSequenceDependency(SystemScan& scan, const Table& sequence) {
+  const Table* owner = scan.catalog.FindTable(sequence.sequence->owner_table_oid);
+  if (owner == nullptr) return;
+  AddDependency(scan, {kPgClassOid, sequence.oid},
+                {kPgClassOid, owner->oid, sequence.sequence->owner_column_index + 1},
+                scan.catalog.IsIdentitySequence(sequence) ? kInternal : kAutomatic);
+}
+
+void ProduceDependencies(SystemScan& scan) {
+  for (const auto& [oid, type] : scan.catalog.GetEnums()) {
+    AddDependency(scan, {kPgTypeOid, oid}, {kPgNamespaceOid, type->schema_oid}, kNormal);
+    AddDependency(scan, {kPgTypeOid, GetArrayType(oid)}, {kPgTypeOid, oid}, kInternal);
+  }
+  scan.VisitTables([&](const Table& table) {
+    AddDependency(scan, {kPgClassOid, table.oid}, {kPgNamespaceOid, table.schema_oid}, kNormal);
+    for (size_t index = 0; index < table.columns.size(); ++index) AddColumnDependencies(scan, table, index);
+    for (const Constraint& constraint : table.constraints) AddConstraintDependencies(scan, table, constraint);
+    for (const Index& index : table.indexes) AddIndexDependencies(scan, table, index);
+    if (table.view.has_value()) AddViewDependencies(scan, table);
+    if (table.sequence.has_value()) AddSequenceDependency(scan, table);
+  });
+}
+
+void ProduceDescriptions(SystemScan& scan) {
+  const auto add = [&](ObjectAddress object, const std::string& comment) {
+    if (comment.empty()) return;
+    scan.AddRow({{"objoid", object.oid},
+                 {"classoid", object.class_oid},
+                 {"objsubid", object.column_number},
+                 {"description", comment}});
+  };
+  for (const auto& [oid, schema] : scan.catalog.GetSchemas()) add({kPgNamespaceOid, oid}, schema->comment);
+  for (const auto& [oid, type] : scan.catalog.GetEnums()) add({kPgTypeOid, oid}, type->comment);
+  scan.VisitTables([&](const Table& table) {
+    add({kPgClassOid, table.oid}, table.comment);
+    int number = 0;
+    for (const Column& column : table.columns) add({kPgClassOid, table.oid, ++number}, column.comment);
+    for (const Index& index : table.indexes) add({kPgClassOid, index.oid}, index.comment);
+    for (const Constraint& constraint : table.constraints)
+      add({kPgConstraintOid, constraint.oid}, constraint.comment);
+  });
+}
+
+constexpr SystemProducer kProducers[] = {{"pg_depend", ProduceDependencies},
+                                         {"pg_description", ProduceDescriptions}};
+
+}  // namespace
+
+std::span<const SystemProducer> GetDependencyProducers() { return kProducers; }
+
+}  // namespace tusker::sql

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <concepts>
+#include <initializer_list>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/virtual_table.h"
+#include "sql/expression/execution_context.h"
+#include "sql/system/definitions.h"
+
+namespace tusker::sql {
+
+// A column's name and value. A string must outlive the field.
+struct SystemField {
+  SystemField(std::string_view column, Value field_value) : name(column), value(field_value) {}
+  template <std::integral Integer>  // Includes bool and "char".
+  SystemField(std::string_view column, Integer integer) : name(column), value(Value::FromInteger(integer)) {}
+  SystemField(std::string_view column, std::string_view text) : name(column), value(Value::FromBytes(text)) {}
+
+  std::string_view name;
+  Value value;
+};
+
+// One scan of a system table, which a producer adds rows to.
+class SystemScan {
+ public:
+  SystemScan(ExecutionContext& execution_context, const Table& system_table, VirtualRowSink& sink);
+
+  // In pg_catalog, a column that is left out is zero or false if it is held as an integer. Otherwise, and in
+  // information_schema, it is NULL.
+  void AddRow(std::initializer_list<SystemField> fields);
+
+  // These results are valid until the next AddRow returns.
+  Value MakeText(std::string_view text) { return CopyBytes(arena_, text); }
+  Value MakeTextOrNull(std::string_view text) { return text.empty() ? Value() : MakeText(text); }
+  // NULL without elements.
+  Value MakeTextArray(std::span<const std::string> elements);
+  Value MakeColumnNumberArray(std::span<const int> column_indexes);
+  Value MakeIntegerVector(Oid element_type, std::span<const int64_t> elements);
+
+  // Users' relations, and with `includes_system` first the virtual tables.
+  void VisitTables(absl::FunctionRef<void(const Table&)> visit, bool includes_system = false) const;
+  const std::string& GetSchemaName(Oid schema_oid) const { return catalog.FindSchema(schema_oid)->name; }
+
+  ExecutionContext& context;
+  const DefinitionFormatter formatter;
+  const CatalogSnapshot& catalog;
+  const std::string database_name;
+  const std::string owner_name;
+
+ private:
+  const Table& table_;
+  VirtualRowSink& sink_;
+  memory::Arena arena_;
+  std::vector<Value> default_row_;
+  std::vector<Value> row_;
+};
+
+struct SystemProducer {
+  std::string_view table_name;
+  void (*produce)(SystemScan& scan);
+};
+
+std::span<const SystemProducer> GetRelationProducers();
+std::span<const SystemProducer> GetDatabaseProducers();
+std::span<const SystemProducer> GetDependencyProducers();
+std::span<const SystemProducer> GetInformationSchemaProducers();
+
+inline Value MakeIntegerOrNull(std::optional<int64_t> integer) {
+  return integer.has_value() ? Value::FromInteger(*integer) : Value();
+}
+
+}  // namespace tusker::sql
