@@ -28,7 +28,9 @@ struct Conversion {
   CastContext context;       // The weakest that allows it.
 };
 
-int64_t NarrowInteger(const FunctionCall& call, int64_t value) { return CheckInteger(call.result_type.oid, value); }
+int64_t NarrowInteger(const FunctionCall& call, int64_t value) {
+  return CheckInteger(call.result_type.oid, value);
+}
 
 double ConvertIntegerToFloat(const FunctionCall& call, int64_t value) {
   return call.result_type.oid == kFloat4 ? static_cast<float>(value) : static_cast<double>(value);
@@ -50,7 +52,8 @@ Value RoundFloatToNumeric(const FunctionCall& call, double value) {
 int64_t RoundNumericToInteger(const FunctionCall& call, Value value) {
   if (!IsFiniteNumeric(value)) {
     ThrowError(sqlstate::kFeatureNotSupported, "cannot convert {} to {}",
-               GetNumericKind(value) == NumericKind::kNan ? "NaN" : "infinity", FormatTypeName(call.result_type.oid));
+               GetNumericKind(value) == NumericKind::kNan ? "NaN" : "infinity",
+               FormatTypeName(call.result_type.oid));
   }
   const std::optional<int64_t> integer = ConvertNumericToInteger(value, call.arena);
   if (!integer) ThrowIntegerOverflow(call.result_type.oid);
@@ -58,7 +61,8 @@ int64_t RoundNumericToInteger(const FunctionCall& call, Value value) {
 }
 
 Value ConvertThroughText(const FunctionCall& call, Value value) {
-  return ParseText(call.result_type.oid, FormatArgument(call, &value, 0), call.context, call.arena).CopyTo(call.arena);
+  return ParseText(call.result_type.oid, FormatArgument(call, &value, 0), call.context, call.arena)
+      .CopyTo(call.arena);
 }
 
 Value ParseString(const FunctionCall& call, std::string_view text) {
@@ -66,7 +70,8 @@ Value ParseString(const FunctionCall& call, std::string_view text) {
 }
 
 Value ParseStringWithoutTypmod(const FunctionCall& call, std::string_view text) {
-  if (call.argument_types[0].oid == kBpchar) text = TrimPadding(text);
+  if (call.argument_types[0].oid == kBpchar && GetTypeCategory(call.result_type.oid) == 'S')
+    text = TrimPadding(text);
   return ParseText(call.result_type.oid, text, call.context, call.arena);
 }
 
@@ -100,7 +105,8 @@ std::optional<int64_t> ConvertDatetime(const FunctionCall& call, int64_t value) 
   const Oid target = call.result_type.oid;
   if (source == kTimetz) return UnpackTimetz(value).time_us;
   if (source == kTime) {
-    return PackTimetz({value, call.context.GetTimeZone().GetOffsetSecondsAtUtc(call.context.GetTransactionTimestamp())});
+    return PackTimetz(
+        {value, call.context.GetTimeZone().GetOffsetSecondsAtUtc(call.context.GetTransactionTimestamp())});
   }
   int64_t local = value;
   if (source == kDate) local = ConvertDateToTimestamp(value);
@@ -110,7 +116,8 @@ std::optional<int64_t> ConvertDatetime(const FunctionCall& call, int64_t value) 
   if (target == kTimestamptz) return ConvertLocalToUtc(local, call.context.GetTimeZone());
   if (!IsFiniteTimestamp(local)) return {};
   const int64_t time_us = ModuloFloor(local, kUsPerDay);
-  return target == kTime ? time_us : PackTimetz({time_us, static_cast<int32_t>((local - value) / kUsPerSecond)});
+  return target == kTime ? time_us
+                         : PackTimetz({time_us, static_cast<int32_t>((local - value) / kUsPerSecond)});
 }
 
 Interval ConvertTimeToInterval(int64_t time_us) { return {time_us}; }
@@ -120,7 +127,8 @@ Value ConvertJsonbToScalar(const FunctionCall& call, JsonbView value) {
   const JsonKind kind = value.GetKind();
   const Oid target = call.result_type.oid;
   if (target == kBool ? kind != JsonKind::kTrue && kind != JsonKind::kFalse : kind != JsonKind::kNumber) {
-    ThrowError(sqlstate::kInvalidParameterValue, "cannot cast jsonb {} to type {}", GetJsonKindName(kind), FormatTypeName(target));
+    ThrowError(sqlstate::kInvalidParameterValue, "cannot cast jsonb {} to type {}", GetJsonKindName(kind),
+               FormatTypeName(target));
   }
   if (target == kBool) return Value::FromBool(kind == JsonKind::kTrue);
   return CastValue(value.GetNumber(), kNumeric, target, kExplicit, call.context, call.arena);
@@ -130,11 +138,14 @@ Value ConvertArray(const FunctionCall& call, const ArrayView& array) {
   const Type source = array.GetElementType();
   const Oid target = GetElementType(call.result_type.oid);
   const std::optional<Cast> cast = FindCast(source, target, kExplicit);
-  if (!cast) ThrowError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName(source), FormatTypeName(target));
+  if (!cast)
+    ThrowError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName(source),
+               FormatTypeName(target));
   const FunctionCall element_call{call.context, call.arena, {&source, 1}, target};
   const std::span<Value> elements = array.GetElements(call.arena);
   for (Value& element : elements) {
-    if (cast->conversion != nullptr && !element.IsNull()) element = cast->conversion->scalar(element_call, &element);
+    if (cast->conversion != nullptr && !element.IsNull())
+      element = cast->conversion->scalar(element_call, &element);
   }
   return MakeArray(target, elements, array.GetDimensions(), call.arena);
 }
@@ -153,10 +164,12 @@ int GetNumberRank(Oid type) {
 
 const Function* GetNumberConversion(Oid source, Oid target) {
   if (IsIntegerType(source)) {
-    if (IsIntegerType(target)) return GetNumberRank(source) < GetNumberRank(target) ? nullptr : &kConversion<NarrowInteger>;
+    if (IsIntegerType(target))
+      return GetNumberRank(source) < GetNumberRank(target) ? nullptr : &kConversion<NarrowInteger>;
     return target == kNumeric ? &kConversion<ConvertIntegerToNumeric> : &kConversion<ConvertIntegerToFloat>;
   }
-  if (source == kNumeric) return IsIntegerType(target) ? &kConversion<RoundNumericToInteger> : &kConversion<ConvertThroughText>;
+  if (source == kNumeric)
+    return IsIntegerType(target) ? &kConversion<RoundNumericToInteger> : &kConversion<ConvertThroughText>;
   if (IsIntegerType(target)) return &kConversion<RoundFloatToInteger>;
   if (target == kNumeric) return &kConversion<RoundFloatToNumeric>;
   return target == kFloat8 ? nullptr : &kConversion<NarrowFloat>;
@@ -208,40 +221,49 @@ std::optional<Conversion> FindStringConversion(Oid source, Oid target) {
                       source == kName && target != kText ? kAssignment : kImplicit};
   }
   if (is_source_string) {
-    return Conversion{IsInputImmutable(target) ? &kConversion<ParseStringWithoutTypmod> : &kStableConversion<ParseStringWithoutTypmod>,
+    return Conversion{IsInputImmutable(target) ? &kConversion<ParseStringWithoutTypmod>
+                                               : &kStableConversion<ParseStringWithoutTypmod>,
                       target == kChar && source != kName ? kAssignment : kExplicit};
   }
   if (!is_target_string) return {};
   if (source == kBool && target != kName) return Conversion{&kConversion<ConvertBoolToText>, kAssignment};
   if (source == kInet && target != kName) return Conversion{&kConversion<ConvertInetToText>, kAssignment};
   const bool is_immutable = IsInputImmutable(source) && source != kRecord;
-  return Conversion{is_immutable ? &kConversion<ConvertThroughText> : &kStableConversion<ConvertThroughText>, kAssignment};
+  return Conversion{is_immutable ? &kConversion<ConvertThroughText> : &kStableConversion<ConvertThroughText>,
+                    kAssignment};
 }
 
 std::optional<Conversion> FindConversion(Oid source, Oid target) {
   if (source == target) return Conversion{nullptr, kImplicit};
   if (source == kUnknown) {
     if (target == kInterval) return Conversion{&kConversion<ParseString>, kImplicit};
-    return Conversion{IsInputImmutable(target) ? &kConversion<ParseStringWithoutTypmod> : &kStableConversion<ParseStringWithoutTypmod>, kImplicit};
+    return Conversion{IsInputImmutable(target) ? &kConversion<ParseStringWithoutTypmod>
+                                               : &kStableConversion<ParseStringWithoutTypmod>,
+                      kImplicit};
   }
   if (GetNumberRank(source) != 0 && GetNumberRank(target) != 0) {
-    return Conversion{GetNumberConversion(source, target), GetNumberRank(source) < GetNumberRank(target) ? kImplicit : kAssignment};
+    return Conversion{GetNumberConversion(source, target),
+                      GetNumberRank(source) < GetNumberRank(target) ? kImplicit : kAssignment};
   }
   for (const PairConversion& pair : kPairConversions) {
     if (pair.source == source && pair.target == target) return pair.conversion;
   }
   const bool is_source_oid = source == kOid || IsOidAliasType(source);
   const bool is_target_oid = target == kOid || IsOidAliasType(target);
-  if (is_source_oid && is_target_oid && (source == kOid || target == kOid)) return Conversion{nullptr, kImplicit};
+  if (is_source_oid && is_target_oid && (source == kOid || target == kOid))
+    return Conversion{nullptr, kImplicit};
   if (IsIntegerType(source) && is_target_oid) return Conversion{&kConversion<ConvertIntegerToOid>, kImplicit};
   if (is_source_oid && target == kInt4) return Conversion{&kConversion<ConvertOidToInt4>, kAssignment};
   if (is_source_oid && target == kInt8) return Conversion{nullptr, kAssignment};
-  if (source == kJsonb && (target == kBool || GetNumberRank(target) != 0)) return Conversion{&kConversion<ConvertJsonbToScalar>, kExplicit};
+  if (source == kJsonb && (target == kBool || GetNumberRank(target) != 0))
+    return Conversion{&kConversion<ConvertJsonbToScalar>, kExplicit};
   if (IsArrayType(source) && IsArrayType(target) && target != kInt2Vector && target != kOidVector) {
     const std::optional<Conversion> element = FindConversion(GetElementType(source), GetElementType(target));
     if (!element) return {};
-    const bool is_immutable = element->function == nullptr || element->function->volatility == Volatility::kImmutable;
-    return Conversion{is_immutable ? &kConversion<ConvertArray> : &kStableConversion<ConvertArray>, element->context};
+    const bool is_immutable =
+        element->function == nullptr || element->function->volatility == Volatility::kImmutable;
+    return Conversion{is_immutable ? &kConversion<ConvertArray> : &kStableConversion<ConvertArray>,
+                      element->context};
   }
   return FindStringConversion(source, target);
 }
@@ -253,15 +275,18 @@ std::optional<Cast> FindCast(Type source, Type target, CastContext context) {
   if (!conversion || conversion->context > context) return {};
   Cast cast{.conversion = conversion->function};
   if (target.typmod >= 0 && source != target) {
-    cast.typmod_coercion = context == kExplicit ? &kConversion<CoerceToTypmod<true>> : &kConversion<CoerceToTypmod<false>>;
+    cast.typmod_coercion =
+        context == kExplicit ? &kConversion<CoerceToTypmod<true>> : &kConversion<CoerceToTypmod<false>>;
   }
   return cast;
 }
 
-Value CastValue(Value value, Type source, Type target, CastContext cast_context, FunctionContext& context, memory::Arena& arena) {
+Value CastValue(Value value, Type source, Type target, CastContext cast_context, FunctionContext& context,
+                memory::Arena& arena) {
   const std::optional<Cast> cast = FindCast(source, target, cast_context);
   if (!cast) {
-    ThrowError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName(source.oid, &context), FormatTypeName(target.oid, &context));
+    ThrowError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", FormatTypeName(source.oid, &context),
+               FormatTypeName(target.oid, &context));
   }
   for (const Function* step : {cast->conversion, cast->typmod_coercion}) {
     if (step == nullptr || value.IsNull()) continue;

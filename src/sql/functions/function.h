@@ -83,17 +83,16 @@ struct Function {
   // Of a set-returning function with named columns. With more than one, result_type is record.
   std::span<const OutputColumn> output_columns;
 
-  constexpr Function Stable() const { return With(&Function::volatility, Volatility::kStable); }
-  constexpr Function Volatile() const { return With(&Function::volatility, Volatility::kVolatile); }
-  constexpr Function NonStrict() const { return With(&Function::is_strict, false); }
-  constexpr Function Variadic() const { return With(&Function::is_variadic, true); }
-
   template <typename Field>
   constexpr Function With(Field Function::*field, std::type_identity_t<Field> value) const {
     Function copy = *this;
     copy.*field = value;
     return copy;
   }
+  constexpr Function Stable() const { return With(&Function::volatility, Volatility::kStable); }
+  constexpr Function Volatile() const { return With(&Function::volatility, Volatility::kVolatile); }
+  constexpr Function NonStrict() const { return With(&Function::is_strict, false); }
+  constexpr Function Variadic() const { return With(&Function::is_variadic, true); }
 };
 
 // Builders for tables: constexpr Function kTable[] = {DefineScalar("f", {oid::kText}, oid::kInt4,

@@ -72,7 +72,7 @@ NumberTemplate ParseTemplate(Text rest) {
 // One byte per digit code: a digit, '#' on overflow, or a space where nothing is printed.
 std::string LayOutDigits(const NumberTemplate& format, const NumericDigits& number) {
   const size_t count = format.digit_codes.size();
-  if (!number.IsFinite() || number.GetMagnitude() > format.integer_digit_count)
+  if (!number.IsFinite() || std::max(number.GetMagnitude(), 1) > format.integer_digit_count)
     return std::string(count, '#');  // NOLINT
   std::string digits = std::string(count - number.digits.size(), '0').append(number.digits);
   const size_t integer_count = format.integer_digit_count;

@@ -29,15 +29,20 @@ class ArrayParser {
       int64_t lower = 1;
       int64_t upper = ParseBound();
       if (Consume(':')) lower = std::exchange(upper, ParseBound());
-      if (upper < lower) ThrowError(sqlstate::kArraySubscriptError, "upper bound cannot be less than lower bound");
+      if (upper < lower)
+        ThrowError(sqlstate::kArraySubscriptError, "upper bound cannot be less than lower bound");
       if (!Consume(']') || upper - lower >= INT32_MAX) Fail();
       bounds.push_back({static_cast<int32_t>(upper - lower + 1), static_cast<int32_t>(lower)});
     }
     if ((!bounds.empty() && !Consume('=')) || !Consume('{')) Fail();
     ParseList(0);
-    const auto has_same_length = [](ArrayDimension left, ArrayDimension right) { return left.length == right.length; };
+    const auto has_same_length = [](ArrayDimension left, ArrayDimension right) {
+      return left.length == right.length;
+    };
     if (bounds.empty()) bounds = dimensions_;
-    if (!rest_.empty() || !std::equal(bounds.begin(), bounds.end(), dimensions_.begin(), dimensions_.end(), has_same_length)) Fail();
+    if (!rest_.empty() ||
+        !std::equal(bounds.begin(), bounds.end(), dimensions_.begin(), dimensions_.end(), has_same_length))
+      Fail();
     return MakeArray(element_type_.oid, elements_.GetValues(), bounds, arena_);
   }
 
@@ -48,7 +53,9 @@ class ArrayParser {
 
   static void CheckDimensionCount(size_t count) {
     if (count <= kMaxArrayDimensions) return;
-    ThrowError(sqlstate::kProgramLimitExceeded, "number of array dimensions ({}) exceeds the maximum allowed ({})", count, kMaxArrayDimensions);
+    ThrowError(sqlstate::kProgramLimitExceeded,
+               "number of array dimensions ({}) exceeds the maximum allowed ({})", count,
+               kMaxArrayDimensions);
   }
 
   bool Consume(char expected) {
@@ -75,7 +82,8 @@ class ArrayParser {
       do {
         const bool is_nested = Consume('{');
         if (!is_nested && !element_depth_) element_depth_ = depth;
-        if (is_nested ? element_depth_ == depth : element_depth_ != depth || dimensions_.size() != depth + 1) Fail();
+        if (is_nested ? element_depth_ == depth : element_depth_ != depth || dimensions_.size() != depth + 1)
+          Fail();
         if (is_nested) {
           ParseList(depth + 1);
         } else {
@@ -85,6 +93,7 @@ class ArrayParser {
       } while (Consume(','));
       if (!Consume('}')) Fail();
     }
+    if (depth > 0 && length == 0) Fail();
     if (dimensions_[depth].length >= 0 && dimensions_[depth].length != length) Fail();
     dimensions_[depth].length = length;
   }
@@ -99,7 +108,8 @@ class ArrayParser {
   Value ParseElement() {
     element_.clear();
     if (Consume('"')) {
-      for (char byte = ReadByte(); byte != '"'; byte = ReadByte()) element_ += byte == '\\' ? ReadByte() : byte;
+      for (char byte = ReadByte(); byte != '"'; byte = ReadByte())
+        element_ += byte == '\\' ? ReadByte() : byte;
     } else {
       bool has_escape = false;
       size_t size_without_space = 0;
@@ -129,7 +139,8 @@ class ArrayParser {
 };
 
 void AppendQuotedElement(std::string_view text, std::string& output) {
-  if (!text.empty() && text.find_first_of("\"\\{}, \t\n\r\v\f") == std::string_view::npos && !EqualsIgnoringCase(text, "null")) {
+  if (!text.empty() && text.find_first_of("\"\\{}, \t\n\r\v\f") == std::string_view::npos &&
+      !EqualsIgnoringCase(text, "null")) {
     output += text;
     return;
   }
@@ -141,7 +152,8 @@ void AppendQuotedElement(std::string_view text, std::string& output) {
   output += '"';
 }
 
-void FormatDimension(const ArrayView& array, size_t depth, size_t& element_index, TypeContext& context, std::string& output) {
+void FormatDimension(const ArrayView& array, size_t depth, size_t& element_index, TypeContext& context,
+                     std::string& output) {
   output += '{';
   std::string text;
   for (int32_t index = 0; index < array.GetDimensions()[depth].length; ++index) {
@@ -188,15 +200,18 @@ void FormatArrayText(Oid type, Value array, TypeContext& context, std::string& o
     output += "{}";
     return;
   }
-  if (std::any_of(dimensions.begin(), dimensions.end(), [](ArrayDimension dimension) { return dimension.lower_bound != 1; })) {
-    for (const auto [length, lower_bound] : dimensions) output += fmt::format("[{}:{}]", lower_bound, lower_bound + length - 1);
+  if (std::any_of(dimensions.begin(), dimensions.end(),
+                  [](ArrayDimension dimension) { return dimension.lower_bound != 1; })) {
+    for (const auto [length, lower_bound] : dimensions)
+      output += fmt::format("[{}:{}]", lower_bound, lower_bound + length - 1);
     output += '=';
   }
   size_t element_index = 0;
   FormatDimension(view, 0, element_index, context, output);
 }
 
-// On the wire: the dimension count, whether an element is NULL, the element type, the dimensions, the elements.
+// On the wire: the dimension count, whether an element is NULL, the element type, the dimensions, the
+// elements.
 Value ParseArrayBinary(Type type, std::string_view bytes, TypeContext& context, memory::Arena& arena) {
   const Oid element_type = GetElementType(type.oid);
   ByteReader reader(bytes);
@@ -205,7 +220,8 @@ Value ParseArrayBinary(Type type, std::string_view bytes, TypeContext& context, 
   const auto sent_type = reader.ReadBigEndian<Oid>();
   if (!reader.IsValid() || dimension_count > kMaxArrayDimensions || flags > 1) ThrowInvalidBinary("array");
   if (sent_type != element_type && (sent_type < oid::kFirstUser || element_type < oid::kFirstUser)) {
-    ThrowError(sqlstate::kDatatypeMismatch, "binary data has array element type {} instead of expected {}", sent_type, element_type);
+    ThrowError(sqlstate::kDatatypeMismatch, "binary data has array element type {} instead of expected {}",
+               sent_type, element_type);
   }
   std::vector<ArrayDimension> dimensions(dimension_count);
   size_t element_count = dimension_count == 0 ? 0 : 1;

@@ -52,7 +52,8 @@ Value MakeNumeric(Int128 coefficient, int scale, memory::Arena& arena);
 NumericKind GetNumericKind(Value value);
 bool IsFiniteNumeric(Value value);
 inline bool IsZeroNumeric(Value value) {
-  return value.GetExternalSize() == 0 ? value.GetInteger() == 0 : IsFiniteNumeric(value) && NumericDigits(value).digits.empty();
+  return value.GetExternalSize() == 0 ? value.GetInteger() == 0
+                                      : IsFiniteNumeric(value) && NumericDigits(value).digits.empty();
 }
 // -1, 0 or 1. NaN is positive.
 int GetNumericSign(Value value);
@@ -86,6 +87,7 @@ inline Value DivideNumerics(Value left, Value right, memory::Arena& arena) {
   return DivideNumerics(left, right, GetQuotientScale(left, right), Rounding::kHalfAwayFromZero, arena);
 }
 Value ComputeNumericRemainder(Value left, Value right, memory::Arena& arena);
+Value ComputeNumericGreatestCommonDivisor(Value left, Value right, memory::Arena& arena);
 
 // Without `scale`, PostgreSQL's default for sqrt().
 Value ComputeNumericSquareRoot(Value value, std::optional<int> scale, memory::Arena& arena);

@@ -33,9 +33,13 @@ Value MakeNan() { return MakeSpecialNumeric(NumericKind::kNan); }
 Value MakeInfinity(int sign) {
   return MakeSpecialNumeric(sign < 0 ? NumericKind::kNegativeInfinity : NumericKind::kInfinity);
 }
-int GetScale(Value value) { return value.GetExternalSize() == 0 ? value.GetScale() : NumericDigits(value).scale; }
+int GetScale(Value value) {
+  return value.GetExternalSize() == 0 ? value.GetScale() : NumericDigits(value).scale;
+}
 
-[[noreturn]] void ThrowOverflow() { ThrowError(sqlstate::kNumericValueOutOfRange, "value overflows numeric format"); }
+[[noreturn]] void ThrowOverflow() {
+  ThrowError(sqlstate::kNumericValueOutOfRange, "value overflows numeric format");
+}
 
 mpz_class ComputePowerOfTen(int exponent) {
   mpz_class power;
@@ -156,7 +160,8 @@ double EstimateDecimalLogarithm(Value value) {
 
 // About log10(abs(ln(value))).
 int EstimateLogarithmExponent(Value value, memory::Arena& arena) {
-  if (CompareNumerics(value, Value::FromDecimal(9, 1)) >= 0 && CompareNumerics(value, Value::FromDecimal(11, 1)) <= 0) {
+  if (CompareNumerics(value, Value::FromDecimal(9, 1)) >= 0 &&
+      CompareNumerics(value, Value::FromDecimal(11, 1)) <= 0) {
     const NumericDigits difference(SubtractNumerics(value, kOne, arena));
     return difference.digits.empty() ? 0 : difference.GetMagnitude() - 1;
   }
@@ -171,7 +176,8 @@ void CheckLogarithmArgument(Value value) {
 
 Value ComputeIntegerPower(Value base, int64_t exponent, memory::Arena& arena) {
   const int scale = ChooseScale(0, base);
-  if (exponent == 0 || IsZeroNumeric(base)) return Value::FromDecimal(exponent == 0 ? kPowersOfTen[16] : 0, 16);
+  if (exponent == 0 || IsZeroNumeric(base))
+    return RoundNumeric(exponent == 0 ? kOne : kZero, scale, Rounding::kTowardZero, arena);
   const double magnitude = EstimateDecimalLogarithm(base) * static_cast<double>(exponent);
   if (magnitude > kMaxMagnitude + 1) ThrowOverflow();
   if (magnitude < -scale - 2) return sql::MakeNumeric(false, "", scale, arena);
@@ -217,25 +223,32 @@ Value AddWithSign(Value left, Value right, int right_sign, memory::Arena& arena)
   }
   if (!IsFiniteNumeric(left)) return left;
   const int scale = std::max(GetScale(left), GetScale(right));
-  const mpz_class sum = GetCoefficient(left, scale - GetScale(left)) + GetCoefficient(right, scale - GetScale(right)) * right_sign;
+  const mpz_class sum = GetCoefficient(left, scale - GetScale(left)) +
+                        GetCoefficient(right, scale - GetScale(right)) * right_sign;
   return MakeNumeric(sum, scale, arena);
 }
 
 }  // namespace
 
-Value AddNumerics(Value left, Value right, memory::Arena& arena) { return AddWithSign(left, right, 1, arena); }
+Value AddNumerics(Value left, Value right, memory::Arena& arena) {
+  return AddWithSign(left, right, 1, arena);
+}
 
-Value SubtractNumerics(Value left, Value right, memory::Arena& arena) { return AddWithSign(left, right, -1, arena); }
+Value SubtractNumerics(Value left, Value right, memory::Arena& arena) {
+  return AddWithSign(left, right, -1, arena);
+}
 
 Value MultiplyNumerics(Value left, Value right, memory::Arena& arena) {
   const int scale = GetScale(left) + GetScale(right);
-  if (AreInline(left, right)) return sql::MakeNumeric(Int128{left.GetInteger()} * right.GetInteger(), scale, arena);
+  if (AreInline(left, right))
+    return sql::MakeNumeric(Int128{left.GetInteger()} * right.GetInteger(), scale, arena);
   if (!IsFiniteNumeric(left) || !IsFiniteNumeric(right)) {
     const int sign = GetNumericSign(left) * GetNumericSign(right);
     return IsNan(left) || IsNan(right) || sign == 0 ? MakeNan() : MakeInfinity(sign);
   }
   mpz_class product = GetCoefficient(left) * GetCoefficient(right);
-  if (scale > kMaxScale) product = DivideRounded(product, ComputePowerOfTen(scale - kMaxScale), Rounding::kHalfAwayFromZero);
+  if (scale > kMaxScale)
+    product = DivideRounded(product, ComputePowerOfTen(scale - kMaxScale), Rounding::kHalfAwayFromZero);
   return MakeNumeric(product, std::min(scale, kMaxScale), arena);
 }
 
@@ -256,13 +269,22 @@ Value DivideNumerics(Value left, Value right, int scale, Rounding rounding, memo
     const Int128 divisor = right.GetInteger() * kPowersOfTen[std::max(-shift, 0)];
     return sql::MakeNumeric(DivideRounded(dividend, divisor, rounding), scale, arena);
   }
-  return MakeNumeric(DivideRounded(GetCoefficient(left, shift), GetCoefficient(right, -shift), rounding), scale, arena);
+  return MakeNumeric(DivideRounded(GetCoefficient(left, shift), GetCoefficient(right, -shift), rounding),
+                     scale, arena);
 }
 
 Value ComputeNumericRemainder(Value left, Value right, memory::Arena& arena) {
   if (IsFiniteNumeric(left) && !IsFiniteNumeric(right) && !IsNan(right)) return left;
   const Value quotient = DivideNumerics(left, right, 0, Rounding::kTowardZero, arena);
   return SubtractNumerics(left, MultiplyNumerics(quotient, right, arena), arena);
+}
+
+Value ComputeNumericGreatestCommonDivisor(Value left, Value right, memory::Arena& arena) {
+  if (!IsFiniteNumeric(left) || !IsFiniteNumeric(right)) return MakeNan();
+  const int scale = std::max(GetScale(left), GetScale(right));
+  const mpz_class divisor =
+      gcd(GetCoefficient(left, scale - GetScale(left)), GetCoefficient(right, scale - GetScale(right)));
+  return MakeNumeric(divisor, scale, arena);
 }
 
 Value ComputeNumericSquareRoot(Value value, std::optional<int> scale, memory::Arena& arena) {
@@ -273,17 +295,21 @@ Value ComputeNumericSquareRoot(Value value, std::optional<int> scale, memory::Ar
   if (!scale) scale = ChooseScale(GetLeadingGroup(value).weight * 2 + 1, value);
   const int working_scale = std::max(*scale + 1, GetScale(value));
   const mpz_class root = sqrt(GetCoefficient(value, 2 * working_scale - GetScale(value)));
-  return MakeNumeric(DivideRounded(root, ComputePowerOfTen(working_scale - *scale), Rounding::kHalfAwayFromZero), *scale, arena);
+  return MakeNumeric(
+      DivideRounded(root, ComputePowerOfTen(working_scale - *scale), Rounding::kHalfAwayFromZero), *scale,
+      arena);
 }
 
 Value ComputeNumericExponential(Value value, memory::Arena& arena) {
   if (!IsFiniteNumeric(value)) return GetNumericSign(value) < 0 ? kZero : value;
   const Value limit = Value::FromDecimal(static_cast<int64_t>(kMaxExponentialArgument), 0);
   if (CompareNumerics(value, limit) >= 0) ThrowOverflow();
-  if (CompareNumerics(value, NegateNumeric(limit, arena)) <= 0) return sql::MakeNumeric(false, "", kMaxComputedScale, arena);
+  if (CompareNumerics(value, NegateNumeric(limit, arena)) <= 0)
+    return sql::MakeNumeric(false, "", kMaxComputedScale, arena);
   const int exponent = static_cast<int>(ConvertToReal(value, 64).get_d() * M_LOG10E);
   const int scale = ChooseScale(exponent, value);
-  return ConvertFromReal(ComputeExponential(ConvertToReal(value, GetPrecisionBits(exponent + scale))), scale, arena);
+  return ConvertFromReal(ComputeExponential(ConvertToReal(value, GetPrecisionBits(exponent + scale))), scale,
+                         arena);
 }
 
 Value ComputeNumericNaturalLogarithm(Value value, memory::Arena& arena) {
@@ -303,40 +329,57 @@ Value ComputeNumericLogarithm(Value base, Value value, memory::Arena& arena) {
   const int base_exponent = EstimateLogarithmExponent(base, arena);
   const int scale = ChooseScale(EstimateLogarithmExponent(value, arena) - base_exponent, base, value);
   const mp_bitcnt_t bits = GetPrecisionBits(scale + 2 * std::abs(base_exponent));
-  const mpf_class quotient(ComputeLogarithm(ConvertToReal(value, bits)) / ComputeLogarithm(ConvertToReal(base, bits)), bits);
+  const mpf_class quotient(
+      ComputeLogarithm(ConvertToReal(value, bits)) / ComputeLogarithm(ConvertToReal(base, bits)), bits);
   return ConvertFromReal(quotient, scale, arena);
 }
 
 Value ComputeNumericPower(Value base, Value exponent, memory::Arena& arena) {
-  if (IsNan(base) || IsNan(exponent)) return IsZeroNumeric(exponent) || CompareNumerics(base, kOne) == 0 ? kOne : MakeNan();
+  if (IsNan(base) || IsNan(exponent))
+    return IsZeroNumeric(exponent) || CompareNumerics(base, kOne) == 0 ? kOne : MakeNan();
   if (IsZeroNumeric(base) && GetNumericSign(exponent) < 0) {
     ThrowError(sqlstate::kInvalidArgumentForPowerFunction, "zero raised to a negative power is undefined");
   }
-  const bool is_integer = CompareNumerics(RoundNumeric(exponent, 0, Rounding::kTowardZero, arena), exponent) == 0;
+  const bool is_integer =
+      CompareNumerics(RoundNumeric(exponent, 0, Rounding::kTowardZero, arena), exponent) == 0;
   const bool is_base_negative = GetNumericSign(base) < 0;
   if (is_base_negative && !is_integer) {
-    ThrowError(sqlstate::kInvalidArgumentForPowerFunction, "a negative number raised to a non-integer power yields a complex result");
+    ThrowError(sqlstate::kInvalidArgumentForPowerFunction,
+               "a negative number raised to a non-integer power yields a complex result");
   }
+  const Value absolute = is_base_negative ? NegateNumeric(base, arena) : base;
+  const bool is_result_negative =
+      is_base_negative && IsFiniteNumeric(exponent) &&
+      !IsZeroNumeric(ComputeNumericRemainder(exponent, Value::FromDecimal(2, 0), arena));
   if (!IsFiniteNumeric(base) || !IsFiniteNumeric(exponent)) {
-    return ConvertFloatToNumeric(std::pow(ConvertNumericToFloat(base), ConvertNumericToFloat(exponent)), 15, arena);
+    const int growth = CompareNumerics(absolute, kOne) * GetNumericSign(exponent);
+    if (growth > 0) return MakeInfinity(is_result_negative ? -1 : 1);
+    return growth == 0 ? kOne : kZero;
   }
   const std::optional<int64_t> count = ConvertNumericToInteger(exponent, arena);
-  if (is_integer && count && *count == static_cast<int32_t>(*count)) return ComputeIntegerPower(base, *count, arena);
+  if (is_integer && count && *count == static_cast<int32_t>(*count))
+    return ComputeIntegerPower(base, *count, arena);
   if (IsZeroNumeric(base)) return Value::FromDecimal(0, kMinSignificantDigits);
 
-  const Value absolute = is_base_negative ? NegateNumeric(base, arena) : base;
   const auto compute_logarithm = [&](int digit_count) {
-    const mp_bitcnt_t bits = GetPrecisionBits(digit_count + std::clamp(NumericDigits(exponent).GetMagnitude(), 0, kMaxScale));
+    const mp_bitcnt_t bits =
+        GetPrecisionBits(digit_count + std::clamp(NumericDigits(exponent).GetMagnitude(), 0, kMaxScale));
     return mpf_class(ComputeLogarithm(ConvertToReal(absolute, bits)) * ConvertToReal(exponent, bits), bits);
   };
   const mpf_class estimate = compute_logarithm(0);
   if (estimate >= kMaxExponentialArgument) ThrowOverflow();
   if (estimate <= -kMaxExponentialArgument) return sql::MakeNumeric(false, "", kMaxComputedScale, arena);
-  const int result_exponent = static_cast<int>(estimate.get_d() * M_LOG10E);
+  // PostgreSQL estimates with eight digits, which decides the scale when the result is a power of ten.
+  const int estimate_scale = std::clamp(8 - EstimateLogarithmExponent(absolute, arena), 0, kMaxComputedScale);
+  const Value logarithm = ConvertFromReal(
+      ComputeLogarithm(ConvertToReal(absolute, GetPrecisionBits(estimate_scale))), estimate_scale, arena);
+  const Value product = RoundNumeric(MultiplyNumerics(logarithm, exponent, arena), estimate_scale,
+                                     Rounding::kHalfAwayFromZero, arena);
+  const int result_exponent = static_cast<int>(ConvertToReal(product, 64).get_d() * M_LOG10E);
   const int scale = ChooseScale(result_exponent, base, exponent);
-  const Value result = ConvertFromReal(ComputeExponential(compute_logarithm(result_exponent + scale)), scale, arena);
-  const bool is_odd = !IsZeroNumeric(ComputeNumericRemainder(exponent, Value::FromDecimal(2, 0), arena));
-  return is_base_negative && is_odd ? NegateNumeric(result, arena) : result;
+  const Value result =
+      ConvertFromReal(ComputeExponential(compute_logarithm(result_exponent + scale)), scale, arena);
+  return is_result_negative ? NegateNumeric(result, arena) : result;
 }
 
 }  // namespace tusker::sql
