@@ -1,1 +1,1 @@
-tusker_library(autoscaler DEPENDS buffer)
+tusker_library(autoscaler DEPENDS buffer TEST_DEPENDS buffer_testing)

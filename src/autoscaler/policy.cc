@@ -57,7 +57,7 @@ int UpdatePeaks(State& state, int64_t now_ns, int demand_units, int64_t hold_ns)
   return state.peaks.front().units;
 }
 
-void Grow(const Settings& settings, State& state, int64_t now_ns, Demand demand) {
+void Grow(const Settings& settings, State& state, int64_t now_ns, const Demand& demand) {
   if (state.is_last_change_shrink) {
     const bool is_reversal = now_ns - state.last_shrink_ns <= kReversalWindowNs;
     if (!is_reversal) state.hold_doubling_count = 0;
@@ -69,7 +69,7 @@ void Grow(const Settings& settings, State& state, int64_t now_ns, Demand demand)
   state.is_shrinking = false;
   state.hold_start_ns = now_ns;
   state.target_units = demand.units;
-  state.reason = std::move(demand.reason);
+  state.reason = demand.reason;
 }
 
 void StepDown(State& state, const Inputs& inputs, int goal_units, std::string reason) {
@@ -128,7 +128,7 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int goal_units = std::max(static_cast<int>(peak_units * kShrinkMargin), inputs.min_units);
 
   if (demand.units > state.target_units) {
-    Grow(settings, state, now_ns, std::move(demand));
+    Grow(settings, state, now_ns, demand);
   } else if (needed_units < state.target_units && (settings.follows_demand || inputs.is_host_short)) {
     state.target_units = needed_units;
     state.reason = (inputs.is_host_short ? "the host is short; " : "") + demand.reason;

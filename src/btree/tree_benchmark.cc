@@ -5,36 +5,14 @@
 
 #include "btree/cursor.h"
 #include "btree/entry_editor.h"
+#include "buffer/testing/null_volume.h"
 #include "common/checksum.h"
 #include "memory/accountant.h"
-#include "volume/volume.h"
 
 namespace tusker::btree {
 namespace {
 
 constexpr uint64_t kKeyCount = 3'000'000;
-
-// Discards the log, so that only the tree and the pool are timed. No page may be evicted.
-class NullVolume final : public volume::Volume {
- public:
-  void WaitForLogSpace() override {}
-  bool HasLogSpace() const override { return true; }
-  page::Lsn Append(std::string_view redo) override { return appended_lsn_ += redo.size(); }
-  void RequestFlush(page::Lsn /*lsn*/) override { commit_point_ = GetAppendedLsn(); }
-  bool WaitForCommitPoint(page::Lsn lsn, int64_t /*deadline_ns*/) override { return RequestFlush(lsn), true; }
-  bool HasReadLease() override { return true; }
-  void RequestReadLease() override {}
-  bool WaitForReadLease(int64_t /*deadline_ns*/) override { return true; }
-  void ReadPage(page::PageId /*page_id*/, page::Lsn /*min_lsn*/, ReadCallback callback) override {
-    callback(std::string_view(zeros_));
-  }
-  void SetLogBufferLimit(int64_t /*limit_bytes*/) override {}
-  void AddListener(volume::VolumeListener* /*listener*/) override {}
-  void RemoveListener(volume::VolumeListener* /*listener*/) override {}
-
- private:
-  const std::string zeros_ = std::string(page::kPageBytes, '\0');
-};
 
 struct Key {
   explicit Key(uint64_t number) { StoreBigEndian<uint64_t>(bytes, number); }
@@ -53,7 +31,7 @@ struct Database {
     for (uint64_t number = 0; number < kKeyCount; ++number) tree.Put(Key(number).GetView(), value);
   }
 
-  NullVolume volume;
+  buffer::NullVolume volume;
   memory::Accountant accountant;
   buffer::BufferPool pool{volume, accountant, {.limit_bytes = kGiB}};
   Tree tree{pool, buffer::kFirstTransactionPage};

@@ -77,6 +77,9 @@ Value PrewarmRelation(const sql::FunctionCall& call, const Value* arguments) {
   sql::CatalogTransaction& catalog =
       static_cast<sql::CatalogFunctionContext&>(call.context).GetCatalogTransaction();
   const auto oid = static_cast<sql::Oid>(arguments[0].GetInteger());
+  const sql::Table* owner = catalog.GetSnapshot()->FindIndex(oid).table;
+  catalog.GetTransaction().LockTable(owner != nullptr ? owner->oid : oid,
+                                     transaction::TableLockMode::kAccessShare);
   const sql::CatalogSnapshot& snapshot = *catalog.GetSnapshot();
   const sql::Index* index = snapshot.FindIndex(oid).index;
   const sql::Table* table = snapshot.FindTable(oid);
