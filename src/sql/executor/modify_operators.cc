@@ -48,8 +48,10 @@ class LockRowsOperator final : public Operator {
       const LockTarget& target = locks_.targets[index];
       const auto wait_policy =
           target.wait == RowLockWait::kWait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip;
-      const RowStatus status = transaction.LockRow(target.from->table->tree_id, GetKey(index),
-                                                   {target.mode, wait_policy}, &rows_[index]);
+      const RowStatus status = transaction.LockRow(
+          target.from->table->tree_id, GetKey(index),
+          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = locks_.is_single_lookup},
+          &rows_[index]);
       if (status == RowStatus::kBusy && target.wait == RowLockWait::kNoWait) {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);

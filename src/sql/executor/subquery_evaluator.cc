@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "common/error.h"
-#include "sql/executor/key_table.h"
+#include "sql/executor/key_set.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_store.h"
 #include "sql/functions/function.h"
@@ -73,8 +73,8 @@ class ValueEvaluator final : public SubqueryEvaluator {
   Value value_;
 };
 
-// ANY and ALL. A correlated subquery runs for each evaluation. Any other runs once, into a hash table if the
-// test is for membership and the rows fit.
+// ANY and ALL. A correlated subquery runs for each evaluation. Any other runs once, into a set of keys if the
+// test is for membership.
 class QuantifierEvaluator final : public SubqueryEvaluator {
  public:
   QuantifierEvaluator(ExecutionState& state, const SubqueryPlan& plan)
@@ -84,7 +84,7 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
         is_all_(plan.expression->kind == ExpressionKind::kAllSubquery),
         arena_(state),
         rows_(state.GetContext().spill_space, state.GetAccountant()),
-        keys_(state.GetAccountant(), 0) {
+        keys_(state) {
     const BoundExpression& expression = *plan.expression;
     for (size_t index = 0; index < expression.arguments.size(); ++index) {
       const Function* function = is_all_ ? expression.function : expression.functions[index];
@@ -106,7 +106,7 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
     if (!std::exchange(is_stored_, true)) StoreRows();
     if (is_hashed_ && rows_.GetRecordCount() > 0) {
       const bool has_null_operand = !EncodeKey(operands);
-      if (!has_null_operand && keys_.Find(key_) != nullptr) return Value::FromBool(!is_all_);
+      if (!has_null_operand && keys_.Contains(key_)) return Value::FromBool(!is_all_);
       if (!has_null_operand && !has_null_row_) return Value::FromBool(is_all_);
       if (tests_.size() == 1) return Value::Null();
     }
@@ -151,17 +151,13 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
       EncodeColumns(plan_.outputs, state_.GetSlots(), key_);
       rows_.Append(key_);
       if (!is_hashed_) continue;
-      bool is_new = false;
       if (EncodeKey(row_.data())) {
-        keys_.FindOrInsert(key_, is_new);
+        keys_.Add(key_);
       } else {
         has_null_row_ = true;
       }
-      if (is_new && keys_.IsOverBudget()) {
-        keys_.Clear();
-        is_hashed_ = false;
-      }
     }
+    keys_.Finish();
   }
 
   // The AND of the tests of all columns.
@@ -206,7 +202,7 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
   bool has_null_row_ = false;
   RowStore rows_;
   RowStore::Reader reader_{rows_};
-  KeyTable keys_;
+  KeySet keys_;
   std::string key_;
 };
 

@@ -345,9 +345,9 @@ class PlanCompiler {
     locks.written_columns = Intersect(target_columns, footprint.written);
     ScanNode* scan = FindFinalScan(node.inputs[0]);
     if (scan != nullptr && locks.targets.size() == 1 && scan->from == locks.targets[0].from &&
-        scan->is_point && !scan->IsSecondary() && scan->filter.bound == nullptr &&
-        scan->output_loads.empty()) {
-      scan->skips_read = true;
+        scan->is_point && !scan->IsSecondary()) {
+      scan->skips_read = scan->filter.bound == nullptr && scan->output_loads.empty();
+      locks.is_single_lookup = scan == node.inputs[0] && context_.subplans.empty();
     }
     footprint.written.Add(target_columns);
     return footprint;

@@ -320,7 +320,10 @@ struct RowLocks {
   std::span<LockTarget> targets;
   // Under READ COMMITTED, what a row that has changed since the snapshot must still satisfy.
   PlanExpression recheck;
-  bool can_recheck = true;     // Otherwise such a row reruns the statement.
+  bool can_recheck = true;  // Otherwise such a row reruns the statement.
+  // Compiled. The input is one lookup whose result nothing keeps, so the recheck also serves a snapshot
+  // advance.
+  bool is_single_lookup = false;
   ColumnList written_columns;  // Compiled: the slots of the input that the node overwrites.
 };
 

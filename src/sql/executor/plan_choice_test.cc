@@ -1,0 +1,91 @@
+#include "common/units.h"
+#include "io/fiber.h"
+#include "sql/executor/testing/sql_fixture.h"
+
+namespace tusker::sql {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class PlanChoiceTest : public SqlFixture {
+ protected:
+  PlanChoiceTest() {
+    Execute(R"(
+      CREATE TABLE sections (id int PRIMARY KEY, name text);
+      CREATE TABLE seats (section_id int, number smallint, status text NOT NULL, code varchar(20), price int,
+                          PRIMARY KEY (section_id, number));
+      CREATE INDEX free_seats ON seats (section_id, number) WHERE status = 'free';
+      CREATE INDEX seat_codes ON seats (code DESC);
+      CREATE INDEX section_names ON sections (lower(name));
+      INSERT INTO sections SELECT n, 'S' || n FROM generate_series(1, 400) n;
+      INSERT INTO seats SELECT s, n, CASE WHEN n > 45 THEN 'free' ELSE 'sold' END, s || '-' || n, n
+        FROM generate_series(1, 400) s, generate_series(1, 50) n;
+      ANALYZE)");
+  }
+};
+
+TEST_F(PlanChoiceTest, UsesIndexRanges) {
+  EXPECT_THAT(Explain("SELECT * FROM seats WHERE section_id = 5::int8 AND number BETWEEN 2 AND 4"),
+              testing::AllOf(HasSubstr("Index Scan using seats_pkey"), Not(HasSubstr("Filter"))));
+  EXPECT_THAT(Explain("SELECT number FROM seats WHERE code = ANY ('{1-1,2-2}'::text[])"),
+              HasSubstr("Index Only Scan using seat_codes"));
+  EXPECT_THAT(Explain("SELECT * FROM seats WHERE code LIKE '17-4%'"), HasSubstr("using seat_codes"));
+  EXPECT_EQ(Query("SELECT count(*) FROM seats WHERE code LIKE '17-4%'"), "11");
+  EXPECT_THAT(Explain("SELECT * FROM sections WHERE lower(name) = 's7'"), HasSubstr("using section_names"));
+}
+
+TEST_F(PlanChoiceTest, UnitesTheRangesOfAnOr) {
+  constexpr std::string_view kQuery =
+      "SELECT count(*) FROM seats WHERE section_id = 3 OR code IN ('3-1', '4-1')";
+  EXPECT_THAT(Explain(kQuery), Not(HasSubstr("Seq Scan")));
+  EXPECT_EQ(Query(kQuery), "51");
+}
+
+TEST_F(PlanChoiceTest, UsesAPartialIndexOnlyForItsLiteral) {
+  EXPECT_THAT(Explain("SELECT number FROM seats WHERE section_id = 5 AND status = 'free'"),
+              HasSubstr("Index Only Scan using free_seats"));
+  EXPECT_EQ(Query("SELECT count(*) FROM seats WHERE section_id = 5 AND status = 'free'"), "5");
+  EXPECT_EQ(Query("SELECT count(*) FROM seats WHERE section_id = 5 AND status = 'sold'"), "45");
+}
+
+TEST_F(PlanChoiceTest, UsesIndexOrder) {
+  EXPECT_THAT(Explain("SELECT * FROM seats ORDER BY section_id DESC, number DESC LIMIT 3"),
+              Not(HasSubstr("Sort")));
+  EXPECT_THAT(Explain("SELECT min(code), max(section_id) FROM seats"), HasSubstr("Limit"));
+  EXPECT_EQ(Query("SELECT section_id, number FROM seats WHERE section_id IN (7, 9) AND number IN (2, 1) "
+                  "ORDER BY 1 DESC, 2 DESC"),
+            "9|2\n9|1\n7|2\n7|1");
+}
+
+TEST_F(PlanChoiceTest, ChoosesTheJoinMethodBySize) {
+  EXPECT_THAT(Explain("SELECT * FROM seats JOIN sections ON id = section_id WHERE code = '3-3'"),
+              HasSubstr("Nested Loop"));
+  EXPECT_THAT(Explain("SELECT count(*) FROM seats JOIN sections ON id = price"), HasSubstr("Hash Join"));
+}
+
+TEST_F(PlanChoiceTest, DrivesAnUpdateFromItsSubquery) {
+  EXPECT_THAT(
+      Explain("UPDATE seats SET status = 'held' WHERE (section_id, number) IN (SELECT section_id, number "
+              "FROM seats WHERE section_id = 4 AND status = 'free' ORDER BY number LIMIT 2 FOR UPDATE SKIP "
+              "LOCKED)"),
+      testing::AllOf(Not(HasSubstr("Seq Scan")), Not(HasSubstr("Sort")), Not(HasSubstr("Semi"))));
+}
+
+TEST_F(PlanChoiceTest, PlansAgainAfterGrowth) {
+  Execute(
+      "CREATE TABLE orders (section_id int); PREPARE q AS SELECT count(*) FROM orders JOIN seats ON "
+      "seats.section_id = orders.section_id AND number = 1");
+  EXPECT_THAT(Explain("EXECUTE q"), HasSubstr("Nested Loop"));
+  Execute("INSERT INTO orders SELECT n FROM generate_series(1, 50000) n");
+  io::SleepFor(2 * kMillisecond);  // The minimum interval between checks of a table's size.
+  EXPECT_THAT(Explain("EXECUTE q"), HasSubstr("Hash Join"));
+}
+
+TEST_F(PlanChoiceTest, ExplainAnalyzeCountsRows) {
+  EXPECT_THAT(Query("EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) SELECT * FROM seats WHERE section_id = 1"),
+              HasSubstr("(actual rows=50 loops=1)"));
+}
+
+}  // namespace
+}  // namespace tusker::sql
