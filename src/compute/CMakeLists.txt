@@ -1,5 +1,2 @@
-if(NOT TARGET sql_session)
-  return()
-endif()
 tusker_library(compute DEPENDS control pgwire resizing rpc sql_session volume TEST_DEPENDS sql_session_testing
                PROGRAM tusker-compute)

@@ -1,6 +1,3 @@
-if(NOT (TARGET sql_ddl AND TARGET sql_copy AND TARGET sql_executor AND TARGET sql_system))
-  return()
-endif()
 tusker_library(sql_session DEPENDS sql_copy sql_ddl sql_executor sql_system TEST_DEPENDS transaction_testing)
 
 if(TUSKER_BUILD_TESTS)
