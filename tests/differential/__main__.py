@@ -16,7 +16,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, default=10, help="how many random schemas to test")
     parser.add_argument("--statements", type=int, default=1000, help="how many statements to run per schema")
     parser.add_argument("--scripts", metavar="GLOB", help="run these files of scripts/ instead, such as '*'")
-    parser.add_argument("--protocol", type=Protocol, default=Protocol.SIMPLE, help="for --scripts: simple or extended")
+    parser.add_argument(
+        "--protocol", type=Protocol, default=Protocol.SIMPLE, help="for --scripts: simple or extended"
+    )
     parser.add_argument("--jobs", type=int, default=4)
     return parser.parse_args()
 
@@ -28,10 +30,14 @@ def main() -> int:
     with concurrent.futures.ProcessPoolExecutor(arguments.jobs) as executor:
         if arguments.scripts:
             paths = sorted(SCRIPT_DIRECTORY.glob(f"{arguments.scripts}.sql"))
-            futures = {path.name: executor.submit(run_script, *urls, path, arguments.protocol) for path in paths}
+            futures = {
+                path.name: executor.submit(run_script, *urls, path, arguments.protocol) for path in paths
+            }
         else:
             seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-            futures = {f"seed {seed}": executor.submit(run_seed, *urls, seed, arguments.statements) for seed in seeds}
+            futures = {
+                f"seed {seed}": executor.submit(run_seed, *urls, seed, arguments.statements) for seed in seeds
+            }
         for name, future in futures.items():
             try:
                 report = future.result()

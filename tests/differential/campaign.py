@@ -25,6 +25,10 @@ class Report:
     differences: list[str] = dataclasses.field(default_factory=list)
 
 
+def get_symptom(difference: Difference) -> tuple[typing.Optional[str], ...]:
+    return difference.get_field(), difference.expected.sqlstate, difference.actual.sqlstate
+
+
 def is_reference_limitation(difference: Difference) -> bool:
     """PostgreSQL cannot plan a FULL JOIN whose equality it has simplified away."""
     return difference.expected.message.startswith("ERROR:  FULL JOIN is only supported")
@@ -49,16 +53,12 @@ class SeedRun:
         difference = self.servers.compare(render_request(root, template))
         if difference is None or is_reference_limitation(difference):
             return
-        smallest = difference
+        smallest: Difference = difference
 
         def still_differs() -> bool:
             nonlocal smallest
             candidate = self.servers.compare(render_request(root, template))
-            if candidate is None or candidate.get_field() != difference.get_field():
-                return False
-            if (candidate.expected.sqlstate, candidate.actual.sqlstate) != (
-                difference.expected.sqlstate, difference.actual.sqlstate
-            ):
+            if candidate is None or get_symptom(candidate) != get_symptom(smallest):
                 return False
             smallest = candidate
             return True
@@ -110,7 +110,10 @@ class SeedRun:
         self.tables, statements = generate_schema(self.random)
         if not all(self.check_text(text) for text in statements):
             return
-        while self.servers.statement_count < statement_count and len(self.differences) < MAX_DIFFERENCES_PER_SEED:
+        while (
+            self.servers.statement_count < statement_count
+            and len(self.differences) < MAX_DIFFERENCES_PER_SEED
+        ):
             if self.random.random() >= 0.08:
                 self.run_read()
             elif not self.run_writes():

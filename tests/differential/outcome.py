@@ -106,7 +106,8 @@ class Server:
             return read_outcome(prepared, request)
         description = self.connection.describe_prepared(b"")
         result_format = pq.Format.BINARY if request.protocol == Protocol.BINARY else pq.Format.TEXT
-        result = self.connection.exec_prepared(b"", request.parameters, result_format=result_format)
+        values: list[typing.Any] = request.parameters  # psycopg's annotation omits None, which it accepts.
+        result = self.connection.exec_prepared(b"", values, result_format=result_format)
         outcome = read_outcome(result, request)
         outcome.parameter_oids = [
             normalize_oid(description.param_type(index)) for index in range(description.nparams)

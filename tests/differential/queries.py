@@ -34,7 +34,8 @@ OPERATIONS: dict[str, list[tuple[str, ...]]] = {
         ("(NOT %)", "bool"), ("(% IS NOT TRUE)", "bool"), ("(% IS FALSE)", "bool"),
         ("(% < %)", "int8", "numeric"), ("(% = %)", "numeric", "int8"), ("(% >= %)", "float8", "int8"),
         ("(% <= %)", "date", "timestamp"), ("(% = ANY (COALESCE(%)))", "int8", "int4[]"),
-        ("(% <> ALL (COALESCE(%)))", "int8", "int4[]"), ("(% @> %)", "jsonb", "jsonb"), ("(% && %)", "int4[]", "int4[]"),
+        ("(% <> ALL (COALESCE(%)))", "int8", "int4[]"), ("(% @> %)", "jsonb", "jsonb"),
+        ("(% && %)", "int4[]", "int4[]"),
         ("((%, %) < (%, %))", "int8", "text", "int8", "text"),
         ("((%, %) >= (%, %))", "int8", "int8", "int8", "int8"),
     ],
@@ -109,8 +110,10 @@ class QueryGenerator:
         if operations is None or self.is_chosen(0.25):
             other = self.choose_family(scope)
             operations = [
-                ("COALESCE(%, %)", family, family), ("NULLIF(%, %)", family, family),
-                ("GREATEST(%, %)", family, family), ("CASE WHEN % THEN % END", "bool", family),
+                ("COALESCE(%, %)", family, family),
+                ("NULLIF(%, %)", family, family),
+                ("GREATEST(%, %)", family, family),
+                ("CASE WHEN % THEN % END", "bool", family),
                 ("CASE WHEN % THEN % ELSE % END", "bool", family, family),
                 ("CASE % WHEN % THEN % ELSE % END", other, other, family, family),
             ]
@@ -121,8 +124,9 @@ class QueryGenerator:
     def generate_predicate(self, scope: list[Column], depth: int) -> Node:
         """Mostly of the forms that can use an index."""
         family = self.choose_family(scope)
-        operand = self.generate_expression(family, scope, depth - 1 if self.is_chosen(0.3) else -1) \
-            if family != "bool" else self.generate_leaf(family, scope)
+        operand = self.generate_leaf(family, scope)
+        if family != "bool" and self.is_chosen(0.3):
+            operand = self.generate_expression(family, scope, depth - 1)
         negation = self.random.choice(["", "", "NOT "])
         comparison = self.random.choice(COMPARISONS)
 
@@ -137,10 +141,15 @@ class QueryGenerator:
             pattern = Literal("text", LIKE_PATTERNS, self.random.choice(LIKE_PATTERNS), is_untyped=True)
             operator = self.random.choice(["LIKE", "LIKE", "ILIKE"])
             return make_node(f"(% {negation}{operator} %)", operand, pattern, family="bool")
-        template = self.random.choice([f"(% {comparison} %)"] * 5 + [
-            f"(% IS {negation}NULL)", f"(% {negation}BETWEEN % AND %)", f"(% {negation}IN (%, %, %))",
-            f"(% IS {negation}DISTINCT FROM %)",
-        ])
+        template = self.random.choice(
+            [f"(% {comparison} %)"] * 5
+            + [
+                f"(% IS {negation}NULL)",
+                f"(% {negation}BETWEEN % AND %)",
+                f"(% {negation}IN (%, %, %))",
+                f"(% IS {negation}DISTINCT FROM %)",
+            ]
+        )
         others = [generate_other() for _ in range(template.count("%") - 1)]
         return make_node(template, operand, *others, family="bool")
 
@@ -148,7 +157,9 @@ class QueryGenerator:
         assert operand.family is not None
         negation = self.random.choice(["", "NOT "])
         if self.is_chosen(0.4):
-            return make_node(f"({negation}EXISTS (%))", self.generate_query(["int8"], scope, depth), family="bool")
+            return make_node(
+                f"({negation}EXISTS (%))", self.generate_query(["int8"], scope, depth), family="bool"
+            )
         outer = scope if self.is_chosen(0.4) else []
         if self.is_chosen(0.15):
             query = self.generate_query([operand.family, "int8"], outer, depth)
@@ -163,7 +174,9 @@ class QueryGenerator:
         if family in AGGREGATES and self.is_chosen(0.6):
             source, columns = self.generate_table()
             where = self.generate_where(columns, scope, depth)
-            return make_node("(SELECT % FROM %%)", self.generate_aggregate(family, columns), source, where, family=family)
+            return make_node(
+                "(SELECT % FROM %%)", self.generate_aggregate(family, columns), source, where, family=family
+            )
         query = self.generate_select([family], scope, depth)
         return make_node(f"(% ORDER BY 1{self.random.choice(DIRECTIONS)} LIMIT 1)", query, family=family)
 
@@ -173,7 +186,9 @@ class QueryGenerator:
         call: Part = make_node(template, self.generate_expression(operand_family, scope, 0))
         if family == "int8" and self.is_chosen(0.3):
             call = "count(*)"
-        condition = make_optional(" FILTER (WHERE %)", self.generate_predicate(scope, 0)) if self.is_chosen(0.2) else ""
+        condition: Part = ""
+        if self.is_chosen(0.2):
+            condition = make_optional(" FILTER (WHERE %)", self.generate_predicate(scope, 0))
         return Node([call, condition], None if is_window else family)
 
     def generate_window_call(self, family: str, scope: list[Column]) -> Node:
@@ -183,27 +198,38 @@ class QueryGenerator:
         if self.is_chosen(0.5) or family not in AGGREGATES or family == "int4[]":
             # Rows that agree on every column are interchangeable.
             order = ", ".join(
-                column.name + self.random.choice(DIRECTIONS) for column in self.random.sample(scope, len(scope))
+                column.name + self.random.choice(DIRECTIONS)
+                for column in self.random.sample(scope, len(scope))
             )
             templates = ["lag(%)", "lead(%, 2)", "first_value(%)", "last_value(%)", "nth_value(%, 2)"]
             call: Part = make_node(self.random.choice(templates), self.generate_leaf(family, scope))
             if family == "int8" and self.is_chosen(0.4):
                 call = self.random.choice(["row_number()", "ntile(3)", "count(*)"])
-            return make_node(f"% OVER (%ORDER BY {order}{self.random.choice(ROW_FRAMES)})", call, partition, family=family)
+            return make_node(
+                f"% OVER (%ORDER BY {order}{self.random.choice(ROW_FRAMES)})", call, partition, family=family
+            )
         call = self.generate_aggregate(family, scope, is_window=True)
         if family == "int8" and self.is_chosen(0.3):
             call = self.random.choice(["rank()", "dense_rank()"])
         suffix = self.random.choice(DIRECTIONS) + self.random.choice(PEER_FRAMES)
-        return make_node(f"% OVER (%ORDER BY %{suffix})", call, partition, self.generate_leaf("int8", scope), family=family)
+        return make_node(
+            f"% OVER (%ORDER BY %{suffix})", call, partition, self.generate_leaf("int8", scope), family=family
+        )
 
     def generate_table(self) -> tuple[Part, list[Column]]:
         self.remaining_item_count -= 1
-        table = self.random.choice(self.tables[1:] if self.uses_large_table else self.tables + self.tables[:1])
+        table = self.random.choice(
+            self.tables[1:] if self.uses_large_table else self.tables + self.tables[:1]
+        )
         self.uses_large_table |= table is self.tables[0]
         alias = self.make_alias()
-        return f"{table.name} {alias}", [Column(f"{alias}.{column.name}", column.family) for column in table.columns]
+        return f"{table.name} {alias}", [
+            Column(f"{alias}.{column.name}", column.family) for column in table.columns
+        ]
 
-    def generate_from_item(self, outer: list[Column], lateral: list[Column], depth: int) -> tuple[Part, list[Column]]:
+    def generate_from_item(
+        self, outer: list[Column], lateral: list[Column], depth: int
+    ) -> tuple[Part, list[Column]]:
         if depth <= 0 or self.remaining_item_count <= 0 or self.is_chosen(0.65):
             return self.generate_table()
         alias = self.make_alias()
@@ -212,13 +238,20 @@ class QueryGenerator:
         if self.is_chosen(0.12):
             self.remaining_item_count -= 1
             families = ["int8", "int8"]
-            source = self.random.choice([
-                make_node("generate_series(0, % ~~ 4) WITH ORDINALITY", self.generate_leaf("int8", lateral)),
-                make_node("unnest(%) WITH ORDINALITY", self.generate_leaf("int4[]", lateral)),
-            ])
+            source = self.random.choice(
+                [
+                    make_node(
+                        "generate_series(0, % ~~ 4) WITH ORDINALITY", self.generate_leaf("int8", lateral)
+                    ),
+                    make_node("unnest(%) WITH ORDINALITY", self.generate_leaf("int4[]", lateral)),
+                ]
+            )
         elif self.is_chosen(0.12):
             self.remaining_item_count -= 1
-            rows = [make_node("(%)", join_parts(self.generate_leaf(family, []) for family in families)) for _ in range(3)]
+            rows = [
+                make_node("(%)", join_parts(self.generate_leaf(family, []) for family in families))
+                for _ in range(3)
+            ]
             source = make_node("(VALUES %)", join_parts(rows))
         elif lateral and self.is_chosen(0.4):
             source = make_node("LATERAL (%)", self.generate_query(families, outer + lateral, depth - 1))
@@ -233,12 +266,16 @@ class QueryGenerator:
         first, second = self.random.choice(pairs)
         return Node([f"{first.name} = {second.name}"])
 
-    def generate_from(self, outer: list[Column], depth: int, max_item_count: int = 3) -> tuple[Part, list[Column]]:
+    def generate_from(
+        self, outer: list[Column], depth: int, max_item_count: int = 3
+    ) -> tuple[Part, list[Column]]:
         source, columns = self.generate_from_item(outer, [], depth)
         for _ in range(max_item_count - 1):
             if self.remaining_item_count <= 0 or self.is_chosen(0.6):
                 break
-            kind = self.random.choice(["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+            kind = self.random.choice(
+                ["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+            )
             if self.is_chosen(0.15):
                 right, right_columns = self.generate_from(outer, 0, 2)
                 if len({column.name.split(".")[0] for column in right_columns}) > 1:
@@ -266,7 +303,9 @@ class QueryGenerator:
             terms.append(self.generate_expression("bool", scope, depth))
         if not terms:
             return ""
-        return make_optional(" WHERE %%", terms[0], Node([make_optional(" AND %", term) for term in terms[1:]]))
+        return make_optional(
+            " WHERE %%", terms[0], Node([make_optional(" AND %", term) for term in terms[1:]])
+        )
 
     def generate_grouping(self, families: list[str], columns: list[Column]) -> tuple[list[Node], Part]:
         """Returns the select list, and GROUP BY with HAVING."""
@@ -276,9 +315,11 @@ class QueryGenerator:
             if family in AGGREGATES and self.is_chosen(0.65):
                 outputs.append(self.generate_aggregate(family, columns))
             else:
-                key = make_node("COALESCE(%)", self.generate_expression(family, columns, 0)) \
-                    if all(column.family != family for column in columns) \
-                    else Node([self.random.choice([column.name for column in columns if column.family == family])])
+                # COALESCE keeps a constant from being read as a position in the select list.
+                key = make_node("COALESCE(%)", self.generate_expression(family, columns, 0))
+                names = [column.name for column in columns if column.family == family]
+                if names and self.is_chosen(0.8):
+                    key = Node([self.random.choice(names)])
                 keys.append(key)
                 outputs.append(key)
         if self.is_chosen(0.3):
@@ -287,7 +328,9 @@ class QueryGenerator:
         if self.is_chosen(0.3):
             threshold = make_literal(self.random, "int8", is_untyped=True)
             having = make_optional(
-                f" HAVING % {self.random.choice(COMPARISONS)} %", self.generate_aggregate("int8", columns), threshold
+                f" HAVING % {self.random.choice(COMPARISONS)} %",
+                self.generate_aggregate("int8", columns),
+                threshold,
             )
         return outputs, Node([make_node(" GROUP BY %", join_parts(keys)) if keys else "", having])
 
@@ -298,25 +341,35 @@ class QueryGenerator:
         if self.is_chosen(0.25):
             outputs, grouping = self.generate_grouping(families, columns)
         else:
-            outputs = [self.generate_expression(family, columns + outer[:2], min(depth, 2)) for family in families]
+            outputs = [
+                self.generate_expression(family, columns + outer[:2], min(depth, 2)) for family in families
+            ]
             if self.is_chosen(0.12):
                 outputs[-1] = self.generate_window_call(families[-1], columns)
-        distinct = make_optional("DISTINCT ") if self.is_chosen(0.12) else ""
+        distinct: Part = make_optional("DISTINCT ") if self.is_chosen(0.12) else ""
         return make_node("SELECT %% FROM %%%", distinct, join_parts(outputs), source, where, grouping)
 
     def generate_total_order(self, column_count: int, first_position: int = 0) -> str:
         positions = self.random.sample(range(1, column_count + 1), column_count)
         positions.sort(key=lambda position: position != first_position)
-        return " ORDER BY " + ", ".join(f"{position}{self.random.choice(DIRECTIONS)}" for position in positions)
+        return " ORDER BY " + ", ".join(
+            f"{position}{self.random.choice(DIRECTIONS)}" for position in positions
+        )
 
     def generate_limit(self) -> Node:
         counts = ["0", "1", "1", "2", "5", "20"]
-        limit = make_optional(" LIMIT %", Literal("int4", counts, self.random.choice(counts), is_untyped=True))
-        return Node([limit, make_optional(f" OFFSET {self.random.choice(counts)}") if self.is_chosen(0.3) else ""])
+        limit = make_optional(
+            " LIMIT %", Literal("int4", counts, self.random.choice(counts), is_untyped=True)
+        )
+        return Node(
+            [limit, make_optional(f" OFFSET {self.random.choice(counts)}") if self.is_chosen(0.3) else ""]
+        )
 
     def generate_unordered_query(self, families: list[str], outer: list[Column], depth: int) -> Node:
         if depth > 0 and self.remaining_item_count > 1 and self.is_chosen(0.15):
-            operator = self.random.choice(["UNION", "UNION", "INTERSECT", "EXCEPT"]) + self.random.choice(["", " ALL"])
+            operator = self.random.choice(["UNION", "UNION", "INTERSECT", "EXCEPT"]) + self.random.choice(
+                ["", " ALL"]
+            )
             sides = [self.generate_query(families, outer, depth - 1) for _ in range(2)]
             return make_node(f"(%) {operator} (%)", *sides)
         return self.generate_select(families, outer, depth)
@@ -339,7 +392,8 @@ class QueryGenerator:
         if self.is_chosen(0.3):
             union = self.random.choice(["UNION", "UNION ALL"])
             query = make_node(
-                f"SELECT x::int8, y FROM (%) s(x, y) {union} SELECT x0 + 1, x1 FROM w WHERE x0 BETWEEN 0 AND 2", query
+                f"SELECT x::int8, y FROM (%) s(x, y) {union} SELECT x0 + 1, x1 FROM w WHERE x0 IN (0, 1, 2)",
+                query,
             )
         materialization = self.random.choice(["", "", "MATERIALIZED ", "NOT MATERIALIZED "])
         self.tables += [Table("w", [Column("x0", families[0]), Column("x1", families[1])], [])] * 3
@@ -347,10 +401,10 @@ class QueryGenerator:
 
     def generate_statement(self) -> tuple[Node, bool]:
         """Returns a query, and whether the order of its rows is defined."""
-        prefix = self.generate_with() if self.is_chosen(0.12) else ""
+        prefix: Part = self.generate_with() if self.is_chosen(0.12) else ""
         families = [self.choose_family(self.tables[0].columns) for _ in range(self.random.randint(1, 3))]
         query = self.generate_unordered_query(families, [], self.random.choice([0, 1, 2, 2, 3]))
         if self.is_chosen(0.6):
             return Node([prefix, query]), False
-        limit = self.generate_limit() if self.is_chosen(0.6) else ""
+        limit: Part = self.generate_limit() if self.is_chosen(0.6) else ""
         return Node([prefix, query, self.generate_total_order(len(families)), limit]), True

@@ -16,21 +16,26 @@ VALUES: dict[str, list[str]] = {
     "float4": ["0", "1", "-1.5", "0.1", "2.5", "16777216", "3e38", "1e-38", "NaN", "Infinity"],
     "float8": ["0", "-0", "1", "-1.5", "0.1", "2.5", "3.5", "1e15", "1e308", "1e-308", "NaN", "-Infinity"],
     "text": [
-        "", " ", "a", "abc", "ABC", " ab ", "a,b,,c", "a%", "_b_", "it's", "\\", "é", "Éa", "日本語", "12", "-1.5",
+        "", " ", "a", "abc", "ABC", " ab ", "a,b,,c", "a%", "_b_", "it's", "\\", "é", "Éa", "日本語",
+        "12", "-1.5",
         " 7 ", "t", "2024-02-29", "1 day", "{1,2}",
     ],
     "varchar": ["", "abc", "abc  ", "é"],
     "bool": ["true", "false"],
     "bytea": ["", "\\x00", "\\xff00", "abc"],
     "uuid": ["00000000-0000-0000-0000-000000000000", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"],
-    "date": ["2000-01-01", "1999-12-31", "2024-02-29", "2023-01-31", "0001-01-01", "0044-03-15 BC", "infinity"],
+    "date": [
+        "2000-01-01", "1999-12-31", "2024-02-29", "2023-01-31", "0001-01-01", "0044-03-15 BC", "infinity",
+    ],
     "time": ["00:00", "12:34:56.789", "23:59:59.999999", "24:00"],
     "timestamp": [
         "2000-01-01", "1969-12-31 23:59:59.999999", "2024-02-29 12:34:56.5", "2024-03-31 02:30",
         "2024-10-27 02:30", "2023-01-31 23:00", "infinity", "-infinity",
     ],
     "timestamptz": ["2000-01-01 00:00+00", "2024-03-31 00:59:59+00", "2024-11-03 01:30-04", "infinity"],
-    "interval": ["0", "1 day", "24 hours", "1 mon", "-1 year 2 mons -3 days 04:05:06.7", "1.5 seconds", "100 hours"],
+    "interval": [
+        "0", "1 day", "24 hours", "1 mon", "-1 year 2 mons -3 days 04:05:06.7", "1.5 seconds", "100 hours",
+    ],
     "int4[]": ["{}", "{1}", "{3,1,2}", "{1,NULL}", "{{1,2},{3,4}}", "[0:1]={5,6}"],
     "text[]": ["{}", "{a}", "{a,b}", '{"a b","",NULL,"NULL",é}', "{0}"],
     "jsonb": [
@@ -54,7 +59,7 @@ POOLS = {
     "field": ("text", ["year", "month", "day", "dow", "doy", "week", "isoyear", "hour", "second", "epoch"]),
     "zone": ("text", ["UTC", "Europe/Berlin", "America/New_York", "Asia/Kolkata", "nowhere"]),
     "regex": ("text", ["a", "^a.*c$", "[a-c]+", "(b)(c)?", "\\d+", "", "é|,"]),
-    "date_format": ("text", ["YYYY-MM-DD", "HH24:MI:SS.MS", "Mon DD, YYYY HH12 AM", "FMDay, FMMonth", "IYYY-IW"]),
+    "date_format": ("text", ["YYYY-MM-DD", "HH24:MI:SS.MS", "Mon DD, HH12 AM", "FMDay, FMMonth", "IYYY-IW"]),
 }
 CAST_TARGETS = [*VALUES, "numeric(4,2)", "numeric(3)", "varchar(2)", "char(3)", "timestamp(0)", "json"]
 
@@ -70,9 +75,11 @@ OPERATIONS = [
     ("string", "reverse(%); md5(%); ascii(%); quote_ident(%); quote_literal(%); hashtext(%)"),
     ("string string", "% || %; % < %; % = %; % ILIKE %; strpos(%, %); btrim(%, %); starts_with(%, %)"),
     ("string string", "% LIKE %; string_to_array(%, %); %::char(4) = %; replace(%, %, 'x')"),
-    ("string count", "left(%, %); right(%, %); repeat(%, %); substr(%, %); lpad(%, %); split_part(%, ',', %)"),
+    ("string count",
+        "left(%, %); right(%, %); repeat(%, %); substr(%, %); lpad(%, %); split_part(%, ',', %)"),
     ("string count count", "substring(% FROM % FOR %); overlay(% PLACING 'é' FROM % FOR %)"),
-    ("string regex", "% ~ %; % !~* %; regexp_replace(%, %, 'x', 'g'); regexp_match(%, %); substring(% FROM %)"),
+    ("string regex",
+        "% ~ %; % !~* %; regexp_replace(%, %, 'x', 'g'); regexp_match(%, %); substring(% FROM %)"),
     ("bytea", "length(%); encode(%, 'hex'); encode(%, 'base64'); sha256(%); md5(%)"),
     ("moment interval", "% + %; % - %"),
     ("moment moment", "% - %; % < %; % = %; age(%, %)"),
@@ -114,5 +121,7 @@ def generate_argument(generator: random.Random, name: str) -> Literal:
 def generate_scalar_query(generator: random.Random) -> Node:
     template, arguments = generator.choice(TEMPLATES)
     if generator.random() < 0.15:
-        template, arguments = f"%::{generator.choice(CAST_TARGETS)}", [generator.choice(["any", "text", "number"])]
+        template, arguments = f"%::{generator.choice(CAST_TARGETS)}", [
+            generator.choice(["any", "text", "number"])
+        ]
     return make_node(f"SELECT {template}", *(generate_argument(generator, name) for name in arguments))

@@ -19,7 +19,9 @@ VALUES: dict[str, list[str]] = {
     "bool": ["true", "false"],
     "date": ["1999-12-31", "2000-01-01", "2024-02-29", "2024-03-01", "2025-06-15"],
     "timestamp": ["1999-12-31 23:59:59.5", "2000-01-01", "2024-02-29 12:00", "2024-03-01 00:00:00.000001"],
-    "timestamptz": ["2000-01-01 00:00+00", "2024-03-01 01:00+01", "2024-03-01 00:00+00", "2025-06-15 08:30-07"],
+    "timestamptz": [
+        "2000-01-01 00:00+00", "2024-03-01 01:00+01", "2024-03-01 00:00+00", "2025-06-15 08:30-07",
+    ],
     "uuid": [f"{digit * 8}-0000-4000-8000-00000000000{digit}" for digit in "09af"],
     "int4[]": ["{}", "{1}", "{1,2}", "{2,1,3}", "{1,NULL}"],
     "jsonb": ["1", "null", '"a"', "[1, 2]", '{"a": 1}', '{"a": {"b": 2}, "c": "é"}', "{}"],
@@ -97,7 +99,9 @@ def generate_rows(generator: random.Random, table: Table, row_count: int) -> str
         values = [str(row_id)]
         for column in table.columns[1:]:
             is_null = column.is_nullable and generator.random() < 0.15
-            values.append("NULL" if is_null else make_literal(generator, column.family, True, False).format_text())
+            values.append(
+                "NULL" if is_null else make_literal(generator, column.family, True, False).format_text()
+            )
         rows.append(f"({', '.join(values)})")
     return f"INSERT INTO {table.name} VALUES {', '.join(rows)}"
 
@@ -106,11 +110,13 @@ def generate_schema(generator: random.Random) -> tuple[list[Table], list[str]]:
     """Returns the tables, and the statements that create and fill them."""
     tables = []
     statements = []
-    for table_index, row_count in enumerate([generator.choice([30, 120]), 12, 7, generator.choice([0, 1, 4])]):
+    for table_index, row_count in enumerate(
+        [generator.choice([30, 120]), 12, 7, generator.choice([0, 1, 4])]
+    ):
         families = ["int8", "text"] + generator.choices(WEIGHTED_FAMILIES, k=generator.randint(1, 5))
         columns = [Column("id", "int8", generator.choice(["int4", "int8"]) + " NOT NULL", False, True)]
         columns += [generate_column(generator, f"c{index}", family) for index, family in enumerate(families)]
-        primary_key = generator.choice([[], ["id"], ["id"], ["id"], ["c0", "id"], ["c1", "id"]])
+        primary_key = generator.choice(["", "id", "id", "id", "c0 id", "c1 id"]).split()
         for column in columns:
             if column.name in primary_key:
                 column.is_nullable = False

@@ -107,7 +107,9 @@ def minimize_tree(root: Node, still_differs: typing.Callable[[], bool], max_atte
             operands = [part for part in node.parts if isinstance(part, Node) and part.family == node.family]
             candidates += [operand.parts for operand in operands]
             if any(isinstance(part, Node) for part in node.parts):
-                candidates += [[f"NULL::{node.family}"]] + ([["true"]] if node.family == "bool" else [])
+                candidates.append([f"NULL::{node.family}"])
+                if node.family == "bool":
+                    candidates.append(["true"])
         original = node.parts
         for node.parts in candidates:
             max_attempt_count -= 1

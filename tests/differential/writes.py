@@ -33,7 +33,9 @@ class WriteGenerator(QueryGenerator):
         for column in self.random.sample(self.target.columns, self.random.randint(1, 2)):
             value = self.generate_value(column)
             if not column.is_unique and self.is_chosen(0.7):
-                value = make_node(BOUNDS.get(column.family, "%"), self.generate_expression(column.family, scope, 2))
+                value = make_node(
+                    BOUNDS.get(column.family, "%"), self.generate_expression(column.family, scope, 2)
+                )
             assignments.append(make_node(f"{column.name} = %", value))
         return join_parts(assignments)
 
@@ -59,10 +61,13 @@ class WriteGenerator(QueryGenerator):
         if self.is_chosen(0.3):
             conflict = make_optional(" ON CONFLICT DO NOTHING")
         elif self.target.primary_key and self.is_chosen(0.6):
-            scope = self.target_columns + [Column(f"excluded.{column.name}", column.family) for column in columns]
+            scope = self.target_columns + [
+                Column(f"excluded.{column.name}", column.family) for column in columns
+            ]
             conflict = make_optional(
                 f" ON CONFLICT ({', '.join(self.target.primary_key)}) DO UPDATE SET %%",
-                self.generate_assignments(scope), self.generate_where(scope, [], 0),
+                self.generate_assignments(scope),
+                self.generate_where(scope, [], 0),
             )
         column_list = ", ".join(column.name for column in columns)
         return make_node(f"INSERT INTO {self.target.name} AS t ({column_list}) %%", source, conflict)
@@ -87,12 +92,16 @@ class WriteGenerator(QueryGenerator):
             write = make_node(f"UPDATE {name} t SET %%", assignments, self.generate_filter("FROM"))
         else:
             divisor = self.random.randint(2, 5)  # Keeps the table from becoming empty.
-            write = make_node(f"DELETE FROM {name} t% AND t.id ~~ {divisor} = 0", self.generate_filter("USING"))
+            write = make_node(
+                f"DELETE FROM {name} t% AND t.id ~~ {divisor} = 0", self.generate_filter("USING")
+            )
         if self.is_chosen(0.1):
             return make_node(
                 f"WITH w AS (% RETURNING t.id) SELECT id, (SELECT count(*) FROM {name}) FROM w", write
             )
         if self.is_chosen(0.5):
-            returned = self.generate_expression(self.choose_family(self.target_columns), self.target_columns, 0)
+            returned = self.generate_expression(
+                self.choose_family(self.target_columns), self.target_columns, 0
+            )
             return Node([write, make_optional(" RETURNING t.*, %", returned)])
         return write

@@ -319,6 +319,8 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
   }
   const ScopedAssignment lateral(scope_->is_lateral_active, syntax.is_lateral);
   BoundFrom* item = MakeSubqueryItem(BindQuery(*syntax.query), syntax.alias);
+  // The next id is reserved for PropagateOuterJoinNull, which may add it to the item.
+  if (scope_->nullable_side_depth > 0) AddColumn("matched", oid::kBool, ColumnRole::kInput, item);
   for (const ColumnId id : item->query->outer_columns)
     item->is_lateral |= origins_[id].depth == scope_->depth;
   names.push_back(MakeVisible(*item, syntax.column_aliases));

@@ -114,10 +114,18 @@ BoundExpression* StatementBinder::PropagateOuterJoinNull(const VisibleRelation& 
       if (is_witness && !column.is_dropped) witness = MakeReference(from->first_column + index);
     }
   }
+  if (from != nullptr && from->kind == FromKind::kSubquery && from->table == nullptr) {
+    if (from->column_count == relation.columns.size()) {
+      from->query = WrapQuery(from->query);
+      std::vector<BoundOutput> outputs(from->query->outputs.begin(), from->query->outputs.end());
+      outputs.push_back({"matched", MakeInteger(oid::kBool, 1)});
+      from->query->outputs = CopyArray(outputs);
+      from->query->visible_count = ++from->column_count;
+    }
+    witness = MakeReference(from->first_column + from->column_count - 1);
+  }
   if (witness == nullptr) {
-    ThrowNotSupported(
-        "a whole-row or tableoid reference to the nullable side of an outer join, other than to a table with "
-        "a NOT NULL column,");
+    ThrowNotSupported("a whole-row reference to this kind of item on the nullable side of an outer join");
   }
   return MakeNode(
       Kind::kCase, value->type,

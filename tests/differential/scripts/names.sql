@@ -35,6 +35,7 @@ SELECT id, count(*) FROM a FULL JOIN b USING (id) GROUP BY id;
 SELECT a::text, row_to_json(a), to_jsonb(a.*), (a).x, (a.*)::text FROM a;
 SELECT a.id, count(b), json_agg(b ORDER BY b.x) FROM a LEFT JOIN b USING (id) GROUP BY a.id;
 SELECT a.id, b IS NULL, b IS NOT NULL FROM a LEFT JOIN b USING (id);
+SELECT a.id, to_jsonb(s), s IS NULL FROM a LEFT JOIN LATERAL (SELECT y FROM b WHERE b.id = a.id) s ON true;
 SELECT (ROW(1, 'a'::text)).f2, (s.r).f1, (s.r).* FROM (SELECT ROW(1, 2.5) AS r) s;
 SELECT tableoid::regclass FROM a;
 SELECT id AS x FROM a ORDER BY x DESC;
