@@ -17,7 +17,8 @@ void Cursor::Open(Transaction& transaction, TreeId tree, KeyRange range, const R
   tree_ = tree;
   direction_ = direction;
   options_ = options;
-  entry_count_ = 0;
+  entry_count_ = dead_run_end_ = 0;
+  dead_run_ = {};
   lower_bytes_ = range.lower.size();
   bounds_.assign(range.lower.begin(), range.lower.end());
   bounds_.insert(bounds_.end(), range.upper.begin(), range.upper.end());
@@ -62,36 +63,42 @@ void Cursor::RecordRead() {
   read_set.AddRange(tree_, range, options_.columns, entry_count_);
 }
 
-bool Cursor::MoveTreeCursor(bool is_first_move) {
+bool Cursor::SeekToStart() {
   const KeyRange range = GetRange();
-  if (direction_ == ScanDirection::kForward) {
-    return is_first_move ? tree_cursor_->SeekAtOrAfter(range.lower) : tree_cursor_->Next();
-  }
-  if (!is_first_move) return tree_cursor_->Previous();
+  if (direction_ == ScanDirection::kForward) return tree_cursor_->SeekAtOrAfter(range.lower);
   return range.upper.empty() ? tree_cursor_->SeekToLast() : tree_cursor_->SeekBefore(range.upper);
 }
 
 bool Cursor::Next() {
   if (state_ == State::kAtEnd) return false;
   TUSKER_CHECK(state_ != State::kClosed);
-  bool is_first_move = state_ == State::kBeforeFirst;
-  state_ = State::kMoving;
+  const bool is_first_move = std::exchange(state_, State::kMoving) == State::kBeforeFirst;
   const KeyRange range = GetRange();
-  for (; MoveTreeCursor(is_first_move); is_first_move = false) {
+  for (bool has_entry = is_first_move ? SeekToStart() : Step(); has_entry;) {
     const btree::Entry entry = tree_cursor_->GetEntry();
     if (direction_ == ScanDirection::kForward ? !range.upper.empty() && entry.key >= range.upper
                                               : entry.key < range.lower) {
       break;
     }
-    if (++entry_count_ % 4 == 0) {
+    if (++entry_count_ % 8 == 0) {
       transaction_->CheckInterruption();
       io::YieldIfNeeded();
     }
     const VersionHeader header = VersionHeader::Decode(entry.value.data());
-    if (header.writer < settled_limit_ && entry.overflow.IsEmpty()) [[likely]] {
-      if (header.Has(VersionHeader::kDeleted)) continue;
+    Lsn commit_lsn = 0;
+    bool is_newest_visible = header.writer < settled_limit_;
+    if (!is_newest_visible && transaction_->core_.reader.IsNewestVisible(visibility_, header, commit_lsn)) {
+      is_newest_visible = true;
+      transaction_->session_.RaiseDependencyLsn(commit_lsn);
+    }
+    if (is_newest_visible && header.Has(VersionHeader::kDeleted)) {
+      has_entry = SkipDeletedEntry(entry.key, header.writer, commit_lsn);
+      continue;
+    }
+    if (is_newest_visible && entry.overflow.IsEmpty()) [[likely]] {
       row_ = entry.value.substr(VersionHeader::kBytes);
-    } else if (!ResolveEntry(entry, header)) {
+    } else if (!ResolveEntry(entry)) {
+      has_entry = Step();
       continue;
     }
     key_ = entry.key;
@@ -103,21 +110,28 @@ bool Cursor::Next() {
   return false;
 }
 
-bool Cursor::ResolveEntry(const btree::Entry& entry, const VersionHeader& header) {
+// Returns false at the end of the tree.
+bool Cursor::SkipDeletedEntry(std::string_view key, TransactionId writer, Lsn commit_lsn) {
+  if (direction_ != ScanDirection::kForward || writer == visibility_.own_id) return Step();
+  if (std::exchange(dead_run_end_, entry_count_) + 1 != entry_count_) dead_run_ = {};
+  Snapshot& oldest_reader = dead_run_.oldest_reader;
+  oldest_reader = {std::max(oldest_reader.lsn, commit_lsn), std::max(oldest_reader.id_limit, writer + 1)};
+  if (++dead_run_.entry_count % DeadRanges::kReportInterval != 0) return Step();
+  const auto next_key = transaction_->core_.dead_ranges.Advance(tree_, key, *visibility_.snapshot, dead_run_);
+  if (!next_key) return Step();
+  transaction_->session_.RaiseDependencyLsn(oldest_reader.lsn);
+  return tree_cursor_->SeekAtOrAfter(*next_key);
+}
+
+bool Cursor::ResolveEntry(const btree::Entry& entry) {
   const VersionReader& reader = transaction_->core_.reader;
+  value_.assign(entry.value);
+  buffer::OverflowReference overflow = entry.overflow;
   VersionTrail trail;
-  bool is_live = !header.Has(VersionHeader::kDeleted);
-  if (entry.overflow.IsEmpty() && reader.IsNewestVisible(visibility_, header, trail.visible_commit_lsn)) {
-    row_ = entry.value.substr(VersionHeader::kBytes);
-  } else {
-    value_.assign(entry.value);
-    buffer::OverflowReference overflow = entry.overflow;
-    trail = {};
-    is_live = reader.Resolve(visibility_, value_, overflow, trail);
-    if (is_live) reader.AppendOverflow(value_, overflow, options_.columns);
-    row_ = std::string_view(value_).substr(VersionHeader::kBytes);
-  }
+  const bool is_live = reader.Resolve(visibility_, value_, overflow, trail);
   transaction_->session_.RaiseDependencyLsn(trail.visible_commit_lsn);
+  if (is_live) reader.AppendOverflow(value_, overflow, options_.columns);
+  row_ = std::string_view(value_).substr(VersionHeader::kBytes);
   return is_live;
 }
 

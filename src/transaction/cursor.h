@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "btree/cursor.h"
+#include "transaction/dead_ranges.h"
 #include "transaction/row.h"
 #include "transaction/transaction.h"
 #include "transaction/types.h"
@@ -43,8 +44,12 @@ class Cursor {
   KeyRange GetRange() const {
     return {{bounds_.data(), lower_bytes_}, {bounds_.data() + lower_bytes_, bounds_.size() - lower_bytes_}};
   }
-  bool MoveTreeCursor(bool is_first_move);
-  bool ResolveEntry(const btree::Entry& entry, const VersionHeader& header);
+  bool SeekToStart();
+  bool Step() {
+    return direction_ == ScanDirection::kForward ? tree_cursor_->Next() : tree_cursor_->Previous();
+  }
+  bool ResolveEntry(const btree::Entry& entry);
+  bool SkipDeletedEntry(std::string_view key, TransactionId writer, Lsn commit_lsn);
   void RecordRead();
 
   Transaction* transaction_ = nullptr;
@@ -56,6 +61,8 @@ class Cursor {
   Visibility visibility_;
   TransactionId settled_limit_ = 0;  // Every version below it is visible.
   uint64_t entry_count_ = 0;
+  DeadRun dead_run_;
+  uint64_t dead_run_end_ = 0;  // The value of entry_count_ at the last entry of dead_run_.
   RegisteredSnapshot latest_snapshot_;
   size_t lower_bytes_ = 0;
   absl::InlinedVector<char, 96> bounds_;

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "transaction/dead_ranges.h"
 #include "transaction/engine.h"
 #include "transaction/garbage.h"
 #include "transaction/lock_table.h"
@@ -47,6 +48,7 @@ struct EngineCore {
   UndoLogs undo_logs;
   VersionReader reader;
   VersionWriter writer;
+  DeadRanges dead_ranges;
   Garbage garbage;
   Sequences sequences;
   LockTable locks;

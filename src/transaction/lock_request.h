@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -48,6 +49,7 @@ struct LockRequest {
   uint64_t serial = 0;       // Orders the grants and barriers of one bucket.
   SessionState* session = nullptr;
   uint8_t mode = 0;
+  uint8_t thread_shard_index = 0;
   bool is_session_level = false;
   bool is_upgrade = false;  // The session already held the lock, in another mode, when it began to wait.
 
@@ -96,17 +98,22 @@ struct CountedRequestList : LockRequestList {
 
 // A lock that is held or awaited. Guarded by the bucket's lock; `name` and `bucket_index` are constant.
 struct LockHead {
+  static constexpr int64_t kNoHoldTime = -1;
   LockName name;
   LockHead* next = nullptr;
   uint16_t bucket_index = 0;
-  CountedRequestList holders;  // Newest first.
-  CountedRequestList waiters;  // In the order of service.
-  LockRequestList barriers;    // They wait for the holders of their time to leave, and block nobody.
+  // The rest of this group is about holds in an exclusive mode, and is kept only while there are waiters.
+  bool is_hold_short = false;  // The last one took less time than waking a waiter does.
+  int64_t hold_start_ns = kNoHoldTime;
+  LockWait* revocable_wait = nullptr;  // Granted, but its owner has not resumed yet.
+  CountedRequestList holders;          // Newest first.
+  CountedRequestList waiters;          // In the order of service.
+  LockRequestList barriers;            // They wait for the holders of their time to leave, and block nobody.
 };
 
 enum class WaitResult : uint8_t { kPending, kGranted, kDeadlock, kTimeout, kInterrupted };
 
-// Owned by the waiting transaction. Guarded by the bucket's lock while the result is kPending.
+// Owned by the waiting transaction. Guarded by the bucket's lock until TryFinishWait or CancelWait.
 struct LockWait {
   int64_t deadline_ns = io::kNoDeadline;
   uint64_t wait_id = 0;            // Ascends with the start of the wait.
@@ -118,7 +125,8 @@ struct LockWait {
   bool is_explicit = false;  // For a table lock.
   uint16_t bucket_index = 0;
   bool is_barrier = false;
-  WaitResult result = WaitResult::kPending;
+  bool is_revocable = true;  // Until its owner has resumed in vain once.
+  std::atomic<WaitResult> result{WaitResult::kPending};
 };
 
 }  // namespace tusker::transaction

@@ -6,9 +6,17 @@
 #include "common/check.h"
 #include "common/checksum.h"
 #include "common/fault_injection.h"
+#include "common/units.h"
+#include "io/fiber.h"
 
 namespace tusker::transaction {
 namespace {
+
+constexpr int64_t kMaxShortHoldNs = 100 * kMicrosecond;
+
+bool IsExclusive(LockKind kind, uint8_t mode) {
+  return kind != LockKind::kTable && DoModesConflict(kind, mode, mode);
+}
 
 uint64_t HashName(LockName name) {
   return HashInteger(name.key + 0x9e3779b97f4a7c15 * static_cast<uint64_t>(name.kind));
@@ -140,6 +148,7 @@ LockRequest* LockTable::NewRequest(const LockArguments& arguments, LockHead* hea
   return new LockRequest{.head = head,
                          .session = &arguments.session,
                          .mode = arguments.mode,
+                         .thread_shard_index = static_cast<uint8_t>(GetThreadShardIndex()),
                          .is_session_level = arguments.is_session_level};
 }
 
@@ -158,24 +167,52 @@ LockGrant LockTable::Acquire(const LockArguments& arguments, LockWait* wait) {
   BucketGuard guard(buckets_[bucket_index]);
   LockHead* head = FindOrAddHead(bucket_index, arguments.name);
   const Lsn stamp = GetStamp(guard.bucket, arguments.name, arguments.mode);
-  if (LockRequest* owned = FindOwnedRequest(*head, arguments)) return {owned, false, stamp};
+  if (LockRequest* owned = FindOwnedRequest(*head, arguments)) return {.request = owned, .stamp = stamp};
 
   bool is_busy = (GetConflictingModes(arguments.name.kind, arguments.mode) &
                   (head->holders.modes | head->waiters.modes)) != 0;
   // A holder goes ahead of the waiters, which may be waiting for it.
   const bool is_upgrade = is_busy && IsHeldBy(*head, &arguments.session);
   if (is_upgrade) is_busy = HasConflictingHolder(*head, &arguments.session, arguments.mode);
-  if (is_busy && wait == nullptr) return {};
+  if (is_busy && arguments.may_borrow) {
+    if (LockRequest* request = TryBorrow(*head, arguments, guard))
+      return {.request = request, .is_new = true, .stamp = stamp};
+  }
+  if (is_busy && wait == nullptr) {
+    return {.is_worth_spinning = (head->waiters.first == nullptr || head->is_hold_short) &&
+                                 head->holders.first->thread_shard_index != GetThreadShardIndex()};
+  }
 
   LockRequest* request = NewRequest(arguments, head);
   if (!is_busy) {
     Grant(guard.bucket, request);
-    return {request, true, stamp};
+    return {.request = request, .is_new = true, .stamp = stamp};
   }
   request->is_upgrade = is_upgrade;
   head->waiters.InsertBefore(request, is_upgrade ? head->waiters.first : nullptr);
   StartWait(request, *wait, guard);
   return {};
+}
+
+LockRequest* LockTable::TryBorrow(LockHead& head, const LockArguments& arguments, BucketGuard& guard) {
+  if (head.revocable_wait == nullptr || !IsExclusive(head.name.kind, arguments.mode)) return nullptr;
+  LockWait& wait = *head.revocable_wait;
+  // The holders beside an exclusive one can only be in kKeyShare.
+  if (head.holders.first != head.holders.last && DoModesConflict(head.name.kind, arguments.mode, 0))
+    return nullptr;
+  CountRarePath("transaction.lock_borrowed");
+  head.revocable_wait = nullptr;
+  head.hold_start_ns = io::GetMonotonicNs();
+  head.holders.Remove(wait.request);
+  LockRequest* request = NewRequest(arguments, &head);
+  Grant(guard.bucket, request);
+
+  LockRequest* position = head.waiters.first;
+  while (position != nullptr && position->is_upgrade) position = position->next;
+  head.waiters.InsertBefore(wait.request, position);
+  wait.result = WaitResult::kPending;
+  StartWait(wait.request, wait, guard);
+  return request;
 }
 
 LockRequest* LockTable::AddHolder(const LockArguments& arguments) {
@@ -237,6 +274,11 @@ void LockTable::EndWait(LockRequest* request, WaitResult result, BucketGuard& gu
   wait.is_barrier ? request->head->barriers.Remove(request) : request->head->waiters.Remove(request);
   if (result == WaitResult::kGranted && !wait.is_barrier) {
     Grant(guard.bucket, request);
+    LockHead& head = *request->head;
+    if (head.is_hold_short && wait.is_revocable && !request->is_upgrade &&
+        IsExclusive(head.name.kind, request->mode)) {
+      head.revocable_wait = &wait;
+    }
   } else {
     DeleteRequest(std::exchange(wait.request, nullptr));
   }
@@ -273,6 +315,11 @@ void LockTable::Release(LockRequest* request, Lsn stamp) {
   LockHead* head = request->head;
   BucketGuard guard(buckets_[head->bucket_index]);
   if (stamp != 0) SetStamp(guard.bucket, head->name, request->mode, stamp);
+  if (IsExclusive(head->name.kind, request->mode)) {
+    const int64_t start_ns = std::exchange(head->hold_start_ns, LockHead::kNoHoldTime);
+    head->is_hold_short =
+        start_ns != LockHead::kNoHoldTime && io::GetMonotonicNs() - start_ns < kMaxShortHoldNs;
+  }
   head->holders.Remove(request);
   DeleteRequest(request);
   for (LockRequest* barrier = head->barriers.first; barrier != nullptr;) {
@@ -295,9 +342,25 @@ void LockTable::SetCallback(LockWait& wait, absl::AnyInvocable<void()> callback)
   }
 }
 
+bool LockTable::TryFinishWait(LockWait& wait) {
+  const BucketGuard guard(buckets_[wait.bucket_index]);
+  wait.is_revocable = false;
+  if (wait.result == WaitResult::kPending) return false;
+  if (wait.request != nullptr && IsExclusive(wait.name.kind, wait.mode)) {
+    wait.request->thread_shard_index = GetThreadShardIndex();
+    wait.request->head->revocable_wait = nullptr;
+    wait.request->head->hold_start_ns = io::GetMonotonicNs();
+  }
+  return true;
+}
+
 void LockTable::CancelWait(LockWait& wait) {
   BucketGuard guard(buckets_[wait.bucket_index]);
-  if (wait.result == WaitResult::kPending) FailWait(wait.request, WaitResult::kInterrupted, guard);
+  if (wait.result == WaitResult::kPending) {
+    FailWait(wait.request, WaitResult::kInterrupted, guard);
+  } else if (wait.request != nullptr && wait.request->head->revocable_wait == &wait) {
+    wait.request->head->revocable_wait = nullptr;
+  }
 }
 
 void LockTable::InterruptWait(SessionState& session) {

@@ -1,4 +1,9 @@
 // Named locks with fair queues, and the stamps that their releases leave.
+//
+// Waking a waiter takes far longer than an autocommit statement holds a lock. With strict handoff, one queue
+// on a hot lock would never drain again. So while holds are short, a newcomer may borrow a lock that has been
+// granted to a waiter who is not running yet. The waiter stays first in the queue, and once it runs nobody
+// passes it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -23,11 +28,13 @@ struct LockArguments {
   bool is_session_level = false;
   // The owner's requests of the same level, linked by owner_next. Searched only if the lock has many holders.
   LockRequest* owned_requests = nullptr;
+  bool may_borrow = false;
 };
 
 struct LockGrant {
   LockRequest* request = nullptr;  // Null if the lock is busy.
   bool is_new = false;             // False: `request` is one that the owner already had.
+  bool is_worth_spinning = false;  // If busy: the holder may be about to release it, on another thread.
   Lsn stamp = 0;                   // The newest stamp of a conflicting mode.
 };
 
@@ -53,6 +60,9 @@ class LockTable {
 
   // Runs `callback` once `wait` has a result, at once if it has one already.
   void SetCallback(LockWait& wait, absl::AnyInvocable<void()> callback);
+  // Call it after the callback. Returns false if the lock has been borrowed: the wait then goes on, and its
+  // next result is final.
+  bool TryFinishWait(LockWait& wait);
   // Gives `wait` a result if it has none. It may have been granted.
   void CancelWait(LockWait& wait);
   // Fails the session's wait, if it has one.
@@ -104,6 +114,7 @@ class LockTable {
   void RemoveHeadIfUnused(Bucket& bucket, LockHead* head);
   LockRequest* NewRequest(const LockArguments& arguments, LockHead* head);
   void DeleteRequest(LockRequest* request);
+  LockRequest* TryBorrow(LockHead& head, const LockArguments& arguments, BucketGuard& guard);
   void StartWait(LockRequest* request, LockWait& wait, BucketGuard& guard);
   void EndWait(LockRequest* request, WaitResult result, BucketGuard& guard);
   void FailWait(LockRequest* request, WaitResult result, BucketGuard& guard);

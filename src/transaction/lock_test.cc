@@ -224,6 +224,30 @@ TEST_P(LockTest, SpilledLocksStillConflictAndRollBack) {
   EXPECT_EQ(update.get(), "");
 }
 
+TEST_P(LockTest, HotRowLosesNoIncrement) {
+  constexpr int kThreadCount = 8;
+  constexpr int kIncrementCount = 1500;
+  {
+    std::vector<std::jthread> threads;
+    for (int index = 0; index < kThreadCount; ++index) {
+      threads.emplace_back([&] {
+        TestSession session(GetEngine());
+        for (int count = 0; count < kIncrementCount; ++count) {
+          session.Run([&](Transaction& transaction) {
+            if (count % 3 == 0) transaction.LockRow(tree_, "a", {RowLockMode::kKeyShare});
+            RowBuffer row;
+            transaction.LockRow(tree_, "a", {}, &row);
+            const int value = std::stoi(std::string(row.GetRow().GetColumn(0)));
+            transaction.Update(tree_, "a", RowView(MakeTestRow({std::to_string(value + 1)})));
+          });
+          session.Commit();
+        }
+      });
+    }
+  }
+  EXPECT_EQ(first_.Get(tree_, "a"), std::to_string(1 + kThreadCount * kIncrementCount));
+}
+
 TEST_P(LockTest, ThousandsWaitWithoutStacks) {
   if (GetParam() != 0) GTEST_SKIP();
   struct Waiter {
@@ -233,7 +257,7 @@ TEST_P(LockTest, ThousandsWaitWithoutStacks) {
     Statement statement;
   };
   constexpr size_t kWaiterCount = 20000;
-  static_assert(sizeof(Waiter) <= 640);
+  static_assert(sizeof(Waiter) <= 704);
   first_.Update(tree_, "a", "0");
   std::deque<Waiter> waiters;
   std::vector<size_t> granted_indexes;

@@ -152,7 +152,7 @@ class Transaction {
   // (deadlock, lock_timeout, Engine::Interrupt). `task` must only post work. Do not use or destroy the
   // transaction until it has run: to close the session, interrupt it first.
   void NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task);
-  // Throws the error of a failed wait.
+  // Throws the error of a failed wait. May park while another transaction briefly borrows the lock.
   void FinishLockWait();
 
   // Ending.
@@ -249,7 +249,7 @@ class Transaction {
 
   // transaction_locks.cc
   LockGrant TryAcquire(const LockArguments& arguments);
-  LockGrant Acquire(const LockArguments& arguments);
+  LockGrant Acquire(LockArguments arguments);
   void AdoptRequest(LockRequest* request);
   bool IsUnclaimed(const LockRequest& request) const;
   void ReleaseRequest(LockRequest*& link, Lsn stamp);
@@ -258,6 +258,8 @@ class Transaction {
   void ReleaseLocks(uint32_t first_sequence, bool is_committed);
   LockWait& NewWait();
   void AwaitLock();
+  void ParkUntilWaitEnds();
+  void CompleteWait();
   std::unique_ptr<LockWait> SettleWait();
   void ThrowIfFailed(const LockWait& wait);
   void WaitForTransaction(TransactionId holder);

@@ -1,4 +1,6 @@
 // A transaction's use of the lock table: waits, table locks, advisory locks, and releases.
+#include <x86intrin.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -15,6 +17,14 @@ namespace {
 constexpr uint32_t kMaxStacklessReadCount = 4096;
 constexpr uint32_t kMaxStacklessWriteCount = 64;
 constexpr size_t kMaxRerunnableSessionLockCount = 256;
+
+// About 25 microseconds in all, which is less than a park and a wake-up cost.
+constexpr int kSpinRoundCount = 24;
+
+void PauseForSpinRound() {
+  const uint64_t end_cycle = __rdtsc() + 2500;
+  while (__rdtsc() < end_cycle) _mm_pause();
+}
 
 LockName GetName(const AdvisoryLock& lock) {
   return {lock.key, lock.is_key_pair ? LockKind::kAdvisoryPair : LockKind::kAdvisory};
@@ -40,19 +50,24 @@ LockGrant Transaction::TryAcquire(const LockArguments& arguments) {
   return grant;
 }
 
-// For row and advisory locks.
-LockGrant Transaction::Acquire(const LockArguments& arguments) {
+// For a row or advisory lock that TryAcquire has found busy.
+LockGrant Transaction::Acquire(LockArguments arguments) {
+  arguments.may_borrow = true;
+  for (int round = 0; round < kSpinRoundCount; ++round, PauseForSpinRound()) {
+    const LockGrant grant = TryAcquire(arguments);
+    if (grant.request != nullptr) return grant;
+    if (!grant.is_worth_spinning) break;
+  }
   const LockGrant grant = core_.locks.Acquire(arguments, &NewWait());
   if (grant.request != nullptr) {
     wait_.reset();
-    if (grant.is_new) AdoptRequest(grant.request);
+    AdoptRequest(grant.request);
     return grant;
   }
   AwaitLock();
   // The request is now the owner's newest, and a second call reads its stamp.
-  LockArguments held_arguments = arguments;
-  held_arguments.owned_requests = arguments.is_session_level ? session_.session_locks_ : requests_;
-  return TryAcquire(held_arguments);
+  arguments.owned_requests = arguments.is_session_level ? session_.session_locks_ : requests_;
+  return TryAcquire(arguments);
 }
 
 // The request stays unclaimed until the operation that wanted it succeeds.
@@ -128,11 +143,25 @@ void Transaction::AwaitLock() {
     throw RerunStatement{};
   }
   CountRarePath("transaction.parked_lock_wait");
+  ParkUntilWaitEnds();
+  CompleteWait();
+}
+
+void Transaction::ParkUntilWaitEnds() {
   io::Event wait_ended;
   core_.parked_waiter_count.fetch_add(1, std::memory_order_relaxed);
   NotifyWhenLockWaitEnds([&wait_ended] { wait_ended.Set(); });
   wait_ended.Wait();
   core_.parked_waiter_count.fetch_sub(1, std::memory_order_relaxed);
+}
+
+// After the callback of wait_. Takes over the lock, or throws.
+void Transaction::CompleteWait() {
+  while (!core_.locks.TryFinishWait(*wait_)) {
+    for (int round = 0; round < kSpinRoundCount && wait_->result == WaitResult::kPending; ++round)
+      PauseForSpinRound();
+    if (wait_->result == WaitResult::kPending) ParkUntilWaitEnds();
+  }
   ThrowIfFailed(*SettleWait());
 }
 
@@ -143,7 +172,7 @@ void Transaction::NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task) {
 
 void Transaction::FinishLockWait() {
   TUSKER_CHECK(wait_ != nullptr);
-  ThrowIfFailed(*SettleWait());
+  CompleteWait();
   // The holder has probably committed a change, so the rerun would at once need another.
   const Statement& statement = GetStatement();
   if (statement.snapshot_ == &snapshot_ && !read_set_.HasEarlierReads()) TryMoveSnapshot();

@@ -13,6 +13,7 @@ namespace {
 
 // From this many writes on, a statement covers its appends with one undo record for each tree.
 constexpr uint32_t kMinCoveringWriteCount = 128;
+constexpr uint32_t kMinYieldingWriteCount = 32;
 
 LockName GetRowLockName(TreeId tree, std::string_view key) { return {HashBytes(key, tree), LockKind::kRow}; }
 
@@ -212,7 +213,8 @@ const std::string& Transaction::CoverRange(TreeId tree) {
 // Never returns kBlocked or kConflict.
 WriteResult Transaction::Write(const WriteRequest& request) {
   CheckInterruption();
-  io::YieldIfNeeded();
+  // A short statement does not yield, because others may be waiting for its locks.
+  if (GetStatement().attempt_.write_count >= kMinYieldingWriteCount) io::YieldIfNeeded();
   while (true) {
     const WriteResult result = core_.writer.Write(GetWriteOrigin(), request);
     session_.RaiseDependencyLsn(result.previous_commit_lsn);
@@ -230,7 +232,9 @@ WriteResult Transaction::WriteNewEntry(WriteRequest request) {
   request.flags = VersionHeader::kChangesKey;
   request.is_covered = GetStatement().attempt_.write_count >= kMinCoveringWriteCount &&
                        request.key >= CoverRange(request.tree);
-  return Write(request);
+  const WriteResult result = Write(request);
+  core_.dead_ranges.NoteInserts(request.tree, request.key, request.key);
+  return result;
 }
 
 bool Transaction::Insert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate) {
@@ -309,6 +313,8 @@ size_t Transaction::InsertSorted(TreeId tree, std::span<const Entry> entries) {
     if (entries.size() >= kMinCoveredEntryCount && entries[index].key >= CoverRange(tree)) {
       inserted_count = core_.writer.InsertCovered(GetWriteOrigin(), tree, entries.subspan(index));
       AddSaturating(statement_->attempt_.write_count, inserted_count);
+      if (inserted_count != 0)
+        core_.dead_ranges.NoteInserts(tree, entries[index].key, entries[index + inserted_count - 1].key);
       io::YieldIfNeeded();
     }
     if (inserted_count == 0 && !Insert(tree, entries[index].key, entries[index].row)) break;

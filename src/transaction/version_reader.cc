@@ -12,7 +12,7 @@ namespace tusker::transaction {
 bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
                             buffer::OverflowReference& overflow, VersionTrail& trail) const {
   std::string record_buffer;
-  while (true) {
+  for (size_t step_count = 1;; ++step_count) {
     const VersionHeader header = VersionHeader::Decode(value.data());
     const bool is_live = !header.Has(VersionHeader::kDeleted);
     const bool is_own = header.writer == visibility.own_id && header.writer != kFrozenTransactionId;
@@ -44,7 +44,7 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
       trail.has_hidden_own_version = true;
     }
     record.RestorePreviousValue(value, overflow);
-    io::YieldIfNeeded();
+    if (step_count > 64) io::YieldIfNeeded();
   }
 }
 
