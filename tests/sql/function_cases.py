@@ -7,30 +7,38 @@ import function_samples as samples
 
 FUNCTIONS = """
     abs acos acosh age array_append array_cat array_dims array_length array_lower array_ndims array_position
-    array_positions array_prepend array_remove array_replace array_to_json array_to_string array_upper ascii asin asinh
-    atan atan2 atanh bit_length btrim cardinality cbrt ceil ceiling char_length chr concat concat_ws cos cosh cot date_bin
-    date_part date_trunc decode degrees div encode exp extract floor format format_type gcd generate_series
-    generate_subscripts get_byte hashint4 hashint8 hashtext hashtextextended host initcap isfinite json_array_elements
-    json_array_elements_text json_array_length json_build_array json_build_object json_each json_each_text
-    json_extract_path json_extract_path_text json_object_keys json_typeof jsonb_array_elements jsonb_array_elements_text
-    jsonb_array_length jsonb_build_array jsonb_build_object jsonb_each jsonb_each_text jsonb_extract_path
-    jsonb_extract_path_text jsonb_insert jsonb_object_keys jsonb_pretty jsonb_set jsonb_strip_nulls jsonb_typeof
-    justify_days justify_hours justify_interval lcm left length like_escape ln log log10 lower lpad ltrim make_date
-    make_interval make_time make_timestamp md5 min_scale mod num_nulls octet_length overlaps overlay pg_size_pretty
-    position power quote_ident quote_literal quote_nullable radians regexp_count regexp_like regexp_match regexp_matches
-    regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr repeat replace reverse right round rpad
-    rtrim scale set_byte sha256 sign sin sinh split_part sqrt starts_with string_to_array string_to_table strpos substr
-    substring tan tanh timezone to_char to_hex to_json to_jsonb to_timestamp translate trim_scale trunc unnest upper
-    width_bucket array_agg avg bit_and bit_or bit_xor bool_and bool_or count json_agg jsonb_agg json_object_agg
-    jsonb_object_agg max min stddev stddev_pop string_agg sum var_pop variance
+    array_positions array_prepend array_remove array_replace array_to_json array_to_string array_upper ascii
+    asin asinh atan atan2 atanh bit_length btrim cardinality cbrt ceil ceiling char_length chr concat
+    concat_ws cos cosh cot date_bin date_part date_trunc decode degrees div encode exp extract floor format
+    format_type gcd generate_series generate_subscripts get_byte hashint4 hashint8 hashtext hashtextextended
+    host initcap isfinite json_array_elements json_array_elements_text json_array_length json_build_array
+    json_build_object json_each json_each_text json_extract_path json_extract_path_text json_object_keys
+    json_typeof jsonb_array_elements jsonb_array_elements_text jsonb_array_length jsonb_build_array
+    jsonb_build_object jsonb_each jsonb_each_text jsonb_extract_path jsonb_extract_path_text jsonb_insert
+    jsonb_object_keys jsonb_pretty jsonb_set jsonb_strip_nulls jsonb_typeof justify_days justify_hours
+    justify_interval lcm left length like_escape ln log log10 lower lpad ltrim make_date make_interval
+    make_time make_timestamp md5 min_scale mod num_nulls octet_length overlaps overlay pg_size_pretty position
+    power quote_ident quote_literal quote_nullable radians regexp_count regexp_like regexp_match
+    regexp_matches regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr repeat replace
+    reverse right round rpad rtrim scale set_byte sha256 sign sin sinh split_part sqrt starts_with
+    string_to_array string_to_table strpos substr substring tan tanh timezone to_char to_hex to_json to_jsonb
+    to_timestamp translate trim_scale trunc unnest upper width_bucket array_agg avg bit_and bit_or bit_xor
+    bool_and bool_or count json_agg jsonb_agg json_object_agg jsonb_object_agg max min stddev stddev_pop
+    string_agg sum var_pop variance
 """.split()
-OPERATORS = ("= <> < <= > >= + - * / % ^ @ & | # ~ << >> || |/ ~~ ~~* !~~ ~* !~ ^@ -> ->> #> #>> #- @> <@ && ? ?| ?&").split()
+OPERATORS = (
+    "= <> < <= > >= + - * / % ^ @ & | # ~ << >> || |/ ~~ ~~* !~~ ~* !~ ^@ -> ->> #> #>> #- @> <@ && ? ?| ?&"
+).split()
 
 # Arguments that must come from a narrower list, by name and argument index.
 ARGUMENT_VALUES = {
     **{(name, 0): samples.UNITS for name in ("extract", "date_part", "date_trunc")},
     **{(name, 1): samples.LIKE_PATTERNS for name in ("~~", "~~*", "!~~")},
-    **{(name, 1): samples.EXPRESSIONS for name in FUNCTIONS + OPERATORS if name.startswith("regexp") or name in ("~", "~*", "!~", "substring")},
+    **{
+        (name, 1): samples.EXPRESSIONS
+        for name in FUNCTIONS + OPERATORS
+        if name.startswith("regexp") or name in ("~", "~*", "!~", "substring")
+    },
     **{(name, 2): ["", "i", "g", "n", "?"] for name in FUNCTIONS if name.startswith("regexp")},
     ("regexp_replace", 2): ["", "-", "<\\&>", "\\2\\1", "\\\\"],
     ("regexp_replace", 3): ["", "g", "gi"],
@@ -48,11 +56,13 @@ POLYMORPHIC_ARRAYS = {"anyarray", "anycompatiblearray"}
 
 SIGNATURE_QUERY = """
     SELECT proname, CASE prokind WHEN 'a' THEN 'aggregate' ELSE 'function' END, provariadic <> 0,
-           ARRAY(SELECT typname::text FROM unnest(proargtypes::oid[]) WITH ORDINALITY u(oid, n) JOIN pg_type USING (oid) ORDER BY n)
+           ARRAY(SELECT typname::text FROM unnest(proargtypes::oid[]) WITH ORDINALITY u(oid, n)
+                 JOIN pg_type USING (oid) ORDER BY n)
     FROM pg_proc WHERE proname = ANY(%s)
     UNION ALL
     SELECT oprname, 'operator', false, array_remove(ARRAY[l.typname::text, r.typname::text], NULL)
-    FROM pg_operator LEFT JOIN pg_type l ON l.oid = oprleft JOIN pg_type r ON r.oid = oprright WHERE oprname = ANY(%s)
+    FROM pg_operator LEFT JOIN pg_type l ON l.oid = oprleft JOIN pg_type r ON r.oid = oprright
+    WHERE oprname = ANY(%s)
     ORDER BY 1, 4
 """
 
@@ -87,15 +97,23 @@ def format_literal(text, type_name):
 
 
 def is_supported(name, types):
-    """False for the overloads that docs/functions.md lists as missing, and for those that read the clock."""
+    """False for the overloads that Tusker lacks, and for those that read the clock."""
     if not types or ("inet" in types and name not in ("host", "=", "<", "<=", ">", ">=", "<>", "min", "max")):
         return False
     if name.startswith("regexp") and "int4" in types:
         return False
-    excluded = {("age", "timestamp"), ("age", "timestamptz"), ("length", "bytea", "name"),
-                ("like_escape", "bytea", "bytea"), ("timezone", "text", "timetz"),
-                ("width_bucket", "anycompatible", "anycompatiblearray"), ("array_to_json", "anyarray", "bool"),
-                ("substring", "text", "text", "text"), ("to_char", "float4", "text"), ("to_timestamp", "text", "text")}
+    excluded = {
+        ("age", "timestamp"),
+        ("age", "timestamptz"),
+        ("length", "bytea", "name"),
+        ("like_escape", "bytea", "bytea"),
+        ("timezone", "text", "timetz"),
+        ("width_bucket", "anycompatible", "anycompatiblearray"),
+        ("array_to_json", "anyarray", "bool"),
+        ("substring", "text", "text", "text"),
+        ("to_char", "float4", "text"),
+        ("to_timestamp", "text", "text"),
+    }
     known_types = {*samples.VALUES, "any", *POLYMORPHIC_ELEMENTS, *POLYMORPHIC_ARRAYS}
     return (name, *types) not in excluded and known_types.issuperset(types)
 
@@ -107,9 +125,15 @@ def choose_types(generator, declared_types, is_variadic):
     element = generator.choice(["int4", "text", "numeric"])
     if not POLYMORPHIC_ARRAYS.intersection(declared_types) and declared_types != ["anynonarray"]:
         element = generator.choice([name for name in samples.VALUES if name != "char"])
-    substitutions = {**dict.fromkeys(POLYMORPHIC_ELEMENTS, element), **dict.fromkeys(POLYMORPHIC_ARRAYS, "_" + element)}
+    substitutions = {
+        **dict.fromkeys(POLYMORPHIC_ELEMENTS, element),
+        **dict.fromkeys(POLYMORPHIC_ARRAYS, "_" + element),
+    }
     any_types = ["int4", "text", "bool", "numeric", "timestamptz"]
-    return tuple(generator.choice(any_types) if name == "any" else substitutions.get(name, name) for name in declared_types)
+    return tuple(
+        generator.choice(any_types) if name == "any" else substitutions.get(name, name)
+        for name in declared_types
+    )
 
 
 def choose_literal(generator, name, types, index):
@@ -117,13 +141,26 @@ def choose_literal(generator, name, types, index):
     if types[index] == "text":
         values = ARGUMENT_VALUES.get((name, index), values)
         if name == "to_char":
-            values = samples.DATETIME_TEMPLATES if types[0].startswith("timestamp") else samples.NUMBER_TEMPLATES
+            values = (
+                samples.DATETIME_TEMPLATES if types[0].startswith("timestamp") else samples.NUMBER_TEMPLATES
+            )
             values = ["HH24:MI:SS", "YYYY MM DD HH12 MS", "Day"] if types[0] == "interval" else values
     elif name in NEEDS_SMALL_INTEGERS and (types[index].startswith("int") or name == "generate_series"):
-        bounded_values = {"interval": ["1 mon", "-7 days", "0", "100 hours"], "numeric": SMALL_INTEGERS + ["0.5"]}
-        values = samples.TIMESTAMPS[:1] + samples.TIMESTAMPS[5:8] if "stamp" in types[index] else bounded_values.get(types[index], SMALL_INTEGERS)
+        bounded_values = {
+            "interval": ["1 mon", "-7 days", "0", "100 hours"],
+            "numeric": SMALL_INTEGERS + ["0.5"],
+        }
+        values = (
+            samples.TIMESTAMPS[:1] + samples.TIMESTAMPS[5:8]
+            if "stamp" in types[index]
+            else bounded_values.get(types[index], SMALL_INTEGERS)
+        )
     elif name == "to_char" or name == "format_type" and index == 1:
-        values = [value for value in values if value[-1].isdigit() and "e" not in value] if name == "to_char" else ["-1", "5"]
+        values = (
+            [value for value in values if value[-1].isdigit() and "e" not in value]
+            if name == "to_char"
+            else ["-1", "5"]
+        )
     return None if generator.random() < 0.04 else generator.choice(values)
 
 
@@ -132,25 +169,54 @@ def has_known_difference(case):
     literals = {literal for row in case.rows for literal in row}
     if case.kind == "cast":
         text = case.rows[0][0]
-        is_time_of_date = case.name in ("time", "time(2)") and len(text) > 6 and text[2] != ":" and text[1] != ":"
-        is_string_to_datetime = case.types[0] in ("text", "varchar") and text == "0" and case.name in ("date", "timestamp", "timestamptz")
-        return (is_time_of_date or is_string_to_datetime or (case.name, text) == ("interval(1)", "9223372036854775807 us")
-                or (case.types[0], case.name, text) == ("char", "bpchar", ""))
-    overflowing_literals = {"age": {"infinity", "-infinity"}, "avg": {"1e308"}, "to_char": {"-0"}, "timezone": {"24 hours"},
-                            "width_bucket": {"1e15", "1e308", "9223372036854775807", "-9223372036854775808",
-                                             "123456789012345678901234567890.123", "1e-130", "1e-308"},
-                            "make_interval": {"1e15", "1e308", "NaN", "Infinity", "-Infinity"}}
+        is_time_of_date = (
+            case.name in ("time", "time(2)") and len(text) > 6 and text[2] != ":" and text[1] != ":"
+        )
+        is_string_to_datetime = (
+            case.types[0] in ("text", "varchar")
+            and text == "0"
+            and case.name in ("date", "timestamp", "timestamptz")
+        )
+        return (
+            is_time_of_date
+            or is_string_to_datetime
+            or (case.name, text) == ("interval(1)", "9223372036854775807 us")
+            or (case.types[0], case.name, text) == ("char", "bpchar", "")
+        )
+    overflowing_literals = {
+        "age": {"infinity", "-infinity"},
+        "avg": {"1e308"},
+        "to_char": {"-0"},
+        "timezone": {"24 hours"},
+        "width_bucket": {
+            "1e15",
+            "1e308",
+            "9223372036854775807",
+            "-9223372036854775808",
+            "123456789012345678901234567890.123",
+            "1e-130",
+            "1e-308",
+        },
+        "make_interval": {"1e15", "1e308", "NaN", "Infinity", "-Infinity"},
+    }
     if case.name == "array_position" and case.rows[0][2:] == (None,):
         return True
-    return bool(literals & overflowing_literals.get(case.name, set())) or (case.name == "date_part" and "epoch" in literals)
+    return bool(literals & overflowing_literals.get(case.name, set())) or (
+        case.name == "date_part" and "epoch" in literals
+    )
 
 
 def generate_calls(postgres, generator, count_per_signature):
-    for name, kind, is_variadic, declared_types in postgres.execute(SIGNATURE_QUERY, (FUNCTIONS, OPERATORS)).fetchall():
+    for name, kind, is_variadic, declared_types in postgres.execute(
+        SIGNATURE_QUERY, (FUNCTIONS, OPERATORS)
+    ).fetchall():
         for _ in range(count_per_signature if is_supported(name, declared_types) else 0):
             types = choose_types(generator, declared_types, is_variadic)
             row_count = generator.randint(1, 4) if kind == "aggregate" else 1
-            rows = tuple(tuple(choose_literal(generator, name, types, index) for index in range(len(types))) for _ in range(row_count))
+            rows = tuple(
+                tuple(choose_literal(generator, name, types, index) for index in range(len(types)))
+                for _ in range(row_count)
+            )
             yield Case(kind, name, types, rows)
 
 
@@ -163,14 +229,24 @@ def generate_cases(postgres, seed, count_per_signature):
     for source, values in samples.VALUES.items():
         for target in samples.VALUES:
             if target != "timetz":  # Its offset depends on the current date.
-                cases += [Case("cast", target, (source,), ((generator.choice(values),),)) for _ in range(count_per_signature // 4 + 1)]
+                cases += [
+                    Case("cast", target, (source,), ((generator.choice(values),),))
+                    for _ in range(count_per_signature // 4 + 1)
+                ]
     for name in ("to_date", "to_timestamp"):
         cases += [Case("function", name, ("text", "text"), (row,)) for row in samples.TEMPLATE_INPUTS]
     # Operands of unrelated types test the choice among overloads.
     operand_types = [name for name in samples.VALUES if name not in ("inet", "timetz")]
     for _ in range(count_per_signature * 100):
         types = (generator.choice(operand_types), generator.choice(operand_types + ["unknown"] * 5))
-        cases.append(Case("operator", generator.choice(["=", "<", "+", "-", "*", "/", "%", "||"]), types, ((None, None),)))
+        cases.append(
+            Case(
+                "operator",
+                generator.choice(["=", "<", "+", "-", "*", "/", "%", "||"]),
+                types,
+                ((None, None),),
+            )
+        )
     return [case for case in dict.fromkeys(cases) if not has_known_difference(case)]
 
 
@@ -185,4 +261,6 @@ def run_case(connection, case, is_binary=False):
     if sqlstate := result.error_field(ord("C")):
         return sqlstate.decode()
     columns = range(result.nfields)
-    return [result.ftype(column) for column in columns], [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+    return [result.ftype(column) for column in columns], [
+        [result.get_value(row, column) for column in columns] for row in range(result.ntuples)
+    ]

@@ -2,6 +2,7 @@
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
 #include "sql/types/compare.h"
+#include "sql/types/record.h"
 
 namespace tusker::sql {
 namespace {
@@ -16,15 +17,31 @@ bool Satisfies(int order) {
   return (order > 0) == (kComparison == kGreater);
 }
 
+// The type record says nothing about the fields, so resolution cannot check them.
+void CheckRecordsAreComparable(Value left, Value right) {
+  RecordReader left_reader(left);
+  RecordReader right_reader(right);
+  if (left_reader.GetFieldCount() != right_reader.GetFieldCount()) {
+    ThrowError(sqlstate::kDatatypeMismatch, "cannot compare record types with different numbers of columns");
+  }
+  for (RecordField first, second; left_reader.ReadField(first) && right_reader.ReadField(second);) {
+    if (first.type == second.type) continue;
+    ThrowError(sqlstate::kDatatypeMismatch, "cannot compare dissimilar column types {} and {}",
+               FormatTypeName(first.type), FormatTypeName(second.type));
+  }
+}
+
 template <Representation kRepresentation, Comparison kComparison>
 Value Compare(const FunctionCall& /*call*/, const Value* arguments) {
+  if (kRepresentation == Representation::kRecord) CheckRecordsAreComparable(arguments[0], arguments[1]);
   return Value::FromBool(Satisfies<kComparison>(CompareValues(kRepresentation, arguments[0], arguments[1])));
 }
 
 template <Representation kRepresentation>
 constexpr std::array<Function, 6> DefineComparisons(Oid left, Oid right) {
   const auto define = [=]<Comparison kComparison>(std::string_view name) {
-    return DefineScalar(name, {left, right}, kBool, Compare<kRepresentation, kComparison>).With(&Function::comparison, kComparison);
+    return DefineScalar(name, {left, right}, kBool, Compare<kRepresentation, kComparison>)
+        .With(&Function::comparison, kComparison);
   };
   return {define.template operator()<kEqual>("="),   define.template operator()<kNotEqual>("<>"),
           define.template operator()<kLess>("<"),    define.template operator()<kLessOrEqual>("<="),
@@ -34,7 +51,9 @@ constexpr std::array<Function, 6> DefineComparisons(Oid left, Oid right) {
 // For every ordered pair of `kTypes`.
 template <Representation kRepresentation, Oid... kTypes>
 constexpr auto DefineFamily() {
-  const auto define_row = [](Oid left) { return JoinTables(DefineComparisons<kRepresentation>(left, kTypes)...); };
+  const auto define_row = [](Oid left) {
+    return JoinTables(DefineComparisons<kRepresentation>(left, kTypes)...);
+  };
   return JoinTables(define_row(kTypes)...);
 }
 
@@ -54,12 +73,15 @@ constexpr auto kFunctions = JoinTables(
     DefineFamily<Representation::kInteger, kInt2, kInt4, kInt8>(),
     DefineFamily<Representation::kFloat, kFloat4, kFloat8>(),
     DefineFamily<Representation::kText, kText, kName>(),
-    DefineEach<Representation::kInteger, kBool, kChar, kOid, kXid, kXid8, kCid, kDate, kTime, kTimetz, kTimestamp, kTimestamptz, kAnyEnum>(),
+    DefineEach<Representation::kInteger, kBool, kChar, kOid, kXid, kXid8, kCid, kDate, kTime, kTimetz,
+               kTimestamp, kTimestamptz, kAnyEnum>(),
     DefineComparisons<Representation::kInteger>(kXid, kInt4),
     DefineEach<Representation::kNumeric, kNumeric>(), DefineEach<Representation::kText, kAclitem>(),
-    DefineEach<Representation::kPaddedText, kBpchar>(), DefineEach<Representation::kBytes, kBytea, kUuid, kInet>(),
+    DefineEach<Representation::kPaddedText, kBpchar>(),
+    DefineEach<Representation::kBytes, kBytea, kUuid, kInet>(),
     DefineEach<Representation::kInterval, kInterval>(), DefineEach<Representation::kJsonb, kJsonb>(),
-    DefineEach<Representation::kArray, kAnyArray, kOidVector>(), DefineEach<Representation::kRecord, kRecord>(),
+    DefineEach<Representation::kArray, kAnyArray, kOidVector>(),
+    DefineEach<Representation::kRecord, kRecord>(),
     std::to_array({
         DefineScalar("num_nulls", {kAny}, kInt4, CountArguments<true>).Variadic().NonStrict(),
         DefineScalar("num_nonnulls", {kAny}, kInt4, CountArguments<false>).Variadic().NonStrict(),

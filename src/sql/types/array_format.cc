@@ -239,7 +239,11 @@ Value ParseArrayBinary(Type type, std::string_view bytes, TypeContext& context, 
     element = ParseBinary(element_type, element_bytes, context, arena);
   }
   if (!reader.IsValid() || !reader.IsAtEnd()) ThrowInvalidBinary("array");
-  return MakeArray(element_type, elements, dimensions, arena);
+  if (!IsVectorType(type.oid)) return MakeArray(element_type, elements, dimensions, arena);
+  if (dimension_count > 1 ||
+      std::any_of(elements.begin(), elements.end(), [](Value element) { return element.IsNull(); }))
+    ThrowInvalidBinary(FormatTypeName(type));
+  return MakeVector(element_type, elements, arena);
 }
 
 void FormatArrayBinary(Oid type, Value array, TypeContext& context, std::string& output) {

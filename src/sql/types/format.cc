@@ -28,14 +28,16 @@ Value ParseEnum(Oid type, std::string_view text, TypeContext& context) {
   for (const EnumLabel& label : GetEnumLabels(type, context)) {
     if (label.name == text) return Value::FromInteger(label.rank);
   }
-  ThrowError(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"", FormatTypeName(type, &context), text);
+  ThrowError(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"",
+             FormatTypeName(type, &context), text);
 }
 
 const std::string& GetEnumLabel(Oid type, Value value, TypeContext& context) {
   for (const EnumLabel& label : GetEnumLabels(type, context)) {
     if (label.rank == value.GetInteger()) return label.name;
   }
-  ThrowError(sqlstate::kInvalidBinaryRepresentation, "enum {} has no label of rank {}", FormatTypeName(type, &context), value.GetInteger());
+  ThrowError(sqlstate::kInvalidBinaryRepresentation, "enum {} has no label of rank {}",
+             FormatTypeName(type, &context), value.GetInteger());
 }
 
 Value ParseSingleByte(std::string_view text) {
@@ -126,7 +128,8 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
 Value ParseFixedSizeBinary(Oid type, std::string_view bytes, memory::Arena& arena) {
   if (bytes.size() != static_cast<size_t>(GetTypeLength(type))) {
     if (bytes.size() > static_cast<size_t>(GetTypeLength(type))) ThrowInvalidBinary(FormatTypeName(type));
-    ThrowError(sqlstate::kProtocolViolation, "insufficient data left in message for type {}", FormatTypeName(type));
+    ThrowError(sqlstate::kProtocolViolation, "insufficient data left in message for type {}",
+               FormatTypeName(type));
   }
   const char* data = bytes.data();
   switch (type) {
@@ -166,13 +169,18 @@ Value ParseFixedSizeBinary(Oid type, std::string_view bytes, memory::Arena& aren
       return Value::FromInteger(IsFiniteTimestamp(timestamp) ? CheckTimestamp(timestamp) : timestamp);
     }
     case oid::kInterval:
-      return MakeInterval({LoadBigEndian<int64_t>(data), LoadBigEndian<int32_t>(data + 8), LoadBigEndian<int32_t>(data + 12)}, arena);
+      return MakeInterval(
+          {LoadBigEndian<int64_t>(data), LoadBigEndian<int32_t>(data + 8), LoadBigEndian<int32_t>(data + 12)},
+          arena);
     default:
       return Value::FromInteger(LoadBigEndian<uint32_t>(data));
   }
 }
 
-Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& context, memory::Arena& arena) {
+Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& context,
+                               memory::Arena& arena) {
+  if (GetTypeCategory(type.oid) == 'P' && type.oid != oid::kVoid)
+    ThrowNotSupported(fmt::format("input of type {}", FormatTypeName(type)));
   if (type.oid == oid::kBytea) return Value::FromBytes(bytes);
   if (type.oid == oid::kInet) return ParseInetBinary(bytes, arena);
   if (type.oid == oid::kNumeric) return ParseNumericBinary(bytes, arena);
@@ -180,7 +188,8 @@ Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& c
   if (type.oid == oid::kJsonb) {
     if (!bytes.starts_with(kJsonbWireVersion)) ThrowInvalidBinary("jsonb");
     bytes.remove_prefix(1);
-  } else if (GetTypeLength(type.oid) > 0 && GetRepresentation(type.oid) != Representation::kText && !IsEnumType(type.oid)) {
+  } else if (GetTypeLength(type.oid) > 0 && GetRepresentation(type.oid) != Representation::kText &&
+             !IsEnumType(type.oid)) {
     return ParseFixedSizeBinary(type.oid, bytes, arena);
   }
   ValidateUtf8(bytes);
@@ -332,7 +341,8 @@ Value ApplyTypmod(Type type, Value value, bool is_explicit, memory::Arena& arena
       return Value::FromInteger(RoundMicroseconds(value.GetInteger(), type.typmod));
     case oid::kTimetz: {
       const Timetz time = UnpackTimetz(value.GetInteger());
-      return Value::FromInteger(PackTimetz({RoundMicroseconds(time.time_us, type.typmod), time.offset_seconds}));
+      return Value::FromInteger(
+          PackTimetz({RoundMicroseconds(time.time_us, type.typmod), time.offset_seconds}));
     }
     case oid::kInterval:
       return MakeInterval(ApplyIntervalTypmod(GetInterval(value), type.typmod), arena);

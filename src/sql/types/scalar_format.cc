@@ -55,17 +55,23 @@ struct InetParts {
 // Reads a type name as SQL spells it, such as "double precision", "varchar(20)[]" or "pg_catalog.int4".
 std::optional<Oid> FindTypeBySqlName(std::string_view text, TypeContext& context) {
   bool is_array = false;
-  for (text = TrimSpace(text); text.ends_with("[]"); is_array = true) text = TrimSpace(text.substr(0, text.size() - 2));
+  for (text = TrimSpace(text); text.ends_with("[]"); is_array = true)
+    text = TrimSpace(text.substr(0, text.size() - 2));
   std::string name = ToLowerCase(text);
-  if (const size_t open = name.find('('), close = name.find(')'); open < close && close != std::string::npos) {
+  if (const size_t open = name.find('('), close = name.find(')');
+      open < close && close != std::string::npos) {
     name = std::string(TrimSpace(name.erase(open, close - open + 1)));
   }
   if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
-  constexpr std::pair<std::string_view, Oid> kAliases[] = {
-      {"int", oid::kInt4}, {"decimal", oid::kNumeric}, {"dec", oid::kNumeric}, {"float", oid::kFloat8}, {"char", oid::kBpchar}};
+  constexpr std::pair<std::string_view, Oid> kAliases[] = {{"int", oid::kInt4},
+                                                           {"decimal", oid::kNumeric},
+                                                           {"dec", oid::kNumeric},
+                                                           {"float", oid::kFloat8},
+                                                           {"char", oid::kBpchar}};
   std::optional<Oid> type;
   for (const TypeInfo& info : GetBuiltinTypes()) {
-    if (info.name == name || info.sql_name == name || name == fmt::format("\"{}\"", info.name)) type = info.oid;
+    if (info.name == name || info.sql_name == name || name == fmt::format("\"{}\"", info.name))
+      type = info.oid;
   }
   for (const auto& [alias, alias_type] : kAliases) {
     if (alias == name) type = alias_type;
@@ -101,14 +107,17 @@ int64_t ParseInteger(Oid type, std::string_view text) {
     value = static_cast<uint32_t>(value);
   }
   if (!is_in_range) {
-    ThrowError(sqlstate::kNumericValueOutOfRange, "value \"{}\" is out of range for type {}", text, FormatTypeName(type));
+    ThrowError(sqlstate::kNumericValueOutOfRange, "value \"{}\" is out of range for type {}", text,
+               FormatTypeName(type));
   }
-  if (error == std::errc::invalid_argument || end != number.end()) ThrowInvalidSyntax(FormatTypeName(type), text);
+  if (error == std::errc::invalid_argument || end != number.end())
+    ThrowInvalidSyntax(FormatTypeName(type), text);
   return value;
 }
 
 double ParseFloat(Oid type, std::string_view text) {
-  return type == oid::kFloat4 ? ParseFloatAs<float>("real", text) : ParseFloatAs<double>("double precision", text);
+  return type == oid::kFloat4 ? ParseFloatAs<float>("real", text)
+                              : ParseFloatAs<double>("double precision", text);
 }
 
 void FormatFloat(Oid type, double value, int extra_digits, std::string& output) {
@@ -122,12 +131,17 @@ void FormatFloat(Oid type, double value, int extra_digits, std::string& output) 
   const bool is_single = type == oid::kFloat4;
   const char* end = nullptr;
   if (extra_digits <= 0) {
-    end = std::to_chars(buffer, limit, value, std::chars_format::general, std::max((is_single ? 6 : 15) + extra_digits, 1)).ptr;
+    end = std::to_chars(buffer, limit, value, std::chars_format::general,
+                        std::max((is_single ? 6 : 15) + extra_digits, 1))
+              .ptr;
   } else {
     const double magnitude = std::abs(value);
-    const bool is_fixed = value == 0 || (is_single ? magnitude >= 1e-4F && magnitude < 1e6 : magnitude >= 1e-4 && magnitude < 1e15);
+    const bool is_fixed = value == 0 || (is_single ? magnitude >= 1e-4F && magnitude < 1e6
+                                                   : magnitude >= 1e-4 && magnitude < 1e15);
     const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
-    end = (is_single ? std::to_chars(buffer, limit, static_cast<float>(value), format) : std::to_chars(buffer, limit, value, format)).ptr;
+    end = (is_single ? std::to_chars(buffer, limit, static_cast<float>(value), format)
+                     : std::to_chars(buffer, limit, value, format))
+              .ptr;
   }
   output.append(buffer, end - buffer);
 }
@@ -136,10 +150,12 @@ Value ParseHex(std::string_view text, memory::Arena& arena) {
   char* bytes = arena.Allocate(text.size() / 2);
   size_t size = 0;
   const auto get_digit = [text](size_t index) {
-    if (index == text.size()) ThrowError(sqlstate::kInvalidParameterValue, "invalid hexadecimal data: odd number of digits");
+    if (index == text.size())
+      ThrowError(sqlstate::kInvalidParameterValue, "invalid hexadecimal data: odd number of digits");
     const int digit = GetHexDigitValue(text[index]);
     if (digit < 0) {
-      ThrowError(sqlstate::kInvalidParameterValue, "invalid hexadecimal digit: \"{}\"", text.substr(index, GetCharacterSize(text[index])));
+      ThrowError(sqlstate::kInvalidParameterValue, "invalid hexadecimal digit: \"{}\"",
+                 text.substr(index, GetCharacterSize(text[index])));
     }
     return digit;
   };
@@ -181,7 +197,8 @@ Value ParseUuid(std::string_view text, memory::Arena& arena) {
   char* bytes = arena.Allocate(kUuidBytes);
   for (size_t index = 0; index < kUuidBytes; ++index) {
     if (index > 0 && index % 2 == 0 && rest.starts_with('-')) rest.remove_prefix(1);
-    if (rest.size() < 2 || GetHexDigitValue(rest[0]) < 0 || GetHexDigitValue(rest[1]) < 0) ThrowInvalidSyntax("uuid", text);
+    if (rest.size() < 2 || GetHexDigitValue(rest[0]) < 0 || GetHexDigitValue(rest[1]) < 0)
+      ThrowInvalidSyntax("uuid", text);
     bytes[index] = static_cast<char>(GetHexDigitValue(rest[0]) * 16 + GetHexDigitValue(rest[1]));
     rest.remove_prefix(2);
   }
@@ -207,7 +224,8 @@ Value ParseInet(std::string_view text, memory::Arena& arena) {
   size_t prefix_bits = size * 8;
   if (host.size() < trimmed.size()) {
     const auto [end, error] = std::from_chars(trimmed.begin() + host.size() + 1, trimmed.end(), prefix_bits);
-    if (error != std::errc() || end != trimmed.end() || prefix_bits > size * 8) ThrowInvalidSyntax("inet", text);
+    if (error != std::errc() || end != trimmed.end() || prefix_bits > size * 8)
+      ThrowInvalidSyntax("inet", text);
   }
   return MakeInet({address, size}, static_cast<int>(prefix_bits), arena);
 }
@@ -222,20 +240,24 @@ Value ParseInetBinary(std::string_view bytes, memory::Arena& arena) {
 void FormatInet(Value value, InetPrefix prefix, std::string& output) {
   const InetParts inet(value);
   char buffer[INET6_ADDRSTRLEN];
-  output += inet_ntop(inet.address.size() == 4 ? AF_INET : AF_INET6, inet.address.data(), buffer, sizeof buffer);
-  if (prefix == InetPrefix::kAlways || (prefix == InetPrefix::kUnlessHost && inet.prefix_bits != inet.address.size() * 8)) {
+  output +=
+      inet_ntop(inet.address.size() == 4 ? AF_INET : AF_INET6, inet.address.data(), buffer, sizeof buffer);
+  if (prefix == InetPrefix::kAlways ||
+      (prefix == InetPrefix::kUnlessHost && inet.prefix_bits != inet.address.size() * 8)) {
     output += fmt::format("/{}", inet.prefix_bits);
   }
 }
 
 void FormatInetBinary(Value value, std::string& output) {
   const InetParts inet(value);
-  output += {inet.address.size() == 4 ? '\x02' : '\x03', static_cast<char>(inet.prefix_bits), '\0', static_cast<char>(inet.address.size())};
+  output += {inet.address.size() == 4 ? '\x02' : '\x03', static_cast<char>(inet.prefix_bits), '\0',
+             static_cast<char>(inet.address.size())};
   output += inet.address;
 }
 
 std::optional<Oid> FindObjectByName(Oid alias_type, std::string_view text, TypeContext& context) {
-  return alias_type == oid::kRegtype ? FindTypeBySqlName(text, context) : context.FindObjectOid(alias_type, text);
+  return alias_type == oid::kRegtype ? FindTypeBySqlName(text, context)
+                                     : context.FindObjectOid(alias_type, text);
 }
 
 Oid ParseObjectName(Oid alias_type, std::string_view text, TypeContext& context) {
@@ -260,7 +282,8 @@ void FormatObjectName(Oid alias_type, Oid object, TypeContext& context, std::str
   if (object == oid::kInvalid) {
     output += alias_type == oid::kRegoper || alias_type == oid::kRegoperator ? '0' : '-';
   } else if (alias_type == oid::kRegtype) {
-    output += FormatTypeName(object, &context);
+    const bool is_known = object < oid::kFirstUser || context.FindObjectName(oid::kRegtype, object & ~Oid{1});
+    output += is_known ? FormatTypeName(object, &context) : std::to_string(object);
   } else {
     output += context.FindObjectName(alias_type, object).value_or(std::to_string(object));
   }
