@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "common/error.h"
 #include "storage/data_directory.h"
@@ -351,6 +352,57 @@ TEST_F(QuorumVolumeTest, AnIdleVolumeDoesNotPinTheJournal) {
   StartNodes(kFirstSix);
   ASSERT_NO_FATAL_FAILURE(Reopen());
   EXPECT_FALSE(nodes_.GetVolumeStatus(0, kVolumeId + 1).has_value());
+}
+
+TEST_F(QuorumVolumeTest, ANodeWithThreeThousandVolumesReadmitsTheBusyOneQuickly) {
+  nodes_.CreateVolume(kVolumeId + 1, 3000);
+  StopNodes({0, 1});
+  ASSERT_TRUE(Commit(1000));
+  nodes_.StopNode(2);
+  const int64_t start_ns = io::GetMonotonicNs();
+  nodes_.StartNode(2);
+  ASSERT_TRUE(Commit(1));
+  const int64_t elapsed_ns = io::GetMonotonicNs() - start_ns;
+  RecordProperty("first_commit_ms", static_cast<int>(elapsed_ns / kMillisecond));
+  EXPECT_LT(elapsed_ns, options_.commit_timeout_ns);
+  EXPECT_EQ(nodes_.Call(2, storage::NodeStatusRequest{})->volume_count, 3001);
+}
+
+TEST_F(QuorumVolumeTest, AWriterWithAnotherClusterKeyGetsNothing) {
+  ASSERT_TRUE(Commit(10));
+  QuorumVolumeOptions other_options = options_;
+  other_options.cluster_key = "another cluster key";
+  EXPECT_TRUE(absl::IsDeadlineExceeded(LocalWriter().Open(other_options, kShortTimeoutNs)));
+  ASSERT_TRUE(Commit(10));
+  EXPECT_EQ(GetVolume().GetQuorumState(), QuorumState::kAvailable);
+}
+
+TEST_F(QuorumVolumeTest, NeverCreatesAnUnknownVolume) {
+  options_.volume_id = kVolumeId + 1;
+  EXPECT_TRUE(absl::IsDeadlineExceeded(writer_.Open(options_, kShortTimeoutNs)));
+  EXPECT_FALSE(nodes_.GetVolumeStatus(0, kVolumeId + 1).has_value());
+}
+
+TEST_F(QuorumVolumeTest, TakesAppendsAndReadsFromManyThreads) {
+  std::vector<std::jthread> threads;
+  for (page::PageId page_id = 1; page_id <= 8; ++page_id) {
+    threads.emplace_back([this, page_id] {
+      Lsn lsn = 0;
+      for (int index = 1; index <= 2000; ++index) {
+        std::string redo;
+        page::AppendWriteRecord(redo, page_id, lsn, 100, std::string(index % 300 + 1, 'x'));
+        GetVolume().WaitForLogSpace();
+        lsn = GetVolume().Append(redo);
+        if (index % 20 != 0) continue;
+        GetVolume().SetLogBufferLimit(index * 100);
+        ASSERT_TRUE(GetVolume().WaitForCommitPoint(lsn, io::GetMonotonicNs() + kTimeoutNs));
+        ASSERT_TRUE(GetVolume().WaitForReadLease(io::GetMonotonicNs() + kTimeoutNs));
+        const absl::StatusOr<std::string> image = ReadPageAndWait(GetVolume(), page_id, lsn);
+        ASSERT_EQ(image.status(), absl::OkStatus());
+        ASSERT_EQ(page::GetPageLsn(image->data()), lsn);
+      }
+    });
+  }
 }
 
 // The nodes never checkpoint by themselves, and copy from their peers slowly.

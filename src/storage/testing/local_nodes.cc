@@ -10,6 +10,8 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "rpc/server.h"
+#include "storage/fiber_scope.h"
 
 namespace tusker::storage {
 namespace {
@@ -122,10 +124,17 @@ std::vector<Member> LocalNodes::GetMembers(const std::vector<size_t>& indexes) c
   return members;
 }
 
-void LocalNodes::CreateVolume(VolumeId volume_id) {
-  for (size_t index = 0; index < kMemberCount; ++index) {
-    TUSKER_CHECK(Call(index, CreateVolumeRequest{volume_id, "test", GetMembers()}).ok());
-  }
+void LocalNodes::CreateVolume(VolumeId volume_id, size_t count) {
+  constexpr size_t kConcurrency = 128;
+  io::EventLoop& loop = client_thread_.GetLoop();
+  io::RunOnFiber(loop, [&] {
+    rpc::ChannelPool channels(io::MakeSystemEnvironment(loop), kClusterKey);
+    const std::vector<Member> members = GetMembers();
+    FiberScope(loop).RunInParallel(count * kMemberCount, kConcurrency, [&](size_t index) {
+      const CreateVolumeRequest request{volume_id + index / kMemberCount, "test", members};
+      TUSKER_CHECK(channels.Call(members[index % kMemberCount].address, request, 60 * kSecond).ok());
+    });
+  });
 }
 
 std::optional<VolumeStatus> LocalNodes::GetVolumeStatus(size_t index, VolumeId volume_id) {

@@ -55,8 +55,8 @@ class LocalNodes {
   Member GetMember(size_t index) const { return nodes_[index]->member; }
   std::vector<Member> GetMembers(const std::vector<size_t>& indexes = {0, 1, 2, 3, 4, 5}) const;
 
-  // On the first six nodes.
-  void CreateVolume(VolumeId volume_id);
+  // Creates `count` volumes with consecutive ids on the first six nodes.
+  void CreateVolume(VolumeId volume_id, size_t count = 1);
   // Returns nothing if the node does not have the volume.
   std::optional<VolumeStatus> GetVolumeStatus(size_t index, VolumeId volume_id);
   uint64_t GetCounter(size_t index, std::string_view name);

@@ -1,0 +1,281 @@
+// The storage tier without SQL: one writer and six nodes in this process, on the disk of TMPDIR. The Load
+// benchmark with 4,096 MiB needs about 30 GB. docs/storage.md has the results.
+#include <benchmark/benchmark.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "common/check.h"
+#include "storage/testing/local_nodes.h"
+#include "volume/testing/local_writer.h"
+
+namespace tusker::volume {
+namespace {
+
+using page::Lsn;
+using page::PageId;
+
+constexpr storage::VolumeId kVolumeId = 1;
+constexpr int64_t kTimeoutNs = 60 * kSecond;
+constexpr size_t kPagesPerMiB = kMiB / page::kPageBytes;
+constexpr size_t kHotPageCount = 300 * kPagesPerMiB;
+constexpr int64_t kTrafficNs = 20 * kSecond;
+
+double GetElapsedSeconds(int64_t start_ns) {
+  return static_cast<double>(io::GetMonotonicNs() - start_ns) / kSecond;
+}
+
+double GetCpuSeconds() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_utime.tv_sec + usage.ru_stime.tv_sec +
+         (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+class Latencies {
+ public:
+  void Add(int64_t start_ns, int64_t end_ns) { samples_.emplace_back(start_ns, end_ns - start_ns); }
+
+  void Report(benchmark::State& state, const std::string& name) const {
+    if (samples_.empty()) return;
+    std::vector<int64_t> all;
+    std::map<int64_t, std::vector<int64_t>> seconds;
+    for (const auto& [start_ns, latency_ns] : samples_) {
+      all.push_back(latency_ns);
+      seconds[(start_ns - samples_.front().first) / kSecond].push_back(latency_ns);
+    }
+    double worst_ms = 0;
+    for (auto& [second, latencies] : seconds) worst_ms = std::max(worst_ms, GetQuantileMs(latencies, 0.99));
+    state.counters[name + "_p50_ms"] = GetQuantileMs(all, 0.5);
+    state.counters[name + "_p99_ms"] = GetQuantileMs(all, 0.99);
+    state.counters[name + "_worst_1s_p99_ms"] = worst_ms;
+  }
+
+ private:
+  static double GetQuantileMs(std::vector<int64_t>& latencies, double quantile) {
+    const auto position = latencies.begin() + static_cast<ptrdiff_t>(quantile * (latencies.size() - 1));
+    std::nth_element(latencies.begin(), position, latencies.end());
+    return static_cast<double>(*position) / kMillisecond;
+  }
+
+  std::deque<std::pair<int64_t, int64_t>> samples_;
+};
+
+class Cluster final : public VolumeListener {
+ public:
+  Cluster() : nodes(storage::kMemberCount, {.page_cache_bytes = 128 * kMiB}) {
+    // As in tusker-storage.
+    mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
+    mallopt(M_TRIM_THRESHOLD, 384 * kMiB);
+    nodes.CreateVolume(kVolumeId);
+    Open();
+  }
+
+  void Open() {
+    const QuorumVolumeOptions options{.volume_id = kVolumeId,
+                                      .generation = 1,
+                                      .members = nodes.GetMembers(),
+                                      .cluster_key = storage::LocalNodes::kClusterKey,
+                                      .holds_assignment_lock = true};
+    TUSKER_CHECK(writer_.Open(options, kTimeoutNs).ok());
+    GetVolume().AddListener(this);
+  }
+
+  Volume& GetVolume() { return writer_.GetVolume(); }
+  void Flush() {
+    TUSKER_CHECK(GetVolume().WaitForCommitPoint(GetVolume().GetAppendedLsn(), io::kNoDeadline));
+  }
+
+  void Load(size_t page_count) {
+    const std::string content(8000, 'x');
+    page_lsns_.resize(page_count);
+    std::string redo;
+    for (PageId page_id = 0; page_id < page_count; ++page_id) {
+      redo.clear();
+      page::AppendWriteRecord(redo, page_id, 0, page::kPageHeaderBytes, content, true);
+      GetVolume().WaitForLogSpace();
+      page_lsns_[page_id] = GetVolume().Append(redo);
+    }
+    Flush();
+  }
+
+  // Four records of about 125 bytes: 99% of them on a hot set of 300 MiB, whose first pages are the busiest.
+  Lsn AppendTransaction() {
+    std::string redo;
+    for (int index = 0; index < 4; ++index) {
+      const double fraction = std::uniform_real_distribution<>()(generator_);
+      const auto page_id = static_cast<PageId>(
+          generator_() % 100 == 0 ? fraction * page_lsns_.size()
+                                  : std::pow(fraction, 5) * std::min(kHotPageCount, page_lsns_.size()));
+      redo.clear();
+      page::AppendWriteRecord(redo, page_id, page_lsns_[page_id], 100 + generator_() % 7000,
+                              std::string(105, 'y'));
+      GetVolume().WaitForLogSpace();
+      page_lsns_[page_id] = GetVolume().Append(redo);
+    }
+    return GetVolume().GetAppendedLsn();
+  }
+
+  // Open loop: latencies count from each operation's intended start.
+  void RunTraffic(int64_t commits_per_second, int64_t reads_per_second, int64_t duration_ns) {
+    const int64_t start_ns = io::GetMonotonicNs();
+    int64_t commit_count = 0;
+    int64_t read_count = 0;
+    for (int64_t elapsed_ns = 0; elapsed_ns < duration_ns; elapsed_ns = io::GetMonotonicNs() - start_ns) {
+      for (; commit_count < elapsed_ns * commits_per_second / kSecond; ++commit_count) {
+        const Lsn lsn = AppendTransaction();
+        const std::lock_guard lock(mutex_);
+        waiting_commits_.emplace_back(lsn, start_ns + (commit_count + 1) * kSecond / commits_per_second);
+      }
+      GetVolume().RequestFlush(GetVolume().GetAppendedLsn());
+      for (; read_count < elapsed_ns * reads_per_second / kSecond; ++read_count) {
+        StartRead(start_ns + (read_count + 1) * kSecond / reads_per_second);
+      }
+      io::SleepFor(10 * kMicrosecond);
+    }
+    Flush();
+    while (finished_read_count_ < started_read_count_) io::SleepFor(kMillisecond);
+  }
+
+  void Report(benchmark::State& state) {
+    const std::lock_guard lock(mutex_);
+    commit_latencies_.Report(state, "commit");
+    read_latencies_.Report(state, "read");
+  }
+
+  void WaitUntilTrusted(size_t index) {
+    while (nodes.GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus()).trust !=
+           storage::Trust::kTrusted) {
+      io::SleepFor(20 * kMillisecond);
+    }
+  }
+
+  storage::LocalNodes nodes;
+
+ private:
+  // Half of the reads are of hot pages, which have redo pending.
+  void StartRead(int64_t intended_ns) {
+    PageId page_id = 0;
+    do {
+      page_id = generator_() %
+                (generator_() % 2 == 0 ? page_lsns_.size() : std::min(kHotPageCount, page_lsns_.size()));
+    } while (page_lsns_[page_id] > GetVolume().GetCommitPoint());
+    ++started_read_count_;
+    GetVolume().ReadPage(
+        page_id, page_lsns_[page_id],
+        [this, intended_ns, lsn = page_lsns_[page_id]](absl::StatusOr<std::string_view> image) {
+          TUSKER_CHECK(image.ok() && page::GetPageLsn(image->data()) >= lsn);
+          read_latencies_.Add(intended_ns, io::GetMonotonicNs());
+          ++finished_read_count_;
+        });
+  }
+
+  void OnCommitPoint(Lsn commit_point) override {
+    const int64_t now_ns = io::GetMonotonicNs();
+    const std::lock_guard lock(mutex_);
+    for (; !waiting_commits_.empty() && waiting_commits_.front().first <= commit_point;
+         waiting_commits_.pop_front()) {
+      commit_latencies_.Add(waiting_commits_.front().second, now_ns);
+    }
+  }
+
+  std::mt19937_64 generator_{1};
+  std::vector<Lsn> page_lsns_;
+  int64_t started_read_count_ = 0;
+  std::atomic<int64_t> finished_read_count_{0};
+  std::mutex mutex_;
+  std::deque<std::pair<Lsn, int64_t>> waiting_commits_;  // With their intended start.
+  Latencies commit_latencies_;
+  Latencies read_latencies_;
+  LocalWriter writer_;
+};
+
+void SerialCommit(benchmark::State& state) {
+  Cluster cluster;
+  cluster.Load(1024);
+  Latencies latencies;
+  for (auto _ : state) {
+    const int64_t start_ns = io::GetMonotonicNs();
+    cluster.AppendTransaction();
+    cluster.Flush();
+    latencies.Add(start_ns, io::GetMonotonicNs());
+  }
+  latencies.Report(state, "commit");
+}
+BENCHMARK(SerialCommit)->Iterations(5000)->UseRealTime()->Unit(benchmark::kMillisecond);
+
+void Reopen(benchmark::State& state) {
+  Cluster cluster;
+  cluster.Load(64 * kPagesPerMiB);
+  for (auto _ : state) cluster.Open();
+}
+BENCHMARK(Reopen)->Iterations(20)->UseRealTime()->Unit(benchmark::kMillisecond);
+
+// Then wipes one node, and rebuilds it under 10,000 commits/s.
+void Load(benchmark::State& state) {
+  Cluster cluster;
+  for (auto _ : state) {
+    int64_t start_ns = io::GetMonotonicNs();
+    cluster.Load(state.range(0) * kPagesPerMiB);
+    state.counters["load_mib_per_s"] = static_cast<double>(state.range(0)) / GetElapsedSeconds(start_ns);
+    uint64_t fetched_page_count = 0;
+    for (size_t index = 0; index < storage::kMemberCount; ++index) {
+      fetched_page_count += cluster.nodes.GetCounter(index, "fetched_pages_total");
+    }
+    state.counters["pages_fetched_by_laggards"] = static_cast<double>(fetched_page_count);
+
+    cluster.nodes.StopNode(0);
+    cluster.nodes.WipeNode(0);
+    cluster.nodes.StartNode(0);
+    start_ns = io::GetMonotonicNs();
+    std::atomic<bool> is_rebuilt{false};
+    const std::jthread observer([&] {
+      cluster.WaitUntilTrusted(0);
+      state.counters["rebuild_s"] = GetElapsedSeconds(start_ns);
+      is_rebuilt = true;
+    });
+    while (!is_rebuilt) cluster.RunTraffic(10000, 0, kSecond);
+  }
+  cluster.Report(state);
+}
+BENCHMARK(Load)->ArgName("mib")->Arg(1024)->Arg(4096)->Iterations(1)->Unit(benchmark::kSecond);
+
+enum Fault : int64_t { kNoFault, kZoneRestart, kPausedNode };
+
+void Traffic(benchmark::State& state) {
+  Cluster cluster;
+  cluster.Load(1024 * kPagesPerMiB);
+  io::SleepFor(3 * kSecond);
+  const double start_cpu_seconds = GetCpuSeconds();
+  for (auto _ : state) {
+    const std::jthread injector([&, fault = state.range(2)] {
+      io::SleepFor(kTrafficNs / 8);
+      if (fault == kPausedNode) cluster.nodes.PauseNode(0);
+      for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes.StopNode(index);
+      io::SleepFor(kTrafficNs / 2);
+      if (fault == kPausedNode) cluster.nodes.ResumeNode(0);
+      for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes.StartNode(index);
+      const int64_t return_ns = io::GetMonotonicNs();
+      cluster.WaitUntilTrusted(0);
+      if (fault == kZoneRestart) state.counters["catch_up_s"] = GetElapsedSeconds(return_ns);
+    });
+    cluster.RunTraffic(state.range(0), state.range(1), kTrafficNs);
+  }
+  state.counters["cores"] = (GetCpuSeconds() - start_cpu_seconds) * kSecond / kTrafficNs;
+  cluster.Report(state);
+}
+BENCHMARK(Traffic)
+    ->ArgNames({"commits", "reads", "fault"})
+    ->Args({40000, 0, kNoFault})
+    ->Args({40000, 50000, kNoFault})
+    ->Args({40000, 1000, kZoneRestart})
+    ->Args({40000, 1000, kPausedNode})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+}  // namespace
+}  // namespace tusker::volume
