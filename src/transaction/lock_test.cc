@@ -172,7 +172,7 @@ TEST_P(LockTest, RerunCountsSessionLockOnce) {
     second_.Run([&](Transaction& transaction) {
       transaction.LockAdvisory(session_lock);
       RowBuffer row;
-      transaction.Get(tree_, "b", row);
+      transaction.Get(tree_, "a", row);
       transaction.LockRow(tree_, "a", {});
     });
   });

@@ -105,11 +105,11 @@ bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
   return true;
 }
 
-bool ReadSet::AreEarlierReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                                       const Snapshot& new_snapshot) const {
-  if (earlier_.is_exceeded) return false;
+bool ReadSet::AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                                const Snapshot& new_snapshot, size_t offset, const Extent& end) const {
+  if (end.is_exceeded) return false;
   ChangeDetector detector(core, own_id, old_snapshot, new_snapshot);
-  for (size_t offset = 0; offset < earlier_.byte_count;) {
+  while (offset < end.byte_count) {
     const auto [header, range] = ReadRecord(offset);
     if (header.is_single_key ? detector.HasKeyChanged(header.tree, range.lower, header.columns)
                              : detector.HasRangeChanged(header.tree, range, header.columns)) {

@@ -31,9 +31,15 @@ class ReadSet {
   // True if the current statement has recorded reads, all of them of this key.
   bool HasStatementReadOnly(TreeId tree, std::string_view key) const;
 
-  // True if both snapshots, which are registered, see the same in what earlier statements read. Parks.
+  // True if both snapshots, which are registered, see the same in what was read. Both park.
   bool AreEarlierReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                                const Snapshot& new_snapshot) const;
+                                const Snapshot& new_snapshot) const {
+    return AreReadsUnchanged(core, own_id, old_snapshot, new_snapshot, 0, earlier_);
+  }
+  bool AreStatementReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                                  const Snapshot& new_snapshot) const {
+    return AreReadsUnchanged(core, own_id, old_snapshot, new_snapshot, earlier_.byte_count, current_);
+  }
 
   size_t GetHeapBytes() const { return bytes_.capacity() > kInlineBytes ? bytes_.capacity() : 0; }
 
@@ -59,6 +65,8 @@ class ReadSet {
   };
 
   void Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count);
+  bool AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                         const Snapshot& new_snapshot, size_t offset, const Extent& end) const;
   // Moves `offset` past the record.
   Record ReadRecord(size_t& offset) const;
 

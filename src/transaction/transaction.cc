@@ -133,20 +133,27 @@ bool Transaction::CanRerun() const {
          statement.attempt_number_ < (is_short ? kMaxAttemptCount : kMaxLongAttemptCount);
 }
 
-// Considers only what earlier statements have read.
-bool Transaction::TryMoveSnapshot() {
+// Moves the snapshot to the newest commit, unless that would change what earlier statements have read. With
+// `checks_statement`, also finds out whether it changes what the current one has read.
+Transaction::MoveResult Transaction::TryMoveSnapshot(bool checks_statement) {
   RegisteredSnapshot& snapshot = *GetStatement().snapshot_;
   const bool is_shared = &snapshot == &snapshot_;
-  if (is_shared && open_statements_->next_open_ != nullptr) return false;
+  if (is_shared && open_statements_->next_open_ != nullptr) return MoveResult::kRefused;
   const Lsn min_lsn = std::max(core_.GetNewestCommitLsn(), session_.GetDependencyLsn());
-  if (is_shared && read_set_.HasEarlierReads()) {
+  MoveResult result = MoveResult::kMoved;
+  if (is_shared && (read_set_.HasEarlierReads() || checks_statement)) {
     ScopedSnapshot candidate(core_.snapshots);
     core_.snapshots.Take(candidate, min_lsn);
     // Whether the check fails tells something about the commits up to the candidate.
     session_.RaiseDependencyLsn(candidate.lsn);
     if (!read_set_.AreEarlierReadsUnchanged(core_, id_, snapshot, candidate) &&
         !IsMutationEnabled("advance_without_read_check")) {
-      return false;
+      return MoveResult::kRefused;
+    }
+    if (checks_statement && read_set_.AreStatementReadsUnchanged(core_, id_, snapshot, candidate)) {
+      result = MoveResult::kMovedWithSameReads;
+    } else if (checks_statement && !CanRerun()) {
+      return MoveResult::kRefused;
     }
     core_.snapshots.Copy(snapshot, candidate);
   } else {
@@ -157,32 +164,38 @@ bool Transaction::TryMoveSnapshot() {
     CountRarePath("transaction.snapshot_advanced");
     core_.Count(&EngineStatistics::snapshot_advance_count);
   }
-  return true;
+  return result;
 }
 
 // Returns only if the statement can go on at the new snapshot.
 void Transaction::AdvanceSnapshot(bool can_recheck) {
-  const bool needs_rerun = GetStatement().attempt_.has_read && !can_recheck;
-  if (needs_rerun && !CanRerun()) {
+  const Statement& statement = GetStatement();
+  const bool may_need_rerun = statement.attempt_.has_read && !can_recheck;
+  // Checking a few keys costs less than a rerun. The range of an open cursor is not recorded yet.
+  const bool checks_statement =
+      may_need_rerun && statement.snapshot_ == &snapshot_ && !statement.attempt_.has_scanned;
+  if (may_need_rerun && !checks_statement && !CanRerun()) {
     ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
   }
-  if (!TryMoveSnapshot()) {
+  const MoveResult result = TryMoveSnapshot(checks_statement);
+  if (result == MoveResult::kRefused) {
     ThrowSerializationFailure(
         open_statements_->next_open_ != nullptr
             ? "An open cursor keeps the transaction at its snapshot."
             : "Rows that the transaction has read may have changed since its snapshot.");
   }
-  if (needs_rerun) throw RerunStatement{};
+  if (may_need_rerun && result != MoveResult::kMovedWithSameReads) throw RerunStatement{};
 }
 
 bool Transaction::TryAdvanceSnapshot() {
   const Statement& statement = GetStatement();
-  return (statement.snapshot_ != &snapshot_ || !statement.attempt_.has_read) && TryMoveSnapshot();
+  return (statement.snapshot_ != &snapshot_ || !statement.attempt_.has_read) &&
+         TryMoveSnapshot() != MoveResult::kRefused;
 }
 
 void Transaction::RerunAtNewSnapshot() {
   Statement& statement = GetStatement();
-  statement.attempt_.has_read = true;
+  statement.attempt_.has_read = statement.attempt_.has_scanned = true;
   // Under snapshot isolation, LockRow has advanced the snapshot already.
   if (statement.snapshot_ == &snapshot_ && CanRerun()) throw RerunStatement{};
   AdvanceSnapshot();

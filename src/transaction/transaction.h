@@ -234,13 +234,15 @@ class Transaction {
  private:
   friend class Cursor;
 
+  enum class MoveResult : uint8_t { kRefused, kMoved, kMovedWithSameReads };
+
   // transaction.cc
   Statement& GetStatement() const;
   void AssignId();
   void StartCommand();
   void LeaveStatement();
   bool CanRerun() const;
-  bool TryMoveSnapshot();
+  MoveResult TryMoveSnapshot(bool checks_statement = false);
   void AdvanceSnapshot(bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);
   [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
