@@ -73,7 +73,8 @@ class SeedRun:
         else:
             root, is_ordered = QueryGenerator(self.random, self.tables).generate_statement()
             protocol = self.random.choice([Protocol.SIMPLE, Protocol.SIMPLE, Protocol.EXTENDED])
-            template = Request("", protocol, is_ordered=is_ordered, ignores_numeric_scale=True)
+            template = Request("", protocol, is_ordered=is_ordered)
+            template.ignores_numeric_scale = template.ignores_typmods = True
         literal_random = random.Random(self.random.random())
         difference_count = len(self.differences)
         self.check_read(root, template)
@@ -91,7 +92,8 @@ class SeedRun:
                 self.check_text("SAVEPOINT s")
             generator = WriteGenerator(self.random, self.tables)
             protocol = self.random.choice([Protocol.SIMPLE, Protocol.EXTENDED])
-            template = Request("", protocol, ignores_numeric_scale=True, ignores_constraint_kind=True)
+            template = Request("", protocol, ignores_constraint_kind=True)
+            template.ignores_numeric_scale = template.ignores_typmods = True
             request = render_request(generator.generate_write(), template)
             error_count = self.servers.error_count
             difference = self.servers.compare(request)

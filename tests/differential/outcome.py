@@ -27,6 +27,8 @@ class Request:
     is_ordered: bool = False
     # Of equal numeric values such as 1.0 and 1.00, DISTINCT or max() may return either.
     ignores_numeric_scale: bool = False
+    # PostgreSQL reports the typmod that is left after its planner has simplified CASE and COALESCE.
+    ignores_typmods: bool = False
     # A statement that violates several constraints may report any of them.
     ignores_constraint_kind: bool = False
 
@@ -73,10 +75,11 @@ def read_outcome(result: pq.abc.PGresult, request: Request) -> Outcome:
             sqlstate = "23000"
         return Outcome(sqlstate, result.error_message.decode(errors="replace").splitlines()[0])
     columns = range(result.nfields)
+    typmods = [-1 if request.ignores_typmods else result.fmod(column) for column in columns]
     return Outcome(
         command_tag=(result.command_status or b"").decode(),
         column_names=[(result.fname(column) or b"").decode() for column in columns],
-        column_types=[(normalize_oid(result.ftype(column)), result.fmod(column)) for column in columns],
+        column_types=[(normalize_oid(result.ftype(column)), typmods[column]) for column in columns],
         rows=read_rows(result, request),
     )
 

@@ -54,6 +54,7 @@ GROUPS = {
     "any": list(VALUES),
 }
 POOLS = {
+    "finite": ("timestamp", VALUES["timestamp"][:-2]),  # PostgreSQL 15's age() of infinity is meaningless.
     "count": ("int4", ["-2", "-1", "0", "1", "2", "3", "5"]),
     "unit": ("text", ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "milliseconds"]),
     "field": ("text", ["year", "month", "day", "dow", "doy", "week", "isoyear", "hour", "second", "epoch"]),
@@ -82,7 +83,8 @@ OPERATIONS = [
         "% ~ %; % !~* %; regexp_replace(%, %, 'x', 'g'); regexp_match(%, %); substring(% FROM %)"),
     ("bytea", "length(%); encode(%, 'hex'); encode(%, 'base64'); sha256(%); md5(%)"),
     ("moment interval", "% + %; % - %"),
-    ("moment moment", "% - %; % < %; % = %; age(%, %)"),
+    ("moment moment", "% - %; % < %; % = %"),
+    ("finite finite", "age(%, %)"),
     ("date int4", "% + %; % - %"),
     ("date time", "% + %"),
     ("time interval", "% + %; % - %"),

@@ -239,7 +239,7 @@ std::vector<VisibleColumn> StatementBinder::MergeJoinColumns(const ast::FromItem
     BoundExpression* merged = join.join_kind == JoinKind::kFull
                                   ? MakeExpression(arena_, Kind::kCoalesce, type, converted)
                                   : converted[prefers_right ? 1 : 0];
-    columns.push_back({.name = left_column.name, .merged = merged});
+    columns.push_back({.name = left_column.name, .merged = Convert(merged, type, CastContext::kExplicit)});
   }
   join.condition = MakeConjunction(arena_, conditions);
   for (const VisibleRelation* side : {&left, &right}) {

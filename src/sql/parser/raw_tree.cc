@@ -1,8 +1,10 @@
+#include <algorithm>
 #include <csetjmp>
 #include <cstring>
 #include <string>
 
 #include "common/error.h"
+#include "sql/parser/lexer.h"
 // PostgreSQL's headers come last.
 #include "sql/parser/raw_tree.h"
 
@@ -23,6 +25,23 @@ namespace {
 constexpr size_t kFirstBlockBytes = 8 << 10;
 constexpr size_t kMaxBlockBytes = 256 << 10;
 
+// The grammar looks one token ahead after NOT, NULLS and WITH, and libpg_query mistakes a comment for that
+// token. Overwrites such comments with spaces.
+void EraseCommentsBeforeLookahead(std::span<char> text) {
+  const std::string_view view(text.data(), text.size());
+  if (view.find("--") == std::string_view::npos && view.find("/*") == std::string_view::npos) return;
+  Lexer lexer(view);
+  for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd;) {
+    const Token next = lexer.ReadToken();
+    if (EqualsIgnoringCase(token.text, "not") || EqualsIgnoringCase(token.text, "nulls") ||
+        EqualsIgnoringCase(token.text, "with")) {
+      std::fill(text.begin() + (token.text.end() - view.begin()),
+                text.begin() + (next.text.begin() - view.begin()), ' ');
+    }
+    token = next;
+  }
+}
+
 // Holds no object with a destructor, because the library reports errors with siglongjmp.
 ErrorData* RunGrammar(std::string_view text, RawParseMode mode, MemoryContext context, const List** nodes) {
   sigjmp_buf jump_buffer;
@@ -34,6 +53,7 @@ ErrorData* RunGrammar(std::string_view text, RawParseMode mode, MemoryContext co
     char* terminated = static_cast<char*>(palloc(text.size() + 1));
     if (!text.empty()) std::memcpy(terminated, text.data(), text.size());
     terminated[text.size()] = '\0';
+    EraseCommentsBeforeLookahead({terminated, text.size()});
     *nodes = raw_parser(terminated, mode);
   } else {
     CurrentMemoryContext = context;

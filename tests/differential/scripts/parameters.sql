@@ -30,7 +30,7 @@ SELECT id FROM t WHERE v LIKE $1 AND v LIKE '%' || $2 /* bind: a% | a */;
 SELECT id FROM t WHERE j @> $1 AND j ->> $2 = $3 AND tags && $4 /* bind: {} | a | 1 | {a} */;
 SELECT id FROM t WHERE $1 IN (SELECT big FROM t) /* bind: 7 */;
 SELECT id FROM t ORDER BY id LIMIT $1 OFFSET $2 /* bind: 2 | NULL */;
-SELECT COALESCE($1, big), CASE WHEN $2 THEN $3 ELSE n END, NULLIF(id, $4), tags[$5] FROM t /* bind: NULL | f | 1 | 1 | 1 */;
+SELECT COALESCE($1, big), CASE WHEN $2 THEN $3 ELSE big END, NULLIF(id, $4), tags[$5] FROM t /* bind: NULL | f | 1 | 1 | 1 */;
 SELECT ts + $1, date_trunc($2, ts), substr(v, $3) FROM t /* bind: 1 day | month | 1 */;
 SELECT $1 UNION SELECT 1 /* bind: 2 */;
 SELECT * FROM (VALUES ($1, $2), (1, 'a')) s /* bind: 2 | b */;
