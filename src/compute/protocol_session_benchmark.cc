@@ -59,6 +59,11 @@ void RunSimple(benchmark::State& state, const std::string& prefix) {
   RunRequests(state, "", [&](const std::string& key) { return MakeQuery(prefix + key); });
 }
 
+void RunUnnamedWithLiteral(benchmark::State& state, const std::string& prefix) {
+  RunRequests(state, "",
+              [&](const std::string& key) { return MakeParse("", prefix + key) + MakeExecution("", {}); });
+}
+
 void RunTransaction(benchmark::State& state) {
   RunRequests(state, "UPDATE seats SET state = state + 1 WHERE id = $1", [](const std::string& key) {
     return MakeQuery("BEGIN") + MakeExecution("s", {key}) + MakeQuery("COMMIT");
@@ -72,6 +77,7 @@ BENCHMARK_CAPTURE(RunPrepared, range, "SELECT * FROM seats WHERE id >= $1 AND id
     ->Threads(8);
 BENCHMARK_CAPTURE(RunUnnamed, point, "SELECT price FROM seats WHERE id = $1")->Threads(1)->Threads(8);
 BENCHMARK_CAPTURE(RunSimple, point, "SELECT price FROM seats WHERE id = ")->Threads(1)->Threads(8);
+BENCHMARK_CAPTURE(RunUnnamedWithLiteral, point, "SELECT price FROM seats WHERE id = ");
 BENCHMARK(RunTransaction);
 
 }  // namespace

@@ -97,6 +97,7 @@ void Database::ChargeSessions(int64_t change_bytes, bool can_wait) {
 }
 
 void Database::ReleaseIdleMemory() {
+  plan_cache_.GetThreadCache().Clear();
   workspace_pool_->Clear();
   active_session_pool_->Clear();
 }

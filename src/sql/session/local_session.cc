@@ -11,6 +11,11 @@ LocalSession::LocalSession(Database& database, std::string_view user_name,
   session_.Open(user_name, parameters);
 }
 
+LocalSession::LocalSession(Database& database, const SessionImage& image)
+    : session_(database, *this, database.AllocateProcessId()) {
+  session_.Restore(image);
+}
+
 std::vector<LocalResult> LocalSession::Run(std::string_view text, std::string_view copy_data) {
   current_ = {};
   results_.clear();

@@ -26,6 +26,10 @@ class LocalSession final : private SessionClient {
   explicit LocalSession(Database& database, std::string_view user_name = "tusker",
                         const std::vector<std::pair<std::string, std::string>>& parameters = {});
 
+  LocalSession(Database& database, const SessionImage& image);
+
+  std::optional<SessionImage> Capture() const { return session_.Capture(); }
+
   // Runs a query string, and returns the result of each of its statements. COPY FROM STDIN reads `copy_data`.
   // Throws Error.
   std::vector<LocalResult> Run(std::string_view text, std::string_view copy_data = {});

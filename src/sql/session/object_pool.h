@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -11,6 +10,7 @@
 
 #include "common/spin_lock.h"
 #include "memory/accountant.h"
+#include "sql/session/thread_shard.h"
 
 namespace tusker::sql {
 
@@ -61,8 +61,7 @@ class ObjectPool {
   }
 
  private:
-  static constexpr size_t kShardCount = 16;
-  static constexpr size_t kShardCapacity = 30;
+  static constexpr size_t kShardCapacity = 14;
 
   struct alignas(64) Shard {
     SpinLock lock;
@@ -70,14 +69,10 @@ class ObjectPool {
     std::array<std::unique_ptr<Entry>, kShardCapacity> entries;
   };
 
-  Shard& GetShard() {
-    static std::atomic<size_t> thread_count{0};
-    thread_local const size_t index = thread_count++ % kShardCount;
-    return shards_[index];
-  }
+  Shard& GetShard() { return shards_[GetThreadShardIndex()]; }
 
   memory::Accountant& accountant_;
-  std::array<Shard, kShardCount> shards_;
+  std::array<Shard, kThreadShardCount> shards_;
 };
 
 }  // namespace tusker::sql

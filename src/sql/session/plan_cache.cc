@@ -19,16 +19,22 @@ PlanCache::PlanCache(memory::Accountant& accountant)
     : accountant_(accountant), name_reservation_(accountant, memory::Consumer::kSessions) {}
 
 PlanCache::Shard& PlanCache::GetShard(const std::string& key) {
-  return shards_[key.size() % shards_.size()];  // Spreads the hot statements without hashing twice.
+  return shards_[std::hash<std::string>()(key) % shards_.size()];
 }
 
 std::shared_ptr<PreparedStatement> PlanCache::Find(const std::string& key) {
-  Shard& shard = GetShard(key);
-  const std::lock_guard lock(shard.lock);
-  const auto position = shard.statements.find(key);
-  if (position == shard.statements.end()) return nullptr;
-  MarkUsed(*position->second);
-  return position->second;
+  std::shared_ptr<PreparedStatement> statement = thread_cache_.FindStatement(key);
+  if (statement == nullptr) {
+    Shard& shard = GetShard(key);
+    std::unique_lock lock(shard.lock);
+    const auto position = shard.statements.find(key);
+    if (position == shard.statements.end()) return nullptr;
+    statement = position->second;
+    lock.unlock();
+    statement = thread_cache_.StoreStatement(key, std::move(statement));
+  }
+  MarkUsed(*statement);
+  return statement;
 }
 
 void PlanCache::Insert(const std::string& key, std::shared_ptr<PreparedStatement> statement) {
@@ -38,6 +44,7 @@ void PlanCache::Insert(const std::string& key, std::shared_ptr<PreparedStatement
     const std::lock_guard lock(shard.lock);
     shard.statements[key].swap(statement);
   }
+  if (statement != nullptr) thread_cache_.Clear();
   EnforceBudget();
 }
 
@@ -62,6 +69,7 @@ int64_t PlanCache::Reclaim(int64_t bytes) {
 }
 
 void PlanCache::EvictUntil(int64_t target_bytes) {
+  thread_cache_.Clear();
   std::vector<uint32_t> epochs;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.lock);

@@ -30,6 +30,10 @@ void StartPortal(ActiveSession& session, Portal& portal) {
     return;
   }
   BeginEngineStatement(session, portal);
+  if (portal.prepared != nullptr && portal.prepared->uses_template && StartTemplateQuery(session, portal)) {
+    RequireSameColumns(*portal.prepared, *portal.plan);
+    return;
+  }
   if (portal.prepared != nullptr) {
     StartExecution(session, portal, AcquirePreparedPlan(session, *portal.prepared), portal.parameters);
     return;

@@ -29,10 +29,6 @@ memory::Reservation ReserveStatement(memory::Accountant& accountant, size_t text
   return reservation;
 }
 
-bool IsMatch(const CachedPlan& plan, std::span<const Literal> literals) {
-  return literals.empty() || plan.plan.GetStatement().literal_template.Matches(literals);
-}
-
 }  // namespace
 
 std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement) {
@@ -65,7 +61,7 @@ PreparedStatement::PreparedStatement(memory::Accountant& accountant, std::string
 std::shared_ptr<const CachedPlan> PreparedStatement::FindPlan(std::span<const Literal> literals) const {
   const std::lock_guard lock(lock_);
   for (const auto& plan : plans_) {
-    if (IsMatch(*plan, literals)) return plan;
+    if (plan->Matches(literals)) return plan;
   }
   return nullptr;
 }
@@ -74,7 +70,7 @@ void PreparedStatement::StorePlan(std::shared_ptr<const CachedPlan> plan, std::s
   // Swaps the old plan into the argument, which is destroyed after the lock is released.
   const std::lock_guard lock(lock_);
   auto slot =
-      std::find_if(plans_.begin(), plans_.end(), [&](const auto& old) { return IsMatch(*old, literals); });
+      std::find_if(plans_.begin(), plans_.end(), [&](const auto& old) { return old->Matches(literals); });
   if (slot == plans_.end()) slot = plans_.size() < kMaxPlanCount ? plans_.emplace(slot) : slot - 1;
   slot->swap(plan);
 }

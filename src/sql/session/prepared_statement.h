@@ -23,6 +23,10 @@ struct CachedPlan {
   CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog,
              transaction::Transaction* reader);
 
+  bool Matches(std::span<const Literal> literals) const {
+    return literals.empty() || plan.GetStatement().literal_template.Matches(literals);
+  }
+
   Plan plan;
   const bool is_for_one_snapshot;  // Avoids indexes that are newer than that of `reader`.
   const uint64_t catalog_version;
@@ -54,7 +58,8 @@ class PreparedStatement {
   Kind kind = Kind::kEmpty;
   const uint32_t id;  // Unique in the process, and not zero.
   bool returns_rows = false;
-  bool is_private = false;  // Has constants that depend on the session, so it is not in the cache.
+  bool uses_template = false;  // kQuery without $n: it runs the plans of the template of its text.
+  bool is_private = false;     // Belongs to one session, and may keep constants that depend on it.
   memory::Reservation reservation;
   const std::string text;
   const std::string search_path;
@@ -70,7 +75,7 @@ class PreparedStatement {
  private:
   static constexpr size_t kMaxPlanCount = 16;
 
-  alignas(64) mutable SpinLock lock_;
+  mutable SpinLock lock_;
   std::vector<std::shared_ptr<const CachedPlan>> plans_;  // Guarded by lock_.
 };
 

@@ -109,6 +109,16 @@ bool LockAndValidate(ActiveSession& session, const CachedPlan* plan) {
          !plan->plan.IsStale(session.data.database.GetCatalog()) && plan->plan.CanRunIn(scope.transaction);
 }
 
+// Returns null if the statement has to be planned.
+std::shared_ptr<const CachedPlan> FindValidPlan(ActiveSession& session, const PreparedStatement& statement,
+                                                std::span<const Literal> literals) {
+  ThreadStatementCache& thread_cache = session.data.database.GetPlanCache().GetThreadCache();
+  std::shared_ptr<const CachedPlan> plan = thread_cache.FindPlan(statement);
+  if (plan != nullptr && plan->Matches(literals) && LockAndValidate(session, plan.get())) return plan;
+  plan = statement.FindPlan(literals);
+  return LockAndValidate(session, plan.get()) ? thread_cache.StorePlan(statement, std::move(plan)) : nullptr;
+}
+
 std::shared_ptr<const CachedPlan> ParseAndBuildPlan(ActiveSession& session, std::string_view text,
                                                     const BindOptions& options) {
   memory::Accountant& accountant = session.data.database.GetAccountant();
@@ -117,16 +127,6 @@ std::shared_ptr<const CachedPlan> ParseAndBuildPlan(ActiveSession& session, std:
   if (statements.size() != 1) ThrowError(sqlstate::kSyntaxError, "syntax error: expected one statement");
   if (statements[0]->kind != ast::StatementKind::kQuery) return nullptr;
   return BuildPlan(session, *statements[0]->As<ast::QueryStatement>().query, options);
-}
-
-void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& plan) {
-  const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
-    return left.type == right.type && left.name == right.name;
-  };
-  if (!std::equal(statement.columns.begin(), statement.columns.end(), plan.columns.begin(),
-                  plan.columns.end(), is_same)) {
-    ThrowError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
-  }
 }
 
 }  // namespace
@@ -165,6 +165,42 @@ std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std:
   return prepared;
 }
 
+std::shared_ptr<PreparedStatement> PrepareUnnamedStatement(ActiveSession& session, std::string_view text,
+                                                           std::span<const Oid> declared_types) {
+  ScannedStatement scanned;
+  if (!declared_types.empty() || text.find("$1") != std::string_view::npos || !ScanLiterals(text, scanned) ||
+      scanned.literals.empty()) {
+    return PrepareStatement(session, text, declared_types);
+  }
+  ValidateUtf8(text);
+  Database& database = session.data.database;
+  auto prepared = std::make_shared<PreparedStatement>(database.GetAccountant(), text, "");
+  ExtendTemplateKey(session, scanned.key);
+  const std::shared_ptr<PreparedStatement> shared = database.GetPlanCache().Find(scanned.key);
+  const std::shared_ptr<const CachedPlan> plan =
+      shared != nullptr ? shared->FindPlan(scanned.literals) : nullptr;
+  if (plan != nullptr && plan->catalog_version == session.block.GetScope().catalog.GetVersion()) {
+    prepared->kind = PreparedStatement::Kind::kQuery;
+    prepared->returns_rows = plan->plan.ReturnsRows();
+    prepared->columns = plan->columns;
+  } else {
+    Describe(session, *prepared, {});
+  }
+  prepared->uses_template = prepared->kind == PreparedStatement::Kind::kQuery;
+  prepared->is_private = true;
+  return prepared;
+}
+
+void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& plan) {
+  const auto is_same = [](const ResultColumn& left, const ResultColumn& right) {
+    return left.type == right.type && left.name == right.name;
+  };
+  if (!std::equal(statement.columns.begin(), statement.columns.end(), plan.columns.begin(),
+                  plan.columns.end(), is_same)) {
+    ThrowError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+  }
+}
+
 std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, std::string_view text) {
   std::shared_ptr<PreparedStatement> cached =
       session.data.database.GetPlanCache().Find(MakePreparedKey(session, text, {}));
@@ -182,8 +218,8 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
   }
   PlanCache& cache = session.data.database.GetPlanCache();
   cache.MarkUsed(statement);
-  std::shared_ptr<const CachedPlan> plan = statement.FindPlan({});
-  if (LockAndValidate(session, plan.get())) return plan;
+  std::shared_ptr<const CachedPlan> plan = FindValidPlan(session, statement, {});
+  if (plan != nullptr) return plan;
   plan = ParseAndBuildPlan(session, statement.text,
                            {.allows_parameters = true, .parameter_types = statement.parameter_types});
   RequireSameColumns(statement, *plan);
@@ -203,8 +239,7 @@ std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, st
   std::shared_ptr<PreparedStatement> statement = cache.Find(scanned.key);
   if (statement != nullptr) {
     session.last_statement_id = statement->id;
-    std::shared_ptr<const CachedPlan> plan = statement->FindPlan(scanned.literals);
-    if (LockAndValidate(session, plan.get())) return plan;
+    if (auto plan = FindValidPlan(session, *statement, scanned.literals)) return plan;
   }
   std::shared_ptr<const CachedPlan> plan = ParseAndBuildPlan(session, text, {.literals = scanned.literals});
   if (plan == nullptr || plan->is_for_one_snapshot || plan->plan.GetStatement().has_session_constants)

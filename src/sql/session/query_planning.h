@@ -23,6 +23,12 @@ struct SessionBindContext {
 // Parses and describes one statement. A type of 0 in `declared_types` is inferred. Takes no lock.
 std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std::string_view text,
                                                     std::span<const Oid> declared_types);
+// The same for a statement that is probably used once. If it has literals instead of parameters, it shares
+// its plans with the statements that differ only in those.
+std::shared_ptr<PreparedStatement> PrepareUnnamedStatement(ActiveSession& session, std::string_view text,
+                                                           std::span<const Oid> declared_types);
+// Throws 0A000 if the plan's result columns are not those that were described.
+void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& plan);
 // Returns the cached utility statement without parameters that has this text, or null.
 std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, std::string_view text);
 

@@ -102,6 +102,17 @@ void Session::Open(std::string_view user_name,
   ReportSettings(nullptr);
 }
 
+void Session::Restore(const SessionImage& image) {
+  UpdateCharge();
+  data_.settings = data_.database.GetSettingsInterner().Intern(image.reset_settings, image.settings);
+  data_.activity.backend_start_us = image.backend_start_us;
+  data_.database.AddSession(data_);
+  data_.is_registered = true;
+  RestoreSessionImage(Activate(), image);
+  Sync();
+  BecomeReady();
+}
+
 void Session::Close() {
   if (!std::exchange(data_.is_registered, false)) return;
   data_.database.RemoveSession(data_);
@@ -195,7 +206,9 @@ Progress Session::ContinueScript() {
 void Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
   ActiveSession& session = Activate();
   if (name.empty()) data_.unnamed_statement.reset();
-  std::shared_ptr<PreparedStatement> statement = PrepareStatement(session, text, parameter_types);
+  std::shared_ptr<PreparedStatement> statement = name.empty()
+                                                     ? PrepareUnnamedStatement(session, text, parameter_types)
+                                                     : PrepareStatement(session, text, parameter_types);
   if (statement->kind != PreparedStatement::Kind::kEmpty)
     RequireUsableTransaction(session, statement->syntax);
   if (name.empty()) {
@@ -225,7 +238,9 @@ void Session::Bind(const BindRequest& request) {
   if (!request.portal_name.empty()) ValidateUtf8(request.portal_name);
 
   Portal& portal = session.CreatePortal(request.portal_name);
-  portal.prepared = statement;
+  portal.prepared = request.statement_name.empty()
+                        ? statement
+                        : data_.database.GetPlanCache().GetThreadCache().Localize(statement);
   portal.syntax = statement->syntax;
   portal.text = statement->text;
   portal.formats.assign(request.result_formats.codes.begin(), request.result_formats.codes.end());
@@ -397,6 +412,10 @@ char Session::BecomeReady() {
     } else if (session->named_portals.empty()) {
       Deactivate();
     }
+  }
+  if (data_.unnamed_statement != nullptr &&
+      data_.unnamed_statement->text.size() > PlanCache::kMaxSharedTextBytes) {
+    data_.unnamed_statement->DropPlans();  // The plan cache cannot reclaim them.
   }
   UpdateCharge();
   const int64_t now_us = io::GetSystemClock().GetWallTimeUs();

@@ -12,6 +12,7 @@
 
 #include "sql/session/session_client.h"
 #include "sql/session/session_data.h"
+#include "sql/session/session_image.h"
 
 namespace tusker::sql {
 
@@ -42,6 +43,10 @@ class Session {
 
   // Applies the startup packet and sends the reported settings. If it throws, only destruction is allowed.
   void Open(std::string_view user_name, const std::vector<std::pair<std::string, std::string>>& parameters);
+  // In place of Open: continues a session of another compute, and sends nothing.
+  void Restore(const SessionImage& image);
+  // Returns nothing unless the session is idle, outside a transaction and without a cursor.
+  std::optional<SessionImage> Capture() const { return CaptureSessionImage(data_); }
   // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
   // end that with Database::TerminateSession first.
   void Close();

@@ -145,6 +145,28 @@ TEST_F(SessionTest, TimeoutsAndCancelEndALockWait) {
   EXPECT_EQ(RunSql(other_, "SELECT count(*) FROM t"), "3");
 }
 
+TEST(SessionImageTest, RestoresAnIdleSessionAfterARestart) {
+  TestDatabase database;
+  std::string encoded_image;
+  {
+    LocalSession session(database.GetDatabase());
+    session.Run(
+        "CREATE TABLE t (id serial); CREATE TABLE u (a int); INSERT INTO t DEFAULT VALUES; SET lock_timeout "
+        "= 5;"
+        "PREPARE kept(int) AS SELECT id + $1 FROM t; PREPARE broken AS SELECT * FROM u; DROP TABLE u;"
+        "SELECT pg_advisory_lock(1), pg_advisory_lock(1); BEGIN");
+    EXPECT_FALSE(session.Capture().has_value());
+    session.Run("COMMIT");
+    encoded_image = Encode(*session.Capture());
+  }
+  database.CrashAndRestart();
+  LocalSession session(database.GetDatabase(), *Decode<SessionImage>(encoded_image));
+  EXPECT_EQ(RunSql(session, "EXECUTE kept(2)"), "3");
+  EXPECT_EQ(RunSql(session, "EXECUTE broken"), "ERROR 42P01");
+  EXPECT_EQ(RunSql(session, "SELECT lastval(), current_setting('lock_timeout')"), "1|5ms");
+  EXPECT_EQ(RunSql(session, "SELECT pg_advisory_unlock(1) FROM generate_series(1, 3)"), "t\nt\nf");
+}
+
 TEST(StacklessWaitTest, RerunSendsItsRowsOnce) {
   TestDatabase database({.max_parked_lock_waiters = 0});
   LocalSession holder(database.GetDatabase());

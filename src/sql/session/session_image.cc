@@ -1,0 +1,101 @@
+#include "sql/session/session_image.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+#include "sql/session/database.h"
+#include "sql/session/query_planning.h"
+#include "transaction/engine.h"
+
+namespace tusker::sql {
+namespace {
+
+SessionImage::Statement CaptureStatement(std::string_view name, const PreparedStatement& statement,
+                                         bool is_from_sql) {
+  SessionImage::Statement image{std::string(name),
+                                statement.text,
+                                statement.parameter_types,
+                                is_from_sql,
+                                statement.kind == PreparedStatement::Kind::kQuery,
+                                statement.returns_rows};
+  for (const ResultColumn& column : statement.columns) {
+    image.columns.push_back({column.name, column.type.oid, column.type.typmod});
+  }
+  return image;
+}
+
+std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
+                                                    const SessionImage::Statement& image) {
+  const auto is_same = [](const ResultColumn& column, const SessionImage::Column& expected) {
+    return column.name == expected.name && column.type == Type(expected.type, expected.typmod);
+  };
+  try {
+    std::shared_ptr<PreparedStatement> shared = PrepareStatement(session, image.text, image.parameter_types);
+    if (std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
+                   is_same)) {
+      return shared;
+    }
+  } catch (const Error&) {
+    // The schema has changed since the statement was prepared. Running it reports that.
+  }
+  auto statement = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text,
+                                                       session.data.settings->search_path);
+  statement->is_private = true;
+  statement->parameter_types = image.parameter_types;
+  statement->returns_rows = image.returns_rows;
+  statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
+  if (!image.is_query) statement->syntax = ParseStatements(statement->text, statement->arena)[0];
+  for (const SessionImage::Column& column : image.columns) {
+    statement->columns.push_back(
+        {column.name, {column.type, column.typmod}, 0, 0, GetTypeLength(column.type)});
+  }
+  return statement;
+}
+
+void RestoreAdvisoryLocks(transaction::Transaction& transaction, const SessionImage& image) {
+  transaction::Statement statement;
+  transaction.BeginStatement(statement, {.is_rerunnable = false, .needs_snapshot = false});
+  for (const SessionImage::AdvisoryLock& lock : image.advisory_locks) {
+    if (!transaction.LockAdvisory({lock.key, lock.is_key_pair, lock.is_shared, /*is_session_level=*/true},
+                                  transaction::WaitPolicy::kSkip)) {
+      ThrowError(sqlstate::kLockNotAvailable, "could not restore advisory lock {}", lock.key);
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<SessionImage> CaptureSessionImage(const SessionData& session) {
+  if (session.active != nullptr) return std::nullopt;
+  SessionImage image{session.settings->GetResetValues(), session.settings->GetValues()};
+  if (session.unnamed_statement != nullptr) {
+    image.statements.push_back(CaptureStatement("", *session.unnamed_statement, /*is_from_sql=*/false));
+  }
+  for (const NamedStatement* named : session.statements.GetAll()) {
+    image.statements.push_back(CaptureStatement(named->name, *named->statement, named->is_from_sql));
+  }
+  image.sequence_values = session.sequence_values;
+  for (const transaction::AdvisoryLock& lock :
+       session.database.GetEngine().ListSessionLocks(session.engine_state)) {
+    image.advisory_locks.push_back({lock.key, lock.is_key_pair, lock.is_shared});
+  }
+  image.backend_start_us = session.activity.backend_start_us;
+  return image;
+}
+
+void RestoreSessionImage(ActiveSession& session, const SessionImage& image) {
+  SessionData& data = session.data;
+  for (const SessionImage::Statement& statement : image.statements) {
+    std::shared_ptr<PreparedStatement> restored = RestoreStatement(session, statement);
+    if (statement.name.empty()) {
+      data.unnamed_statement = std::move(restored);
+    } else {
+      data.statements.Add(data.database.GetPlanCache(), statement.name, std::move(restored),
+                          statement.is_from_sql);
+    }
+  }
+  data.sequence_values = image.sequence_values;
+  if (!image.advisory_locks.empty()) RestoreAdvisoryLocks(session.block.GetScope().transaction, image);
+}
+
+}  // namespace tusker::sql

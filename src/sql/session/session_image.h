@@ -1,0 +1,51 @@
+// The state of an idle session in a form that another compute of the same database can restore.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/codec.h"
+#include "sql/session/session_data.h"
+
+namespace tusker::sql {
+
+struct SessionImage {
+  struct Column {
+    std::string name;
+    Oid type = 0;
+    int32_t typmod = -1;
+    TUSKER_FIELDS(name, type, typmod)
+  };
+  struct Statement {
+    std::string name;  // Empty for the unnamed one.
+    std::string text;
+    std::vector<Oid> parameter_types;
+    bool is_from_sql = false;
+    bool is_query = false;
+    bool returns_rows = false;
+    std::vector<Column> columns;  // As the client knows them, whatever has happened to the schema since.
+    TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns)
+  };
+  struct AdvisoryLock {
+    uint64_t key = 0;
+    bool is_key_pair = false;
+    bool is_shared = false;
+    TUSKER_FIELDS(key, is_key_pair, is_shared)
+  };
+
+  SettingValues reset_settings;
+  SettingValues settings;
+  std::vector<Statement> statements;
+  std::vector<SequenceValue> sequence_values;
+  std::vector<AdvisoryLock> advisory_locks;  // One for each hold.
+  int64_t backend_start_us = 0;
+  TUSKER_FIELDS(reset_settings, settings, statements, sequence_values, advisory_locks, backend_start_us)
+};
+
+// Returns nothing while the session has a statement, a transaction or a cursor open.
+std::optional<SessionImage> CaptureSessionImage(const SessionData& session);
+// Restores everything but the settings. Throws 55P03 if another session holds one of the advisory locks.
+void RestoreSessionImage(ActiveSession& session, const SessionImage& image);
+
+}  // namespace tusker::sql
