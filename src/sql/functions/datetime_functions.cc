@@ -190,9 +190,9 @@ int64_t ConvertTimeZone(const FunctionCall& call, Value zone_argument, int64_t v
   if (call.result_type.oid == kTimestamp) return ConvertUtcToLocal(value, zone);
   if (call.result_type.oid == kTimestamptz) return ConvertLocalToUtc(value, zone);
   const Timetz time = UnpackTimetz(value);
-  const int32_t offset_seconds = zone.GetOffsetSecondsAtUtc(call.context.GetTransactionTimestamp());
-  if (std::abs(offset_seconds) > kMaxZoneOffsetSeconds)
-    ThrowError(sqlstate::kInvalidTimeZoneDisplacementValue, "time zone displacement out of range");
+  const int32_t offset_seconds =
+      CheckTimetzOffset(zone.GetOffsetSecondsAtUtc(call.context.GetTransactionTimestamp()));
+
   return PackTimetz(
       {ModuloFloor(time.time_us + (offset_seconds - time.offset_seconds) * kUsPerSecond, kUsPerDay),
        offset_seconds});

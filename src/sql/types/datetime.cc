@@ -51,7 +51,15 @@ int64_t CheckTimestamp(Int128 timestamp) {
   return static_cast<int64_t>(timestamp);
 }
 
-int64_t ConvertCivilToDate(CivilDate civil) { return absl::CivilDay(civil.year, civil.month, civil.day) - kEpochDay; }
+int32_t CheckTimetzOffset(int32_t offset_seconds) {
+  if (std::abs(offset_seconds) > kMaxZoneOffsetSeconds)
+    ThrowError(sqlstate::kInvalidTimeZoneDisplacementValue, "time zone displacement out of range");
+  return offset_seconds;
+}
+
+int64_t ConvertCivilToDate(CivilDate civil) {
+  return absl::CivilDay(civil.year, civil.month, civil.day) - kEpochDay;
+}
 
 // Abseil steps through years and months to do this, and it runs for every timestamp that is printed.
 CivilDate ConvertDateToCivil(int64_t date) {
@@ -62,8 +70,8 @@ CivilDate ConvertDateToCivil(int64_t date) {
   const int64_t year_of_century = (4 * day_of_century + 3) / 1461;
   const auto days_since_march = static_cast<int>(day_of_century - 1461 * year_of_century / 4);
   const int months_since_march = (5 * days_since_march + 2) / 153;
-  return {cycle * 400 + century * 100 + year_of_century + (months_since_march >= 10), (months_since_march + 2) % 12 + 1,
-          days_since_march - (153 * months_since_march + 2) / 5 + 1};
+  return {cycle * 400 + century * 100 + year_of_century + (months_since_march >= 10),
+          (months_since_march + 2) % 12 + 1, days_since_march - (153 * months_since_march + 2) / 5 + 1};
 }
 
 int GetDaysInMonth(int64_t year, int month) {
@@ -104,7 +112,8 @@ int64_t RoundMicroseconds(int64_t time_us, int precision) {
 }
 
 Interval CheckInterval(Int128 time_us, int64_t days, int64_t months) {
-  const Interval interval{static_cast<int64_t>(time_us), static_cast<int32_t>(days), static_cast<int32_t>(months)};
+  const Interval interval{static_cast<int64_t>(time_us), static_cast<int32_t>(days),
+                          static_cast<int32_t>(months)};
   if (interval.time_us != time_us || interval.days != days || interval.months != months) {
     ThrowError(sqlstate::kDatetimeFieldOverflow, "interval out of range");
   }
@@ -126,7 +135,8 @@ Interval ApplyIntervalTypmod(Interval interval, int32_t typmod) {
 }
 
 Interval AddIntervals(Interval left, Interval right) {
-  return CheckInterval(Int128{left.time_us} + right.time_us, int64_t{left.days} + right.days, int64_t{left.months} + right.months);
+  return CheckInterval(Int128{left.time_us} + right.time_us, int64_t{left.days} + right.days,
+                       int64_t{left.months} + right.months);
 }
 
 Interval NegateInterval(Interval interval) {
@@ -140,14 +150,16 @@ Interval ScaleInterval(Interval interval, double factor, bool is_division) {
   const double months = scale(interval.months);
   const double days = scale(interval.days);
   const double days_of_months = round_to_microseconds((months - std::trunc(months)) * kDaysPerMonth);
-  double seconds = round_to_microseconds((days - std::trunc(days) + days_of_months - std::trunc(days_of_months)) * 86'400);
+  double seconds =
+      round_to_microseconds((days - std::trunc(days) + days_of_months - std::trunc(days_of_months)) * 86'400);
   const double whole_days = std::trunc(days) + std::trunc(days_of_months) + std::trunc(seconds / 86'400);
   seconds -= std::trunc(seconds / 86'400) * 86'400;
   const double time_us = std::rint(scale(static_cast<double>(interval.time_us)) + seconds * 1e6);
   if (!(std::abs(months) < 1e18 && std::abs(whole_days) < 1e18 && std::abs(time_us) < 1e30)) {
     ThrowError(sqlstate::kDatetimeFieldOverflow, "interval out of range");
   }
-  return CheckInterval(static_cast<Int128>(time_us), static_cast<int64_t>(whole_days), static_cast<int64_t>(months));
+  return CheckInterval(static_cast<Int128>(time_us), static_cast<int64_t>(whole_days),
+                       static_cast<int64_t>(months));
 }
 
 int64_t AddIntervalToTimestamp(int64_t timestamp, Interval interval, TimeZone zone) {
@@ -159,10 +171,12 @@ int64_t AddIntervalToTimestamp(int64_t timestamp, Interval interval, TimeZone zo
     civil.year = DivideFloor(months, 12);
     civil.month = static_cast<int>(ModuloFloor(months, 12)) + 1;
     civil.day = std::min(civil.day, GetDaysInMonth(civil.year, civil.month));
-    timestamp = ConvertLocalToUtc(CheckTimestamp(Int128{ConvertCivilToDate(civil)} * kUsPerDay + ModuloFloor(local, kUsPerDay)), zone);
+    timestamp = ConvertLocalToUtc(
+        CheckTimestamp(Int128{ConvertCivilToDate(civil)} * kUsPerDay + ModuloFloor(local, kUsPerDay)), zone);
   }
   if (interval.days != 0) {
-    timestamp = ConvertLocalToUtc(CheckTimestamp(ConvertUtcToLocal(timestamp, zone) + Int128{interval.days} * kUsPerDay), zone);
+    timestamp = ConvertLocalToUtc(
+        CheckTimestamp(ConvertUtcToLocal(timestamp, zone) + Int128{interval.days} * kUsPerDay), zone);
   }
   return CheckTimestamp(Int128{timestamp} + interval.time_us);
 }
@@ -185,7 +199,8 @@ void FormatDatetime(Oid type, int64_t value, TypeContext& context, DatetimeStyle
     output += value < 0 ? "-infinity" : "infinity";
     return;
   }
-  const int32_t offset_seconds = type == oid::kTimestamptz ? context.GetTimeZone().GetOffsetSecondsAtUtc(value) : 0;
+  const int32_t offset_seconds =
+      type == oid::kTimestamptz ? context.GetTimeZone().GetOffsetSecondsAtUtc(value) : 0;
   value += offset_seconds * kUsPerSecond;
   const CivilDate civil = ConvertDateToCivil(type == oid::kDate ? value : DivideFloor(value, kUsPerDay));
   AppendPaddedInteger(civil.year > 0 ? civil.year : 1 - civil.year, 4, output);
@@ -207,7 +222,8 @@ void FormatInterval(Interval interval, std::string& output) {
     if (is_after_negative && !is_negative) output += '+';
     is_after_negative = is_negative;
   };
-  const std::pair<int32_t, const char*> fields[] = {{interval.months / 12, " year"}, {interval.months % 12, " mon"}, {interval.days, " day"}};
+  const std::pair<int32_t, const char*> fields[] = {
+      {interval.months / 12, " year"}, {interval.months % 12, " mon"}, {interval.days, " day"}};
   for (const auto& [count, unit] : fields) {
     if (count == 0) continue;
     begin_field(count < 0);
@@ -224,12 +240,28 @@ void FormatInterval(Interval interval, std::string& output) {
 
 std::optional<TimeUnit> FindTimeUnit(std::string_view word) {
   // In the order of TimeUnit.
-  constexpr std::string_view kSpellings[] = {
-      "microsecond microseconds us usec usecs usecond useconds", "millisecond milliseconds ms msec msecs msecond mseconds",
-      "second seconds s sec secs", "minute minutes m min mins", "hour hours h hr hrs", "day days d", "week weeks w",
-      "month months mon mons", "quarter qtr", "year years y yr yrs", "decade decades dec decs", "century centuries c cent",
-      "millennium millennia millenniums mil mils", "dow", "isodow", "doy", "isoyear", "epoch", "julian j", "timezone",
-      "timezone_hour timezone_h", "timezone_minute timezone_m"};
+  constexpr std::string_view kSpellings[] = {"microsecond microseconds us usec usecs usecond useconds",
+                                             "millisecond milliseconds ms msec msecs msecond mseconds",
+                                             "second seconds s sec secs",
+                                             "minute minutes m min mins",
+                                             "hour hours h hr hrs",
+                                             "day days d",
+                                             "week weeks w",
+                                             "month months mon mons",
+                                             "quarter qtr",
+                                             "year years y yr yrs",
+                                             "decade decades dec decs",
+                                             "century centuries c cent",
+                                             "millennium millennia millenniums mil mils",
+                                             "dow",
+                                             "isodow",
+                                             "doy",
+                                             "isoyear",
+                                             "epoch",
+                                             "julian j",
+                                             "timezone",
+                                             "timezone_hour timezone_h",
+                                             "timezone_minute timezone_m"};
   for (size_t index = 0; index < std::size(kSpellings); ++index) {
     if (ContainsWord(kSpellings[index], word)) return static_cast<TimeUnit>(index);
   }

@@ -21,17 +21,25 @@ inline constexpr int64_t kDaysPerMonth = 30;  // In intervals.
 inline constexpr int64_t kEpochJulianDay = 2'451'545;
 inline constexpr int32_t kMaxZoneOffsetSeconds = 16 * 3600 - 1;
 
-inline constexpr std::string_view kMonthNames[] = {"January", "February", "March", "April", "May", "June", "July",
-                                                   "August", "September", "October", "November", "December"};
-inline constexpr std::string_view kDayNames[] = {"Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"};
+inline constexpr std::string_view kMonthNames[] = {"January",   "February", "March",    "April",
+                                                   "May",       "June",     "July",     "August",
+                                                   "September", "October",  "November", "December"};
+inline constexpr std::string_view kDayNames[] = {"Sunday",   "Monday", "Tuesday", "Wednesday",
+                                                 "Thursday", "Friday", "Saturday"};
 
 // The infinities are the extremes of int32 for dates, and of int64 for timestamps.
 constexpr bool IsFiniteDate(int64_t date) { return date != INT32_MIN && date != INT32_MAX; }
-constexpr bool IsFiniteTimestamp(int64_t timestamp) { return timestamp != INT64_MIN && timestamp != INT64_MAX; }
+constexpr bool IsFiniteTimestamp(int64_t timestamp) {
+  return timestamp != INT64_MIN && timestamp != INT64_MAX;
+}
 
 // Both require a positive divisor.
-constexpr int64_t DivideFloor(int64_t dividend, int64_t divisor) { return dividend / divisor - (dividend % divisor < 0); }
-constexpr int64_t ModuloFloor(int64_t dividend, int64_t divisor) { return (dividend % divisor + divisor) % divisor; }
+constexpr int64_t DivideFloor(int64_t dividend, int64_t divisor) {
+  return dividend / divisor - (dividend % divisor < 0);
+}
+constexpr int64_t ModuloFloor(int64_t dividend, int64_t divisor) {
+  return (dividend % divisor + divisor) % divisor;
+}
 
 // Both return their argument, or throw 22008 if it is out of the finite range.
 int64_t CheckDate(int64_t date);
@@ -47,7 +55,9 @@ struct CivilDate {
 int64_t ConvertCivilToDate(CivilDate civil);
 CivilDate ConvertDateToCivil(int64_t date);
 int GetDaysInMonth(int64_t year, int month);
-constexpr int GetDayOfWeek(int64_t date) { return static_cast<int>(ModuloFloor(date + 6, 7)); }  // Sunday is 0.
+constexpr int GetDayOfWeek(int64_t date) {
+  return static_cast<int>(ModuloFloor(date + 6, 7));
+}  // Sunday is 0.
 constexpr int64_t GetMondayOfWeek(int64_t date) { return date - ModuloFloor(date + 5, 7); }
 
 struct IsoWeek {
@@ -79,6 +89,9 @@ constexpr Timetz UnpackTimetz(int64_t packed) {
   return {(packed >> 21) + offset_seconds * kUsPerSecond, offset_seconds};
 }
 
+// Returns its argument, or throws 22009 if a timetz cannot have that offset.
+int32_t CheckTimetzOffset(int32_t offset_seconds);
+
 // Its bytes are the stored form.
 struct Interval {
   int64_t time_us = 0;
@@ -104,7 +117,8 @@ inline Value MakeInterval(Interval interval, memory::Arena& arena) {
 Interval CheckInterval(__int128 time_us, int64_t days, int64_t months);
 // What intervals are compared by.
 constexpr __int128 GetIntervalSpanUs(Interval interval) {
-  return static_cast<__int128>(interval.months * kDaysPerMonth + interval.days) * kUsPerDay + interval.time_us;
+  return static_cast<__int128>(interval.months * kDaysPerMonth + interval.days) * kUsPerDay +
+         interval.time_us;
 }
 Interval ApplyIntervalTypmod(Interval interval, int32_t typmod);
 Interval AddIntervals(Interval left, Interval right);
@@ -126,9 +140,29 @@ void AppendZoneOffset(int32_t offset_seconds, DatetimeStyle style, std::string& 
 void FormatInterval(Interval interval, std::string& output);
 
 enum class TimeUnit : uint8_t {
-  kMicrosecond, kMillisecond, kSecond, kMinute, kHour, kDay, kWeek, kMonth, kQuarter, kYear, kDecade, kCentury, kMillennium,
+  kMicrosecond,
+  kMillisecond,
+  kSecond,
+  kMinute,
+  kHour,
+  kDay,
+  kWeek,
+  kMonth,
+  kQuarter,
+  kYear,
+  kDecade,
+  kCentury,
+  kMillennium,
   // Only for extract().
-  kDayOfWeek, kIsoDayOfWeek, kDayOfYear, kIsoYear, kEpoch, kJulian, kTimezone, kTimezoneHour, kTimezoneMinute,
+  kDayOfWeek,
+  kIsoDayOfWeek,
+  kDayOfYear,
+  kIsoYear,
+  kEpoch,
+  kJulian,
+  kTimezone,
+  kTimezoneHour,
+  kTimezoneMinute,
 };
 // `word` is in lower case: "day", "days", "d" and so on.
 std::optional<TimeUnit> FindTimeUnit(std::string_view word);

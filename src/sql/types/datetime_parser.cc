@@ -18,7 +18,8 @@ int FindName(std::span<const std::string_view> names, std::string_view word) {
   if (word == "weds") word = "wed";
   const bool is_abbreviation = word.size() == 3 || ContainsWord("sept tues thur thurs", word);
   for (size_t index = 0; index < names.size(); ++index) {
-    if (EqualsIgnoringCase(word, is_abbreviation ? names[index].substr(0, word.size()) : names[index])) return static_cast<int>(index);
+    if (EqualsIgnoringCase(word, is_abbreviation ? names[index].substr(0, word.size()) : names[index]))
+      return static_cast<int>(index);
   }
   return -1;
 }
@@ -57,7 +58,8 @@ class DatetimeParser {
   };
 
   [[noreturn]] void FailSyntax() const {
-    const std::string name = type_ == oid::kTimestamp ? "timestamp" : (type_ == oid::kTime ? "time" : FormatTypeName(type_));
+    const std::string name =
+        type_ == oid::kTimestamp ? "timestamp" : (type_ == oid::kTime ? "time" : FormatTypeName(type_));
     ThrowError(sqlstate::kInvalidDatetimeFormat, "invalid input syntax for type {}: \"{}\"", name, text_);
   }
   [[noreturn]] void FailRange() const {
@@ -101,7 +103,8 @@ class DatetimeParser {
   }
 
   std::string_view ReadLetters() {
-    const std::string_view word = rest_.substr(0, std::find_if_not(rest_.begin(), rest_.end(), IsLetter) - rest_.begin());
+    const std::string_view word =
+        rest_.substr(0, std::find_if_not(rest_.begin(), rest_.end(), IsLetter) - rest_.begin());
     rest_.remove_prefix(word.size());
     return word;
   }
@@ -125,7 +128,8 @@ class DatetimeParser {
 
   // The rest of 1999-01-08, 1/8/1999, 08-Jan-1999 or 1999.008, after its first part.
   void ParseDelimitedDate() {
-    while (!IsDateComplete() && (Peek() == '-' || Peek() == '/' || Peek() == '.') && (IsDigit(Peek(1)) || IsLetter(Peek(1)))) {
+    while (!IsDateComplete() && (Peek() == '-' || Peek() == '/' || Peek() == '.') &&
+           (IsDigit(Peek(1)) || IsLetter(Peek(1)))) {
       rest_.remove_prefix(1);
       if (IsDigit(Peek())) {
         AddDatePart(ReadNumber());
@@ -149,7 +153,8 @@ class DatetimeParser {
       return SetTime(number.value, minute, second, ReadFractionUs());
     }
     const bool is_compact_time = number.digit_count == 4 || number.digit_count == 6;
-    if (is_compact_time && (IsDateComplete() || (IsTimeOnly() && (number.digit_count == 6 || Peek() != '-')))) {
+    if (is_compact_time &&
+        (IsDateComplete() || (IsTimeOnly() && (number.digit_count == 6 || Peek() != '-')))) {
       const int64_t digits = number.digit_count == 4 ? number.value * 100 : number.value;
       return SetTime(digits / 10'000, digits / 100 % 100, digits % 100, ReadFractionUs());
     }
@@ -179,9 +184,11 @@ class DatetimeParser {
       minutes = number.value % 100;
     }
     if (hours > 15 || minutes > 59 || seconds > 59) {
-      ThrowError(sqlstate::kInvalidTimeZoneDisplacementValue, "time zone displacement out of range: \"{}\"", text_);
+      ThrowError(sqlstate::kInvalidTimeZoneDisplacementValue, "time zone displacement out of range: \"{}\"",
+                 text_);
     }
-    SetOnce(zone_, TimeZone::FromOffset(static_cast<int32_t>(sign * (hours * 3600 + minutes * 60 + seconds))));
+    SetOnce(zone_,
+            TimeZone::FromOffset(static_cast<int32_t>(sign * (hours * 3600 + minutes * 60 + seconds))));
   }
 
   void SetNow(std::optional<int> day_offset) {
@@ -216,13 +223,18 @@ class DatetimeParser {
       SetOnce(zone_, TimeZone());
       return SetOnce(time_us_, 0);
     }
-    const auto is_name_byte = [](char byte) { return IsLetter(byte) || IsDigit(byte) || std::string_view("/_+-:").find(byte) != std::string_view::npos; };
-    const std::string_view name = start.substr(0, std::find_if_not(start.begin(), start.end(), is_name_byte) - start.begin());
+    const auto is_name_byte = [](char byte) {
+      return IsLetter(byte) || IsDigit(byte) ||
+             std::string_view("/_+-:").find(byte) != std::string_view::npos;
+    };
+    const std::string_view name =
+        start.substr(0, std::find_if_not(start.begin(), start.end(), is_name_byte) - start.begin());
     rest_ = start.substr(name.size());
     std::optional<TimeZone> zone = TimeZone::FindAbbreviation(name);
     if (!zone) zone = TimeZone::Find(name);
     if (!zone && name.find('/') == std::string_view::npos) FailSyntax();
-    if (!zone) ThrowError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", ToLowerCase(name));
+    if (!zone)
+      ThrowError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", ToLowerCase(name));
     SetOnce(zone_, *zone);
   }
 
@@ -242,7 +254,8 @@ class DatetimeParser {
     } else if (year.value == 0) {
       FailRange();
     }
-    if (month < 1 || month > 12 || day < 1 || day > GetDaysInMonth(year.value, static_cast<int>(month))) FailRange();
+    if (month < 1 || month > 12 || day < 1 || day > GetDaysInMonth(year.value, static_cast<int>(month)))
+      FailRange();
     return ConvertCivilToDate({year.value, static_cast<int>(month), static_cast<int>(day)});
   }
 
@@ -260,7 +273,8 @@ class DatetimeParser {
     const int64_t time_us = GetTimeOfDay();
     if (type_ == oid::kTime) return time_us;
     const TimeZone zone = zone_ ? *zone_ : context_.GetTimeZone();
-    return PackTimetz({time_us, zone.GetOffsetSecondsAtLocal(CheckTimestamp(Int128{date} * kUsPerDay + time_us))});
+    return PackTimetz({time_us, CheckTimetzOffset(zone.GetOffsetSecondsAtLocal(
+                                    CheckTimestamp(Int128{date} * kUsPerDay + time_us)))});
   }
 
   int64_t FinishTimestamp() const {
@@ -272,7 +286,8 @@ class DatetimeParser {
     const int64_t time_us = GetTimeOfDay();
     if (type_ == oid::kDate) return CheckDate(date);
     const int64_t local = CheckTimestamp(Int128{date} * kUsPerDay + time_us);
-    return type_ == oid::kTimestamp ? local : ConvertLocalToUtc(local, zone_ ? *zone_ : context_.GetTimeZone());
+    return type_ == oid::kTimestamp ? local
+                                    : ConvertLocalToUtc(local, zone_ ? *zone_ : context_.GetTimeZone());
   }
 
   const Oid type_;
