@@ -66,7 +66,7 @@ void WarmUp(buffer::BufferPool& pool, Workload& workload, int64_t scale) {
   for (int64_t index = 0; index < scale * kGiB / kPageBytes; ++index) {
     pool.FindPage(static_cast<page::PageId>(1 + index * 3), buffer::AccessHint::kScan);
   }
-  workload.Run(pool, scale * 10'000'000);
+  workload.Run(pool, scale * 3'000'000);
 }
 
 // Arguments: the target in MiB, and whether victims are chosen by address.

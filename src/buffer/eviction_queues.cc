@@ -15,6 +15,10 @@ constexpr size_t kSmallQueueDivisor = 10;
 constexpr size_t kMaxScanRingCount = 256;
 constexpr size_t kScanRingDivisor = 16;
 constexpr int kMaxStepsPerLock = 32;
+// Plain S3-FIFO may pass every page three times for one miss. After this many referenced pages a search takes
+// the next that is used as rarely as the rarest of them, and after the maximum it takes any.
+constexpr size_t kSampledReferencedCount = 1024;
+constexpr size_t kMaxReferencedCount = 4096;
 
 }  // namespace
 
@@ -117,9 +121,9 @@ void EvictionQueues::Replace(Frame& old_frame, Frame& new_frame) {
   (new_frame.next != nullptr ? new_frame.next->previous : list.tail) = &new_frame;
 }
 
-FrameQueue EvictionQueues::ChooseQueue(const SkipCounts& skip_counts) const {
+FrameQueue EvictionQueues::ChooseQueue(const VictimSearch& search) const {
   const auto has_candidates = [&](FrameQueue queue, size_t kept_count) {
-    return GetCount(queue) > std::max(kept_count, skip_counts[static_cast<size_t>(queue)]);
+    return GetCount(queue) > std::max(kept_count, search.skip_counts[static_cast<size_t>(queue)]);
   };
   const size_t ring_count = std::min(kMaxScanRingCount, GetBoundary() / kScanRingDivisor);
   if (has_candidates(FrameQueue::kScanRing, ring_count)) return FrameQueue::kScanRing;
@@ -130,41 +134,43 @@ FrameQueue EvictionQueues::ChooseQueue(const SkipCounts& skip_counts) const {
   return FrameQueue::kNone;
 }
 
-Frame* EvictionQueues::ExamineHead(FrameQueue queue, page::Lsn max_lsn, SkipCounts& skip_counts) {
+Frame* EvictionQueues::ExamineHead(FrameQueue queue, VictimSearch& search) {
   Frame& frame = *GetList(queue).head;
   Unlink(frame);
   PageUsage usage = frame.usage.load(std::memory_order_relaxed);
-  if (usage.references > 0) {
+  const bool is_good_enough =
+      search.referenced_count >= kMaxReferencedCount ||
+      (search.referenced_count >= kSampledReferencedCount && usage.frequency <= search.min_frequency);
+  if (usage.references > 0 && !is_good_enough) {
+    ++search.referenced_count;
+    search.min_frequency = std::min(search.min_frequency, usage.frequency);
     usage.references = queue == FrameQueue::kMain ? usage.references - 1 : 0;
     frame.usage.store(usage, std::memory_order_relaxed);
     PushBack(FrameQueue::kMain, frame);
     return nullptr;
   }
-  if (frame.lsn.load(std::memory_order_relaxed) <= max_lsn && frame.TryLatchResident()) {
-    if (frame.lsn.load(std::memory_order_relaxed) <= max_lsn) {
+  if (frame.lsn.load(std::memory_order_relaxed) <= search.max_lsn && frame.TryLatchResident()) {
+    if (frame.lsn.load(std::memory_order_relaxed) <= search.max_lsn) {
       if (queue == FrameQueue::kSmall) GetGhost(frame.GetPageId()) = frame.GetPageId();
       return &frame;
     }
     frames_.Unlatch(frame, /*is_changed=*/false);
   }
-  ++skip_counts[static_cast<size_t>(queue)];
+  ++search.skip_counts[static_cast<size_t>(queue)];
   PushBack(queue, frame);
   return nullptr;
 }
 
 Frame* EvictionQueues::PopVictim(page::Lsn max_lsn) {
-  SkipCounts skip_counts{};
-  // Enough steps to use up every page's references.
-  const size_t max_step_count = (PageUsage::kMaxReferences + 2) * GetResidentCount();
-  for (size_t step_count = 0; step_count < max_step_count; step_count += kMaxStepsPerLock) {
+  VictimSearch search{max_lsn};
+  while (true) {
     const std::lock_guard lock(lock_);
     for (int step = 0; step < kMaxStepsPerLock; ++step) {
-      const FrameQueue queue = ChooseQueue(skip_counts);
+      const FrameQueue queue = ChooseQueue(search);
       if (queue == FrameQueue::kNone) return nullptr;
-      if (Frame* victim = ExamineHead(queue, max_lsn, skip_counts)) return victim;
+      if (Frame* victim = ExamineHead(queue, search)) return victim;
     }
   }
-  return nullptr;
 }
 
 }  // namespace tusker::buffer

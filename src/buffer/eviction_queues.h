@@ -47,14 +47,20 @@ class EvictionQueues {
     Frame* tail = nullptr;
     std::atomic<size_t> count{0};
   };
-  // How many unevictable frames one search has passed in each queue.
-  using SkipCounts = std::array<size_t, static_cast<size_t>(FrameQueue::kRetired)>;
+  // The state of one PopVictim.
+  struct VictimSearch {
+    page::Lsn max_lsn;
+    std::array<size_t, static_cast<size_t>(FrameQueue::kRetired)>
+        skip_counts{};  // Unevictable frames passed.
+    size_t referenced_count = 0;
+    uint8_t min_frequency = UINT8_MAX;  // Of the referenced pages passed.
+  };
 
   List& GetList(FrameQueue queue) { return lists_[static_cast<size_t>(queue)]; }
   void PushBack(FrameQueue queue, Frame& frame);
   void Unlink(Frame& frame);
-  FrameQueue ChooseQueue(const SkipCounts& skip_counts) const;
-  Frame* ExamineHead(FrameQueue queue, page::Lsn max_lsn, SkipCounts& skip_counts);
+  FrameQueue ChooseQueue(const VictimSearch& search) const;
+  Frame* ExamineHead(FrameQueue queue, VictimSearch& search);
   size_t GetGhostCount() const;
   page::PageId& GetGhost(page::PageId page_id);
 
