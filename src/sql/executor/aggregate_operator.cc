@@ -24,7 +24,7 @@ class Accumulator {
     arguments_ = state.NewArray<Value>(max_argument_count);
   }
 
-  void Update(char* states, memory::Arena& group_arena) {
+  [[gnu::always_inline]] void Update(char* states, memory::Arena& group_arena) {
     row_arena_.Reset();
     size_t sorter_index = 0;
     for (const AggregateCall& call : node_.calls) {
@@ -115,14 +115,14 @@ class UniqueOperator final : public Operator {
 
   void Open() override {
     input_->Open();
-    group_key_.clear();
+    group_key_.Clear();
   }
 
   bool Next() override {
     while (input_->Next()) {
       EncodeEqualityKey(node_.keys, slots_, key_);
       if (key_ == group_key_) continue;
-      key_.swap(group_key_);
+      group_key_ = key_;
       return true;
     }
     return false;
@@ -131,8 +131,8 @@ class UniqueOperator final : public Operator {
  private:
   const AggregateNode& node_;
   Operator* const input_;
-  std::string group_key_;  // Empty before the first row; no key is.
-  std::string key_;
+  EqualityKey group_key_;  // Empty before the first row; no key is.
+  EqualityKey key_;
 };
 
 class AdjacentAggregateOperator final : public Operator {
@@ -171,7 +171,7 @@ class AdjacentAggregateOperator final : public Operator {
 
  private:
   void ReadGroup() {
-    key_.swap(group_key_);
+    group_key_ = key_;
     EncodeColumns(node_.carried_columns, slots_, first_row_);
     do {
       accumulator_.Update(states_, group_arena_);
@@ -190,8 +190,8 @@ class AdjacentAggregateOperator final : public Operator {
   SlotBackup next_row_;
   bool has_row_ = false;  // The input is at a row that no group has taken.
   bool has_group_ = false;
-  std::string key_;
-  std::string group_key_;
+  EqualityKey key_;
+  EqualityKey group_key_;
   std::string first_row_;
 };
 
@@ -246,7 +246,7 @@ class HashAggregateOperator final : public Operator {
       if (KeyTable::Entry* entry = is_full_ ? table_.Find(key_) : FindOrAddGroup()) {
         accumulator_.Update(GetGroup(entry).GetStates(), table_.GetArena());
       } else {
-        overflow_->AddRow(key_);
+        overflow_->AddRow(key_.GetBytes());
       }
     }
     next_entry_ = table_.GetFirst();
@@ -299,7 +299,7 @@ class HashAggregateOperator final : public Operator {
   Accumulator accumulator_;
   KeyTable table_;
   KeyTable::Entry* next_entry_ = nullptr;
-  std::string key_;
+  EqualityKey key_;
   std::string first_row_;
   bool is_full_ = false;
   bool is_reading_overflow_ = false;

@@ -72,9 +72,9 @@ class RecursiveUnionOperator final : public Operator {
 
  private:
   bool IsNewRow() {
-    EncodeEqualityKey(node_.columns, slots_, record_);
+    EncodeEqualityKey(node_.columns, slots_, key_);
     bool is_new = false;
-    seen_rows_.FindOrInsert(record_, is_new);
+    seen_rows_.FindOrInsert(key_, is_new);
     return is_new;
   }
 
@@ -96,6 +96,7 @@ class RecursiveUnionOperator final : public Operator {
   RowStore stores_[2];
   RowStore* new_rows_ = &stores_[0];
   KeyTable seen_rows_;  // Cannot spill: past the budget, it waits for memory.
+  EqualityKey key_;
   std::string record_;
   int64_t iteration_count_ = 0;
 };

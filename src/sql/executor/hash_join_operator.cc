@@ -16,26 +16,29 @@ class KeyEncoder {
  public:
   KeyEncoder(ExecutionState& state, const HashJoinNode& node) : state_(state), node_(node), arena_(state) {}
 
-  // No other key is equal to this or starts with it.
-  static constexpr std::string_view kNullKey = "\xff";
-
-  std::string_view Encode(PlanExpression HashKey::*side) {
+  // Returns null for a key with a NULL.
+  const EqualityKey* Encode(PlanExpression HashKey::*side) {
     arena_.Reset();
-    key_.clear();
+    key_.Clear();
     for (const HashKey& key : node_.keys) {
       const Value value = state_.Evaluate(key.*side, arena_);
-      if (value.IsNull()) return kNullKey;
-      AppendEqualityKey(key.representation, value, key_);
+      if (value.IsNull()) return nullptr;
+      key_.Append(key.representation, value);
     }
-    return key_;
+    return &key_;
   }
 
  private:
   ExecutionState& state_;
   const HashJoinNode& node_;
   OperatorArena arena_;
-  std::string key_;
+  EqualityKey key_;
 };
+
+// Stands for a key with a NULL when rows are sorted. Other keys are whole words.
+constexpr std::string_view kNullKey = "N";
+
+std::string_view GetSortKey(const EqualityKey* key) { return key != nullptr ? key->GetBytes() : kNullKey; }
 
 bool KeepsBuildRows(JoinType type) { return type == JoinType::kRight || type == JoinType::kFull; }
 bool KeepsProbeRows(JoinType type) {
@@ -60,10 +63,10 @@ class MergeSource {
     build_rows_.Finish();
     std::string payload;
     for (probe.Open(); probe.Next();) {
-      const std::string_view key = encoder.Encode(&HashKey::probe);
-      if (key == KeyEncoder::kNullKey && !KeepsProbeRows(node_.type)) continue;
+      const EqualityKey* key = encoder.Encode(&HashKey::probe);
+      if (key == nullptr && !KeepsProbeRows(node_.type)) continue;
       EncodeColumns(node_.probe_columns, state_.GetSlots(), payload);
-      probe_rows_.Add(key, payload);
+      probe_rows_.Add(GetSortKey(key), payload);
     }
     probe_rows_.Finish();
     has_build_row_ = build_rows_.Next();
@@ -77,8 +80,7 @@ class MergeSource {
       if (!LoadGroup()) break;
     }
     if (!has_probe_row_) return false;
-    const bool has_candidates =
-        has_group_ && group_key_ == probe_rows_.GetKey() && group_key_ != KeyEncoder::kNullKey;
+    const bool has_candidates = has_group_ && group_key_ == probe_rows_.GetKey() && group_key_ != kNullKey;
     candidate_index_ = has_candidates ? 0 : group_.GetRecordCount();
     DecodeColumns(node_.probe_columns, probe_rows_.GetPayload().data(), state_.GetSlots());
     return true;
@@ -147,36 +149,36 @@ class HashSource {
         encoder_(encoder),
         table_(state.GetAccountant(), sizeof(RowList)) {}
 
-  void Clear() { table_.Clear(); }
+  void Clear() {
+    table_.Clear();
+    null_key_rows_ = {};
+  }
   bool IsOverBudget() const { return table_.IsOverBudget(); }
 
-  void AddBuildRow(std::string_view key, std::string_view payload) {
+  void AddBuildRow(const EqualityKey* key, std::string_view payload) {
     bool is_new = false;
-    RowList& list = GetList(table_.FindOrInsert(key, is_new));
+    RowList& list = key != nullptr ? GetList(table_.FindOrInsert(*key, is_new)) : null_key_rows_;
     auto* row = new (table_.GetArena().Allocate(sizeof(Row) + payload.size()))
         Row{nullptr, static_cast<uint32_t>(payload.size()), false};
     std::copy(payload.begin(), payload.end(), row->GetPayload());
-    (is_new ? list.first : list.last->next) = row;
+    (list.first == nullptr ? list.first : list.last->next) = row;
     list.last = row;
   }
 
   void MoveTo(MergeSource& merge) {
-    for (KeyTable::Entry* entry = table_.GetFirst(); entry != nullptr; entry = entry->next) {
-      for (Row* row = GetList(entry).first; row != nullptr; row = row->next) {
-        merge.AddBuildRow(table_.GetKey(*entry), {row->GetPayload(), row->payload_bytes});
-        io::YieldIfNeeded();
-      }
-    }
-    table_.Clear();
+    VisitRows([&](std::string_view key, Row& row) {
+      merge.AddBuildRow(key, {row.GetPayload(), row.payload_bytes});
+    });
+    Clear();
   }
 
   void Start() {
     is_probing_ = table_.GetFirst() != nullptr || KeepsProbeRows(node_.type);
     if (is_probing_) probe_.Open();
     unmatched_entry_ = KeepsBuildRows(node_.type) ? table_.GetFirst() : nullptr;
-    for (KeyTable::Entry* entry = unmatched_entry_; entry != nullptr; entry = entry->next) {
-      for (Row* row = GetList(entry).first; row != nullptr; row = row->next) row->is_matched = false;
-    }
+    if (KeepsBuildRows(node_.type))
+      VisitRows([](std::string_view /*key*/, Row& row) { row.is_matched = false; });
+    has_unread_null_key_rows_ = null_key_rows_.first != nullptr;
     next_row_ = nullptr;
   }
 
@@ -185,8 +187,8 @@ class HashSource {
       next_row_ = nullptr;
       is_probing_ = probe_.Next();
       if (is_probing_) {
-        const std::string_view key = encoder_.Encode(&HashKey::probe);
-        KeyTable::Entry* entry = key == KeyEncoder::kNullKey ? nullptr : table_.Find(key);
+        const EqualityKey* key = encoder_.Encode(&HashKey::probe);
+        KeyTable::Entry* entry = key != nullptr ? table_.Find(*key) : nullptr;
         if (entry != nullptr) next_row_ = GetList(entry).first;
         return true;
       }
@@ -219,12 +221,31 @@ class HashSource {
 
   static RowList& GetList(KeyTable::Entry* entry) { return *reinterpret_cast<RowList*>(entry->GetValue()); }
 
+  template <typename Visit>
+  void VisitRows(Visit visit) {
+    const auto visit_list = [&](std::string_view key, const RowList& list) {
+      for (Row* row = list.first; row != nullptr; row = row->next) {
+        visit(key, *row);
+        io::YieldIfNeeded();
+      }
+    };
+    for (KeyTable::Entry* entry = table_.GetFirst(); entry != nullptr; entry = entry->next) {
+      visit_list(entry->GetKeyBytes(), GetList(entry));
+    }
+    visit_list(kNullKey, null_key_rows_);
+  }
+
   bool LoadUnmatchedRow() {
     while (true) {
       while (next_row_ != nullptr && next_row_->is_matched) next_row_ = next_row_->next;
       if (NextCandidate()) return true;
-      if (unmatched_entry_ == nullptr) return false;
-      next_row_ = GetList(std::exchange(unmatched_entry_, unmatched_entry_->next)).first;
+      if (unmatched_entry_ != nullptr) {
+        next_row_ = GetList(std::exchange(unmatched_entry_, unmatched_entry_->next)).first;
+      } else if (std::exchange(has_unread_null_key_rows_, false)) {
+        next_row_ = null_key_rows_.first;
+      } else {
+        return false;
+      }
       io::YieldIfNeeded();
     }
   }
@@ -234,6 +255,8 @@ class HashSource {
   Operator& probe_;
   KeyEncoder& encoder_;
   KeyTable table_;
+  RowList null_key_rows_{};
+  bool has_unread_null_key_rows_ = false;
   bool is_probing_ = false;
   Row* row_ = nullptr;
   Row* next_row_ = nullptr;
@@ -265,11 +288,11 @@ class HashJoinOperator final : public Operator {
     hash_.Clear();
     merge_.reset();
     for (build_->Open(); build_->Next();) {
-      const std::string_view key = encoder_.Encode(&HashKey::build);
-      if (key == KeyEncoder::kNullKey && !KeepsBuildRows(node_.type)) continue;
+      const EqualityKey* key = encoder_.Encode(&HashKey::build);
+      if (key == nullptr && !KeepsBuildRows(node_.type)) continue;
       EncodeColumns(node_.build.columns, slots_, payload_);
       if (merge_ != nullptr) {
-        merge_->AddBuildRow(key, payload_);
+        merge_->AddBuildRow(GetSortKey(key), payload_);
         continue;
       }
       hash_.AddBuildRow(key, payload_);

@@ -12,15 +12,15 @@ constexpr size_t kBlockBytes = 8 * kKiB;
 
 }  // namespace
 
-void KeySet::Add(std::string_view key) {
-  if (sorter_ != nullptr) return AddToSorter(key);
+void KeySet::Add(const EqualityKey& key) {
+  if (sorter_ != nullptr) return AddToSorter(key.GetBytes());
   bool is_new = false;
   table_.FindOrInsert(key, is_new);
   if (!is_new || !table_.IsOverBudget()) return;
   sorter_ = std::make_unique<OperatorSorter>(state_);
   for (KeyTable::Entry* entry = table_.GetFirst(); entry != nullptr; entry = entry->next) {
     state_.CheckInterruption();
-    AddToSorter(table_.GetKey(*entry));
+    AddToSorter(entry->GetKeyBytes());
   }
   table_.Clear();
 }
@@ -57,14 +57,14 @@ void KeySet::Finish() {
   sorter_.reset();
 }
 
-bool KeySet::Contains(std::string_view key) {
+bool KeySet::Contains(const EqualityKey& key) {
   if (file_ == nullptr) return table_.Find(key) != nullptr;
-  const uint64_t hash = HashBytes(key);
+  const uint64_t hash = HashBytes(key.GetBytes());
   const auto next_block = std::partition_point(blocks_.begin(), blocks_.end(),
                                                [&](const Block& block) { return block.first_hash <= hash; });
   if (next_block == blocks_.begin()) return false;
   for (SpillReader reader(*file_, std::prev(next_block)->extent); reader.Next();) {
-    if (reader.GetKey() == key) return true;
+    if (reader.GetKey() == key.GetBytes()) return true;
   }
   return false;
 }

@@ -9,16 +9,16 @@
 
 namespace tusker::sql {
 
-// A set of byte strings that is filled once and then searched. Past the operator budget the keys move to a
+// A set of keys that is filled once and then searched. Past the operator budget the keys move to a
 // spill file, in blocks ordered by hash, and a search reads one block.
 class KeySet {
  public:
   explicit KeySet(ExecutionState& state) : state_(state), table_(state.GetAccountant(), 0) {}
 
-  void Add(std::string_view key);
+  void Add(const EqualityKey& key);
   // Call it once, after the last Add.
   void Finish();
-  bool Contains(std::string_view key);
+  bool Contains(const EqualityKey& key);
 
  private:
   struct Block {

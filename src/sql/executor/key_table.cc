@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "common/checksum.h"
 #include "io/fiber.h"
 
 namespace tusker::sql {
@@ -13,29 +12,15 @@ KeyTable::KeyTable(memory::Accountant& accountant, size_t value_bytes)
       arena_(accountant, memory::Consumer::kOperators),
       reservation_(accountant, memory::Consumer::kOperators) {}
 
-uint32_t KeyTable::Hash(std::string_view key) { return static_cast<uint32_t>(HashBytes(key)); }
-
-size_t KeyTable::FindSlot(std::string_view key, uint32_t hash) const {
-  const uint64_t tag = GetTag(hash);
-  for (size_t index = hash;; ++index) {
-    index &= slot_count_ - 1;
-    const uint64_t slot = slots_[index];
-    if (slot == 0 || (slot >> kAddressBits == tag && GetKey(*GetEntry(slot)) == key)) return index;
-  }
-}
-
-KeyTable::Entry* KeyTable::FindOrInsert(std::string_view key, bool& is_new) {
-  const uint32_t hash = Hash(key);
-  uint64_t& slot = slots_[FindSlot(key, hash)];
-  is_new = slot == 0;
-  if (!is_new) return GetEntry(slot);
-  auto* entry = new (arena_.Allocate(sizeof(Entry) + value_bytes_ + key.size()))
-      Entry{nullptr, hash, static_cast<uint32_t>(key.size())};
+KeyTable::Entry* KeyTable::Insert(const EqualityKey& key, uint32_t hash, uint64_t& slot) {
+  const std::span<const uint64_t> words = key.GetWords();
+  auto* entry = new (arena_.Allocate(sizeof(Entry) + words.size_bytes() + value_bytes_))
+      Entry{nullptr, hash, static_cast<uint32_t>(words.size())};
+  std::copy(words.begin(), words.end(), entry->GetWords());
   std::memset(entry->GetValue(), 0, value_bytes_);
-  std::copy(key.begin(), key.end(), entry->GetValue() + value_bytes_);
   slot = reinterpret_cast<uint64_t>(entry) | GetTag(hash) << kAddressBits;
   *std::exchange(last_link_, &entry->next) = entry;
-  if (++entry_count_ * 3 > slot_count_ * 2) Grow();
+  if (++entry_count_ * 2 > slot_count_) Grow();
   return entry;
 }
 
@@ -48,7 +33,7 @@ void KeyTable::Grow() {
   slots_ = allocated_slots_.get();
   slot_count_ = slot_count;
   for (Entry* entry = first_; entry != nullptr; entry = entry->next) {
-    size_t index = entry->hash & (slot_count - 1);
+    size_t index = GetFirstIndex(entry->hash);
     while (slots_[index] != 0) index = (index + 1) & (slot_count - 1);
     slots_[index] = reinterpret_cast<uint64_t>(entry) | GetTag(entry->hash) << kAddressBits;
     io::YieldIfNeeded();

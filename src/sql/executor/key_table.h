@@ -6,31 +6,40 @@
 #include <string_view>
 
 #include "memory/arena.h"
+#include "sql/executor/equality_key.h"
 
 namespace tusker::sql {
 
-// An insert-only hash table from byte strings to fixed-size values, which start zeroed and never move. An
-// insert may park for memory, so callers spill once IsOverBudget.
+// An insert-only hash table whose values have a fixed size, start zeroed and never move. An insert may park
+// for memory, so callers spill once IsOverBudget.
 class KeyTable {
  public:
-  // The value and then the key follow it in memory.
+  // The key and then the value follow it in memory.
   struct Entry {
     Entry* next;  // In order of insertion.
     uint32_t hash;
-    uint32_t key_bytes;
+    uint32_t word_count;
 
-    char* GetValue() { return reinterpret_cast<char*>(this + 1); }
+    uint64_t* GetWords() { return reinterpret_cast<uint64_t*>(this + 1); }
+    std::string_view GetKeyBytes() {
+      return {reinterpret_cast<char*>(this + 1), word_count * sizeof(uint64_t)};
+    }
+    char* GetValue() { return reinterpret_cast<char*>(GetWords() + word_count); }
   };
 
   // `value_bytes` is a multiple of 8.
   KeyTable(memory::Accountant& accountant, size_t value_bytes);
 
-  Entry* Find(std::string_view key) const { return GetEntry(slots_[FindSlot(key, Hash(key))]); }
+  Entry* Find(const EqualityKey& key) const { return GetEntry(*FindSlot(key, GetHash(key))); }
   // Sets `is_new`.
-  Entry* FindOrInsert(std::string_view key, bool& is_new);
+  Entry* FindOrInsert(const EqualityKey& key, bool& is_new) {
+    const uint32_t hash = GetHash(key);
+    uint64_t* slot = FindSlot(key, hash);
+    is_new = *slot == 0;
+    return is_new ? Insert(key, hash, *slot) : GetEntry(*slot);
+  }
 
   Entry* GetFirst() const { return first_; }
-  std::string_view GetKey(Entry& entry) const { return {entry.GetValue() + value_bytes_, entry.key_bytes}; }
   // For what the values point to. Clear resets it.
   memory::Arena& GetArena() { return arena_; }
   bool IsOverBudget() const;
@@ -41,13 +50,23 @@ class KeyTable {
   static constexpr int kAddressBits = 48;
   static constexpr size_t kInlineSlotCount = 16;
 
-  static uint32_t Hash(std::string_view key);
-  static uint64_t GetTag(uint32_t hash) { return (hash * 0x9e3779b1U) >> 16; }
+  static uint32_t GetHash(const EqualityKey& key) { return key.GetHash() >> 32; }
+  static uint64_t GetTag(uint32_t hash) { return hash & 0xffff; }
   static Entry* GetEntry(uint64_t slot) {
     return reinterpret_cast<Entry*>(slot & ((uint64_t{1} << kAddressBits) - 1));
   }
+  size_t GetFirstIndex(uint32_t hash) const { return (uint64_t{hash} * slot_count_) >> 32; }
 
-  size_t FindSlot(std::string_view key, uint32_t hash) const;
+  uint64_t* FindSlot(const EqualityKey& key, uint32_t hash) const {
+    for (size_t index = GetFirstIndex(hash);; index = (index + 1) & (slot_count_ - 1)) {
+      const uint64_t slot = slots_[index];
+      if (slot == 0) return &slots_[index];
+      Entry* entry = GetEntry(slot);
+      if (slot >> kAddressBits == GetTag(hash) && key.IsEqualTo({entry->GetWords(), entry->word_count}))
+        return &slots_[index];
+    }
+  }
+  Entry* Insert(const EqualityKey& key, uint32_t hash, uint64_t& slot);
   void Grow();
 
   memory::Accountant& accountant_;

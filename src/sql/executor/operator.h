@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "sql/executor/equality_key.h"
 #include "sql/executor/execution_state.h"
 #include "sql/executor/row_codec.h"
 #include "sql/types/stored.h"
@@ -77,7 +78,9 @@ class CorrelationTracker {
   std::string current_;
 };
 
-inline void LoadFields(std::span<const FieldLoad> loads, transaction::RowView row, Value* slots) {
+// Always inlined: passing the row through memory costs a scan more than decoding it does.
+[[gnu::always_inline]] inline void LoadFields(std::span<const FieldLoad> loads, transaction::RowView row,
+                                              Value* slots) {
   for (const FieldLoad& load : loads) {
     if (load.field >= row.GetColumnCount()) {
       slots[load.column] = load.missing_value;
@@ -92,9 +95,9 @@ inline void SetToNull(ColumnList columns, Value* slots) {
   for (const ColumnId column : columns) slots[column] = Value::Null();
 }
 
-inline void EncodeEqualityKey(std::span<const KeyColumn> keys, const Value* slots, std::string& output) {
-  output.clear();
-  for (const KeyColumn& key : keys) AppendEqualityKey(key.representation, slots[key.column], output);
+inline void EncodeEqualityKey(std::span<const KeyColumn> keys, const Value* slots, EqualityKey& output) {
+  output.Clear();
+  for (const KeyColumn& key : keys) output.Append(key.representation, slots[key.column]);
 }
 
 // Each is defined in the file of its operator.

@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "common/encoding.h"
-#include "sql/types/key.h"
 
 namespace tusker::sql {
 namespace {
@@ -73,12 +72,6 @@ void EncodeColumns(std::span<const ColumnId> columns, const Value* slots, std::s
 
 void DecodeColumns(std::span<const ColumnId> columns, const char* input, Value* slots) {
   for (const ColumnId column : columns) input = ReadValue(input, slots[column]);
-}
-
-void AppendEqualityKey(Representation representation, Value value, std::string& output) {
-  if (representation != Representation::kInteger) return AppendKey(representation, value, {}, output);
-  char buffer[kMaxHeaderBytes];
-  output.append(buffer, WriteValue(value, buffer) - buffer);
 }
 
 }  // namespace tusker::sql

@@ -1,4 +1,4 @@
-// The forms in which operators hold and spill values. They need no types, and are not durable formats.
+// The form in which operators hold and spill values. It needs no types, and is not a durable format.
 #pragma once
 
 #include <span>
@@ -17,9 +17,5 @@ const char* ReadValue(const char* input, Value& value);
 // Replaces `output` with the values of `columns`.
 void EncodeColumns(std::span<const ColumnId> columns, const Value* slots, std::string& output);
 void DecodeColumns(std::span<const ColumnId> columns, const char* input, Value* slots);
-
-// Appends bytes that are equal exactly when the values are, NULLs included. Unlike AppendKey, they have no
-// order.
-void AppendEqualityKey(Representation representation, Value value, std::string& output);
 
 }  // namespace tusker::sql

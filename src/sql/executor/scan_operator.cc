@@ -29,10 +29,11 @@ class ScanOperator : public Operator {
   }
 
   // Loads the slots from an entry of GetTree(). Returns false if the filter rejects it.
-  bool Accept(std::string_view key, transaction::RowView row) {
-    arena_.Reset();
-    if (is_secondary_) return AcceptIndexEntry(key, row);
+  [[gnu::always_inline]] bool Accept(std::string_view key, std::string_view row_bytes) {
+    if (is_secondary_) return AcceptIndexEntry(key, row_bytes);
+    const transaction::RowView row(row_bytes);
     if (node_.filter.compiled != nullptr) {
+      arena_.Reset();
       LoadFields(node_.filter_loads, row, slots_);
       if (!state_.Evaluate(node_.filter, arena_).IsTrue()) return false;
     }
@@ -49,7 +50,9 @@ class ScanOperator : public Operator {
   KeyRanges ranges_;
 
  private:
-  bool AcceptIndexEntry(std::string_view key, transaction::RowView entry) {
+  bool AcceptIndexEntry(std::string_view key, std::string_view entry_bytes) {
+    arena_.Reset();
+    const transaction::RowView entry(entry_bytes);
     const std::string_view table_key = GetTableKey(key, entry.GetColumn(kLocatorField));
     LoadKey(node_.index_key_loads, key);
     LoadKey(node_.table_key_loads, table_key);
@@ -106,7 +109,7 @@ class PointScanOperator final : public ScanOperator {
         return true;
       }
       if (state_.GetTransaction().Get(GetTree(), key, entry_, GetReadOptions(node_.IsSecondary())) &&
-          Accept(key, entry_.GetRow())) {
+          Accept(key, entry_.GetRow().GetBytes())) {
         return true;
       }
     }
@@ -129,7 +132,7 @@ class RangeScanOperator final : public ScanOperator {
   bool Next() override {
     while (is_in_range_ || OpenNextRange()) {
       while (cursor_.Next()) {
-        if (Accept(cursor_.GetKey(), cursor_.GetRow())) return true;
+        if (Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes())) return true;
       }
       is_in_range_ = false;
     }

@@ -92,8 +92,8 @@ class LimitOperator final : public Operator {
   Operator* const input_;
   RowCountClause remaining_;
   bool is_reading_ties_ = false;
-  std::string last_key_;
-  std::string key_;
+  EqualityKey last_key_;
+  EqualityKey key_;
 };
 
 class AppendOperator final : public Operator {

@@ -138,18 +138,19 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
 
   // Returns false if a value is NULL.
   bool EncodeKey(const Value* values) {
-    key_.clear();
+    key_.Clear();
     for (size_t index = 0; index < tests_.size(); ++index) {
       if (values[index].IsNull()) return false;
-      AppendEqualityKey(tests_[index].representation, values[index], key_);
+      key_.Append(tests_[index].representation, values[index]);
     }
     return true;
   }
 
   void StoreRows() {
+    std::string record;
     for (root_->Open(); ReadFromPlan();) {
-      EncodeColumns(plan_.outputs, state_.GetSlots(), key_);
-      rows_.Append(key_);
+      EncodeColumns(plan_.outputs, state_.GetSlots(), record);
+      rows_.Append(record);
       if (!is_hashed_) continue;
       if (EncodeKey(row_.data())) {
         keys_.Add(key_);
@@ -203,7 +204,7 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
   RowStore rows_;
   RowStore::Reader reader_{rows_};
   KeySet keys_;
-  std::string key_;
+  EqualityKey key_;
 };
 
 }  // namespace

@@ -55,7 +55,7 @@ void WindowPartition::AddRow() {
   EncodeEqualityKey(node_.order_keys, state_.GetSlots(), key_);
   if (last_peer_group_index_ < 0 || key_ != last_key_) {
     ++last_peer_group_index_;
-    key_.swap(last_key_);
+    last_key_ = key_;
   }
   EncodeColumns(node_.columns, state_.GetSlots(), record_);
   Append<int64_t>(record_, last_peer_group_index_);

@@ -59,8 +59,8 @@ class WindowPartition {
   OperatorArena arena_;
   RowStore rows_;  // Each is the columns, then its peer group's index.
   std::string record_;
-  std::string key_;
-  std::string last_key_;
+  EqualityKey key_;
+  EqualityKey last_key_;
   int64_t last_peer_group_index_ = -1;
 
   RowStore::Reader peer_reader_{rows_};

@@ -224,8 +224,8 @@ class WindowOperator final : public Operator {
   Operator* const input_;
   SlotBackup next_row_;
   bool has_input_row_ = false;
-  std::string partition_key_;
-  std::string key_;
+  EqualityKey partition_key_;
+  EqualityKey key_;
   WindowPartition partition_;
   RowStore::Reader reader_;
   OperatorArena row_arena_;
