@@ -41,8 +41,10 @@ const std::shared_ptr<const CatalogSnapshot>& CatalogTransaction::GetSnapshot() 
 }
 
 void CatalogTransaction::RollbackTo(size_t mark) {
-  if (mark >= changes_.size()) return;
-  changes_.erase(changes_.begin() + mark, changes_.end());
+  if (attachment != nullptr) attachment->RollbackTo(mark >> 32);
+  const auto change_count = static_cast<uint32_t>(mark);
+  if (change_count >= changes_.size()) return;
+  changes_.erase(changes_.begin() + change_count, changes_.end());
   snapshot_ = nullptr;
 }
 

@@ -32,6 +32,9 @@ class CatalogTransaction {
   // State that sql/table keeps until the transaction ends: deferred constraint checks.
   struct Attachment {
     virtual ~Attachment() = default;
+    // For savepoints. A new attachment is at mark 0.
+    virtual uint32_t GetMark() const = 0;
+    virtual void RollbackTo(uint32_t mark) = 0;
   };
 
   CatalogTransaction(Catalog& catalog, transaction::Transaction& transaction)
@@ -47,7 +50,9 @@ class CatalogTransaction {
 
   // Take a mark with each savepoint and before each statement, and roll back to it together with the
   // transaction, also before a statement is rerun.
-  size_t GetMark() const { return changes_.size(); }
+  size_t GetMark() const {
+    return changes_.size() | (attachment == nullptr ? 0 : size_t{attachment->GetMark()} << 32);
+  }
   void RollbackTo(size_t mark);
   bool HasChanges() const { return !changes_.empty(); }
 

@@ -9,6 +9,13 @@ bool IsSystemColumnName(std::string_view name) {
          name == "cmax";
 }
 
+const ViewDependency* ViewDefinition::FindDependency(Oid table_oid) const {
+  for (const ViewDependency& dependency : dependencies) {
+    if (dependency.table_oid == table_oid) return &dependency;
+  }
+  return nullptr;
+}
+
 int Table::FindColumn(std::string_view column_name) const {
   for (size_t index = 0; index < columns.size(); ++index) {
     if (!columns[index].is_dropped && columns[index].name == column_name) return static_cast<int>(index);

@@ -155,8 +155,10 @@ struct ViewDefinition {
   std::string query;             // One SELECT. Its output columns are the table's, by position.
   std::vector<Oid> search_path;  // Resolves the names in `query`.
   std::vector<ViewDependency> dependencies;
-  std::vector<Oid> enum_oids;  // The enum types of its expressions.
+  std::vector<Oid> enum_oids;  // The enums that it names.
   TUSKER_FIELDS(query, search_path, dependencies, enum_oids)
+
+  const ViewDependency* FindDependency(Oid table_oid) const;
 };
 
 enum class TableKind : uint8_t { kTable, kView, kSequence, kVirtual };

@@ -3,8 +3,6 @@
 #include "sql/catalog/identifiers.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
-#include "sql/types/format.h"
-
 namespace tusker::sql {
 namespace {
 
@@ -49,28 +47,6 @@ void InsertLabel(EnumType& type, LabelIterator next, std::string_view name) {
   type.labels.insert(next, {rank, std::string(name)});
 }
 
-// Stored text names a label by a string literal, whose type only binding reveals.
-void RequireLabelUnusedInText(const SchemaChange& change, const EnumType& type, std::string_view label) {
-  const std::string literal = QuoteLiteral(label);
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  const auto has_enum_column = [&](const Table& table) {
-    return std::any_of(table.columns.begin(), table.columns.end(),
-                       [&](const Column& column) { return (column.type_oid & ~Oid{1}) == type.oid; });
-  };
-  for (const auto& [oid, table] : catalog->GetTables()) {
-    bool is_used = table->view.has_value() && table->view->query.find(literal) != std::string::npos;
-    Table copy = *table;
-    VisitStoredExpressions(copy, [&](std::string& text) {
-      is_used |= text.find(literal) != std::string::npos &&
-                 (has_enum_column(copy) || Contains(FindReferences(*catalog, text).object_oids, type.oid));
-    });
-    if (is_used) {
-      ThrowNotSupported(
-          fmt::format("renaming an enum label that the definition of \"{}\" uses", table->name));
-    }
-  }
-}
-
 }  // namespace
 
 void CreateEnum(SchemaChange& change, const ast::CreateEnumStatement& statement) {
@@ -100,7 +76,7 @@ void AlterEnum(SchemaChange& change, const ast::AlterEnumStatement& statement) {
     InsertLabel(type, type.labels.end(), statement.new_label);
   } else if (statement.action == Action::kRename) {
     GetLabel(type, statement.existing_label)->name = statement.new_label;
-    RequireLabelUnusedInText(change, type, statement.existing_label);
+    UpdateEnumLabel(change, type.oid, statement.existing_label, statement.new_label);
   } else {
     const auto neighbor = GetLabel(type, statement.existing_label);
     InsertLabel(type, statement.action == Action::kAddAfter ? std::next(neighbor) : neighbor,

@@ -10,24 +10,6 @@ namespace {
 
 using ast::ObjectKind;
 
-// A view's text names what it reads.
-void RequireNoDependentView(const SchemaChange& change, const Table& table, int column_index = -1) {
-  const std::vector<Oid> views = FindDependentViews(*change.GetCatalog(), table.oid, column_index);
-  if (views.empty()) return;
-  ThrowNotSupported(
-      fmt::format("renaming or moving an object that view \"{}\" uses", change.FindTable(views[0])->name));
-}
-
-void RequireNoViewOfEnum(const SchemaChange& change, const EnumType& type) {
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  for (const auto& [oid, table] : catalog->GetTables()) {
-    if (table->view.has_value() && Contains(table->view->enum_oids, type.oid) &&
-        table->view->query.find(type.name) != std::string::npos) {
-      ThrowNotSupported(fmt::format("renaming or moving a type that view \"{}\" uses", table->name));
-    }
-  }
-}
-
 // The table of the index that `name` names, or null. Stores the index's OID.
 TablePointer LockIndexedTable(const SchemaChange& change, const ast::QualifiedName& name, TableLockMode mode,
                               Oid& index_oid) {
@@ -79,15 +61,15 @@ void RenameColumn(const SchemaChange& change, const Table& table, std::string_vi
     ThrowError(sqlstate::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists", name,
                table.name);
   }
-  RequireNoDependentView(change, table);
+  KeepColumnNameInViews(change, table, column_index);
   change.EditTable(table.oid, [&](Table& edited) {
     edited.columns[column_index].name = name;
+    if (edited.view.has_value()) return ApplyViewColumnNames(edited, table.columns);
     RenameColumnInExpressions(edited, old_name, name);
   });
 }
 
 void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid, std::string_view name) {
-  RequireNoDependentView(change, table);
   change.ClaimRelationName(schema_oid, name);
   if (table.kind != TableKind::kSequence) change.RequireUnusedTypeName(schema_oid, name);
   if (schema_oid != table.schema_oid) {
@@ -102,17 +84,16 @@ void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid
     edited.schema_oid = schema_oid;
     edited.name = name;
   });
-  UpdateObjectNamesInExpressions(change, *before);
+  UpdateObjectNames(change, *before);
 }
 
 void MoveEnum(const SchemaChange& change, EnumType type, Oid schema_oid, std::string_view name) {
-  RequireNoViewOfEnum(change, type);
   change.RequireUnusedTypeName(schema_oid, name);
   const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
   type.schema_oid = schema_oid;
   type.name = name;
   change.GetContext().catalog.PutEnum(std::move(type));
-  UpdateObjectNamesInExpressions(change, *before);
+  UpdateObjectNames(change, *before);
 }
 
 void RenameSchema(const SchemaChange& change, std::string_view old_name, std::string_view name) {
@@ -122,15 +103,9 @@ void RenameSchema(const SchemaChange& change, std::string_view old_name, std::st
   }
   ClaimSchemaName(change, name, /*if_not_exists=*/false);
   const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
-  for (const auto& [oid, table] : before->GetTables()) {
-    if (table->schema_oid == schema.oid) RequireNoDependentView(change, *table);
-  }
-  for (const auto& [oid, type] : before->GetEnums()) {
-    if (type->schema_oid == schema.oid) RequireNoViewOfEnum(change, *type);
-  }
   schema.name = name;
   change.GetContext().catalog.PutSchema(std::move(schema));
-  UpdateObjectNamesInExpressions(change, *before);
+  UpdateObjectNames(change, *before);
 }
 
 }  // namespace

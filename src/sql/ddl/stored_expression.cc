@@ -1,9 +1,10 @@
 #include "sql/ddl/stored_expression.h"
 
 #include "sql/catalog/object_names.h"
-#include "sql/expression/compiled_expression.h"
+#include "sql/catalog/syntax_walker.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
+#include "sql/types/array.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -11,22 +12,82 @@ namespace {
 
 using Kind = ast::ExpressionKind;
 
-void SetObjectName(const CatalogSnapshot& catalog, Oid oid, ast::Expression& node, memory::Arena& arena) {
-  if (ast::Expression* literal = FindRelationLiteral(node)) {
-    if (const std::optional<RelationName> relation = FindRelationName(catalog, oid)) {
-      literal->text = arena.Copy(FormatQualifiedName(catalog, relation->schema_oid, relation->name));
-    }
-  } else if (const EnumType* type = catalog.FindEnum(oid)) {
-    node.type->name = {.schema = catalog.FindSchema(type->schema_oid)->name, .name = type->name};
+// Both return whether they changed the node.
+using ExpressionEditor = absl::FunctionRef<bool(ast::Expression&, memory::Arena&)>;
+using RelationEditor = absl::FunctionRef<bool(ast::FromItem&)>;
+
+// Returns whether the text of one of the table's expressions or of its query has changed.
+bool EditDefinitions(Table& table, ExpressionEditor edit_expression, RelationEditor edit_relation) {
+  memory::Arena arena;
+  size_t edit_count = 0;
+  SyntaxWalker walker;
+  walker.visit_expression = [&](ast::Expression& node) { edit_count += edit_expression(node, arena); };
+  walker.visit_relation = [&](ast::FromItem& item) { edit_count += edit_relation(item); };
+  const auto edit_text = [&](std::string& text) {
+    if (text.empty()) return;
+    ast::Expression* root = ParseExpression(text, arena);
+    walker.Walk(root);
+    text = DeparseExpression(*root);
+  };
+  for (Column& column : table.columns) {
+    edit_text(column.default_expression);
+    edit_text(column.generation_expression);
+  }
+  for (Constraint& constraint : table.constraints) edit_text(constraint.check_expression);
+  for (Index& index : table.indexes) {
+    edit_text(index.predicate);
+    for (IndexKey& key : index.keys) edit_text(key.expression);
+  }
+  if (table.view.has_value()) {
+    ast::Query& query = *ParseQuery(table.view->query, arena);
+    walker.Walk(query);
+    table.view->query = DeparseQuery(query);
+  }
+  return edit_count > 0;
+}
+
+void EditAllDefinitions(const SchemaChange& change, ExpressionEditor edit_expression,
+                        RelationEditor edit_relation) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  const auto edit = [&](Table& table) { return EditDefinitions(table, edit_expression, edit_relation); };
+  for (const auto& [oid, table] : catalog->GetTables()) {
+    if (Table copy = *table; edit(copy)) change.EditTable(oid, edit);
   }
 }
 
-std::string RewriteText(std::string_view text,
-                        absl::FunctionRef<void(ast::Expression&, memory::Arena&)> rewrite_node) {
-  memory::Arena arena;
-  ast::Expression* root = ParseExpression(text, arena);
-  VisitExpression(*root, [&](ast::Expression& node) { rewrite_node(node, arena); });
-  return DeparseExpression(*root);
+bool KeepRelation(ast::FromItem& /*item*/) { return false; }
+
+// Returns whether the node had another name for the object.
+bool SetObjectName(const CatalogSnapshot& catalog, Oid oid, ast::Expression& node, memory::Arena& arena) {
+  if (ast::Expression* literal = FindRelationLiteral(node)) {
+    const std::optional<RelationName> relation = FindRelationName(catalog, oid);
+    if (!relation.has_value()) return false;
+    const std::string_view name =
+        arena.Copy(FormatQualifiedName(catalog, relation->schema_oid, relation->name));
+    return std::exchange(literal->text, name) != name;
+  }
+  const EnumType* type = catalog.FindEnum(oid);
+  if (type == nullptr) return false;
+  const ast::QualifiedName name{.schema = arena.Copy(catalog.FindSchema(type->schema_oid)->name),
+                                .name = arena.Copy(type->name)};
+  const ast::QualifiedName old_name = std::exchange(node.type->name, name);
+  return old_name.schema != name.schema || old_name.name != name.name;
+}
+
+// Without a modifier, which would make the cast truncate.
+ast::TypeName MakeTypeName(const SchemaChange& change, Oid type, memory::Arena& arena) {
+  const Oid element_type =
+      IsArrayType(type) && GetArrayType(GetElementType(type)) == type ? GetElementType(type) : type;
+  const std::string name =
+      element_type == oid::kBpchar ? "bpchar" : FormatTypeName(element_type, &change.GetContext().functions);
+  return ParseTypeName(element_type == type ? name : name + "[]", arena);
+}
+
+void WrapInCast(ast::Expression& node, const ast::TypeName& type, memory::Arena& arena) {
+  const ast::ExpressionList arguments = arena.NewArray<ast::Expression*>(1);
+  arguments[0] = arena.New<ast::Expression>(node);
+  node = {.kind = Kind::kCast, .arguments = arguments};
+  node.type = arena.New<ast::TypeName>(type);
 }
 
 // The sequence of nextval('name') or nextval('name'::regclass), or 0 for any other expression.
@@ -39,42 +100,69 @@ Oid FindDefaultSequence(const SchemaChange& change, const ast::Expression& expre
   return sequence != nullptr && sequence->kind == TableKind::kSequence ? oid : 0;
 }
 
-// Converts a string literal now, as PostgreSQL does, so that later sessions' time zones cannot change it.
-std::string FormatTypedLiteral(const SchemaChange& change, std::string_view text, Oid type) {
-  CatalogFunctionContext& functions = change.GetContext().functions;
-  memory::Arena arena;
-  std::string canonical_text;
-  FormatText(type, ParseText(type, text, functions, arena), functions, canonical_text);
-  std::string type_name = type == oid::kBpchar ? "bpchar" : FormatTypeName(type, &functions);
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  if (const EnumType* enum_type = catalog->FindEnum(type)) {
-    type_name = FormatQualifiedName(*catalog, enum_type->schema_oid, enum_type->name);
-    if (!IsEnumType(type)) type_name += "[]";
-  } else if (GetElementType(type) == oid::kBpchar) {
-    type_name = "bpchar[]";
-  }
-  return QuoteLiteral(canonical_text) + "::" + type_name;
+}  // namespace
+
+void ExpressionNormalizer::AddConstants(const BoundExpression& bound) {
+  ContainsExpression(bound, [&](const BoundExpression& node) {
+    if (node.kind == ExpressionKind::kConstant && node.location >= 0 && !node.value.IsNull() &&
+        (!IsInputImmutable(node.type.oid) || node.type.oid >= kFirstUserObjectOid)) {
+      constants_[node.location] = &node;
+    }
+    return false;
+  });
 }
 
-}  // namespace
+void ExpressionNormalizer::NormalizeLiteral(ast::Expression& node) {
+  ast::Expression& literal = node.kind == Kind::kCast ? *node.arguments[0] : node;
+  if (literal.kind != Kind::kString) return;
+  auto constant = constants_.find(std::exchange(literal.location, -1));
+  if (constant == constants_.end()) constant = constants_.find(node.location);
+  if (constant == constants_.end()) return;
+  const Oid type = constant->second->type.oid;
+  if (&literal != &node && BindTypeName(*node.type, change_.MakeBindContext()).oid != type) return;
+  std::string text;
+  FormatText(type, constant->second->value, change_.GetContext().functions, text);
+  literal.text = arena_.Copy(text);
+  if (&literal == &node) WrapInCast(node, MakeTypeName(change_, type, arena_), arena_);
+}
+
+void ExpressionNormalizer::Normalize(ast::Expression& node) {
+  NormalizeLiteral(node);
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  const Oid oid = FindNamedObject(*catalog, change_.GetSearchPath(), node);
+  if (oid == 0) return;
+  change_.Lock(oid, TableLockMode::kAccessShare);
+  SetObjectName(*catalog, oid, node, arena_);
+  if (!Contains(named_objects_, oid)) named_objects_.push_back(oid);
+}
+
+ast::Query& ParseLocatedQuery(std::string_view text, memory::Arena& arena) {
+  return *ParseStatements(arena.Copy(text), arena)[0]->As<ast::QueryStatement>().query;
+}
 
 StoredExpression StoreExpression(const SchemaChange& change, const ast::Expression& expression,
                                  const ExpressionRequest& request) {
-  StoredExpression stored;
   const BindContext context = change.MakeBindContext();
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
-  const BoundExpression* bound = BindExpression(expression, request, context, *statement);
-  stored.type = bound->type;
-  VisitColumns(*bound, [&](ColumnId id) {
+  const BoundExpression& bound = *BindExpression(expression, request, context, *statement);
+  StoredExpression stored{.type = bound.type};
+  VisitColumns(bound, [&](ColumnId id) {
     if (!Contains(stored.columns, static_cast<int>(id))) stored.columns.push_back(id);
   });
-  stored.text = RewriteText(DeparseExpression(expression), [&](ast::Expression& node, memory::Arena& arena) {
+
+  memory::Arena& arena = statement->arena;
+  ast::Expression& copy =
+      *ParseLocatedQuery("SELECT " + DeparseExpression(expression), arena).targets[0].expression;
+  ExpressionNormalizer normalizer(change, arena);
+  normalizer.AddConstants(*BindExpression(copy, request, context, *statement));
+  if (copy.kind == Kind::kString && request.target_type.oid != oid::kInvalid) {
+    WrapInCast(copy, MakeTypeName(change, request.target_type.oid, arena), arena);
+  }
+  VisitExpression(copy, [&](ast::Expression& node) {
     if (node.kind == Kind::kColumn) node.names = node.names.last(1);
-    const Oid oid = FindNamedObject(*context.catalog, context.search_path, node);
-    if (oid == 0) return;
-    change.Lock(oid, TableLockMode::kAccessShare);
-    SetObjectName(*context.catalog, oid, node, arena);
+    normalizer.Normalize(node);
   });
+  stored.text = DeparseExpression(copy);
   RebindExpression(change, stored.text, request);  // An object may have been dropped before it was locked.
   return stored;
 }
@@ -94,53 +182,55 @@ void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Exp
   std::string text = StoreExpression(change, *expression, request).text;
   column.default_oid = change.AllocateOid();
   column.default_sequence_oid = FindDefaultSequence(change, *expression);
-  if (column.default_sequence_oid != 0) return;
-  column.default_expression = expression->kind == Kind::kString
-                                  ? FormatTypedLiteral(change, expression->text, column.type_oid)
-                                  : std::move(text);
-}
-
-void VisitStoredExpressions(Table& table, absl::FunctionRef<void(std::string& text)> visit) {
-  const auto visit_if_present = [&](std::string& text) {
-    if (!text.empty()) visit(text);
-  };
-  for (Column& column : table.columns) {
-    visit_if_present(column.default_expression);
-    visit_if_present(column.generation_expression);
-  }
-  for (Constraint& constraint : table.constraints) visit_if_present(constraint.check_expression);
-  for (Index& index : table.indexes) {
-    visit_if_present(index.predicate);
-    for (IndexKey& key : index.keys) visit_if_present(key.expression);
-  }
+  if (column.default_sequence_oid == 0) column.default_expression = std::move(text);
 }
 
 void RenameColumnInExpressions(Table& table, std::string_view old_name, std::string_view new_name) {
-  VisitStoredExpressions(table, [&](std::string& text) {
-    text = RewriteText(text, [&](ast::Expression& node, memory::Arena&) {
-      if (node.kind == Kind::kColumn && node.names.back() == old_name) node.names.back() = new_name;
-    });
-  });
+  const auto rename = [&](ast::Expression& node, memory::Arena&) {
+    const bool is_match = node.kind == Kind::kColumn && node.names.back() == old_name;
+    if (is_match) node.names.back() = new_name;
+    return is_match;
+  };
+  EditDefinitions(table, rename, KeepRelation);
 }
 
-void UpdateObjectNamesInExpressions(const SchemaChange& change, const CatalogSnapshot& before) {
+void UpdateObjectNames(const SchemaChange& change, const CatalogSnapshot& before) {
   const std::shared_ptr<const CatalogSnapshot> after = change.GetCatalog();
-  const auto update_names = [&](Table& table) {
-    bool is_changed = false;
-    VisitStoredExpressions(table, [&](std::string& text) {
-      if (FindReferences(before, text).object_oids.empty()) return;
-      std::string new_text = RewriteText(text, [&](ast::Expression& node, memory::Arena& arena) {
-        if (const Oid oid = FindNamedObject(before, {}, node); oid != 0)
-          SetObjectName(*after, oid, node, arena);
-      });
-      is_changed |= FindReferences(*after, text).object_oids != FindReferences(before, text).object_oids;
-      text = std::move(new_text);
-    });
-    return is_changed;
+  const auto update_expression = [&](ast::Expression& node, memory::Arena& arena) {
+    const Oid oid = FindNamedObject(before, {}, node);
+    return oid != 0 && SetObjectName(*after, oid, node, arena);
   };
-  for (const auto& [oid, table] : after->GetTables()) {
-    if (Table copy = *table; update_names(copy)) change.EditTable(oid, update_names);
-  }
+  const auto update_relation = [&](ast::FromItem& item) {
+    const Table* table = after->FindTable(before.FindRelationOid(item.table.schema, item.table.name, {}));
+    if (table == nullptr) return false;
+    const ast::QualifiedName old_name = std::exchange(
+        item.table, {.schema = after->FindSchema(table->schema_oid)->name, .name = table->name});
+    if (item.alias.empty() && old_name.name != table->name) item.alias = old_name.name;
+    return old_name.schema != item.table.schema || old_name.name != table->name;
+  };
+  EditAllDefinitions(change, update_expression, update_relation);
+}
+
+void UpdateEnumLabel(const SchemaChange& change, Oid enum_oid, std::string_view old_label,
+                     std::string_view new_label) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  const auto update_literal = [&](ast::Expression& node, memory::Arena& arena) {
+    if (FindNamedObject(*catalog, {}, node) != enum_oid || node.arguments[0]->kind != Kind::kString)
+      return false;
+    std::string_view& text = node.arguments[0]->text;
+    if (!node.type->is_array) return text == old_label && std::exchange(text, new_label) != new_label;
+    TypeContext context;
+    const ArrayView array(ParseText(oid::kTextArray, text, context, arena));
+    const std::span<Value> labels = array.GetElements(arena);
+    for (Value& label : labels) {
+      if (!label.IsNull() && label.GetBytes() == old_label) label = Value::FromBytes(new_label);
+    }
+    std::string new_text;
+    FormatText(oid::kTextArray, MakeArray(oid::kText, labels, array.GetDimensions(), arena), context,
+               new_text);
+    return std::exchange(text, arena.Copy(new_text)) != new_text;
+  };
+  EditAllDefinitions(change, update_literal, KeepRelation);
 }
 
 }  // namespace tusker::sql

@@ -1,7 +1,9 @@
-// The SQL text of defaults, checks, generated columns and index expressions. It names columns without their
-// table, and enums and sequences with their schema, so that it means the same in every session.
+// The SQL text of defaults, checks, generated columns, index expressions and views. It means the same in
+// every session: it names relations and enums with their schema, and a literal whose meaning depends on the
+// session or the catalog is written in its canonical form, with its type.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,13 +12,37 @@
 
 namespace tusker::sql {
 
+// Brings the expression nodes of a syntax tree into that form, and locks the objects that they name.
+class ExpressionNormalizer {
+ public:
+  ExpressionNormalizer(const SchemaChange& change, memory::Arena& arena) : change_(change), arena_(arena) {}
+
+  // Learns the types of literals from the tree's bound form, which must outlive this object.
+  void AddConstants(const BoundExpression& bound);
+  // Call it for each node, parents first.
+  void Normalize(ast::Expression& node);
+
+  const std::vector<Oid>& GetNamedObjects() const { return named_objects_; }
+
+ private:
+  void NormalizeLiteral(ast::Expression& node);
+
+  const SchemaChange& change_;
+  memory::Arena& arena_;
+  std::map<int, const BoundExpression*> constants_;  // By location.
+  std::vector<Oid> named_objects_;
+};
+
+// Parses one SELECT with the locations that ExpressionNormalizer needs. Copies `text` to the arena.
+ast::Query& ParseLocatedQuery(std::string_view text, memory::Arena& arena);
+
 struct StoredExpression {
   std::string text;
   Type type;
   std::vector<int> columns;  // Those that it reads, each once.
 };
 
-// Binds `expression` to validate it, and locks the objects that it names.
+// Validates and normalizes an expression. Its columns lose their qualifiers.
 StoredExpression StoreExpression(const SchemaChange& change, const ast::Expression& expression,
                                  const ExpressionRequest& request);
 // Binds stored text again, after a column's type has changed. Returns the type of the result.
@@ -25,13 +51,12 @@ Type RebindExpression(const SchemaChange& change, std::string_view text, const E
 // Sets the default of `column`, whose type is final. A null `expression` removes it.
 void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Expression* expression);
 
-// Calls `visit` with each stored expression of `table`.
-void VisitStoredExpressions(Table& table, absl::FunctionRef<void(std::string& text)> visit);
-
+// Renames it in the table's own expressions.
 void RenameColumnInExpressions(Table& table, std::string_view old_name, std::string_view new_name);
 
-// Updates the expressions of all tables after enums or relations were renamed or moved. `before` is the
-// catalog in which their text is still valid.
-void UpdateObjectNamesInExpressions(const SchemaChange& change, const CatalogSnapshot& before);
+// Update all stored text after a change of names. `before` is the catalog in which the text is still valid.
+void UpdateObjectNames(const SchemaChange& change, const CatalogSnapshot& before);
+void UpdateEnumLabel(const SchemaChange& change, Oid enum_oid, std::string_view old_label,
+                     std::string_view new_label);
 
 }  // namespace tusker::sql

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/syntax_walker.h"
+#include "sql/catalog/view_aliases.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/types/format.h"
@@ -60,21 +62,6 @@ Oid GetCollationOid(Oid type, Oid declared_collation_oid) {
   return IsCollatable(type) ? kDefaultCollationOid : 0;
 }
 
-std::string DefinitionFormatter::FormatExpression(std::string_view stored_text) const {
-  if (catalog_.GetEnums().empty() || stored_text.find('.') == std::string_view::npos)
-    return std::string(stored_text);
-  memory::Arena arena;
-  ast::Expression* root = ParseExpression(stored_text, arena);
-  VisitExpression(*root, [&](ast::Expression& node) {
-    if (node.kind != ast::ExpressionKind::kCast) return;
-    ast::QualifiedName& name = node.type->name;
-    const EnumType* type = catalog_.FindEnum(name.schema, name.name, {});
-    if (type != nullptr && FormatEnumName(catalog_, *type, search_path_) == QuoteIdentifier(name.name))
-      name.schema = {};
-  });
-  return DeparseExpression(*root);
-}
-
 std::string DefinitionFormatter::FormatDefault(const Column& column) const {
   if (column.default_oid == 0) return "";
   if (column.default_sequence_oid != 0) {
@@ -85,8 +72,8 @@ std::string DefinitionFormatter::FormatDefault(const Column& column) const {
                                                                : column.generation_expression);
 }
 
-std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Index& index,
-                                                   size_t position) const {
+std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Index& index, size_t position,
+                                                   bool is_pretty) const {
   const int column = position < index.keys.size() ? index.keys[position].column_index
                                                   : index.included_columns[position - index.keys.size()];
   if (column >= 0) return QuoteIdentifier(table.columns[column].name);
@@ -94,13 +81,13 @@ std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Ind
   memory::Arena arena;
   const bool is_call =
       ParseExpression(text, arena)->kind == ast::ExpressionKind::kCall && !text.starts_with('(');
-  return is_call ? text : "(" + text + ")";
+  return is_call ? text : fmt::format("({})", is_pretty ? StripOuterParentheses(text) : text);
 }
 
 std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& index, bool is_pretty) const {
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
-    std::string text = FormatIndexColumn(table, index, keys.size());
+    std::string text = FormatIndexColumn(table, index, keys.size(), is_pretty);
     if (key.operator_class.ends_with("_pattern_ops")) text += " " + key.operator_class;
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -148,6 +135,44 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
   return text;
 }
 
-std::string DefinitionFormatter::FormatView(const Table& view) const { return " " + view.view->query + ";"; }
+void DefinitionFormatter::ShortenTypeName(ast::Expression& node) const {
+  if (node.kind != ast::ExpressionKind::kCast) return;
+  ast::QualifiedName& name = node.type->name;
+  const EnumType* type = catalog_.FindEnum(name.schema, name.name, {});
+  if (type != nullptr && FormatEnumName(catalog_, *type, search_path_) == QuoteIdentifier(name.name))
+    name.schema = {};
+}
+
+std::string DefinitionFormatter::FormatExpression(std::string_view stored_text) const {
+  if (catalog_.GetEnums().empty() || stored_text.find('.') == std::string_view::npos)
+    return std::string(stored_text);
+  memory::Arena arena;
+  ast::Expression* root = ParseExpression(stored_text, arena);
+  VisitExpression(*root, [&](ast::Expression& node) { ShortenTypeName(node); });
+  return DeparseExpression(*root);
+}
+
+std::string DefinitionFormatter::FormatView(const Table& view) const {
+  const std::string& text = view.view->query;
+  const auto could_capture_name = [&](const Column& column) {
+    return text.find(column.name) != std::string::npos || text.find("NATURAL") != std::string::npos;
+  };
+  memory::Arena arena;
+  ast::Query& query = *ParseQuery(text, arena);
+  size_t hidden_count = 0;
+  SyntaxWalker walker;
+  walker.visit_expression = [&](ast::Expression& node) { ShortenTypeName(node); };
+  // The view does not see the columns that were added after it, but a view created from this text would.
+  walker.visit_relation = [&](ast::FromItem& item) {
+    const Table& table = catalog_.GetTable(item.table.schema, item.table.name, {});
+    for (size_t index = view.view->FindDependency(table.oid)->column_count; index < table.columns.size();
+         ++index) {
+      if (table.columns[index].is_dropped || !could_capture_name(table.columns[index])) continue;
+      ExtendColumnAliases(item, table, index, arena) = arena.Copy(fmt::format("unused_{}", ++hidden_count));
+    }
+  };
+  walker.Walk(query);
+  return " " + DeparseQuery(query) + ";";
+}
 
 }  // namespace tusker::sql

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog_function_context.h"
+#include "sql/parser/ast_expression.h"
 
 namespace tusker::sql {
 
@@ -22,12 +23,14 @@ class DefinitionFormatter {
   // The default or the generation expression. Empty if the column has neither.
   std::string FormatDefault(const Column& column) const;
   // `position` counts the keys and then the included columns.
-  std::string FormatIndexColumn(const Table& table, const Index& index, size_t position) const;
+  std::string FormatIndexColumn(const Table& table, const Index& index, size_t position,
+                                bool is_pretty) const;
   std::string FormatIndex(const Table& table, const Index& index, bool is_pretty) const;
   std::string FormatConstraint(const Table& table, const Constraint& constraint, bool is_pretty) const;
   std::string FormatView(const Table& view) const;
 
  private:
+  void ShortenTypeName(ast::Expression& node) const;
   std::string FormatForeignKey(const Table& table, const Constraint& constraint) const;
 
   const CatalogSnapshot& catalog_;

@@ -60,7 +60,8 @@ Value GetIndexDefinition(const FunctionCall& call, const Value* arguments) {
   if (number == 0)
     return CopyBytes(call.arena, formatter.FormatIndex(*table, *index, IsPretty(call, arguments)));
   if (number > index->keys.size() + index->included_columns.size()) return Value::FromBytes("");
-  return CopyBytes(call.arena, formatter.FormatIndexColumn(*table, *index, number - 1));
+  return CopyBytes(call.arena,
+                   formatter.FormatIndexColumn(*table, *index, number - 1, IsPretty(call, arguments)));
 }
 
 Value GetConstraintDefinition(const FunctionCall& call, const Value* arguments) {

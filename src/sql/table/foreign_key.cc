@@ -37,12 +37,14 @@ void EncodeKeyPrefix(const Index& index, std::span<const int> columns, KeyValues
   }
 }
 
+// A secondary index must cover the whole foreign key, so that its entries alone identify the children.
 const Index* ChooseChildIndex(const Table& child, const Constraint& constraint) {
   const Index* best = nullptr;
   size_t best_key_count = 0;
   for (const Index& index : child.indexes) {
     const size_t key_count = CountMatchingKeys(index, constraint.columns);
     if (!index.is_valid || !index.predicate.empty() || key_count <= best_key_count) continue;
+    if (!index.is_primary && key_count < constraint.columns.size()) continue;
     best = &index;
     best_key_count = key_count;
   }
@@ -165,7 +167,7 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
   const transaction::TreeId table_tree = child.table.tree_id;
   transaction::RowBuffer row;
 
-  // Returns false if a row vanished while its lock was awaited. It may have moved behind the cursor.
+  // Returns false if a child has changed since the cursor's snapshot. It may live on under another key.
   const auto scan_children = [&] {
     bool is_complete = true;
     transaction::Cursor cursor;
@@ -176,18 +178,14 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
       const std::string_view key =
           is_secondary ? GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField))
                        : cursor.GetKey();
-      if (is_secondary && transaction.Get(table_tree, key, row, {.view = ReadView::kLatest}) &&
-          !HasKeyValues(child, constraint, row.GetRow(), values)) {
-        continue;
-      }
       // FOR SHARE, unlike FOR KEY SHARE, waits for an update that may point the row at another parent.
       const RowLockMode row_mode = std::max(mode, RowLockMode::kShare);
       if (!IsLocked(
-              transaction.LockRow(table_tree, key, {.mode = row_mode, .view = ReadView::kLatest}, &row))) {
+              transaction.LockRow(table_tree, key, {.mode = row_mode, .view = ReadView::kLatest}, &row)) ||
+          !HasKeyValues(child, constraint, row.GetRow(), values)) {
         is_complete = false;
         continue;
       }
-      if (!HasKeyValues(child, constraint, row.GetRow(), values)) continue;
       if (needs_snapshot &&
           !IsLocked(transaction.LockRow(table_tree, key, {.mode = mode, .view = ReadView::kCurrent}, &row))) {
         ThrowError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update");

@@ -1,8 +1,7 @@
 #include "sql/table/referential_events.h"
 
 #include <algorithm>
-#include <map>
-#include <optional>
+#include <vector>
 
 #include "sql/expression/execution_context.h"
 #include "sql/functions/cast.h"
@@ -21,9 +20,16 @@ using transaction::TableLockMode;
 struct DeferredConstraints : CatalogTransaction::Attachment {
   explicit DeferredConstraints(ExecutionContext& context) : events(context.spill_space, context.accountant) {}
 
+  struct Mode {
+    Oid constraint_oid;  // 0: all.
+    bool is_deferred;
+  };
+
+  uint32_t GetMark() const override { return modes.size(); }
+  void RollbackTo(uint32_t mark) override { modes.resize(std::min<size_t>(mark, modes.size())); }
+
   RecordQueue events;
-  std::optional<bool> is_all_deferred;  // SET CONSTRAINTS ALL.
-  std::map<Oid, bool> is_deferred_by_oid;
+  std::vector<Mode> modes;  // From SET CONSTRAINTS, in order.
 };
 
 DeferredConstraints& GetDeferredConstraints(ExecutionContext& context) {
@@ -35,10 +41,11 @@ DeferredConstraints& GetDeferredConstraints(ExecutionContext& context) {
 bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
   if (!constraint.is_deferrable) return false;
   if (context.catalog.attachment == nullptr) return constraint.is_initially_deferred;
-  const DeferredConstraints& state = GetDeferredConstraints(context);
-  const auto mode = state.is_deferred_by_oid.find(constraint.oid);
-  if (mode != state.is_deferred_by_oid.end()) return mode->second;
-  return state.is_all_deferred.value_or(constraint.is_initially_deferred);
+  const std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
+  const auto mode = std::find_if(modes.rbegin(), modes.rend(), [&](const DeferredConstraints::Mode& each) {
+    return each.constraint_oid == 0 || each.constraint_oid == constraint.oid;
+  });
+  return mode == modes.rend() ? constraint.is_initially_deferred : mode->is_deferred;
 }
 
 // One event, with the descriptors that it names.
@@ -194,12 +201,9 @@ void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constrain
              std::count(constraint_oids.begin(), constraint_oids.end(), constraint.oid) > 0;
     });
   }
-  DeferredConstraints& state = GetDeferredConstraints(context);
-  for (const Oid constraint_oid : constraint_oids) state.is_deferred_by_oid[constraint_oid] = is_deferred;
-  if (constraint_oids.empty()) {
-    state.is_deferred_by_oid.clear();
-    state.is_all_deferred = is_deferred;
-  }
+  std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
+  for (const Oid constraint_oid : constraint_oids) modes.push_back({constraint_oid, is_deferred});
+  if (constraint_oids.empty()) modes.push_back({0, is_deferred});
 }
 
 }  // namespace tusker::sql
