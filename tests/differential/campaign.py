@@ -1,5 +1,6 @@
 """Runs seeded random statements, or an SQL script, on both servers and collects the differences."""
 
+import collections
 import contextlib
 import dataclasses
 import pathlib
@@ -11,6 +12,7 @@ from .outcome import Difference, Protocol, Request, ServerPair
 from .queries import QueryGenerator
 from .scalars import generate_scalar_query
 from .schema import Table, generate_schema
+from .schema_changes import generate_schema_change
 from .syntax import Node, change_literals, minimize_tree, render_request
 from .writes import WriteGenerator
 
@@ -41,6 +43,8 @@ class SeedRun:
         self.servers = servers
         self.random = random.Random(seed)
         self.tables: list[Table] = []
+        self.views: list[Table] = []
+        self.recent_reads: collections.deque[tuple[Node, Request]] = collections.deque(maxlen=8)
         self.differences: list[Difference] = []
 
     def check_text(self, text: str) -> bool:
@@ -71,10 +75,11 @@ class SeedRun:
             root = generate_scalar_query(self.random)
             template = Request("", self.random.choice(list(Protocol)), is_ordered=True)
         else:
-            root, is_ordered = QueryGenerator(self.random, self.tables).generate_statement()
+            root, is_ordered = QueryGenerator(self.random, self.tables + self.views).generate_statement()
             protocol = self.random.choice([Protocol.SIMPLE, Protocol.SIMPLE, Protocol.EXTENDED])
             template = Request("", protocol, is_ordered=is_ordered)
             template.ignores_numeric_scale = template.ignores_typmods = True
+            self.recent_reads.append((root, template))
         literal_random = random.Random(self.random.random())
         difference_count = len(self.differences)
         self.check_read(root, template)
@@ -104,9 +109,27 @@ class SeedRun:
             is_undone = self.random.random() < 0.2
             if block_end is not None and (is_undone or self.servers.error_count > error_count):
                 self.check_text("ROLLBACK TO s")
-            if not self.check_text(f"SELECT * FROM {generator.target.name} /* after: {request.text} */"):
+            comment = f"/* after: {request.text} {request.parameters} */"
+            if not all(self.check_text(f"SELECT * FROM {table.name} {comment}") for table in self.tables):
                 return False
         return block_end is None or self.check_text(block_end)
+
+    def run_schema_change(self) -> bool:
+        """Repeats recent queries afterwards, because their plans may be cached."""
+        text, update_model = generate_schema_change(self.random, self.tables, self.views)
+        is_undone = self.random.random() < 0.25
+        self.check_text("BEGIN")
+        error_count = self.servers.error_count
+        if not self.check_text(text):
+            return False
+        if self.servers.error_count == error_count:
+            self.check_text(f"SELECT * FROM {', '.join(table.name for table in self.tables[2:])}")
+            if not is_undone:
+                update_model()
+        self.check_text("ROLLBACK" if is_undone else "COMMIT")
+        for root, template in self.recent_reads:
+            self.check_read(root, template)
+        return True
 
     def run(self, statement_count: int) -> None:
         self.tables, statements = generate_schema(self.random)
@@ -118,7 +141,7 @@ class SeedRun:
         ):
             if self.random.random() >= 0.08:
                 self.run_read()
-            elif not self.run_writes():
+            elif not (self.run_writes() if self.random.random() < 0.85 else self.run_schema_change()):
                 return
 
 

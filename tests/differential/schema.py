@@ -23,6 +23,10 @@ VALUES: dict[str, list[str]] = {
         "2000-01-01 00:00+00", "2024-03-01 01:00+01", "2024-03-01 00:00+00", "2025-06-15 08:30-07",
     ],
     "uuid": [f"{digit * 8}-0000-4000-8000-00000000000{digit}" for digit in "09af"],
+    "bpchar": ["   ", "a  ", "ab ", "abc", "é  ", " a "],  # Equal values are also identical.
+    "bytea": ["", "\\x00", "\\x0000", "\\x00ff", "\\xff", "\\x01"],
+    "interval": ["-1 day", "0", "90 minutes", "1 day 1 hour", "1 month"],
+    "state": ["free", "held", "sold", "closed"],
     "int4[]": ["{}", "{1}", "{1,2}", "{2,1,3}", "{1,NULL}"],
     "jsonb": ["1", "null", '"a"', "[1, 2]", '{"a": 1}', '{"a": {"b": 2}, "c": "é"}', "{}"],
 }
@@ -30,6 +34,7 @@ COLUMN_TYPES = {
     "int8": ["int2", "int4", "int4", "int8"],
     "numeric": ["numeric", "numeric(12,2)"],
     "float8": ["float4", "float8"],
+    "bpchar": ["char(3)"],
     "text": ["text", "text", "varchar(300)", "varchar"],
 }
 WEIGHTED_FAMILIES = ["int8"] * 8 + ["text"] * 4 + ["numeric"] * 2 + list(VALUES)
@@ -71,7 +76,7 @@ def generate_column(generator: random.Random, name: str, family: str) -> Column:
     return column
 
 
-def generate_index(generator: random.Random, table: Table) -> str:
+def generate_index(generator: random.Random, table: Table, allows_unique: bool = True) -> str:
     columns = generator.sample(table.columns, generator.choice([1, 1, 2, 3]))
     keys = []
     for column in columns:
@@ -87,7 +92,7 @@ def generate_index(generator: random.Random, table: Table) -> str:
         if column.family in ("int8", "text", "bool"):
             tests += [f"= {literal}", f"> {literal}", f"<> {literal}"]
         predicate = f" WHERE {column.name} {generator.choice(tests)}"
-    is_unique = generator.random() < 0.1
+    is_unique = allows_unique and generator.random() < 0.1
     for column in columns:
         column.is_unique |= is_unique
     return f"CREATE {'UNIQUE ' if is_unique else ''}INDEX ON {table.name} ({', '.join(keys)}){predicate}"
@@ -109,10 +114,9 @@ def generate_rows(generator: random.Random, table: Table, row_count: int) -> str
 def generate_schema(generator: random.Random) -> tuple[list[Table], list[str]]:
     """Returns the tables, and the statements that create and fill them."""
     tables = []
-    statements = []
-    for table_index, row_count in enumerate(
-        [generator.choice([30, 120]), 12, 7, generator.choice([0, 1, 4])]
-    ):
+    statements = ["CREATE TYPE state AS ENUM ('free', 'held', 'sold', 'closed')"]
+    row_counts = [generator.choice([30, 120] * 6 + [1200]), 12, 7, generator.choice([0, 1, 4])]
+    for table_index, row_count in enumerate(row_counts):
         families = ["int8", "text"] + generator.choices(WEIGHTED_FAMILIES, k=generator.randint(1, 5))
         columns = [Column("id", "int8", generator.choice(["int4", "int8"]) + " NOT NULL", False, True)]
         columns += [generate_column(generator, f"c{index}", family) for index, family in enumerate(families)]
@@ -132,4 +136,12 @@ def generate_schema(generator: random.Random) -> tuple[list[Table], list[str]]:
         statements += [generate_index(generator, table) for _ in range(generator.randint(0, 4))]
         if generator.random() < 0.5:
             statements.append(f"ANALYZE {table.name}")
+    child, parent = generator.sample(tables[:3], 2)
+    if parent.primary_key == ["id"] and not child.columns[1].is_unique:
+        action = generator.choice(["NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "SET NULL"])
+        statements += [
+            f"DELETE FROM {child.name} WHERE c0 NOT IN (SELECT id FROM {parent.name})",
+            f"ALTER TABLE {child.name} ADD FOREIGN KEY (c0) REFERENCES {parent.name} "
+            f"ON DELETE {action} ON UPDATE {action}",
+        ]
     return tables, statements

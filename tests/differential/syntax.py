@@ -9,7 +9,7 @@ from .outcome import Protocol, Request
 TYPE_OIDS = {
     "bool": 16, "bytea": 17, "int8": 20, "int2": 21, "int4": 23, "text": 25, "float4": 700, "float8": 701,
     "varchar": 1043, "date": 1082, "time": 1083, "timestamp": 1114, "timestamptz": 1184, "interval": 1186,
-    "numeric": 1700, "uuid": 2950, "jsonb": 3802, "int4[]": 1007, "text[]": 1009,
+    "numeric": 1700, "uuid": 2950, "jsonb": 3802, "int4[]": 1007, "text[]": 1009, "bpchar": 1042,
 }
 
 
@@ -87,13 +87,14 @@ def render_request(root: Node, template: Request) -> Request:
             return part.format_text()
         if part not in literals:
             literals.append(part)
-        return f"${literals.index(part) + 1}"
+        cast = "" if part.is_untyped or part.type_name in TYPE_OIDS else f"::{part.type_name}"
+        return f"${literals.index(part) + 1}{cast}"
 
     return dataclasses.replace(
         template,
         text=render(root),
         parameters=[None if literal.value is None else literal.value.encode() for literal in literals],
-        parameter_oids=[0 if literal.is_untyped else TYPE_OIDS[literal.type_name] for literal in literals],
+        parameter_oids=[0 if item.is_untyped else TYPE_OIDS.get(item.type_name, 0) for item in literals],
     )
 
 

@@ -5,6 +5,7 @@ namespace tusker::sql {
 namespace {
 
 constexpr size_t kMaxArgumentCount = 100;
+constexpr int kMaxNonScalarCallCount = 5000;  // Each is compared with those before it.
 
 // The only function whose arguments are commonly named or omitted.
 constexpr std::string_view kMakeIntervalParameters[] = {"years", "months", "weeks", "days",
@@ -107,6 +108,11 @@ BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
   }
   ResolvedCall call = ResolveCall(name, std::move(arguments), syntax.location);
   const FunctionKind kind = call.resolved.function->kind;
+  if (kind != FunctionKind::kScalar && ++scope_->non_scalar_call_count > kMaxNonScalarCallCount) {
+    ThrowError(sqlstate::kStatementTooComplex,
+               "a query can have at most {} aggregate, window and set-returning calls",
+               kMaxNonScalarCallCount);
+  }
   if (kind == FunctionKind::kScalar || kind == FunctionKind::kSetReturning) {
     CheckPlainCall(syntax);
     return kind == FunctionKind::kScalar ? MakeScalarCall(call) : BindSetCall(syntax, call);

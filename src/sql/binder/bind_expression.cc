@@ -17,7 +17,7 @@ bool IsByteOrderCollation(std::string_view name) {
 
 BoundExpression* StatementBinder::Bind(const ast::Expression& syntax) {
   io::CheckStackDepth();
-  io::YieldIfNeeded();
+  context_.functions.CheckInterrupts();
   BoundExpression* bound = BindByKind(syntax);
   if (bound->location < 0) bound->location = syntax.location;
   return bound;
@@ -193,7 +193,10 @@ BoundExpression* StatementBinder::BindSubscript(const ast::Expression& syntax) {
     Expressions path = BindAll(subscripts);
     for (BoundExpression*& step : path) {
       step = ResolveUnknown(step);
-      if (GetTypeCategory(step->type.oid) != 'S') step = ConvertSubscript(step);
+      if (GetTypeCategory(step->type.oid) != 'S' && !IsIntegerType(step->type.oid)) {
+        ThrowAt(step->location, sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
+                GetTypeName(step->type.oid));
+      }
       step = Convert(step, oid::kText, CastContext::kExplicit);
     }
     return MakeOperator("#>", container, MakeExpression(arena_, Kind::kArray, oid::kTextArray, path),

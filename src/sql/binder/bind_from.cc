@@ -307,6 +307,7 @@ BoundFrom* StatementBinder::BindJoin(const ast::FromItem& syntax, Namespace& nam
 // Appends the names that the item defines to `names`, which is empty.
 BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace& names) {
   io::CheckStackDepth();
+  context_.functions.CheckInterrupts();
   switch (syntax.kind) {
     case ast::FromKind::kTable:
       return BindNamedItem(syntax, names);

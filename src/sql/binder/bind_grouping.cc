@@ -86,6 +86,7 @@ BoundExpression* StatementBinder::RewriteGrouped(BoundExpression* expression) {
     return expression;
   }
   io::CheckStackDepth();
+  context_.functions.CheckInterrupts();
   for (const BoundGroupKey& key : scope_->group_keys) {
     if (IsEquivalent(key.expression, expression)) return MakeReference(key.column, expression->location);
   }

@@ -6,6 +6,7 @@ namespace tusker::sql {
 namespace {
 
 constexpr size_t kMaxOutputCount = 1664;
+constexpr size_t kMaxWindowCount = 1000;
 
 std::string_view GetClauseName(RowLockStrength strength) {
   static constexpr std::string_view kNames[] = {"", "FOR KEY SHARE", "FOR SHARE", "FOR NO KEY UPDATE",
@@ -245,6 +246,9 @@ void StatementBinder::BindValues(const ast::Query& syntax, BoundQuery& query) {
 }
 
 void StatementBinder::BindSelect(const ast::Query& syntax, BoundQuery& query) {
+  if (syntax.windows.size() > kMaxWindowCount) {
+    ThrowError(sqlstate::kStatementTooComplex, "WINDOW can have at most {} definitions", kMaxWindowCount);
+  }
   scope_->named_windows = syntax.windows;
   for (size_t index = 0; index < syntax.windows.size(); ++index) {
     const ast::Window& window = syntax.windows[index];

@@ -121,7 +121,8 @@ struct Scope {
   bool is_lateral_active = false;
   bool has_recursive_ctes = false;
   int forward_reference_depth = 0;  // How many of its CTEs are being bound for an earlier one.
-  int nullable_side_depth = 0;      // How many outer joins have the item being bound on their nullable side.
+  int non_scalar_call_count = 0;
+  int nullable_side_depth = 0;  // How many outer joins have the item being bound on their nullable side.
 
   Namespace relations;
   std::vector<CteEntry> ctes;  // Complete before the first is bound, so pointers are stable.
