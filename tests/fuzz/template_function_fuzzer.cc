@@ -12,9 +12,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tusker::sql;
   static const std::vector<const Function*> functions = [] {
     std::vector<const Function*> found;
-    for (const char* name :
-         {"to_char", "to_date", "to_timestamp", "format", "~~", "like_escape", "substring", "regexp_replace",
-          "regexp_split_to_array", "decode", "timezone", "jsonb_set", "#>>", "extract", "date_trunc"}) {
+    for (const char* name : {"to_char", "to_date", "to_timestamp", "format", "~~", "like_escape", "substring",
+                             "regexp_replace", "regexp_instr", "regexp_split_to_array", "decode", "timezone",
+                             "jsonb_set", "#>>", "extract", "date_trunc"}) {
       for (const Function* function : FindFunctions(name)) found.push_back(function);
     }
     return found;

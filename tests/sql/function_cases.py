@@ -6,25 +6,26 @@ import random
 import function_samples as samples
 
 FUNCTIONS = """
-    abs acos acosh age array_append array_cat array_dims array_length array_lower array_ndims array_position
-    array_positions array_prepend array_remove array_replace array_to_json array_to_string array_upper ascii
-    asin asinh atan atan2 atanh bit_length btrim cardinality cbrt ceil ceiling char_length chr concat
-    concat_ws cos cosh cot date_bin date_part date_trunc decode degrees div encode exp extract floor format
-    format_type gcd generate_series generate_subscripts get_byte hashint4 hashint8 hashtext hashtextextended
-    host initcap isfinite json_array_elements json_array_elements_text json_array_length json_build_array
-    json_build_object json_each json_each_text json_extract_path json_extract_path_text json_object_keys
-    json_typeof jsonb_array_elements jsonb_array_elements_text jsonb_array_length jsonb_build_array
-    jsonb_build_object jsonb_each jsonb_each_text jsonb_extract_path jsonb_extract_path_text jsonb_insert
-    jsonb_object_keys jsonb_pretty jsonb_set jsonb_strip_nulls jsonb_typeof justify_days justify_hours
-    justify_interval lcm left length like_escape ln log log10 lower lpad ltrim make_date make_interval
-    make_time make_timestamp md5 min_scale mod num_nulls octet_length overlaps overlay pg_size_pretty position
-    power quote_ident quote_literal quote_nullable radians regexp_count regexp_like regexp_match
-    regexp_matches regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr repeat replace
-    reverse right round rpad rtrim scale set_byte sha256 sign sin sinh split_part sqrt starts_with
-    string_to_array string_to_table strpos substr substring tan tanh timezone to_char to_hex to_json to_jsonb
-    to_timestamp translate trim_scale trunc unnest upper width_bucket array_agg avg bit_and bit_or bit_xor
-    bool_and bool_or count json_agg jsonb_agg json_object_agg jsonb_object_agg max min stddev stddev_pop
-    string_agg sum var_pop variance
+    abs acos acosh age array_agg array_append array_cat array_dims array_length array_lower array_ndims
+    array_position array_positions array_prepend array_remove array_replace array_to_json array_to_string
+    array_upper ascii asin asinh atan atan2 atanh avg bit_and bit_length bit_or bit_xor bool_and bool_or btrim
+    cardinality cbrt ceil ceiling char_length chr concat concat_ws cos cosh cot count date_bin date_part
+    date_trunc decode degrees div encode exp extract floor format format_type gcd generate_series
+    generate_subscripts get_byte hashint4 hashint8 hashtext hashtextextended host initcap isfinite json_agg
+    json_array_elements json_array_elements_text json_array_length json_build_array json_build_object
+    json_each json_each_text json_extract_path json_extract_path_text json_object json_object_agg
+    json_object_keys json_strip_nulls json_typeof jsonb_agg jsonb_array_elements jsonb_array_elements_text
+    jsonb_array_length jsonb_build_array jsonb_build_object jsonb_each jsonb_each_text jsonb_extract_path
+    jsonb_extract_path_text jsonb_insert jsonb_object jsonb_object_agg jsonb_object_keys jsonb_pretty
+    jsonb_set jsonb_strip_nulls jsonb_typeof justify_days justify_hours justify_interval lcm left length
+    like_escape ln log log10 lower lpad ltrim make_date make_interval make_time make_timestamp max md5 min
+    min_scale mod num_nulls octet_length overlaps overlay pg_size_pretty position power quote_ident
+    quote_literal quote_nullable radians regexp_count regexp_instr regexp_like regexp_match regexp_matches
+    regexp_replace regexp_split_to_array regexp_split_to_table regexp_substr repeat replace reverse right
+    round rpad rtrim scale set_byte sha256 sign sin sinh split_part sqrt starts_with stddev stddev_pop
+    string_agg string_to_array string_to_table strpos substr substring sum tan tanh timezone to_char to_hex
+    to_json to_jsonb to_timestamp translate trim_array trim_scale trunc unnest upper var_pop variance
+    width_bucket
 """.split()
 OPERATORS = (
     "= <> < <= > >= + - * / % ^ @ & | # ~ << >> || |/ ~~ ~~* !~~ ~* !~ ^@ -> ->> #> #>> #- @> <@ && ? ?| ?&"
@@ -39,7 +40,12 @@ ARGUMENT_VALUES = {
         for name in FUNCTIONS + OPERATORS
         if name.startswith("regexp") or name in ("~", "~*", "!~", "substring")
     },
-    **{(name, 2): ["", "i", "g", "n", "?"] for name in FUNCTIONS if name.startswith("regexp")},
+    **{
+        (name, index): ["", "i", "g", "n", "?"]
+        for name in FUNCTIONS
+        if name.startswith("regexp")
+        for index in range(2, 6)
+    },
     ("regexp_replace", 2): ["", "-", "<\\&>", "\\2\\1", "\\\\"],
     ("regexp_replace", 3): ["", "g", "gi"],
     ("timezone", 0): samples.ZONES,
@@ -50,7 +56,19 @@ ARGUMENT_VALUES = {
     ("format", 0): ["%s", "%L and %I", "%2$s %1$s %s", "|%5s|%-5s|", "100%%", "%", "%d", "%0$s"],
 }
 SMALL_INTEGERS = ["-2", "0", "1", "3", "7", "12"]
-NEEDS_SMALL_INTEGERS = {"repeat", "lpad", "rpad", "make_interval", "round", "trunc", "generate_series"}
+NEEDS_SMALL_INTEGERS = {
+    "regexp_count",
+    "regexp_instr",
+    "regexp_replace",
+    "regexp_substr",
+    "repeat",
+    "lpad",
+    "rpad",
+    "make_interval",
+    "round",
+    "trunc",
+    "generate_series",
+}
 POLYMORPHIC_ELEMENTS = {"anyelement", "anynonarray", "anycompatible"}
 POLYMORPHIC_ARRAYS = {"anyarray", "anycompatiblearray"}
 
@@ -99,8 +117,6 @@ def format_literal(text, type_name):
 def is_supported(name, types):
     """False for the overloads that Tusker lacks, and for those that read the clock."""
     if not types or ("inet" in types and name not in ("host", "=", "<", "<=", ">", ">=", "<>", "min", "max")):
-        return False
-    if name.startswith("regexp") and "int4" in types:
         return False
     excluded = {
         ("age", "timestamp"),
@@ -251,8 +267,8 @@ def generate_cases(postgres, seed, count_per_signature):
 
 
 def is_binary_comparable(case):
-    """PostgreSQL's binary infinity has arbitrary scale bits, and its empty int2vector has a dimension."""
-    return case.kind == "cast" and case.name != "int2vector" and "inf" not in case.rows[0][0].lower()
+    """Casts cover the binary format of every type. PostgreSQL's empty int2vector has a dimension."""
+    return case.kind == "cast" and case.name != "int2vector"
 
 
 def run_case(connection, case, is_binary=False):

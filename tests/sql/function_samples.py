@@ -108,7 +108,7 @@ INTERVAL_SPELLINGS = [
     "3 4:05", "4:05.5", "100:00:00", "1:60", "1 decade 1 century 1 millennium", "5 ms 5 us", "0.0000005 s",
     "1 day 1 day", "1 day 5", "1 2", "1 fortnight", "day", "", "P1Y2M3DT4H5M6.5S", "P1W", "PT36H", "P-1.5D",
     "P0001-02-03T04:05:06", "P", "P1X", "2147483648 days", "179000000 years", "9223372036854775807 us",
-    "2562047789 hours", "1 quarter", "12:34:56.789",
+    "2562047789 hours", "1 quarter", "2024-02-29", "12:34:56.789",
 ]
 
 # Spellings for the input function of each type name.
@@ -147,7 +147,7 @@ LIKE_PATTERNS = [
 ]
 EXPRESSIONS = [
     "", "a", "^a", "c$", "a|aa", "(a)(x)?", "[a-c]+", "\\d+", "\\s*", "^(.)(.*?)$", "[[:upper:]]", "\\mdef",
-    "東.", ",", "e.b", "(?i)abc", "(", "a{2}", "[^a]",
+    "東.", ",", "e.b", "(?i)abc", "(", "a{2}", "É+", "[^a]",
 ]
 DATETIME_TEMPLATES = [
     "YYYY-MM-DD HH24:MI:SS.US", "FMDay, FMDDth FMMonth YYYY", "Dy DY dy Mon MON mon", "Month|Day|",

@@ -71,9 +71,11 @@ Value Invoke(Result (*function)(Parameters...), const FunctionCall& call, const 
 }
 
 template <typename Result, typename... Parameters>
-Value Invoke(Result (*function)(const FunctionCall&, Parameters...), const FunctionCall& call, const Value* arguments) {
+Value Invoke(Result (*function)(const FunctionCall&, Parameters...), const FunctionCall& call,
+             const Value* arguments) {
   return [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
-    return MakeResult(call, function(call, ReadArgument<std::decay_t<Parameters>>(call, arguments, kIndexes)...));
+    return MakeResult(call,
+                      function(call, ReadArgument<std::decay_t<Parameters>>(call, arguments, kIndexes)...));
   }(std::index_sequence_for<Parameters...>());
 }
 
@@ -101,12 +103,25 @@ constexpr auto JoinTables(const std::array<Function, kSizes>&... tables) {
   return joined;
 }
 
+// `function`, and the overloads that lack one to `kOptionalCount` of its last arguments.
+template <size_t kOptionalCount>
+constexpr auto DefineOptionalArguments(Function function) {
+  std::array<Function, kOptionalCount + 1> overloads{function};
+  for (size_t index = 1; index <= kOptionalCount; ++index) {
+    function.argument_types[--function.argument_count] = oid::kInvalid;
+    overloads[index] = function;
+  }
+  return overloads;
+}
+
 // A generator from a callable bool(memory::Arena& row_arena, Value* columns).
 template <typename Callable>
 RowGenerator* MakeGenerator(memory::Arena& arena, Callable callable) {
   struct Generator final : RowGenerator {
     explicit Generator(Callable source) : generate(std::move(source)) {}
-    bool GenerateRow(memory::Arena& row_arena, Value* columns) override { return generate(row_arena, columns); }
+    bool GenerateRow(memory::Arena& row_arena, Value* columns) override {
+      return generate(row_arena, columns);
+    }
 
     Callable generate;
   };
@@ -114,7 +129,8 @@ RowGenerator* MakeGenerator(memory::Arena& arena, Callable callable) {
 }
 
 // Generates `values`, which outlive it, as rows of `column_count` columns.
-inline RowGenerator* MakeListGenerator(memory::Arena& arena, std::span<const Value> values, size_t column_count = 1) {
+inline RowGenerator* MakeListGenerator(memory::Arena& arena, std::span<const Value> values,
+                                       size_t column_count = 1) {
   return MakeGenerator(arena, [values, column_count](memory::Arena&, Value* columns) mutable {
     if (values.empty()) return false;
     std::copy_n(values.begin(), column_count, columns);

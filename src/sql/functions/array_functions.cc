@@ -171,6 +171,15 @@ Value FillArray(const FunctionCall& call, Value element, std::optional<ArrayView
   return MakeArray(call.argument_types[0].oid, elements, dimensions, call.arena);
 }
 
+Value TrimArray(const FunctionCall& call, Value array, int64_t count) {
+  const ArrayDimension dimension = FindDimension(ArrayView(array), 1).value_or(ArrayDimension{0, 1});
+  if (count < 0 || count > dimension.length)
+    ThrowError(sqlstate::kArraySubscriptError, "number of elements to trim must be between 0 and {}",
+               dimension.length);
+  const ArraySlice slice{.upper = dimension.lower_bound + dimension.length - 1 - count};
+  return GetArraySlice(array, {&slice, 1}, call.arena);
+}
+
 RowGenerator* OpenElements(const FunctionCall& call, const Value* arguments) {
   return MakeGenerator(call.arena, [array = ArrayView(arguments[0]), index = size_t{0}](
                                        memory::Arena&, Value* columns) mutable {
@@ -285,6 +294,7 @@ constexpr Function kFunctions[] = {
     Define<JoinElements>("array_to_string", {kAnyArray, kText}, kText).Stable(),
     Define<JoinElements>("array_to_string", {kAnyArray, kText, kText}, kText).Stable().NonStrict(),
     Define<FillArray>("array_fill", {kAnyElement, kInt4Array}, kAnyArray).NonStrict(),
+    Define<TrimArray>("trim_array", {kAnyArray, kInt4}, kAnyArray),
     DefineSet("unnest", {kAnyArray}, kAnyElement, OpenElements),
     DefineSet("_pg_expandarray", {kAnyArray}, kRecord, OpenNumberedElements, kNumberedColumns),
     DefineSet("generate_subscripts", {kAnyArray, kInt4}, kInt4, OpenSubscripts),

@@ -155,18 +155,6 @@ Interval MakeIntervalFromFields(OptionalCount years, OptionalCount months, Optio
       weeks.value_or(0) * 7 + days.value_or(0), years.value_or(0) * 12 + months.value_or(0));
 }
 
-// Every argument of make_interval has a default.
-constexpr auto DefineMakeInterval() {
-  std::array<Function, 8> functions;
-  for (size_t count = 0; count < functions.size(); ++count) {
-    functions[count] = Define<MakeIntervalFromFields>("make_interval", {}, kInterval);
-    functions[count].argument_count = count;
-    for (size_t index = 0; index < count; ++index)
-      functions[count].argument_types[index] = index == 6 ? kFloat8 : kInt4;
-  }
-  return functions;
-}
-
 int64_t ConvertUnixSeconds(double seconds) {
   if (std::isinf(seconds)) return seconds < 0 ? INT64_MIN : INT64_MAX;
   return CheckTimestamp(std::abs(seconds) < 1e20
@@ -285,8 +273,10 @@ constexpr auto DefineTimestampFunctions(Oid type, Oid other_type, Volatility vol
 constexpr auto kFunctions = JoinTables(
     DefineIntervalArithmetic<kDate, kTimestamp>(), DefineIntervalArithmetic<kTime>(),
     DefineIntervalArithmetic<kTimetz>(), DefineIntervalArithmetic<kTimestamp>(),
-    DefineIntervalArithmetic<kTimestamptz>(), DefineMakeInterval(), DefineOverlaps(kTime),
-    DefineTimestampFunctions(kTimestamp, kTimestamptz, Volatility::kImmutable),
+    DefineIntervalArithmetic<kTimestamptz>(),
+    DefineOptionalArguments<7>(Define<MakeIntervalFromFields>(
+        "make_interval", {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8}, kInterval)),
+    DefineOverlaps(kTime), DefineTimestampFunctions(kTimestamp, kTimestamptz, Volatility::kImmutable),
     DefineTimestampFunctions(kTimestamptz, kTimestamp, Volatility::kStable),
     std::to_array({
         DefineScalar("overlaps", {kTimetz, kTimetz, kTimetz, kTimetz}, kBool, Overlaps).NonStrict(),

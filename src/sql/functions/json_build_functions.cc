@@ -122,6 +122,61 @@ Value BuildObject(const FunctionCall& call, const Value* arguments) {
   return MakeJsonResult(call, text + '}');
 }
 
+// From one array of alternating keys and values, or from an array of each.
+Value BuildObjectFromArrays(const FunctionCall& call, const ArrayView& keys,
+                            std::optional<ArrayView> values) {
+  const std::span<const ArrayDimension> dimensions = keys.GetDimensions();
+  const bool is_valid =
+      values ? dimensions.size() <= 1 && values->GetDimensions().size() <= 1 &&
+                   keys.GetElementCount() == values->GetElementCount()
+             : keys.GetElementCount() % 2 == 0 &&
+                   (dimensions.size() <= 1 || (dimensions.size() == 2 && dimensions[1].length == 2));
+  if (!is_valid) ThrowError(sqlstate::kArraySubscriptError, "the arrays must hold one value for each key");
+  std::string text = "{";
+  for (size_t index = 0; index < keys.GetElementCount(); index += values ? 1 : 2) {
+    if (keys.GetElement(index).IsNull())
+      ThrowError(sqlstate::kNullValueNotAllowed, "null value not allowed for object key");
+    if (index > 0) text += ", ";
+    AppendJsonString(keys.GetElement(index).GetBytes(), text);
+    text += " : ";
+    AppendJson(kText, values ? values->GetElement(index) : keys.GetElement(index + 1), call.context, text);
+  }
+  return MakeJsonResult(call, text + '}');
+}
+
+void CopyWithoutNulls(JsonScanner& scanner, std::string& buffer, std::string& output) {
+  const JsonKind kind = scanner.PeekKind();
+  if (kind == JsonKind::kString) return AppendJsonString(scanner.ReadString(buffer), output);
+  if (kind < JsonKind::kArray) {
+    output += scanner.ReadValue();
+    return;
+  }
+  output += kind == JsonKind::kObject ? '{' : '[';
+  const size_t start = output.size();
+  for (bool has_member = scanner.EnterContainer(); has_member; has_member = scanner.ContinueContainer(kind)) {
+    const std::string_view key = kind == JsonKind::kObject ? scanner.ReadKey(buffer) : "";
+    if (kind == JsonKind::kObject && scanner.PeekKind() == JsonKind::kNull) {
+      scanner.ReadValue();
+      continue;
+    }
+    if (output.size() > start) output += ',';
+    if (kind == JsonKind::kObject) {
+      AppendJsonString(key, output);
+      output += ':';
+    }
+    CopyWithoutNulls(scanner, buffer, output);
+  }
+  output += kind == JsonKind::kObject ? '}' : ']';
+}
+
+std::string StripNulls(std::string_view json) {
+  JsonScanner scanner(json);
+  std::string buffer;
+  std::string output;
+  CopyWithoutNulls(scanner, buffer, output);
+  return output;
+}
+
 template <bool kIsObject>
 struct JsonAccumulation {
   void Update(const FunctionCall& call, const Value* arguments) {
@@ -157,6 +212,11 @@ constexpr Function kFunctions[] = {
     DefineScalar("json_build_object", {kAny}, kJson, BuildObject).Variadic().NonStrict().Stable(),
     DefineScalar("jsonb_build_object", {}, kJsonb, BuildObject).Stable(),
     DefineScalar("jsonb_build_object", {kAny}, kJsonb, BuildObject).Variadic().NonStrict().Stable(),
+    Define<BuildObjectFromArrays>("json_object", {kTextArray}, kJson),
+    Define<BuildObjectFromArrays>("json_object", {kTextArray, kTextArray}, kJson),
+    Define<BuildObjectFromArrays>("jsonb_object", {kTextArray}, kJsonb),
+    Define<BuildObjectFromArrays>("jsonb_object", {kTextArray, kTextArray}, kJsonb),
+    Define<StripNulls>("json_strip_nulls", {kJson}, kJson),
     DefineAggregate("json_agg", {kAnyElement}, kJson, kAggregate<JsonAccumulation<false>>).NonStrict(),
     DefineAggregate("jsonb_agg", {kAnyElement}, kJsonb, kAggregate<JsonAccumulation<false>>).NonStrict(),
     DefineAggregate("json_object_agg", {kAny, kAny}, kJson, kAggregate<JsonAccumulation<true>>).NonStrict(),

@@ -36,9 +36,11 @@ bool MatchesLike(const FunctionCall& call, Text text, Text pattern) {
     }
     if (pattern.starts_with('\\')) {
       pattern.remove_prefix(1);
-      if (pattern.empty()) ThrowError(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+      if (pattern.empty())
+        ThrowError(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
     }
-    if (!pattern.empty() && (kIgnoresCase ? ToLower(pattern[0]) == ToLower(text[0]) : pattern[0] == text[0])) {
+    if (!pattern.empty() &&
+        (kIgnoresCase ? ToLower(pattern[0]) == ToLower(text[0]) : pattern[0] == text[0])) {
       pattern.remove_prefix(1);
       text.remove_prefix(1);
       continue;
@@ -57,7 +59,9 @@ bool MatchesExpression(const FunctionCall& /*call*/, Text text, Text pattern) {
 }
 
 template <auto kMatches>
-bool DoesNotMatch(const FunctionCall& call, Text text, Text pattern) { return !kMatches(call, text, pattern); }
+bool DoesNotMatch(const FunctionCall& call, Text text, Text pattern) {
+  return !kMatches(call, text, pattern);
+}
 
 void CheckEscape(Text escape) {
   if (CountCharacters(escape) > 1) ThrowError(sqlstate::kInvalidEscapeSequence, "invalid escape string");
@@ -93,7 +97,8 @@ std::string ConvertSimilarPattern(Text pattern, std::optional<Text> optional_esc
       } else if (++separator_count <= 2) {
         result += separator_count == 1 ? "){1,1}?(" : "){1,1}(?:";
       } else {
-        ThrowError(sqlstate::kInvalidUseOfEscapeCharacter, "a SIMILAR pattern can have at most two escaped double quotes");
+        ThrowError(sqlstate::kInvalidUseOfEscapeCharacter,
+                   "a SIMILAR pattern can have at most two escaped double quotes");
       }
     } else if (is_in_brackets || byte == '[') {
       result.append(byte == '\\' ? 2 : 1, byte);
@@ -113,14 +118,15 @@ std::string ConvertSimilarPattern(Text pattern, std::optional<Text> optional_esc
 bool IsGlobal(Text flags) { return flags.find('g') != Text::npos; }
 
 Text RejectGlobal(std::optional<Text> flags) {
-  if (flags && IsGlobal(*flags)) ThrowError(sqlstate::kInvalidParameterValue, "this function does not support the \"global\" option");
+  if (flags && IsGlobal(*flags))
+    ThrowError(sqlstate::kInvalidParameterValue, "this function does not support the \"global\" option");
   return flags.value_or("");
 }
 
-// Calls `visit(groups)` for successive matches until it returns false.
+// Calls `visit(groups)` for successive matches from byte `start` until it returns false.
 template <typename Visitor>
-void VisitMatches(const FunctionCall& call, Text text, Text pattern, Text flags, Visitor visit) {
-  size_t start = 0;
+void VisitMatches(const FunctionCall& call, Text text, Text pattern, Text flags, Visitor visit,
+                  size_t start = 0) {
   const RegularExpression expression(pattern, flags);
   for (Groups groups; expression.Search(text, start, groups) && visit(groups);) {
     call.context.CheckInterrupts();
@@ -136,7 +142,8 @@ std::span<Value> FindMatches(const FunctionCall& call, Text text, Text pattern, 
   ValueList matches;
   VisitMatches(call, text, pattern, flags, [&](const Groups& groups) {
     std::vector<Value> values;
-    std::transform(groups.begin() + (groups.size() > 1 ? 1 : 0), groups.end(), std::back_inserter(values), MakeGroup);
+    std::transform(groups.begin() + (groups.size() > 1 ? 1 : 0), groups.end(), std::back_inserter(values),
+                   MakeGroup);
     matches.Append(MakeArray(kText, values, call.arena), call.arena);
     return IsGlobal(flags);
   });
@@ -150,31 +157,88 @@ Value FindFirstMatch(const FunctionCall& call, Text text, Text pattern, std::opt
 
 Value ExtractSubstring(Text text, Text pattern) {
   Groups groups;
-  return RegularExpression(pattern, "").Search(text, 0, groups) ? MakeGroup(groups[groups.size() > 1 ? 1 : 0]) : Value::Null();
+  return RegularExpression(pattern, "").Search(text, 0, groups) ? MakeGroup(groups[groups.size() > 1 ? 1 : 0])
+                                                                : Value::Null();
 }
 
-Text ReplaceMatches(const FunctionCall& call, Text text, Text pattern, Text replacement, std::optional<Text> flags) {
+using OptionalInteger = std::optional<int64_t>;
+
+int64_t CheckAtLeast(OptionalInteger value, int64_t minimum, Text parameter_name) {
+  if (value.value_or(minimum) < minimum)
+    ThrowError(sqlstate::kInvalidParameterValue, "invalid value for parameter \"{}\": {}", parameter_name,
+               *value);
+  return value.value_or(minimum);
+}
+
+// The byte offset of the character at position `start`. Beyond the size if the text is too short.
+size_t GetStartOffset(Text text, OptionalInteger start) {
+  const size_t skipped_count = CheckAtLeast(start, 1, "start") - 1;
+  return skipped_count > 0 && skipped_count > CountCharacters(text) ? text.size() + 1
+                                                                    : GetPrefixSize(text, skipped_count);
+}
+
+void AppendReplacement(Text replacement, const Groups& groups, memory::Arena& arena, ArenaString& result) {
+  for (size_t index = 0; index < replacement.size(); ++index) {
+    Text part = replacement.substr(index, 1);
+    const char next = part == "\\" && index + 1 < replacement.size() ? replacement[index + 1] : '\0';
+    if (next == '&' || (next >= '1' && next <= '9')) {
+      const size_t group = next == '&' ? 0 : next - '0';
+      part = group < groups.size() ? groups[group] : Text();
+      ++index;
+    } else if (next == '\\') {
+      ++index;
+    }
+    result.Append(part, arena);
+  }
+}
+
+// Occurrence 0 stands for every match.
+Text ReplaceOccurrence(const FunctionCall& call, Text text, Text pattern, Text replacement,
+                       OptionalInteger start, OptionalInteger occurrence, std::optional<Text> flags) {
+  const int64_t target = occurrence ? CheckAtLeast(occurrence, 0, "n") : !IsGlobal(flags.value_or(""));
   ArenaString result;
   const char* copied_end = text.begin();
-  VisitMatches(call, text, pattern, flags.value_or(""), [&](const Groups& groups) {
+  int64_t match_count = 0;
+  const auto replace = [&](const Groups& groups) {
+    if (++match_count < target) return true;
     result.Append({copied_end, groups[0].begin()}, call.arena);
+    AppendReplacement(replacement, groups, call.arena, result);
     copied_end = groups[0].end();
-    for (size_t index = 0; index < replacement.size(); ++index) {
-      Text part = replacement.substr(index, 1);
-      const char next = part == "\\" && index + 1 < replacement.size() ? replacement[index + 1] : '\0';
-      if (next == '&' || (next >= '1' && next <= '9')) {
-        const size_t group = next == '&' ? 0 : next - '0';
-        part = group < groups.size() ? groups[group] : Text();
-        ++index;
-      } else if (next == '\\') {
-        ++index;
-      }
-      result.Append(part, call.arena);
-    }
-    return IsGlobal(flags.value_or(""));
-  });
+    return target == 0;
+  };
+  VisitMatches(call, text, pattern, flags.value_or(""), replace, GetStartOffset(text, start));
   result.Append({copied_end, text.end()}, call.arena);
   return result.Get();
+}
+
+Text ReplaceMatches(const FunctionCall& call, Text text, Text pattern, Text replacement,
+                    std::optional<Text> flags) {
+  return ReplaceOccurrence(call, text, pattern, replacement, {}, {}, flags);
+}
+
+std::optional<Text> FindOccurrence(const FunctionCall& call, Text text, Text pattern, OptionalInteger start,
+                                   OptionalInteger occurrence, std::optional<Text> flags,
+                                   OptionalInteger group) {
+  int64_t remaining_count = CheckAtLeast(occurrence, 1, "n");
+  const size_t group_index = CheckAtLeast(group, 0, "subexpr");
+  Text result;
+  const auto select = [&](const Groups& groups) {
+    // In a pattern without groups, the match is also group 1.
+    const size_t index = groups.size() == 1 && group_index == 1 ? 0 : group_index;
+    if (--remaining_count == 0 && index < groups.size()) result = groups[index];
+    return remaining_count > 0;
+  };
+  VisitMatches(call, text, pattern, RejectGlobal(flags), select, GetStartOffset(text, start));
+  return result.data() == nullptr ? std::nullopt : std::optional(result);
+}
+
+size_t FindOccurrencePosition(const FunctionCall& call, Text text, Text pattern, OptionalInteger start,
+                              OptionalInteger occurrence, OptionalInteger is_end, std::optional<Text> flags,
+                              OptionalInteger group) {
+  if (CheckAtLeast(is_end, 0, "endoption") > 1)
+    ThrowError(sqlstate::kInvalidParameterValue, "invalid value for parameter \"endoption\": {}", *is_end);
+  const std::optional<Text> match = FindOccurrence(call, text, pattern, start, occurrence, flags, group);
+  return match ? CountCharacters({text.begin(), is_end == 1 ? match->end() : match->begin()}) + 1 : 0;
 }
 
 std::span<Value> Split(const FunctionCall& call, Text text, Text pattern, Text flags) {
@@ -199,14 +263,20 @@ Value SplitToArray(const FunctionCall& call, Text text, Text pattern, std::optio
 template <auto kCollect>
 RowGenerator* OpenList(const FunctionCall& call, const Value* arguments) {
   const Text flags = call.argument_types.size() > 2 ? arguments[2].GetBytes() : "";
-  return MakeListGenerator(call.arena, kCollect(call, arguments[0].GetBytes(), arguments[1].GetBytes(), flags));
+  return MakeListGenerator(call.arena,
+                           kCollect(call, arguments[0].GetBytes(), arguments[1].GetBytes(), flags));
 }
 
-bool MatchesWithFlags(Text text, Text pattern, std::optional<Text> flags) { return RegularExpression(pattern, RejectGlobal(flags)).Matches(text); }
+bool MatchesWithFlags(Text text, Text pattern, std::optional<Text> flags) {
+  return RegularExpression(pattern, RejectGlobal(flags)).Matches(text);
+}
 
-int64_t CountMatches(const FunctionCall& call, Text text, Text pattern) {
+int64_t CountMatches(const FunctionCall& call, Text text, Text pattern, OptionalInteger start,
+                     std::optional<Text> flags) {
   int64_t count = 0;
-  VisitMatches(call, text, pattern, "", [&count](const Groups&) { return ++count > 0; });
+  VisitMatches(
+      call, text, pattern, RejectGlobal(flags), [&count](const Groups&) { return ++count > 0; },
+      GetStartOffset(text, start));
   return count;
 }
 
@@ -225,6 +295,13 @@ constexpr auto DefineOperators(Oid type) {
 
 constexpr auto kFunctions = JoinTables(
     DefineOperators(kText), DefineOperators(kBpchar), DefineOperators(kName),
+    DefineOptionalArguments<2>(Define<CountMatches>("regexp_count", {kText, kText, kInt4, kText}, kInt4)),
+    DefineOptionalArguments<4>(
+        Define<FindOccurrence>("regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, kText)),
+    DefineOptionalArguments<5>(Define<FindOccurrencePosition>(
+        "regexp_instr", {kText, kText, kInt4, kInt4, kInt4, kText, kInt4}, kInt4)),
+    DefineOptionalArguments<2>(
+        Define<ReplaceOccurrence>("regexp_replace", {kText, kText, kText, kInt4, kInt4, kText}, kText)),
     std::to_array({
         Define<MatchesLike<false, true>>("~~", {kBytea, kBytea}, kBool),
         Define<DoesNotMatch<MatchesLike<false, true>>>("!~~", {kBytea, kBytea}, kBool),
@@ -232,14 +309,12 @@ constexpr auto kFunctions = JoinTables(
         Define<ConvertSimilarPattern>("similar_to_escape", {kText}, kText),
         Define<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText),
         Define<ExtractSubstring>("substring", {kText, kText}, kText),
-        Define("substring", {kText, kText, kText}, kText, [](Text text, Text pattern, Text escape) { return ExtractSubstring(text, ConvertSimilarPattern(pattern, escape)); }),
+        Define("substring", {kText, kText, kText}, kText,
+               [](Text text, Text pattern, Text escape) {
+                 return ExtractSubstring(text, ConvertSimilarPattern(pattern, escape));
+               }),
         Define<MatchesWithFlags>("regexp_like", {kText, kText}, kBool),
         Define<MatchesWithFlags>("regexp_like", {kText, kText, kText}, kBool),
-        Define<CountMatches>("regexp_count", {kText, kText}, kInt4),
-        Define("regexp_substr", {kText, kText}, kText, [](Text text, Text pattern) {
-          Groups groups;
-          return RegularExpression(pattern, "").Search(text, 0, groups) ? MakeGroup(groups[0]) : Value::Null();
-        }),
         Define<FindFirstMatch>("regexp_match", {kText, kText}, kTextArray),
         Define<FindFirstMatch>("regexp_match", {kText, kText, kText}, kTextArray),
         DefineSet("regexp_matches", {kText, kText}, kTextArray, OpenList<FindMatches>),

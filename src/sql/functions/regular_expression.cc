@@ -48,15 +48,17 @@ std::string TranslateEscape(std::string_view& rest, bool is_in_brackets) {
   rest.remove_prefix(character.size());
   if (character.size() != 1) return character.empty() ? "\\" : std::string(character);
   const char letter = character[0];
-  if (letter >= '1' && letter <= '9' && !is_in_brackets) ThrowNotSupported("a back reference in a regular expression");
+  if (letter >= '1' && letter <= '9' && !is_in_brackets)
+    ThrowNotSupported("a back reference in a regular expression");
   if (letter == 'u' || letter == 'U') {
     const std::string_view digits = rest.substr(0, letter == 'u' ? 4 : 8);
     rest.remove_prefix(digits.size());
     return fmt::format("\\x{{{}}}", digits);
   }
   // RE2 has only a boundary of either kind, which is the same next to a word character.
-  constexpr std::pair<char, const char*> kEscapes[] = {{'m', "\\b"}, {'M', "\\b"}, {'y', "\\b"}, {'Y', "\\B"}, {'Z', "\\z"},
-                                                       {'b', "\\x08"}, {'B', "\\\\"}, {'e', "\\x1b"}};
+  constexpr std::pair<char, const char*> kEscapes[] = {{'m', "\\b"},  {'M', "\\b"},  {'y', "\\b"},
+                                                       {'Y', "\\B"},  {'Z', "\\z"},  {'b', "\\x08"},
+                                                       {'B', "\\\\"}, {'e', "\\x1b"}};
   for (const auto& [escape, translation] : kEscapes) {
     if (letter == escape) return translation;
   }
@@ -89,11 +91,13 @@ void TranslateBrackets(std::string_view& rest, const Syntax& syntax, std::string
 
 std::shared_ptr<const RE2> Compile(std::string_view rest, std::string_view flags) {
   if (rest.size() > kMaxPatternBytes) {
-    ThrowError(sqlstate::kProgramLimitExceeded, "regular expression is longer than {} bytes", kMaxPatternBytes);
+    ThrowError(sqlstate::kProgramLimitExceeded, "regular expression is longer than {} bytes",
+               kMaxPatternBytes);
   }
   Syntax syntax;
   ApplyFlags(flags, syntax);
-  if (const size_t end = rest.find(')'); !syntax.is_literal && rest.starts_with("(?") && end != std::string_view::npos && IsLetter(rest[2])) {
+  if (const size_t end = rest.find(')');
+      !syntax.is_literal && rest.starts_with("(?") && end != std::string_view::npos && IsLetter(rest[2])) {
     ApplyFlags(rest.substr(2, end - 2), syntax);
     rest.remove_prefix(end + 1);
   }
@@ -105,13 +109,18 @@ std::shared_ptr<const RE2> Compile(std::string_view rest, std::string_view flags
     rest.remove_prefix(1);
     if (byte == '\\') {
       pattern += TranslateEscape(rest, /*is_in_brackets=*/false);
+    } else if (const size_t tail_size = GetCharacterSize(byte) - 1; tail_size > 0 && syntax.ignores_case) {
+      // RE2 would fold every letter, and the C locale folds only ASCII.
+      pattern += fmt::format("(?-i:{}{})", byte, rest.substr(0, tail_size));
+      rest.remove_prefix(tail_size);
     } else if (syntax.is_expanded && (IsSpace(byte) || byte == '#')) {
       if (byte == '#') rest.remove_prefix(std::min(rest.find('\n'), rest.size()));
     } else {
       if (byte == '(' && (rest.starts_with("?=") || rest.starts_with("?!") || rest.starts_with("?<"))) {
         ThrowNotSupported("a lookahead or lookbehind constraint in a regular expression");
       }
-      has_lazy_quantifier |= rest.starts_with('?') && std::string_view("*+?}").find(byte) != std::string_view::npos;
+      has_lazy_quantifier |=
+          rest.starts_with('?') && std::string_view("*+?}").find(byte) != std::string_view::npos;
       pattern += byte;
       if (byte == '[') TranslateBrackets(rest, syntax, pattern);
     }
@@ -122,7 +131,8 @@ std::shared_ptr<const RE2> Compile(std::string_view rest, std::string_view flags
   options.set_longest_match(!has_lazy_quantifier);
   options.set_max_mem(kMaxProgramBytes);
   auto program = std::make_shared<const RE2>(pattern, options);
-  if (!program->ok()) ThrowError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", program->error());
+  if (!program->ok())
+    ThrowError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", program->error());
   return program;
 }
 
@@ -150,9 +160,11 @@ bool RegularExpression::Matches(std::string_view text) const {
   return program_->Match({text.data(), text.size()}, 0, text.size(), RE2::UNANCHORED, nullptr, 0);
 }
 
-bool RegularExpression::Search(std::string_view text, size_t start, std::vector<std::string_view>& groups) const {
+bool RegularExpression::Search(std::string_view text, size_t start,
+                               std::vector<std::string_view>& groups) const {
   std::vector<re2::StringPiece> pieces(program_->NumberOfCapturingGroups() + 1);
-  if (start > text.size() || !program_->Match({text.data(), text.size()}, start, text.size(), RE2::UNANCHORED, pieces.data(), static_cast<int>(pieces.size()))) {
+  if (start > text.size() || !program_->Match({text.data(), text.size()}, start, text.size(), RE2::UNANCHORED,
+                                              pieces.data(), static_cast<int>(pieces.size()))) {
     return false;
   }
   groups.clear();

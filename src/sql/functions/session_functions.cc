@@ -18,12 +18,14 @@ constexpr std::string_view kVersion = "PostgreSQL 15.0 (Tusker) on x86_64-pc-lin
 constexpr int64_t kUtf8EncodingId = 6;
 
 AdvisoryLockKey MakeLockKey(int64_t first, std::optional<int64_t> second) {
-  return second ? AdvisoryLockKey{(first << 32) | static_cast<uint32_t>(*second), true} : AdvisoryLockKey{first, false};
+  return second ? AdvisoryLockKey{(first << 32) | static_cast<uint32_t>(*second), true}
+                : AdvisoryLockKey{first, false};
 }
 
 template <bool kIsShared, bool kIsTransactionLevel, bool kShouldWait>
 Value AcquireLock(const FunctionCall& call, int64_t first, std::optional<int64_t> second) {
-  const bool is_acquired = call.context.AcquireAdvisoryLock(MakeLockKey(first, second), {kIsShared, kIsTransactionLevel}, kShouldWait);
+  const bool is_acquired = call.context.AcquireAdvisoryLock(MakeLockKey(first, second),
+                                                            {kIsShared, kIsTransactionLevel}, kShouldWait);
   return kShouldWait ? Value::FromBytes(kVoidResult) : Value::FromBool(is_acquired);
 }
 
@@ -34,7 +36,8 @@ bool ReleaseLock(const FunctionCall& call, int64_t first, std::optional<int64_t>
 
 template <auto kFunction>
 constexpr auto DefineLockFunction(std::string_view name, Oid result) {
-  return std::to_array({Define<kFunction>(name, {kInt8}, result).Volatile(), Define<kFunction>(name, {kInt4, kInt4}, result).Volatile()});
+  return std::to_array({Define<kFunction>(name, {kInt8}, result).Volatile(),
+                        Define<kFunction>(name, {kInt4, kInt4}, result).Volatile()});
 }
 
 std::string_view Sleep(const FunctionCall& call, double seconds) {
@@ -43,9 +46,11 @@ std::string_view Sleep(const FunctionCall& call, double seconds) {
   return kVoidResult;
 }
 
-std::optional<std::string> GetSetting(const FunctionCall& call, std::string_view name, std::optional<bool> allow_missing) {
+std::optional<std::string> GetSetting(const FunctionCall& call, std::string_view name,
+                                      std::optional<bool> allow_missing) {
   std::optional<std::string> value = call.context.FindSetting(name);
-  if (!value && !allow_missing.value_or(false)) ThrowError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+  if (!value && !allow_missing.value_or(false))
+    ThrowError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
   return value;
 }
 
@@ -56,13 +61,16 @@ std::optional<std::string> SetSetting(const FunctionCall& call, std::optional<st
   return call.context.FindSetting(*name);
 }
 
-int64_t SetSequenceValue(const FunctionCall& call, Oid sequence, int64_t value, std::optional<bool> is_called) {
+int64_t SetSequenceValue(const FunctionCall& call, Oid sequence, int64_t value,
+                         std::optional<bool> is_called) {
   call.context.SetSequenceValue(sequence, value, is_called.value_or(true));
   return value;
 }
 
 template <bool kShouldAssign>
-std::optional<uint64_t> GetTransactionId(const FunctionCall& call) { return call.context.GetTransactionId(kShouldAssign); }
+std::optional<uint64_t> GetTransactionId(const FunctionCall& call) {
+  return call.context.GetTransactionId(kShouldAssign);
+}
 
 std::optional<std::string_view> GetTransactionStatus(const FunctionCall& call, uint64_t transaction_id) {
   constexpr std::optional<std::string_view> kNames[] = {"in progress", "committed", "aborted", std::nullopt};
@@ -79,27 +87,36 @@ std::optional<std::string> GetCurrentSchema(const FunctionCall& call) {
 
 Value GetCurrentSchemas(const FunctionCall& call, bool include_implicit) {
   ValueList names;
-  for (const std::string& schema : call.context.GetSearchPath(include_implicit)) names.Append(CopyBytes(call.arena, schema), call.arena);
+  for (const std::string& schema : call.context.GetSearchPath(include_implicit))
+    names.Append(CopyBytes(call.arena, schema), call.arena);
   return MakeArray(kName, names.GetValues(), call.arena);
 }
 
-std::optional<std::string> FormatType(const FunctionCall& call, std::optional<Oid> type, std::optional<int32_t> typmod) {
+std::optional<std::string> FormatType(const FunctionCall& call, std::optional<Oid> type,
+                                      std::optional<int32_t> typmod) {
   if (!type) return {};
   if (*type == kInvalid) return "-";
-  if (FindBuiltinType(*type) == nullptr && (*type < kFirstUser || !call.context.FindObjectName(kRegtype, *type & ~Oid{1}))) return "???";
+  if (FindBuiltinType(*type) == nullptr &&
+      (*type < kFirstUser || !call.context.FindObjectName(kRegtype, *type & ~Oid{1})))
+    return "???";
   // Plain "character" would mean character(1).
-  if (typmod == -1 && (*type == kBpchar || GetElementType(*type) == kBpchar)) return *type == kBpchar ? "bpchar" : "bpchar[]";
+  if (typmod == -1 && (*type == kBpchar || GetElementType(*type) == kBpchar))
+    return *type == kBpchar ? "bpchar" : "bpchar[]";
   return FormatTypeName({*type, typmod.value_or(-1)}, &call.context);
 }
 
-std::optional<Oid> FindObject(const FunctionCall& call, std::string_view name) { return FindObjectByName(call.result_type.oid, name, call.context); }
+std::optional<Oid> FindObject(const FunctionCall& call, std::string_view name) {
+  return FindObjectByName(call.result_type.oid, name, call.context);
+}
 
 // The ranks of the labels of the first argument's type, between two optional bounds.
-std::span<Value> GetEnumRanks(const FunctionCall& call, std::optional<int64_t> first = {}, std::optional<int64_t> last = {}) {
+std::span<Value> GetEnumRanks(const FunctionCall& call, std::optional<int64_t> first = {},
+                              std::optional<int64_t> last = {}) {
   ValueList ranks;
   if (const std::vector<EnumLabel>* labels = call.context.FindEnumLabels(call.argument_types[0].oid)) {
     for (const EnumLabel& label : *labels) {
-      if (label.rank >= first.value_or(INT64_MIN) && label.rank <= last.value_or(INT64_MAX)) ranks.Append(Value::FromInteger(label.rank), call.arena);
+      if (label.rank >= first.value_or(INT64_MIN) && label.rank <= last.value_or(INT64_MAX))
+        ranks.Append(Value::FromInteger(label.rank), call.arena);
     }
   }
   return ranks.GetValues();
@@ -109,13 +126,16 @@ template <bool kIsFirst>
 Value GetEnumExtreme(const FunctionCall& call) {
   const std::span<Value> ranks = GetEnumRanks(call);
   if (ranks.empty()) {
-    ThrowError(sqlstate::kObjectNotInPrerequisiteState, "enum {} contains no values", FormatTypeName(call.argument_types[0], &call.context));
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState, "enum {} contains no values",
+               FormatTypeName(call.argument_types[0], &call.context));
   }
   return kIsFirst ? ranks.front() : ranks.back();
 }
 
 Value GetEnumRange(const FunctionCall& call, std::optional<int64_t> first, std::optional<int64_t> last) {
-  return MakeArray(call.argument_types[0].oid, call.argument_types.size() == 1 ? GetEnumRanks(call) : GetEnumRanks(call, first, last), call.arena);
+  return MakeArray(call.argument_types[0].oid,
+                   call.argument_types.size() == 1 ? GetEnumRanks(call) : GetEnumRanks(call, first, last),
+                   call.arena);
 }
 
 constexpr auto kFunctions = JoinTables(
@@ -130,20 +150,35 @@ constexpr auto kFunctions = JoinTables(
     DefineLockFunction<ReleaseLock<false>>("pg_advisory_unlock", kBool),
     DefineLockFunction<ReleaseLock<true>>("pg_advisory_unlock_shared", kBool),
     std::to_array({
-        Define("pg_advisory_unlock_all", {}, kVoid, [](const FunctionCall& call) {
-          call.context.ReleaseAllAdvisoryLocks();
-          return kVoidResult;
-        }).Volatile(),
+        Define("pg_advisory_unlock_all", {}, kVoid,
+               [](const FunctionCall& call) {
+                 call.context.ReleaseAllAdvisoryLocks();
+                 return kVoidResult;
+               })
+            .Volatile(),
         Define<Sleep>("pg_sleep", {kFloat8}, kVoid).Volatile(),
-        Define("pg_sleep_for", {kInterval}, kVoid, [](const FunctionCall& call, Interval duration) {
-          return Sleep(call, static_cast<double>(GetIntervalSpanUs(duration)) / kUsPerSecond);
-        }).Volatile(),
-        Define("pg_sleep_until", {kTimestamptz}, kVoid, [](const FunctionCall& call, int64_t end) {
-          return Sleep(call, static_cast<double>(__int128{end} - call.context.GetClockTimestamp()) / kUsPerSecond);
-        }).Volatile(),
-        Define("nextval", {kRegclass}, kInt8, [](const FunctionCall& call, Oid sequence) { return call.context.AdvanceSequence(sequence); }).Volatile(),
-        Define("currval", {kRegclass}, kInt8, [](const FunctionCall& call, Oid sequence) { return call.context.GetCurrentSequenceValue(sequence); }).Volatile(),
-        Define("lastval", {}, kInt8, [](const FunctionCall& call) { return call.context.GetLastSequenceValue(); }).Volatile(),
+        Define("pg_sleep_for", {kInterval}, kVoid,
+               [](const FunctionCall& call, Interval duration) {
+                 return Sleep(call, static_cast<double>(GetIntervalSpanUs(duration)) / kUsPerSecond);
+               })
+            .Volatile(),
+        Define("pg_sleep_until", {kTimestamptz}, kVoid,
+               [](const FunctionCall& call, int64_t end) {
+                 return Sleep(call, static_cast<double>(__int128{end} - call.context.GetClockTimestamp()) /
+                                        kUsPerSecond);
+               })
+            .Volatile(),
+        Define("nextval", {kRegclass}, kInt8,
+               [](const FunctionCall& call, Oid sequence) { return call.context.AdvanceSequence(sequence); })
+            .Volatile(),
+        Define("currval", {kRegclass}, kInt8,
+               [](const FunctionCall& call, Oid sequence) {
+                 return call.context.GetCurrentSequenceValue(sequence);
+               })
+            .Volatile(),
+        Define("lastval", {}, kInt8,
+               [](const FunctionCall& call) { return call.context.GetLastSequenceValue(); })
+            .Volatile(),
         Define<SetSequenceValue>("setval", {kRegclass, kInt8}, kInt8).Volatile(),
         Define<SetSequenceValue>("setval", {kRegclass, kInt8, kBool}, kInt8).Volatile(),
         Define<GetSetting>("current_setting", {kText}, kText).Stable(),
@@ -155,12 +190,21 @@ constexpr auto kFunctions = JoinTables(
         Define<GetTransactionId<false>>("txid_current_if_assigned", {}, kInt8).Stable(),
         Define<GetTransactionStatus>("pg_xact_status", {kXid8}, kText).Volatile(),
         Define<GetTransactionStatus>("txid_status", {kInt8}, kText).Volatile(),
-        Define("pg_backend_pid", {}, kInt4, [](const FunctionCall& call) { return call.context.GetBackendPid(); }).Stable(),
+        Define("pg_backend_pid", {}, kInt4,
+               [](const FunctionCall& call) { return call.context.GetBackendPid(); })
+            .Stable(),
         Define("version", {}, kText, [] { return kVersion; }).Stable(),
         Define("pg_is_in_recovery", {}, kBool, [] { return false; }).Volatile(),
         Define("pg_client_encoding", {}, kName, [] { return "UTF8"; }).Stable(),
         Define("getdatabaseencoding", {}, kName, [] { return "UTF8"; }).Stable(),
-        Define("pg_encoding_to_char", {kInt4}, kName, [](int64_t encoding) { return encoding == kUtf8EncodingId ? "UTF8" : ""; }).Stable(),
+        Define("pg_encoding_to_char", {kInt4}, kName,
+               [](int64_t encoding) { return encoding == kUtf8EncodingId ? "UTF8" : ""; })
+            .Stable(),
+        Define("pg_char_to_encoding", {kName}, kInt4,
+               [](std::string_view name) {
+                 return ContainsWord("utf8 utf-8 unicode", ToLowerCase(name)) ? kUtf8EncodingId : -1;
+               })
+            .Stable(),
         Define<GetUserName>("current_user", {}, kName).Stable(),
         Define<GetUserName>("current_role", {}, kName).Stable(),
         Define<GetUserName>("session_user", {}, kName).Stable(),
@@ -170,7 +214,10 @@ constexpr auto kFunctions = JoinTables(
         Define<GetCurrentSchema>("current_schema", {}, kName).Stable(),
         Define<GetCurrentSchemas>("current_schemas", {kBool}, kNameArray).Stable(),
         Define<FormatType>("format_type", {kOid, kInt4}, kText).Stable().NonStrict(),
-        Define("pg_typeof", {kAny}, kRegtype, [](const FunctionCall& call) { return call.argument_types[0].oid; }).Stable().NonStrict(),
+        Define("pg_typeof", {kAny}, kRegtype,
+               [](const FunctionCall& call) { return call.argument_types[0].oid; })
+            .Stable()
+            .NonStrict(),
         Define<FindObject>("to_regclass", {kText}, kRegclass).Stable(),
         Define<FindObject>("to_regtype", {kText}, kRegtype).Stable(),
         Define<FindObject>("to_regproc", {kText}, kRegproc).Stable(),

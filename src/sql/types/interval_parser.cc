@@ -54,7 +54,8 @@ class IntervalParser {
   }
 
   std::string_view ReadWhile(bool (*predicate)(char)) {
-    const std::string_view run = rest_.substr(0, std::find_if_not(rest_.begin(), rest_.end(), predicate) - rest_.begin());
+    const std::string_view run =
+        rest_.substr(0, std::find_if_not(rest_.begin(), rest_.end(), predicate) - rest_.begin());
     rest_.remove_prefix(run.size());
     return run;
   }
@@ -63,8 +64,10 @@ class IntervalParser {
     Quantity quantity{.sign = sign};
     const std::string_view digits = ReadWhile(IsDigit);
     if (digits.empty() && Peek() != '.') FailSyntax();
-    if (std::from_chars(digits.begin(), digits.end(), quantity.whole).ec == std::errc::result_out_of_range) FailRange();
-    if (const char* point = rest_.data(); Consume('.')) std::from_chars(point, ReadWhile(IsDigit).end(), quantity.fraction);
+    if (std::from_chars(digits.begin(), digits.end(), quantity.whole).ec == std::errc::result_out_of_range)
+      FailRange();
+    if (const char* point = rest_.data(); Consume('.'))
+      std::from_chars(point, ReadWhile(IsDigit).end(), quantity.fraction);
     quantity.whole *= sign;
     quantity.fraction *= sign;
     return quantity;
@@ -79,7 +82,8 @@ class IntervalParser {
   void AddTime(int64_t whole, double fraction, int64_t unit_us) {
     const double fraction_us = fraction * static_cast<double>(unit_us);
     const double remainder = fraction_us - std::trunc(fraction_us);
-    time_us_ += Int128{whole} * unit_us + static_cast<int64_t>(fraction_us) + (remainder > 0.5) - (remainder < -0.5);
+    time_us_ +=
+        Int128{whole} * unit_us + static_cast<int64_t>(fraction_us) + (remainder > 0.5) - (remainder < -0.5);
     if (time_us_ != static_cast<int64_t>(time_us_)) FailRange();
   }
 
@@ -159,6 +163,7 @@ class IntervalParser {
       if (!days && quantity.fraction == 0 && Consume('-')) {
         const Quantity months = ReadUnsigned(quantity.sign);
         if (std::abs(months.whole) > 11) FailRange();
+        if (months.fraction != 0 || Peek() == '-') FailSyntax();
         Add(quantity, TimeUnit::kYear);
         Add(months, TimeUnit::kMonth);
         continue;
@@ -188,7 +193,8 @@ class IntervalParser {
       }
       const TimeUnit* units = is_time ? kTimeUnits : kDateUnits;
       const Quantity quantity = ReadSigned();
-      if (const size_t index = std::string_view(is_time ? "HMS" : "YMDW").find(Peek()); index != std::string_view::npos) {
+      if (const size_t index = std::string_view(is_time ? "HMS" : "YMDW").find(Peek());
+          index != std::string_view::npos) {
         rest_.remove_prefix(1);
         Add(quantity, units[index]);
         continue;

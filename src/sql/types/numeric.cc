@@ -23,6 +23,7 @@ constexpr uint16_t kWireNegative = 0x4000;
 constexpr uint16_t kWireNan = 0xc000;
 constexpr uint16_t kWireInfinity = 0xd000;
 constexpr uint16_t kWireNegativeInfinity = 0xf000;
+constexpr uint16_t kWireInfinityScale = 32;  // Meaningless, but what PostgreSQL sends.
 
 std::string_view TrimTrailingZeros(std::string_view digits) {
   return digits.substr(0, digits.find_last_not_of('0') + 1);
@@ -37,7 +38,8 @@ std::optional<Value> ParseSpecial(std::string_view text) {
 }
 
 std::string_view ConsumeDigits(std::string_view& text) {
-  const std::string_view digits = text.substr(0, std::find_if_not(text.begin(), text.end(), IsDigit) - text.begin());
+  const std::string_view digits =
+      text.substr(0, std::find_if_not(text.begin(), text.end(), IsDigit) - text.begin());
   text.remove_prefix(digits.size());
   return digits;
 }
@@ -60,7 +62,8 @@ NumericDigits::NumericDigits(Value value) : kind(GetNumericKind(value)) {
   scale = value.GetScale();
   const auto bits = static_cast<uint64_t>(value.GetInteger());
   if (bits == 0) return;
-  const char* end = std::to_chars(buffer_, buffer_ + sizeof buffer_, value.GetInteger() < 0 ? -bits : bits).ptr;
+  const char* end =
+      std::to_chars(buffer_, buffer_ + sizeof buffer_, value.GetInteger() < 0 ? -bits : bits).ptr;
   digits = std::string_view(buffer_, end - buffer_);
 }
 
@@ -88,7 +91,8 @@ Value MakeNumeric(bool is_negative, std::string_view digits, int64_t scale, memo
   }
   const size_t size = kHeaderBytes + digits.size() + zero_count;
   char* bytes = arena.Allocate(size);
-  bytes[0] = static_cast<char>(is_negative && !digits.empty() ? NumericKind::kNegative : NumericKind::kPositive);
+  bytes[0] =
+      static_cast<char>(is_negative && !digits.empty() ? NumericKind::kNegative : NumericKind::kPositive);
   Store<uint16_t>(bytes + 1, scale);
   std::fill_n(std::copy(digits.begin(), digits.end(), bytes + kHeaderBytes), zero_count, '0');
   return Value::FromBytes({bytes, size});
@@ -140,7 +144,8 @@ Value ParseNumeric(std::string_view text, memory::Arena& arena) {
     const std::string_view exponent_digits = ConsumeDigits(rest);
     if (exponent_digits.empty()) ThrowInvalidSyntax("numeric", text);
     int64_t exponent = 0;
-    for (const char digit : exponent_digits) exponent = std::min<int64_t>(exponent * 10 + (digit - '0'), INT32_MAX);
+    for (const char digit : exponent_digits)
+      exponent = std::min<int64_t>(exponent * 10 + (digit - '0'), INT32_MAX);
     scale += is_exponent_negative ? exponent : -exponent;
   }
   if (!rest.empty()) ThrowInvalidSyntax("numeric", text);
@@ -185,7 +190,8 @@ Value ParseNumericBinary(std::string_view bytes, memory::Arena& arena) {
 }
 
 void FormatNumericBinary(Value value, std::string& output) {
-  constexpr uint16_t kSigns[] = {kWireNegativeInfinity, kWireNegative, kWirePositive, kWireInfinity, kWireNan};
+  constexpr uint16_t kSigns[] = {kWireNegativeInfinity, kWireNegative, kWirePositive, kWireInfinity,
+                                 kWireNan};
   const NumericDigits number(value);
   const std::string_view digits = TrimTrailingZeros(number.digits);
   const int weight = digits.empty() ? 0 : (number.GetMagnitude() - 1) >> 2;
@@ -195,7 +201,8 @@ void FormatNumericBinary(Value value, std::string& output) {
   AppendBigEndian<uint16_t>(output, group_count);
   AppendBigEndian<int16_t>(output, weight);
   AppendBigEndian<uint16_t>(output, kSigns[static_cast<int>(number.kind) & 0x7f]);
-  AppendBigEndian<uint16_t>(output, number.scale);
+  const bool is_infinite = !number.IsFinite() && number.kind != NumericKind::kNan;
+  AppendBigEndian<uint16_t>(output, is_infinite ? kWireInfinityScale : number.scale);
   for (int start = -padding; start < digit_count; start += 4) {
     int group = 0;
     for (int index = start; index < start + 4; ++index) {
@@ -208,7 +215,9 @@ void FormatNumericBinary(Value value, std::string& output) {
 Value ConvertFloatToNumeric(double value, int significant_digits, memory::Arena& arena) {
   if (std::isnan(value)) return MakeSpecialNumeric(NumericKind::kNan);
   char buffer[40];
-  const char* end = std::to_chars(buffer, buffer + sizeof buffer, value, std::chars_format::general, significant_digits).ptr;
+  const char* end =
+      std::to_chars(buffer, buffer + sizeof buffer, value, std::chars_format::general, significant_digits)
+          .ptr;
   return ParseNumeric(std::string_view(buffer, end - buffer), arena);
 }
 
@@ -254,7 +263,8 @@ void AppendNumericKey(Value value, std::string& output) {
   }
   output += '\x02';
   if (number.kind != NumericKind::kNegative) return;
-  for (size_t index = start; index < output.size(); ++index) output[index] = static_cast<char>(~output[index]);
+  for (size_t index = start; index < output.size(); ++index)
+    output[index] = static_cast<char>(~output[index]);
 }
 
 Value ApplyNumericTypmod(Value value, int32_t typmod, memory::Arena& arena) {
