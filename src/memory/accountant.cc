@@ -50,6 +50,7 @@ void Reservation::Grow(int64_t bytes) {
 void Reservation::ForceGrow(int64_t bytes) {
   accountant_->ForceCharge(consumer_, bytes);
   bytes_ += bytes;
+  if (accountant_->GetFreeBytes() < 0 && accountant_->shortage_handler_) accountant_->shortage_handler_();
 }
 
 void Reservation::Shrink(int64_t bytes) {

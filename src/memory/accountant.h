@@ -111,7 +111,8 @@ class Accountant {
   // Asks the reclaimers whose order is below `end_order`, and returns how many bytes they released.
   int64_t Reclaim(int64_t bytes, int end_order = std::numeric_limits<int>::max());
 
-  // Called, on any thread, when Grow has to wait. Set it before the first reservation.
+  // Called, on any thread, when Grow has to wait or ForceGrow draws on the fixed reserve. It must not park.
+  // Set it before the first reservation.
   void SetShortageHandler(std::function<void()> handler) { shortage_handler_ = std::move(handler); }
 
   // Freed memory is not returned to the system at once, so the process can grow by every byte that is

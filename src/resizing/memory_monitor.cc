@@ -53,9 +53,9 @@ int64_t MeasureProcessMemoryBytes() {
   return total_bytes;
 }
 
-MemoryMonitor::MemoryMonitor(memory::Accountant& accountant, std::function<void()> on_overdraft)
+MemoryMonitor::MemoryMonitor(memory::Accountant& accountant)
     : accountant_(accountant),
-      on_overdraft_(std::move(on_overdraft)),
+
       residual_(accountant, memory::Consumer::kRuntime) {
   Purge();
   // A reservation that is not yet touched hides as much residual. What the process starts with never goes.
@@ -101,7 +101,6 @@ void MemoryMonitor::Measure() {
                                                                         : accountant_.GetCapBytes() / 8);
   }
   if (is_purge_due) Purge();
-  if (accountant_.GetFreeBytes() < 0) on_overdraft_();
 }
 
 void MemoryMonitor::Purge() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <mutex>
 
 #include "memory/accountant.h"
@@ -15,9 +14,8 @@ int64_t MeasureProcessMemoryBytes();
 // Keeps Consumer::kRuntime at the measured memory minus all other reservations. Thread-safe; never parks.
 class MemoryMonitor {
  public:
-  // Installs the accountant's measure handler. `on_overdraft` is called when the charges exceed the cap's
-  // usable part, so that somebody reclaims.
-  MemoryMonitor(memory::Accountant& accountant, std::function<void()> on_overdraft);
+  // Installs the accountant's measure handler.
+  explicit MemoryMonitor(memory::Accountant& accountant);
   ~MemoryMonitor();
 
   // Purges the allocator first if memory is nearly used up.
@@ -29,7 +27,6 @@ class MemoryMonitor {
   void UpdateResidual();
 
   memory::Accountant& accountant_;
-  const std::function<void()> on_overdraft_;
   std::mutex mutex_;
   memory::Reservation residual_;       // Guarded by mutex_.
   int64_t min_residual_bytes_ = 0;     // Guarded by mutex_.

@@ -38,7 +38,7 @@ SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Ac
       host_(host),
       scale_{config.assignment.pool_bytes_per_unit},
       assignment_(config.assignment),
-      memory_monitor_(accountant, [this] { NotifyShortage(); }),
+      memory_monitor_(accountant),
       sampler_(pool, accountant, host, scale_),
       prewarmer_(loop, fibers_, pool, accountant),
       units_(config.initial_units),
