@@ -58,6 +58,32 @@ TEST_F(PlanChoiceTest, UsesIndexOrder) {
             "9|2\n9|1\n7|2\n7|1");
 }
 
+TEST_F(PlanChoiceTest, SortsIncrementallyUnderALimit) {
+  constexpr std::string_view kQuery =
+      "SELECT code FROM seats ORDER BY section_id, price DESC OFFSET 49 LIMIT 2";
+  EXPECT_THAT(Explain(kQuery), HasSubstr("Incremental Sort"));
+  EXPECT_EQ(Query(kQuery), "1-1\n2-50");
+}
+
+TEST_F(PlanChoiceTest, StreamsAWindowInIndexOrder) {
+  constexpr std::string_view kQuery =
+      "SELECT sum(id) OVER (ORDER BY id), lead(id) OVER (ORDER BY id) FROM sections ORDER BY id LIMIT 2";
+  EXPECT_THAT(Explain(kQuery), Not(HasSubstr("Sort")));
+  EXPECT_EQ(Query(kQuery), "1|2\n3|3");
+}
+
+TEST_F(PlanChoiceTest, RemovesAnUnusedOuterJoin) {
+  EXPECT_THAT(Explain("SELECT code FROM seats LEFT JOIN sections ON id = section_id"),
+              Not(HasSubstr("sections")));
+}
+
+TEST_F(PlanChoiceTest, HashesACorrelatedSubqueryWithoutAnIndex) {
+  constexpr std::string_view kQuery =
+      "SELECT sum((SELECT count(*) FROM seats WHERE price = id AND section_id + 0 > id)) FROM sections";
+  EXPECT_THAT(Explain(kQuery), HasSubstr("Hash Cond"));
+  EXPECT_EQ(Query(kQuery), "18725");
+}
+
 TEST_F(PlanChoiceTest, ChoosesTheJoinMethodBySize) {
   EXPECT_THAT(Explain("SELECT * FROM seats JOIN sections ON id = section_id WHERE code = '3-3'"),
               HasSubstr("Nested Loop"));

@@ -126,7 +126,7 @@ class NodeDescriber {
         return DescribeAggregate(node.As<AggregateNode>());
       case PlanKind::kSort:
         AddKeys("Sort Key", node.As<SortNode>().keys);
-        return "Sort";
+        return node.As<SortNode>().presorted_count > 0 ? "Incremental Sort" : "Sort";
       case PlanKind::kLimit:
         return "Limit";
       case PlanKind::kAppend:

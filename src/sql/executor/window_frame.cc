@@ -12,12 +12,16 @@ namespace {
 
 // Larger offsets are as good as unbounded, and adding to this one cannot overflow.
 constexpr int64_t kMaxOffset = int64_t{1} << 60;
+// Reading a few rows ahead saves switching the slots between the input and the stored rows.
+constexpr int64_t kReadAheadCount = 16;
 
 }  // namespace
 
 WindowPartition::WindowPartition(ExecutionState& state, const WindowNode& node)
     : state_(state),
       node_(node),
+      input_(state.MakeOperator(*node.inputs[0])),
+      input_row_(state, node.columns),
       arena_(state),
       rows_(state.GetContext().spill_space, state.GetAccountant()),
       start_(rows_, node.start),
@@ -26,6 +30,12 @@ WindowPartition::WindowPartition(ExecutionState& state, const WindowNode& node)
 void WindowPartition::Open() {
   EvaluateOffset(start_, "starting");
   EvaluateOffset(end_, "ending");
+  rows_.Clear();
+  is_complete_ = true;
+  row_index_ = 0;
+  input_row_.Discard();
+  input_->Open();
+  has_next_partition_ = input_->Next();
 }
 
 void WindowPartition::EvaluateOffset(Edge& edge, std::string_view name) {
@@ -42,13 +52,33 @@ void WindowPartition::EvaluateOffset(Edge& edge, std::string_view name) {
                 (edge.plan.edge->kind == FrameEdgeKind::kPreceding ? -1 : 1);
 }
 
-void WindowPartition::Clear() {
+void WindowPartition::StartPartition() {
+  input_row_.Restore();
   rows_.Clear();
   last_peer_group_index_ = -1;
   peer_group_index_ = -1;
-  peers_ = {};
-  start_.position = 0;
-  end_.position = 0;
+  row_index_ = 0;
+  for (Edge* edge : {&start_, &end_}) {
+    edge->position = 0;
+    edge->peer_begin = -1;
+  }
+  is_complete_ = false;
+  EncodeEqualityKey(node_.partition_keys, state_.GetSlots(), partition_key_);
+  AddRow();
+  input_row_.Save();
+}
+
+bool WindowPartition::ReadInput(int64_t row_index) {
+  if (is_complete_) return false;
+  input_row_.Restore();
+  while (!is_complete_ && GetStoredCount() - kReadAheadCount <= row_index) {
+    has_next_partition_ = input_->Next();
+    if (has_next_partition_) EncodeEqualityKey(node_.partition_keys, state_.GetSlots(), key_);
+    is_complete_ = !has_next_partition_ || key_ != partition_key_;
+    if (!is_complete_) AddRow();
+  }
+  input_row_.Save();
+  return row_index < GetStoredCount();
 }
 
 void WindowPartition::AddRow() {
@@ -73,16 +103,24 @@ int64_t WindowPartition::ReadPeerGroupIndex(RowStore::Reader& reader, int64_t ro
   return Load<int64_t>(record.data() + record.size() - sizeof(int64_t));
 }
 
-void WindowPartition::MoveTo(int64_t row_index) {
-  row_index_ = row_index;
-  if (row_index == peers_.end) {
-    ++peer_group_index_;
-    peers_ = {row_index, peer_group_index_ == last_peer_group_index_ ? GetRowCount() : row_index + 1};
-    while (peers_.end < GetRowCount() && ReadPeerGroupIndex(peer_reader_, peers_.end) == peer_group_index_)
-      ++peers_.end;
+bool WindowPartition::Advance() {
+  if (!HasRow(++row_index_)) {
+    if (!has_next_partition_) return false;
+    StartPartition();
   }
-  MoveEdge(start_, false);
-  MoveEdge(end_, true);
+  const int64_t peer_group_index = ReadPeerGroupIndex(peer_reader_, row_index_);
+  if (std::exchange(peer_group_index_, peer_group_index) != peer_group_index)
+    peers_ = {row_index_, row_index_};
+  return true;
+}
+
+int64_t WindowPartition::GetPeerEnd() {
+  if (peers_.end > peers_.begin) return peers_.end;
+  if (node_.order_keys.empty()) return peers_.end = GetRowCount();
+  peers_.end = row_index_ + 1;
+  while (HasRow(peers_.end) && ReadPeerGroupIndex(peer_reader_, peers_.end) == peer_group_index_)
+    ++peers_.end;
+  return peers_.end;
 }
 
 void WindowPartition::MoveEdge(Edge& edge, bool is_end) {
@@ -93,14 +131,14 @@ void WindowPartition::MoveEdge(Edge& edge, bool is_end) {
   } else if (kind == FrameEdgeKind::kUnboundedFollowing) {
     edge.position = GetRowCount();
   } else if (mode == FrameMode::kRows) {
-    edge.position = std::clamp<int64_t>(row_index_ + edge.offset + (is_end ? 1 : 0), 0, GetRowCount());
+    edge.position = ClampToEnd(std::max<int64_t>(row_index_ + edge.offset + (is_end ? 1 : 0), 0));
   } else if (kind == FrameEdgeKind::kCurrentRow) {
-    edge.position = is_end ? peers_.end : peers_.begin;
+    edge.position = is_end ? GetPeerEnd() : peers_.begin;
   } else if (mode == FrameMode::kGroups) {
     const int64_t group_index = peer_group_index_ + edge.offset + (is_end ? 1 : 0);
-    while (edge.position < GetRowCount() && ReadPeerGroupIndex(edge.reader, edge.position) < group_index)
+    while (HasRow(edge.position) && ReadPeerGroupIndex(edge.reader, edge.position) < group_index)
       ++edge.position;
-  } else if (row_index_ == peers_.begin) {
+  } else if (std::exchange(edge.peer_begin, peers_.begin) != peers_.begin) {
     MoveRangeEdge(edge, is_end);
   }
 }
@@ -110,7 +148,7 @@ void WindowPartition::MoveRangeEdge(Edge& edge, bool is_end) {
   const Value& key_slot = state_.GetSlots()[key.column];
   LoadRow(edge.reader, row_index_);
   if (key_slot.IsNull()) {
-    edge.position = is_end ? peers_.end : peers_.begin;
+    edge.position = is_end ? GetPeerEnd() : peers_.begin;
     return;
   }
   arena_.Reset();
@@ -119,7 +157,7 @@ void WindowPartition::MoveRangeEdge(Edge& edge, bool is_end) {
   const Function* comparison =
       is_end != key.order.is_descending ? edge.plan.edge->range_greater : edge.plan.edge->range_less;
   const Type types[] = {node_.window->order_by[0].expression->type, edge.plan.range_limit.bound->type};
-  for (; edge.position < GetRowCount(); ++edge.position) {
+  for (; HasRow(edge.position); ++edge.position) {
     LoadRow(edge.reader, edge.position);
     const Value arguments[] = {key_slot, limit};
     const bool is_passed =
@@ -131,15 +169,17 @@ void WindowPartition::MoveRangeEdge(Edge& edge, bool is_end) {
   }
 }
 
-std::array<RowRange, 3> WindowPartition::GetFrame() const {
+std::array<RowRange, 3> WindowPartition::GetFrame() {
+  MoveEdge(start_, false);
+  MoveEdge(end_, true);
   const RowRange frame{start_.position, std::max(start_.position, end_.position)};
   const FrameExclusion exclusion = node_.window->frame_exclusion;
   if (exclusion == FrameExclusion::kNone) return {frame};
   const auto clip = [&](int64_t begin, int64_t end) {
     return RowRange{std::clamp(begin, frame.begin, frame.end), std::clamp(end, frame.begin, frame.end)};
   };
-  const RowRange excluded =
-      exclusion == FrameExclusion::kCurrentRow ? RowRange{row_index_, row_index_ + 1} : peers_;
+  const RowRange excluded = exclusion == FrameExclusion::kCurrentRow ? RowRange{row_index_, row_index_ + 1}
+                                                                     : RowRange{peers_.begin, GetPeerEnd()};
   return {clip(frame.begin, excluded.begin),
           exclusion == FrameExclusion::kTies ? clip(row_index_, row_index_ + 1) : RowRange{},
           clip(excluded.end, frame.end)};

@@ -27,21 +27,22 @@ class WindowFunction {
   // Overwrites the slots. The result lasts until the next call, or until the row arena is reset.
   Value Compute(int64_t row_index) {
     row_index_ = row_index;
-    const RowRange peers = partition_.GetPeers();
-    const auto row_count = static_cast<double>(partition_.GetRowCount());
+    const int64_t peer_begin = partition_.GetPeerBegin();
     switch (call_.call->kind) {
       case WindowFunctionKind::kAggregate:
         return ComputeAggregate();
       case WindowFunctionKind::kRowNumber:
         return Value::FromInteger(row_index + 1);
       case WindowFunctionKind::kRank:
-        return Value::FromInteger(peers.begin + 1);
+        return Value::FromInteger(peer_begin + 1);
       case WindowFunctionKind::kDenseRank:
         return Value::FromInteger(partition_.GetPeerGroupIndex() + 1);
       case WindowFunctionKind::kPercentRank:
-        return Value::FromFloat(row_count > 1 ? static_cast<double>(peers.begin) / (row_count - 1) : 0);
+        return Value::FromFloat(static_cast<double>(peer_begin) /
+                                static_cast<double>(std::max<int64_t>(partition_.GetRowCount() - 1, 1)));
       case WindowFunctionKind::kCumeDist:
-        return Value::FromFloat(static_cast<double>(peers.end) / row_count);
+        return Value::FromFloat(static_cast<double>(partition_.GetPeerEnd()) /
+                                static_cast<double>(partition_.GetRowCount()));
       case WindowFunctionKind::kNtile:
         return ComputeNtile();
       case WindowFunctionKind::kLag:
@@ -89,7 +90,7 @@ class WindowFunction {
     const Value offset = call_.arguments.size() > 1 ? EvaluateAt(row_index_, 1) : Value::FromInteger(1);
     if (offset.IsNull()) return offset;
     const int64_t row_index = row_index_ + direction * offset.GetInteger();
-    if (row_index >= 0 && row_index < partition_.GetRowCount()) return EvaluateAt(row_index, 0);
+    if (row_index >= 0 && partition_.HasRow(row_index)) return EvaluateAt(row_index, 0);
     return call_.arguments.size() > 2 ? EvaluateAt(row_index_, 2) : Value::Null();
   }
 
@@ -176,61 +177,31 @@ class WindowOperator final : public Operator {
   WindowOperator(ExecutionState& state, const WindowNode& node)
       : Operator(state),
         node_(node),
-        input_(state.MakeOperator(*node.inputs[0])),
-        next_row_(state, node.columns),
+
         partition_(state, node),
         reader_(partition_.GetRows()),
         row_arena_(state) {
     for (const WindowCall& call : node.calls) functions_.emplace_back(state, call, partition_, row_arena_);
   }
 
-  void Open() override {
-    partition_.Open();
-    partition_.Clear();
-    row_index_ = 0;
-    next_row_.Discard();
-    input_->Open();
-    has_input_row_ = input_->Next();
-  }
+  void Open() override { partition_.Open(); }
 
   bool Next() override {
-    if (row_index_ == partition_.GetRowCount() && !ReadPartition()) return false;
+    if (!partition_.Advance()) return false;
     row_arena_.Reset();
-    partition_.MoveTo(row_index_);
     for (size_t index = 0; index < functions_.size(); ++index) {
-      slots_[node_.calls[index].call->column] = functions_[index].Compute(row_index_);
+      slots_[node_.calls[index].call->column] = functions_[index].Compute(partition_.GetRowIndex());
     }
-    partition_.LoadRow(reader_, row_index_++);
+    partition_.LoadRow(reader_, partition_.GetRowIndex());
     return true;
   }
 
  private:
-  bool ReadPartition() {
-    if (!has_input_row_) return false;
-    next_row_.Restore();
-    partition_.Clear();
-    row_index_ = 0;
-    EncodeEqualityKey(node_.partition_keys, slots_, partition_key_);
-    do {
-      partition_.AddRow();
-      has_input_row_ = input_->Next();
-      if (has_input_row_) EncodeEqualityKey(node_.partition_keys, slots_, key_);
-    } while (has_input_row_ && key_ == partition_key_);
-    next_row_.Save();
-    return true;
-  }
-
   const WindowNode& node_;
-  Operator* const input_;
-  SlotBackup next_row_;
-  bool has_input_row_ = false;
-  EqualityKey partition_key_;
-  EqualityKey key_;
   WindowPartition partition_;
   RowStore::Reader reader_;
   OperatorArena row_arena_;
   std::deque<WindowFunction> functions_;
-  int64_t row_index_ = 0;
 };
 
 }  // namespace

@@ -179,16 +179,30 @@ OrderedPlan PlanGrouping(PlanningContext& context, BoundQuery& query, const Join
   return plan;
 }
 
-PlanNode* PlanWindows(PlanningContext& context, BoundQuery& query, PlanNode* input) {
+std::vector<BoundSortKey> GetWindowOrder(PlanningContext& context, const BoundWindow& window) {
+  std::vector<BoundSortKey> order;
+  for (BoundExpression* key : window.partition_by) order.push_back({key});
+  order.insert(order.end(), window.order_by.begin(), window.order_by.end());
+  for (BoundSortKey& key : order) key.expression = Simplify(context, key.expression);
+  return order;
+}
+
+bool SatisfiesOrder(std::span<const BoundSortKey> actual, std::span<const BoundSortKey> required) {
+  return required.size() <= actual.size() &&
+         std::equal(
+             required.begin(), required.end(), actual.begin(), [](const auto& left, const auto& right) {
+               return left.is_descending == right.is_descending && left.nulls_first == right.nulls_first &&
+                      IsSameExpression(*left.expression, *right.expression) && !IsVolatile(*left.expression);
+             });
+}
+
+PlanNode* PlanWindows(PlanningContext& context, BoundQuery& query, PlanNode* input,
+                      std::vector<BoundSortKey>& order) {
   for (const BoundWindow& window : query.windows) {
     Projector projector(context);
+    const std::vector<BoundSortKey> window_order = GetWindowOrder(context, window);
     std::vector<KeyColumn> keys;
-    for (BoundExpression* key : window.partition_by)
-      keys.push_back(projector.AddKey({Simplify(context, key)}));
-    for (const BoundSortKey& key : window.order_by) {
-      keys.push_back(
-          projector.AddKey({Simplify(context, key.expression), key.is_descending, key.nulls_first}));
-    }
+    for (const BoundSortKey& key : window_order) keys.push_back(projector.AddKey(key));
     std::vector<WindowCall> calls;
     for (const BoundWindowCall& bound_call : window.calls) {
       WindowCall& call =
@@ -203,7 +217,10 @@ PlanNode* PlanWindows(PlanningContext& context, BoundQuery& query, PlanNode* inp
       }
     }
     input = projector.Finish(input);
-    if (!keys.empty()) input = AddSort(context, input, keys);
+    if (!SatisfiesOrder(order, window_order)) {
+      input = AddSort(context, input, keys);
+      order = window_order;
+    }
     auto* node = context.MakeNode<WindowNode>({input});
     node->window = &window;
     const std::span<KeyColumn> all_keys = context.CopyArray(keys);

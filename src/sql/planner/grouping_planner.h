@@ -16,7 +16,15 @@ void MoveHavingToWhere(PlanningContext& context, BoundQuery& query);
 OrderedPlan PlanGrouping(PlanningContext& context, BoundQuery& query, const JoinGroup& group,
                          const JoinGoal& goal);
 
-// Adds a sort and a WindowNode for each window.
-PlanNode* PlanWindows(PlanningContext& context, BoundQuery& query, PlanNode* input);
+// The simplified partition keys of `window`, then its order keys.
+std::vector<BoundSortKey> GetWindowOrder(PlanningContext& context, const BoundWindow& window);
+
+// Adds a WindowNode for each window, with a sort where it needs one. `order` is that of `input`, and becomes
+// that of the result.
+PlanNode* PlanWindows(PlanningContext& context, BoundQuery& query, PlanNode* input,
+                      std::vector<BoundSortKey>& order);
+
+// Whether rows in `actual` order are also in `required` order.
+bool SatisfiesOrder(std::span<const BoundSortKey> actual, std::span<const BoundSortKey> required);
 
 }  // namespace tusker::sql

@@ -6,6 +6,14 @@
 namespace tusker::sql {
 namespace {
 
+// A hash table of a larger table would probably spill, and then be built again for every run.
+constexpr double kMaxHashedTableRowCount = 500'000;
+
+bool IsHashableScan(const AccessPath& path) {
+  return path.branches.empty() && path.index_conjuncts.empty() &&
+         path.table->row_count <= kMaxHashedTableRowCount;
+}
+
 struct JoinSide {
   PlanNode* node;
   const ColumnSet& columns;
@@ -35,11 +43,39 @@ PlanNode* BuildInput(PlanningContext& context, const InputPath& input) {
   return AddFilter(context, input.item->plan, input.filters);
 }
 
+// A correlated subquery, or the inner side of a loop, that has no index for its equalities would read the
+// whole input on every run. A hash join with a single probe row reads it once, and keeps the table between
+// runs.
+PlanNode* TryBuildHashedInput(PlanningContext& context, const InputPath& input) {
+  const JoinItem& item = *input.item;
+  if (item.group != nullptr || !item.outer_columns.IsEmpty() ||
+      (input.access && !IsHashableScan(*input.access)))
+    return nullptr;
+  ExpressionList local;
+  ExpressionList correlated;
+  bool has_key = false;
+  for (BoundExpression* conjunct : input.access ? input.access->filters : input.filters) {
+    if (IsVolatile(*conjunct)) return nullptr;
+    const bool is_local = item.columns.ContainsColumnsOf(*conjunct);
+    (is_local ? local : correlated).push_back(conjunct);
+    const std::optional<ColumnComparison> key = MatchHashKey(conjunct, item.columns, {});
+    has_key |= !is_local && key && item.columns.ContainsColumnsOf(*key->subject);
+  }
+  if (!has_key) return nullptr;
+  InputPath local_input = input;
+  (input.access ? local_input.access->filters : local_input.filters) = local;
+  PlanNode* node = MakeHashJoin(context, JoinType::kInner, {MakeSingleRow(context), {}},
+                                {BuildInput(context, local_input), item.columns}, correlated);
+  node->estimate = input.estimate;
+  return node;
+}
+
 // Adds the columns of the step's items to `columns`.
 PlanNode* BuildStep(PlanningContext& context, const JoinStep& step, ColumnSet& columns) {
   const JoinItem& item = *step.input->item;
   PlanNode* prefix = step.previous != nullptr ? BuildStep(context, *step.previous, columns) : nullptr;
-  PlanNode* node = BuildInput(context, *step.input);
+  PlanNode* node = step.method == JoinMethod::kFirst ? TryBuildHashedInput(context, *step.input) : nullptr;
+  if (node == nullptr) node = BuildInput(context, *step.input);
   switch (step.method) {
     case JoinMethod::kFirst:
       break;
@@ -65,6 +101,8 @@ PlanNode* BuildStep(PlanningContext& context, const JoinStep& step, ColumnSet& c
   columns.Add(item.columns);
   if (prefix == nullptr) return node;
   node->estimate = step.estimate;
+  if (item.type == JoinType::kLeft && step.is_item_unique)
+    node->As<JoinNode>().optional_columns = context.CopyArray(item.columns.ToVector());
   node = AddFilter(context, node, step.filters);
   node->estimate.row_count = step.row_count;
   return node;

@@ -38,6 +38,7 @@ struct JoinStep {
   Estimate estimate;          // Before `filters`.
   double row_count = 0;       // After `filters`.
 
+  bool is_item_unique = false;  // At most one row of the item matches.
   uint64_t item_mask = 0;
   int distinct_item = -1;  // The index of the item that was kFirstDistinct.
   bool is_ordered = false;

@@ -304,6 +304,7 @@ class JoinSearch {
       if (entry == nullptr) return;
       step.previous = prefix;
       step.input = input;
+      step.is_item_unique = candidate.looped_input != nullptr && candidate.looped_input->is_single_row;
       if (method != JoinMethod::kNestedLoop) step.conditions = candidate.conditions.join;
       step.filters = candidate.conditions.after;
       *entry = std::make_shared<JoinStep>(std::move(step));

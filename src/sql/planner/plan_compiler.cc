@@ -25,6 +25,13 @@ ColumnSet Unite(ColumnSet first, const ColumnSet& second) {
   return first;
 }
 
+bool IsRedundantJoin(const PlanNode& node, const ColumnSet& needed) {
+  if (node.kind != PlanKind::kNestedLoop && node.kind != PlanKind::kHashJoin) return false;
+  const ColumnList columns = node.As<JoinNode>().optional_columns;
+  return !columns.empty() && std::none_of(columns.begin(), columns.end(),
+                                          [&](ColumnId column) { return needed.Contains(column); });
+}
+
 // The scan that produces each row of `node` last and unconditionally, or null.
 ScanNode* FindFinalScan(PlanNode* node) {
   if (node->kind == PlanKind::kNestedLoop && node->As<NestedLoopNode>().type == JoinType::kInner)
@@ -106,6 +113,8 @@ class PlanCompiler {
   // May replace `node` by its input.
   Footprint Visit(PlanNode*& node, const ColumnSet& needed) {
     io::CheckStackDepth();
+    while (IsRedundantJoin(*node, needed))
+      node = node->inputs[node->As<JoinNode>().type == JoinType::kLeft ? 0 : 1];
     node->id = node_count_++;
     ColumnSet used;
     Footprint footprint = VisitKind(*node, needed, used);

@@ -205,9 +205,17 @@ struct MaterializeNode : PlanNodeOf<PlanKind::kMaterialize> {
 // kLeft keeps the unmatched rows of inputs[0], and kRight those of inputs[1].
 enum class JoinType : uint8_t { kInner, kLeft, kSemi, kAnti, kRight, kFull };
 
-// Opens inputs[1] for each row of inputs[0]. All conditions are inside inputs[1]. Not kRight or kFull.
-struct NestedLoopNode : PlanNodeOf<PlanKind::kNestedLoop> {
+struct JoinNode : PlanNode {
   JoinType type = JoinType::kInner;
+  // If not empty, this is an outer join that yields each preserved row exactly once, and these are the
+  // columns of the other side. Where none is needed, the preserved side replaces the join.
+  ColumnList optional_columns;
+};
+
+// Opens inputs[1] for each row of inputs[0]. All conditions are inside inputs[1]. Not kRight or kFull.
+struct NestedLoopNode : JoinNode {
+  NestedLoopNode() : JoinNode{{PlanKind::kNestedLoop}} {}
+
   ColumnList inner_columns;  // Compiled.
 };
 
@@ -218,8 +226,9 @@ struct HashKey {
 };
 
 // Builds a table from inputs[1] and probes it with inputs[0]. Without keys, every pair is a candidate.
-struct HashJoinNode : PlanNodeOf<PlanKind::kHashJoin> {
-  JoinType type = JoinType::kInner;
+struct HashJoinNode : JoinNode {
+  HashJoinNode() : JoinNode{{PlanKind::kHashJoin}} {}
+
   std::span<HashKey> keys;
   PlanExpression condition;
   ColumnList probe_columns;  // Compiled.
@@ -261,7 +270,8 @@ struct AggregateNode : PlanNodeOf<PlanKind::kAggregate> {
 
 struct SortNode : PlanNodeOf<PlanKind::kSort> {
   std::span<KeyColumn> keys;
-  // If `limit` is present, only offset + limit rows will be read.
+  uint32_t presorted_count = 0;  // The input is already ordered by this many of the keys.
+                                 // If `limit` is present, only offset + limit rows will be read.
   PlanExpression offset;
   PlanExpression limit;
   ColumnList columns;  // Compiled.

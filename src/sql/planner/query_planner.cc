@@ -14,6 +14,7 @@ namespace {
 
 // Under the LIMIT of a literal that is larger, other values would call for another plan.
 constexpr double kMaxUnpinnedLimit = 1000;
+constexpr size_t kMaxPresortedKeyCount = 3;
 
 Assignments MakeAssignments(PlanningContext& context, std::span<const BoundAssignment> bound_assignments) {
   std::vector<BoundAssignment> sorted(bound_assignments.begin(), bound_assignments.end());
@@ -106,24 +107,46 @@ class ClausePlanner {
       node_ = PlanModification(context_, query_, group);
       return;
     }
-    bool keeps_order = query_.windows.empty() && query_.set_calls.empty();
-    std::vector<BoundSortKey> order;
+    std::vector<BoundSortKey> output_order;
     for (const BoundOutputKey& key : order_) {
-      order.push_back({outputs_[key.output_index], key.is_descending, key.nulls_first});
-      keeps_order = keeps_order && !IsVolatile(*order.back().expression);
+      output_order.push_back({outputs_[key.output_index], key.is_descending, key.nulls_first});
     }
-    const JoinGoal goal = keeps_order ? JoinGoal{order, row_limit, query_.order_by.empty()} : JoinGoal{};
-    if (query_.is_grouped) {
-      const OrderedPlan plan = PlanGrouping(context_, query_, group, goal);
-      node_ = plan.node;
-      is_ordered_ = keeps_order && plan.is_ordered;
-    } else {
-      const JoinChoice choice = ChooseJoinPlan(context_, group, goal);
-      node_ = BuildJoinPlan(context_, choice);
-      is_ordered_ = keeps_order && choice.is_ordered;
+    JoinGoal goal{output_order, row_limit, query_.order_by.empty()};
+    std::vector<BoundSortKey> order = output_order;
+    if (!query_.windows.empty()) {
+      order = GetWindowOrder(context_, query_.windows[0]);
+      const bool can_stop_early = query_.windows.size() == 1 && SatisfiesOrder(order, output_order);
+      goal = {order, can_stop_early ? row_limit : cost::kNoRowLimit};
     }
-    node_ = PlanWindows(context_, query_, node_);
+    const auto is_volatile = [](const BoundSortKey& key) { return IsVolatile(*key.expression); };
+    if (!query_.set_calls.empty() || std::any_of(order.begin(), order.end(), is_volatile)) goal = {};
+
+    const OrderedPlan plan =
+        query_.is_grouped ? PlanGrouping(context_, query_, group, goal) : PlanJoins(group, goal);
+    if (!plan.is_ordered || goal.order.empty()) order.clear();
+    node_ = PlanWindows(context_, query_, plan.node, order);
     if (!query_.set_calls.empty()) node_ = MakeSetCalls(context_, node_, query_.set_calls);
+    is_ordered_ = SatisfiesOrder(order, output_order);
+  }
+
+  // Under a limit, an index that gives only the first keys still lets the sort stop early.
+  OrderedPlan PlanJoins(const JoinGroup& group, const JoinGoal& goal) {
+    const JoinChoice choice = ChooseJoinPlan(context_, group, goal);
+    if (!choice.is_ordered && goal.row_limit < choice.estimate.row_count && query_.windows.empty() &&
+        !query_.is_distinct) {
+      for (size_t key_count = std::min(goal.order.size(), kMaxPresortedKeyCount + 1); key_count-- > 1;) {
+        ExpressionList keys;
+        for (const BoundSortKey& key : goal.order.first(key_count)) keys.push_back(key.expression);
+        const double batch_size =
+            choice.estimate.row_count / EstimateGroupCount(context_, keys, choice.estimate.row_count);
+        const JoinChoice partial =
+            ChooseJoinPlan(context_, group, {goal.order.first(key_count), goal.row_limit + batch_size});
+        if (!partial.is_ordered) continue;
+        presorted_count_ = key_count;
+        return {BuildJoinPlan(context_, partial), false};
+      }
+    }
+    return {BuildJoinPlan(context_, choice), choice.is_ordered};
   }
 
   // An output is computed as late as possible: when it is first needed as a key, or at the end.
@@ -163,6 +186,8 @@ class ClausePlanner {
   void Sort(bool is_limited) {
     const std::vector<KeyColumn> keys = GetKeyColumns(query_.order_by.size());
     SortNode* sort = AddSort(context_, node_, keys);
+    sort->presorted_count = presorted_count_;
+    if (presorted_count_ > 0) sort->estimate.startup_cost = node_->estimate.startup_cost;
     node_ = sort;
     const auto can_repeat = [](const BoundExpression* count) {
       return count == nullptr || !IsVolatile(*count);
@@ -194,7 +219,8 @@ class ClausePlanner {
   BoundExpression* offset_ = nullptr;
   BoundExpression* limit_ = nullptr;
   PlanNode* node_ = nullptr;
-  bool is_ordered_ = false;  // By all of order_.
+  uint32_t presorted_count_ = 0;  // If not ordered: the leading keys of order_ that the rows follow.
+  bool is_ordered_ = false;       // By all of order_.
 };
 
 }  // namespace
