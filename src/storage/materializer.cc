@@ -172,7 +172,7 @@ bool Materializer::RepairPage(const PageImage& image, Lsn included_lsn) {
 }
 
 absl::Status Materializer::ReportDamage(page::PageId page_id) {
-  const absl::Status error =
+  absl::Status error =
       absl::DataLossError(fmt::format("page {} of volume {} is damaged on this node", page_id, volume_id_));
   // The index may have dropped the page's records up to either LSN.
   if (damaged_pages_.try_emplace(page_id, std::max(fold_limit_, peer_image_lsn_)).second) {

@@ -7,7 +7,7 @@
 namespace tusker::storage {
 namespace {
 
-// Of a page's entry in the tree, with the allocator's overhead.
+// Of a page's entries in the table and the set, with the allocator's overhead.
 constexpr int64_t kEntryBytes = 96;
 
 }  // namespace
@@ -17,18 +17,29 @@ int64_t RedoIndex::PendingPage::GetMemoryBytes() const {
   return kEntryBytes + records.capacity() * sizeof(Record) + (folded_image != nullptr ? sizeof(Block) : 0);
 }
 
+RedoIndex::PendingPage& RedoIndex::FindOrAddPage(page::PageId page_id) {
+  const auto [position, is_new] = pages_.try_emplace(page_id);
+  if (is_new) page_ids_.insert(page_id);
+  return position->second;
+}
+
 template <typename Change>
-RedoIndex::Pages::iterator RedoIndex::UpdatePage(Pages::iterator position, Change change) {
+void RedoIndex::UpdatePage(page::PageId page_id, Change change) {
+  const auto position = pages_.find(page_id);
+  if (position == pages_.end()) return;
   PendingPage& page = position->second;
   charge_.Add(-page.GetMemoryBytes());
   folded_count_ -= page.folded_image != nullptr ? 1 : 0;
   change(page);
   charge_.Add(page.GetMemoryBytes());
   folded_count_ += page.folded_image != nullptr ? 1 : 0;
-  if (page.GetMemoryBytes() == 0) return pages_.erase(position);
+
   page.body_bytes = 0;
   for (const Record& record : page.records) page.body_bytes += record.body.size();
-  return ++position;
+  if (page.GetMemoryBytes() > 0) return;
+  pages_.erase(position);
+  page_ids_.erase(page_id);
+  if (pages_.empty()) pages_.rehash(0);
 }
 
 template <typename Predicate>
@@ -36,9 +47,9 @@ std::vector<page::PageId> RedoIndex::ListPages(uint64_t first_page_id, size_t ma
                                                Predicate is_selected) const {
   std::vector<page::PageId> page_ids;
   if (first_page_id > UINT32_MAX) return page_ids;
-  for (auto page = pages_.lower_bound(first_page_id); page != pages_.end() && page_ids.size() < max_count;
-       ++page) {
-    if (is_selected(page->second)) page_ids.push_back(page->first);
+  for (auto page_id = page_ids_.lower_bound(first_page_id);
+       page_id != page_ids_.end() && page_ids.size() < max_count; ++page_id) {
+    if (is_selected(pages_.at(*page_id))) page_ids.push_back(*page_id);
   }
   return page_ids;
 }
@@ -49,7 +60,7 @@ void RedoIndex::AddFrame(Lsn start_lsn, std::string_view frame) {
     if (entry.kind != EntryKind::kRedo) continue;
     page::RedoReader redo_reader(entry.body);
     for (page::RedoRecord record; redo_reader.ReadRecord(record);) {
-      PendingPage& page = pages_[record.page_id];
+      PendingPage& page = FindOrAddPage(record.page_id);
       const int64_t old_bytes = page.GetMemoryBytes();
       page.records.push_back({entry.end_lsn, record.previous_lsn, record.body});
       page.body_bytes += record.body.size();
@@ -68,8 +79,8 @@ void RedoIndex::QueueIfFoldable(page::PageId page_id, PendingPage& page) {
 
 void RedoIndex::DropRecordsAfter(Lsn lsn) {
   fold_queue_.clear();
-  for (auto position = pages_.begin(); position != pages_.end();) {
-    position = UpdatePage(position, [&](PendingPage& page) {
+  for (const page::PageId page_id : std::vector(page_ids_.begin(), page_ids_.end())) {
+    UpdatePage(page_id, [&](PendingPage& page) {
       while (!page.records.empty() && page.records.back().lsn > lsn) page.records.pop_back();
       page.is_queued = false;
     });
@@ -83,7 +94,7 @@ BlockPointer RedoIndex::FindBase(page::PageId page_id, Lsn lsn) const {
   if (page.folded_image != nullptr) return page.folded_image;
   for (const Record& record : page.records) {
     if (record.lsn > lsn) break;
-    if (record.GetRedo(page_id).InitializesPage()) return GetZeroBlock();
+    if (record.InitializesPage()) return GetZeroBlock();
   }
   return nullptr;
 }
@@ -101,9 +112,10 @@ BlockPointer RedoIndex::ApplyRecords(page::PageId page_id, BlockPointer base, Ls
   const auto end = find_first_after(lsn);
   if (first >= end) return base;
   for (auto record = first; record != end; ++record) {
-    if (record->previous_lsn == 0 && record->GetRedo(page_id).InitializesPage()) first = record;
+    if (record->InitializesPage()) first = record;
   }
 
+  for (auto record = first; record != end; ++record) __builtin_prefetch(record->body.data());
   std::shared_ptr<Block> image = CopyBlock(base->bytes);
   for (auto record = first; record != end; ++record) {
     if (page::ApplyRedo(image->bytes, record->GetRedo(page_id), record->lsn) != page::ApplyResult::kApplied) {
@@ -116,7 +128,8 @@ BlockPointer RedoIndex::ApplyRecords(page::PageId page_id, BlockPointer base, Ls
 
 void RedoIndex::SetFoldedImage(page::PageId page_id, BlockPointer image) {
   const Lsn page_lsn = page::GetPageLsn(image->bytes);
-  UpdatePage(pages_.try_emplace(page_id).first, [&](PendingPage& page) {
+  FindOrAddPage(page_id);
+  UpdatePage(page_id, [&](PendingPage& page) {
     std::erase_if(page.records, [&](const Record& record) { return record.lsn <= page_lsn; });
     if (page.records.empty()) page.records = std::vector<Record>();
     page.folded_image = std::move(image);
@@ -125,9 +138,7 @@ void RedoIndex::SetFoldedImage(page::PageId page_id, BlockPointer image) {
 }
 
 void RedoIndex::MarkStored(page::PageId page_id, Lsn page_lsn) {
-  const auto position = pages_.find(page_id);
-  if (position == pages_.end()) return;
-  UpdatePage(position, [&](PendingPage& page) {
+  UpdatePage(page_id, [&](PendingPage& page) {
     std::erase_if(page.records, [&](const Record& record) { return record.lsn <= page_lsn; });
     if (page.folded_image != nullptr && page::GetPageLsn(page.folded_image->bytes) <= page_lsn) {
       page.folded_image = nullptr;

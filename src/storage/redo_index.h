@@ -1,7 +1,8 @@
 // The redo of one volume that its page store does not include yet, by page. Never parks.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <optional>
@@ -57,6 +58,8 @@ class RedoIndex {
     std::string_view body;
 
     page::RedoRecord GetRedo(page::PageId page_id) const { return {page_id, previous_lsn, body}; }
+    // The first test usually spares a cache miss on the body.
+    bool InitializesPage() const { return previous_lsn == 0 && GetRedo(0).InitializesPage(); }
   };
   struct PendingPage {
     std::vector<Record> records;
@@ -66,19 +69,20 @@ class RedoIndex {
 
     int64_t GetMemoryBytes() const;
   };
-  using Pages = absl::btree_map<page::PageId, PendingPage>;
 
-  // Calls `change` on the page, and maintains the accounting. Erases the page if nothing remains. Returns the
-  // next page.
+  PendingPage& FindOrAddPage(page::PageId page_id);
+  // Calls `change` on the page if it is pending, and maintains the accounting. Erases the page if nothing
+  // remains.
   template <typename Change>
-  Pages::iterator UpdatePage(Pages::iterator position, Change change);
+  void UpdatePage(page::PageId page_id, Change change);
   template <typename Predicate>
   std::vector<page::PageId> ListPages(uint64_t first_page_id, size_t max_count, Predicate is_selected) const;
   void QueueIfFoldable(page::PageId page_id, PendingPage& page);
 
   const StorageNodeOptions& options_;
   MemoryCharge charge_;
-  Pages pages_;
+  absl::flat_hash_map<page::PageId, PendingPage> pages_;
+  absl::btree_set<page::PageId> page_ids_;  // The keys of pages_, for iterating in order.
   int64_t folded_count_ = 0;
   std::deque<std::pair<Lsn, page::PageId>> fold_queue_;
 };
