@@ -208,6 +208,9 @@ Type StatementBinder::ConvertToCommonType(std::span<BoundExpression*> expression
 }
 
 void StatementBinder::CheckComparable(const BoundExpression& expression, std::string_view operator_kind) {
+  if (const BoundExpression* shape = FindRecordShape(expression)) {
+    for (const BoundExpression* field : shape->arguments) CheckComparable(*field, operator_kind);
+  }
   if (IsComparable(expression.type.oid)) return;
   ThrowAt(expression.location, sqlstate::kUndefinedFunction, "could not identify an {} operator for type {}",
           operator_kind, GetTypeName(expression.type.oid));

@@ -176,7 +176,9 @@ BoundExpression* StatementBinder::BindRow(const ast::Expression& syntax) {
       ThrowAt(syntax.location, sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
     fields.push_back({arena_.Copy(fmt::format("f{}", fields.size() + 1)), field});
   }
-  return MakeRow(fields);
+  BoundExpression* row = MakeRow(fields);
+  row->is_explicit = true;
+  return row;
 }
 
 BoundExpression* StatementBinder::ConvertSubscript(BoundExpression* subscript) {

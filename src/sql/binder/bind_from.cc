@@ -170,7 +170,6 @@ BoundFrom* StatementBinder::BindNamedItem(const ast::FromItem& syntax, Namespace
 }
 
 BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace& names) {
-  if (!syntax.column_declarations.empty()) ThrowNotSupported("a column definition list");
   const ScopedAssignment lateral(scope_->is_lateral_active, true);
   const ScopedAssignment clause(scope_->clause, Clause::kFromFunction);
   // All arguments are bound first, because the item's column ids must be consecutive.
@@ -312,14 +311,18 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
     case ast::FromKind::kTable:
       return BindNamedItem(syntax, names);
     case ast::FromKind::kFunctions:
-      return BindFunctions(syntax, names);
+      if (syntax.column_declarations.empty()) return BindFunctions(syntax, names);
+      break;
     case ast::FromKind::kJoin:
       return BindJoin(syntax, names);
     case ast::FromKind::kSubquery:
       break;
   }
-  const ScopedAssignment lateral(scope_->is_lateral_active, syntax.is_lateral);
-  BoundFrom* item = MakeSubqueryItem(BindQuery(*syntax.query), syntax.alias);
+  const bool is_function = syntax.kind == ast::FromKind::kFunctions;
+  const ScopedAssignment lateral(scope_->is_lateral_active, syntax.is_lateral || is_function);
+  BoundFrom* item =
+      MakeSubqueryItem(is_function ? BindJsonRecords(syntax) : BindQuery(*syntax.query), syntax.alias);
+  if (is_function && syntax.alias.empty()) item->alias = item->query->from->alias;
   // The next id is reserved for PropagateOuterJoinNull, which may add it to the item.
   if (scope_->nullable_side_depth > 0) AddColumn("matched", oid::kBool, ColumnRole::kInput, item);
   for (const ColumnId id : item->query->outer_columns)

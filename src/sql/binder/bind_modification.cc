@@ -25,30 +25,6 @@ constexpr Function kSetElement =
         .NonStrict()
         .Variadic();
 
-uint32_t GetTargetColumn(const Table& table, const ast::Assignment& assignment) {
-  const int index = table.FindColumn(assignment.column);
-  if (index >= 0) return static_cast<uint32_t>(index);
-  ThrowAt(assignment.location, sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
-          assignment.column, table.name);
-}
-
-std::vector<uint32_t> GetInsertedColumns(const Table& table, std::span<const ast::Assignment> names) {
-  std::vector<uint32_t> columns;
-  for (uint32_t index = 0; index < table.columns.size() && names.empty(); ++index) {
-    if (!table.columns[index].is_dropped) columns.push_back(index);
-  }
-  for (const ast::Assignment& name : names) {
-    if (!name.subscripts.empty()) ThrowNotSupported("INSERT into an array element");
-    const uint32_t index = GetTargetColumn(table, name);
-    if (std::count(columns.begin(), columns.end(), index) > 0) {
-      ThrowAt(name.location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
-              name.column);
-    }
-    columns.push_back(index);
-  }
-  return columns;
-}
-
 // Without a column list, there may be fewer values than columns.
 void CheckValueCount(const ast::Query& syntax, size_t value_count, size_t column_count) {
   if (value_count > column_count)
@@ -77,16 +53,33 @@ bool ContainsAll(std::span<BoundExpression* const> set, std::span<BoundExpressio
   });
 }
 
-void CheckModifiable(const Table& table) {
-  if (table.kind == TableKind::kView) ThrowNotSupported("modifying a view");
-  if (table.kind == TableKind::kSequence)
-    ThrowError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", table.name);
-  if (table.kind == TableKind::kVirtual) {
-    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for table {}", table.name);
-  }
-}
-
 }  // namespace
+
+std::vector<uint32_t> StatementBinder::GetInsertedColumns(const ast::Query& syntax,
+                                                          const ModificationTarget& target) {
+  std::vector<uint32_t> columns;
+  const auto add_column = [&](std::string_view name, int location) {
+    const uint32_t index = GetTargetColumn(target, name, location);
+    if (std::count(columns.begin(), columns.end(), index) > 0) {
+      ThrowAt(location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+    }
+    columns.push_back(index);
+  };
+  for (const ast::Assignment& name : syntax.assignments) {
+    if (!name.subscripts.empty()) ThrowNotSupported("INSERT into an array element");
+    add_column(name.column, name.location);
+  }
+  if (!syntax.assignments.empty()) return columns;
+  for (const VisibleColumn& column : target.relation.columns) {
+    if (column.merged != nullptr) break;  // It and the columns after it cannot be given by position.
+    if (target.named_table == target.item->table) {
+      columns.push_back(column.id - target.item->first_column);
+    } else {
+      add_column(column.name, -1);
+    }
+  }
+  return columns;
+}
 
 BoundExpression* StatementBinder::BindDefault(const Column& column) {
   for (const auto& [known_column, value] : defaults_) {
@@ -185,9 +178,10 @@ StatementBinder::Expressions StatementBinder::BindInsertQuery(const ast::Query& 
   return values;
 }
 
-void StatementBinder::BindInsertSource(const ast::Query& syntax, BoundQuery& query) {
+void StatementBinder::BindInsertSource(const ast::Query& syntax, const ModificationTarget& target,
+                                       BoundQuery& query) {
   const Table& table = *query.modification->target->table;
-  const std::vector<uint32_t> columns = GetInsertedColumns(table, syntax.assignments);
+  const std::vector<uint32_t> columns = GetInsertedColumns(syntax, target);
   Expressions values;
   if (syntax.source != nullptr) {
     values = IsPlainValues(*syntax.source) ? BindInsertValues(syntax, columns, query)
@@ -242,7 +236,7 @@ BoundExpression* StatementBinder::AssignElement(const ast::Assignment& assignmen
 }
 
 std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast::Assignment> assignments,
-                                                            const BoundFrom& target) {
+                                                            const ModificationTarget& target) {
   const ScopedAssignment clause(scope_->clause, Clause::kUpdateSet);
   // All values are bound before any is converted, which decides the types of parameters as in PostgreSQL.
   Expressions values;
@@ -253,8 +247,8 @@ std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast:
   std::vector<BoundAssignment> bound;
   for (size_t position = 0; position < assignments.size(); ++position) {
     const ast::Assignment& assignment = assignments[position];
-    const uint32_t index = GetTargetColumn(*target.table, assignment);
-    const Column& column = target.table->columns[index];
+    const uint32_t index = GetTargetColumn(target, assignment.column, assignment.location);
+    const Column& column = target.item->table->columns[index];
     BoundExpression* value = values[position];
     if (value != nullptr &&
         (column.identity == IdentityKind::kAlways || !column.generation_expression.empty())) {
@@ -274,8 +268,8 @@ std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast:
           value == nullptr ? BindDefault(column) : ConvertForAssignment(value, column.GetType(), column.name);
     } else {
       if (value == nullptr) ThrowNotSupported("setting an array element to DEFAULT");
-      result = AssignElement(assignment,
-                             result != nullptr ? result : MakeReference(target.first_column + index), value);
+      result = AssignElement(
+          assignment, result != nullptr ? result : MakeReference(target.item->first_column + index), value);
     }
   }
   return CopyArray(bound);
@@ -337,16 +331,17 @@ std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& 
   return arbiters;
 }
 
-BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax, BoundFrom& target) {
+BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax,
+                                                 const ModificationTarget& target) {
   if (syntax.is_update && syntax.index_elements.empty() && syntax.constraint_name.empty()) {
     ThrowAt(syntax.location, sqlstate::kSyntaxError,
             "ON CONFLICT DO UPDATE requires inference specification or constraint name");
   }
   auto* conflict = arena_.New<BoundOnConflict>();
-  conflict->arbiters = CopyArray(InferArbiters(syntax, target));
+  conflict->arbiters = CopyArray(InferArbiters(syntax, *target.item));
   conflict->is_update = syntax.is_update;
   if (!syntax.is_update) return conflict;
-  BoundFrom* excluded = MakeTableItem(*target.table, "excluded");
+  BoundFrom* excluded = MakeTableItem(*target.item->table, "excluded");
   conflict->first_excluded_column = excluded->first_column;
   scope_->relations.push_back(MakeVisible(*excluded));
   conflict->assignments = BindAssignments(syntax.assignments, target);
@@ -356,23 +351,23 @@ BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax, 
 }
 
 void StatementBinder::BindModification(const ast::Query& syntax, BoundQuery& query) {
-  const Table& table = GetTable(syntax.target->table);
-  CheckModifiable(table);
-  AddRelation(table, kRowExclusiveLock);
+  const ModificationTarget target = BindModificationTarget(syntax);
   statement_.has_modification = true;
   BoundModification& modification = *(query.modification = arena_.New<BoundModification>());
-  BoundFrom& target = *(modification.target = MakeTableItem(table, syntax.target->alias));
+  modification.target = target.item;
   modification.has_returning = !syntax.targets.empty();
 
   const bool is_insert = syntax.kind == ast::QueryKind::kInsert;
-  if (is_insert) BindInsertSource(syntax, query);
-  scope_->relations.push_back(MakeVisible(target));
+  if (is_insert) BindInsertSource(syntax, target, query);
+  scope_->relations.push_back(target.relation);
   if (syntax.on_conflict != nullptr) modification.on_conflict = BindOnConflict(*syntax.on_conflict, target);
   if (!is_insert) {
     modification.kind =
         syntax.kind == ast::QueryKind::kUpdate ? ModificationKind::kUpdate : ModificationKind::kDelete;
-    query.from = BindFromList(syntax.from, &target);
-    query.where = BindCondition(Clause::kWhere, syntax.where, "WHERE");
+    query.from = BindFromList(syntax.from, target.item);
+    BoundExpression* const conditions[] = {target.condition,
+                                           BindCondition(Clause::kWhere, syntax.where, "WHERE")};
+    query.where = MakeConjunction(arena_, conditions);
   }
   BindTargets(syntax.targets, Clause::kReturning);
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());

@@ -15,6 +15,11 @@ bool IsRowComparison(const ast::Expression& syntax) {
                      [](const ast::Expression* argument) { return argument->kind == Syntax::kRow; });
 }
 
+// Two of these are compared field by field. Other records, such as whole rows, treat their nulls as equal.
+bool IsRowConstructor(const BoundExpression& expression) {
+  return expression.kind == ExpressionKind::kRow && expression.is_explicit;
+}
+
 void CheckRowLengths(const BoundExpression& left, const BoundExpression& right, int location) {
   if (left.arguments.size() != right.arguments.size()) {
     ThrowAt(location, sqlstate::kSyntaxError, "unequal number of entries in row expressions");
@@ -59,7 +64,7 @@ ResolvedFunction StatementBinder::FindPredicate(std::string_view name, Oid left,
 // `left` is null for a prefix operator.
 BoundExpression* StatementBinder::MakeOperator(std::string_view name, BoundExpression* left,
                                                BoundExpression* right, int location) {
-  if (left != nullptr && left->kind == Kind::kRow && right->kind == Kind::kRow) {
+  if (left != nullptr && IsRowConstructor(*left) && IsRowConstructor(*right)) {
     return MakeRowComparison(name, *left, *right, location);
   }
   const ResolvedFunction resolved =
@@ -149,6 +154,7 @@ BoundExpression* StatementBinder::MakeReusable(BoundExpression* operand, Binding
   if (operand->kind == Kind::kRow) {
     BoundExpression* row = MakeExpression(arena_, Kind::kRow, operand->type, operand->arguments);
     row->field_names = operand->field_names;
+    row->is_explicit = operand->is_explicit;
     for (BoundExpression*& field : row->arguments) field = MakeReusable(field, bindings);
     return row;
   }

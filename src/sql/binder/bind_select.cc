@@ -14,13 +14,13 @@ std::string_view GetClauseName(RowLockStrength strength) {
   return kNames[static_cast<size_t>(strength)];
 }
 
-void CheckOutputCount(size_t output_count) {
+}  // namespace
+
+void StatementBinder::CheckOutputCount(size_t output_count) {
   if (output_count > kMaxOutputCount) {
     ThrowError(sqlstate::kTooManyColumns, "target lists can have at most {} entries", kMaxOutputCount);
   }
 }
-
-}  // namespace
 
 void StatementBinder::BindTargets(std::span<const ast::Target> targets, Clause clause) {
   const ScopedAssignment assignment(scope_->clause, clause);

@@ -64,6 +64,7 @@ enum class ExpressionKind : uint8_t {
 struct BoundExpression {
   ExpressionKind kind = ExpressionKind::kConstant;
   // kCast: written by the user, so a string that is too long is truncated instead of refused.
+  // kRow: written as a row constructor.
   bool is_explicit = false;
   // kParameter: stands for a literal of the text, and `value` is that of the statement being bound. A plan
   // may use it for estimates. If the plan is right only for that value, call BoundStatement::PinLiteral.

@@ -84,6 +84,13 @@ class StatementBinder {
     Expressions arguments;
   };
 
+  struct ModificationTarget {
+    const Table* named_table = nullptr;    // The table or view that the statement names.
+    BoundFrom* item = nullptr;             // The stored table.
+    VisibleRelation relation;              // The columns of `named_table`. Only computed ones are `merged`.
+    BoundExpression* condition = nullptr;  // A view's WHERE.
+  };
+
   // Operands that are evaluated once although they occur several times: pairs of variable and value.
   using Bindings = std::vector<std::pair<uint32_t, BoundExpression*>>;
 
@@ -222,6 +229,7 @@ class StatementBinder {
   // bind_select.cc
   BoundQuery* BindQuery(const ast::Query& syntax) { return BindQuery(syntax, QueryOptions()); }
   BoundQuery* BindQuery(const ast::Query& syntax, const QueryOptions& options);
+  static void CheckOutputCount(size_t output_count);
   void BindSelect(const ast::Query& syntax, BoundQuery& query);
   void BindValues(const ast::Query& syntax, BoundQuery& query);
   void BindTargets(std::span<const ast::Target> targets, Clause clause);
@@ -253,20 +261,30 @@ class StatementBinder {
   BoundFrom* BindCteReference(const ast::FromItem& syntax);
   void BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQuery& query);
 
+  // bind_json_records.cc
+  BoundQuery* BindJsonRecords(const ast::FromItem& syntax);
+  BoundExpression* ExtractJsonField(ColumnId object, std::string_view name, Type type);
+
+  // bind_target.cc
+  ModificationTarget BindModificationTarget(const ast::Query& syntax);
+  void BindTargetView(const ast::Query& syntax, ModificationTarget& target);
+  static uint32_t GetTargetColumn(const ModificationTarget& target, std::string_view name, int location);
+
   // bind_modification.cc
   void BindModification(const ast::Query& syntax, BoundQuery& query);
-  void BindInsertSource(const ast::Query& syntax, BoundQuery& query);
+  static std::vector<uint32_t> GetInsertedColumns(const ast::Query& syntax, const ModificationTarget& target);
+  void BindInsertSource(const ast::Query& syntax, const ModificationTarget& target, BoundQuery& query);
   Expressions BindInsertValues(const ast::Query& syntax, std::span<const uint32_t> columns,
                                BoundQuery& query);
   Expressions BindInsertQuery(const ast::Query& syntax, std::span<const uint32_t> columns, BoundQuery& query);
   BoundExpression* ConvertInsertedValue(const ast::Query& syntax, const Column& column,
                                         BoundExpression* value);
   std::span<BoundAssignment> BindAssignments(std::span<const ast::Assignment> assignments,
-                                             const BoundFrom& target);
+                                             const ModificationTarget& target);
   BoundExpression* BindAssignedValue(const ast::Assignment& assignment);
   BoundExpression* AssignElement(const ast::Assignment& assignment, BoundExpression* array,
                                  BoundExpression* value);
-  BoundOnConflict* BindOnConflict(const ast::OnConflict& syntax, BoundFrom& target);
+  BoundOnConflict* BindOnConflict(const ast::OnConflict& syntax, const ModificationTarget& target);
   std::vector<const Index*> InferArbiters(const ast::OnConflict& syntax, BoundFrom& target);
 
   BindContext context_;  // Its search path is the view's while a view is being bound.

@@ -1,0 +1,100 @@
+// The table that INSERT, UPDATE or DELETE changes, which the statement may name through a simple view.
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+
+namespace tusker::sql {
+namespace {
+
+void CheckModifiable(const Table& table) {
+  if (table.kind == TableKind::kView) ThrowNotSupported("modifying a view of a view");
+  if (table.kind == TableKind::kSequence) {
+    ThrowError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", table.name);
+  }
+  if (table.kind == TableKind::kVirtual) {
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for table {}", table.name);
+  }
+}
+
+bool IsSingleTableSelect(const ast::Query& query) {
+  return query.kind == ast::QueryKind::kSelect && query.from.size() == 1 &&
+         query.from[0]->kind == ast::FromKind::kTable && query.ctes.empty() && !query.is_distinct &&
+         query.distinct_on.empty() && query.group_by.empty() && !query.has_empty_grouping_set &&
+         query.having == nullptr && query.limit == nullptr && query.offset == nullptr;
+}
+
+[[noreturn]] void ThrowNotUpdatable(const Table& view) {
+  throw Error(sqlstate::kObjectNotInPrerequisiteState, fmt::format("cannot modify view \"{}\"", view.name))
+      .WithDetail("Only a view that selects rows of a single table is automatically updatable.");
+}
+
+}  // namespace
+
+// Returns the index in the stored table of the column that `name` assigns to.
+uint32_t StatementBinder::GetTargetColumn(const ModificationTarget& target, std::string_view name,
+                                          int location) {
+  for (const VisibleColumn& column : target.relation.columns) {
+    if (column.name != name) continue;
+    if (column.merged == nullptr) return column.id - target.item->first_column;
+    ThrowAt(location, sqlstate::kFeatureNotSupported,
+            "cannot assign to computed column \"{}\" of view \"{}\"", name, target.named_table->name);
+  }
+  ThrowAt(location, sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+          target.named_table->name);
+}
+
+// Binds the view's select list and WHERE in the current scope, which has no relation yet.
+void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& target) {
+  const Table& view = *target.named_table;
+  const ast::Query& definition = *ParseQuery(view.view->query, syntax_arena_);
+  if (!IsSingleTableSelect(definition)) ThrowNotUpdatable(view);
+  if (syntax.on_conflict != nullptr) ThrowNotSupported("ON CONFLICT on a view");
+  const ScopedAssignment search_path(context_.search_path, view.view->search_path);
+  const ScopedAssignment parent(scope_->parent, nullptr);
+  const ScopedAssignment ctes(scope_->ctes, {});
+  const ast::FromItem& source = *definition.from[0];
+  const Table& table = GetTable(source.table);
+  CheckModifiable(table);
+  AddRelation(table, kRowExclusiveLock);
+
+  views_.push_back(&view);
+  target.item = MakeTableItem(table, source.alias);
+  const ScopedAssignment relations(scope_->relations, {MakeVisible(*target.item, source.column_aliases)});
+  scope_->named_windows = definition.windows;
+  BindTargets(definition.targets, Clause::kSelectList);
+  if (syntax.kind != ast::QueryKind::kInsert)
+    target.condition = BindCondition(Clause::kWhere, definition.where, "WHERE");
+  views_.pop_back();
+  if (scope_->non_scalar_call_count > 0 || !scope_->aggregates.empty()) ThrowNotUpdatable(view);
+
+  const std::vector<BoundOutput> outputs = std::exchange(scope_->outputs, {});
+  TUSKER_CHECK(outputs.size() == view.columns.size());
+  target.relation = {.name = arena_.Copy(syntax.target->alias.empty() ? view.name : syntax.target->alias),
+                     .columns = arena_.NewArray<VisibleColumn>(outputs.size()),
+                     .has_alias = true};
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    BoundExpression* value = ResolveUnknown(outputs[index].expression);
+    // Each reference to the column shares `value`.
+    if (IsVolatile(*value) ||
+        ContainsExpression(*value, [](const auto& node) { return node.subquery != nullptr; }) ||
+        !view.columns[index].default_expression.empty()) {
+      ThrowNotSupported("modifying a view whose columns have a subquery, a volatile function or a default");
+    }
+    target.relation.columns[index] = {view.columns[index].name, value->index,
+                                      value->kind == Kind::kColumn ? nullptr : value};
+  }
+}
+
+StatementBinder::ModificationTarget StatementBinder::BindModificationTarget(const ast::Query& syntax) {
+  ModificationTarget target{.named_table = &GetTable(syntax.target->table)};
+  AddRelation(*target.named_table, kRowExclusiveLock);
+  if (target.named_table->kind == TableKind::kView) {
+    BindTargetView(syntax, target);
+    return target;
+  }
+  CheckModifiable(*target.named_table);
+  target.item = MakeTableItem(*target.named_table, syntax.target->alias);
+  target.relation = MakeVisible(*target.item);
+  return target;
+}
+
+}  // namespace tusker::sql
