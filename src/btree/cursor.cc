@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "btree/leaf_cache.h"
 #include "btree/node.h"
+#include "btree/node_operations.h"
 #include "common/fault_injection.h"
 
 namespace tusker::btree {
@@ -50,6 +52,7 @@ bool Cursor::TryCopyCell(size_t slot) {
 }
 
 Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
+  if (has_leaf_only_) return Outcome::kChanged;
   // Every node that is left must be unchanged: a split would have put keys between it and its old neighbor.
   while (true) {
     if (!path_.back().page.IsUnchanged()) return Outcome::kChanged;
@@ -75,6 +78,7 @@ Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
   const SearchTarget target{direction > 0 ? SearchTarget::Kind::kFirst : SearchTarget::Kind::kLast};
   bool is_exact = false;
   if (!TryDescend(tree_, target, GetHint(), path_, is_exact)) return Outcome::kChanged;
+  CacheLeaf(tree_, path_.back().page, IsLastLeaf(path_));
   if (!is_same_parent) read_ahead(path_[path_.size() - 2]);
   return Outcome::kFound;
 }
@@ -87,26 +91,38 @@ Cursor::Outcome Cursor::MoveToSlot(int64_t slot, int direction) {
   return TryCopyCell(slot) ? Outcome::kFound : Outcome::kChanged;
 }
 
+Cursor::Outcome Cursor::MoveToTarget(bool is_exact, int direction, bool is_inclusive) {
+  int64_t slot = path_.back().slot;
+  if (direction > 0 && is_exact && !is_inclusive) ++slot;
+  if (direction < 0 && !(is_exact && is_inclusive)) --slot;
+  return MoveToSlot(slot, direction);
+}
+
 bool Cursor::Reposition(const SearchTarget& target, int direction, bool is_inclusive) {
+  has_leaf_only_ = false;
   while (true) {
     const bool is_exact = FindPath(tree_, target, GetHint(), path_);
-    int64_t slot = path_.back().slot;
-    if (direction > 0 && is_exact && !is_inclusive) ++slot;
-    if (direction < 0 && !(is_exact && is_inclusive)) --slot;
-    const Outcome outcome = MoveToSlot(slot, direction);
+    CacheLeaf(tree_, path_.back().page, IsLastLeaf(path_));
+    const Outcome outcome = MoveToTarget(is_exact, direction, is_inclusive);
     if (outcome != Outcome::kChanged) return outcome == Outcome::kFound;
   }
 }
 
 bool Cursor::Seek(const SearchTarget& target, int direction, bool is_inclusive) {
   leaf_count_ = 0;
+  LeafPosition position;
+  if (target.kind == SearchTarget::Kind::kKey && TryFindCachedLeaf(tree_, target.key, GetHint(), position)) {
+    has_leaf_only_ = true;
+    path_.assign(1, position.step);
+    if (MoveToTarget(position.exists, direction, is_inclusive) == Outcome::kFound) return true;
+  }
   return Reposition(target, direction, is_inclusive);
 }
 
 bool Cursor::Step(int direction) {
   const Outcome outcome = MoveToSlot(int64_t{path_.back().slot} + direction, direction);
   if (outcome != Outcome::kChanged) return outcome == Outcome::kFound;
-  CountRarePath("btree_cursor_repositioned");
+  if (!has_leaf_only_) CountRarePath("btree_cursor_repositioned");
   return Reposition({.key = GetEntry().key}, direction, /*is_inclusive=*/false);
 }
 

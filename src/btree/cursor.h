@@ -55,6 +55,7 @@ class Cursor {
 
   bool Seek(const SearchTarget& target, int direction, bool is_inclusive);
   bool Reposition(const SearchTarget& target, int direction, bool is_inclusive);
+  Outcome MoveToTarget(bool is_exact, int direction, bool is_inclusive);
   bool Step(int direction);
   Outcome MoveToSlot(int64_t slot, int direction);
   Outcome MoveToNeighborLeaf(int direction);
@@ -65,6 +66,7 @@ class Cursor {
   buffer::AccessHint initial_hint_;
   uint32_t leaf_count_ = 0;     // Since the last seek.
   uint32_t current_index_ = 0;  // The other copy receives the next entry, until that is validated.
+  bool has_leaf_only_ = false;  // The leaf came from the cache, without the nodes above it.
   Path path_;
   std::array<CellCopy, 2> copies_;
 };

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "btree/leaf_cache.h"
 #include "btree/node.h"
 #include "btree/node_operations.h"
-#include "btree/path.h"
 #include "btree/structure.h"
 #include "common/check.h"
 #include "common/error.h"
@@ -55,16 +55,24 @@ EntryEditor::EntryEditor(const Tree& tree, std::string_view key, buffer::Admissi
 }
 
 void EntryEditor::LatchLeaf() {
-  Path path;
   while (true) {
-    exists_ = FindPath(tree_, {.key = key_}, hint_, path);
-    if (const std::optional<buffer::LatchedPage> leaf = mini_transaction_.TryLatch(path.back().page)) {
+    const LeafPosition position = FindLeaf(tree_, key_, hint_);
+    if (const std::optional<buffer::LatchedPage> leaf = mini_transaction_.TryLatch(position.step.page)) {
       leaf_ = *leaf;
-      slot_ = path.back().slot;
-      is_last_leaf_ = IsLastLeaf(path);
+      slot_ = position.step.slot;
+      exists_ = position.exists;
+      is_last_leaf_ = position.is_last_leaf;
       return;
     }
   }
+}
+
+page::Lsn EntryEditor::CommitAndCacheLeaf() {
+  if (const std::optional<buffer::OptimisticPage> leaf =
+          mini_transaction_.PredictCommittedPage(leaf_.page_id)) {
+    CacheLeaf(tree_, *leaf, is_last_leaf_);
+  }
+  return mini_transaction_.Commit();
 }
 
 Entry EntryEditor::GetEntry() const {
@@ -126,7 +134,7 @@ bool EntryEditor::TryMoveTo(std::string_view key) {
 }
 
 page::Lsn EntryEditor::Commit() {
-  const page::Lsn lsn = mini_transaction_.Commit();
+  const page::Lsn lsn = CommitAndCacheLeaf();
   if (std::exchange(should_merge_, false)) {
     try {
       MergeUnderfullNodes(tree_, key_);

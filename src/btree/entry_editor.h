@@ -23,6 +23,8 @@ class EntryEditor {
   EntryEditor(const Tree& tree, std::string_view key, buffer::Admission admission = buffer::Admission::kWait,
               buffer::AccessHint hint = buffer::AccessHint::kNormal);
 
+  ~EntryEditor() { CommitAndCacheLeaf(); }
+
   bool Exists() const { return exists_; }
   // Requires Exists. Points into the leaf, and is valid until the next call that is not const.
   Entry GetEntry() const;
@@ -51,6 +53,7 @@ class EntryEditor {
 
  private:
   void LatchLeaf();
+  page::Lsn CommitAndCacheLeaf();
 
   Tree tree_;
   std::string_view key_;

@@ -62,7 +62,6 @@ class Node : public page::SlottedPage {
     return low;
   }
 
- private:
   // Inline, because most keys differ within two words and a call to memcmp costs more than that.
   static int CompareKeys(std::string_view left, std::string_view right) {
     const size_t common_bytes = std::min(left.size(), right.size());

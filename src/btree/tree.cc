@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "btree/entry_editor.h"
+#include "btree/leaf_cache.h"
 #include "btree/node.h"
 #include "btree/node_operations.h"
 #include "btree/path.h"
@@ -74,9 +75,10 @@ void Tree::CreateAt(MiniTransaction& mini_transaction, page::PageId root_page) {
 }
 
 bool Tree::Get(std::string_view key, std::string& value, buffer::OverflowReference* overflow) const {
-  Path path;
-  while (FindPath(*this, {.key = key}, buffer::AccessHint::kNormal, path)) {
-    const PathStep& leaf = path.back();
+  while (true) {
+    const LeafPosition position = FindLeaf(*this, key, buffer::AccessHint::kNormal);
+    if (!position.exists) return false;
+    const PathStep& leaf = position.step;
     const buffer::OptimisticReadScope scope;
     const page::Cell cell = Node(leaf.page.data).GetCell(leaf.slot);
     if (!leaf.page.IsUnchanged()) continue;
@@ -86,7 +88,6 @@ bool Tree::Get(std::string_view key, std::string& value, buffer::OverflowReferen
     if (overflow != nullptr) *overflow = entry.overflow;
     return true;
   }
-  return false;
 }
 
 page::Lsn Tree::Put(std::string_view key, std::string_view value) const {

@@ -79,12 +79,24 @@ void BenchmarkUpdate(benchmark::State& state) {
   });
 }
 
+// What `UPDATE ... WHERE key = $1` does: find the row, lock it, change it.
+void BenchmarkFindLockUpdate(benchmark::State& state) {
+  std::string value;
+  RunOnRandomKeys(state, [&](const Tree& tree, std::string_view key) {
+    tree.Get(key, value);
+    tree.Get(key, value);
+    ++value[3];
+    tree.Put(key, value);
+  });
+}
+
 void ConfigureBenchmark(benchmark::internal::Benchmark* benchmark) {
   benchmark->Arg(10'000)->Arg(kKeyCount)->Threads(1)->Threads(16)->UseRealTime();
 }
 
 BENCHMARK(BenchmarkGet)->Apply(ConfigureBenchmark);
 BENCHMARK(BenchmarkRangeOf50)->Apply(ConfigureBenchmark);
+BENCHMARK(BenchmarkFindLockUpdate)->Apply(ConfigureBenchmark);
 BENCHMARK(BenchmarkUpdate)->Apply(ConfigureBenchmark);
 
 }  // namespace

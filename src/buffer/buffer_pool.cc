@@ -10,6 +10,8 @@
 namespace tusker::buffer {
 namespace {
 
+std::atomic<uint64_t> last_pool_id{0};
+
 size_t GetExpectedFrameCount(const BufferPoolOptions& options) {
   return (options.expected_limit_bytes > 0 ? options.expected_limit_bytes : options.max_limit_bytes) /
          page::kPageBytes;
@@ -31,7 +33,7 @@ PoolState::PoolState(volume::Volume& page_source, memory::Accountant& budget,
 
 BufferPool::BufferPool(volume::Volume& volume, memory::Accountant& accountant,
                        const BufferPoolOptions& options)
-    : state_(std::make_unique<PoolState>(volume, accountant, options)) {
+    : id_(++last_pool_id), state_(std::make_unique<PoolState>(volume, accountant, options)) {
   accountant.AddReclaimer(&state_->allocator, memory::Accountant::kBufferPoolReclaimOrder);
 }
 
@@ -44,6 +46,13 @@ volume::Volume& BufferPool::GetVolume() const { return state_->volume; }
 
 OptimisticPage BufferPool::FindPage(page::PageId page_id, AccessHint hint) {
   return state_->FindPage({.page_id = page_id, .hint = hint});
+}
+
+bool BufferPool::RevisitPage(const OptimisticPage& page, AccessHint hint) {
+  const page::PageId page_id = page.frame->GetPageId();
+  if (!page.IsUnchanged()) return false;
+  state_->accesses.RecordAccess(*page.frame, page_id, hint);
+  return true;
 }
 
 void BufferPool::ReadBytes(page::PageId page_id, size_t offset, std::span<char> destination,

@@ -92,9 +92,14 @@ class BufferPool {
   ~BufferPool();
 
   volume::Volume& GetVolume() const;
+  // Unique in the process, and not zero.
+  uint64_t GetId() const { return id_; }
 
   // Waits until the page is cached and unlatched. The caller must not hold the page's latch.
   OptimisticPage FindPage(page::PageId page_id, AccessHint hint = AccessHint::kNormal);
+
+  // Counts another access to a page that was found earlier. Returns false if it has changed since.
+  bool RevisitPage(const OptimisticPage& page, AccessHint hint);
 
   // Calls `read(const char* page)` until it has seen a consistent page. Earlier calls may see arbitrary
   // bytes, so `read` must check offsets and lengths, and must not park, throw or have lasting effects.
@@ -142,6 +147,7 @@ class BufferPool {
   PoolState& GetState() const { return *state_; }
 
  private:
+  const uint64_t id_;
   std::unique_ptr<PoolState> state_;
 };
 

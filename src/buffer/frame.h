@@ -64,6 +64,10 @@ struct alignas(64) Frame {
     const uint64_t current_version = version.load(std::memory_order_acquire);
     return (current_version & kLatchedBit) == 0 && GetPageId() != page::kNoPage && TryLatch(current_version);
   }
+  // For the holder of the latch. One that changed nothing restores the version, so that readers stay valid.
+  uint64_t GetUnlatchedVersion(bool is_changed) const {
+    return (version.load(std::memory_order_relaxed) & ~(kVersionStep - 1)) + (is_changed ? kVersionStep : 0);
+  }
   page::PageId GetPageId() const { return page_id.load(std::memory_order_acquire); }
 
   // Rises whenever the content or `page_id` changes, and never repeats, even across a release of the chunk.

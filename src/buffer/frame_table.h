@@ -29,11 +29,9 @@ class FrameTable {
   // Requires that no frame of the chunk holds a page or is in use.
   void ReleaseChunk(size_t chunk_index);
 
-  // A latch that changed nothing leaves the version as it was, so that optimistic readers stay valid.
   void Unlatch(Frame& frame, bool is_changed) {
-    const uint64_t version = frame.version.load(std::memory_order_relaxed) & ~(Frame::kVersionStep - 1);
     const uint64_t old_version =
-        frame.version.exchange(version + (is_changed ? Frame::kVersionStep : 0), std::memory_order_release);
+        frame.version.exchange(frame.GetUnlatchedVersion(is_changed), std::memory_order_release);
     if (old_version & Frame::kWaiterBit) WakeWaiters(frame);
   }
   // Both return after the latch seen in `latched_version` was released. Spinning gives up after microseconds.

@@ -137,6 +137,13 @@ void MiniTransaction::Apply(const LatchedPage& page, const page::Operation& oper
   }
 }
 
+std::optional<OptimisticPage> MiniTransaction::PredictCommittedPage(PageId page_id) const {
+  const std::optional<LatchedPage> latched = FindLatched(page_id);
+  if (!latched) return std::nullopt;
+  const PageEntry& entry = pages_[latched->index];
+  return OptimisticPage{entry.frame, entry.data, entry.frame->GetUnlatchedVersion(entry.body_bytes > 0)};
+}
+
 page::Lsn MiniTransaction::AppendRedo() {
   RedoBuffer redo;
   char* end = redo.Reserve(operations_.GetSize() + pages_.size() * page::kMaxRecordHeaderBytes);

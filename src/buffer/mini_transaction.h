@@ -76,6 +76,9 @@ class MiniTransaction {
   // The same, but calls `on_appended` with the result while the latches are still held.
   page::Lsn Commit(absl::FunctionRef<void(page::Lsn)> on_appended);
 
+  // The version that a page will have if nothing more is changed before Commit. Empty if it is not latched.
+  std::optional<OptimisticPage> PredictCommittedPage(page::PageId page_id) const;
+
   bool HasChanges() const { return !fragments_.empty(); }
   size_t GetRedoBytes() const { return operations_.GetSize(); }
 

@@ -1,0 +1,68 @@
+#include "btree/leaf_cache.h"
+
+#include <array>
+
+#include "btree/node.h"
+#include "btree/node_operations.h"
+
+namespace tusker::btree {
+namespace {
+
+// A leaf that is unchanged is still in its tree, and its key range has not shrunk.
+struct CachedLeaf {
+  uint64_t pool_id = 0;  // Unlike the pool's address, never reused.
+  page::PageId root_page = page::kNoPage;
+  bool is_last_leaf = false;
+  buffer::OptimisticPage page;
+};
+
+constexpr int kCacheIndexBits = 6;
+constinit thread_local std::array<CachedLeaf, 1 << kCacheIndexBits> cached_leaves;
+
+CachedLeaf& GetCachedLeaf(const Tree& tree) {
+  return cached_leaves[tree.GetRootPage() * 0x9e3779b1U >> (32 - kCacheIndexBits)];
+}
+
+}  // namespace
+
+bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint,
+                       LeafPosition& position) {
+  const CachedLeaf& cached = GetCachedLeaf(tree);
+  if (cached.root_page != tree.GetRootPage() || cached.pool_id != tree.GetPool().GetId() ||
+      !cached.page.IsUnchanged()) {
+    return false;
+  }
+  {
+    const buffer::OptimisticReadScope scope;
+    const Node leaf(cached.page.data);
+    const size_t cell_count = leaf.GetCellCount();
+    if (cell_count == 0 || Node::CompareKeys(leaf.GetKey(0), key) > 0) return false;
+    position.exists = false;
+    size_t slot = cell_count;
+    if (Node::CompareKeys(leaf.GetKey(cell_count - 1), key) >= 0) {
+      slot = leaf.FindLowerBound(key, position.exists);
+    } else if (!cached.is_last_leaf) {
+      return false;
+    }
+    position.step = {cached.page, static_cast<uint32_t>(slot), static_cast<uint32_t>(cell_count)};
+    position.is_last_leaf = cached.is_last_leaf;
+  }
+  return tree.GetPool().RevisitPage(cached.page, hint);
+}
+
+void CacheLeaf(const Tree& tree, const buffer::OptimisticPage& leaf, bool is_last_leaf) {
+  GetCachedLeaf(tree) = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, leaf};
+}
+
+LeafPosition FindLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint) {
+  LeafPosition position;
+  if (TryFindCachedLeaf(tree, key, hint, position)) return position;
+  Path path;
+  position.exists = FindPath(tree, {.key = key}, hint, path);
+  position.step = path.back();
+  position.is_last_leaf = IsLastLeaf(path);
+  CacheLeaf(tree, position.step.page, position.is_last_leaf);
+  return position;
+}
+
+}  // namespace tusker::btree
