@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -94,6 +97,8 @@ class CopyIn::Implementation {
     try {
       for (step_ = Step::kSplitting; reader_.ReadRecord(); step_ = Step::kSplitting) {
         step_ = Step::kCheckingLine;
+        // With one column, a blank line is a value.
+        if (types_.size() > 1 && !IsBinary() && reader_.GetText().empty()) continue;
         if (std::exchange(expects_header_, false)) {
           if (options_.header == CopyHeader::kMatch) MatchHeader();
         } else {
@@ -108,6 +113,19 @@ class CopyIn::Implementation {
     }
   }
 
+  // The position of the column that a header field names: exactly, or else ignoring case and outer spaces.
+  size_t FindHeaderColumn(std::string_view field) const {
+    const std::vector<std::string>& names = target_.column_names;
+    const std::string text(field);
+    auto name = std::find(names.begin(), names.end(), text);
+    if (name == names.end()) {
+      name = std::find_if(names.begin(), names.end(), [&](const std::string& each) {
+        return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(text), each);
+      });
+    }
+    return name - names.begin();
+  }
+
   void MatchHeader() const {
     const std::span<const CopyField> fields = reader_.GetFields();
     if (fields.size() != target_.column_names.size()) {
@@ -115,7 +133,7 @@ class CopyIn::Implementation {
                  fields.size() > types_.size() ? "at least " : "", fields.size(), types_.size());
     }
     for (size_t position = 0; position < fields.size(); ++position) {
-      if (!fields[position].is_null && fields[position].bytes == target_.column_names[position]) continue;
+      if (FindHeaderColumn(fields[position].bytes) == position) continue;
       ThrowError(sqlstate::kBadCopyFileFormat,
                  "column name mismatch in header line field {}: got \"{}\", expected \"{}\"", position + 1,
                  Abbreviate(fields[position].bytes), target_.column_names[position]);

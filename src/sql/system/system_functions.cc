@@ -299,6 +299,7 @@ constexpr Function kFunctions[] = {
     Define("has_database_privilege", {kOid, kText}, kBool, ReturnTrue),
     Define("has_database_privilege", {kText, kText}, kBool, ReturnTrue),
     Define("pg_has_role", {kOid, kText}, kBool, ReturnTrue),
+    Define("pg_has_role", {kName, kText}, kBool, ReturnTrue),
     Define("pg_relation_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kRelation>).Volatile(),
     Define("pg_table_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kRelation>).Volatile(),
     Define("pg_indexes_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kIndexes>).Volatile(),

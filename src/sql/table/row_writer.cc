@@ -16,8 +16,6 @@ using transaction::RowView;
 
 // The buffers for rows up to this size are not charged, and are kept between statements.
 constexpr size_t kMaxUnchargedBytes = 16 * kKiB;
-constexpr int64_t kMinBatchBytes = 256 * kKiB;
-constexpr int64_t kMaxBatchBytes = 8 * kMiB;
 
 // Whether two values have the same stored form.
 bool IsIdentical(Value left, Value right) {
@@ -43,6 +41,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ReferentialE
 bool RowWriter::Close() {
   for (ParentLookup& lookup : parent_lookups_) lookup.Close();
   own_events_.Clear();
+  loader_ = nullptr;
   snapshot_ = nullptr;
   arena_.Reset();
   return !reservation_.has_value() && found_row_.GetRow().GetBytes().size() <= kMaxUnchargedBytes;
@@ -52,9 +51,10 @@ EvaluationState RowWriter::MakeState(std::span<const Value> row) {
   return {context_->functions, &arena_, row.data()};
 }
 
-void RowWriter::ReserveBuffers(size_t byte_count) {
+// RowBuilder holds two copies of a row.
+void RowWriter::ReserveBuffers(size_t row_bytes) {
   if (!reservation_.has_value()) reservation_.emplace(context_->accountant, memory::Consumer::kOperators);
-  const int64_t growth_bytes = static_cast<int64_t>(byte_count) - reservation_->GetBytes();
+  const int64_t growth_bytes = static_cast<int64_t>(2 * row_bytes) - reservation_->GetBytes();
   if (growth_bytes > 0) reservation_->Grow(growth_bytes);
 }
 
@@ -76,9 +76,7 @@ void RowWriter::PrepareRow(std::span<Value> row) {
   }
   size_t row_bytes = 0;
   for (const Value value : row) row_bytes += value.GetExternalSize();
-  if (row_bytes > kMaxUnchargedBytes) {
-    ReserveBuffers(batch_limit_bytes_ + (batches_.empty() ? 2 : 3) * row_bytes);
-  }
+  if (row_bytes > kMaxUnchargedBytes) ReserveBuffers(row_bytes);
   row_ = program_->EncodeRow(row, row_builder_);
 }
 
@@ -138,43 +136,38 @@ void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_
 }
 
 void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
-  if (batches_.empty()) {
-    batch_limit_bytes_ =
-        std::clamp(context_->accountant.GetOperatorBudgetBytes() / 2, kMinBatchBytes, kMaxBatchBytes);
-    ReserveBuffers(batch_limit_bytes_);
-    batches_.resize(1 + program_->secondary_indexes.size());
+  if (loader_ == nullptr) {
+    std::vector<transaction::TreeId> trees = {program_->table.tree_id};
+    for (const IndexProgram& index : program_->secondary_indexes) trees.push_back(index.index->tree_id);
+    loader_ = std::make_unique<TreeLoader>(*context_, trees,
+                                           [this](const auto& duplicate) { ReportDuplicate(duplicate); });
   }
   PrepareRow(row);
   PrepareKey(row);
-  const auto tag = static_cast<uint32_t>(batched_row_numbers_.size());
-  batched_row_numbers_.push_back(row_number);
-  EntryBatch* batch = batches_.data();
-  batch->Add(key_, row_.GetBytes(), tag);
-  size_t batch_bytes = batch->GetBytes();
+  size_t tree_index = 0;
+  loader_->Add(tree_index, key_, row_, row_number);
   EvaluationState state = MakeState(row);
   for (const IndexProgram& index : program_->secondary_indexes) {
-    ++batch;
-    if (program_->EncodeEntry(index, state, key_, entry_)) batch->Add(entry_.key, entry_.row.GetBytes(), tag);
-    batch_bytes += batch->GetBytes();
+    ++tree_index;
+    if (program_->EncodeEntry(index, state, key_, entry_))
+      loader_->Add(tree_index, entry_.key, entry_.row, row_number);
   }
   for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
-  if (batch_bytes >= batch_limit_bytes_) FlushBatches();
 }
 
-void RowWriter::FlushBatches() {
-  for (size_t position = 0; position < batches_.size(); ++position) {
-    const IndexProgram* index =
-        position == 0 ? program_->primary_index : &program_->secondary_indexes[position - 1];
-    const EntryBatch::Item* duplicate = batches_[position].Insert(
-        context_->transaction, position == 0 ? program_->table.tree_id : index->index->tree_id);
-    if (duplicate == nullptr) continue;
-    TUSKER_CHECK(index != nullptr);
-    failed_row_number_ = batched_row_numbers_[duplicate->tag];
-    program_->DecodeRow(batches_[0].FindRow(duplicate->tag), old_values_);
-    ThrowUniqueViolation(*context_, program_->table, *index, old_values_);
+void RowWriter::ReportDuplicate(const TreeLoader::Duplicate& duplicate) {
+  failed_row_number_ = duplicate.tag;
+  const IndexProgram* index = program_->primary_index;
+  RowView row = duplicate.entry.row;
+  if (duplicate.tree_index > 0) {
+    index = &program_->secondary_indexes[duplicate.tree_index - 1];
+    const std::string_view table_key = GetTableKey(duplicate.entry.key, row.GetColumn(kLocatorField));
+    TUSKER_CHECK(context_->transaction.Get(program_->table.tree_id, table_key, found_row_,
+                                           {.view = ReadView::kLatest}));
+    row = found_row_.GetRow();
   }
-  for (EntryBatch& batch : batches_) batch.Clear();
-  batched_row_numbers_.clear();
+  program_->DecodeRow(row, old_values_);
+  ThrowUniqueViolation(*context_, program_->table, *index, old_values_);
 }
 
 bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
@@ -362,7 +355,7 @@ std::string_view RowWriter::EncodeColumns(std::span<const int> columns, std::spa
 }
 
 void RowWriter::Finish() {
-  FlushBatches();
+  if (loader_ != nullptr) loader_->Finish();
   if (!own_events_.IsEmpty()) own_events_.Process(*context_);
 }
 

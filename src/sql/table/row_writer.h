@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "sql/table/entry_batch.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/referential_events.h"
+#include "sql/table/tree_loader.h"
 #include "sql/table/write_program.h"
 
 namespace tusker::sql {
@@ -37,7 +37,7 @@ class RowWriter {
   EvaluationState MakeState(std::span<const Value> row);
   void PrepareRow(std::span<Value> row);
   void PrepareKey(std::span<const Value> row);
-  void ReserveBuffers(size_t byte_count);
+  void ReserveBuffers(size_t row_bytes);
 
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   const IndexProgram* InsertEntries(std::span<const Value> row);
@@ -46,7 +46,7 @@ class RowWriter {
   void EraseEntries(std::span<const IndexProgram> indexes, std::string_view key, std::span<const Value> row);
   void UpdateEntry(const IndexProgram& index, std::string_view old_key, std::span<const Value> new_row);
   bool IsAnyChanged(std::span<const int> columns) const;
-  void FlushBatches();
+  [[noreturn]] void ReportDuplicate(const TreeLoader::Duplicate& duplicate);
 
   void CheckParent(size_t foreign_key_index, std::span<const Value> row);
   void QueueParentEvents(std::span<const Value> new_row);
@@ -56,7 +56,7 @@ class RowWriter {
   ExecutionContext* context_ = nullptr;
   const WriteProgram* program_ = nullptr;
   std::shared_ptr<const CatalogSnapshot> snapshot_;  // Set when the foreign keys to this table are needed.
-  std::optional<memory::Reservation> reservation_;   // Set only for long rows and for batches.
+  std::optional<memory::Reservation> reservation_;   // Set only for long rows.
 
   memory::Arena arena_;  // For one row.
   RowIdGenerator row_ids_;
@@ -73,9 +73,7 @@ class RowWriter {
   std::string conflict_index_key_;
   std::string conflict_table_key_;
 
-  std::vector<EntryBatch> batches_;  // The table's, then one for each secondary index.
-  std::vector<int64_t> batched_row_numbers_;
-  size_t batch_limit_bytes_ = 0;
+  std::unique_ptr<TreeLoader> loader_;  // For the table's tree, then those of the secondary indexes.
   std::optional<int64_t> failed_row_number_;
 
   std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.

@@ -3,8 +3,7 @@
 #include <memory>
 
 #include "sql/expression/execution_context.h"
-#include "sql/table/entry_batch.h"
-#include "sql/table/external_sort.h"
+#include "sql/table/tree_loader.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_program.h"
 #include "transaction/cursor.h"
@@ -16,64 +15,6 @@ using transaction::ReadView;
 using transaction::RowView;
 
 constexpr transaction::ReadOptions kBulkRead{.view = ReadView::kLatest, .is_bulk = true};
-
-// Loads an empty tree from entries in any order.
-class TreeLoader {
- public:
-  // `report_duplicate` gets an entry whose key occurs twice, and throws.
-  // With `may_be_sorted`, entries bypass the sorter for as long as their keys ascend.
-  TreeLoader(ExecutionContext& context, transaction::TreeId tree, bool may_be_sorted,
-             std::function<void(transaction::Entry)> report_duplicate)
-      : transaction_(context.transaction),
-        tree_(tree),
-        report_duplicate_(std::move(report_duplicate)),
-        reservation_(context.accountant, memory::Consumer::kOperators),
-        sorter_(context.spill_space, context.accountant, [this] { transaction_.CheckInterruption(); }),
-        is_ascending_(may_be_sorted) {
-    reservation_.Grow(kBatchBytes);
-  }
-
-  void Add(std::string_view key, RowView row) {
-    is_ascending_ = is_ascending_ && key > last_key_;
-    if (!is_ascending_) return sorter_.Add(key, row.GetBytes());
-    last_key_ = key;
-    AddToBatch(key, row.GetBytes());
-  }
-
-  void Finish() {
-    FlushBatch();
-    sorter_.Finish();
-    while (sorter_.Next()) AddToBatch(sorter_.GetKey(), sorter_.GetPayload());
-    FlushBatch();
-  }
-
- private:
-  static constexpr size_t kBatchBytes = 512 * kKiB;
-
-  void AddToBatch(std::string_view key, std::string_view row) {
-    batch_.Add(key, row, next_tag_++);
-    if (batch_.GetBytes() >= kBatchBytes) FlushBatch();
-  }
-
-  void FlushBatch() {
-    transaction_.CheckInterruption();
-    if (const EntryBatch::Item* duplicate = batch_.Insert(transaction_, tree_)) {
-      report_duplicate_({batch_.GetKey(*duplicate), batch_.FindRow(duplicate->tag)});
-    }
-    batch_.Clear();
-    next_tag_ = 0;
-  }
-
-  transaction::Transaction& transaction_;
-  transaction::TreeId tree_;
-  std::function<void(transaction::Entry)> report_duplicate_;
-  memory::Reservation reservation_;
-  ExternalSorter sorter_;
-  bool is_ascending_;
-  std::string last_key_;
-  EntryBatch batch_;
-  uint32_t next_tag_ = 0;
-};
 
 [[noreturn]] void ThrowDuplicateKey(ExecutionContext& context, const WriteProgram& program,
                                     const IndexProgram& index, RowView stored_row) {
@@ -128,16 +69,17 @@ void ScanLatestRows(ExecutionContext& context, const Table& table,
 
 void BuildIndex(ExecutionContext& context, const Table& table, const Index& index) {
   EntryEncoder encoder(context, table, index);
-  TreeLoader loader(context, index.tree_id, /*may_be_sorted=*/false, [&](transaction::Entry duplicate) {
+  TreeLoader loader(context, {index.tree_id}, [&](const TreeLoader::Duplicate& duplicate) {
     transaction::RowBuffer row;
-    context.transaction.Get(table.tree_id, GetTableKey(duplicate.key, duplicate.row.GetColumn(kLocatorField)),
+    context.transaction.Get(table.tree_id,
+                            GetTableKey(duplicate.entry.key, duplicate.entry.row.GetColumn(kLocatorField)),
                             row, {.view = ReadView::kLatest});
     ThrowDuplicateKey(context, encoder.program, encoder.index_program, row.GetRow());
   });
   transaction::Cursor cursor;
   cursor.Open(context.transaction, table.tree_id, {}, kBulkRead);
   while (cursor.Next()) {
-    if (encoder.Encode(cursor.GetKey(), cursor.GetRow())) loader.Add(encoder.entry.key, encoder.entry.row);
+    if (encoder.Encode(cursor.GetKey(), cursor.GetRow())) loader.Add(0, encoder.entry.key, encoder.entry.row);
   }
   loader.Finish();
 }
@@ -145,8 +87,8 @@ void BuildIndex(ExecutionContext& context, const Table& table, const Index& inde
 void CopyRows(ExecutionContext& context, const Table& source, const Table& target,
               absl::FunctionRef<void(std::span<const Value>, std::span<Value>)> convert) {
   const WriteProgram& program = WriteProgram::Get(context, target);
-  TreeLoader loader(context, target.tree_id, /*may_be_sorted=*/true, [&](transaction::Entry duplicate) {
-    ThrowDuplicateKey(context, program, *program.primary_index, duplicate.row);
+  TreeLoader loader(context, {target.tree_id}, [&](const TreeLoader::Duplicate& duplicate) {
+    ThrowDuplicateKey(context, program, *program.primary_index, duplicate.entry.row);
   });
   memory::Arena arena(context.accountant, memory::Consumer::kOperators);
   std::vector<Value> row(target.columns.size());
@@ -168,7 +110,7 @@ void CopyRows(ExecutionContext& context, const Table& source, const Table& targe
     } else {
       program.EncodeKey(*program.primary_index, state, key);
     }
-    loader.Add(key, program.EncodeRow(row, builder));
+    loader.Add(0, key, program.EncodeRow(row, builder));
   });
   loader.Finish();
 }

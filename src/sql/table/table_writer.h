@@ -28,7 +28,7 @@ class TableWriter {
   // Sets the generated columns of `row`, which stay valid until the next call.
   void Insert(std::span<Value> row);
 
-  // Like Insert, but collects rows and writes them in sorted batches, so a later call or Finish may report
+  // Like Insert, but sorts the rows before it writes them, so a later call or Finish may report
   // this row's duplicate key. GetFailedRowNumber then returns `row_number`. For bulk loads; do not mix it
   // with the other changes.
   void InsertBatched(std::span<Value> row, int64_t row_number);
