@@ -175,8 +175,8 @@ bool Replica::HasRoomForFrames() const {
 
 void Replica::AppendFrame(std::string frame) {
   const FrameLog& log = stored_.GetLog();
-  // The predecessor must match. Histories may be pruned, but only where the log is committed.
-  TUSKER_CHECK(log.GetEndLsn() == stored_.GetCommitPoint() ||
+  // The predecessor must match, as far as the writer's history still covers it.
+  TUSKER_CHECK(log.GetEndLsn() <= writer_history_.front().start_lsn ||
                GetEpochAt(log.GetHistory(), log.GetEndLsn()) == GetEpochAt(writer_history_, log.GetEndLsn()));
   NoteActivity();
   stored_.AppendFrame(SharedBytes::Take(std::move(frame)));

@@ -228,7 +228,7 @@ class Opener {
     const Configuration& configuration = state.log.configuration;
     if (!HasQuorum(configuration, reply) ||
         storage::FindSufficientValue(configuration, CollectVotes(configuration, reply),
-                                     options_.max_rollback_nodes) == 0) {
+                                     options_.GetMaxRollbackNodes(true)) == 0) {
       return std::nullopt;
     }
     Opening opening{*epoch_, state.identity, state.log, best->member};
@@ -272,7 +272,7 @@ class Opener {
     return fmt::format(
         "volume {} is waiting for 4 storage nodes to answer, with trusted + max(0, restarted - {}) at least "
         "3: {}",
-        options_.volume_id, options_.max_rollback_nodes, nodes);
+        options_.volume_id, options_.GetMaxRollbackNodes(true), nodes);
   }
 
   void ReportStatus() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,11 @@ struct QuorumVolumeOptions {
   // Optional. Receives what the opening is waiting for, whenever that changes.
   std::function<void(const std::string&)> on_opening_status;
 
+  // This many restarted nodes may hold old copies without a loss of data.
   int max_rollback_nodes = 2;
+  // An operator's lower value, until this opening has completed. If more nodes than this did roll back,
+  // acknowledged commits can be lost.
+  std::optional<int> opening_max_rollback_nodes;
   int64_t commit_timeout_ns = 10 * kSecond;
   int64_t log_buffer_limit_bytes = 4 * kMiB;
 
@@ -49,6 +54,10 @@ struct QuorumVolumeOptions {
   int64_t stall_threshold_ns = 250 * kMillisecond;
   // An idle writer that has a quorum retries a missing node this often.
   int64_t idle_reconnect_ns = 10 * kSecond;
+
+  int GetMaxRollbackNodes(bool is_opening) const {
+    return is_opening ? opening_max_rollback_nodes.value_or(max_rollback_nodes) : max_rollback_nodes;
+  }
 };
 
 }  // namespace tusker::volume

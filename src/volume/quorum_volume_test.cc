@@ -173,6 +173,20 @@ TEST_F(QuorumVolumeTest, NeedsFiveNodesAfterAColdStart) {
   ASSERT_TRUE(Commit(10));
 }
 
+TEST_F(QuorumVolumeTest, OpensOnFourRestartedNodesIfAnOperatorAcceptsTheRisk) {
+  ASSERT_TRUE(Commit(100));
+  writer_.Close();
+  StopNodes(kFirstSix);
+  StartNodes({0, 1, 2, 3});
+  options_.opening_max_rollback_nodes = 1;
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(10));
+
+  StopNodes({0, 1, 2, 3});
+  StartNodes({0, 1, 2, 3});
+  EXPECT_FALSE(workload_.Commit(GetVolume(), 1, kShortTimeoutNs));
+}
+
 TEST_F(QuorumVolumeTest, ReadmitsFourRestartedNodesOnlyWithAConfirmedGeneration) {
   std::atomic<bool> is_confirmed{false};
   options_.confirm_generation = [&] { return is_confirmed.load(); };

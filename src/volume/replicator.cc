@@ -185,7 +185,8 @@ void Replicator::RenewLease() {
 // A successor's fence reaches four nodes, and so at least one of any that are sufficient.
 void Replicator::UpdateFreshToken() {
   const auto votes = CollectVotes([](const NodeLink& link) { return link.GetSession().echoed_token; });
-  const uint64_t token = storage::FindSufficientValue(configuration_, votes, options_.max_rollback_nodes);
+  const uint64_t token = storage::FindSufficientValue(
+      configuration_, votes, options_.GetMaxRollbackNodes(stream_.commit_point == 0));
   if (token <= fresh_token_) return;
   fresh_token_ = token;
   const int64_t expiry_ns = static_cast<int64_t>(token) + options_.lease_ns;
