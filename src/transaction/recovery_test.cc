@@ -118,6 +118,23 @@ TEST_F(RecoveryTest, PagesAreReused) {
   EXPECT_LE(GetPageCount(), steady_page_count + 16);
 }
 
+TEST_F(RecoveryTest, UpdateOfLargeRowKeepsItsUnchangedEnd) {
+  const std::string tail(200000, 'x');
+  CommitValue("a", "1" + tail);
+  TestSession reader(GetEngine());
+  reader.Get(tree_, "b");
+  const Lsn initial_lsn = GetVolume().GetAppendedLsn();
+  CommitValue("a", "22" + tail);
+  TestSession(GetEngine()).Update(tree_, "a", "333" + tail);
+  GetEngine().WaitForPurge();
+  EXPECT_LT(GetVolume().GetAppendedLsn() - initial_lsn, 4000);
+  EXPECT_EQ(reader.Get(tree_, "a"), "1" + tail);
+  reader.Commit();
+  GetEngine().WaitForPurge();
+  CommitValue("b", std::string(200000, 'y'));
+  EXPECT_EQ(reader.Get(tree_, "a"), "22" + tail);
+}
+
 TEST_F(RecoveryTest, DroppedTreeStaysReadableForOldSnapshot) {
   TestSession reader(GetEngine());
   reader.Get(tree_, "a");

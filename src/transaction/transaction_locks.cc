@@ -265,6 +265,7 @@ bool Transaction::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy)
   core_.lock_memory.WaitForRoom();
   const LockArguments arguments{session_, GetName(lock), GetMode(lock), lock.is_session_level,
                                 lock.is_session_level ? session_.session_locks_ : requests_};
+  const bool had_unclaimed_session_locks = has_unclaimed_session_locks_;
   LockGrant grant = TryAcquire(arguments);
   if (grant.request == nullptr && wait_policy == WaitPolicy::kSkip) return false;
   if (grant.request == nullptr) grant = Acquire(arguments);
@@ -274,6 +275,7 @@ bool Transaction::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy)
     return true;
   }
   ++grant.request->use_count;
+  has_unclaimed_session_locks_ = had_unclaimed_session_locks;
   if (statement.attempt_.session_locks.size() == kMaxRerunnableSessionLockCount) ForbidRerun();
   if (statement.options_.is_rerunnable) statement.attempt_.session_locks.push_back(lock);
   return true;

@@ -261,10 +261,12 @@ bool Transaction::FindDuplicate(TreeId tree, std::string_view key, RowBuffer* du
     const bool is_found =
         FindVersion(tree, key, GetVisibility(view, latest_snapshot), duplicate != nullptr ? kAllColumns : 0,
                     duplicate != nullptr ? *duplicate : unused_row, trail);
-    if (trail.active_writer != 0) {
+    // Updates that keep the key do not change the answer. Not waiting for them here lets the upserts of a hot
+    // row queue for its lock in order.
+    if ((trail.active_flags & VersionHeader::kChangesKey) != 0) {
       core_.snapshots.Release(latest_snapshot);
       WaitForTransaction(trail.active_writer);
-    } else if (!trail.has_newer_commit) {
+    } else if ((trail.newer_flags & VersionHeader::kChangesKey) == 0) {
       // The caller inserts a missing key, which then stays as it was read.
       if (is_found && is_snapshot_isolation) RecordKeyRead(tree, key, /*columns=*/0);
       return is_found;
@@ -286,7 +288,7 @@ bool Transaction::IsWrittenByCurrentStatement(TreeId tree, std::string_view key)
 
 void Transaction::Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column) {
   Write({WriteRequest::Kind::kPut, tree, key, row.GetBytes(),
-         changes_unique_column ? VersionHeader::kChangesKey : uint8_t{0}});
+         changes_unique_column ? VersionHeader::kChangesKey : uint8_t{0}, /*is_locked=*/true});
   MarkRowWritten(tree, key, changes_unique_column ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate);
 }
 

@@ -131,6 +131,7 @@ UndoLogs::ScanResult UndoLogs::ScanPage(UndoCursor& cursor,
   char page[kPageBytes];
   pool_.ReadBytes(cursor.page_id, 0, page, buffer::AccessHint::kScan);
   const auto next_page = Load<page::PageId>(page + kNextPageOffset);
+  if (next_page != page::kNoPage) pool_.Prefetch(next_page, buffer::AccessHint::kScan);
   const uint64_t chain_index = cursor.position / kPageBytes;
   TUSKER_CHECK(Load<uint64_t>(page + kChainIndexOffset) == chain_index);
   while (true) {

@@ -9,6 +9,25 @@ namespace {
 
 constexpr size_t kFixedBytes = 19;
 
+size_t CountCommonPrefix(std::string_view left, std::string_view right) {
+  const size_t limit = std::min(left.size(), right.size());
+  size_t count = 0;
+  while (count + 8 <= limit && Load<uint64_t>(&left[count]) == Load<uint64_t>(&right[count])) count += 8;
+  while (count < limit && left[count] == right[count]) ++count;
+  return count;
+}
+
+size_t CountCommonSuffix(std::string_view left, std::string_view right) {
+  const size_t limit = std::min(left.size(), right.size());
+  size_t count = 0;
+  while (count + 8 <= limit &&
+         Load<uint64_t>(&left[left.size() - count - 8]) == Load<uint64_t>(&right[right.size() - count - 8])) {
+    count += 8;
+  }
+  while (count < limit && left[left.size() - count - 1] == right[right.size() - count - 1]) ++count;
+  return count;
+}
+
 char* StoreLengthPrefixed(char* destination, std::string_view bytes) {
   return std::copy(bytes.begin(), bytes.end(), StoreVarint(destination, bytes.size()));
 }
@@ -61,14 +80,9 @@ void UndoRecord::SetPreviousValue(std::string_view previous_value, std::string_v
   flags |= kHasPrevious;
   previous_header = VersionHeader::Decode(previous_value.data());
   std::string_view previous_row = previous_value.substr(VersionHeader::kBytes);
-  prefix_bytes =
-      std::mismatch(previous_row.begin(), previous_row.end(), new_row.begin(), new_row.end()).first -
-      previous_row.begin();
+  prefix_bytes = CountCommonPrefix(previous_row, new_row);
   previous_row.remove_prefix(prefix_bytes);
-  new_row.remove_prefix(prefix_bytes);
-  suffix_bytes =
-      std::mismatch(previous_row.rbegin(), previous_row.rend(), new_row.rbegin(), new_row.rend()).first -
-      previous_row.rbegin();
+  suffix_bytes = CountCommonSuffix(previous_row, new_row.substr(prefix_bytes));
   previous_middle = previous_row.substr(0, previous_row.size() - suffix_bytes);
 }
 

@@ -36,6 +36,23 @@ void EraseEntry(btree::EntryEditor& editor) {
 
 }  // namespace
 
+// Returns the size of the entry's overflow value if the new row ends with the same bytes, and otherwise zero.
+size_t VersionWriter::CountReusableOverflowBytes(const WriteOrigin& origin,
+                                                 const WriteRequest& request) const {
+  std::string bytes;
+  buffer::OverflowReference overflow;
+  if (!btree::Tree(pool_, request.tree).Get(request.key, bytes, &overflow) || overflow.IsEmpty()) return 0;
+  const TransactionId writer = VersionHeader::Decode(bytes.data()).writer;
+  if ((writer != origin.id && transactions_.GetOutcome(writer).kind != Outcome::Kind::kCommitted) ||
+      request.row.size() < overflow.byte_count + kInlinePrefixBytes / 2 ||
+      request.row.size() > overflow.byte_count + kInlinePrefixBytes * 2) {
+    return 0;
+  }
+  bytes.resize(overflow.byte_count);
+  buffer::ReadOverflow(pool_, overflow, bytes);
+  return request.row.ends_with(bytes) ? bytes.size() : 0;
+}
+
 WriteResult VersionWriter::Write(const WriteOrigin& origin, const WriteRequest& request) {
   using RequestKind = WriteRequest::Kind;
   if (request.key.size() > btree::kMaxKeyBytes) {
@@ -45,9 +62,12 @@ WriteResult VersionWriter::Write(const WriteOrigin& origin, const WriteRequest& 
   std::string_view inline_row = request.row;
   std::optional<buffer::PendingOverflow> new_overflow;
   if (!FitsInline(request.key, request.row)) {
-    inline_row = request.row.substr(0, kInlinePrefixBytes);
-    new_overflow.emplace(pool_, request.row.substr(kInlinePrefixBytes));
+    const size_t reused_bytes = request.is_locked ? CountReusableOverflowBytes(origin, request) : 0;
+    inline_row =
+        request.row.substr(0, reused_bytes != 0 ? request.row.size() - reused_bytes : kInlinePrefixBytes);
+    if (reused_bytes == 0) new_overflow.emplace(pool_, request.row.substr(kInlinePrefixBytes));
   }
+  const bool has_overflow = inline_row.size() < request.row.size();
 
   while (true) {
     btree::EntryEditor editor(btree::Tree(pool_, request.tree), request.key);
@@ -78,7 +98,7 @@ WriteResult VersionWriter::Write(const WriteOrigin& origin, const WriteRequest& 
 
     if (request.kind == RequestKind::kDelete) {
       inline_row = editor.GetEntry().value.substr(VersionHeader::kBytes);
-    } else if (!editor.Reserve(VersionHeader::kBytes + inline_row.size(), new_overflow.has_value())) {
+    } else if (!editor.Reserve(VersionHeader::kBytes + inline_row.size(), has_overflow)) {
       continue;
     }
     WriteVersion(editor, origin, request, inline_row, new_overflow ? &*new_overflow : nullptr);
@@ -107,6 +127,8 @@ void VersionWriter::WriteVersion(btree::EntryEditor& editor, const WriteOrigin& 
     if (is_delete) {
       header.flags |= VersionHeader::kDeleted;
       record.flags |= UndoRecord::kDeletes;
+      overflow = previous.overflow;
+    } else if (new_overflow == nullptr && inline_row.size() < request.row.size()) {
       overflow = previous.overflow;
     } else if (!previous.overflow.IsEmpty() || new_overflow != nullptr) {
       record.flags |=

@@ -27,6 +27,7 @@ struct WriteRequest {
   std::string_view key;
   std::string_view row;
   uint8_t flags = 0;        // VersionHeader::kChangesKey and kMoved.
+  bool is_locked = false;   // The caller holds the row lock, so the newest committed version cannot change.
   bool is_covered = false;  // A range record covers the key, so a new entry needs no record of its own.
   const Snapshot* snapshot = nullptr;  // For kInsert: a delete that this does not see is a conflict.
 };
@@ -74,6 +75,7 @@ class VersionWriter {
   bool IsAborted(const VersionHeader& header) const {
     return transactions_.GetOutcome(header.writer).IsAborted();
   }
+  size_t CountReusableOverflowBytes(const WriteOrigin& origin, const WriteRequest& request) const;
   void RevertWhile(TreeId tree, std::string_view key, HeaderPredicate should_revert);
   void RevertRange(const UndoRecord& record, HeaderPredicate should_revert,
                    absl::FunctionRef<bool()> should_stop);
