@@ -15,7 +15,7 @@ set(TUSKER_DIRECTORIES
     src/sql/types src/sql/functions src/sql/parser src/sql/catalog src/sql/binder src/sql/expression
     src/sql/table src/sql/system src/sql/planner src/sql/executor src/sql/copy src/sql/ddl src/sql/session
     src/pgwire src/control src/autoscaler src/resizing src/compute src/gateway src/agent src/controller
-    bench src/cli tests/simulation tests/fuzz)
+    src/admin bench src/cli tests/simulation tests/fuzz)
 foreach(directory IN LISTS TUSKER_DIRECTORIES)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -1,0 +1,1 @@
+tusker_library(admin DEPENDS control service)

@@ -1,0 +1,138 @@
+#include "admin/api_client.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <filesystem>
+
+#include "admin/files.h"
+#include "io/fiber.h"
+#include "io/sync.h"
+
+namespace tusker::admin {
+namespace {
+
+using nlohmann::json;
+
+constexpr int64_t kRequestTimeoutNs = 30 * kSecond;
+constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
+
+std::string EscapePathSegment(const std::string& text) {
+  std::string escaped;
+  for (const unsigned char byte : text) {
+    const bool is_plain = absl::ascii_isalnum(byte) || byte == '_' || byte == '-';
+    escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return escaped;
+}
+
+}  // namespace
+
+ApiClient::ApiClient(ApiEndpoint endpoint) : endpoint_(std::move(endpoint)) {
+  const bool uses_tls = std::any_of(endpoint_.urls.begin(), endpoint_.urls.end(),
+                                    [](const std::string& url) { return url.starts_with("https://"); });
+  const io::TlsClient tls =
+      uses_tls ? ThrowOnError(io::TlsClient::Load(endpoint_.authority_path)) : io::TlsClient();
+  for (const std::string& url : endpoint_.urls) {
+    controllers_.emplace_back(io::MakeSystemEnvironment(thread_.GetLoop()), url, tls);
+  }
+}
+
+ApiClient::~ApiClient() {
+  io::RunOnFiber(thread_.GetLoop(), [this] { controllers_.clear(); });
+}
+
+json ApiClient::Call(const std::string& method, const std::string& path, const json& body,
+                     int64_t timeout_ns) {
+  const service::HttpRequest request{method, path, body.is_null() ? "" : body.dump(), endpoint_.token};
+  const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
+  absl::StatusOr<service::HttpResponse> response;
+  io::RunOnFiber(thread_.GetLoop(), [&] {
+    for (size_t attempt_count = 1;; ++attempt_count) {
+      const size_t index = controller_index_;
+      response = controllers_[index].Send(
+          request, method == "GET" ? std::max(timeout_ns, 2 * kSecond) : kRequestTimeoutNs);
+      if (response.ok() ? response->status != 503 : !absl::IsUnavailable(response.status())) return;
+      controller_index_ = (index + 1) % controllers_.size();
+      if (attempt_count >= controllers_.size() && io::GetMonotonicNs() >= deadline_ns) return;
+      io::SleepFor(kPollIntervalNs);
+    }
+  });
+  if (!response.ok())
+    throw std::runtime_error("cannot reach the controller: " + GetStatusMessage(response.status()));
+  json reply = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (!reply.is_object())
+    throw std::runtime_error(fmt::format("the reply (HTTP {}) is not a JSON object", response->status));
+  if (response->status != 200) throw std::runtime_error(reply.value("error", response->body));
+  return reply;
+}
+
+std::string ApiClient::GetDatabasePath(const std::string& name) {
+  return "/v1/databases/" + EscapePathSegment(name);
+}
+
+std::string ApiClient::GetNodePath(const std::string& name) { return "/v1/nodes/" + EscapePathSegment(name); }
+
+std::string ApiClient::GetUrlPath(const std::string& name, const std::string& suffix) const {
+  return endpoint_.url_directory + "/" + EscapePathSegment(name) + suffix;
+}
+
+std::string ApiClient::SaveUrl(const std::string& name, const json& reply) {
+  std::string url = reply.at("url");
+  WritePrivateFile(GetUrlPath(name), url);
+  return url;
+}
+
+std::string ApiClient::CreateDatabase(const json& settings) {
+  return SaveUrl(settings.at("name"), Call("POST", "/v1/databases", settings));
+}
+
+std::string ApiClient::RotatePassword(const std::string& name) {
+  return SaveUrl(name, Call("POST", GetDatabasePath(name) + "/password"));
+}
+
+std::string ApiClient::GetSavedUrl(const std::string& name) const {
+  if (!std::filesystem::exists(GetUrlPath(name))) {
+    throw std::runtime_error(fmt::format(
+        "no URL is saved for database \"{}\"; if it exists, \"tusker db password\" makes a new one", name));
+  }
+  return ReadTextFile(GetUrlPath(name));
+}
+
+void ApiClient::DropDatabase(const std::string& name, bool purges) {
+  Call("DELETE", GetDatabasePath(name) + (purges ? "?purge=true" : ""));
+  std::error_code ignored;  // The URL may have been saved on another machine.
+  std::filesystem::rename(GetUrlPath(name), GetUrlPath(name, ".dropped"), ignored);
+  if (purges) std::filesystem::remove(GetUrlPath(name, ".dropped"), ignored);
+}
+
+void ApiClient::UndropDatabase(const std::string& name) {
+  Call("POST", GetDatabasePath(name) + "/undrop");
+  std::error_code ignored;
+  std::filesystem::rename(GetUrlPath(name, ".dropped"), GetUrlPath(name), ignored);
+}
+
+json ApiClient::WaitUntilServing(const std::string& name, int64_t timeout_ns) {
+  const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
+  while (true) {
+    json status = Call("GET", GetDatabasePath(name));
+    if (status.at("state") == "ready" || io::GetMonotonicNs() >= deadline_ns) return status;
+    io::SleepFor(kPollIntervalNs);
+  }
+}
+
+json ApiClient::WaitUntilWithinBounds(const std::string& name, int min_units, int max_units,
+                                      const StatusObserver& on_status) {
+  while (true) {
+    json status = Call("GET", GetDatabasePath(name));
+    const int units = status.value("units", 0);
+    if (min_units <= units && units <= max_units && status.at("min_units") == min_units &&
+        status.at("max_units") == max_units) {
+      return status;
+    }
+    if (on_status) on_status(status);
+    io::SleepFor(kPollIntervalNs);
+  }
+}
+
+}  // namespace tusker::admin

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+#include "io/system_loop.h"
+#include "service/http.h"
+
+namespace tusker::admin {
+
+struct ApiEndpoint {
+  std::vector<std::string> urls;  // One for each controller.
+  std::string token;
+  std::string authority_path;  // For HTTPS. Empty: the system's authorities.
+  std::string url_directory;   // Where the URLs of databases, with their passwords, are saved.
+};
+
+// A blocking, thread-safe client of the controller's HTTP API. Failures throw std::runtime_error.
+class ApiClient {
+ public:
+  explicit ApiClient(ApiEndpoint endpoint);
+  ~ApiClient();
+
+  // Tries the controllers in turn until one leads or `timeout_ns` has passed.
+  nlohmann::json Call(const std::string& method, const std::string& path,
+                      const nlohmann::json& body = nullptr, int64_t timeout_ns = 10 * kSecond);
+  static std::string GetDatabasePath(const std::string& name);
+  static std::string GetNodePath(const std::string& name);
+
+  // Both save the URL and return it.
+  std::string CreateDatabase(const nlohmann::json& settings);
+  std::string RotatePassword(const std::string& name);
+  std::string GetSavedUrl(const std::string& name) const;
+  void DropDatabase(const std::string& name, bool purges);
+  void UndropDatabase(const std::string& name);
+
+  // Both return the database's status. `on_status` sees each status that is not the last.
+  using StatusObserver = std::function<void(const nlohmann::json&)>;
+  nlohmann::json WaitUntilServing(const std::string& name, int64_t timeout_ns);
+  nlohmann::json WaitUntilWithinBounds(const std::string& name, int min_units, int max_units,
+                                       const StatusObserver& on_status);
+
+ private:
+  std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
+  std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;
+
+  const ApiEndpoint endpoint_;
+  io::LoopThread thread_{"api-client"};
+  std::vector<service::HttpClient> controllers_;  // Used only on `thread_`.
+  size_t controller_index_ = 0;
+};
+
+}  // namespace tusker::admin

@@ -1,0 +1,25 @@
+// Blocking file access for command-line code, which reports failures as std::runtime_error.
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace tusker::admin {
+
+inline void ThrowOnError(const absl::Status& status) {
+  if (!status.ok()) throw std::runtime_error(GetStatusMessage(status));
+}
+template <typename T>
+T ThrowOnError(absl::StatusOr<T> result) {
+  ThrowOnError(result.status());
+  return *std::move(result);
+}
+
+std::string ReadTextFile(const std::string& path);
+// Atomic, with mode 0600. Creates missing directories.
+void WritePrivateFile(const std::string& path, std::string_view contents);
+
+}  // namespace tusker::admin

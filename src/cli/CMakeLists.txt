@@ -1,0 +1,1 @@
+tusker_library(cli DEPENDS admin PROGRAM tusker)

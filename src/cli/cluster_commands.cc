@@ -1,0 +1,171 @@
+// tusker up, down, status and node.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/context.h"
+#include "io/fiber.h"
+
+namespace tusker::cli {
+namespace {
+
+using admin::LocalCluster;
+using admin::LocalSettings;
+using nlohmann::json;
+
+void AddUpCommand(CLI::App& app, Context& context) {
+  CLI::App* const command =
+      app.add_subcommand("up", "Start a local cluster, or whatever of it is not running");
+  // Flags override the saved settings, which are not known until --data-dir has been parsed.
+  const auto overrides = std::make_shared<json>(json::object());
+  const auto add_integer = [&](const char* flag, const char* field, int minimum, int maximum,
+                               const char* help) {
+    command
+        ->add_option_function<int>(
+            flag, [=](int value) { (*overrides)[field] = value; }, help)
+        ->check(CLI::Range(minimum, maximum));
+  };
+  const auto add_text = [&](const char* flag, const char* field, const char* help) {
+    command->add_option_function<std::string>(
+        flag, [=](const std::string& value) { (*overrides)[field] = value; }, help);
+  };
+  add_integer("--port", "port", 1, 65335, "For clients (5433); the 200 ports above it are used too");
+  add_integer("--storage-nodes", "storage_node_count", 6, admin::kMaxStorageNodeCount,
+              "Spread over three zones (6)");
+  add_integer("--compute-hosts", "compute_host_count", 1, admin::kMaxHostCount, "One agent for each (1)");
+  add_integer("--gateways", "gateway_count", 1, admin::kMaxLocalGatewayCount,
+              "Each holds 16,000 sessions (4 to 6)");
+  add_integer("--controllers", "controller_count", 1, admin::kMaxControllerCount, "One leads at a time (1)");
+  add_integer("--host-units", "host_budget_units", 1, 1 << 20,
+              "Each host's budget (what its CPUs and memory can back)");
+  add_text("--compute-cpus", "compute_cpus", "CPUs for gateways and computes, such as 0-15");
+  add_text("--storage-cpus", "storage_cpus", "CPUs for the other nodes");
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--node-flag", [=](const std::vector<std::string>& flags) { (*overrides)["node_flags"] = flags; },
+          "ROLE:--FLAG=VALUE, for every storage node, gateway, agent or controller")
+      ->check([](const std::string& flag) {
+        for (const std::string role : {"storage", "gateway", "agent", "controller"}) {
+          if (flag.starts_with(role + ":--")) return "";
+        }
+        return "expected storage, gateway, agent or controller, a colon, and a flag";
+      });
+  command->callback([&context, overrides] {
+    json settings = LocalCluster::LoadSettings(context.GetDataDirectory()).value_or(LocalSettings());
+    settings.update(*overrides);
+    LocalCluster cluster = LocalCluster::Configure(context.GetDataDirectory(), settings);
+    cluster.StartAll();
+    fmt::print(stderr, "The cluster serves on 127.0.0.1:{}.\n", cluster.GetSettings().port);
+  });
+}
+
+json GetLocalStatus(Context& context) {
+  const LocalCluster cluster = context.OpenLocalCluster();
+  json status = {{"nodes", json::array()}};
+  std::map<std::string, json> reports;
+  try {
+    const json reply = context.GetApi().Call("GET", "/v1/nodes", nullptr, 0);
+    for (const json& report : reply.at("nodes")) reports[report.at("name")] = report;
+  } catch (const std::runtime_error& error) {
+    status["controller_error"] = error.what();
+  }
+  for (const admin::LocalNode& node : cluster.GetNodes()) {
+    const int pid = cluster.GetPid(node);
+    json entry = reports.contains(node.name) ? reports[node.name] : json::object();
+    entry.update({{"name", node.name},
+                  {"role", node.role},
+                  {"zone", node.zone},
+                  {"pid", pid != 0 ? json(pid) : json()},
+                  {"address", node.address},
+                  {"metrics_address", node.metrics_address},
+                  {"data_dir", node.data_directory},
+                  {"state", pid != 0 ? "up" : "down"}});
+    status["nodes"].push_back(entry);
+  }
+  return status;
+}
+
+void PrintStatus(Context& context) {
+  json status = context.IsLocal() ? GetLocalStatus(context) : context.GetApi().Call("GET", "/v1/nodes");
+  for (json& node : status.at("nodes")) {
+    for (const char* field : {"pid", "data_dir"}) node.emplace(field, nullptr);
+  }
+  context.PrintRows(status, "nodes", {"name", "role", "zone", "state", "pid", "address", "database_count"});
+  if (status.contains("controller_error") && !context.PrintsJson()) {
+    fmt::print(stderr, "{}\n", status.at("controller_error").get<std::string>());
+  }
+}
+
+void DrainNode(Context& context, const std::string& name) {
+  context.GetApi().Call("PATCH", admin::ApiClient::GetNodePath(name), {{"is_draining", true}});
+  for (int reported_count = 0;; io::SleepFor(200 * kMillisecond)) {
+    const json reply = context.GetApi().Call("GET", "/v1/nodes");
+    int database_count = 0;
+    for (const json& node : reply.at("nodes"))
+      database_count += node.at("name") == name ? node.value("database_count", 0) : 0;
+    if (database_count == 0) return;
+    if (std::exchange(reported_count, database_count) != database_count) {
+      fmt::print(stderr, "{} still holds {} databases\n", name, database_count);
+    }
+  }
+}
+
+void AddNodeCommands(CLI::App& app, Context& context) {
+  CLI::App* const group = app.add_subcommand("node", "Manage one node")->require_subcommand(1);
+  struct Arguments {
+    std::string name, address, zone;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add_command = [&](const char* name, const char* help,
+                               std::function<void(const std::string&)> run) {
+    CLI::App* const command = group->add_subcommand(name, help);
+    command->add_option("NAME", arguments->name, "The node")->required();
+    return command->callback([=] { run(arguments->name); });
+  };
+  add_command("start", "Start a local node", [&context](const std::string& name) {
+    LocalCluster cluster = context.OpenLocalCluster();
+    cluster.StartNode(cluster.GetNode(name));
+  });
+  add_command("stop", "Stop a local node; an agent's computes stop with it",
+              [&context](const std::string& name) {
+                LocalCluster cluster = context.OpenLocalCluster();
+                cluster.StopNode(cluster.GetNode(name));
+              });
+  add_command(
+      "replace",
+      "Rebuild a storage node's copies: on an empty disk if it is local, or else on other nodes of its zone",
+      [&context](const std::string& name) {
+        if (!context.IsLocal()) return DrainNode(context, name);
+        LocalCluster cluster = context.OpenLocalCluster();
+        cluster.ReplaceStorageNode(cluster.GetNode(name));
+      });
+  add_command("drain", "Move every database off a storage node or host",
+              [&context](const std::string& name) { DrainNode(context, name); });
+  add_command("undrain", "Let a node take databases again", [&context](const std::string& name) {
+    context.GetApi().Call("PATCH", admin::ApiClient::GetNodePath(name), {{"is_draining", false}});
+  });
+  add_command("remove", "Forget a node that holds no database", [&context](const std::string& name) {
+    context.GetApi().Call("DELETE", admin::ApiClient::GetNodePath(name));
+  });
+  CLI::App* const add =
+      add_command("add", "Register a running storage node", [&context, arguments](const std::string& name) {
+        context.PrintFields(context.GetApi().Call(
+            "POST", "/v1/nodes",
+            {{"name", name}, {"address", arguments->address}, {"zone", arguments->zone}}));
+      });
+  add->add_option("--address", arguments->address, "host:port")->required();
+  add->add_option("--zone", arguments->zone)->required();
+}
+
+}  // namespace
+
+void AddClusterCommands(CLI::App& app, Context& context) {
+  AddUpCommand(app, context);
+  app.add_subcommand("down", "Stop a local cluster, keeping its data")->callback([&] {
+    context.OpenLocalCluster().StopAll();
+  });
+  app.add_subcommand("status", "List the nodes")->callback([&] { PrintStatus(context); });
+  AddNodeCommands(app, context);
+}
+
+}  // namespace tusker::cli

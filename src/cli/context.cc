@@ -1,0 +1,96 @@
+#include "cli/context.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "admin/files.h"
+#include "common/checksum.h"
+#include "service/program.h"
+
+namespace tusker::cli {
+namespace {
+
+using nlohmann::json;
+
+std::string FormatField(const std::string& name, const json& object) {
+  const json value = object.value(name, json());
+  if (value.is_null()) return "-";
+  if (value.is_string()) return value;
+  if (name.ends_with("_bytes")) return fmt::format("{:.1f} MiB", value.get<double>() / kMiB);
+  if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
+  return value.dump();
+}
+
+std::string GetConfigDirectory() {
+  if (const char* directory = std::getenv("XDG_CONFIG_HOME")) return directory;
+  if (const char* home = std::getenv("HOME")) return std::string(home) + "/.config";
+  throw std::runtime_error("neither XDG_CONFIG_HOME nor HOME is set, so database URLs cannot be saved");
+}
+
+}  // namespace
+
+void Context::AddFlags(CLI::App& app) {
+  app.add_option("--data-dir", data_directory_, "The directory of a local cluster")
+      ->envname("TUSKER_DATA_DIR");
+  app.add_option("--controller", controller_urls_, "The URLs of a cluster's controllers, separated by commas")
+      ->envname("TUSKER_CONTROLLER")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_option("--token", token_, "The controller's bearer token")->envname("TUSKER_TOKEN");
+  app.add_option("--token-file", token_path_, "A file with that token")->envname("TUSKER_TOKEN_FILE");
+  app.add_option("--ca-file", authority_path_, "The authority of the controller's certificate")
+      ->envname("TUSKER_CA_FILE");
+  app.add_flag("--json", prints_json_, "Print JSON");
+}
+
+const std::string& Context::GetDataDirectory() const {
+  if (!IsLocal())
+    throw std::runtime_error(
+        "this command manages local processes, so it takes --data-dir and not --controller");
+  if (data_directory_.empty())
+    throw std::runtime_error("name the cluster with --data-dir, TUSKER_DATA_DIR or --controller");
+  return data_directory_;
+}
+
+admin::ApiClient& Context::GetApi() {
+  if (api_ != nullptr) return *api_;
+  if (IsLocal()) return *(api_ = std::make_unique<admin::ApiClient>(OpenLocalCluster().GetApiEndpoint()));
+  if (!token_path_.empty()) token_ = admin::ThrowOnError(service::ReadSecretFile(token_path_));
+  if (token_.empty()) throw std::runtime_error("--controller needs --token-file, --token or TUSKER_TOKEN");
+  const std::string url_directory =
+      fmt::format("{}/tusker/{:016x}", GetConfigDirectory(), HashBytes(controller_urls_[0]));
+  return *(api_ = std::make_unique<admin::ApiClient>(
+               admin::ApiEndpoint{controller_urls_, token_, authority_path_, url_directory}));
+}
+
+void Context::PrintRows(const json& document, const std::string& rows_key,
+                        const std::vector<std::string>& columns) const {
+  if (prints_json_) return fmt::print("{}\n", document.dump(2));
+  std::vector<std::vector<std::string>> lines(1);
+  for (const std::string& column : columns) {
+    lines[0].push_back(
+        absl::AsciiStrToUpper(column.ends_with("_bytes") ? column.substr(0, column.rfind('_')) : column));
+  }
+  for (const json& row : document.at(rows_key)) {
+    lines.emplace_back();
+    for (const std::string& column : columns) lines.back().push_back(FormatField(column, row));
+  }
+  std::vector<size_t> widths(columns.size());
+  for (const auto& line : lines) {
+    for (size_t index = 0; index + 1 < line.size(); ++index)
+      widths[index] = std::max(widths[index], line[index].size() + 2);
+  }
+  for (const auto& line : lines) {
+    for (size_t index = 0; index < line.size(); ++index) fmt::print("{:<{}}", line[index], widths[index]);
+    fmt::print("\n");
+  }
+}
+
+void Context::PrintFields(const json& object) const {
+  if (prints_json_) return fmt::print("{}\n", object.dump(2));
+  for (const auto& [name, value] : object.items()) fmt::print("{:<25}{}\n", name, FormatField(name, object));
+}
+
+}  // namespace tusker::cli

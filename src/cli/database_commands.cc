@@ -1,0 +1,165 @@
+// tusker db.
+#include <absl/time/clock.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "admin/files.h"
+#include "cli/context.h"
+#include "cli/time_flags.h"
+
+namespace tusker::cli {
+namespace {
+
+using admin::ApiClient;
+using nlohmann::json;
+
+constexpr int64_t kServingTimeoutNs = 30 * kSecond;
+
+class DatabaseCommands {
+ public:
+  explicit DatabaseCommands(Context& context) : context_(context) {}
+
+  static void Register(CLI::App& group, const std::shared_ptr<DatabaseCommands>& self) {
+    const auto add_command = [&](const char* name, const char* help, void (DatabaseCommands::*run)()) {
+      CLI::App* const command = group.add_subcommand(name, help)->callback([self, run] { ((*self).*run)(); });
+      if (run != &DatabaseCommands::List)
+        command->add_option("NAME", self->name_, "The database")->required();
+      return command;
+    };
+    const auto add_bounds = [&](CLI::App* command) {
+      command->add_option("--min-units", self->min_units_, "The smallest size");
+      command->add_option("--max-units", self->max_units_, "The largest size");
+      return command;
+    };
+    add_bounds(add_command("create", "Create a database of 1 to 64 units, and print its URL",
+                           &DatabaseCommands::Create));
+    add_command("url", "Print the saved URL", &DatabaseCommands::PrintUrl);
+    add_command("password", "Replace the password, and print the new URL; sessions stay open",
+                &DatabaseCommands::RotatePassword);
+    add_command("list", "List the databases", &DatabaseCommands::List);
+    add_command("status", "Show the size and why it is what it is", &DatabaseCommands::PrintStatus);
+    add_command("history", "Show the recent changes of size", &DatabaseCommands::PrintHistory);
+    add_command("drop", "Stop a database, and delete its data after a day", &DatabaseCommands::Drop)
+        ->add_flag("--purge", self->purges_, "Delete the data now");
+    add_command("undrop", "Bring a dropped database back", &DatabaseCommands::Undrop);
+    add_bounds(add_command("resize", "Change the bounds of the size; equal bounds fix it",
+                           &DatabaseCommands::Resize))
+        ->add_flag("--wait", self->waits_, "Return when the size is within the bounds");
+    CLI::App* const schedule =
+        add_command("schedule", "Raise the minimum size for a known peak", &DatabaseCommands::Schedule);
+    schedule
+        ->add_option("--at", self->start_text_,
+                     "now, +10m, \"2027-03-01 10:00\" (local) or 2027-03-01T10:00:00Z")
+        ->required();
+    schedule->add_option("--units", self->units_)->required();
+    schedule->add_option("--for", self->duration_text_, "Such as 30m or 2h")->required();
+    schedule->add_option("--prewarm-file", self->prewarm_path_, "Read-only queries whose pages to cache")
+        ->check(CLI::ExistingFile);
+    add_command("schedules", "List the schedules", &DatabaseCommands::ListSchedules);
+    add_command("unschedule", "Cancel a schedule", &DatabaseCommands::Unschedule)
+        ->add_option("ID", self->schedule_id_)
+        ->required();
+  }
+
+ private:
+  ApiClient& GetApi() { return context_.GetApi(); }
+  std::string GetPath() const { return ApiClient::GetDatabasePath(name_); }
+
+  json GetBounds() const {
+    json bounds = json::object();
+    if (min_units_) bounds["min_units"] = *min_units_;
+    if (max_units_) bounds["max_units"] = *max_units_;
+    return bounds;
+  }
+
+  void PrintUrlText(const std::string& url) const {
+    fmt::print("{}\n", context_.PrintsJson() ? json{{"url", url}}.dump() : url);
+  }
+
+  void WaitUntilServing() {
+    const json status = GetApi().WaitUntilServing(name_, kServingTimeoutNs);
+    if (status.contains("waiting_for"))
+      fmt::print(stderr, "The database does not serve yet: {}\n", status.value("waiting_for", ""));
+  }
+
+  void Create() {
+    json settings = GetBounds();
+    settings["name"] = name_;
+    PrintUrlText(GetApi().CreateDatabase(settings));
+    WaitUntilServing();
+  }
+  void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
+  void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
+  void Drop() { GetApi().DropDatabase(name_, purges_); }
+  void Undrop() {
+    GetApi().UndropDatabase(name_);
+    WaitUntilServing();
+  }
+
+  void List() {
+    context_.PrintRows(GetApi().Call("GET", "/v1/databases?status=true"), "databases",
+                       {"name", "state", "host", "units", "min_units", "max_units", "session_count"});
+  }
+  void PrintStatus() { context_.PrintFields(GetApi().Call("GET", GetPath())); }
+  void PrintHistory() {
+    context_.PrintRows(GetApi().Call("GET", GetPath() + "/history"), "history",
+                       {"time", "old_units", "new_units", "reason"});
+  }
+
+  void Resize() {
+    if (!min_units_ && !max_units_ && !waits_)
+      throw std::runtime_error("give --min-units, --max-units or --wait");
+    const json database = GetApi().Call("PATCH", GetPath(), GetBounds());
+    if (!waits_) return;
+    std::string printed_reason;
+    GetApi().WaitUntilWithinBounds(
+        name_, database.at("min_units"), database.at("max_units"), [&](const json& status) {
+          const std::string reason = status.value(
+              status.value("resize_state", "") == "delayed" ? "resize_reason" : "waiting_for", "");
+          if (!reason.empty() && std::exchange(printed_reason, reason) != reason)
+            fmt::print(stderr, "delayed: {}\n", reason);
+        });
+  }
+
+  void Schedule() {
+    const absl::Time start_time = ParseTimeFlag(start_text_, absl::Now(), absl::LocalTimeZone());
+    std::string prewarm_sql = prewarm_path_.empty() ? "" : admin::ReadTextFile(prewarm_path_);
+    constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+    if (prewarm_sql.starts_with(kByteOrderMark)) prewarm_sql.erase(0, kByteOrderMark.size());
+    json schedule = GetApi().Call(
+        "POST", GetPath() + "/schedules",
+        {{"start_time", absl::FormatTime(start_time, absl::UTCTimeZone())},
+         {"end_time", absl::FormatTime(start_time + ParseDurationFlag(duration_text_), absl::UTCTimeZone())},
+         {"units", units_},
+         {"prewarm_sql", prewarm_sql}});
+    schedule.erase("prewarm_sql");
+    context_.PrintFields(schedule);
+  }
+  void ListSchedules() {
+    context_.PrintRows(GetApi().Call("GET", GetPath() + "/schedules"), "schedules",
+                       {"id", "start_time", "end_time", "units"});
+  }
+  void Unschedule() { GetApi().Call("DELETE", fmt::format("{}/schedules/{}", GetPath(), schedule_id_)); }
+
+  Context& context_;
+  std::string name_;
+  std::optional<int> min_units_;
+  std::optional<int> max_units_;
+  bool purges_ = false;
+  bool waits_ = false;
+  int units_ = 0;
+  uint64_t schedule_id_ = 0;
+  std::string start_text_;
+  std::string duration_text_;
+  std::string prewarm_path_;
+};
+
+}  // namespace
+
+void AddDatabaseCommands(CLI::App& app, Context& context) {
+  DatabaseCommands::Register(*app.add_subcommand("db", "Manage databases")->require_subcommand(1),
+                             std::make_shared<DatabaseCommands>(context));
+}
+
+}  // namespace tusker::cli

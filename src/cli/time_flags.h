@@ -1,0 +1,17 @@
+// Times and durations as people type them. Both functions throw std::runtime_error with the accepted forms.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <string>
+
+namespace tusker::cli {
+
+// "now", "+DURATION", or a date and time. One without an offset is in `local_zone`, and must exist exactly
+// once there.
+absl::Time ParseTimeFlag(const std::string& text, absl::Time now, absl::TimeZone local_zone);
+
+// Such as "90s", "15m", "1h30m" or "2 hours".
+absl::Duration ParseDurationFlag(const std::string& text);
+
+}  // namespace tusker::cli

@@ -1,0 +1,37 @@
+"""Blocks of ports that concurrent test processes do not share."""
+
+import socket
+
+BLOCK_SIZE = 201
+# Below the kernel's range of ephemeral ports.
+FIRST_PORT = 20000
+LAST_PORT = 32000
+
+
+def is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+class PortBlock:
+    """BLOCK_SIZE free ports from `first_port`, reserved by listening on the one before them."""
+
+    def __init__(self) -> None:
+        for guard_port in range(FIRST_PORT, LAST_PORT, BLOCK_SIZE + 1):
+            self.first_port = guard_port + 1
+            try:
+                self._guard = socket.create_server(("127.0.0.1", guard_port))
+            except OSError:
+                continue
+            if all(map(is_port_free, range(self.first_port, self.first_port + BLOCK_SIZE))):
+                return
+            self._guard.close()
+        raise RuntimeError(f"no {BLOCK_SIZE} consecutive ports are free from {FIRST_PORT} to {LAST_PORT}")
+
+    def release(self) -> None:
+        self._guard.close()
