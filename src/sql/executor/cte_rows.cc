@@ -1,8 +1,9 @@
 #include "sql/executor/cte_rows.h"
 
+#include <forward_list>
 #include <optional>
 
-#include "sql/executor/key_table.h"
+#include "sql/executor/key_set.h"
 
 namespace tusker::sql {
 namespace {
@@ -48,12 +49,11 @@ class RecursiveUnionOperator final : public Operator {
         first_term_(state.MakeOperator(*node.inputs[0])),
         recursive_term_(state.MakeOperator(*node.inputs[1])),
         stores_{{state.GetContext().spill_space, state.GetAccountant()},
-                {state.GetContext().spill_space, state.GetAccountant()}},
-        seen_rows_(state.GetAccountant(), 0) {}
+                {state.GetContext().spill_space, state.GetAccountant()}} {}
 
   void Open() override {
     new_rows_->Clear();
-    seen_rows_.Clear();
+    seen_rows_.clear();
     term_ = first_term_;
     term_->Open();
   }
@@ -73,9 +73,16 @@ class RecursiveUnionOperator final : public Operator {
  private:
   bool IsNewRow() {
     EncodeEqualityKey(node_.columns, slots_, key_);
-    bool is_new = false;
-    seen_rows_.FindOrInsert(key_, is_new);
-    return is_new;
+    for (KeySet& rows : seen_rows_) {
+      if (rows.Contains(key_)) return false;
+    }
+    if (seen_rows_.empty()) seen_rows_.emplace_front(state_);
+    seen_rows_.front().Add(key_);
+    if (seen_rows_.front().IsSpilling()) {
+      seen_rows_.front().Finish();
+      seen_rows_.emplace_front(state_);
+    }
+    return true;
   }
 
   bool StartIteration() {
@@ -95,7 +102,8 @@ class RecursiveUnionOperator final : public Operator {
   Operator* term_ = nullptr;
   RowStore stores_[2];
   RowStore* new_rows_ = &stores_[0];
-  KeyTable seen_rows_;  // Cannot spill: past the budget, it waits for memory.
+  std::forward_list<KeySet>
+      seen_rows_;  // The first is in memory and takes new rows; the others have spilled.
   EqualityKey key_;
   std::string record_;
   int64_t iteration_count_ = 0;

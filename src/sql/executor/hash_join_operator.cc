@@ -153,7 +153,7 @@ class HashSource {
     table_.Clear();
     null_key_rows_ = {};
   }
-  bool IsOverBudget() const { return table_.IsOverBudget(); }
+  bool IsOverBudget() { return table_.IsOverBudget(); }
 
   void AddBuildRow(const EqualityKey* key, std::string_view payload) {
     bool is_new = false;

@@ -18,7 +18,9 @@ class KeySet {
   void Add(const EqualityKey& key);
   // Call it once, after the last Add.
   void Finish();
+  // Before Finish, it may be called only while the set has not started to spill.
   bool Contains(const EqualityKey& key);
+  bool IsSpilling() const { return sorter_ != nullptr; }
 
  private:
   struct Block {

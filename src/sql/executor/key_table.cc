@@ -3,9 +3,9 @@
 #include <cstring>
 
 #include "io/fiber.h"
+#include "sql/table/spill_file.h"
 
 namespace tusker::sql {
-
 KeyTable::KeyTable(memory::Accountant& accountant, size_t value_bytes)
     : accountant_(accountant),
       value_bytes_(value_bytes),
@@ -40,9 +40,18 @@ void KeyTable::Grow() {
   }
 }
 
-bool KeyTable::IsOverBudget() const {
-  return static_cast<int64_t>(arena_.GetAllocatedBytes()) + reservation_.GetBytes() >
-         accountant_.GetOperatorBudgetBytes();
+bool KeyTable::CheckBudget() {
+  const auto arena_bytes = static_cast<int64_t>(arena_.GetAllocatedBytes());
+  if (arena_bytes >= kMinOperatorBytes) {
+    const int64_t held_bytes = arena_bytes + reservation_.GetBytes();
+    if (held_bytes > GetOperatorLimitBytes(accountant_, held_bytes)) return true;
+    // Tables that each wait for memory while holding their own would never finish. So spill unless the next
+    // arena block and the next doubling of the slots would fit now.
+    memory::Reservation headroom(accountant_, memory::Consumer::kOperators);
+    if (!headroom.TryGrowOrReclaim(2 * kMinOperatorBytes + reservation_.GetBytes())) return true;
+  }
+  checked_bytes_ = arena_bytes;
+  return false;
 }
 
 void KeyTable::Clear() {

@@ -42,7 +42,8 @@ class KeyTable {
   Entry* GetFirst() const { return first_; }
   // For what the values point to. Clear resets it.
   memory::Arena& GetArena() { return arena_; }
-  bool IsOverBudget() const;
+  // Whether the table has reached the operator budget, or has grown and finds memory short. May park.
+  bool IsOverBudget() { return arena_.GetAllocatedBytes() != checked_bytes_ && CheckBudget(); }
   void Clear();
 
  private:
@@ -68,6 +69,7 @@ class KeyTable {
   }
   Entry* Insert(const EqualityKey& key, uint32_t hash, uint64_t& slot);
   void Grow();
+  bool CheckBudget();
 
   memory::Accountant& accountant_;
   const size_t value_bytes_;
@@ -78,6 +80,7 @@ class KeyTable {
   uint64_t* slots_ = inline_slots_.data();
   size_t slot_count_ = kInlineSlotCount;
   size_t entry_count_ = 0;
+  size_t checked_bytes_ = 0;  // The arena's size when it was last found within the budget.
   Entry* first_ = nullptr;
   Entry** last_link_ = &first_;
 };

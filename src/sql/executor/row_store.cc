@@ -74,7 +74,7 @@ void RowStore::AddChunk(size_t record_bytes) {
                                       std::clamp(total_bytes_ / 2, kMinChunkBytes, kMaxChunkBytes));
   auto chunk = std::make_shared<Chunk>(accountant_);
   if (total_bytes_ + size_bytes > kUnchargedBytes &&
-      (resident_bytes_ + size_bytes > accountant_.GetOperatorBudgetBytes() ||
+      (resident_bytes_ + size_bytes > GetOperatorLimitBytes(accountant_, resident_bytes_) ||
        !chunk->reservation.TryGrowOrReclaim(size_bytes))) {
     SpillChunks();
     chunk->reservation.Grow(size_bytes);

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "common/units.h"
 #include "sql/executor/testing/sql_fixture.h"
 
@@ -52,6 +54,21 @@ TEST_F(SpillTest, CteAndWindow) {
   EXPECT_EQ(Query("SELECT count(previous), max(total) FROM (SELECT lag(padding) OVER () previous, "
                   "count(*) OVER () total FROM wide) w"),
             "39999|40000");
+}
+
+TEST_F(SpillTest, RecursiveUnion) {
+  EXPECT_EQ(Query("WITH RECURSIVE r(n, padding) AS (SELECT 0, repeat('x', 4000) UNION SELECT (n + 1) % 5000, "
+                  "padding FROM r) SELECT count(*) FROM r"),
+            "5000");
+}
+
+TEST_F(SpillTest, ManyHashTablesShareTheCap) {
+  std::string query = "SELECT count(*) FROM wide a0";
+  for (int index = 1; index <= 12; ++index) {
+    query +=
+        fmt::format(" FULL JOIN (SELECT * FROM wide LIMIT 1500) a{0} ON a{0}.padding = a0.padding", index);
+  }
+  EXPECT_EQ(Query(query), "40000");
 }
 
 TEST_F(SpillTest, NotIn) {

@@ -13,7 +13,7 @@ using Match = KeyCondition::Match;
 constexpr double kDefaultArrayLength = 10;
 // A scan of at least this many rows reads ahead, and leaves the cache alone.
 constexpr double kMinBulkRowCount = 50'000;
-constexpr size_t kMaxUnionBranchCount = 10'000;
+constexpr size_t kMaxUnionBranchCount = 100'000;
 
 // A conjunct in the form that an index can evaluate.
 struct Restriction {

@@ -10,7 +10,7 @@
 namespace tusker::sql::cost {
 
 inline constexpr double kRow = 10;          // Passing one row through a simple node.
-inline constexpr double kCondition = 10;    // Evaluating one condition.
+inline constexpr double kCondition = 10;    // Evaluating one operator or function.
 inline constexpr double kSubquery = 1000;   // Evaluating one correlated subquery.
 inline constexpr double kScanRow = 50;      // One step of a cursor.
 inline constexpr double kSeek = 700;        // Opening a cursor.

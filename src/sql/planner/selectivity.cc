@@ -311,10 +311,11 @@ double EstimateGroupCount(PlanningContext& context, const ExpressionList& keys, 
 double EstimateConditionCost(const ExpressionList& conjuncts) {
   double total_cost = 0;
   for (const BoundExpression* conjunct : conjuncts) {
-    const bool is_correlated = ContainsExpression(*conjunct, [](const BoundExpression& node) {
-      return IsSubquery(node) && !node.subquery->outer_columns.empty();
+    ContainsExpression(*conjunct, [&](const BoundExpression& node) {
+      if (!node.arguments.empty()) total_cost += cost::kCondition;
+      if (IsSubquery(node) && !node.subquery->outer_columns.empty()) total_cost += cost::kSubquery;
+      return false;
     });
-    total_cost += is_correlated ? cost::kSubquery : cost::kCondition;
   }
   return total_cost;
 }

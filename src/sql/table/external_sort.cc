@@ -14,8 +14,6 @@ namespace {
 
 // Small sorts are common, and are not worth the accountant's shared counters.
 constexpr int64_t kUnchargedBytes = 8 * kKiB;
-// A run is at least this large even when memory is short: the sorter waits for it.
-constexpr int64_t kMinRunBytes = 256 * kKiB;
 constexpr int64_t kMinBlockBytes = 2 * kKiB;
 constexpr int64_t kMaxBlockBytes = 128 * kKiB;
 constexpr size_t kMinEntryCapacity = 64;
@@ -239,9 +237,9 @@ bool ExternalSorter::TryCharge(size_t byte_count) {
   const int64_t total_bytes = held_bytes_ + static_cast<int64_t>(byte_count);
   const int64_t missing_bytes = total_bytes - reservation_.GetBytes();
   if (total_bytes > kUnchargedBytes && missing_bytes > 0) {
-    if (held_bytes_ < kMinRunBytes || entries_.empty()) {
+    if (held_bytes_ < kMinOperatorBytes || entries_.empty()) {
       reservation_.Grow(missing_bytes);
-    } else if (total_bytes > accountant_.GetOperatorBudgetBytes() ||
+    } else if (total_bytes > GetOperatorLimitBytes(accountant_, reservation_.GetBytes()) ||
                !reservation_.TryGrowOrReclaim(missing_bytes)) {
       return false;
     }
@@ -293,8 +291,7 @@ void ExternalSorter::SpillRun() {
 
 void ExternalSorter::ReduceRunCount() {
   while (true) {
-    const size_t fan_in = std::max<size_t>(
-        4, accountant_.GetOperatorBudgetBytes() / static_cast<int64_t>(SpillFile::kBlockBytes));
+    const size_t fan_in = GetOperatorLimitBytes(accountant_, 0) / SpillFile::kBlockBytes;
     if (runs_.size() <= fan_in) return;
     auto output = std::make_unique<SpillFile>(space_, accountant_);
     std::vector<SpillFile::Extent> output_runs;

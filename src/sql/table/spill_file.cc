@@ -35,6 +35,13 @@ void ReserveBuffer(std::string& buffer, size_t size_bytes, memory::Reservation& 
 
 }  // namespace
 
+int64_t GetOperatorLimitBytes(const memory::Accountant& accountant, int64_t held_bytes) {
+  constexpr int64_t kSharedBudgetCount = 3;
+  const int64_t budget_bytes = accountant.GetOperatorBudgetBytes();
+  const int64_t other_bytes = accountant.GetUsedBytes(memory::Consumer::kOperators) - held_bytes;
+  return std::max(kMinOperatorBytes, std::min(budget_bytes, kSharedBudgetCount * budget_bytes - other_bytes));
+}
+
 SpillFile::SpillFile(SpillSpace& space, memory::Accountant& accountant)
     : space_(space), accountant_(accountant), reservation_(accountant, memory::Consumer::kOperators) {}
 

@@ -21,6 +21,14 @@ struct SpillSpace {
   std::atomic<int64_t> used_bytes{0};
 };
 
+// An operator may always hold this much, waiting for it if need be.
+inline constexpr int64_t kMinOperatorBytes = 256 * kKiB;
+
+// How much an operator that now holds `held_bytes` may hold in all before it spills. The operators of a
+// process together stay within three budgets, plus kMinOperatorBytes each. So a statement with many of them
+// does not end up waiting for memory that it holds itself.
+int64_t GetOperatorLimitBytes(const memory::Accountant& accountant, int64_t held_bytes);
+
 // An append-only sequence of records in an unnamed file, which is created by the first write. Every method
 // may park. Throws 53400 past the quota, 53100 on a full disk and 58030 on other I/O errors.
 class SpillFile {
