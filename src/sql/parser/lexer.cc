@@ -110,7 +110,7 @@ Token Lexer::ReadToken() {
   while (true) {
     while (position_ < end_ && HasClass(*position_, kSpace)) ++position_;
     const char* start = position_;
-    if (position_ == end_) return {TokenKind::kEnd, {start, 0}};
+    if (position_ == end_) return {TokenKind::kEnd, {start, end_}};
     const char character = *position_;
     TokenKind kind = TokenKind::kSymbol;
     if (HasClass(character, kLetter)) {

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include <string>
+#include <thread>
+#include <vector>
 
 #include "common/error.h"
 #include "sql/parser/ast_ddl.h"
@@ -104,6 +106,23 @@ TEST_F(ParserTest, RefusesTextThatCannotFitInMemory) {
   EXPECT_THROW(ParseStatements("SELECT 1" + Repeat(",1", 100'000), arena_, &accountant), Error);
   ParseStatements("SELECT 1" + Repeat(",1", 1000), arena_, &accountant);
   EXPECT_EQ(accountant.GetUsedBytes(), 0);
+}
+
+TEST_F(ParserTest, AcceptsCommentsWhereTheGrammarLooksAhead) {
+  EXPECT_EQ(DeparseQuery(*ParseQuery("SELECT a NOT /* é */ IN (1) ORDER BY a NULLS -- x\n FIRST", arena_)),
+            "SELECT (a NOT IN (1)) ORDER BY a NULLS FIRST");
+}
+
+// The sanitizers check that the library's thread-local memory is private, and is freed with its thread.
+TEST_F(ParserTest, ParsesOnSeveralThreads) {
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.emplace_back([] {
+      memory::Arena arena;
+      EXPECT_THROW(ParseStatements("SELEC", arena), Error);
+      EXPECT_EQ(ParseStatements("SELECT 1", arena).size(), 1);
+    });
+  }
 }
 
 TEST_F(ParserTest, DeparsesEveryKindOfExpression) {
