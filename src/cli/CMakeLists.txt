@@ -1,1 +1,1 @@
-tusker_library(cli DEPENDS admin PROGRAM tusker)
+tusker_library(cli DEPENDS admin bench PROGRAM tusker)

@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
   cli::AddClusterCommands(app, context);
   cli::AddDatabaseCommands(app, context);
   cli::AddTopCommand(app, context);
+  cli::AddBenchCommand(app, context);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

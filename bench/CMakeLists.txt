@@ -1,0 +1,2 @@
+find_package(PostgreSQL REQUIRED)
+tusker_library(bench DEPENDS admin PostgreSQL::PostgreSQL)

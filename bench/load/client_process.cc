@@ -1,0 +1,209 @@
+#include "bench/load/client_process.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "common/units.h"
+#include "io/fiber.h"
+
+namespace tusker::bench {
+namespace {
+
+constexpr int kConnectorThreadCount = 2;
+constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
+// A transaction that has waited this long for a session is given up, and counts with this latency.
+constexpr int64_t kMaxQueueDelayNs = 30 * kSecond;
+
+class ClientProcess {
+ public:
+  explicit ClientProcess(const ClientAssignment& assignment)
+      : assignment_(assignment), random_(assignment.process_index + 1) {}
+
+  [[noreturn]] void Run() {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_TIMERSLACK, 1000);
+    for (int index = 0; index < kConnectorThreadCount; ++index)
+      std::thread([this] { OpenSessions(); }).detach();
+    loop_.SpawnFiber([this] { GenerateArrivals(); });
+    loop_.Run();
+    std::_Exit(0);
+  }
+
+ private:
+  struct Session {
+    std::unique_ptr<Connection> connection;
+    bool is_idle = false;
+    bool is_used = false;
+  };
+
+  double GetTimeSeconds(int64_t time_ns) const {
+    const int64_t start_ns = assignment_.control.start_ns;
+    return start_ns == 0 ? 0 : static_cast<double>(time_ns - start_ns) / kSecond;
+  }
+
+  ClientSecond& GetSecond(int64_t time_ns) const {
+    return assignment_.seconds[std::min<size_t>(GetTimeSeconds(time_ns), assignment_.seconds.size() - 1)];
+  }
+
+  int GetTargetSessionCount() const {
+    const int total_count = assignment_.plan.GetSessionCount(GetTimeSeconds(io::GetMonotonicNs()));
+    return (total_count + assignment_.plan.process_count - 1 - assignment_.process_index) /
+           assignment_.plan.process_count;
+  }
+
+  // SCRAM costs libpq milliseconds of CPU, which must not delay the transactions of other sessions.
+  void OpenSessions() {
+    const sched_param no_priority{};
+    sched_setscheduler(0, SCHED_IDLE, &no_priority);
+    while (true) {
+      int count = claimed_session_count_;
+      if (count >= GetTargetSessionCount() ||
+          !claimed_session_count_.compare_exchange_strong(count, count + 1)) {
+        io::SleepFor(kPollIntervalNs);
+        continue;
+      }
+      try {
+        auto connection = std::make_unique<Connection>(assignment_.url);
+        for (const auto& [name, sql] : assignment_.workload.ListStatements()) connection->Prepare(name, sql);
+        loop_.Post(
+            [this, connection = std::move(connection)]() mutable { AddSession(std::move(connection)); });
+      } catch (const SqlError& error) {
+        loop_.Post([this, error] { CountError(error.sqlstate, error.what()); });
+        --claimed_session_count_;
+        io::SleepFor(100 * kMillisecond);
+      }
+    }
+  }
+
+  void AddSession(std::unique_ptr<Connection> connection) {
+    const size_t index = sessions_.size();
+    connection->AttachToLoop(loop_, [this, index] {
+      loop_.Post([this, index] {
+        if (sessions_[index].is_idle) DropSession(index);
+      });
+    });
+    sessions_.push_back({std::move(connection)});
+    ++assignment_.report.open_session_count;
+    loop_.StartFiber([this, index] { ServeArrivals(index); });
+  }
+
+  void DropSession(size_t index) {
+    sessions_[index] = {};
+    --assignment_.report.open_session_count;
+    ++assignment_.report.disconnect_count;
+    --claimed_session_count_;
+  }
+
+  void GenerateArrivals() {
+    while (assignment_.report.open_session_count < GetTargetSessionCount()) io::SleepFor(kPollIntervalNs);
+    assignment_.report.is_ready = true;
+    while (assignment_.control.start_ns == 0) io::SleepFor(kPollIntervalNs);
+
+    // A Poisson process with a changing rate, by thinning one at the highest rate.
+    const LoadPlan& plan = assignment_.plan;
+    double max_rate = 1000;
+    for (const Phase& phase : plan.phases) max_rate = std::max({max_rate, phase.start_rate, phase.end_rate});
+    std::exponential_distribution<double> gap_seconds(max_rate / plan.process_count);
+    for (double time = 0;
+         (time += gap_seconds(random_)) < plan.GetDurationSeconds() && !assignment_.control.is_stopping;) {
+      const bool arrives = std::uniform_real_distribution<double>(0, max_rate)(random_) < plan.GetRate(time);
+      const int64_t arrival_ns = assignment_.control.start_ns + static_cast<int64_t>(time * kSecond);
+      const int64_t delay_ns = arrival_ns - io::GetMonotonicNs();
+      if (delay_ns > (arrives ? 0 : 10 * kMillisecond)) io::SleepFor(delay_ns);
+      if (arrives) Dispatch(arrival_ns);
+    }
+    for (; running_count_ > 0 || !arrivals_.empty() || !assignment_.control.is_stopping;
+         io::SleepFor(kPollIntervalNs)) {
+      ExpireArrivals();
+    }
+    loop_.Stop();
+  }
+
+  void Dispatch(int64_t arrival_ns) {
+    arrivals_.push_back(arrival_ns);
+    while (!idle_indexes_.empty()) {
+      const size_t index = idle_indexes_.front();
+      idle_indexes_.pop_front();
+      if (std::exchange(sessions_[index].is_idle, false))
+        return loop_.StartFiber([this, index] { ServeArrivals(index); });
+    }
+    ExpireArrivals();
+    io::YieldIfNeeded();
+  }
+
+  void ExpireArrivals() {
+    for (; !arrivals_.empty() && io::GetMonotonicNs() - arrivals_.front() > kMaxQueueDelayNs;
+         arrivals_.pop_front()) {
+      GetSecond(arrivals_.front()).reads.Add(kMaxQueueDelayNs);
+      ++GetSecond(arrivals_.front()).error_count;
+      CountError("not_started", "no session became free in time");
+    }
+  }
+
+  void ServeArrivals(size_t index) {
+    ++running_count_;
+    Connection& connection = *sessions_[index].connection;
+    while (!arrivals_.empty() && connection.IsOpen()) {
+      const int64_t arrival_ns = arrivals_.front();
+      arrivals_.pop_front();
+      assignment_.report.used_session_count += !std::exchange(sessions_[index].is_used, true);
+      RunTransaction({connection, random_, index, GetTimeSeconds(arrival_ns)}, arrival_ns);
+    }
+    --running_count_;
+    if (!connection.IsOpen()) return DropSession(index);
+    sessions_[index].is_idle = true;
+    idle_indexes_.push_back(index);
+  }
+
+  void RunTransaction(TransactionContext context, int64_t arrival_ns) {
+    bool has_succeeded = false;
+    try {
+      assignment_.workload.RunTransaction(context);
+      has_succeeded = true;
+    } catch (const SqlError& error) {
+      CountError(error.sqlstate, error.what());
+    } catch (const WrongAnswer& error) {
+      CountError("wrong_answer", error.what());
+    }
+    const int64_t end_ns = io::GetMonotonicNs();
+    ClientSecond& second = GetSecond(arrival_ns);
+    (context.is_write ? second.writes : second.reads).Add(end_ns - arrival_ns);
+    ++(has_succeeded ? GetSecond(end_ns).completed_count : second.error_count);
+    try {
+      if (context.connection.IsInTransaction()) context.connection.Execute("ROLLBACK");
+    } catch (const SqlError& error) {
+      CountError(error.sqlstate, error.what());
+    }
+  }
+
+  void CountError(const std::string& code, std::string_view message) {
+    for (ClientReport::ErrorCount& entry : assignment_.report.errors) {
+      if (entry.count == 0) {
+        code.copy(entry.code, sizeof entry.code - 1);
+        message.substr(0, message.find('\n')).copy(entry.first_message, sizeof entry.first_message - 1);
+      }
+      if (code != entry.code) continue;
+      ++entry.count;
+      return;
+    }
+  }
+
+  const ClientAssignment& assignment_;
+  io::SystemLoop loop_;
+  std::mt19937_64 random_;
+  std::atomic<int> claimed_session_count_{0};  // Open, or being opened.
+  std::vector<Session> sessions_;
+  std::deque<size_t> idle_indexes_;  // Used in turn, so that every session takes part.
+  std::deque<int64_t> arrivals_;
+  int running_count_ = 0;
+};
+
+}  // namespace
+
+void RunClientProcess(const ClientAssignment& assignment) { ClientProcess(assignment).Run(); }
+
+}  // namespace tusker::bench

@@ -1,0 +1,97 @@
+#include "bench/load/connection.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace tusker::bench {
+namespace {
+
+constexpr size_t kCopyBatchBytes = size_t{256} << 10;
+
+PGconn* ConnectToServer(const std::string& url) {
+  // Settings in the URL override those before it.
+  const char* const ssl_mode = std::getenv("PGSSLMODE");
+  const char* const keywords[] = {"sslmode", "gssencmode", "connect_timeout", "dbname", nullptr};
+  const char* const values[] = {ssl_mode != nullptr ? ssl_mode : "disable", "disable", "30", url.c_str(),
+                                nullptr};
+  return PQconnectdbParams(keywords, values, /*expand_dbname=*/1);
+}
+
+}  // namespace
+
+Connection::Connection(const std::string& url) : connection_(ConnectToServer(url), PQfinish) {
+  if (!IsOpen()) ThrowConnectionError();
+  PQsetNoticeProcessor(
+      connection_.get(), [](void*, const char*) {}, nullptr);
+}
+
+Connection::~Connection() {
+  if (descriptor_ >= 0) loop_->Unwatch(descriptor_);
+}
+
+void Connection::ThrowConnectionError() const { throw SqlError("08006", PQerrorMessage(connection_.get())); }
+
+void Connection::AttachToLoop(io::SystemLoop& loop, std::function<void()> on_idle_failure) {
+  loop_ = &loop;
+  on_idle_failure_ = std::move(on_idle_failure);
+  descriptor_ = PQsocket(connection_.get());
+  loop_->Watch(descriptor_, EPOLLIN, this);
+}
+
+void Connection::OnReady(uint32_t /*epoll_events*/) {
+  PQconsumeInput(connection_.get());
+  if (!IsOpen()) loop_->Unwatch(std::exchange(descriptor_, -1));
+  if (is_waiting_) return input_received_.NotifyOne();
+  if (!IsOpen()) on_idle_failure_();
+}
+
+QueryResult Connection::ReceiveResult(int send_status) {
+  if (send_status != 1) ThrowConnectionError();
+  QueryResult last_result;
+  while (true) {
+    is_waiting_ = true;
+    while (loop_ != nullptr && IsOpen() && PQisBusy(connection_.get())) input_received_.Wait();
+    is_waiting_ = false;
+    QueryResult result(PQgetResult(connection_.get()));
+    if (result.Get() == nullptr) break;
+    if (last_result.Get() == nullptr || PQresultStatus(last_result.Get()) != PGRES_FATAL_ERROR)
+      last_result = std::move(result);
+    if (PQresultStatus(last_result.Get()) == PGRES_COPY_IN || !IsOpen()) break;
+  }
+  if (last_result.Get() == nullptr) ThrowConnectionError();
+  if (PQresultStatus(last_result.Get()) == PGRES_FATAL_ERROR) {
+    const char* const sqlstate = PQresultErrorField(last_result.Get(), PG_DIAG_SQLSTATE);
+    throw SqlError(sqlstate != nullptr ? sqlstate : "08006", PQresultErrorMessage(last_result.Get()));
+  }
+  return last_result;
+}
+
+QueryResult Connection::Execute(const std::string& sql) {
+  return ReceiveResult(PQsendQuery(connection_.get(), sql.c_str()));
+}
+
+void Connection::Prepare(const std::string& name, const std::string& sql) {
+  ReceiveResult(PQsendPrepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr));
+}
+
+QueryResult Connection::ExecutePrepared(const char* name, std::initializer_list<std::string> parameters) {
+  absl::InlinedVector<const char*, 8> values;
+  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  return ReceiveResult(PQsendQueryPrepared(connection_.get(), name, static_cast<int>(values.size()),
+                                           values.data(), nullptr, nullptr, 0));
+}
+
+void Connection::CopyRows(const std::string& sql, int64_t first_index, int64_t last_index,
+                          const std::function<void(int64_t, std::string&)>& append_row) {
+  Execute(sql);
+  std::string batch;
+  for (int64_t index = first_index; index <= last_index; ++index) {
+    append_row(index, batch);
+    if (batch.size() < kCopyBatchBytes && index < last_index) continue;
+    if (PQputCopyData(connection_.get(), batch.data(), static_cast<int>(batch.size())) != 1)
+      ThrowConnectionError();
+    batch.clear();
+  }
+  ReceiveResult(PQputCopyEnd(connection_.get(), nullptr));
+}
+
+}  // namespace tusker::bench

@@ -1,0 +1,60 @@
+// Runs a workload open-loop from several client processes, and collects its timeline.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/load/histogram.h"
+#include "bench/load/monitor.h"
+#include "bench/load/workload.h"
+
+namespace tusker::bench {
+
+// Latencies are those of the transactions that were due to start in this second, failed ones included.
+struct Second {
+  std::string phase;
+  int session_count = 0;
+  uint64_t completed_count = 0;
+  uint64_t error_count = 0;
+  Histogram reads;
+  Histogram writes;
+  ServerSecond server;
+
+  Histogram GetAllLatencies() const;
+};
+
+struct LoadResult {
+  struct ErrorSummary {
+    uint64_t count = 0;
+    std::string first_message;
+  };
+
+  std::vector<Second> seconds;
+  std::map<std::string, ErrorSummary> errors;  // By SQLSTATE, "wrong_answer" or "not_started".
+  uint64_t disconnect_count = 0;
+  uint64_t used_session_count = 0;
+
+  // Ranges of seconds exclude `end_second`, and are cut to the run.
+  Second Merge(int first_second, int end_second) const;
+  // The highest p99 of any `window_seconds` consecutive seconds, and the first of them.
+  std::pair<double, int> FindWorstWindow(int window_seconds, int first_second = 0,
+                                         int end_second = INT32_MAX) const;
+};
+
+// Percent. 100 if there was no access.
+double GetHitPercent(const ServerSecond& server);
+
+// Called at the end of each second, so it must return quickly. Returning false ends the load early.
+using SecondObserver = std::function<bool(int second_index, const Second& second)>;
+
+// Prints a line for each second on standard error. No other thread of the process may be at work when it is
+// called, because it forks.
+LoadResult RunLoad(const Target& target, const LoadPlan& plan, Workload& workload,
+                   const SecondObserver& observer = {});
+
+// --processes, or else one for each 2,500 sessions or 5,000 transactions/s, within the CPUs of this process.
+int ChooseProcessCount(const BenchOptions& options, int session_count, double rate);
+
+}  // namespace tusker::bench

@@ -1,0 +1,45 @@
+// The ticketing database of the on-sale: past events that are sold out, and sections that have never been on
+// sale.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tusker::bench {
+
+inline constexpr int kSeatsPerSection = 500;
+inline constexpr int kSectionsPerEvent = 20;
+inline constexpr int kTicketsPerPastOrder = 4;
+inline constexpr int kOrdersPerPastSection = kSeatsPerSection / kTicketsPerPastOrder;
+
+struct DatasetShape {
+  int64_t customer_count = 0;
+  int64_t past_section_count = 0;
+  int64_t min_new_section_count = 0;
+  // The hot set: the sections on sale, the newest customers and the newest past orders.
+  int on_sale_section_count = 0;
+  int64_t hot_customer_count = 0;
+  int64_t hot_order_count = 0;
+
+  // Full scale is 4 GB with a hot set of 300 MB.
+  static DatasetShape ForScale(bool is_full_scale);
+  int64_t GetPastOrderCount() const { return past_section_count * kOrdersPerPastSection; }
+};
+
+// Where the rows of this run begin, in a database that earlier runs may have used.
+struct Dataset {
+  DatasetShape shape;
+  int64_t first_new_section_id = 0;
+  int64_t last_section_id = 0;
+  int64_t last_cart_id = 0;
+  int64_t last_order_id = 0;
+};
+
+// Creates and loads the tables unless an earlier run did, and adds enough unsold sections for
+// `transaction_count`.
+Dataset PrepareDataset(const std::string& url, const DatasetShape& shape, double transaction_count);
+
+// Queries that read the hot set of the dataset, for a schedule's prewarming.
+std::string MakePrewarmSql(const Dataset& dataset);
+
+}  // namespace tusker::bench

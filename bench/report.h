@@ -1,0 +1,36 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "bench/load/load_run.h"
+
+namespace tusker::bench {
+
+// What a scenario found: figures, checks and a timeline.
+class Report {
+ public:
+  explicit Report(const std::string& scenario_name);
+
+  // A number is rounded to three decimals.
+  void AddFigure(const std::string& name, nlohmann::ordered_json value);
+  // A failed check fails the run. Checks are about answers and promises; a missed speed target is only a
+  // figure.
+  void AddCheck(const std::string& name, bool has_passed, const std::string& detail);
+  // Adds the usual figures, the timeline, and the checks for wrong answers and the memory cap.
+  void AddLoad(const LoadResult& result);
+  // Checks that no connection closed and no transaction failed.
+  void CheckNoFailures(const LoadResult& result);
+
+  bool HasPassed() const;
+  const nlohmann::ordered_json& GetDocument() const { return document_; }
+  // Prints text or JSON. With --report FILE.html it also writes that page, FILE.svg and FILE.json.
+  void Publish(const BenchOptions& options) const;
+
+ private:
+  std::string FormatText() const;
+
+  nlohmann::ordered_json document_;
+};
+
+}  // namespace tusker::bench

@@ -1,0 +1,24 @@
+// The scenarios of `tusker bench`. Each throws std::runtime_error if it cannot run.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/report.h"
+#include "bench/target.h"
+
+namespace tusker::bench {
+
+struct Scenario {
+  const char* name;
+  const char* description;
+  Report (*run)(const BenchOptions&);
+  // The values of --variant, the default first.
+  std::vector<std::string> variants;
+};
+
+std::vector<Scenario> ListScenarios();
+
+Report RunOnSale(const BenchOptions& options);
+
+}  // namespace tusker::bench

@@ -1,0 +1,61 @@
+// tusker bench.
+#include <CLI/CLI.hpp>
+
+#include "bench/scenarios/scenarios.h"
+#include "cli/context.h"
+
+namespace tusker::cli {
+namespace {
+
+void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scenario) {
+  const auto options = std::make_shared<bench::BenchOptions>();
+  CLI::App* const command = group.add_subcommand(scenario.name, scenario.description);
+  command
+      ->add_option_function<std::string>(
+          "--scale", [=](const std::string& scale) { options->is_full_scale = scale == "full"; },
+          "small (the default) or full")
+      ->transform(CLI::IsMember({"small", "full"}, CLI::ignore_case));
+  CLI::Option* const url =
+      command->add_option("--url", options->url, "Run on this database, of Tusker or PostgreSQL");
+  command
+      ->add_option("--database", options->database_name,
+                   "Keep this database, and reuse its data in later runs")
+      ->excludes(url);
+  command->add_option("--report", options->report_path,
+                      "FILE.html; FILE.svg and FILE.json are written beside it");
+  command->add_option("--units", options->fixed_units, "Fix the size")
+      ->check(CLI::Range(1, 1024))
+      ->excludes(url);
+  command->add_option("--rate", options->rate, "Transactions a second at the peak")
+      ->check(CLI::Range(1.0, 1e7));
+  command->add_option("--sessions", options->session_count, "Sessions at the peak")
+      ->check(CLI::Range(2, 200000));
+  command->add_option("--processes", options->process_count, "Client processes")->check(CLI::Range(1, 256));
+  command->add_option("--time-scale", options->time_scale, "Multiplies the length of the phases")
+      ->check(CLI::Range(0.01, 100.0));
+  if (!scenario.variants.empty()) {
+    options->variant = scenario.variants[0];
+    command->add_option("--variant", options->variant)
+        ->transform(CLI::IsMember(scenario.variants, CLI::ignore_case));
+  }
+  command->callback([&context, options, run = scenario.run] {
+    options->prints_json = context.PrintsJson();
+    if (options->url.empty()) {
+      options->api = &context.GetApi();
+      if (context.IsLocal()) options->local_cluster = context.OpenLocalCluster();
+    }
+    const bench::Report report = run(*options);
+    report.Publish(*options);
+    if (!report.HasPassed()) throw std::runtime_error("a check failed");
+  });
+}
+
+}  // namespace
+
+void AddBenchCommand(CLI::App& app, Context& context) {
+  CLI::App* const group =
+      app.add_subcommand("bench", "Run a benchmark scenario, and check its answers")->require_subcommand(1);
+  for (const bench::Scenario& scenario : bench::ListScenarios()) AddScenario(*group, context, scenario);
+}
+
+}  // namespace tusker::cli
