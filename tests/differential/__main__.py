@@ -14,7 +14,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("subject_url", help="a Tusker database")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=10, help="how many random schemas to test")
-    parser.add_argument("--statements", type=int, default=1000, help="how many statements to run per schema")
+    parser.add_argument("--statements", type=int, default=1000, help="how many to generate per schema")
     parser.add_argument("--scripts", metavar="GLOB", help="run these files of scripts/ instead, such as '*'")
     parser.add_argument(
         "--protocol", type=Protocol, default=Protocol.SIMPLE, help="for --scripts: simple or extended"
@@ -44,13 +44,14 @@ def main() -> int:
             except ConnectionLostError as error:
                 report = Report(differences=[f"-- {name}: connection lost: {error}"])
             total.statement_count += report.statement_count
+            total.generated_count += report.generated_count
             total.error_count += report.error_count
             total.differences += report.differences
             for difference in report.differences:
                 print(difference, flush=True)
     print(
-        f"{total.statement_count} statements, of which {total.error_count} fail on PostgreSQL; "
-        f"{len(total.differences)} differences"
+        f"{total.statement_count} statements ({total.generated_count} generated), "
+        f"of which {total.error_count} fail on PostgreSQL; {len(total.differences)} differences"
     )
     return 1 if total.differences else 0
 

@@ -24,6 +24,7 @@ MAX_DIFFERENCES_PER_SEED = 5
 class Report:
     statement_count: int = 0
     error_count: int = 0  # Of statements that fail on PostgreSQL.
+    generated_count: int = 0  # Random queries, writes and schema changes, without the statements around them.
     differences: list[str] = dataclasses.field(default_factory=list)
 
 
@@ -44,6 +45,7 @@ class SeedRun:
         self.random = random.Random(seed)
         self.tables: list[Table] = []
         self.views: list[Table] = []
+        self.generated_count = 0
         self.recent_reads: collections.deque[tuple[Node, Request]] = collections.deque(maxlen=8)
         self.differences: list[Difference] = []
 
@@ -71,6 +73,7 @@ class SeedRun:
         self.differences.append(smallest)
 
     def run_read(self) -> None:
+        self.generated_count += 1
         if self.random.random() < 0.3:
             root = generate_scalar_query(self.random)
             template = Request("", self.random.choice(list(Protocol)), is_ordered=True)
@@ -95,6 +98,7 @@ class SeedRun:
         for _ in range(1 if block_end is None else self.random.randint(1, 4)):
             if block_end is not None:
                 self.check_text("SAVEPOINT s")
+            self.generated_count += 1
             generator = WriteGenerator(self.random, self.tables)
             protocol = self.random.choice([Protocol.SIMPLE, Protocol.EXTENDED])
             template = Request("", protocol, ignores_constraint_kind=True)
@@ -116,6 +120,7 @@ class SeedRun:
 
     def run_schema_change(self) -> bool:
         """Repeats recent queries afterwards, because their plans may be cached."""
+        self.generated_count += 1
         text, update_model = generate_schema_change(self.random, self.tables, self.views)
         is_undone = self.random.random() < 0.25
         self.check_text("BEGIN")
@@ -135,10 +140,7 @@ class SeedRun:
         self.tables, statements = generate_schema(self.random)
         if not all(self.check_text(text) for text in statements):
             return
-        while (
-            self.servers.statement_count < statement_count
-            and len(self.differences) < MAX_DIFFERENCES_PER_SEED
-        ):
+        while self.generated_count < statement_count and len(self.differences) < MAX_DIFFERENCES_PER_SEED:
             if self.random.random() >= 0.08:
                 self.run_read()
             elif not (self.run_writes() if self.random.random() < 0.85 else self.run_schema_change()):
@@ -150,7 +152,7 @@ def run_seed(reference_url: str, subject_url: str, seed: int, statement_count: i
         run = SeedRun(servers, seed)
         run.run(statement_count)
         differences = [f"-- seed {seed}\n{difference}" for difference in run.differences]
-        return Report(servers.statement_count, servers.error_count, differences)
+        return Report(servers.statement_count, servers.error_count, run.generated_count, differences)
 
 
 def read_script(path: pathlib.Path) -> typing.Iterator[str]:
@@ -175,4 +177,4 @@ def run_script(reference_url: str, subject_url: str, path: pathlib.Path, protoco
     with contextlib.closing(ServerPair(reference_url, subject_url, f"script_{path.stem}")) as servers:
         outcomes = [servers.compare(make_script_request(text, protocol)) for text in read_script(path)]
         differences = [f"-- {path.name}\n{difference}" for difference in outcomes if difference is not None]
-        return Report(servers.statement_count, servers.error_count, differences)
+        return Report(servers.statement_count, servers.error_count, differences=differences)

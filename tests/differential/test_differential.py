@@ -7,7 +7,7 @@ import pytest
 from .campaign import SCRIPT_DIRECTORY, run_script, run_seed
 from .outcome import Protocol
 
-STATEMENTS_PER_SEED = 1000
+STATEMENTS_PER_SEED = 600
 
 
 @pytest.mark.parametrize("protocol", [Protocol.SIMPLE, Protocol.EXTENDED], ids=["simple", "extended"])
