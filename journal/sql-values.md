@@ -37,4 +37,7 @@ A run of 142,800 cases then found two wrong scales of `numeric ^ numeric`. One w
 from an exact estimate of the result's magnitude. PostgreSQL estimates with eight digits, so `100 ^ 0.5` and
 `10000 ^ 0.5` fall on different sides of a power of ten. We now round the estimate in the same way.
 
+Fuzzing the property that output reads back found two bugs: a `timetz` could take a POSIX offset that its own
+input refuses, and an unknown OID printed as a `regtype` array.
+
 The differences that remain are in `has_known_difference` and in `docs/functions.md`.
