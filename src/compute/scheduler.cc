@@ -14,9 +14,10 @@ namespace tusker::compute {
 namespace {
 
 constexpr int64_t kMaintenanceIntervalNs = 100 * kMillisecond;
-// Residents are spread over one worker for each this many cores that the process uses. Fewer, busier workers
-// read larger batches and sleep less often.
-constexpr double kCoresPerResidentWorker = 0.7;
+// Residents are spread so that each worker runs jobs for at most this part of its time. The rest goes to
+// reading and writing links, which adapts: a busier worker gets larger batches. Spreading by total CPU use
+// instead feeds on itself, because more workers mean smaller batches (journal/scheduler.md).
+constexpr double kJobShareOfResidentWorker = 0.55;
 constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
 constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
@@ -147,11 +148,13 @@ void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
 }
 
 void Scheduler::RunMaintenance(int64_t now_ns) {
-  const int64_t cpu_time_ns = GetProcessCpuTimeNs();
-  const double used_cores = static_cast<double>(cpu_time_ns - std::exchange(last_cpu_time_ns_, cpu_time_ns)) /
-                            static_cast<double>(now_ns - std::exchange(last_maintenance_ns_, now_ns));
+  const std::lock_guard lock(mutex_);
+  int64_t job_time_ns = 0;
+  for (const auto& worker : workers_) job_time_ns += worker != nullptr ? worker->job_time_ns_.exchange(0) : 0;
+  const double job_cores = static_cast<double>(job_time_ns) /
+                           static_cast<double>(now_ns - std::exchange(last_maintenance_ns_, now_ns));
   const int max_worker_count = max_worker_count_;
-  const int needed_count = std::max(1, static_cast<int>(std::ceil(used_cores / kCoresPerResidentWorker)));
+  const int needed_count = std::max(1, static_cast<int>(std::ceil(job_cores / kJobShareOfResidentWorker)));
   int resident_worker_count = resident_worker_count_;
   if (needed_count >= resident_worker_count || now_ns - last_high_load_ns_ > kConsolidationDelayNs) {
     resident_worker_count = needed_count;
@@ -161,7 +164,6 @@ void Scheduler::RunMaintenance(int64_t now_ns) {
   resident_worker_count_ = resident_worker_count;
   if (resident_worker_count == 1 && GetWorkerCount() == 1) return;
 
-  const std::lock_guard lock(mutex_);
   for (const auto& worker : workers_) {
     if (worker == nullptr) continue;
     const bool should_stop =

@@ -68,7 +68,9 @@ void Worker::Drain() {
   if (backlog_since_ns_ != 0) scheduler_.AddBacklogTime(start_ns - std::exchange(backlog_since_ns_, 0));
   if (IsComputing(start_ns)) OffloadJobs();
   const FiberBudget& budget = scheduler_.fiber_budget_;
-  for (int64_t now_ns = start_ns; GetQueuedCount() > 0;) {
+  int64_t now_ns = start_ns;
+  bool has_backlog = false;
+  while (GetQueuedCount() > 0 && !has_backlog) {
     const bool can_start_other = !other_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/false);
     const bool can_start_holder = !holder_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/true);
     if (!can_start_other && !can_start_holder) {
@@ -81,14 +83,14 @@ void Worker::Drain() {
     const int64_t job_start_ns = std::exchange(now_ns, io::GetMonotonicNs());
     const bool is_long = !has_ended && now_ns - job_start_ns >= kLongJobNs;
     if (is_long && computing_since_ns_ == 0) computing_since_ns_ = job_start_ns;
-    if (GetQueuedCount() > 0 && (is_long || now_ns - start_ns >= kDrainSliceNs)) {
-      OffloadJobs();
-      backlog_since_ns_ = start_ns;
-      GetLoop().Post([this] { Drain(); });
-      return;
-    }
+    has_backlog = GetQueuedCount() > 0 && (is_long || now_ns - start_ns >= kDrainSliceNs);
   }
+  job_time_ns_.fetch_add(now_ns - start_ns, std::memory_order_relaxed);
   is_drain_scheduled_ = false;
+  if (!has_backlog) return;
+  OffloadJobs();
+  backlog_since_ns_ = start_ns;
+  ScheduleDrain();
 }
 
 bool Worker::StartJob(Job& job) {

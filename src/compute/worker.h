@@ -60,6 +60,7 @@ class Worker {
   // Read by other threads.
   alignas(64) std::atomic<int64_t> load_{0};  // Queued jobs, plus the fibers if some are in a long loop.
   std::atomic<int64_t> last_job_ns_;
+  std::atomic<int64_t> job_time_ns_{0};  // Spent in Drain since the scheduler last looked.
   // Handoffs in flight towards this worker, which keep it from stopping. Raised under the scheduler's mutex.
   std::atomic<int> incoming_count_{0};
 

@@ -23,7 +23,7 @@ VALUES = {
     "bool": True,
     "int2": -32768,
     "int4": 2147483647,
-    "int8": -2**63,
+    "int8": -(2**63),
     "float4": 1.5,
     "float8": -1e-300,
     "numeric": decimal.Decimal("-12345678901234567890.0120"),
@@ -41,8 +41,10 @@ VALUES = {
     "text[]": ["a,b", "", None, '"'],
 }
 CREATE_TABLES = (
-    "DROP TABLE IF EXISTS typed, items; CREATE TABLE items (id int PRIMARY KEY, name text); CREATE TABLE typed ("
-    + ", ".join(f"c{index} {type_name}" for index, type_name in enumerate(VALUES)) + ")")
+    "CREATE TABLE items (id int PRIMARY KEY, name text); CREATE TABLE typed ("
+    + ", ".join(f"c{index} {type_name}" for index, type_name in enumerate(VALUES))
+    + ")"
+)
 INSERT_TYPED = f"INSERT INTO typed VALUES ({', '.join(['%s'] * len(VALUES))})"
 ITEMS = [(item_id, f"item {item_id}") for item_id in range(1000)]
 
@@ -77,7 +79,9 @@ def test_psycopg3_types(url, is_binary):
     with psycopg.connect(url, sslmode="require") as connection:
         statement = INSERT_TYPED.replace("%s", "%b" if is_binary else "%t")
         for values in (list(VALUES.values()), [None] * len(VALUES)):
-            assert connection.execute(statement + " RETURNING *", values, binary=is_binary).fetchone() == tuple(values)
+            assert connection.execute(
+                statement + " RETURNING *", values, binary=is_binary
+            ).fetchone() == tuple(values)
 
 
 def test_psycopg3_session(url):
@@ -111,7 +115,9 @@ def test_psycopg2(url):
         assert row == list(VALUES.values())
         psycopg2.extras.execute_values(cursor, "INSERT INTO items VALUES %s", ITEMS[:400])
         psycopg2.extras.execute_batch(cursor, "INSERT INTO items VALUES (%s, %s)", ITEMS[400:500])
-        cursor.copy_from(io.StringIO("".join(f"{item_id}\t{name}\n" for item_id, name in ITEMS[500:])), "items")
+        cursor.copy_from(
+            io.StringIO("".join(f"{item_id}\t{name}\n" for item_id, name in ITEMS[500:])), "items"
+        )
     with connection, connection.cursor("named", withhold=True) as cursor:
         cursor.execute("SELECT * FROM items ORDER BY id")
         connection.commit()
@@ -134,7 +140,9 @@ async def exercise_asyncpg(url):
             with pytest.raises(asyncpg.UniqueViolationError):
                 async with connection.transaction():
                     await connection.execute("INSERT INTO items VALUES ($1)", 1)
-            assert [tuple(item) async for item in connection.cursor("SELECT * FROM items ORDER BY id")] == ITEMS
+            assert [
+                tuple(item) async for item in connection.cursor("SELECT * FROM items ORDER BY id")
+            ] == ITEMS
             cursor = await connection.cursor("SELECT id FROM items ORDER BY id")
             await cursor.forward(10)
             assert (await cursor.fetchrow())["id"] == 10
@@ -150,12 +158,28 @@ def test_asyncpg(url):
 def test_jdbc(url):
     if not (shutil.which("javac") and JDBC_ARCHIVE.exists()):
         pytest.skip("needs default-jdk-headless and libpostgresql-jdbc-java")
-    subprocess.run(["java", "-enableassertions", "-Dfile.encoding=UTF-8", "-classpath", JDBC_ARCHIVE,
-                    PROGRAM_DIRECTORY / "JdbcCheck.java", url], check=True, timeout=120)
+    subprocess.run(
+        [
+            "java",
+            "-enableassertions",
+            "-Dfile.encoding=UTF-8",
+            "-classpath",
+            JDBC_ARCHIVE,
+            PROGRAM_DIRECTORY / "JdbcCheck.java",
+            url,
+        ],
+        check=True,
+        timeout=120,
+    )
 
 
 def test_node_postgres(url):
     environment = {**os.environ, "NODE_PATH": os.environ.get("NODE_PATH", "") + ":/usr/share/nodejs"}
-    if not shutil.which("node") or subprocess.run(["node", "-e", "require('pg')"], env=environment).returncode != 0:
+    if (
+        not shutil.which("node")
+        or subprocess.run(["node", "-e", "require('pg')"], env=environment).returncode != 0
+    ):
         pytest.skip("needs node-pg, or the pg module in NODE_PATH")
-    subprocess.run(["node", PROGRAM_DIRECTORY / "node_check.js", url], env=environment, check=True, timeout=120)
+    subprocess.run(
+        ["node", PROGRAM_DIRECTORY / "node_check.js", url], env=environment, check=True, timeout=120
+    )

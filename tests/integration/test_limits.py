@@ -10,13 +10,6 @@ from wire_client import SYNC, WireClient, make_bind, make_execute, make_parse, m
 MIB = 1 << 20
 
 
-@pytest.fixture
-def connection(database_url):
-    with psycopg.connect(database_url, autocommit=True) as opened:
-        opened.execute("DROP TABLE IF EXISTS t")
-        yield opened
-
-
 def expect_limit_error(connection, text):
     with pytest.raises(psycopg.Error) as failure:
         connection.execute(text)
@@ -40,13 +33,21 @@ def test_65535_parameters(database_url):
     numbers = range(1, 65536)
     text = "SELECT sum(n) FROM (VALUES " + ",".join(f"(${number}::int)" for number in numbers) + ") v (n)"
     with contextlib.closing(WireClient(database_url)) as client:
-        request = make_parse("", text) + make_bind("", "", [b"%d" % number for number in numbers]) + make_execute("")
+        request = (
+            make_parse("", text)
+            + make_bind("", "", [b"%d" % number for number in numbers])
+            + make_execute("")
+        )
         assert client.exchange(request + SYNC) == f"1 2 D({sum(numbers)}) C(SELECT 1) Z(I)"
 
 
 def test_1600_columns(connection):
     def define_table(column_count):
-        return "CREATE TABLE t (" + ",".join(f"c{index} int2 DEFAULT {index}" for index in range(column_count)) + ")"
+        return (
+            "CREATE TABLE t ("
+            + ",".join(f"c{index} int2 DEFAULT {index}" for index in range(column_count))
+            + ")"
+        )
 
     expect_limit_error(connection, define_table(1601))
     connection.execute(define_table(1600))

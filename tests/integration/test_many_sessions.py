@@ -97,21 +97,32 @@ def test_20000_sessions(cluster, database_name, database_url):
         connection.execute("CREATE TABLE t (id int PRIMARY KEY, sold int, filler text)")
         with expect_memory_below(pid, CAP_AT_2_UNITS_BYTES):
             # More than the pool holds.
-            connection.execute("INSERT INTO t SELECT n, 0, repeat('x', 1000) FROM generate_series(1, 40000) n")
-            sessions = stack.enter_context(contextlib.closing(SessionGroup(database_url + "?sslmode=disable")))
-            sessions.run_query(";".join(
-                f"PREPARE s{index} AS SELECT sold + {index} FROM t WHERE id = (SELECT 1 + pg_backend_pid() % 40000)"
-                for index in range(STATEMENT_COUNT)))
+            connection.execute(
+                "INSERT INTO t SELECT n, 0, repeat('x', 1000) FROM generate_series(1, 40000) n"
+            )
+            sessions = stack.enter_context(
+                contextlib.closing(SessionGroup(database_url + "?sslmode=disable"))
+            )
+            sessions.run_query(
+                ";".join(
+                    f"PREPARE s{index} AS SELECT sold + {index} FROM t WHERE id = (SELECT 1 + pg_backend_pid() % 40000)"
+                    for index in range(STATEMENT_COUNT)
+                )
+            )
             sessions.run_query("EXECUTE s1")
         assert get_value(connection, "SELECT session_count FROM tusker_status") == SESSION_COUNT + 1
-        session_bytes = get_value(connection, "SELECT used_bytes FROM tusker_memory WHERE consumer = 'sessions'")
+        session_bytes = get_value(
+            connection, "SELECT used_bytes FROM tusker_memory WHERE consumer = 'sessions'"
+        )
         assert session_bytes <= 512 * SESSION_COUNT
 
         cluster.resize_database(database_name, 2, 64)
         connection.execute("BEGIN; UPDATE t SET sold = 0 WHERE id = 1")
         sessions.start_query("UPDATE t SET sold = sold + 1 WHERE id = 1")
-        wait_until(lambda: get_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") == SESSION_COUNT,
-                   timeout_seconds=120)
+        wait_until(
+            lambda: get_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") == SESSION_COUNT,
+            timeout_seconds=120,
+        )
         connection.execute("COMMIT")
         sessions.finish_query()
         assert get_value(connection, "SELECT sold FROM t WHERE id = 1") == SESSION_COUNT

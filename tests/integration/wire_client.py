@@ -1,4 +1,4 @@
-"""A client that sends raw protocol messages. libpq does the authentication, and then hands over its socket."""
+"""A client that sends raw protocol messages on a socket that libpq has authenticated."""
 import os
 import socket
 import struct
@@ -23,7 +23,8 @@ def make_query(text):
 
 def make_parse(name, text, types=()):
     return make_message(
-        b"P", make_string(name) + make_string(text) + struct.pack(f"!H{len(types)}I", len(types), *types))
+        b"P", make_string(name) + make_string(text) + struct.pack(f"!H{len(types)}I", len(types), *types)
+    )
 
 
 def make_bind(portal, statement, parameters=(), parameter_formats=(), result_formats=()):
@@ -31,10 +32,18 @@ def make_bind(portal, statement, parameters=(), parameter_formats=(), result_for
         return struct.pack(f"!H{len(formats)}h", len(formats), *formats)
 
     values = b"".join(
-        struct.pack("!i", -1) if value is None else struct.pack("!i", len(value)) + value for value in parameters)
+        struct.pack("!i", -1) if value is None else struct.pack("!i", len(value)) + value
+        for value in parameters
+    )
     return make_message(
-        b"B", make_string(portal) + make_string(statement) + pack_formats(parameter_formats)
-        + struct.pack("!H", len(parameters)) + values + pack_formats(result_formats))
+        b"B",
+        make_string(portal)
+        + make_string(statement)
+        + pack_formats(parameter_formats)
+        + struct.pack("!H", len(parameters))
+        + values
+        + pack_formats(result_formats),
+    )
 
 
 def make_describe(kind, name):
@@ -69,7 +78,7 @@ def summarize_data_row(body):
     offset = 2
     while offset < len(body):
         (length,) = struct.unpack_from("!i", body, offset)
-        value = body[offset + 4:offset + 4 + max(length, 0)]
+        value = body[offset + 4 : offset + 4 + max(length, 0)]
         values.append("NULL" if length < 0 else value.hex() if b"\0" in value else value.decode())
         offset += 4 + len(value)
     return "|".join(values)
@@ -110,7 +119,7 @@ class WireClient:
         self.socket.sendall(data)
 
     def read_messages(self, last_type, count):
-        """Yields (type, body) up to the count-th message of last_type, or ("EOF", b"") if the connection closes."""
+        """Yields (type, body) up to the count-th message of last_type. A closed connection yields "EOF"."""
         while count > 0:
             try:
                 header = self.reader.read(5)

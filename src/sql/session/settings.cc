@@ -10,8 +10,13 @@
 namespace tusker::sql {
 namespace {
 
-constexpr size_t kMaxSettingCount = 1000;
-constexpr size_t kMaxSettingBytes = size_t{1} << 20;
+constexpr size_t kMaxTotalBytes = size_t{256} << 10;
+
+size_t MeasureValues(const SettingValues& values) {
+  size_t size_bytes = 0;
+  for (const auto& entry : values) size_bytes += sizeof entry + entry.first.size() + entry.second.size();
+  return size_bytes;
+}
 
 template <typename Values>
 auto FindPosition(Values& values, std::string_view lower_name) {
@@ -58,11 +63,15 @@ int64_t Settings::GetDurationNs(std::string_view name) const {
   return GetSettingInteger(*FindSettingDefinition(name), *Find(name)) * kMillisecond;
 }
 
+size_t Settings::GetSizeBytes() const {
+  return sizeof *this + MeasureValues(reset_values_) + MeasureValues(values_);
+}
+
 void Settings::Assign(SettingValues& values, std::string_view name, std::string_view value) {
   const SettingDefinition* definition = ResolveName(name);
-  if (value.size() > kMaxSettingBytes || values.size() >= kMaxSettingCount) {
-    ThrowError(sqlstate::kProgramLimitExceeded, "a session can have {} settings of up to {} bytes each",
-               kMaxSettingCount, kMaxSettingBytes);
+  if (MeasureValues(values) + name.size() + value.size() > kMaxTotalBytes) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "the settings of a session are limited to {} bytes",
+               kMaxTotalBytes);
   }
   std::string canonical_value =
       definition != nullptr ? CanonicalizeSettingValue(*definition, value) : std::string(value);
@@ -125,11 +134,11 @@ SettingsPointer SettingsInterner::Intern(const SettingValues& reset_values, cons
   const std::lock_guard lock(mutex_);
   std::weak_ptr<const Settings>& entry = entries_[key];
   if (SettingsPointer existing = entry.lock()) return existing;
-  const auto size_bytes =
-      static_cast<int64_t>(sizeof(Settings) + 192 + 3 * key.size() +
-                           (reset_values.size() + values.size()) * 2 * sizeof(std::string));
+  const auto* created_settings = new Settings(reset_values, values);
+  // The map and the deleter each hold the key.
+  const auto size_bytes = static_cast<int64_t>(created_settings->GetSizeBytes() + 2 * (key.size() + 96));
   reservation_.ForceGrow(size_bytes);
-  SettingsPointer created(new Settings(reset_values, values),
+  SettingsPointer created(created_settings,
                           [this, key = std::move(key), size_bytes](const Settings* settings) {
                             delete settings;
                             const std::lock_guard deleter_lock(mutex_);

@@ -39,6 +39,8 @@ class Settings {
   std::optional<std::string_view> Find(std::string_view name) const;
   std::optional<std::string_view> FindResetValue(std::string_view name) const;
 
+  // An estimate of the object with its heap memory.
+  size_t GetSizeBytes() const;
   const SettingValues& GetResetValues() const { return reset_values_; }
   const SettingValues& GetValues() const { return values_; }
 

@@ -11,6 +11,7 @@ namespace {
 using Action = ast::TransactionStatement::Action;
 
 constexpr size_t kMaxSavepointCount = 100'000;
+constexpr size_t kUnchargedSavepointCount = 4;
 
 transaction::IsolationLevel ToEngineLevel(ast::IsolationLevel level) {
   return level == ast::IsolationLevel::kRepeatableRead ? transaction::IsolationLevel::kSnapshot
@@ -184,6 +185,7 @@ void TransactionBlock::End(bool is_committed) {
   state_ = State::kNone;
   has_run_statement_ = false;
   savepoints_.clear();
+  savepoint_reservation_.reset();
   session_.transaction_start_us.store(0, std::memory_order_relaxed);
   if (settings_at_start_ == nullptr) return;
   if (is_committed && settings_after_commit_ != settings_at_start_) {
@@ -216,6 +218,14 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
   }
   TransactionScope& scope = GetScope();
   const SettingsPointer& settings = session_.data.settings;
+  if (savepoints_.size() >= kUnchargedSavepointCount) {
+    if (!savepoint_reservation_)
+      savepoint_reservation_.emplace(scope.context.accountant, memory::Consumer::kSessions);
+    // Each savepoint may be the last owner of two sets of settings.
+    const auto size_bytes =
+        static_cast<int64_t>(savepoints_.size() * 2 * (sizeof(Savepoint) + settings->GetSizeBytes()));
+    savepoint_reservation_->Grow(std::max<int64_t>(0, size_bytes - savepoint_reservation_->GetBytes()));
+  }
   savepoints_.push_back({std::string(name),
                          ++savepoint_serial_,
                          scope.transaction.CreateSavepoint(),
