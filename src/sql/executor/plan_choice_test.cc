@@ -35,6 +35,22 @@ TEST_F(PlanChoiceTest, UsesIndexRanges) {
   EXPECT_THAT(Explain("SELECT * FROM sections WHERE lower(name) = 's7'"), HasSubstr("using section_names"));
 }
 
+TEST_F(PlanChoiceTest, ComparesLocalTimesWithTimestamptzThroughAnIndex) {
+  Execute(R"(SET TIME ZONE 'Europe/Berlin';
+    CREATE TABLE times (local timestamp PRIMARY KEY, day date);
+    CREATE INDEX ON times (day);
+    INSERT INTO times SELECT t, t FROM generate_series(timestamp '2024-03-01', '2024-11-01', '30 minutes') t)");
+  for (const std::string column : {"local", "day"}) {
+    EXPECT_THAT(Explain("SELECT FROM times WHERE " + column + " > now()"), HasSubstr("Index Cond"));
+    for (const std::string condition : {"= '2024-03-31 01:00Z'", "< '2024-03-31 01:15Z'",
+                                        ">= '2024-10-27 00:30Z'", "= '2024-06-01'", "< 'infinity'"}) {
+      const std::string test = column + condition + "::timestamptz";
+      EXPECT_EQ(Query("SELECT count(*) FROM times WHERE " + test),
+                Query("SELECT count(*) FILTER (WHERE " + test + ") FROM times"));
+    }
+  }
+}
+
 TEST_F(PlanChoiceTest, UnitesTheRangesOfAnOr) {
   constexpr std::string_view kQuery =
       "SELECT count(*) FROM seats WHERE section_id = 3 OR code IN ('3-1', '4-1')";

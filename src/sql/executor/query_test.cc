@@ -96,6 +96,12 @@ TEST_F(QueryTest, WindowFunctions) {
       "2|2\n4|1\n6|1\n8|2\n4|1");
 }
 
+TEST_F(QueryTest, SlidingSumHasTheScaleOfItsFrame) {
+  EXPECT_EQ(Query("SELECT sum(v) OVER (ROWS 1 PRECEDING) FROM (VALUES (1.5), (2.5), (1.25), (1), (2), "
+                  "(NULL), (NULL), ('NaN'), (3), (4)) t(v)"),
+            "1.5\n4.0\n3.75\n2.25\n3\n2\nNULL\nNaN\nNaN\n7");
+}
+
 TEST_F(QueryTest, Modifications) {
   EXPECT_EQ(Query("UPDATE a SET x = y FROM b WHERE a_id = a.id AND a.id = 1"), "UPDATE 1");
   EXPECT_EQ(Query("UPDATE a SET id = id + 10, x = id WHERE id > 1 RETURNING id, x"), "12|2\n13|3");

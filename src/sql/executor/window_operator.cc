@@ -19,7 +19,7 @@ class WindowFunction {
         partition_(partition),
         row_arena_(row_arena),
         reader_(partition.GetRows()),
-        current_reader_(partition.GetRows()),
+        trailing_reader_(partition.GetRows()),
         arguments_(state.NewArray<Value>(call.arguments.size())),
         state_arena_(state),
         argument_arena_(state) {}
@@ -61,7 +61,7 @@ class WindowFunction {
 
  private:
   Value EvaluateAt(int64_t row_index, size_t argument_index) {
-    partition_.LoadRow(row_index == row_index_ ? current_reader_ : reader_, row_index);
+    partition_.LoadRow(row_index == row_index_ ? trailing_reader_ : reader_, row_index);
     return state_.Evaluate(call_.arguments[argument_index], row_arena_).CopyTo(row_arena_);
   }
 
@@ -118,35 +118,51 @@ class WindowFunction {
     return GetFrameValue(position.GetInteger() - 1);
   }
 
-  // While the frame only grows at its end, each row is aggregated once. Otherwise the aggregate starts again.
+  // Where the aggregate can remove rows, or the frame only grows at its end, each row is aggregated once.
+  // Otherwise the aggregate starts again.
   Value ComputeAggregate() {
     const AggregateFunctions& aggregate = *call_.call->aggregate->aggregate;
     const std::array<RowRange, 3> frame = partition_.GetFrame();
     const bool is_contiguous = frame[1].begin == frame[1].end && frame[2].begin == frame[2].end;
-    if (row_index_ == 0 || !is_contiguous || !is_extensible_ || frame[0].begin != aggregated_.begin ||
-        frame[0].end < aggregated_.end) {
+    if (row_index_ == 0 || !is_contiguous || !is_extensible_ || frame[0].end < aggregated_.end ||
+        !RemoveRowsBefore(frame[0].begin)) {
       state_arena_.Reset();
       aggregate_state_ = state_arena_.NewArray<char>(aggregate.state_bytes).data();
       aggregated_ = {frame[0].begin, frame[0].begin};
     }
     for (const RowRange& range : {RowRange{aggregated_.end, frame[0].end}, frame[1], frame[2]}) {
-      for (int64_t row_index = range.begin; row_index < range.end; ++row_index) AggregateRow(row_index);
+      for (int64_t row_index = range.begin; row_index < range.end; ++row_index) {
+        if (EvaluateArguments(reader_, row_index))
+          aggregate.update(MakeCall(state_arena_), aggregate_state_, arguments_);
+      }
     }
     aggregated_.end = frame[0].end;
     is_extensible_ = is_contiguous;
     return aggregate.finalize(MakeCall(row_arena_), aggregate_state_);
   }
 
-  void AggregateRow(int64_t row_index) {
-    partition_.LoadRow(reader_, row_index);
+  // Returns false if the aggregate must start again.
+  bool RemoveRowsBefore(int64_t row_index) {
+    const auto remove = call_.call->aggregate->aggregate->remove;
+    if (remove == nullptr || row_index >= aggregated_.end) return row_index == aggregated_.begin;
+    for (; aggregated_.begin < row_index; ++aggregated_.begin) {
+      if (EvaluateArguments(trailing_reader_, aggregated_.begin) &&
+          !remove(MakeCall(state_arena_), aggregate_state_, arguments_))
+        return false;
+    }
+    return row_index == aggregated_.begin;
+  }
+
+  // Returns false if the aggregate skips the row.
+  bool EvaluateArguments(RowStore::Reader& reader, int64_t row_index) {
+    partition_.LoadRow(reader, row_index);
     argument_arena_.Reset();
-    if (!state_.Test(call_.filter, argument_arena_)) return;
-    const Function& function = *call_.call->aggregate;
+    if (!state_.Test(call_.filter, argument_arena_)) return false;
     for (size_t index = 0; index < call_.arguments.size(); ++index) {
       arguments_[index] = state_.Evaluate(call_.arguments[index], argument_arena_);
-      if (arguments_[index].IsNull() && function.is_strict) return;
+      if (arguments_[index].IsNull() && call_.call->aggregate->is_strict) return false;
     }
-    function.aggregate->update(MakeCall(state_arena_), aggregate_state_, arguments_);
+    return true;
   }
 
   FunctionCall MakeCall(memory::Arena& arena) const {
@@ -158,7 +174,7 @@ class WindowFunction {
   WindowPartition& partition_;
   memory::Arena& row_arena_;
   RowStore::Reader reader_;
-  RowStore::Reader current_reader_;
+  RowStore::Reader trailing_reader_;  // So that two distant positions do not evict each other's chunk.
   int64_t row_index_ = 0;
 
   int64_t bucket_count_ = 0;

@@ -15,6 +15,7 @@ using namespace oid;
 
 struct Count {
   void Update(const FunctionCall&, const Value*) { ++count; }
+  bool Remove(const FunctionCall&, const Value*) { return --count >= 0; }
   Value Finalize(const FunctionCall&) const { return Value::FromInteger(count); }
 
   int64_t count;
@@ -24,7 +25,9 @@ struct Count {
 template <typename Operation>
 struct IntegerFold {
   void Update(const FunctionCall&, const Value* arguments) {
-    result = result.IsNull() ? arguments[0] : Value::FromInteger(Operation()(result.GetInteger(), arguments[0].GetInteger()));
+    result = result.IsNull()
+                 ? arguments[0]
+                 : Value::FromInteger(Operation()(result.GetInteger(), arguments[0].GetInteger()));
   }
   Value Finalize(const FunctionCall&) const { return result; }
 
@@ -37,8 +40,22 @@ struct TakeMin {
 struct TakeMax {
   int64_t operator()(int64_t left, int64_t right) const { return std::max(left, right); }
 };
-struct AddChecked {
-  int64_t operator()(int64_t left, int64_t right) const { return CheckInteger(kInt8, Int128{left} + right); }
+
+struct IntegerSum {
+  void Update(const FunctionCall&, const Value* arguments) {
+    const int64_t value = arguments[0].GetInteger();
+    int64_t result = 0;
+    sum = __builtin_add_overflow(sum, value, &result) ? CheckInteger(kInt8, Int128{sum} + value) : result;
+    ++count;
+  }
+  bool Remove(const FunctionCall&, const Value* arguments) {
+    --count;
+    return !__builtin_sub_overflow(sum, arguments[0].GetInteger(), &sum);
+  }
+  Value Finalize(const FunctionCall&) const { return count == 0 ? Value::Null() : Value::FromInteger(sum); }
+
+  int64_t sum;
+  int64_t count;
 };
 
 // kSign is -1 for the minimum and 1 for the maximum. Of equal values, PostgreSQL keeps the first char(n) and
@@ -46,8 +63,10 @@ struct AddChecked {
 template <Representation kRepresentation, int kSign>
 struct Extreme {
   void Update(const FunctionCall& call, const Value* arguments) {
-    const int order = result.Get().IsNull() ? kSign : CompareValues(kRepresentation, arguments[0], result.Get());
-    if (order == 0 ? kRepresentation != Representation::kPaddedText : (order > 0) == (kSign > 0)) result.Assign(arguments[0], call.arena);
+    const int order =
+        result.Get().IsNull() ? kSign : CompareValues(kRepresentation, arguments[0], result.Get());
+    if (order == 0 ? kRepresentation != Representation::kPaddedText : (order > 0) == (kSign > 0))
+      result.Assign(arguments[0], call.arena);
   }
   Value Finalize(const FunctionCall&) const { return result.Get(); }
 
@@ -66,6 +85,10 @@ struct WideIntegerSum {
     Store<Int128>(sum, Load<Int128>(sum) + arguments[0].GetInteger());
     ++count;
   }
+  bool Remove(const FunctionCall&, const Value* arguments) {
+    Store<Int128>(sum, Load<Int128>(sum) - arguments[0].GetInteger());
+    return --count >= 0;
+  }
   Value Finalize(const FunctionCall& call) const {
     return FinalizeNumericSum<kIsAverage>(call, MakeNumeric(Load<Int128>(sum), 0, call.arena), count);
   }
@@ -74,23 +97,48 @@ struct WideIntegerSum {
   int64_t count;
 };
 
+bool HaveSameInlineScale(Value left, Value right) {
+  return left.GetExternalSize() == 0 && right.GetExternalSize() == 0 && left.GetScale() == right.GetScale();
+}
+
 template <bool kIsAverage>
 struct NumericSum {
   void Update(const FunctionCall& call, const Value* arguments) {
+    const Value value = arguments[0];
+    const Value total = sum.Get();
+    int64_t coefficient = 0;
+    if (count++ > 0 && HaveSameInlineScale(total, value) &&
+        !__builtin_add_overflow(total.GetInteger(), value.GetInteger(), &coefficient) &&
+        coefficient != INT64_MIN) {
+      return sum.Assign(Value::FromDecimal(coefficient, value.GetScale()), call.arena);
+    }
+    has_mixed_scales = count > 1;
     memory::Arena scratch;
-    sum.Assign(count++ == 0 ? arguments[0] : AddNumerics(sum.Get(), arguments[0], scratch), call.arena);
+    sum.Assign(count == 1 ? value : AddNumerics(total, value, scratch), call.arena);
   }
-  Value Finalize(const FunctionCall& call) const { return FinalizeNumericSum<kIsAverage>(call, sum.Get(), count); }
+  // The sum has the largest scale of its terms, which is known afterwards only if all had the same.
+  bool Remove(const FunctionCall& call, const Value* arguments) {
+    if (has_mixed_scales || !HaveSameInlineScale(sum.Get(), arguments[0])) return false;
+    memory::Arena scratch;
+    sum.Assign(SubtractNumerics(sum.Get(), arguments[0], scratch), call.arena);
+    return --count >= 0;
+  }
+  Value Finalize(const FunctionCall& call) const {
+    return FinalizeNumericSum<kIsAverage>(call, sum.Get(), count);
+  }
 
   OwnedValue sum;
   int64_t count;
+  bool has_mixed_scales;  // Also set by a term or sum that is not inline.
 };
 
 template <Oid kType, bool kIsAverage>
 struct FloatSum {
   void Update(const FunctionCall&, const Value* arguments) {
     const double value = arguments[0].GetFloat();
-    sum = count++ == 0 && !kIsAverage ? value : CheckFloat(kType, sum + value, std::isinf(sum) || std::isinf(value), true);
+    sum = count++ == 0 && !kIsAverage
+              ? value
+              : CheckFloat(kType, sum + value, std::isinf(sum) || std::isinf(value), true);
   }
   Value Finalize(const FunctionCall&) const {
     return count == 0 ? Value::Null() : Value::FromFloat(kIsAverage ? sum / static_cast<double>(count) : sum);
@@ -108,7 +156,8 @@ struct IntervalSum {
   }
   Value Finalize(const FunctionCall& call) const {
     if (count == 0) return Value::Null();
-    return MakeInterval(kIsAverage ? ScaleInterval(sum, static_cast<double>(count), /*is_division=*/true) : sum, call.arena);
+    return MakeInterval(
+        kIsAverage ? ScaleInterval(sum, static_cast<double>(count), /*is_division=*/true) : sum, call.arena);
   }
 
   Interval sum;
@@ -124,7 +173,9 @@ struct FloatVariance {
     count += 1;
     sum = CheckFloat(kFloat8, sum + value, has_infinity, true);
     const double deviation = value * count - sum;
-    if (count > 1) squares = CheckFloat(kFloat8, squares + deviation * deviation / (count * (count - 1)), has_infinity, true);
+    if (count > 1)
+      squares =
+          CheckFloat(kFloat8, squares + deviation * deviation / (count * (count - 1)), has_infinity, true);
     if (!std::isfinite(sum)) squares = NAN;
   }
   Value Finalize(const FunctionCall&) const {
@@ -142,7 +193,9 @@ template <bool kIsSample, bool kIsDeviation>
 struct NumericVariance {
   void Update(const FunctionCall& call, const Value* arguments) {
     memory::Arena scratch;
-    const Value value = call.argument_types[0].oid == kNumeric ? arguments[0] : Value::FromDecimal(arguments[0].GetInteger(), 0);
+    const Value value = call.argument_types[0].oid == kNumeric
+                            ? arguments[0]
+                            : Value::FromDecimal(arguments[0].GetInteger(), 0);
     const Value square = MultiplyNumerics(value, value, scratch);
     values.Update(call, &value);
     squares.Update(call, &square);
@@ -150,12 +203,14 @@ struct NumericVariance {
   Value Finalize(const FunctionCall& call) const {
     if (values.count <= kIsSample) return Value::Null();
     memory::Arena& arena = call.arena;
-    const Value numerator = SubtractNumerics(MultiplyNumerics(Value::FromDecimal(values.count, 0), squares.sum.Get(), arena),
-                                             MultiplyNumerics(values.sum.Get(), values.sum.Get(), arena), arena);
+    const Value numerator =
+        SubtractNumerics(MultiplyNumerics(Value::FromDecimal(values.count, 0), squares.sum.Get(), arena),
+                         MultiplyNumerics(values.sum.Get(), values.sum.Get(), arena), arena);
     if (GetNumericSign(numerator) <= 0) return Value::FromDecimal(0, 0);
     const Value denominator = MakeNumeric(Int128{values.count} * (values.count - kIsSample), 0, arena);
     const Value variance = DivideNumerics(numerator, denominator, arena);
-    return kIsDeviation ? ComputeNumericSquareRoot(variance, GetQuotientScale(numerator, denominator), arena) : variance;
+    return kIsDeviation ? ComputeNumericSquareRoot(variance, GetQuotientScale(numerator, denominator), arena)
+                        : variance;
   }
 
   NumericSum<false> values;
@@ -169,7 +224,9 @@ struct StringConcatenation {
     text.Append(arguments[0].GetBytes(), call.arena);
     has_value = true;
   }
-  Value Finalize(const FunctionCall&) const { return has_value ? Value::FromBytes(text.Get()) : Value::Null(); }
+  Value Finalize(const FunctionCall&) const {
+    return has_value ? Value::FromBytes(text.Get()) : Value::Null();
+  }
 
   ArenaString text;
   bool has_value;
@@ -180,7 +237,8 @@ constexpr auto DefineExtremes() {
   constexpr bool kIsInteger = kRepresentation == Representation::kInteger;
   using Min = std::conditional_t<kIsInteger, IntegerFold<TakeMin>, Extreme<kRepresentation, -1>>;
   using Max = std::conditional_t<kIsInteger, IntegerFold<TakeMax>, Extreme<kRepresentation, 1>>;
-  return std::to_array({DefineAggregate("min", {kTypes}, kTypes, kAggregate<Min>)..., DefineAggregate("max", {kTypes}, kTypes, kAggregate<Max>)...});
+  return std::to_array({DefineAggregate("min", {kTypes}, kTypes, kAggregate<Min>)...,
+                        DefineAggregate("max", {kTypes}, kTypes, kAggregate<Max>)...});
 }
 
 template <template <bool, bool> typename State>
@@ -196,12 +254,13 @@ constexpr auto DefineVariances(Oid argument, Oid result) {
 }
 
 constexpr auto DefineIntegerAggregates(Oid type) {
-  return JoinTables(DefineVariances<NumericVariance>(type, kNumeric), std::to_array({
-      DefineAggregate("avg", {type}, kNumeric, kAggregate<WideIntegerSum<true>>),
-      DefineAggregate("bit_and", {type}, type, kAggregate<IntegerFold<std::bit_and<>>>),
-      DefineAggregate("bit_or", {type}, type, kAggregate<IntegerFold<std::bit_or<>>>),
-      DefineAggregate("bit_xor", {type}, type, kAggregate<IntegerFold<std::bit_xor<>>>),
-  }));
+  return JoinTables(DefineVariances<NumericVariance>(type, kNumeric),
+                    std::to_array({
+                        DefineAggregate("avg", {type}, kNumeric, kAggregate<WideIntegerSum<true>>),
+                        DefineAggregate("bit_and", {type}, type, kAggregate<IntegerFold<std::bit_and<>>>),
+                        DefineAggregate("bit_or", {type}, type, kAggregate<IntegerFold<std::bit_or<>>>),
+                        DefineAggregate("bit_xor", {type}, type, kAggregate<IntegerFold<std::bit_xor<>>>),
+                    }));
 }
 
 constexpr Function DefineWindow(std::string_view name, std::initializer_list<Oid> arguments, Oid result) {
@@ -209,18 +268,21 @@ constexpr Function DefineWindow(std::string_view name, std::initializer_list<Oid
 }
 
 constexpr auto kFunctions = JoinTables(
-    DefineExtremes<Representation::kInteger, kInt2, kInt4, kInt8, kOid, kXid8, kDate, kTime, kTimetz, kTimestamp, kTimestamptz, kAnyEnum>(),
-    DefineExtremes<Representation::kFloat, kFloat4, kFloat8>(), DefineExtremes<Representation::kNumeric, kNumeric>(),
-    DefineExtremes<Representation::kText, kText>(), DefineExtremes<Representation::kPaddedText, kBpchar>(),
-    DefineExtremes<Representation::kBytes, kInet>(), DefineExtremes<Representation::kInterval, kInterval>(),
-    DefineExtremes<Representation::kArray, kAnyArray>(), DefineIntegerAggregates(kInt2), DefineIntegerAggregates(kInt4),
-    DefineIntegerAggregates(kInt8), DefineVariances<NumericVariance>(kNumeric, kNumeric),
-    DefineVariances<FloatVariance>(kFloat4, kFloat8), DefineVariances<FloatVariance>(kFloat8, kFloat8),
+    DefineExtremes<Representation::kInteger, kInt2, kInt4, kInt8, kOid, kXid8, kDate, kTime, kTimetz,
+                   kTimestamp, kTimestamptz, kAnyEnum>(),
+    DefineExtremes<Representation::kFloat, kFloat4, kFloat8>(),
+    DefineExtremes<Representation::kNumeric, kNumeric>(), DefineExtremes<Representation::kText, kText>(),
+    DefineExtremes<Representation::kPaddedText, kBpchar>(), DefineExtremes<Representation::kBytes, kInet>(),
+    DefineExtremes<Representation::kInterval, kInterval>(),
+    DefineExtremes<Representation::kArray, kAnyArray>(), DefineIntegerAggregates(kInt2),
+    DefineIntegerAggregates(kInt4), DefineIntegerAggregates(kInt8),
+    DefineVariances<NumericVariance>(kNumeric, kNumeric), DefineVariances<FloatVariance>(kFloat4, kFloat8),
+    DefineVariances<FloatVariance>(kFloat8, kFloat8),
     std::to_array({
         DefineAggregate("count", {}, kInt8, kAggregate<Count>),
         DefineAggregate("count", {kAny}, kInt8, kAggregate<Count>),
-        DefineAggregate("sum", {kInt2}, kInt8, kAggregate<IntegerFold<AddChecked>>),
-        DefineAggregate("sum", {kInt4}, kInt8, kAggregate<IntegerFold<AddChecked>>),
+        DefineAggregate("sum", {kInt2}, kInt8, kAggregate<IntegerSum>),
+        DefineAggregate("sum", {kInt4}, kInt8, kAggregate<IntegerSum>),
         DefineAggregate("sum", {kInt8}, kNumeric, kAggregate<WideIntegerSum<false>>),
         DefineAggregate("sum", {kNumeric}, kNumeric, kAggregate<NumericSum<false>>),
         DefineAggregate("sum", {kFloat4}, kFloat4, kAggregate<FloatSum<kFloat4, false>>),

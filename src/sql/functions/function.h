@@ -34,6 +34,8 @@ struct AggregateFunctions {
   // Leaves the state usable. The result may point into the state's memory, and is valid until the next
   // update.
   Value (*finalize)(const FunctionCall& call, const void* state);
+  // Optional, for sliding window frames. Undoes the oldest update. If it returns false the state is unusable.
+  bool (*remove)(const FunctionCall& call, void* state, const Value* arguments) = nullptr;
 };
 
 // The rows of a set-returning function.

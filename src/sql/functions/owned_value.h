@@ -62,12 +62,28 @@ class ArenaString {
   size_t capacity_ = 0;
 };
 
-// The functions of an aggregate whose state has Update(call, arguments) and Finalize(call) const.
+template <typename State>
+constexpr decltype(AggregateFunctions::remove) GetRemoveFunction() {
+  if constexpr (requires { &State::Remove; }) {
+    return [](const FunctionCall& call, void* state, const Value* arguments) {
+      return static_cast<State*>(state)->Remove(call, arguments);
+    };
+  }
+  return nullptr;
+}
+
+// The functions of an aggregate whose state has Update(call, arguments), Finalize(call) const, and optionally
+// Remove(call, arguments).
 template <typename State>
   requires(alignof(State) <= 8 && std::is_trivially_destructible_v<State>)
 inline constexpr AggregateFunctions kAggregate{
     sizeof(State),
-    [](const FunctionCall& call, void* state, const Value* arguments) { static_cast<State*>(state)->Update(call, arguments); },
-    [](const FunctionCall& call, const void* state) { return static_cast<const State*>(state)->Finalize(call); }};
+    [](const FunctionCall& call, void* state, const Value* arguments) {
+      static_cast<State*>(state)->Update(call, arguments);
+    },
+    [](const FunctionCall& call, const void* state) {
+      return static_cast<const State*>(state)->Finalize(call);
+    },
+    GetRemoveFunction<State>()};
 
 }  // namespace tusker::sql

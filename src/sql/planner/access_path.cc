@@ -1,6 +1,7 @@
 #include "sql/planner/access_path.h"
 
 #include "sql/planner/cost_model.h"
+#include "sql/planner/datetime_bounds.h"
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/node_builders.h"
 #include "sql/planner/selectivity.h"
@@ -318,7 +319,9 @@ class AccessPlanner {
 std::optional<AccessPath> ChooseAccessPath(PlanningContext& context, const TableSource& table,
                                            const ExpressionList& conjuncts,
                                            std::span<const BoundSortKey> order, double fraction) {
-  AccessPlanner planner(context, table, conjuncts);
+  ExpressionList all_conjuncts = conjuncts;
+  for (BoundExpression* conjunct : conjuncts) AppendDatetimeBounds(context, table, conjunct, all_conjuncts);
+  AccessPlanner planner(context, table, all_conjuncts);
   std::optional<AccessPath> best = planner.ChooseIndex(order, fraction);
   if (order.empty()) planner.ConsiderUnions(*best);
   if (best) best->scanned_row_count *= std::min(fraction, 1.0);

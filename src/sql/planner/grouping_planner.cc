@@ -215,6 +215,8 @@ PlanNode* PlanWindows(PlanningContext& context, BoundQuery& query, PlanNode* inp
         if (IsVolatile(*argument.bound))
           argument.bound = context.MakeColumnReference(projector.Add(argument.bound));
       }
+      if (call.filter.bound != nullptr && IsVolatile(*call.filter.bound))
+        call.filter.bound = context.MakeColumnReference(projector.Add(call.filter.bound));
     }
     input = projector.Finish(input);
     if (!SatisfiesOrder(order, window_order)) {
