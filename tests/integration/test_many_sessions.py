@@ -105,7 +105,7 @@ def test_20000_sessions(cluster, database_name, database_url):
             )
             sessions.run_query(
                 ";".join(
-                    f"PREPARE s{index} AS SELECT sold + {index} FROM t WHERE id = (SELECT 1 + pg_backend_pid() % 40000)"
+                    f"PREPARE s{index} AS SELECT sold + {index} FROM t WHERE id = pg_backend_pid() % 40000"
                     for index in range(STATEMENT_COUNT)
                 )
             )

@@ -78,7 +78,7 @@ def summarize_data_row(body):
     offset = 2
     while offset < len(body):
         (length,) = struct.unpack_from("!i", body, offset)
-        value = body[offset + 4 : offset + 4 + max(length, 0)]
+        value = body[offset + 4:offset + 4 + max(length, 0)]
         values.append("NULL" if length < 0 else value.hex() if b"\0" in value else value.decode())
         offset += 4 + len(value)
     return "|".join(values)
