@@ -11,6 +11,7 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kReadConcurrency = 8;
+constexpr size_t kHashesPerTransfer = 4;
 // Folding yields to appends and reads after this many pages.
 constexpr int kPagesPerYield = 16;
 
@@ -103,23 +104,21 @@ absl::Status Materializer::ScrubPages() {
   return MakeCancelledError();
 }
 
-absl::StatusOr<PageDigest> Materializer::ComputeDigest() {
-  PageDigest digest{.lsn = fold_limit_};
-  for (uint64_t next_page_id = 0;;) {
-    const auto page_ids = ListPagesAfter(0, next_page_id, context_.options.pages_per_transfer);
-    if (!page_ids.ok()) return page_ids.status();
-    if (page_ids->empty()) return digest;
-    const auto images = BuildPages(*page_ids, digest.lsn, CachePolicy::kNoFill);
-    for (size_t index = 0; index < images.size(); ++index) {
-      if (!images[index].ok()) return images[index].status();
-      const Block& image = **images[index];
-      if (page::GetPageLsn(image.bytes) > digest.lsn) return absl::AbortedError("writes overtook the digest");
-      if (page::GetPageLsn(image.bytes) == 0) continue;
-      ++digest.page_count;
-      digest.hash += HashBytes(image.GetView(), (*page_ids)[index]);
-    }
-    next_page_id = uint64_t{page_ids->back()} + 1;
+absl::StatusOr<PageHashes> Materializer::HashPages(page::PageId first_page_id) {
+  const size_t max_count = kHashesPerTransfer * context_.options.pages_per_transfer;
+  PageHashes hashes{.lsn = fold_limit_, .next_page_id = kPageIdLimit};
+  const auto page_ids = ListPagesAfter(0, first_page_id, max_count);
+  if (!page_ids.ok()) return page_ids.status();
+  if (page_ids->size() == max_count) hashes.next_page_id = uint64_t{page_ids->back()} + 1;
+  const auto images = BuildPages(*page_ids, hashes.lsn, CachePolicy::kBypass);
+  for (size_t index = 0; index < images.size(); ++index) {
+    if (!images[index].ok()) return images[index].status();
+    const Block& image = **images[index];
+    const Lsn page_lsn = page::GetPageLsn(image.bytes);
+    if (page_lsn != 0) hashes.pages.push_back({(*page_ids)[index], page_lsn, HashBytes(image.GetView())});
   }
+  context_.repair_rate.Pace(images.size() * page::kPageBytes);
+  return hashes;
 }
 
 absl::Status Materializer::WritePagesThrough(Lsn lsn) {

@@ -42,7 +42,7 @@ class Materializer {
   void FoldPages();
   // Reads every stored block, and adds the bad pages to the damaged ones. The caller has verified the map.
   absl::Status ScrubPages();
-  absl::StatusOr<PageDigest> ComputeDigest();
+  absl::StatusOr<PageHashes> HashPages(page::PageId first_page_id);
 
   // These park, and need the store's writer role.
 

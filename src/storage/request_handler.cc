@@ -47,8 +47,8 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<ChangeMembersRequest>(channel, message);
     case ScrubRequest::kType:
       return StartCall<ScrubRequest>(channel, message);
-    case PageDigestRequest::kType:
-      return StartCall<PageDigestRequest>(channel, message);
+    case PageHashesRequest::kType:
+      return StartCall<PageHashesRequest>(channel, message);
     default:
       return false;
   }
@@ -242,12 +242,12 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const ScrubRequest& request, rp
   return EmptyReply{};
 }
 
-absl::StatusOr<PageDigest> RequestHandler::Serve(const PageDigestRequest& request,
+absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& request,
                                                  rpc::Channel& /*channel*/) {
   const auto replica = FindReplica(request.volume_id);
   if (!replica.ok()) return replica.status();
   (*replica)->NoteActivity();
-  return (*replica)->GetStored().GetPages().ComputeDigest();
+  return (*replica)->GetStored().GetPages().HashPages(request.first_page_id);
 }
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,

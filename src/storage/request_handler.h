@@ -35,7 +35,7 @@ class RequestHandler {
   absl::StatusOr<NodeStatus> Serve(const NodeStatusRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ChangeMembersRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ScrubRequest& request, rpc::Channel& channel);
-  absl::StatusOr<PageDigest> Serve(const PageDigestRequest& request, rpc::Channel& channel);
+  absl::StatusOr<PageHashes> Serve(const PageHashesRequest& request, rpc::Channel& channel);
   absl::StatusOr<ReplicaState> Serve(const InspectRequest& request, rpc::Channel& channel);
   absl::StatusOr<ReplicaState> Serve(const FenceRequest& request, rpc::Channel& channel);
   absl::StatusOr<ReplicaState> Serve(const AttachRequest& request, rpc::Channel& channel);

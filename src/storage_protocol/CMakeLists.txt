@@ -1,1 +1,1 @@
-tusker_library(storage_protocol DEPENDS common page)
+tusker_library(storage_protocol DEPENDS page rpc)

@@ -100,23 +100,28 @@ struct ScrubRequest {
   TUSKER_FIELDS(volume_id)
 };
 
-struct PageDigest {
+struct PageHash {
+  uint32_t page_id = 0;
   Lsn lsn = 0;
-  uint64_t page_count = 0;
   uint64_t hash = 0;
-  TUSKER_FIELDS(lsn, page_count, hash)
-
-  bool operator==(const PageDigest&) const = default;
+  TUSKER_FIELDS(page_id, lsn, hash)
 };
 
-// Hashes every page as of the node's commit point. Correct copies at equal LSNs have equal digests. Fails
-// with kAborted if writes overtake the scan, so use it on an idle volume.
-struct PageDigestRequest {
+struct PageHashes {
+  Lsn lsn = 0;                  // Each page includes all redo through here, and only committed redo.
+  std::vector<PageHash> pages;  // Every page of the range that has been written.
+  uint64_t next_page_id = 0;    // The end of the range: kPageIdLimit after the last page.
+  TUSKER_FIELDS(lsn, pages, next_page_id)
+};
+
+// Builds and hashes the next pages from `first_page_id` on. See copy_comparison.h.
+struct PageHashesRequest {
   static constexpr uint16_t kType = 6;
-  using Reply = PageDigest;
+  using Reply = PageHashes;
 
   VolumeId volume_id = 0;
-  TUSKER_FIELDS(volume_id)
+  uint32_t first_page_id = 0;
+  TUSKER_FIELDS(volume_id, first_page_id)
 };
 
 }  // namespace tusker::storage

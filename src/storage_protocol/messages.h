@@ -165,8 +165,6 @@ struct FetchLogRequest {
   TUSKER_FIELDS(credentials, start_lsn, max_bytes)
 };
 
-inline constexpr uint64_t kPageIdLimit = uint64_t{1} << 32;
-
 struct FetchPagesReply {
   std::vector<page::PageId> page_ids;
   std::string images;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "page/redo.h"
+#include "storage_protocol/copy_comparison.h"
 #include "storage_protocol/quorum.h"
 
 namespace tusker::storage {
@@ -89,6 +90,20 @@ TEST(QuorumTest, RejectsAMembershipOfTheWrongSizeOrWithDuplicates) {
   EXPECT_TRUE(ValidateMembers(MakeMembers("ABCDEF")).ok());
   EXPECT_FALSE(ValidateMembers(MakeMembers("ABCDE")).ok());
   EXPECT_FALSE(ValidateMembers(MakeMembers("ABCDEA")).ok());
+}
+
+TEST(CopyComparisonTest, TellsALaggingCopyFromAWrongOne) {
+  const auto count_differences = [](const PageHashes& other) {
+    CopyComparison comparison;
+    ComparePageHashes(MakeMembers("AB"), {{100, {{1, 50, 7}, {2, 90, 8}}, kPageIdLimit}, other}, comparison);
+    return comparison.differing_page_count;
+  };
+  EXPECT_EQ(count_differences({100, {{1, 50, 7}, {2, 90, 8}}, kPageIdLimit}), 0);
+  EXPECT_EQ(count_differences({80, {{1, 50, 7}}, kPageIdLimit}), 0);
+  EXPECT_EQ(count_differences({200, {{1, 150, 9}, {2, 90, 8}}, kPageIdLimit}), 0);
+  EXPECT_EQ(count_differences({100, {{1, 50, 7}}, 2}), 0);
+  EXPECT_EQ(count_differences({100, {{1, 50, 6}, {2, 90, 8}}, kPageIdLimit}), 1);
+  EXPECT_EQ(count_differences({100, {{1, 40, 6}}, kPageIdLimit}), 2);
 }
 
 TEST(FrameTest, AcceptsOnlyWholeEntries) {

@@ -48,6 +48,7 @@ enum class Trust : uint8_t {
   kTrusted,  // Admitted during this boot.
 };
 
+inline constexpr uint64_t kPageIdLimit = uint64_t{1} << 32;
 inline constexpr size_t kMemberCount = 6;
 inline constexpr size_t kWriteQuorum = 4;
 inline constexpr size_t kReadQuorum = 3;

@@ -63,7 +63,6 @@ class QuorumVolumeTest : public testing::Test {
   }
 
   void ExpectIdenticalCopies(const std::vector<size_t>& indexes = kFirstSix) {
-    std::vector<storage::PageDigest> digests;
     for (const size_t index : indexes) {
       ASSERT_TRUE(WaitUntil([&] {
         const storage::VolumeStatus status = GetStatus(index);
@@ -71,12 +70,11 @@ class QuorumVolumeTest : public testing::Test {
         return status.trust == Trust::kTrusted && status.commit_point == lsn && status.flushed_lsn == lsn;
       })) << "node "
           << index;
-      const auto digest = nodes_.Call(index, storage::PageDigestRequest{kVolumeId});
-      ASSERT_EQ(digest.status(), absl::OkStatus());
-      digests.push_back(*digest);
-      EXPECT_TRUE(digests.back() == digests.front()) << "node " << index;
     }
-    EXPECT_GT(digests.front().page_count, 0);
+    const absl::StatusOr<storage::CopyComparison> comparison = nodes_.CompareCopies(indexes, kVolumeId);
+    ASSERT_EQ(comparison.status(), absl::OkStatus());
+    EXPECT_EQ(comparison->first_difference, "");
+    EXPECT_GT(comparison->page_count, 0);
     EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
   }
 
@@ -110,6 +108,17 @@ TEST_F(QuorumVolumeTest, ReadsBackWhatItCommits) {
   ExpectIdenticalCopies();
   EXPECT_GT(nodes_.GetCounter(0, "checkpoints_total"), 1);
   EXPECT_LT(nodes_.Call(0, storage::NodeStatusRequest{})->journal_bytes, 5 * kMiB);
+}
+
+TEST_F(QuorumVolumeTest, CopiesCompareAsEqualUnderWrites) {
+  const std::jthread writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT_TRUE(Commit(50));
+  });
+  for (int round = 0; round < 10; ++round) {
+    const absl::StatusOr<storage::CopyComparison> comparison = nodes_.CompareCopies(kFirstSix, kVolumeId);
+    ASSERT_EQ(comparison.status(), absl::OkStatus());
+    EXPECT_EQ(comparison->first_difference, "");
+  }
 }
 
 TEST_F(QuorumVolumeTest, SendsLogWithoutAFlushRequestAndThenFreesTheBuffer) {

@@ -239,6 +239,9 @@ void Load(benchmark::State& state) {
       is_rebuilt = true;
     });
     while (!is_rebuilt) cluster.RunTraffic(10000, 0, kSecond);
+    const auto comparison = cluster.nodes.CompareCopies({0, 1, 2, 3, 4, 5}, kVolumeId);
+    TUSKER_CHECK(comparison.ok() && comparison->differing_page_count == 0);
+    state.counters["identical_pages"] = static_cast<double>(comparison->page_count);
   }
   cluster.Report(state);
 }

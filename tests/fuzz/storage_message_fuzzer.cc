@@ -47,7 +47,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tusker::storage;
   if (size == 0) return 0;
   CheckMessage<CreateVolumeRequest, DeleteVolumeRequest, NodeStatusRequest, NodeStatus, ChangeMembersRequest,
-               ScrubRequest, PageDigestRequest, PageDigest, InspectRequest, FenceRequest, AttachRequest,
+               ScrubRequest, PageHashesRequest, PageHashes, InspectRequest, FenceRequest, AttachRequest,
                ReplicaState, AcknowledgementMessage, FencedMessage, AdmitMessage, GetPageRequest,
                RetireMessage, NodeRestartedMessage, FetchLogRequest, FetchLogReply, FetchPagesRequest,
                FetchPagesReply>(data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});

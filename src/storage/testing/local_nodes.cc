@@ -143,6 +143,16 @@ std::optional<VolumeStatus> LocalNodes::GetVolumeStatus(size_t index, VolumeId v
   return status->volumes.front();
 }
 
+absl::StatusOr<CopyComparison> LocalNodes::CompareCopies(const std::vector<size_t>& indexes,
+                                                         VolumeId volume_id) {
+  absl::StatusOr<CopyComparison> comparison;
+  io::RunOnFiber(client_thread_.GetLoop(), [&] {
+    rpc::ChannelPool channels(io::MakeSystemEnvironment(client_thread_.GetLoop()), kClusterKey);
+    comparison = storage::CompareCopies(channels, GetMembers(indexes), volume_id);
+  });
+  return comparison;
+}
+
 uint64_t LocalNodes::GetCounter(size_t index, std::string_view name) {
   const auto status = Call(index, NodeStatusRequest{});
   TUSKER_CHECK(status.ok());

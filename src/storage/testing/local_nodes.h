@@ -11,6 +11,7 @@
 #include "io/system_loop.h"
 #include "rpc/channel.h"
 #include "storage/storage_node.h"
+#include "storage_protocol/copy_comparison.h"
 
 namespace tusker::storage {
 
@@ -60,6 +61,7 @@ class LocalNodes {
   // Returns nothing if the node does not have the volume.
   std::optional<VolumeStatus> GetVolumeStatus(size_t index, VolumeId volume_id);
   uint64_t GetCounter(size_t index, std::string_view name);
+  absl::StatusOr<CopyComparison> CompareCopies(const std::vector<size_t>& indexes, VolumeId volume_id);
 
   template <typename Request>
   absl::StatusOr<typename Request::Reply> Call(size_t index, const Request& request) {
