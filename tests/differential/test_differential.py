@@ -7,11 +7,12 @@ import pytest
 from .campaign import SCRIPT_DIRECTORY, run_script, run_seed
 from .outcome import Protocol
 
+SCRIPT_PATHS = sorted(SCRIPT_DIRECTORY.glob("*.sql"))
 STATEMENTS_PER_SEED = 600
 
 
 @pytest.mark.parametrize("protocol", [Protocol.SIMPLE, Protocol.EXTENDED], ids=["simple", "extended"])
-@pytest.mark.parametrize("path", sorted(SCRIPT_DIRECTORY.glob("*.sql")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", SCRIPT_PATHS, ids=[path.stem for path in SCRIPT_PATHS])
 def test_script_agrees(reference_url: str, database_url: str, path: pathlib.Path, protocol: Protocol) -> None:
     report = run_script(reference_url, database_url, path, protocol)
     assert not report.differences, "\n".join(report.differences)

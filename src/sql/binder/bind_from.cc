@@ -164,6 +164,7 @@ BoundFrom* StatementBinder::BindNamedItem(const ast::FromItem& syntax, Namespace
     AddRelation(table, kAccessShareLock);
     item = table.kind == TableKind::kView ? BindView(table) : MakeTableItem(table, "");
   }
+  ReserveWitness(*item);
   if (!syntax.alias.empty()) item->alias = arena_.Copy(syntax.alias);
   names.push_back(MakeVisible(*item, syntax.column_aliases));
   return item;
@@ -323,8 +324,7 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
   BoundFrom* item =
       MakeSubqueryItem(is_function ? BindJsonRecords(syntax) : BindQuery(*syntax.query), syntax.alias);
   if (is_function && syntax.alias.empty()) item->alias = item->query->from->alias;
-  // The next id is reserved for PropagateOuterJoinNull, which may add it to the item.
-  if (scope_->nullable_side_depth > 0) AddColumn("matched", oid::kBool, ColumnRole::kInput, item);
+  ReserveWitness(*item);
   for (const ColumnId id : item->query->outer_columns)
     item->is_lateral |= origins_[id].depth == scope_->depth;
   names.push_back(MakeVisible(*item, syntax.column_aliases));

@@ -100,12 +100,45 @@ const VisibleRelation& StatementBinder::GetRelation(ast::NameList names, int loc
   ThrowAt(location, sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", names.back());
 }
 
+// A witness is a column that is null exactly if an outer join found no row of its item. Few queries need one,
+// so an item only reserves the id after its last.
+void StatementBinder::ReserveWitness(BoundFrom& item) {
+  if (scope_->nullable_side_depth == 0) return;
+  const ColumnId id = AddColumn("matched", oid::kBool, ColumnRole::kInput, &item);
+  TUSKER_CHECK(id == item.first_column + item.column_count);
+  origins_[id].is_witness = true;
+}
+
+// Turns `item` into (SELECT *, true FROM item), keeping its ids.
+void StatementBinder::AddWitness(BoundFrom& item) {
+  const ScopeGuard guard(*this);
+  scope_->depth = origins_[item.first_column].depth + 1;
+  BoundQuery& query = *arena_.New<BoundQuery>();
+  BoundFrom& inner = *(query.from = arena_.New<BoundFrom>(item));
+  inner.first_column = static_cast<ColumnId>(statement_.columns.size());
+  inner.is_lateral = false;
+  for (uint32_t index = 0; index < item.column_count; ++index) {
+    const BoundColumn column = statement_.columns[item.first_column + index];
+    const ColumnId id = AddColumn(column.name, column.type, ColumnRole::kInput, &inner);
+    const bool is_dropped = item.kind == FromKind::kTable && item.table->columns[index].is_dropped;
+    scope_->outputs.push_back(
+        {column.name, is_dropped ? MakeConstant(arena_, oid::kBool, {}) : MakeReference(id)});
+  }
+  scope_->outputs.push_back({"matched", MakeInteger(oid::kBool, 1)});
+  query.visible_count = ++item.column_count;
+  FinishQuery(query, /*keeps_unknown=*/false);
+  item.kind = FromKind::kSubquery;
+  item.query = &query;
+  item.table = nullptr;
+  item.cte = nullptr;
+}
+
 // `value` is not made of one column, so an outer join would not turn it into NULL by itself.
 BoundExpression* StatementBinder::PropagateOuterJoinNull(const VisibleRelation& relation,
                                                          BoundExpression* value) {
   if (!relation.is_nullable) return value;
   BoundFrom* from = relation.from;
-  BoundExpression* witness = nullptr;  // Null exactly if the join found no row.
+  BoundExpression* witness = nullptr;
   if (const Table* table = GetStoredTable(relation)) {
     for (uint32_t index = 0; index < table->columns.size() && witness == nullptr; ++index) {
       const Column& column = table->columns[index];
@@ -114,18 +147,13 @@ BoundExpression* StatementBinder::PropagateOuterJoinNull(const VisibleRelation& 
       if (is_witness && !column.is_dropped) witness = MakeReference(from->first_column + index);
     }
   }
-  if (from != nullptr && from->kind == FromKind::kSubquery && from->table == nullptr) {
-    if (from->column_count == relation.columns.size()) {
-      from->query = WrapQuery(from->query);
-      std::vector<BoundOutput> outputs(from->query->outputs.begin(), from->query->outputs.end());
-      outputs.push_back({"matched", MakeInteger(oid::kBool, 1)});
-      from->query->outputs = CopyArray(outputs);
-      from->query->visible_count = ++from->column_count;
-    }
-    witness = MakeReference(from->first_column + from->column_count - 1);
-  }
   if (witness == nullptr) {
-    ThrowNotSupported("a whole-row reference to this kind of item on the nullable side of an outer join");
+    if (from == nullptr || from->kind == FromKind::kFunctions) {
+      ThrowNotSupported("a whole-row reference to a join or function on the nullable side of an outer join");
+    }
+    if (from->column_count == 0 || !origins_[from->first_column + from->column_count - 1].is_witness)
+      AddWitness(*from);
+    witness = MakeReference(from->first_column + from->column_count - 1);
   }
   return MakeNode(
       Kind::kCase, value->type,

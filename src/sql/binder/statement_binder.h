@@ -143,6 +143,8 @@ class StatementBinder {
   const VisibleRelation* FindRelation(ast::NameList names, int location);
   const VisibleRelation& GetRelation(ast::NameList names, int location);
   BoundExpression* MakeWholeRow(const VisibleRelation& relation, int location);
+  void ReserveWitness(BoundFrom& item);
+  void AddWitness(BoundFrom& item);
   BoundExpression* PropagateOuterJoinNull(const VisibleRelation& relation, BoundExpression* value);
   bool ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs);
   BoundExpression* MakeRow(const std::vector<BoundOutput>& fields);
