@@ -7,6 +7,7 @@ set(TUSKER_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,unde
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+add_custom_target(programs)
 
 # A directory may depend only on those before it.
 set(TUSKER_DIRECTORIES

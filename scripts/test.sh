@@ -1,0 +1,74 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs the tests.
+#
+#   scripts/test.sh [STAGE...]
+#
+# Stages: release (every test), lint, asan (with UBSan), tsan, fuzz. The default is all of them.
+source "$(dirname "$0")/common.sh"
+
+# Debian's Python, which has the packages of packages.txt.
+python=/usr/bin/python3
+# Each worker runs a cluster of some twenty processes.
+worker_count=$((($(nproc) + 3) / 4))
+# These drive real clusters under sanitizers too. The others bound memory or time, which sanitizers inflate.
+sanitized_tests=(tests/isolation tests/integration/test_protocol.py tests/integration/test_copy.py
+  tests/integration/test_control_plane.py)
+
+list_files() {
+  local pattern
+  for pattern in "$@"; do find src bench tests -name "$pattern"; done | sort
+}
+
+run_tests() {
+  local variant=$1
+  shift
+  ctest --test-dir "build/$variant" --output-on-failure --timeout 1200 -j "$worker_count"
+  TUSKER_BIN_DIR=build/$variant/bin "$python" -m pytest -q -n "$worker_count" --durations 5 "$@"
+}
+
+run_release() {
+  build_variant release all -DTUSKER_BUILD_TESTS=ON
+  run_tests release tests
+}
+
+run_lint() {
+  cmake -S . -B build/release -G Ninja --log-level=WARNING -DTUSKER_BUILD_TESTS=ON
+  list_files '*.h' '*.cc' '*.c' | xargs clang-format-16 --dry-run --Werror
+  "$python" -m flake8
+  MYPYPATH=tests "$python" -m mypy --explicit-package-bases --exclude '/test_' tests/support tests/history
+  "$python" scripts/check_layers.py
+  "$python" -m mypy scripts
+  list_files '*.cc' | xargs -P "$(get_job_count)" -n 1 clang-tidy-16 -p build/release --quiet \
+    --extra-arg=-Wno-unknown-warning-option --extra-arg=-Wno-error 2> >(grep -v ' generated\.$' >&2)
+}
+
+run_asan() {
+  build_variant asan all -DTUSKER_SANITIZER=address,undefined
+  run_tests asan "${sanitized_tests[@]}"
+}
+
+run_tsan() {
+  build_variant tsan all -DTUSKER_SANITIZER=thread
+  run_tests tsan "${sanitized_tests[@]}"
+}
+
+# Seeded and bounded by count. TUSKER_FUZZ_RUNS makes it longer.
+run_fuzz() {
+  build_variant fuzz fuzzers -DCMAKE_C_COMPILER=clang-16 -DCMAKE_CXX_COMPILER=clang++-16 \
+    -DTUSKER_SANITIZER=fuzzer-no-link,address,undefined
+  export TUSKER_FUZZ_RUNS=${TUSKER_FUZZ_RUNS:-20000}
+  find build/fuzz/bin -name '*_fuzzer' | xargs -P "$(get_job_count)" -I FUZZER bash -c '
+    FUZZER -seed=1 -runs="$TUSKER_FUZZ_RUNS" -rss_limit_mb=2048 -malloc_limit_mb=512 -timeout=60 \
+      -artifact_prefix=FUZZER- >FUZZER.log 2>&1 || { tail -n 60 FUZZER.log; exit 1; }
+    echo "FUZZER: $(tail -n 1 FUZZER.log)"'
+}
+
+stages=("$@")
+((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
+install_packages build test
+for stage in "${stages[@]}"; do
+  declare -F "run_$stage" >/dev/null || { echo "unknown stage: $stage" >&2; exit 2; }
+  echo "== $stage, at $SECONDS s"
+  "run_$stage"
+done
+echo "== passed in $SECONDS s"
