@@ -80,12 +80,8 @@ def reflect_schema(engine):
         for table in inspector.get_table_names()
         for getter in getters
     }
-    return (
-        description,
-        inspector.get_enums(),
-        sorted(inspector.get_sequence_names()),
-        inspector.get_schema_names(),
-    )
+    names = sorted(inspector.get_sequence_names()), inspector.get_schema_names()
+    return {**description, "enums": inspector.get_enums(), "names": names}
 
 
 def test_reflection_matches_postgresql(database_url, reference_url, create_engine):

@@ -148,7 +148,8 @@ struct ViewDependency {
   Oid table_oid = 0;
   int column_count = 0;  // Columns from this index on were added after the view, and are invisible to it.
   std::vector<int> used_columns;
-  TUSKER_FIELDS(table_oid, column_count, used_columns)
+  bool needs_primary_key = false;  // The view groups by it, and selects other columns.
+  TUSKER_FIELDS(table_oid, column_count, used_columns, needs_primary_key)
 };
 
 struct ViewDefinition {
@@ -204,8 +205,9 @@ struct Table {
   std::optional<ViewDefinition> view;
   std::vector<std::string> storage_options;  // "name=value". They have no effect.
   std::string comment;
+  std::vector<uint32_t> retired_tree_ids;  // Of indexes that DROP INDEX CONCURRENTLY has not freed yet.
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
-                view, storage_options, comment)
+                view, storage_options, comment, retired_tree_ids)
 
   // The transaction that last replaced tree_id. Not stored. See RequireReadable in table_access.h.
   uint64_t rewriter_transaction_id = 0;

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "sql/ddl/columns.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/functions/cast.h"
+#include "sql/table/deferrable_key.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/table_builder.h"
 #include "sql/table/violations.h"
@@ -47,15 +49,14 @@ void AddCheck(const SchemaChange& change, const Table& table, const ast::Constra
 Index MakeKeyIndex(const SchemaChange& change, const Table& table, const ast::Constraint& definition) {
   Index index{.name = std::string(definition.name),
               .included_columns = ResolveIndexColumns(table, definition.included_columns),
-              .is_primary = definition.kind == ast::ConstraintKind::kPrimaryKey,
-              .is_unique = true,
+
               .is_nulls_not_distinct = definition.nulls_not_distinct};
   for (const std::string_view name : definition.columns) {
     const int column = table.FindColumn(name);
     if (column < 0) ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" named in key does not exist", name);
     if (Contains(GetKeyColumns(index), column)) {
       ThrowError(sqlstate::kDuplicateColumn, "column \"{}\" appears twice in {} constraint", name,
-                 index.is_primary ? "primary key" : "unique");
+                 definition.kind == ast::ConstraintKind::kPrimaryKey ? "primary key" : "unique");
     }
     index.keys.push_back(MakeColumnKey(change, table, column));
   }
@@ -63,17 +64,23 @@ Index MakeKeyIndex(const SchemaChange& change, const Table& table, const ast::Co
 }
 
 void RequireNoPrimaryKey(const Table& table) {
-  if (table.GetPrimaryIndex() == nullptr) return;
+  if (std::none_of(table.constraints.begin(), table.constraints.end(),
+                   [](const Constraint& each) { return each.kind == ConstraintKind::kPrimaryKey; }))
+    return;
   ThrowError(sqlstate::kInvalidTableDefinition, "multiple primary keys for table \"{}\" are not allowed",
              table.name);
 }
 
-void PutKeyConstraint(const SchemaChange& change, Oid table_oid, const Index& index) {
-  PutConstraint(change, table_oid,
-                {.name = index.name,
-                 .kind = index.is_primary ? ConstraintKind::kPrimaryKey : ConstraintKind::kUnique,
-                 .columns = GetKeyColumns(index),
-                 .index_oid = index.oid});
+ConstraintKind GetKeyKind(const ast::Constraint& definition) {
+  return definition.kind == ast::ConstraintKind::kPrimaryKey ? ConstraintKind::kPrimaryKey
+                                                             : ConstraintKind::kUnique;
+}
+
+void PutKeyConstraint(const SchemaChange& change, Oid table_oid, const Index& index, Constraint constraint) {
+  constraint.name = index.name;
+  constraint.columns = GetKeyColumns(index);
+  constraint.index_oid = index.oid;
+  PutConstraint(change, table_oid, std::move(constraint));
 }
 
 void CheckIndexFitsConstraint(const Table& table, const Index& index) {
@@ -112,7 +119,7 @@ void AddKeyUsingIndex(const SchemaChange& change, const Table& table, const ast:
     change.EditTable(table.oid,
                      [&](Table& edited) { GetByOid(edited.indexes, index.oid).name = index.name; });
   }
-  PutKeyConstraint(change, table.oid, index);
+  PutKeyConstraint(change, table.oid, index, {.kind = GetKeyKind(definition)});
 }
 
 std::vector<int> ResolveForeignKeyColumns(const Table& table, ast::NameList names) {
@@ -231,21 +238,35 @@ void AddConstraint(const SchemaChange& change, Oid table_oid, const ast::Constra
   const TablePointer table = change.FindTable(table_oid);
   if (definition.kind == ast::ConstraintKind::kCheck) return AddCheck(change, *table, definition);
   if (definition.kind == ast::ConstraintKind::kForeignKey) return AddForeignKey(change, *table, definition);
-  if (definition.is_deferrable) ThrowNotSupported("a DEFERRABLE unique or primary key constraint");
-  if (!definition.using_index.empty()) return AddKeyUsingIndex(change, *table, definition);
-  AddKeyConstraint(change, table_oid, MakeKeyIndex(change, *table, definition));
+  if (!definition.using_index.empty()) {
+    if (definition.is_deferrable) ThrowNotSupported("a DEFERRABLE constraint USING INDEX");
+    return AddKeyUsingIndex(change, *table, definition);
+  }
+  AddKeyConstraint(change, table_oid, MakeKeyIndex(change, *table, definition),
+                   {.kind = GetKeyKind(definition),
+                    .is_deferrable = definition.is_deferrable,
+                    .is_initially_deferred = definition.is_initially_deferred});
 }
 
-void AddKeyConstraint(const SchemaChange& change, Oid table_oid, Index index) {
+void AddKeyConstraint(const SchemaChange& change, Oid table_oid, Index index, Constraint constraint) {
   const TablePointer table = change.FindTable(table_oid);
-  if (index.is_primary) RequireNoPrimaryKey(*table);
-  NameIndex(change, *table, index, index.is_primary ? "pkey" : "key");
+  const bool is_primary_key = constraint.kind == ConstraintKind::kPrimaryKey;
+  if (is_primary_key) RequireNoPrimaryKey(*table);
+  NameIndex(change, *table, index, is_primary_key ? "pkey" : "key");
   RequireUnusedConstraintName(*table, index.name);
+  index.is_unique = !constraint.is_deferrable;
+  index.is_primary = is_primary_key && index.is_unique;
+  for (const int column : is_primary_key && !index.is_primary ? GetKeyColumns(index) : std::vector<int>()) {
+    VerifyNotNull(change, *table, column);
+    change.EditTable(table_oid, [&](Table& edited) { edited.columns[column].is_not_null = true; });
+  }
   index.oid = AddIndex(change, table_oid, index);
-  PutKeyConstraint(change, table_oid, index);
+  PutKeyConstraint(change, table_oid, index, std::move(constraint));
 }
 
 void VerifyConstraint(const SchemaChange& change, const Table& table, const Constraint& constraint) {
+  if (constraint.kind <= ConstraintKind::kUnique && constraint.is_deferrable)
+    CheckDeferrableKey(change.GetContext(), table, constraint, {});
   if (constraint.kind == ConstraintKind::kCheck) VerifyCheck(change.GetContext(), table, constraint);
   if (constraint.kind == ConstraintKind::kForeignKey)
     ValidateForeignKey(change.GetContext(), table, constraint);

@@ -70,14 +70,14 @@ void CopyChecks(const SchemaChange& change, const LikeSource& source, Table& tab
 void CopyIndexes(const SchemaChange& change, const LikeSource& source, Oid table_oid) {
   for (Index index : source.table->indexes) {
     const TablePointer table = change.FindTable(table_oid);
-    const bool is_constraint = source.table->FindOwningConstraint(index.oid) != nullptr;
+    const Constraint* constraint = source.table->FindOwningConstraint(index.oid);
     index.oid = 0;
     index.name.clear();
     index.is_valid = true;
     for (IndexKey& key : index.keys) key.column_index = source.MapColumn(*table, key.column_index);
     for (int& column : index.included_columns) column = source.MapColumn(*table, column);
-    if (is_constraint) {
-      AddKeyConstraint(change, table_oid, std::move(index));
+    if (constraint != nullptr) {
+      AddKeyConstraint(change, table_oid, std::move(index), *constraint);
     } else {
       NameIndex(change, *table, index, "idx");
       AddIndex(change, table_oid, std::move(index));
@@ -151,6 +151,8 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
   for (const ast::Constraint& constraint : OrderConstraints(statement.constraints)) {
     AddConstraint(change, table_oid, constraint);
   }
+  // To an older snapshot, a new table is empty.
+  change.EditTable(table_oid, [](Table& created) { created.rewriter_transaction_id = 0; });
 }
 
 std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatement& statement) {

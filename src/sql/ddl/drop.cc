@@ -34,7 +34,8 @@ Oid LockDroppedRelation(const SchemaChange& change, const ast::DropStatement& st
   const TableKind kind = statement.object_kind == ast::ObjectKind::kView       ? TableKind::kView
                          : statement.object_kind == ast::ObjectKind::kSequence ? TableKind::kSequence
                                                                                : TableKind::kTable;
-  const Oid oid = change.LockRelation(name, TableLockMode::kAccessExclusive);
+  const Oid oid = change.LockRelation(
+      name, statement.is_concurrent ? TableLockMode::kShareUpdateExclusive : TableLockMode::kAccessExclusive);
   if (oid == 0) {
     if (!name.schema.empty() && !statement.if_exists)
       change.OpenSchema(name.schema, TableLockMode::kAccessShare);
@@ -50,7 +51,43 @@ Oid LockDroppedRelation(const SchemaChange& change, const ast::DropStatement& st
   return oid;
 }
 
-void DropRelations(const SchemaChange& change, const ast::DropStatement& statement, ObjectDropper& dropper) {
+// Statements that began before a step may still use the index as it was, so each step waits for them.
+void DropIndexConcurrently(SchemaChange& change, Oid table_oid, Oid index_oid) {
+  const auto run_step = [&](absl::FunctionRef<void(Table&)> edit) {
+    change.Lock(table_oid, TableLockMode::kShareUpdateExclusive);
+    if (change.FindTable(table_oid) != nullptr) change.EditTable(table_oid, edit);
+  };
+  const auto wait_for_users = [&] {
+    change.CommitAndBegin();
+    change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kAccessExclusive);
+  };
+  run_step([&](Table& table) { GetByOid(table.indexes, index_oid).is_valid = false; });
+  wait_for_users();
+  transaction::TreeId tree = 0;
+  run_step([&](Table& table) {
+    if (table.FindIndex(index_oid) == nullptr) return;
+    if (table.FindIndex(index_oid)->is_valid) {
+      ThrowError(sqlstate::kObjectInUse, "the index was rebuilt while it was being dropped");
+    }
+    tree = table.FindIndex(index_oid)->tree_id;
+    table.retired_tree_ids.push_back(tree);
+    std::erase_if(table.indexes, [&](const Index& index) { return index.oid == index_oid; });
+  });
+  wait_for_users();
+  run_step([&](Table& table) {
+    if (std::erase(table.retired_tree_ids, tree) > 0) change.GetTransaction().DropTree(tree);
+  });
+}
+
+bool IsReferenced(const CatalogSnapshot& catalog, Oid table_oid, Oid index_oid) {
+  const std::span<const ForeignKeyReference> references = catalog.GetReferences(table_oid);
+  return std::any_of(references.begin(), references.end(), [&](const ForeignKeyReference& reference) {
+    return catalog.FindTable(reference.table_oid)->FindConstraint(reference.constraint_oid)->index_oid ==
+           index_oid;
+  });
+}
+
+void DropRelations(SchemaChange& change, const ast::DropStatement& statement, ObjectDropper& dropper) {
   std::vector<Oid> oids;
   for (const ast::QualifiedName& name : statement.names) {
     oids.push_back(LockDroppedRelation(change, statement, name));
@@ -64,6 +101,8 @@ void DropRelations(const SchemaChange& change, const ast::DropStatement& stateme
     } else if (const Constraint* constraint = table->FindOwningConstraint(oid)) {
       ThrowRequired("index " + index->name,
                     fmt::format("constraint {} on table {}", constraint->name, table->name));
+    } else if (statement.is_concurrent && !IsReferenced(*catalog, table->oid, oid)) {
+      DropIndexConcurrently(change, table->oid, oid);
     } else {
       dropper.DropIndex(table->oid, oid);
     }
@@ -94,10 +133,12 @@ TablePointer ObjectDropper::LockExclusively(Oid oid) const {
   return change_.FindTable(oid);
 }
 
-void ObjectDropper::DropDependentViews(const Table& table, int column_index, const std::string& dropped) {
-  for (const Oid view_oid : FindDependentViews(*change_.GetCatalog(), table.oid, column_index)) {
-    const TablePointer view = LockExclusively(view_oid);
-    if (view == nullptr || targets_.contains(view_oid)) continue;
+void ObjectDropper::DropDependentViews(const Table& table, const std::string& dropped,
+                                       absl::FunctionRef<bool(const ViewDependency&)> is_affected) {
+  for (const Oid view_oid : FindDependentViews(*change_.GetCatalog(), table.oid)) {
+    const TablePointer view = change_.FindTable(view_oid);
+    const ViewDependency* dependency = view == nullptr ? nullptr : view->view->FindDependency(table.oid);
+    if (dependency == nullptr || !is_affected(*dependency) || targets_.contains(view_oid)) continue;
     AllowCascade(Describe(*view), dropped);
     DropRelation(view_oid);
   }
@@ -162,7 +203,7 @@ void ObjectDropper::DropRelation(Oid oid) {
   if (table == nullptr) return;
   AddTarget(oid);
   const std::string description = Describe(*table);
-  DropDependentViews(*table, -1, description);
+  DropDependentViews(*table, description, [](const ViewDependency&) { return true; });
   CatalogTransaction& catalog = change_.GetContext().catalog;
   if (table->kind == TableKind::kSequence) {
     DropUsesInExpressions(oid, description);
@@ -185,9 +226,13 @@ void ObjectDropper::DropIndex(Oid table_oid, Oid index_oid) {
   if (table == nullptr || table->FindIndex(index_oid) == nullptr) return;
   const Index index = *table->FindIndex(index_oid);
   const Constraint* owner = table->FindOwningConstraint(index_oid);
-  DropReferences(*table,
-                 owner == nullptr ? "index " + index.name
-                                  : fmt::format("constraint {} on {}", owner->name, Describe(*table)),
+  const std::string description = owner == nullptr
+                                      ? "index " + index.name
+                                      : fmt::format("constraint {} on {}", owner->name, Describe(*table));
+  DropDependentViews(*table, description, [&](const ViewDependency& dependency) {
+    return index.is_primary && dependency.needs_primary_key;
+  });
+  DropReferences(*table, description,
                  [&](const Constraint& constraint) { return constraint.index_oid == index_oid; });
   table = change_.FindTable(table_oid);
   Table definition = *table;
@@ -224,7 +269,9 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   const auto reads_column = [&](const std::string& text) {
     return Contains(FindReferences(*catalog, text).column_names, name);
   };
-  DropDependentViews(*table, column_index, description);
+  DropDependentViews(*table, description, [&](const ViewDependency& dependency) {
+    return Contains(dependency.used_columns, column_index);
+  });
   for (int index = 0; index < static_cast<int>(table->columns.size()); ++index) {
     if (!reads_column(table->columns[index].generation_expression)) continue;
     AllowCascade(fmt::format("column {} of {}", table->columns[index].name, Describe(*table)), description);

@@ -29,7 +29,8 @@ class ObjectDropper {
   std::string Describe(const Table& table) const;
   TablePointer LockExclusively(Oid oid) const;
 
-  void DropDependentViews(const Table& table, int column_index, const std::string& dropped);
+  void DropDependentViews(const Table& table, const std::string& dropped,
+                          absl::FunctionRef<bool(const ViewDependency&)> is_affected);
   void DropReferences(const Table& table, const std::string& dropped,
                       absl::FunctionRef<bool(const Constraint&)> is_affected);
   void DropUsesInExpressions(Oid object_oid, const std::string& dropped);

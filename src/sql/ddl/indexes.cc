@@ -155,7 +155,7 @@ void NameIndex(const SchemaChange& change, const Table& table, Index& index, std
     ThrowError(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexKeyCount);
   }
   if (index.name.empty()) {
-    index.name = change.ChooseRelationName(table, index.is_primary ? "" : JoinKeyNames(table, index), suffix);
+    index.name = change.ChooseRelationName(table, suffix == "pkey" ? "" : JoinKeyNames(table, index), suffix);
   }
   change.ClaimRelationName(table.schema_oid, index.name);
 }

@@ -9,6 +9,7 @@ namespace {
 
 TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   transaction::Transaction& transaction = change.GetTransaction();
+  definition.retired_tree_ids.clear();
   definition.tree_id = transaction.CreateTree();
   definition.rewriter_transaction_id = transaction.GetOrAssignId();
   for (Index& index : definition.indexes) {
@@ -31,6 +32,7 @@ void CreateIndexTree(const SchemaChange& change, Index& index) {
 
 void DropTrees(const SchemaChange& change, const Table& table) {
   change.GetTransaction().DropTree(table.tree_id);
+  for (const transaction::TreeId tree : table.retired_tree_ids) change.GetTransaction().DropTree(tree);
   for (const Index& index : table.indexes) {
     if (!index.is_primary) change.GetTransaction().DropTree(index.tree_id);
   }

@@ -100,6 +100,24 @@ std::string NormalizeQuery(const SchemaChange& change, const ast::Query& written
   }
 }
 
+bool NeedsPrimaryKey(const SchemaChange& change, const ast::Query& query, const Table& table) {
+  if (table.GetPrimaryIndex() == nullptr) return false;
+  auto keyless_table = std::make_shared<Table>(table);
+  keyless_table->indexes.clear();
+  keyless_table->constraints.clear();
+  const CatalogChange key_removal{
+      .kind = CatalogChange::Kind::kTable, .oid = table.oid, .object = keyless_table};
+  BindContext context = change.MakeBindContext();
+  context.catalog = context.catalog->Apply({&key_removal, 1});
+  try {
+    BindQuery(query, context);
+    return false;
+  } catch (const Error& error) {
+    if (error.sqlstate != sqlstate::kGroupingError) throw;
+    return true;
+  }
+}
+
 ViewDefinition DefineView(const SchemaChange& change, const ast::Query& query,
                           const BoundStatement& statement) {
   std::vector<Oid> named_objects;
@@ -112,6 +130,7 @@ ViewDefinition DefineView(const SchemaChange& change, const ast::Query& query,
         dependency.used_columns.push_back(id - column.from->first_column);
       }
     }
+    dependency.needs_primary_key = NeedsPrimaryKey(change, query, *relation.table);
     view.dependencies.push_back(std::move(dependency));
     std::erase(named_objects, relation.table->oid);
   }

@@ -174,6 +174,16 @@ TEST_P(SchemaChangeTest, CascadeReachesAChildThatIsNewerThanTheSnapshot) {
             IsSnapshotIsolation() ? "ERROR 40001" : "DELETE 1");
 }
 
+TEST_P(SchemaChangeTest, OnlyOneWriterOfADeferrableKeyCommits) {
+  Run("CREATE TABLE t (id int PRIMARY KEY, position int UNIQUE DEFERRABLE)");
+  const auto first = Connect();
+  const auto second = Connect();
+  first->Run("BEGIN; INSERT INTO t VALUES (1, 1)");
+  second->Run("BEGIN; INSERT INTO t VALUES (2, 1)");
+  EXPECT_EQ(RunSql(*second, "COMMIT"), "COMMIT");
+  EXPECT_EQ(RunSql(*first, "COMMIT"), "ERROR 23505");
+}
+
 TEST_P(SchemaChangeTest, RandomWritesLeaveNoOrphan) {
   Run("CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE);"
       "CREATE TABLE cascaded (id int PRIMARY KEY, parent_id int REFERENCES parent ON DELETE CASCADE ON "
@@ -237,7 +247,8 @@ TEST_P(SchemaChangeTest, IndexesBuiltUnderLoadMatchTheTable) {
                             through_index)),
             "");
       }
-      Run("DROP INDEX by_a, by_b");
+      EXPECT_EQ(Run(fmt::format("DROP INDEX {} by_a", option)), "DROP INDEX");
+      EXPECT_EQ(Run(fmt::format("DROP INDEX {} by_b", option)), "DROP INDEX");
     }
   });
 }

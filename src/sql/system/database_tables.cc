@@ -1,5 +1,4 @@
 // The tables of pg_catalog that describe the database, its owner, schemas and types.
-#include "common/checksum.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
 
@@ -104,11 +103,11 @@ void ProduceTypes(SystemScan& scan) {
 }
 
 void ProduceEnumLabels(SystemScan& scan) {
+  Oid label_oid = Oid{1} << 31;  // Labels have no stored OID. SQLAlchemy orders them by it.
   for (const auto& [oid, type] : scan.catalog.GetEnums()) {
     double sort_order = 0;
     for (const EnumLabel& label : type->labels) {
-      const auto label_oid = static_cast<Oid>(HashInteger(HashInteger(oid) + label.rank));
-      scan.AddRow({{"oid", label_oid},
+      scan.AddRow({{"oid", ++label_oid},
                    {"enumtypid", oid},
                    {"enumsortorder", Value::FromFloat(++sort_order)},
                    {"enumlabel", label.name}});

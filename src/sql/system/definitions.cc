@@ -93,12 +93,14 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
     if (key.is_nulls_first != key.is_descending) text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
     keys.push_back(std::move(text));
   }
-  std::string text = fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}",
-                                 index.is_unique ? "UNIQUE " : "", QuoteIdentifier(index.name),
-                                 is_pretty ? FormatRelationName(catalog_, table.oid, search_path_)
-                                           : FormatQualifiedName(catalog_, table.schema_oid, table.name),
-                                 fmt::join(keys, ", "), FormatIncludeClause(table, index),
-                                 index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
+  std::string text =
+      fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}",
+                  index.is_unique || table.FindOwningConstraint(index.oid) != nullptr ? "UNIQUE " : "",
+                  QuoteIdentifier(index.name),
+                  is_pretty ? FormatRelationName(catalog_, table.oid, search_path_)
+                            : FormatQualifiedName(catalog_, table.schema_oid, table.name),
+                  fmt::join(keys, ", "), FormatIncludeClause(table, index),
+                  index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
   if (index.predicate.empty()) return text;
   const std::string predicate = FormatExpression(index.predicate);
   return fmt::format("{} WHERE {}", text, is_pretty ? StripOuterParentheses(predicate) : predicate);
@@ -125,7 +127,7 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
     text = fmt::format("CHECK ({})", is_pretty ? StripOuterParentheses(condition) : condition);
   } else {
     const Index& index = *table.FindIndex(constraint.index_oid);
-    text = fmt::format("{}{} {}{}", index.is_primary ? "PRIMARY KEY" : "UNIQUE",
+    text = fmt::format("{}{} {}{}", constraint.kind == ConstraintKind::kPrimaryKey ? "PRIMARY KEY" : "UNIQUE",
                        index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "",
                        FormatColumnList(table, constraint.columns), FormatIncludeClause(table, index));
   }

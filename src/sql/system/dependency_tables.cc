@@ -80,6 +80,10 @@ void AddViewDependencies(SystemScan& scan, const Table& view) {
   AddDependency(scan, rule, {kPgClassOid, view.oid}, kInternal);
   for (const ViewDependency& dependency : view.view->dependencies) {
     AddDependency(scan, rule, {kPgClassOid, dependency.table_oid}, kNormal);
+    const Table* table = scan.catalog.FindTable(dependency.table_oid);
+    if (!dependency.needs_primary_key || table == nullptr || table->GetPrimaryIndex() == nullptr) continue;
+    AddDependency(scan, rule, {kPgConstraintOid, table->FindOwningConstraint(table->indexes[0].oid)->oid},
+                  kNormal);
   }
   for (const Oid type : view.view->enum_oids) AddDependency(scan, rule, {kPgTypeOid, type}, kNormal);
 }

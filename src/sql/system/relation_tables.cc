@@ -149,14 +149,15 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
     if (key.column_index < 0) expressions.push_back(scan.formatter.FormatExpression(key.expression));
   }
   for (const int column : index.included_columns) column_numbers.push_back(column + 1);
+  const Constraint* key = table.FindOwningConstraint(index.oid);
   scan.AddRow({{"indexrelid", index.oid},
                {"indrelid", table.oid},
                {"indnatts", column_numbers.size()},
                {"indnkeyatts", index.keys.size()},
-               {"indisunique", index.is_unique},
+               {"indisunique", index.is_unique || key != nullptr},
                {"indnullsnotdistinct", index.is_nulls_not_distinct},
-               {"indisprimary", index.is_primary},
-               {"indimmediate", true},
+               {"indisprimary", key != nullptr && key->kind == ConstraintKind::kPrimaryKey},
+               {"indimmediate", key == nullptr || !key->is_deferrable},
                {"indisvalid", index.is_valid},
                {"indisready", true},
                {"indislive", true},

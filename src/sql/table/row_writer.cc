@@ -26,7 +26,7 @@ bool IsIdentical(Value left, Value right) {
 
 }  // namespace
 
-void RowWriter::Open(ExecutionContext& context, const Table& table, ReferentialEventQueue* events) {
+void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEventQueue* events) {
   context_ = &context;
   program_ = &WriteProgram::Get(context, table);
   events_ = events != nullptr ? events : &own_events_;
@@ -51,15 +51,8 @@ EvaluationState RowWriter::MakeState(std::span<const Value> row) {
   return {context_->functions, &arena_, row.data()};
 }
 
-// RowBuilder holds two copies of a row.
-void RowWriter::ReserveBuffers(size_t row_bytes) {
-  if (!reservation_.has_value()) reservation_.emplace(context_->accountant, memory::Consumer::kOperators);
-  const int64_t growth_bytes = static_cast<int64_t>(2 * row_bytes) - reservation_->GetBytes();
-  if (growth_bytes > 0) reservation_->Grow(growth_bytes);
-}
-
-// Computes the generated columns, checks the constraints that need no other row, and encodes row_.
-void RowWriter::PrepareRow(std::span<Value> row) {
+// Computes the generated columns, and checks the constraints that need no other row.
+void RowWriter::CompleteRow(std::span<Value> row) {
   arena_.Reset();
   EvaluationState state = MakeState(row);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
@@ -74,9 +67,17 @@ void RowWriter::PrepareRow(std::span<Value> row) {
       ThrowCheckViolation(*context_, program_->table, *check.constraint, row);
     }
   }
+}
+
+void RowWriter::EncodeRow(std::span<const Value> row) {
   size_t row_bytes = 0;
   for (const Value value : row) row_bytes += value.GetExternalSize();
-  if (row_bytes > kMaxUnchargedBytes) ReserveBuffers(row_bytes);
+  if (row_bytes > kMaxUnchargedBytes) {
+    if (!reservation_.has_value()) reservation_.emplace(context_->accountant, memory::Consumer::kOperators);
+    const int64_t growth_bytes =
+        static_cast<int64_t>(2 * row_bytes) - reservation_->GetBytes();  // RowBuilder copies.
+    if (growth_bytes > 0) reservation_->Grow(growth_bytes);
+  }
   row_ = program_->EncodeRow(row, row_builder_);
 }
 
@@ -87,12 +88,13 @@ void RowWriter::PrepareKey(std::span<const Value> row) {
 }
 
 void RowWriter::Insert(std::span<Value> row) {
-  PrepareRow(row);
+  CompleteRow(row);
+  EncodeRow(row);
   PrepareKey(row);
   if (const IndexProgram* index = InsertEntries(row)) {
     ThrowUniqueViolation(*context_, program_->table, *index, row);
   }
-  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+  CheckInsertedRow(row);
 }
 
 // Inserts row_ under key_, and its index entries. Stops at an index that has a duplicate, and returns it.
@@ -142,7 +144,8 @@ void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
     loader_ = std::make_unique<TreeLoader>(*context_, trees,
                                            [this](const auto& duplicate) { ReportDuplicate(duplicate); });
   }
-  PrepareRow(row);
+  CompleteRow(row);
+  EncodeRow(row);
   PrepareKey(row);
   size_t tree_index = 0;
   loader_->Add(tree_index, key_, row_, row_number);
@@ -152,7 +155,7 @@ void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
     if (program_->EncodeEntry(index, state, key_, entry_))
       loader_->Add(tree_index, entry_.key, entry_.row, row_number);
   }
-  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+  CheckInsertedRow(row);
 }
 
 void RowWriter::ReportDuplicate(const TreeLoader::Duplicate& duplicate) {
@@ -176,7 +179,13 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
     return std::any_of(arbiters.begin(), arbiters.end(),
                        [&](const Index* arbiter) { return arbiter->oid == index.index->oid; });
   };
-  PrepareRow(row);
+  for (const IndexProgram& index : program_->secondary_indexes) {
+    if (index.deferrable_key == nullptr || !(arbiters.empty() || is_arbiter(index))) continue;
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState,
+               "ON CONFLICT does not support deferrable unique constraints as arbiters");
+  }
+  CompleteRow(row);
+  EncodeRow(row);
   PrepareKey(row);
   while (true) {
     for (const IndexProgram& index : program_->indexes) {
@@ -195,7 +204,7 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
     }
     ThrowUniqueViolation(*context_, program_->table, *duplicate, row);
   }
-  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+  CheckInsertedRow(row);
   return true;
 }
 
@@ -255,11 +264,16 @@ void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   for (size_t column = 0; column < old_values_.size(); ++column) {
     if (is_changed_[column] == 0) new_row[column] = old_values_[column];
   }
-  PrepareRow(new_row);
+  CompleteRow(new_row);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
     const int column = generated.column_index;
     is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);
   }
+
+  // A column that stays missing does not look changed to a transaction that wants to advance its snapshot.
+  size_t column_count = new_row.size();
+  while (column_count > old_row.GetColumnCount() && is_changed_[column_count - 1] == 0) --column_count;
+  EncodeRow(new_row.first(column_count));
 
   const bool changes_unique_column =
       std::any_of(program_->indexes.begin(), program_->indexes.end(), [&](const IndexProgram& index) {
@@ -283,6 +297,8 @@ void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   }
   for (const IndexProgram& index : program_->secondary_indexes) {
     if (is_moved || IsAnyChanged(index.input_columns)) UpdateEntry(index, key, new_row);
+    if (index.deferrable_key != nullptr && IsAnyChanged(index.deferrable_key->columns))
+      QueueKeyCheck(index, new_row);
   }
   if (changes_unique_column) QueueParentEvents(new_row);
   for (size_t index = 0; index < program_->foreign_keys.size(); ++index) {
@@ -313,6 +329,26 @@ void RowWriter::Delete(std::string_view key, RowView old_row) {
   QueueParentEvents({});
 }
 
+void RowWriter::CheckInsertedRow(std::span<const Value> row) {
+  for (const IndexProgram& index : program_->secondary_indexes) {
+    if (index.deferrable_key != nullptr) QueueKeyCheck(index, row);
+  }
+  for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+}
+
+void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> row) {
+  if (!index.IsKeyConstrained(row)) return;
+  EvaluationState state = MakeState(row);
+  program_->EncodeKey(index, state, entry_.key);
+  const Constraint& constraint = *index.deferrable_key;
+  events_->Add(*context_, {ConstraintEvent::Kind::kKeyWritten,
+                           program_->table.oid,
+                           constraint.oid,
+                           entry_.key,
+                           {},
+                           GetKeyLayout(program_->table, constraint.columns)});
+}
+
 // The parent nearly always exists already. Only a key without one waits for the end of the statement.
 void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row) {
   const Constraint& constraint = *program_->foreign_keys[foreign_key_index];
@@ -321,8 +357,12 @@ void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row
   ParentLookup& lookup = parent_lookups_[foreign_key_index];
   if (!lookup.IsOpen()) lookup.Open(*context_, constraint);
   if (lookup.LockParent(values)) return;
-  events_->Add(*context_, {ReferentialEvent::Kind::kParentMissing, program_->table.oid, constraint.oid,
-                           EncodeColumns(constraint.columns, row, entry_.builder)});
+  events_->Add(*context_, {ConstraintEvent::Kind::kParentMissing,
+                           program_->table.oid,
+                           constraint.oid,
+                           EncodeColumns(constraint.columns, row, entry_.builder),
+                           {},
+                           GetKeyLayout(program_->table, constraint.columns)});
 }
 
 // `new_row` is empty for a delete.
@@ -336,11 +376,15 @@ void RowWriter::QueueParentEvents(std::span<const Value> new_row) {
                     [&](int column) { return old_values_[column].IsNull(); })) {
       continue;
     }
-    ReferentialEvent event{ReferentialEvent::Kind::kParentDeleted, reference.table_oid,
-                           reference.constraint_oid, EncodeColumns(columns, old_values_, old_entry_.builder)};
+    ConstraintEvent event{ConstraintEvent::Kind::kParentDeleted,
+                          reference.table_oid,
+                          reference.constraint_oid,
+                          EncodeColumns(columns, old_values_, old_entry_.builder),
+                          {},
+                          GetKeyLayout(program_->table, columns)};
     if (!new_row.empty()) {
       if (!IsAnyChanged(columns)) continue;
-      event.kind = ReferentialEvent::Kind::kParentUpdated;
+      event.kind = ConstraintEvent::Kind::kParentUpdated;
       event.new_key = EncodeColumns(columns, new_row, entry_.builder);
     }
     events_->Add(*context_, event);

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "sql/table/constraint_events.h"
 #include "sql/table/foreign_key.h"
-#include "sql/table/referential_events.h"
 #include "sql/table/tree_loader.h"
 #include "sql/table/write_program.h"
 
@@ -19,7 +19,7 @@ namespace tusker::sql {
 class RowWriter {
  public:
   // A referential action passes the queue that it is processing as `events`, and does not call Finish.
-  void Open(ExecutionContext& context, const Table& table, ReferentialEventQueue* events = nullptr);
+  void Open(ExecutionContext& context, const Table& table, ConstraintEventQueue* events = nullptr);
   // Never parks or throws. Returns false if the buffers have grown too large to keep.
   bool Close();
 
@@ -35,10 +35,9 @@ class RowWriter {
 
  private:
   EvaluationState MakeState(std::span<const Value> row);
-  void PrepareRow(std::span<Value> row);
+  void CompleteRow(std::span<Value> row);
+  void EncodeRow(std::span<const Value> row);
   void PrepareKey(std::span<const Value> row);
-  void ReserveBuffers(size_t row_bytes);
-
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   const IndexProgram* InsertEntries(std::span<const Value> row);
   bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
@@ -48,7 +47,9 @@ class RowWriter {
   bool IsAnyChanged(std::span<const int> columns) const;
   [[noreturn]] void ReportDuplicate(const TreeLoader::Duplicate& duplicate);
 
+  void CheckInsertedRow(std::span<const Value> row);
   void CheckParent(size_t foreign_key_index, std::span<const Value> row);
+  void QueueKeyCheck(const IndexProgram& index, std::span<const Value> row);
   void QueueParentEvents(std::span<const Value> new_row);
   std::string_view EncodeColumns(std::span<const int> columns, std::span<const Value> row,
                                  transaction::RowBuilder& builder) const;
@@ -77,8 +78,8 @@ class RowWriter {
   std::optional<int64_t> failed_row_number_;
 
   std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.
-  ReferentialEventQueue own_events_;
-  ReferentialEventQueue* events_ = nullptr;
+  ConstraintEventQueue own_events_;
+  ConstraintEventQueue* events_ = nullptr;
 };
 
 }  // namespace tusker::sql

@@ -12,6 +12,12 @@ BindContext MakeStoredExpressionContext(ExecutionContext& context) {
   return {context.catalog.GetSnapshot(), {}, context.functions};
 }
 
+bool IndexProgram::IsKeyConstrained(std::span<const Value> row) const {
+  const std::vector<int>& columns = deferrable_key->columns;
+  return index->is_nulls_not_distinct ||
+         std::none_of(columns.begin(), columns.end(), [&](int column) { return row[column].IsNull(); });
+}
+
 const WriteProgram& WriteProgram::Get(ExecutionContext& context, const Table& table) {
   const DerivedState::Base* program = table.write_program.Get();
   if (program == nullptr)
@@ -58,6 +64,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& c
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
                        .is_referenceable = index.is_unique && index.predicate.empty()};
+  if (!index.is_unique) program.deferrable_key = table.FindOwningConstraint(index.oid);
   memory::Arena& arena = statement_->arena;
   for (const IndexKey& key : index.keys) {
     const CompiledExpression* expression = nullptr;
@@ -86,7 +93,7 @@ void WriteProgram::DecodeRow(transaction::RowView row, std::span<Value> values) 
 transaction::RowView WriteProgram::EncodeRow(std::span<const Value> values,
                                              transaction::RowBuilder& builder) const {
   builder.Reset();
-  for (size_t index = 0; index < representations.size(); ++index) AddColumn(index, values[index], builder);
+  for (size_t index = 0; index < values.size(); ++index) AddColumn(index, values[index], builder);
   return builder.Finish();
 }
 

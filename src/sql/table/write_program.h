@@ -31,6 +31,10 @@ struct IndexProgram {
   std::vector<int> input_columns;  // Of the keys, the predicate and the included columns.
   // Whether a foreign key could reference it, so that changing its columns needs a FOR UPDATE lock.
   bool is_referenceable = false;
+  const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
+
+  // Whether deferrable_key forbids another row with this row's key.
+  bool IsKeyConstrained(std::span<const Value> row) const;
 };
 
 // An entry of a secondary index under construction. Reuse one: it keeps its buffers.
@@ -69,6 +73,7 @@ class WriteProgram : public DerivedState::Base {
     StoredBuffer buffer;
     builder.AddColumn(EncodeStored(representations[column_index], value, buffer));
   }
+  // `values` may be a prefix of the columns.
   transaction::RowView EncodeRow(std::span<const Value> values, transaction::RowBuilder& builder) const;
 
   // In these, state.columns holds at least the index's input columns. They throw 54000 for a long key.

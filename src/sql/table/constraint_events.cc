@@ -1,10 +1,11 @@
-#include "sql/table/referential_events.h"
+#include "sql/table/constraint_events.h"
 
 #include <algorithm>
 #include <vector>
 
 #include "sql/expression/execution_context.h"
 #include "sql/functions/cast.h"
+#include "sql/table/deferrable_key.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/table_writer.h"
@@ -12,7 +13,7 @@
 namespace tusker::sql {
 namespace {
 
-using Kind = ReferentialEvent::Kind;
+using Kind = ConstraintEvent::Kind;
 using transaction::RowLockMode;
 using transaction::TableLockMode;
 
@@ -29,6 +30,7 @@ struct DeferredConstraints : CatalogTransaction::Attachment {
   void RollbackTo(uint32_t mark) override { modes.resize(std::min<size_t>(mark, modes.size())); }
 
   RecordQueue events;
+  bool has_written_keys = false;
   std::vector<Mode> modes;  // From SET CONSTRAINTS, in order.
 };
 
@@ -52,14 +54,19 @@ bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
 class EventHandler {
  public:
   EventHandler(ExecutionContext& context, std::string_view record)
-      : context_(context), record_(record), event_(Decode<ReferentialEvent>(record).value()) {
+      : context_(context), record_(record), event_(Decode<ConstraintEvent>(record).value()) {
     context.transaction.CheckInterruption();
     Resolve(TableLockMode::kRowShare);
   }
 
   // For the end of the statement.
-  void Run(ReferentialEventQueue& queue) {
+  void Run(ConstraintEventQueue& queue) {
     if (constraint_ == nullptr) return;
+    if (event_.kind == Kind::kKeyWritten) {
+      if (!IsDeferred(context_, *constraint_)) Check();
+      GetDeferredConstraints(context_).has_written_keys = true;
+      return GetDeferredConstraints(context_).events.Append(record_);
+    }
     const ReferentialAction action = event_.kind == Kind::kParentMissing   ? ReferentialAction::kNoAction
                                      : event_.kind == Kind::kParentDeleted ? constraint_->on_delete
                                                                            : constraint_->on_update;
@@ -80,13 +87,15 @@ class EventHandler {
   }
 
  private:
-  // Returns false if the constraint has been dropped.
+  // Returns false if the constraint has been dropped or retyped.
   bool Resolve(TableLockMode mode) {
-    child_ = LockRelatedTable(context_, event_.child_table_oid, mode, snapshot_);
+    child_ = LockRelatedTable(context_, event_.table_oid, mode, snapshot_);
     constraint_ = child_ == nullptr ? nullptr : child_->FindConstraint(event_.constraint_oid);
+    if (constraint_ != nullptr && GetKeyLayout(*child_, constraint_->columns) != event_.key_layout)
+      constraint_ = nullptr;
     if (constraint_ == nullptr) return false;
     program_ = &WriteProgram::Get(context_, *child_);
-    key_ = DecodeKeyValues(event_.key);
+    if (event_.kind != Kind::kKeyWritten) key_ = DecodeKeyValues(event_.key);
     return true;
   }
 
@@ -104,6 +113,8 @@ class EventHandler {
   const Table& GetParent() const { return *snapshot_->FindTable(constraint_->referenced_table_oid); }
 
   void Check() {
+    if (event_.kind == Kind::kKeyWritten)
+      return CheckDeferrableKey(context_, *child_, *constraint_, event_.key);
     ParentLookup lookup;
     lookup.Open(context_, *constraint_);
     if (!lookup.LockParent(key_)) RequireNoChildren();
@@ -118,7 +129,7 @@ class EventHandler {
     });
   }
 
-  void ChangeChildren(ReferentialAction action, ReferentialEventQueue& queue) {
+  void ChangeChildren(ReferentialAction action, ConstraintEventQueue& queue) {
     const bool is_delete = event_.kind == Kind::kParentDeleted;
     RowWriter writer;
     writer.Open(context_, *child_, &queue);
@@ -163,7 +174,7 @@ class EventHandler {
 
   ExecutionContext& context_;
   std::string_view record_;
-  ReferentialEvent event_;
+  ConstraintEvent event_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;
   const Table* child_ = nullptr;
   const Constraint* constraint_ = nullptr;
@@ -178,18 +189,26 @@ void CheckDeferredEvents(ExecutionContext& context, absl::FunctionRef<bool(const
 
 }  // namespace
 
-void ReferentialEventQueue::Add(ExecutionContext& context, const ReferentialEvent& event) {
+uint64_t GetKeyLayout(const Table& table, std::span<const int> columns) {
+  uint64_t layout = 0;
+  for (const int column : columns)
+    layout = 31 * layout + static_cast<uint64_t>(GetRepresentation(table.columns[column].type_oid));
+  return layout;
+}
+
+void ConstraintEventQueue::Add(ExecutionContext& context, const ConstraintEvent& event) {
   if (records_ == nullptr) records_ = std::make_unique<RecordQueue>(context.spill_space, context.accountant);
   records_->Append(Encode(event));
 }
 
-void ReferentialEventQueue::Process(ExecutionContext& context) {
+void ConstraintEventQueue::Process(ExecutionContext& context) {
   while (const std::unique_ptr<RecordQueue> records = std::move(records_)) {
     records->VisitRecords([&](std::string_view record) { EventHandler(context, record).Run(*this); });
   }
 }
 
 void CheckDeferredConstraints(ExecutionContext& context) {
+  if (GetDeferredConstraints(context).has_written_keys) LockDeferrableKeys(context);
   CheckDeferredEvents(context, [](const Constraint&) { return true; });
 }
 
