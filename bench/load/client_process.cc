@@ -2,6 +2,8 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <deque>
@@ -14,6 +16,7 @@ namespace tusker::bench {
 namespace {
 
 constexpr int kConnectorThreadCount = 2;
+constexpr int kConnectorNiceValue = 10;
 constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
 // A transaction that has waited this long for a session is given up, and counts with this latency.
 constexpr int64_t kMaxQueueDelayNs = 30 * kSecond;
@@ -58,7 +61,8 @@ class ClientProcess {
   // SCRAM costs libpq milliseconds of CPU, which must not delay the transactions of other sessions.
   void OpenSessions() {
     const sched_param no_priority{};
-    sched_setscheduler(0, SCHED_IDLE, &no_priority);
+    sched_setscheduler(0, SCHED_BATCH, &no_priority);
+    setpriority(PRIO_PROCESS, gettid(), kConnectorNiceValue);
     while (true) {
       int count = claimed_session_count_;
       if (count >= GetTargetSessionCount() ||

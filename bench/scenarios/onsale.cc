@@ -110,6 +110,10 @@ Report RunOnSale(const BenchOptions& options) {
                      result.FindWorstWindow(kWindowSeconds, fault_second).first);
     report.AddFigure("seconds_until_p99_stays_under_10_ms", MeasureRecoverySeconds(result, fault_second));
   }
+  const int session_count = plan.phases[2].end_session_count;
+  const int opened_count = result.Merge(0, INT32_MAX).session_count;
+  report.AddCheck("every session opened", opened_count >= session_count,
+                  fmt::format("{} of {}", opened_count, session_count));
   if (options.variant != "kill-compute") report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
   return report;

@@ -4,6 +4,10 @@ namespace tusker::bench {
 
 std::vector<Scenario> ListScenarios() {
   return {
+      {"compare",
+       "Tusker beside PostgreSQL with four of six copies",
+       RunCompare,
+       {"all", "write", "read", "hot-row", "bulk", "sysbench", "onsale"}},
       {"onsale",
        "A ticket on-sale: idle, ramp, peak, decay, idle",
        RunOnSale,

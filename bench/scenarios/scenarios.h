@@ -20,5 +20,6 @@ struct Scenario {
 std::vector<Scenario> ListScenarios();
 
 Report RunOnSale(const BenchOptions& options);
+Report RunCompare(const BenchOptions& options);
 
 }  // namespace tusker::bench

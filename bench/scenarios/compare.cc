@@ -1,0 +1,22 @@
+#include "bench/compare/comparison.h"
+#include "bench/scenarios/scenarios.h"
+
+namespace tusker::bench {
+
+Report RunCompare(const BenchOptions& options) {
+  Report report("compare");
+  Comparison comparison(options, report);
+  const auto is_selected = [&](const char* variant) {
+    return options.variant == "all" || options.variant == variant;
+  };
+  if (is_selected("write")) CompareWrites(comparison);
+  if (is_selected("read")) CompareReads(comparison);
+  if (is_selected("hot-row")) CompareHotRows(comparison);
+  if (is_selected("bulk")) CompareBulkWork(comparison);
+  if (is_selected("sysbench")) CompareSysbench(comparison);
+  // Not part of "all": a second 4 GB database would double the disk space.
+  if (options.variant == "onsale") CompareOnSale(comparison);
+  return report;
+}
+
+}  // namespace tusker::bench
