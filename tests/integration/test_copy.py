@@ -50,7 +50,7 @@ def get_rows(connection):
         pytest.param(CLEAN_CSV.replace(b"\n", b"\r\n", 1), id="mixed-line-endings"),
         pytest.param(b"\xef\xbb\xbf" + CLEAN_CSV, id="byte-order-mark"),
         pytest.param(CLEAN_CSV[:-1], id="no-final-newline"),
-        pytest.param(CLEAN_CSV + b"\n\r\n", id="blank-lines"),
+        pytest.param(CLEAN_CSV + b"\n  \r\n", id="blank-lines"),
         pytest.param(
             CLEAN_CSV.replace(b"2027-03-14,9.50", b" 14 MAR 2027 , 9.50 "), id="spaces-and-month-name"
         ),
@@ -86,6 +86,17 @@ def test_bad_data_names_its_position_and_loads_nothing(connection, line, sqlstat
         copy_in(connection, f"sale FROM STDIN {CSV}", HEADER + b"1,a,,\n" + line + b"\n3,c,,\n")
     assert (raised.value.sqlstate, raised.value.diag.context) == (sqlstate, context)
     assert get_rows(connection) == []
+
+
+@pytest.mark.parametrize(
+    "data, hint",
+    [(CLEAN_CSV.replace(b",", b";"), "DELIMITER ';'"), (CLEAN_CSV.decode().encode("utf-16"), "UTF-16")],
+    ids=["semicolons", "utf-16"],
+)
+def test_wrong_dialect_gets_a_hint(connection, data, hint):
+    with pytest.raises(psycopg.DataError) as raised:
+        copy_in(connection, f"sale FROM STDIN {CSV}", data)
+    assert hint in raised.value.diag.message_hint
 
 
 def test_duplicate_in_a_later_batch_names_its_line(connection):

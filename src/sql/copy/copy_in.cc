@@ -98,7 +98,7 @@ class CopyIn::Implementation {
       for (step_ = Step::kSplitting; reader_.ReadRecord(); step_ = Step::kSplitting) {
         step_ = Step::kCheckingLine;
         // With one column, a blank line is a value.
-        if (types_.size() > 1 && !IsBinary() && reader_.GetText().empty()) continue;
+        if (types_.size() > 1 && IsBlankLine()) continue;
         if (std::exchange(expects_header_, false)) {
           if (options_.header == CopyHeader::kMatch) MatchHeader();
         } else {
@@ -109,8 +109,29 @@ class CopyIn::Implementation {
       }
     } catch (Error& error) {
       error.context = DescribePosition();
+      if (error.hint.empty() && !IsBinary()) error.hint = SuggestFix();
       throw;
     }
+  }
+
+  bool IsBlankLine() const {
+    return !IsBinary() && reader_.GetFields().size() == 1 &&
+           reader_.GetText().find_first_not_of(' ') == std::string_view::npos;
+  }
+
+  std::string SuggestFix() const {
+    const std::string_view line = reader_.GetText();
+    if (step_ == Step::kSplitting) {
+      return line.starts_with("\xff\xfe") || line.starts_with("\xfe\xff")
+                 ? "The data is UTF-16. Save it as UTF-8."
+                 : "";
+    }
+    if (reader_.GetFields().size() > 1 || types_.size() < 2) return "";
+    const size_t offset =
+        line.find_first_of(";\t|") != std::string_view::npos ? line.find_first_of(";\t|") : line.find(',');
+    if (offset == std::string_view::npos || line[offset] == options_.delimiter) return "";
+    return fmt::format("The line has only one field. The data may need the option DELIMITER {}.",
+                       line[offset] == '\t' ? "E'\\t'" : QuoteLiteral(line.substr(offset, 1)));
   }
 
   // The position of the column that a header field names: exactly, or else ignoring case and outer spaces.
@@ -142,8 +163,10 @@ class CopyIn::Implementation {
 
   void LoadRecord(std::span<const CopyField> fields) {
     if (types_.empty() && reader_.GetText().empty()) fields = {};
-    if (fields.size() > types_.size())
-      ThrowError(sqlstate::kBadCopyFileFormat, "extra data after last expected column");
+    if (fields.size() > types_.size()) {
+      throw Error(sqlstate::kBadCopyFileFormat, "extra data after last expected column")
+          .WithDetail(fmt::format("The line has more than {} fields.", types_.size()));
+    }
     arena_.Reset();
     step_ = Step::kConverting;
     const bool is_binary = IsBinary();
