@@ -29,8 +29,9 @@ namespace tusker::transaction {
 struct EngineCore;
 
 struct EngineOptions {
-  // Once this many fibers are parked on locks, further short statements wait without a stack.
-  int max_parked_lock_waiters = 32;
+  // Once this many fibers are parked on locks, or one for each 2 MiB of the memory cap, further short
+  // statements wait without a stack.
+  int max_parked_lock_waiters = 512;
   // A transaction's row locks beyond twice this count move from memory to pages.
   int max_memory_row_locks = 256;
   // A power of two: how many recent transactions have a slot that is read without a lock.

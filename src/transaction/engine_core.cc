@@ -6,10 +6,12 @@
 namespace tusker::transaction {
 
 EngineCore::EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
-                       memory::Accountant& accountant, io::Clock& clock, const EngineOptions& engine_options)
+                       memory::Accountant& memory_accountant, io::Clock& clock,
+                       const EngineOptions& engine_options)
     : options(engine_options),
       pool(buffer_pool),
       volume(log_volume),
+      accountant(memory_accountant),
       transaction_memory(accountant, memory::Consumer::kTransactions),
       lock_memory(accountant, memory::Consumer::kLocks),
       transactions(options.recent_transaction_count, transaction_memory),

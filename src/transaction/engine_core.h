@@ -23,8 +23,8 @@
 namespace tusker::transaction {
 
 struct EngineCore {
-  EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume, memory::Accountant& accountant,
-             io::Clock& clock, const EngineOptions& engine_options);
+  EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
+             memory::Accountant& memory_accountant, io::Clock& clock, const EngineOptions& engine_options);
 
   Lsn GetNewestCommitLsn() const { return status_log.GetNewestCommitLsn().load(); }
   void Count(int64_t EngineStatistics::*counter) {
@@ -39,6 +39,7 @@ struct EngineCore {
   const EngineOptions options;
   buffer::BufferPool& pool;
   volume::Volume& volume;
+  memory::Accountant& accountant;
   ShardedReservation transaction_memory;
   ShardedReservation lock_memory;
   WakeSignal purge_signal;

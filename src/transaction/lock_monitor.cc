@@ -42,11 +42,10 @@ class WaitGraph {
   struct Holder {
     const SessionState* session;  // Only compared: the session may be gone.
     uint64_t serial;
-    uint8_t mode;
   };
   struct Lock {
     LockName name;
-    std::vector<Holder> waiting_holders;
+    std::array<std::vector<Holder>, kLockModeCount> waiting_holders;  // By the mode that they block.
     std::vector<size_t> queue_edges;
   };
   struct Node {
@@ -64,13 +63,22 @@ class WaitGraph {
   void AddHead(const LockHead& head) {
     if (head.waiters.first == nullptr && head.barriers.first == nullptr) return;
     Lock lock{head.name};
+    LockModeSet awaited_modes = head.waiters.modes;
+    for (const LockRequest* barrier = head.barriers.first; barrier != nullptr; barrier = barrier->next) {
+      awaited_modes |= 1 << barrier->mode;
+    }
+    bool has_waiting_holder = false;
     for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
-      if (holder->session->IsWaitingForLock()) {
-        lock.waiting_holders.push_back({holder->session, holder->serial, holder->mode});
+      const LockModeSet blocked_modes = GetConflictingModes(head.name.kind, holder->mode) & awaited_modes;
+      if (blocked_modes == 0 || !holder->session->IsWaitingForLock()) continue;
+      has_waiting_holder = true;
+      for (uint8_t mode = 0; mode < kLockModeCount; ++mode) {
+        if ((blocked_modes >> mode & 1) != 0)
+          lock.waiting_holders[mode].push_back({holder->session, holder->serial});
       }
     }
     // No cycle passes through a lock whose holders all run. This spares copying the queue of a hot lock.
-    if (lock.waiting_holders.empty()) return;
+    if (!has_waiting_holder) return;
 
     // The last waiter of a mode waits for all that earlier ones of that mode wait for, so one edge stands for
     // all.
@@ -97,21 +105,18 @@ class WaitGraph {
   }
 
   size_t GetEdgeCount(const Node& node, bool follows_queues) const {
-    return contended_locks_[node.lock_index].waiting_holders.size() +
+    return contended_locks_[node.lock_index].waiting_holders[node.mode].size() +
            (follows_queues ? node.queue_edge_count : 0);
   }
 
   // Returns kNoNode if the edge does not block.
   size_t GetEdgeTarget(const Node& node, size_t edge_index) const {
     const Lock& lock = contended_locks_[node.lock_index];
-    if (edge_index >= lock.waiting_holders.size()) {
-      return lock.queue_edges[node.first_queue_edge + edge_index - lock.waiting_holders.size()];
-    }
-    const Holder& holder = lock.waiting_holders[edge_index];
-    if (holder.session == node.session || holder.serial >= node.serial_limit ||
-        !DoModesConflict(lock.name.kind, node.mode, holder.mode)) {
-      return kNoNode;
-    }
+    const std::vector<Holder>& holders = lock.waiting_holders[node.mode];
+    if (edge_index >= holders.size())
+      return lock.queue_edges[node.first_queue_edge + edge_index - holders.size()];
+    const Holder& holder = holders[edge_index];
+    if (holder.session == node.session || holder.serial >= node.serial_limit) return kNoNode;
     const auto target = node_indexes_.find(holder.session);
     return target == node_indexes_.end() ? kNoNode : target->second;
   }

@@ -29,6 +29,8 @@ constexpr bool DoModesConflict(LockKind kind, uint8_t mode, uint8_t other_mode) 
   return (GetConflictingModes(kind, mode) >> other_mode & 1) != 0;
 }
 
+using LockModeCounts = std::array<uint8_t, kLockModeCount>;
+
 struct LockName {
   uint64_t key;
   LockKind kind;
@@ -49,9 +51,10 @@ struct LockRequest {
   uint64_t serial = 0;       // Orders the grants and barriers of one bucket.
   SessionState* session = nullptr;
   uint8_t mode = 0;
-  uint8_t thread_shard_index = 0;
   bool is_session_level = false;
-  bool is_upgrade = false;  // The session already held the lock, in another mode, when it began to wait.
+  // Waits for holders only, at the front of the queue: the session has holds that it or a waiter conflicts
+  // with.
+  bool is_upgrade = false;
 
   // Only the owner uses the rest.
   bool is_written = false;   // The row has been changed, so the release needs no stamp.
@@ -99,11 +102,13 @@ struct CountedRequestList : LockRequestList {
 // A lock that is held or awaited. Guarded by the bucket's lock; `name` and `bucket_index` are constant.
 struct LockHead {
   static constexpr int64_t kNoHoldTime = -1;
+  static constexpr uint8_t kNoShard = 0xff;
   LockName name;
   LockHead* next = nullptr;
   uint16_t bucket_index = 0;
-  // The rest of this group is about holds in an exclusive mode, and is kept only while there are waiters.
-  bool is_hold_short = false;  // The last one took less time than waking a waiter does.
+  // The rest of this group is about holds in an exclusive mode. They are timed only after a wait.
+  uint8_t running_shard_index = kNoShard;  // The thread on which the holder last ran.
+  bool is_hold_short = false;              // The last one took less time than waking a waiter does.
   int64_t hold_start_ns = kNoHoldTime;
   LockWait* revocable_wait = nullptr;  // Granted, but its owner has not resumed yet.
   CountedRequestList holders;          // Newest first.
@@ -122,7 +127,8 @@ struct LockWait {
   uint32_t blocking_session_id = 0;  // For kDeadlock.
   LockName name{};
   uint8_t mode = 0;
-  bool is_explicit = false;  // For a table lock.
+  LockModeCounts own_hold_counts{};  // The session's holds on the same lock.
+  bool is_explicit = false;          // For a table lock.
   uint16_t bucket_index = 0;
   bool is_barrier = false;
   bool is_revocable = true;  // Until its owner has resumed in vain once.

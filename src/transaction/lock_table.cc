@@ -39,11 +39,44 @@ LockRequest* FindOwnedRequest(const LockHead& head, const LockArguments& argumen
   return nullptr;
 }
 
-bool IsHeldBy(const LockHead& head, const SessionState* session) {
-  for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
-    if (holder->session == session) return true;
+LockModeCounts CountOwnHolds(const LockHead& head, const LockArguments& arguments) {
+  // The parent row of a foreign key may have thousands of holders.
+  constexpr uint32_t kMaxSearchedHolderCount = 8;
+  const bool uses_owned_requests =
+      head.name.kind == LockKind::kRow && head.holders.counts[0] > kMaxSearchedHolderCount;
+  LockModeCounts counts{};
+  for (const LockRequest* request = uses_owned_requests ? arguments.owned_requests : head.holders.first;
+       request != nullptr; request = uses_owned_requests ? request->owner_next : request->next) {
+    if (request->head == &head && request->session == &arguments.session) ++counts[request->mode];
+  }
+  return counts;
+}
+
+bool IsBlockedByHolders(const LockHead& head, uint8_t mode, const LockModeCounts& own_hold_counts) {
+  for (uint8_t other_mode = 0; other_mode < kLockModeCount; ++other_mode) {
+    if (DoModesConflict(head.name.kind, mode, other_mode) &&
+        head.holders.counts[other_mode] > own_hold_counts[other_mode]) {
+      return true;
+    }
   }
   return false;
+}
+
+// A foreign key check followed by an update of the parent is not an upgrade, and so queues in order.
+bool IsUpgrade(const LockHead& head, uint8_t mode, const LockModeCounts& own_hold_counts) {
+  const LockModeSet requested_modes = head.waiters.modes | 1 << mode;
+  for (uint8_t own_mode = 0; own_mode < kLockModeCount; ++own_mode) {
+    if (own_hold_counts[own_mode] != 0 &&
+        (GetConflictingModes(head.name.kind, own_mode) & requested_modes) != 0)
+      return true;
+  }
+  return false;
+}
+
+LockRequest* FindEndOfUpgrades(const LockHead& head) {
+  LockRequest* waiter = head.waiters.first;
+  while (waiter != nullptr && waiter->is_upgrade) waiter = waiter->next;
+  return waiter;
 }
 
 // Considers the holders that were granted before `serial_limit`.
@@ -148,7 +181,6 @@ LockRequest* LockTable::NewRequest(const LockArguments& arguments, LockHead* hea
   return new LockRequest{.head = head,
                          .session = &arguments.session,
                          .mode = arguments.mode,
-                         .thread_shard_index = static_cast<uint8_t>(GetThreadShardIndex()),
                          .is_session_level = arguments.is_session_level};
 }
 
@@ -171,25 +203,28 @@ LockGrant LockTable::Acquire(const LockArguments& arguments, LockWait* wait) {
 
   bool is_busy = (GetConflictingModes(arguments.name.kind, arguments.mode) &
                   (head->holders.modes | head->waiters.modes)) != 0;
-  // A holder goes ahead of the waiters, which may be waiting for it.
-  const bool is_upgrade = is_busy && IsHeldBy(*head, &arguments.session);
-  if (is_upgrade) is_busy = HasConflictingHolder(*head, &arguments.session, arguments.mode);
+  const LockModeCounts own_hold_counts = is_busy ? CountOwnHolds(*head, arguments) : LockModeCounts{};
+  const bool is_upgrade = is_busy && IsUpgrade(*head, arguments.mode, own_hold_counts);
+  if (is_upgrade) is_busy = IsBlockedByHolders(*head, arguments.mode, own_hold_counts);
   if (is_busy && arguments.may_borrow) {
     if (LockRequest* request = TryBorrow(*head, arguments, guard))
       return {.request = request, .is_new = true, .stamp = stamp};
   }
   if (is_busy && wait == nullptr) {
     return {.is_worth_spinning = (head->waiters.first == nullptr || head->is_hold_short) &&
-                                 head->holders.first->thread_shard_index != GetThreadShardIndex()};
+                                 head->running_shard_index != LockHead::kNoShard &&
+                                 head->running_shard_index != GetThreadShardIndex()};
   }
 
   LockRequest* request = NewRequest(arguments, head);
   if (!is_busy) {
     Grant(guard.bucket, request);
+    if (IsExclusive(arguments.name.kind, arguments.mode)) head->running_shard_index = GetThreadShardIndex();
     return {.request = request, .is_new = true, .stamp = stamp};
   }
   request->is_upgrade = is_upgrade;
-  head->waiters.InsertBefore(request, is_upgrade ? head->waiters.first : nullptr);
+  head->waiters.InsertBefore(request, is_upgrade ? FindEndOfUpgrades(*head) : nullptr);
+  wait->own_hold_counts = own_hold_counts;
   StartWait(request, *wait, guard);
   return {};
 }
@@ -202,14 +237,13 @@ LockRequest* LockTable::TryBorrow(LockHead& head, const LockArguments& arguments
     return nullptr;
   CountRarePath("transaction.lock_borrowed");
   head.revocable_wait = nullptr;
+  head.running_shard_index = GetThreadShardIndex();
   head.hold_start_ns = io::GetMonotonicNs();
   head.holders.Remove(wait.request);
   LockRequest* request = NewRequest(arguments, &head);
   Grant(guard.bucket, request);
 
-  LockRequest* position = head.waiters.first;
-  while (position != nullptr && position->is_upgrade) position = position->next;
-  head.waiters.InsertBefore(wait.request, position);
+  head.waiters.InsertBefore(wait.request, FindEndOfUpgrades(head));
   wait.result = WaitResult::kPending;
   StartWait(wait.request, wait, guard);
   return request;
@@ -299,9 +333,10 @@ void LockTable::GrantWaiters(LockHead& head, BucketGuard& guard) {
     if (!waiter->is_upgrade && (head.waiters.modes & ~blocked_modes) == 0) break;
     LockRequest* next_waiter = waiter->next;
     const LockModeSet conflicting_modes = GetConflictingModes(kind, waiter->mode);
-    const bool is_blocked = waiter->is_upgrade ? HasConflictingHolder(head, waiter->session, waiter->mode)
-                                               : (conflicting_modes & head.holders.modes) != 0 ||
-                                                     (blocked_modes >> waiter->mode & 1) != 0;
+    const bool is_blocked =
+        waiter->is_upgrade
+            ? IsBlockedByHolders(head, waiter->mode, waiter->wait->own_hold_counts)
+            : (conflicting_modes & head.holders.modes) != 0 || (blocked_modes >> waiter->mode & 1) != 0;
     if (is_blocked) {
       blocked_modes |= conflicting_modes;
     } else {
@@ -316,6 +351,7 @@ void LockTable::Release(LockRequest* request, Lsn stamp) {
   BucketGuard guard(buckets_[head->bucket_index]);
   if (stamp != 0) SetStamp(guard.bucket, head->name, request->mode, stamp);
   if (IsExclusive(head->name.kind, request->mode)) {
+    head->running_shard_index = LockHead::kNoShard;
     const int64_t start_ns = std::exchange(head->hold_start_ns, LockHead::kNoHoldTime);
     head->is_hold_short =
         start_ns != LockHead::kNoHoldTime && io::GetMonotonicNs() - start_ns < kMaxShortHoldNs;
@@ -347,7 +383,7 @@ bool LockTable::TryFinishWait(LockWait& wait) {
   wait.is_revocable = false;
   if (wait.result == WaitResult::kPending) return false;
   if (wait.request != nullptr && IsExclusive(wait.name.kind, wait.mode)) {
-    wait.request->thread_shard_index = GetThreadShardIndex();
+    wait.request->head->running_shard_index = GetThreadShardIndex();
     wait.request->head->revocable_wait = nullptr;
     wait.request->head->hold_start_ns = io::GetMonotonicNs();
   }

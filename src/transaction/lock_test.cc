@@ -93,6 +93,19 @@ TEST_P(LockTest, QueueIsFair) {
   EXPECT_EQ(third_.Get(tree_, "a"), "10");
 }
 
+TEST_P(LockTest, UpdatesAfterForeignKeyChecksQueueInOrder) {
+  for (TestSession* session : {&first_, &second_, &third_})
+    session->LockRow(tree_, "a", RowLockMode::kKeyShare);
+  first_.Update(tree_, "a", "first");
+  auto second_update = StartBlocked(second_, [&] { second_.Update(tree_, "a", "second"); });
+  auto third_update = StartBlocked(third_, [&] { third_.Update(tree_, "a", "third"); });
+  first_.Commit();
+  EXPECT_TRUE(third_.GetState().IsWaitingForLock());
+  EXPECT_EQ(second_update.get(), "");
+  second_.Commit();
+  EXPECT_EQ(third_update.get(), "");
+}
+
 TEST_P(LockTest, DeadlockFailsTheLastWaiter) {
   first_.Update(tree_, "a", "first");
   second_.Insert(tree_, "d", "second");

@@ -133,13 +133,13 @@ bool Transaction::CanRerun() const {
          statement.attempt_number_ < (is_short ? kMaxAttemptCount : kMaxLongAttemptCount);
 }
 
-// Moves the snapshot to the newest commit, unless that would change what earlier statements have read. With
-// `checks_statement`, also finds out whether it changes what the current one has read.
-Transaction::MoveResult Transaction::TryMoveSnapshot(bool checks_statement) {
+// Moves the snapshot to the commit point or to `min_lsn`, unless that would change what earlier statements
+// have read. With `checks_statement`, also finds out whether it changes what the current one has read.
+Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_statement) {
   RegisteredSnapshot& snapshot = *GetStatement().snapshot_;
   const bool is_shared = &snapshot == &snapshot_;
   if (is_shared && open_statements_->next_open_ != nullptr) return MoveResult::kRefused;
-  const Lsn min_lsn = std::max(core_.GetNewestCommitLsn(), session_.GetDependencyLsn());
+  min_lsn = std::max(min_lsn, session_.GetDependencyLsn());
   MoveResult result = MoveResult::kMoved;
   if (is_shared && (read_set_.HasEarlierReads() || checks_statement)) {
     ScopedSnapshot candidate(core_.snapshots);
@@ -167,9 +167,12 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(bool checks_statement) {
   return result;
 }
 
-// Returns only if the statement can go on at the new snapshot.
-void Transaction::AdvanceSnapshot(bool can_recheck) {
+// Returns only if the statement can go on at the new snapshot. That goes no further past the commit point
+// than it must, because the reply has to wait for it, often with a hot lock held.
+void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
   const Statement& statement = GetStatement();
+  // If this fails, a retry of the transaction starts at a snapshot that includes the conflicting commit.
+  session_.RaiseDependencyLsn(min_lsn);
   const bool may_need_rerun = statement.attempt_.has_read && !can_recheck;
   // Checking a few keys costs less than a rerun. The range of an open cursor is not recorded yet.
   const bool checks_statement =
@@ -177,7 +180,10 @@ void Transaction::AdvanceSnapshot(bool can_recheck) {
   if (may_need_rerun && !checks_statement && !CanRerun()) {
     ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
   }
-  const MoveResult result = TryMoveSnapshot(checks_statement);
+  // A scan that has met one commit that is not durable is likely to meet the later ones too.
+  if (statement.attempt_.has_scanned && min_lsn > core_.volume.GetCommitPoint())
+    min_lsn = core_.GetNewestCommitLsn();
+  const MoveResult result = TryMoveSnapshot(min_lsn, checks_statement);
   if (result == MoveResult::kRefused) {
     ThrowSerializationFailure(
         open_statements_->next_open_ != nullptr
@@ -190,7 +196,7 @@ void Transaction::AdvanceSnapshot(bool can_recheck) {
 bool Transaction::TryAdvanceSnapshot() {
   const Statement& statement = GetStatement();
   return (statement.snapshot_ != &snapshot_ || !statement.attempt_.has_read) &&
-         TryMoveSnapshot() != MoveResult::kRefused;
+         TryMoveSnapshot(core_.GetNewestCommitLsn()) != MoveResult::kRefused;
 }
 
 void Transaction::RerunAtNewSnapshot() {
@@ -198,7 +204,7 @@ void Transaction::RerunAtNewSnapshot() {
   statement.attempt_.has_read = statement.attempt_.has_scanned = true;
   // Under snapshot isolation, LockRow has advanced the snapshot already.
   if (statement.snapshot_ == &snapshot_ && CanRerun()) throw RerunStatement{};
-  AdvanceSnapshot();
+  AdvanceSnapshot(core_.GetNewestCommitLsn());
   TUSKER_UNREACHABLE();
 }
 
@@ -209,17 +215,15 @@ void Transaction::HonorStamp(Lsn stamp, bool is_required) {
   session_.RaiseDependencyLsn(stamp);
   const bool is_shared = statement.snapshot_ == &snapshot_;
   if (is_shared && is_required) {
-    AdvanceSnapshot();
+    AdvanceSnapshot(stamp);
   } else if (!statement.attempt_.has_read && !(is_shared && read_set_.HasEarlierReads())) {
-    TryMoveSnapshot();
+    TryMoveSnapshot(stamp);
   }
 }
 
 void Transaction::ThrowSerializationFailure(std::string_view detail) {
   CountRarePath("transaction.serialization_failure");
   core_.Count(&EngineStatistics::serialization_failure_count);
-  // A retry then starts at a snapshot that includes the conflicting commit.
-  session_.RaiseDependencyLsn(core_.GetNewestCommitLsn());
   throw Error(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update")
       .WithDetail(std::string(detail));
 }
@@ -231,7 +235,7 @@ bool Transaction::IsVisible(TransactionId writer) {
 }
 
 void Transaction::RequireVisible(TransactionId writer) {
-  if (!IsVisible(writer)) AdvanceSnapshot();
+  if (!IsVisible(writer)) AdvanceSnapshot(core_.transactions.GetOutcome(writer).lsn);
 }
 
 bool Transaction::PrepareRerun() {

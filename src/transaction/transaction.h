@@ -242,8 +242,8 @@ class Transaction {
   void StartCommand();
   void LeaveStatement();
   bool CanRerun() const;
-  MoveResult TryMoveSnapshot(bool checks_statement = false);
-  void AdvanceSnapshot(bool can_recheck = false);
+  MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
+  void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);
   [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
   void UndoWrites(uint32_t first_command);
@@ -272,7 +272,8 @@ class Transaction {
   Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);
   bool FindVersion(TreeId tree, std::string_view key, const Visibility& visibility, ColumnMask columns,
                    RowBuffer& row, VersionTrail& trail);
-  bool IsRowVisible(TreeId tree, std::string_view key, ReadView view);
+  Visibility GetLockVisibility(const RowLockOptions& options, RegisteredSnapshot& latest_snapshot);
+  bool IsRowVisible(TreeId tree, std::string_view key, const RowLockOptions& options);
   void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
   RowStatus ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options);
   void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);

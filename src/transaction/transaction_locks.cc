@@ -135,7 +135,9 @@ LockWait& Transaction::NewWait() {
 // wait_ is queued. Returns once it is granted.
 void Transaction::AwaitLock() {
   const Statement& statement = GetStatement();
-  if (core_.parked_waiter_count.load(std::memory_order_relaxed) >= core_.options.max_parked_lock_waiters &&
+  const int64_t max_parked_count =
+      std::min<int64_t>(core_.options.max_parked_lock_waiters, core_.accountant.GetCapBytes() / (2 * kMiB));
+  if (core_.parked_waiter_count.load(std::memory_order_relaxed) >= max_parked_count &&
       statement.options_.allows_stackless_wait && CanRerun() &&
       statement.attempt_.read_count <= kMaxStacklessReadCount &&
       statement.attempt_.write_count <= kMaxStacklessWriteCount) {
@@ -175,7 +177,8 @@ void Transaction::FinishLockWait() {
   CompleteWait();
   // The holder has probably committed a change, so the rerun would at once need another.
   const Statement& statement = GetStatement();
-  if (statement.snapshot_ == &snapshot_ && !read_set_.HasEarlierReads()) TryMoveSnapshot();
+  if (statement.snapshot_ == &snapshot_ && !read_set_.HasEarlierReads())
+    TryMoveSnapshot(core_.GetNewestCommitLsn());
 }
 
 // Ends wait_ if it is still queued, and takes over the lock if it was granted.

@@ -48,11 +48,20 @@ bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibilit
   return is_found;
 }
 
-bool Transaction::IsRowVisible(TreeId tree, std::string_view key, ReadView view) {
+// For a lock in `options.mode`, whose conflict with any newer commit would advance the snapshot.
+Visibility Transaction::GetLockVisibility(const RowLockOptions& options,
+                                          RegisteredSnapshot& latest_snapshot) {
+  Visibility visibility = GetVisibility(options.view, latest_snapshot);
+  visibility.may_stop_at_conflict = options.mode != RowLockMode::kKeyShare &&
+                                    (statement_->snapshot_ == &snapshot_ || !statement_->attempt_.has_read);
+  return visibility;
+}
+
+bool Transaction::IsRowVisible(TreeId tree, std::string_view key, const RowLockOptions& options) {
   ScopedSnapshot latest_snapshot(core_.snapshots);
   RowBuffer row;
   VersionTrail trail;
-  return FindVersion(tree, key, GetVisibility(view, latest_snapshot), /*columns=*/0, row, trail);
+  return FindVersion(tree, key, GetLockVisibility(options, latest_snapshot), /*columns=*/0, row, trail);
 }
 
 void Transaction::RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns) {
@@ -111,8 +120,8 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
                                     /*is_session_level=*/false, requests_};
       grant = TryAcquire(arguments);
       if (grant.request == nullptr) {
-        const bool is_known_visible = should_skip && statement.attempt_.has_scanned;
-        if (!is_known_visible && !IsRowVisible(tree, key, options.view))
+        const bool is_known_visible = options.view == ReadView::kStatement && statement.attempt_.has_scanned;
+        if (!is_known_visible && !IsRowVisible(tree, key, options))
           return ReportMissingRow(tree, key, options);
         if (should_skip) return RowStatus::kBusy;
         grant = Acquire(arguments);
@@ -126,7 +135,7 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
     ScopedSnapshot latest_snapshot(core_.snapshots);
     VersionTrail trail;
     const bool is_found =
-        FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), columns, version, trail);
+        FindVersion(tree, key, GetLockVisibility(options, latest_snapshot), columns, version, trail);
     if (!is_found || trail.has_hidden_own_version) {
       if (is_found && IsUnclaimed(*grant.request)) ClaimRowLock(*grant.request, tree, key);
       if (is_found) return RowStatus::kSelfModified;
@@ -151,14 +160,14 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
     if (!is_latest && (is_changed || is_stamped) && (is_snapshot_isolation || !statement.attempt_.has_read)) {
       const bool can_recheck =
           options.can_recheck && !statement.attempt_.has_scanned && read_set_.HasStatementReadOnly(tree, key);
-      AdvanceSnapshot(can_recheck);
+      AdvanceSnapshot(is_changed ? std::max(trail.newer_commit_lsn, stamp) : stamp, can_recheck);
       if (can_recheck && trail.has_newer_commit) status = RowStatus::kChanged;
       continue;
     }
     if (is_changed) {
       // READ COMMITTED follows the row to its newest version, but not past a delete to another row with its
       // key.
-      session_.RaiseDependencyLsn(core_.GetNewestCommitLsn());
+      session_.RaiseDependencyLsn(trail.newer_commit_lsn);
       if ((trail.newer_flags & VersionHeader::kMoved) != 0) RerunAtNewSnapshot();
       if ((trail.newer_flags & VersionHeader::kDeleted) != 0) {
         ReleaseUnclaimedRequest(grant.request);
@@ -221,7 +230,7 @@ WriteResult Transaction::Write(const WriteRequest& request) {
     if (result.kind == WriteResult::Kind::kBlocked) {
       WaitForTransaction(result.previous_writer);
     } else if (result.kind == WriteResult::Kind::kConflict) {
-      AdvanceSnapshot();
+      AdvanceSnapshot(result.previous_commit_lsn);
     } else {
       return result;
     }
@@ -271,7 +280,7 @@ bool Transaction::FindDuplicate(TreeId tree, std::string_view key, RowBuffer* du
       if (is_found && is_snapshot_isolation) RecordKeyRead(tree, key, /*columns=*/0);
       return is_found;
     } else if (is_snapshot_isolation) {
-      AdvanceSnapshot();
+      AdvanceSnapshot(trail.newer_commit_lsn);
     }
   }
 }

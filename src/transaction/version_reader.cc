@@ -24,7 +24,10 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
       }
       if (outcome.kind == Outcome::Kind::kCommitted) {
         trail.has_newer_commit = true;
+        trail.newer_commit_lsn = std::max(trail.newer_commit_lsn, outcome.lsn);
         trail.newer_flags |= header.flags;
+        if (visibility.may_stop_at_conflict && step_count > 2 && header.Has(VersionHeader::kHasPrevious))
+          return true;
       } else if (outcome.kind == Outcome::Kind::kActive) {
         trail.active_writer = header.writer;
         trail.active_flags |= header.flags;

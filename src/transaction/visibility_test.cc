@@ -205,6 +205,16 @@ TEST_F(VisibilityTest, CommitThatIsNotDurableIsSeenOnlyWithDependency) {
   EXPECT_EQ(GetEngine().GetTransactionStatus(id), TransactionStatus::kCommitted);
 }
 
+TEST_F(VisibilityTest, AdvancePastDurableCommitAddsNoWait) {
+  TestSession session(GetEngine());
+  session.Get(tree_, "c");
+  CommitValue("a", "10");
+  GetVolume().SetStalled(true);
+  CommitValue("b", "20");
+  EXPECT_TRUE(session.Update(tree_, "a", "11"));
+  EXPECT_LE(session.GetState().GetDependencyLsn(), GetVolume().GetCommitPoint());
+}
+
 TEST_F(VisibilityTest, LostQuorumRefusesCommitAndAbortsWithoutLogging) {
   TestSession session(GetEngine());
   session.Update(tree_, "a", "refused");
