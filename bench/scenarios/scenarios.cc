@@ -12,6 +12,18 @@ std::vector<Scenario> ListScenarios() {
        "A ticket on-sale: idle, ramp, peak, decay, idle",
        RunOnSale,
        {"plain", "peak-only", "kill-zone", "kill-compute"}},
+      {"shrink",
+       "From 64 to 8 units under writes, with a hot set that fits in 8 units or exceeds them",
+       RunShrink,
+       {"fits", "exceeds", "fits-naive", "exceeds-naive", "stalled"}},
+      {"growth",
+       "A step from an idle, cold database to the peak",
+       RunGrowth,
+       {"step", "step-naive", "scheduled", "cpu", "misses"}},
+      {"oscillation",
+       "Noise, bursts, a moving hot set and a full scan",
+       RunOscillation,
+       {"plain", "naive", "no-hold", "distinct-pages"}},
   };
 }
 

@@ -11,8 +11,11 @@ namespace {
 
 // A waiter asks the reclaimers again this often: pages become evictable without a release.
 constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
-// At the maximum size, waiters may hold each other's memory. One that has waited this long fails.
-constexpr int64_t kMaxSizeWaitTimeoutNs = 60 * kSecond;
+// At the maximum size, the missing memory may be held by the waiter's own statement or by other waiters. A
+// waiter fails when it has come no closer for this long. One that holds nothing is probably new work, which
+// may wait more.
+constexpr int64_t kHolderTimeoutNs = 10 * kSecond;
+constexpr int64_t kNewWorkTimeoutNs = 60 * kSecond;
 
 }  // namespace
 
@@ -121,12 +124,19 @@ bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes) {
 
 void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes) {
   waiting_bytes_ += bytes;
-  const int64_t deadline_ns = io::GetMonotonicNs() + kMaxSizeWaitTimeoutNs;
+  const int64_t timeout_ns =
+      held_bytes > 0 || consumer == Consumer::kOperators ? kHolderTimeoutNs : kNewWorkTimeoutNs;
+  int64_t progress_ns = io::GetMonotonicNs();
+  int64_t max_free_bytes = GetFreeBytes();
   while (!TryChargeOrReclaim(consumer, bytes)) {
     const int64_t max_cap_bytes = max_cap_bytes_.load();
     const int64_t fixed_bytes = kFixedReserveBytes + GetUsedBytes(Consumer::kRuntime) +
                                 std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
-    const bool is_deadlocked = GetCapBytes() >= max_cap_bytes && io::GetMonotonicNs() >= deadline_ns;
+    if (GetCapBytes() < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB) {
+      progress_ns = io::GetMonotonicNs();
+      max_free_bytes = std::max(max_free_bytes, GetFreeBytes());
+    }
+    const bool is_deadlocked = io::GetMonotonicNs() - progress_ns >= timeout_ns;
     if (held_bytes + bytes + fixed_bytes > max_cap_bytes || is_deadlocked) {
       waiting_bytes_ -= bytes;
       ThrowError(sqlstate::kOutOfMemory,

@@ -24,6 +24,7 @@ void LoadSampler::Reset(int64_t now_ns) {
   last_sample_ns_ = now_ns;
   last_cpu_ = host_.GetCpuCounters();
   last_pool_ = pool_.GetStatistics();
+  accesses_per_second_ = misses_per_second_ = 0;
 }
 
 int LoadSampler::GetMemoryUnits(int64_t pool_bytes) const {

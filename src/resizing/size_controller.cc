@@ -154,9 +154,13 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
 
 void SizeController::MoveTowardTarget() {
   ceiling_units_ = units_ > assignment_.max_units ? std::max(ceiling_units_, units_) : assignment_.max_units;
+  // The allocator's free pages are no reason for a delay.
+  if (target_units_ < units_ && sampler_.GetMemoryUnits(/*pool_bytes=*/0) > target_units_)
+    memory_monitor_.Purge();
   const int old_next_units = std::exchange(
       next_units_,
       std::max(target_units_, std::min(sampler_.GetMemoryUnits(/*pool_bytes=*/0), ceiling_units_)));
+  memory_delay_ = next_units_ > target_units_ ? DescribeMemoryShortage(target_units_) : "";
   if (next_units_ != old_next_units) shrink_retry_.NotifyAll();
 
   if (const int units = std::min(granted_units_, next_units_); units > units_) {
@@ -200,7 +204,8 @@ void SizeController::WaitForNextDecision(const ScheduleState& schedules) {
     schedule_deadline_ns = now_ns + std::min(delay_us, kMaxScheduleSleepNs / kMicrosecond) * kMicrosecond;
   }
   const bool may_sleep = is_settled_ && units_ == target_units_ && last_release_ns_ > policy_.last_busy_ns;
-  const int64_t interval_ns = last_sample_.inputs.is_idle ? kIdleIntervalNs : kBusyIntervalNs;
+  const int64_t interval_ns =
+      last_sample_.inputs.is_idle && units_ <= target_units_ ? kIdleIntervalNs : kBusyIntervalNs;
 
   std::unique_lock lock(mutex_);
   if (may_sleep) {
@@ -210,6 +215,7 @@ void SizeController::WaitForNextDecision(const ScheduleState& schedules) {
     is_sleeping_ = false;
     // The time asleep would dilute the first measurement.
     policy_.last_step_ns = GetNowNs();
+    policy_.average_cpu_cores = 0;
     sampler_.Reset(policy_.last_step_ns);
   }
   const int64_t deadline_ns =
@@ -284,7 +290,7 @@ std::string SizeController::DescribeMemoryShortage(int units) const {
 }
 
 void SizeController::ApplySize(int units) {
-  const std::string reason = units > target_units_ ? DescribeMemoryShortage(target_units_) : reason_;
+  const std::string reason = units > target_units_ ? reason_ + "; " + memory_delay_ : reason_;
   LogDebug("resized from {} to {} units: {}", units_, units, reason);
   status_board_.AddEvent({loop_.GetClock().GetWallTimeUs(), units_, units, reason});
   const bool is_growth = units > std::exchange(units_, units);
@@ -319,7 +325,7 @@ void SizeController::PublishStatus() {
     delay = grant_shortage_;
   } else if (units_ > target_units_) {
     status.resize_state = "shrinking";
-    delay = next_units_ < units_ ? shrink_delay_ : DescribeMemoryShortage(target_units_);
+    delay = next_units_ < units_ ? shrink_delay_ : memory_delay_;
   }
   if (!delay.empty()) {
     status.resize_state = "delayed";

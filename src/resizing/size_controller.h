@@ -117,6 +117,7 @@ class SizeController {
   int min_units_;  // With schedules.
   std::string reason_ = "initial size";
   std::string grant_shortage_;
+  std::string memory_delay_;  // Why next_units_ is above the target.
   std::string shrink_delay_;
   bool is_shrink_running_ = false;
   io::ConditionVariable shrink_retry_;

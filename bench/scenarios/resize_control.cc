@@ -1,0 +1,76 @@
+#include "bench/scenarios/resize_control.h"
+
+#include <fmt/core.h>
+
+#include "io/fiber.h"
+
+namespace tusker::bench {
+namespace {
+
+void SetResizeOption(const Target& target, const char* name, const char* value) {
+  Connection(target.GetUrl())
+      .Execute(fmt::format("SELECT tusker_set_resize_option('{}', '{}')", name, value));
+}
+
+}  // namespace
+
+ScopedResizeOptions::ScopedResizeOptions(const Target& target, std::vector<Option> options)
+    : target_(target), options_(std::move(options)) {
+  for (const Option& option : options_) SetResizeOption(target_, option.name, option.value);
+}
+
+ScopedResizeOptions::~ScopedResizeOptions() {
+  try {
+    for (const Option& option : options_) SetResizeOption(target_, option.name, option.default_value);
+  } catch (const SqlError& error) {
+    fmt::print(stderr, "cannot restore the resize options: {}\n", error.what());
+  }
+}
+
+ResizeLog::ResizeLog(const Target& target)
+    : connection_(target.GetUrl()),
+      start_time_(connection_.Execute("SELECT clock_timestamp()").GetText()),
+      last_time_(start_time_) {}
+
+const std::vector<Resize>& ResizeLog::Update() {
+  const QueryResult rows = connection_.Execute(
+      fmt::format("SELECT extract(epoch FROM resized_at - '{}'), old_units, new_units, resized_at "
+                  "FROM tusker_resize_history WHERE resized_at > '{}' ORDER BY resized_at",
+                  start_time_, last_time_));
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    resizes_.push_back({std::atof(rows.GetText(row, 0)), static_cast<int>(rows.GetInteger(row, 1)),
+                        static_cast<int>(rows.GetInteger(row, 2))});
+    last_time_ = rows.GetText(row, 3);
+  }
+  return resizes_;
+}
+
+double ResizeLog::GetTimeSeconds() {
+  return std::atof(
+      connection_.Execute(fmt::format("SELECT extract(epoch FROM clock_timestamp() - '{}')", start_time_))
+          .GetText());
+}
+
+void RequireUnits(const Target& target, int units) {
+  if (target.GetAvailableUnits() < units) {
+    throw std::runtime_error(
+        fmt::format("this scenario needs {} units, and the host has {}; see `tusker up --host-units`", units,
+                    target.GetAvailableUnits()));
+  }
+}
+
+void CoolDown(const Target& target, int min_units, int max_units) {
+  target.SetBounds(1, 1, /*waits=*/true);
+  io::SleepFor(3 * kSecond);  // The averages of CPU use and page accesses decay.
+  target.SetBounds(min_units, max_units, /*waits=*/true);
+}
+
+int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms) {
+  int last_slow_second = first_second - 1;
+  for (int second = first_second; second < static_cast<int>(result.seconds.size()); ++second) {
+    if (result.seconds[second].GetAllLatencies().GetQuantileMs(0.99) > limit_ms) last_slow_second = second;
+  }
+  return last_slow_second + 1 - first_second;
+}
+
+}  // namespace tusker::bench

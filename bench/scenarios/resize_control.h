@@ -1,0 +1,60 @@
+// What the resizing scenarios share.
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "bench/load/load_run.h"
+
+namespace tusker::bench {
+
+// Sets resize options of the compute, and restores their defaults when it is destroyed.
+class ScopedResizeOptions {
+ public:
+  struct Option {
+    const char* name;
+    const char* value;
+    const char* default_value;
+  };
+
+  ScopedResizeOptions(const Target& target, std::vector<Option> options);
+  ~ScopedResizeOptions();
+
+ private:
+  const Target& target_;
+  const std::vector<Option> options_;
+};
+
+struct Resize {
+  double time_seconds;  // Since the ResizeLog was created.
+  int old_units;
+  int new_units;
+};
+
+// Reads tusker_resize_history. That keeps only the latest rows, so call Update at least every minute.
+class ResizeLog {
+ public:
+  explicit ResizeLog(const Target& target);
+
+  const std::vector<Resize>& Update();
+  // The present, on the clock of Resize::time_seconds.
+  double GetTimeSeconds();
+
+ private:
+  Connection connection_;
+  const std::string start_time_;
+  std::string last_time_;
+  std::vector<Resize> resizes_;
+};
+
+// Throws unless the database's host can grant `units`.
+void RequireUnits(const Target& target, int units);
+// Leaves the database at 1 unit, as after a long idle time, with these bounds.
+void CoolDown(const Target& target, int min_units, int max_units);
+
+// For how many seconds from `first_second` on the p99 of a second was last above `limit_ms`.
+int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms);
+
+}  // namespace tusker::bench

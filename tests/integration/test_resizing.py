@@ -1,0 +1,273 @@
+"""A shrink completes, or is delayed with a true reason. Nothing aborts and the cap holds."""
+
+import contextlib
+import os
+import random
+import select
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg.rows import namedtuple_row
+
+from support.cap_monitor import CapMonitor
+from support.cluster import BIN_DIRECTORY, read_memory_bytes, wait_until
+
+MIB = 1 << 20
+ROW_COUNT = 600_000  # About 130 MB, four times the pool of 2 units.
+IS_SANITIZED = BIN_DIRECTORY.name == "bin" and BIN_DIRECTORY.parent.name in ("asan", "tsan")
+
+pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer's shadow memory is not under the cap")
+
+
+class Database:
+    def __init__(self, cluster, name, url):
+        self.cluster, self.name, self.url = cluster, name, url
+        self.connection = self.connect()
+
+    def connect(self):
+        return psycopg.connect(self.url, autocommit=True, row_factory=namedtuple_row, sslmode="disable")
+
+    def query_value(self, text):
+        return self.connection.execute(text).fetchone()[0]
+
+    def get_status(self):
+        return self.connection.execute("SELECT * FROM tusker_status").fetchone()
+
+    def get_pid(self):
+        return self.cluster.get_database_status(self.name)["pid"]
+
+    def fix_size(self, units, wait=True):
+        self.cluster.resize_database(self.name, units, units, wait)
+
+    def load_rows(self):
+        self.fix_size(64)
+        self.connection.execute("CREATE TABLE item (id int PRIMARY KEY, amount int, padding text)")
+        self.connection.execute(
+            "INSERT INTO item SELECT n, 0, md5(n::text) || repeat('x', 160) "
+            f"FROM generate_series(1, {ROW_COUNT}) n")
+
+    def monitor_cap(self):
+        return CapMonitor(self.cluster, self.name, self.url)
+
+    def shrink_during(self, run_work):
+        """Returns the result of `run_work(connection)`, during which the size goes from 64 to 2."""
+        with self.monitor_cap(), self.connect() as connection, ThreadPoolExecutor(1) as executor:
+            work = executor.submit(run_work, connection)
+            wait_until(lambda: work.done() or self.query_value(
+                "SELECT used_bytes FROM tusker_memory WHERE consumer = 'operators'") > 8 * MIB)
+            self.fix_size(2, wait=False)
+            result = work.result()
+            wait_until(lambda: self.get_status().units == 2)
+            return result
+
+
+@pytest.fixture
+def empty(cluster, database):
+    opened = Database(cluster, *database)
+    yield opened
+    opened.connection.close()
+
+
+@pytest.fixture
+def loaded(empty):
+    empty.load_rows()
+    return empty
+
+
+def test_memory_returns_after_a_peak(loaded):
+    assert read_memory_bytes(loaded.get_pid()) > 120 * MIB
+    loaded.fix_size(1)
+    status = loaded.get_status()
+    assert (status.units, status.resize_state, status.memory_cap_bytes) == (1, "stable", 52 * MIB)
+    assert read_memory_bytes(loaded.get_pid()) < 42 * MIB
+    last = loaded.connection.execute("SELECT * FROM tusker_resize_history ORDER BY 1 DESC").fetchone()
+    assert last.new_units == 1 and "maximum" in last.reason
+
+
+def test_shrink_during_sort(loaded):
+    query = "SELECT id FROM item, generate_series(1, 3) n ORDER BY padding || n OFFSET %s"
+    rows = loaded.shrink_during(lambda connection: connection.execute(query % (3 * ROW_COUNT - 3)).fetchall())
+    last_id = loaded.query_value("SELECT id FROM item ORDER BY padding DESC LIMIT 1")
+    assert [row.id for row in rows] == [last_id] * 3
+
+
+def test_shrink_during_hash_aggregate(loaded):
+    query = "SELECT count(*) FROM (SELECT padding || n FROM item, generate_series(1, 2) n GROUP BY 1) groups"
+    assert loaded.shrink_during(lambda connection: connection.execute(query).fetchone()[0]) == 2 * ROW_COUNT
+
+
+def test_shrink_during_index_build(loaded):
+    loaded.shrink_during(lambda connection: connection.execute("CREATE INDEX ON item (padding)"))
+    assert loaded.query_value("SELECT id FROM item WHERE padding = md5('77') || repeat('x', 160)") == 77
+
+
+def test_shrink_during_copy(loaded):
+    with loaded.monitor_cap(), loaded.connect() as connection:
+        with connection.cursor().copy("COPY item FROM STDIN") as copy:
+            for batch in range(1, 41):
+                first_id = ROW_COUNT + batch * 10_000
+                copy.write("".join(f"{first_id + index}\t0\t{'y' * 190}\n" for index in range(10_000)))
+                if batch == 20:
+                    loaded.fix_size(2, wait=False)
+        wait_until(lambda: loaded.get_status().units == 2)
+    assert loaded.query_value("SELECT count(*) FROM item") == ROW_COUNT + 400_000
+
+
+def test_shrink_under_old_snapshot(loaded):
+    with loaded.monitor_cap(), loaded.connect() as reader, reader.transaction():
+        assert reader.execute("SELECT amount FROM item WHERE id = 1").fetchone()[0] == 0
+        for _ in range(3):
+            loaded.connection.execute("UPDATE item SET amount = amount + 1")
+        loaded.fix_size(2)
+        assert reader.execute("SELECT sum(amount) FROM item").fetchone()[0] == 0
+    assert loaded.query_value("SELECT sum(amount) FROM item") == 3 * ROW_COUNT
+
+
+def test_shrink_while_sessions_wait_for_one_lock(loaded):
+    session_count = int(os.environ.get("TUSKER_WAITER_COUNT", 900))
+    with contextlib.ExitStack() as stack:
+        waiters = [stack.enter_context(loaded.connect()).pgconn for _ in range(session_count)]
+        stack.enter_context(loaded.monitor_cap())
+        with loaded.connect() as holder, holder.transaction():
+            holder.execute("UPDATE item SET amount = 1 WHERE id = 1")
+            for waiter in waiters:
+                waiter.send_query(b"UPDATE item SET amount = amount + 1 WHERE id = 1")
+            count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+            wait_until(lambda: loaded.query_value(count_waiters) == session_count)
+            loaded.fix_size(2)
+        for waiter in waiters:
+            assert waiter.get_result().command_tuples == 1
+            assert waiter.get_result() is None
+    assert loaded.query_value("SELECT amount FROM item WHERE id = 1") == session_count + 1
+
+
+def test_shrink_while_client_does_not_read(loaded):
+    with loaded.monitor_cap(), loaded.connect() as client:
+        client.pgconn.send_query(b"SELECT * FROM item ORDER BY padding")
+        assert select.select([client.fileno()], [], [], 60)[0]
+        loaded.fix_size(2, wait=False)
+        status = wait_until(lambda: (status := loaded.get_status()).target_units == 2
+                            and status.resize_state in ("stable", "delayed") and status)
+        assert status.units == 2 or "operators" in status.resize_reason
+        assert client.pgconn.get_result().ntuples == ROW_COUNT
+        assert client.pgconn.get_result() is None
+        wait_until(lambda: loaded.get_status().units == 2)
+
+
+def test_shrink_waits_for_stalled_quorum(start_cluster):
+    cluster = start_cluster()
+    database = Database(cluster, "stalled", cluster.create_database("stalled"))
+    database.load_rows()
+    paused_nodes = ["storage-1", "storage-3", "storage-5"]
+    with database.monitor_cap(), database.connect() as writer, ThreadPoolExecutor(1) as executor:
+        try:
+            for node in paused_nodes:
+                cluster.signal_node(node, signal.SIGSTOP)
+            update = executor.submit(writer.execute, "UPDATE item SET amount = 1 WHERE id % 50 = 0")
+            wait_until(lambda: database.query_value(
+                "SELECT used_bytes FROM tusker_memory WHERE consumer = 'log'") > 500_000, 5)
+            database.fix_size(2, wait=False)
+            wait_until(lambda: "quorum" in database.get_status().resize_reason, 3)
+            assert database.get_status().resize_state == "delayed"
+        finally:
+            for node in paused_nodes:
+                cluster.signal_node(node, signal.SIGCONT)
+        assert update.result().rowcount == ROW_COUNT // 50
+        wait_until(lambda: database.get_status().units == 2)
+
+
+def test_random_sizes_under_transfers(loaded):
+    deadline = time.monotonic() + float(os.environ.get("TUSKER_RESIZE_SECONDS", 8))
+
+    def run_transfers(seed):
+        generator = random.Random(seed)
+        with loaded.connect() as connection:
+            while time.monotonic() < deadline:
+                # Disjoint rows for each client, so that no error is legitimate.
+                ids = [1 + seed + 8 * generator.randrange(ROW_COUNT // 8) for _ in range(2)]
+                with connection.transaction():
+                    connection.execute("UPDATE item SET amount = amount - 5 WHERE id = %s", ids[:1])
+                    connection.execute("UPDATE item SET amount = amount + 5 WHERE id = %s", ids[1:])
+
+    def check_sums():
+        with loaded.connect() as connection:
+            while time.monotonic() < deadline:
+                totals = connection.execute("SELECT sum(amount), count(*) FROM item").fetchone()
+                assert totals == (0, ROW_COUNT)
+
+    generator = random.Random(0)
+    with loaded.monitor_cap(), ThreadPoolExecutor(9) as executor:
+        clients = [executor.submit(run_transfers, seed) for seed in range(8)] + [executor.submit(check_sums)]
+        while time.monotonic() < deadline:
+            loaded.fix_size(generator.choice([1, 2, 3, 5, 8, 16, 64]), wait=False)
+            time.sleep(0.3)
+        for client in clients:
+            client.result()
+
+
+def test_large_statement_grows_the_database(empty):
+    values = ",".join(f"({number}, 'row {number}')" for number in range(100_000))
+    with empty.monitor_cap():
+        assert empty.query_value(f"SELECT count(*) FROM (VALUES {values}) list") == 100_000
+    assert empty.query_value("SELECT count(*) FROM tusker_resize_history WHERE reason LIKE 'memory%'") > 0
+
+
+def test_prewarm_function(loaded):
+    loaded.fix_size(1)
+    loaded.fix_size(32)
+    assert loaded.query_value("SELECT tusker_prewarm('item')") > 14_000
+    miss_count = loaded.get_status().page_misses
+    assert loaded.query_value("SELECT count(*) FROM item") == ROW_COUNT
+    assert loaded.get_status().page_misses - miss_count < 20
+    with pytest.raises(psycopg.errors.WrongObjectType):
+        loaded.query_value("SELECT tusker_prewarm('tusker_status')")
+
+
+def test_schedule_prewarms_named_rows(loaded, tmp_path):
+    loaded.fix_size(1)
+    loaded.cluster.resize_database(loaded.name, 1, 64)
+    prewarm_file = tmp_path / "prewarm.sql"
+    prewarm_file.write_text("SELECT count(*) FROM item WHERE id <= 400000;\n")
+    loaded.cluster.run("db", "schedule", loaded.name, "--at", "now", "--units", 16, "--for", "5m",
+                       "--prewarm-file", prewarm_file)
+    wait_until(lambda: loaded.get_status().buffer_pool_bytes > 75 * MIB)
+    assert (loaded.get_status().units, loaded.get_status().min_units) == (16, 16)
+
+
+def test_hot_pages_are_reloaded_after_a_crash(loaded):
+    loaded.fix_size(1)
+    loaded.fix_size(16)
+    deadline = time.monotonic() + 13  # The list is saved every 10 s.
+    while time.monotonic() < deadline:
+        loaded.query_value("SELECT count(*) FROM generate_series(1, 300000, 20) n "
+                           "WHERE (SELECT amount FROM item WHERE id = n) = 0")
+    old_pid = loaded.cluster.signal_compute(loaded.name)
+    wait_until(lambda: loaded.get_pid() not in (None, old_pid))
+    wait_until(lambda: (loaded.cluster.get_database_status(loaded.name)["buffer_pool_bytes"] or 0) > 55 * MIB)
+
+
+def test_miss_ratio_curve_shows_the_working_set(loaded):
+    for _ in range(10):
+        loaded.query_value("SELECT count(*) FROM generate_series(1, 30000) n "
+                           "WHERE (SELECT amount FROM item WHERE id = n * 7919 % 400000) = 0")
+    ratios = dict(loaded.connection.execute("SELECT units, miss_ratio FROM tusker_miss_ratio_curve"))
+    assert ratios[2] > 2 * ratios[8] and ratios[8] == pytest.approx(ratios[64], abs=0.02)
+
+
+def test_idle_compute_does_not_wake(empty):
+    def count_wake_ups():
+        return sum(int(line.split()[1]) for path in Path(f"/proc/{pid}/task").glob("*/status")
+                   for line in path.read_text().splitlines() if line.startswith("voluntary_ctxt_switches"))
+
+    def is_quiet_for_three_seconds():
+        count = count_wake_ups()
+        time.sleep(3)
+        return count_wake_ups() == count
+
+    pid = empty.get_pid()
+    assert empty.get_status().units == 1
+    wait_until(is_quiet_for_three_seconds)
