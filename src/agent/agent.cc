@@ -98,9 +98,11 @@ absl::Status Agent::ApplyAssignment(const control::Assignment& assignment) {
   }
   if (compute->config.assignment == assignment) return absl::OkStatus();
   const bool is_new_generation = compute->config.assignment.generation != assignment.generation;
+  const bool must_reopen =
+      compute->report.address.empty() && assignment.opening_max_rollback_nodes.has_value();
   compute->config.assignment = assignment;
   UpdateReservation(assignment);
-  if (is_new_generation) {
+  if (is_new_generation || must_reopen) {
     compute->report = {};
     compute->process->Restart();
   } else if (compute->channel != nullptr) {

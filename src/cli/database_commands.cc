@@ -43,6 +43,13 @@ class DatabaseCommands {
     add_command("drop", "Stop a database, and delete its data after a day", &DatabaseCommands::Drop)
         ->add_flag("--purge", self->purges_, "Delete the data now");
     add_command("undrop", "Bring a dropped database back", &DatabaseCommands::Undrop);
+    CLI::App* const recover = add_command("recover", "Open a database with fewer storage nodes than is safe",
+                                          &DatabaseCommands::Recover);
+    recover
+        ->add_option("--max-rollback-nodes", self->max_rollback_nodes_,
+                     "How many restarted nodes may hold old copies (normally 2)")
+        ->required();
+    recover->add_flag("--accept-data-loss", self->accepts_data_loss_);
     add_bounds(add_command("resize", "Change the bounds of the size; equal bounds fix it",
                            &DatabaseCommands::Resize))
         ->add_flag("--wait", self->waits_, "Return when the size is within the bounds");
@@ -97,6 +104,18 @@ class DatabaseCommands {
     WaitUntilServing();
   }
 
+  void Recover() {
+    if (!accepts_data_loss_) {
+      throw std::runtime_error(fmt::format(
+          "if more than {} of the restarted storage nodes were restored from an old copy of their disk, "
+          "acknowledged commits "
+          "can be lost for good. Start the missing nodes instead, or confirm with --accept-data-loss",
+          max_rollback_nodes_));
+    }
+    GetApi().Call("POST", GetPath() + "/recover", {{"max_rollback_nodes", max_rollback_nodes_}});
+    WaitUntilServing();
+  }
+
   void List() {
     context_.PrintRows(GetApi().Call("GET", "/v1/databases?status=true"), "databases",
                        {"name", "state", "host", "units", "min_units", "max_units", "session_count"});
@@ -148,6 +167,8 @@ class DatabaseCommands {
   std::optional<int> max_units_;
   bool purges_ = false;
   bool waits_ = false;
+  bool accepts_data_loss_ = false;
+  int max_rollback_nodes_ = 0;
   int units_ = 0;
   uint64_t schedule_id_ = 0;
   std::string start_text_;

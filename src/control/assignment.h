@@ -42,8 +42,10 @@ struct Assignment {
   int64_t pool_bytes_per_unit = UnitScale().pool_bytes_per_unit;
   int64_t commit_timeout_ns = 10 * kSecond;
   int max_rollback_nodes = 2;
+  // An operator's lower value, which the controller clears once the database serves.
+  std::optional<int> opening_max_rollback_nodes;
   TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
-                pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes)
+                pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes)
 
   bool operator==(const Assignment&) const = default;
 };

@@ -148,6 +148,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"PATCH", "/v1/databases/*", &Api::ResizeDatabase},
       {"DELETE", "/v1/databases/*", &Api::DropDatabase},
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
+      {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
       {"POST", "/v1/databases/*/password", &Api::RotatePassword},
       {"GET", "/v1/databases/*/history", &Api::GetHistory},
       {"GET", "/v1/databases/*/schedules", &Api::ListSchedules},
@@ -224,6 +225,19 @@ Api::Result Api::DrainNode(const Call& call) {
   const NodeRecord* const stored = store_.FindNode(call.arguments[0]);
   if (stored == nullptr) return MakeUnknownNodeError(call.arguments[0]);
   if (stored->role == NodeRole::kGateway) return absl::InvalidArgumentError("SIGUSR1 drains a gateway");
+  if (call.body.at("is_draining") && stored->role == NodeRole::kStorage) {
+    const std::vector<Candidate> candidates = fleet_.ListCandidates(NodeRole::kStorage);
+    const size_t other_count =
+        std::count_if(candidates.begin(), candidates.end(), [&](const Candidate& other) {
+          return other.node.zone == stored->zone && other.node.name != stored->name &&
+                 !other.node.is_draining;
+        });
+    if (other_count < kCopiesPerZone) {
+      return absl::FailedPreconditionError(
+          fmt::format("zone {} needs {} other storage nodes and has {}; add one first", stored->zone,
+                      kCopiesPerZone, other_count));
+    }
+  }
   NodeRecord node = *stored;
   node.is_draining = call.body.at("is_draining");
   return MakeEmptyReply(store_.PutNode(node));
@@ -319,6 +333,11 @@ Api::Result Api::DropDatabase(const Call& call) {
 
 Api::Result Api::UndropDatabase(const Call& call) {
   return MakeEmptyReply(fleet_.UndropDatabase(call.arguments[0]));
+}
+
+Api::Result Api::RecoverDatabase(const Call& call) {
+  return MakeEmptyReply(fleet_.StartRecovery(
+      call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1)));
 }
 
 Api::Result Api::RotatePassword(const Call& call) {

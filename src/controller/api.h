@@ -38,6 +38,7 @@ class Api {
   Result ResizeDatabase(const Call& call);
   Result DropDatabase(const Call& call);
   Result UndropDatabase(const Call& call);
+  Result RecoverDatabase(const Call& call);
   Result RotatePassword(const Call& call);
   Result GetHistory(const Call& call);
   Result ListSchedules(const Call& call);

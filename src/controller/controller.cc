@@ -14,6 +14,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       nodes_(environment, store_, options_.cluster_key),
       fleet_(environment, store_, nodes_, options_.fleet),
       failover_(store_, nodes_, fleet_),
+      membership_(store_, nodes_, fleet_, options_.replace_delay_ns),
       api_(store_, nodes_, fleet_, options_.api) {}
 
 absl::Status Controller::Start() {
@@ -38,7 +39,9 @@ absl::Status Controller::Start() {
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
   RunWhileLeading(100 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
   RunWhileLeading(1 * kSecond, [this] { failover_.AuditAllGenerations(); });
+  RunWhileLeading(200 * kMillisecond, [this] { membership_.ReplaceMembers(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
+  RunWhileLeading(1 * kSecond, [this] { fleet_.EndFinishedRecoveries(); });
   return absl::OkStatus();
 }
 

@@ -7,6 +7,7 @@
 
 #include "controller/api.h"
 #include "controller/failover.h"
+#include "controller/membership.h"
 #include "service/metrics.h"
 
 namespace tusker::controller {
@@ -21,6 +22,7 @@ struct ControllerOptions {
   std::string cluster_key;
   ApiOptions api;
   FleetOptions fleet;
+  int64_t replace_delay_ns = 600 * kSecond;
 };
 
 // Puts the controller's parts together, and runs their periodic work while it leads. Lives as long as its
@@ -43,6 +45,7 @@ class Controller {
   NodeRegistry nodes_;
   Fleet fleet_;
   Failover failover_;
+  Membership membership_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

@@ -7,6 +7,7 @@
 #include "common/crypto.h"
 #include "common/status.h"
 #include "common/units.h"
+#include "io/fiber.h"
 
 namespace tusker::controller {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 using nlohmann::json;
 
 constexpr int64_t kRequestTimeoutNs = 2 * kSecond;
+// Longer than an election among etcd's members.
+constexpr int64_t kRetryTimeoutNs = 5 * kSecond;
+constexpr int64_t kRetryDelayNs = 20 * kMillisecond;
 
 // etcd sends 64-bit integers as strings, and omits those that are zero.
 int64_t GetInteger(const json& object, const char* name) {
@@ -41,13 +45,19 @@ EtcdClient::EtcdClient(const io::Environment& environment, const std::vector<std
 }
 
 absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std::string& body) {
-  const size_t index = member_index_;
-  absl::StatusOr<service::HttpResponse> response =
-      members_[index].Send({"POST", path, body}, kRequestTimeoutNs);
-  if (response.ok() && response->status == 200) return std::move(response->body);
-  member_index_ = (index + 1) % members_.size();
-  return absl::UnavailableError("etcd: " +
-                                (response.ok() ? response->body : GetStatusMessage(response.status())));
+  const int64_t deadline_ns = io::GetMonotonicNs() + kRetryTimeoutNs;
+  while (true) {
+    const size_t index = member_index_;
+    absl::StatusOr<service::HttpResponse> response =
+        members_[index].Send({"POST", path, body}, kRequestTimeoutNs);
+    if (response.ok() && response->status == 200) return std::move(response->body);
+    member_index_ = (index + 1) % members_.size();
+    if (io::GetMonotonicNs() > deadline_ns) {
+      return absl::UnavailableError("etcd: " +
+                                    (response.ok() ? response->body : GetStatusMessage(response.status())));
+    }
+    io::SleepFor(kRetryDelayNs);
+  }
 }
 
 absl::StatusOr<std::vector<EtcdClient::Entry>> EtcdClient::ReadPrefix(const std::string& prefix) {
@@ -62,21 +72,29 @@ absl::StatusOr<std::vector<EtcdClient::Entry>> EtcdClient::ReadPrefix(const std:
   return entries;
 }
 
-absl::StatusOr<int64_t> EtcdClient::ApplyIfUnchanged(const std::string& guard_key, int64_t guard_revision,
-                                                     const std::vector<Change>& changes) {
+absl::StatusOr<int64_t> EtcdClient::ApplyIfUnchanged(const std::vector<Guard>& guards, const Change& change) {
   json request;
-  request["compare"].push_back({{"key", EncodeBase64(guard_key)},
-                                {"target", "MOD"},
-                                {"result", "EQUAL"},
-                                {"mod_revision", std::to_string(guard_revision)}});
-  for (const Change& change : changes) {
-    json operation = {{"key", EncodeBase64(change.key)}};
-    if (change.value)
-      operation.update({{"value", EncodeBase64(*change.value)}, {"lease", std::to_string(change.lease_id)}});
-    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
+  for (const Guard& guard : guards) {
+    request["compare"].push_back({{"key", EncodeBase64(guard.key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", std::to_string(guard.revision)}});
   }
+  json operation = {{"key", EncodeBase64(change.key)}};
+  request["failure"].push_back({{"request_range", operation}});
+  if (change.value)
+    operation.update({{"value", EncodeBase64(*change.value)}, {"lease", std::to_string(change.lease_id)}});
+  request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
   TUSKER_ASSIGN_OR_RETURN(const json reply, ParseReply(Post("/v3/kv/txn", request.dump())));
-  if (!reply.value("succeeded", false)) return absl::AbortedError("etcd key " + guard_key + " has changed");
+  if (!reply.value("succeeded", false)) {
+    // An earlier attempt, whose reply was lost, may have made this very change.
+    const json current = reply.value(json::json_pointer("/responses/0/response_range/kvs/0"), json::object());
+    const bool is_applied = change.value ? GetBytes(current, "value") == *change.value &&
+                                               GetInteger(current, "lease") == change.lease_id
+                                         : current.empty();
+    if (!is_applied) return absl::AbortedError("another controller has changed etcd");
+    return GetInteger(current, "mod_revision");
+  }
   return GetInteger(reply.value("header", json::object()), "revision");
 }
 

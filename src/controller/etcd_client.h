@@ -16,6 +16,11 @@ class EtcdClient {
     std::string value;
     int64_t revision = 0;  // Of the last change.
   };
+  // Holds if `key` was last changed at `revision`, or does not exist and `revision` is 0.
+  struct Guard {
+    std::string key;
+    int64_t revision = 0;
+  };
   struct Change {
     std::string key;
     std::optional<std::string> value;  // Nothing deletes the key.
@@ -27,17 +32,15 @@ class EtcdClient {
 
   // Linearizable.
   absl::StatusOr<std::vector<Entry>> ReadPrefix(const std::string& prefix);
-  // Applies the changes atomically if `guard_key` was last changed at `guard_revision` (0: it does not
-  // exist), and returns the new revision. Fails with kAborted otherwise. After any other error the outcome is
-  // unknown.
-  absl::StatusOr<int64_t> ApplyIfUnchanged(const std::string& guard_key, int64_t guard_revision,
-                                           const std::vector<Change>& changes);
+  // Applies the change if every guard holds, and returns the new revision. Fails with kAborted otherwise.
+  // After any other error the outcome is unknown.
+  absl::StatusOr<int64_t> ApplyIfUnchanged(const std::vector<Guard>& guards, const Change& change);
   absl::StatusOr<int64_t> GrantLease(int ttl_seconds);
   // Fails with kAborted if the lease has expired.
   absl::Status RenewLease(int64_t lease_id);
 
  private:
-  // Tries the next member after a failure.
+  // Repeats the request on the other members for a few seconds if it fails, so it must be idempotent.
   absl::StatusOr<std::string> Post(const std::string& path, const std::string& body);
 
   std::vector<service::HttpClient> members_;

@@ -255,6 +255,35 @@ absl::Status Fleet::RemoveSchedule(const std::string& name, uint64_t schedule_id
   });
 }
 
+absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes) {
+  return UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
+    if (max_rollback_nodes < 0 || max_rollback_nodes >= record.assignment.max_rollback_nodes) {
+      return absl::InvalidArgumentError(
+          fmt::format("max_rollback_nodes must be from 0 to {}", record.assignment.max_rollback_nodes - 1));
+    }
+    if (DescribeCompute(record, false).waiting_for.empty())
+      return absl::FailedPreconditionError("the database serves already");
+    LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
+    record.assignment.opening_max_rollback_nodes = max_rollback_nodes;
+    return absl::OkStatus();
+  });
+}
+
+void Fleet::EndFinishedRecoveries() {
+  std::vector<DatabaseRecord> records;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state == DatabaseState::kReady && record.assignment.opening_max_rollback_nodes)
+      records.push_back(record);
+  }
+  for (const DatabaseRecord& record : records) {
+    if (!DescribeCompute(record, false).waiting_for.empty()) continue;
+    UpdateDatabase(record.assignment.database_id, [](DatabaseRecord& recovered) {
+      recovered.assignment.opening_max_rollback_nodes.reset();
+      return absl::OkStatus();
+    }).IgnoreError();  // The next round tries again.
+  }
+}
+
 absl::StatusOr<DatabaseRecord> Fleet::GetReadyDatabase(const std::string& name) const {
   const DatabaseRecord* const record = store_.FindLiveDatabase(name);
   if (record == nullptr || record->state != DatabaseState::kReady) return MakeNotFoundError(name);

@@ -37,6 +37,10 @@ class Fleet {
   absl::StatusOr<control::Schedule> AddSchedule(const std::string& name, control::Schedule schedule);
   absl::Status RemoveSchedule(const std::string& name, uint64_t schedule_id);
 
+  // Lets a database that does not serve open once while assuming fewer nodes with old copies.
+  absl::Status StartRecovery(const std::string& name, int max_rollback_nodes);
+  void EndFinishedRecoveries();
+
   absl::StatusOr<DatabaseRecord> GetReadyDatabase(const std::string& name) const;
   control::ComputeDescription DescribeCompute(const DatabaseRecord& record, bool includes_history);
 

@@ -14,6 +14,7 @@ int main(int argument_count, char** arguments) {
   int64_t pool_mib_per_unit = defaults.pool_bytes_per_unit / kMiB;
   int64_t commit_timeout_ms = defaults.commit_timeout_ns / kMillisecond;
   int64_t drop_grace_seconds = options.fleet.drop_grace_period_ns / kSecond;
+  int64_t replace_delay_seconds = options.replace_delay_ns / kSecond;
   CLI::App app("Serves the HTTP API, places databases, and repairs the fleet. Its state is in etcd.");
   app.option_defaults()->always_capture_default();
   app.add_option("--name", options.name, "Unique in the cluster")->required();
@@ -39,6 +40,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(100, 3600000));
   app.add_option("--drop-grace-seconds", drop_grace_seconds, "How long a dropped database's data is kept")
       ->check(CLI::Range(0, 1 << 30));
+  app.add_option("--replace-after-seconds", replace_delay_seconds,
+                 "How long a storage node is down before its copies move to others of its zone")
+      ->check(CLI::Range(1, 1 << 30));
   app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
   service::ParseFlags(app, argument_count, arguments);
 
@@ -46,6 +50,7 @@ int main(int argument_count, char** arguments) {
   defaults.pool_bytes_per_unit = pool_mib_per_unit * kMiB;
   defaults.commit_timeout_ns = commit_timeout_ms * kMillisecond;
   options.fleet.drop_grace_period_ns = drop_grace_seconds * kSecond;
+  options.replace_delay_ns = replace_delay_seconds * kSecond;
   options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
   options.api.token = service::ExitOnError(service::ReadSecretFile(token_path));
   options.etcd_tls =

@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
+#include "storage_protocol/messages.h"
 
 namespace tusker::controller {
 namespace {
@@ -223,7 +224,16 @@ void NodeRegistry::PollStorageNode(const std::string& name) {
   state.is_answering = status.ok() && status->name == name;
   if (!state.is_answering) return;
   state.last_answer_ns = io::GetMonotonicNs();
+  const bool has_restarted = !state.storage_status || state.storage_status->boot_id != status->boot_id;
   state.storage_status = *std::move(status);
+  if (!has_restarted) return;
+  // A node with an empty disk does not know its peers, through which it would wake the idle writers of its
+  // volumes.
+  for (const auto& [peer_name, peer] : store_.GetNodes()) {
+    if (peer.role == NodeRole::kStorage && peer_name != name && IsUp(peer_name)) {
+      channels_.GetChannel(peer.address)->Send(storage::NodeRestartedMessage{name});
+    }
+  }
 }
 
 void NodeRegistry::PollStorageNodes() {

@@ -55,8 +55,8 @@ absl::Status StateStore::TryToLead() {
   }
   TUSKER_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTtlSeconds));
   TUSKER_ASSIGN_OR_RETURN(const int64_t revision,
-                          etcd_.ApplyIfUnchanged(kLeaderKey, leaders.empty() ? 0 : leaders[0].revision,
-                                                 {{kLeaderKey, controller_name_, lease_id_}}));
+                          etcd_.ApplyIfUnchanged({{kLeaderKey, leaders.empty() ? 0 : leaders[0].revision}},
+                                                 {kLeaderKey, controller_name_, lease_id_}));
   TUSKER_RETURN_IF_ERROR(LoadRecords());
   leader_revision_ = revision;
   LogInfo("leading, with {} databases and {} nodes", databases_.size(), nodes_.size());
@@ -70,6 +70,10 @@ absl::Status StateStore::LoadRecords() {
   databases_.clear();
   live_database_ids_.clear();
   nodes_.clear();
+  key_revisions_.clear();
+  for (const auto* entries : {&database_entries, &node_entries}) {
+    for (const EtcdClient::Entry& entry : *entries) key_revisions_[entry.key] = entry.revision;
+  }
   for (const EtcdClient::Entry& entry : database_entries) {
     TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, control::DecodeState<DatabaseRecord>(entry.value));
     CacheDatabase(std::move(record));
@@ -97,8 +101,15 @@ absl::Status StateStore::ConfirmLeadership() {
 absl::Status StateStore::Write(EtcdClient::Change change) {
   const int64_t revision = leader_revision_;
   if (revision == 0) return MakeNotLeaderError();
-  const absl::Status status = etcd_.ApplyIfUnchanged(kLeaderKey, revision, {std::move(change)}).status();
-  if (status.ok() && revision == leader_revision_) return status;
+  // The key's own guard keeps a delayed attempt from overwriting a later change.
+  const absl::StatusOr<int64_t> result =
+      etcd_.ApplyIfUnchanged({{kLeaderKey, revision}, {change.key, key_revisions_[change.key]}}, change);
+  const absl::Status& status = result.status();
+  if (status.ok() && revision == leader_revision_) {
+    key_revisions_[change.key] = *result;
+    if (!change.value) key_revisions_.erase(change.key);
+    return status;
+  }
   if (revision == leader_revision_) StepDown(status);
   return absl::UnknownError("the change may or may not have been saved: " +
                             (status.ok() ? "the controller stopped leading" : GetStatusMessage(status)));

@@ -52,6 +52,7 @@ class StateStore {
   std::map<control::DatabaseId, DatabaseRecord> databases_;
   std::map<std::string, control::DatabaseId> live_database_ids_;
   std::map<std::string, NodeRecord> nodes_;
+  std::map<std::string, int64_t> key_revisions_;
 };
 
 // The error of an operation that another controller, or this one later, can perform.

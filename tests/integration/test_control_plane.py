@@ -176,3 +176,26 @@ def test_growth_beyond_the_budget_is_delayed_with_the_reason(start_cluster):
     wait_until(lambda: "budget" in cluster.get_database_status("b")["resize_reason"])
     cluster.resize_database("a", 1, 1)
     wait_until(lambda: cluster.get_database_status("b")["units"] == 8)
+
+
+def test_replaced_storage_node_is_rebuilt(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "a")
+    cluster.run("node", "replace", "storage-1")
+    for name in ("storage-2", "storage-3"):
+        cluster.run("node", "stop", name)
+    assert query_value(url, "INSERT INTO t VALUES (2) RETURNING id") == 2
+
+
+def test_copies_move_off_drained_and_dead_storage_nodes(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--replace-after-seconds=3")
+    url = create_with_row(cluster, "a")
+    assert "add one first" in cluster.run("node", "drain", "storage-1", check=False).stderr
+    cluster.run("up", "--storage-nodes", 8)
+    cluster.run("node", "drain", "storage-1")
+    for name in ("storage-1", "storage-3"):
+        cluster.run("node", "stop", name)
+    wait_until(lambda: {"storage-7", "storage-8"} <= set(cluster.get_database_status("a")["storage_nodes"]))
+    for name in ("storage-2", "storage-4"):
+        cluster.run("node", "stop", name)
+    assert query_value(url, "INSERT INTO t VALUES (2) RETURNING (SELECT count(*) FROM t)") == 1
