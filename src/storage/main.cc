@@ -99,6 +99,8 @@ void Run(int argument_count, char** arguments) {
   mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min(flags.node.redo_memory_bytes, kGiB)));
 
+  flags.node.on_idle = [] { malloc_trim(0); };
+
   io::SystemLoop loop;
   // Everything that was acknowledged is durable, so there is nothing to save.
   const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [](int) { std::_Exit(0); });

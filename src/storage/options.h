@@ -27,6 +27,8 @@ struct StorageNodeOptions {
   std::string cluster_key;
   // Called once, after a failed fsync or write. The node has then stopped answering. The default aborts.
   std::function<void(const absl::Status&)> on_failure;
+  // Optional. Called whenever the last volume has become idle and released its memory.
+  std::function<void()> on_idle;
 
   JournalOptions journal;
 
