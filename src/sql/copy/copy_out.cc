@@ -88,7 +88,9 @@ class CopyOut::Implementation {
   void AppendHeaderLine(std::string& output) const {
     for (size_t position = 0; position < types_.size(); ++position) {
       if (position > 0) output.push_back(options_.delimiter);
-      AppendCopyField(options_, target_.column_names[position], false, types_.size() == 1, output);
+      const size_t field_offset = output.size();
+      output.append(target_.column_names[position]);
+      EscapeCopyField(options_, /*is_quote_forced=*/false, types_.size() == 1, field_offset, output);
     }
     output.push_back('\n');
   }
@@ -100,9 +102,9 @@ class CopyOut::Implementation {
         output.append(options_.null_text);
         continue;
       }
-      text_.clear();
-      FormatText(types_[position], row_[position], context_.functions, text_);
-      AppendCopyField(options_, text_, options_.force_quote[position], types_.size() == 1, output);
+      const size_t field_offset = output.size();
+      FormatText(types_[position], row_[position], context_.functions, output);
+      EscapeCopyField(options_, options_.force_quote[position], types_.size() == 1, field_offset, output);
     }
     output.push_back('\n');
   }
@@ -130,7 +132,6 @@ class CopyOut::Implementation {
   std::unique_ptr<Execution> execution_;
 
   const Value* row_ = nullptr;
-  std::string text_;
   bool has_started_ = false;
   bool has_ended_ = false;
   int64_t row_count_ = 0;

@@ -4,10 +4,10 @@
 #include <immintrin.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "common/encoding.h"
 #include "common/error.h"
+#include "sql/copy/byte_search.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -16,18 +16,6 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr size_t kBinaryHeaderBytes = kBinaryCopySignature.size() + 8;
 constexpr size_t kNotFound = std::string_view::npos;
-
-// Returns the first position that holds one of `targets`, or `end`.
-template <typename... Characters>
-const char* FindAny(const char* position, const char* end, Characters... targets) {
-  for (; end - position >= 16; position += 16) {
-    const __m128i block = _mm_loadu_si128(reinterpret_cast<const __m128i*>(position));
-    const unsigned matches = (_mm_movemask_epi8(_mm_cmpeq_epi8(block, _mm_set1_epi8(targets))) | ...);
-    if (matches != 0) return position + std::countr_zero(matches);
-  }
-  while (position < end && ((*position != targets) && ...)) ++position;
-  return position;
-}
 
 bool IsAsciiWithoutNul(std::string_view text) {
   size_t offset = 0;
@@ -186,9 +174,11 @@ size_t RecordReader::FindLineEnd() {
   return kNotFound;
 }
 
-void RecordReader::AddField(CopyField field, bool needs_validation) {
-  if (needs_validation) ValidateUtf8(field.bytes);
-  fields_.push_back(field);
+void RecordReader::AddField(std::string_view bytes, bool is_null, bool needs_validation) {
+  if (needs_validation) ValidateUtf8(bytes);
+  CopyField& field = fields_.emplace_back();
+  field.bytes = bytes;
+  field.is_null = is_null;
 }
 
 void RecordReader::ReserveScratch() {
@@ -204,12 +194,12 @@ void RecordReader::SplitText() {
     const char* position = FindAny(start, end, options_.delimiter, '\\');
     if (position == end || *position != '\\') {
       const std::string_view text(start, position);
-      AddField({text, text == options_.null_text}, !is_ascii_);
+      AddField(text, text == options_.null_text, !is_ascii_);
     } else {
       const size_t scratch_offset = scratch_.size();
       position = UnescapeTextField(start, end);
       const bool is_null = std::string_view(start, position) == options_.null_text;
-      AddField({std::string_view(scratch_).substr(scratch_offset), is_null}, !is_null);
+      AddField(std::string_view(scratch_).substr(scratch_offset), is_null, !is_null);
     }
     if (position == end) return;
     start = position + 1;
@@ -243,7 +233,7 @@ void RecordReader::SplitCsv() {
       text = std::string_view(scratch_).substr(scratch_offset);
       can_be_null = is_flagged(options_.force_null);
     }
-    AddField({text, can_be_null && text == options_.null_text}, !is_ascii_);
+    AddField(text, can_be_null && text == options_.null_text, !is_ascii_);
     if (position == end) return;
     start = position + 1;
   }

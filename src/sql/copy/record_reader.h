@@ -57,7 +57,7 @@ class RecordReader {
   void SplitCsv();
   const char* UnescapeTextField(const char* position, const char* end);
   const char* UnquoteCsvField(const char* position, const char* end);
-  void AddField(CopyField field, bool needs_validation);
+  void AddField(std::string_view bytes, bool is_null, bool needs_validation);
   void ReserveScratch();
 
   bool ReadBinaryHeader();

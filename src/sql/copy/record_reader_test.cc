@@ -119,7 +119,8 @@ TEST(RecordReaderTest, ReadsWhatTheWriterWrites) {
         } else {
           field.emplace(random() % 40, ' ');
           for (char& character : *field) character = kAlphabet[random() % kAlphabet.size()];
-          AppendCopyField(options, *field, false, false, data);
+          data += *field;
+          EscapeCopyField(options, false, false, data.size() - field->size(), data);
         }
         data += &field == &record.back() ? '\n' : options.delimiter;
       }

@@ -1,9 +1,5 @@
 #include "sql/ddl/table_storage.h"
 
-#include <algorithm>
-
-#include "sql/table/table_builder.h"
-
 namespace tusker::sql {
 namespace {
 
@@ -17,8 +13,24 @@ TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
     index.builder_transaction_id = 0;
     index.is_ahead_of_builder = false;
   }
-  for (Column& column : definition.columns) column.missing_value.reset();
   return change.PutTable(std::move(definition));
+}
+
+TablePointer MoveRows(const SchemaChange& change, const Table& table, Table definition,
+                      absl::FunctionRef<void(const Table& target)> copy_rows) {
+  // The copies become this transaction's own writes, so its snapshot must include their originals.
+  if (!change.GetTransaction().TryAdvanceSnapshot()) {
+    ThrowError(sqlstate::kSerializationFailure,
+               "could not rewrite table \"{}\": data that the transaction has read has changed since",
+               table.name);
+  }
+  TablePointer rewritten = PutWithNewTrees(change, std::move(definition));
+  copy_rows(*rewritten);
+  DropTrees(change, table);
+  for (const Index& index : rewritten->indexes) {
+    if (!index.is_primary) BuildIndex(change.GetContext(), *rewritten, index);
+  }
+  return rewritten;
 }
 
 }  // namespace
@@ -45,26 +57,14 @@ TablePointer EmptyTable(const SchemaChange& change, const Table& table) {
 
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition,
                           RowConverter convert) {
-  // The copies become this transaction's own writes, so its snapshot must include their originals.
-  if (!change.GetTransaction().TryAdvanceSnapshot()) {
-    ThrowError(sqlstate::kSerializationFailure,
-               "could not rewrite table \"{}\": data that the transaction has read has changed since",
-               table.name);
-  }
-  TablePointer rewritten = PutWithNewTrees(change, std::move(definition));
-  CopyRows(change.GetContext(), table, *rewritten, convert);
-  DropTrees(change, table);
-  for (const Index& index : rewritten->indexes) {
-    if (!index.is_primary) BuildIndex(change.GetContext(), *rewritten, index);
-  }
-  return rewritten;
+  for (Column& column : definition.columns) column.missing_value.reset();
+  return MoveRows(change, table, std::move(definition),
+                  [&](const Table& target) { ConvertRows(change.GetContext(), table, target, convert); });
 }
 
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition) {
-  return RewriteTable(change, table, std::move(definition),
-                      [](std::span<const Value> old_row, std::span<Value> new_row) {
-                        std::copy(old_row.begin(), old_row.end(), new_row.begin());
-                      });
+  return MoveRows(change, table, std::move(definition),
+                  [&](const Table& target) { CopyRows(change.GetContext(), table, target); });
 }
 
 }  // namespace tusker::sql

@@ -1,13 +1,10 @@
 // Replaces the trees of tables and indexes.
 #pragma once
 
-#include <span>
-
 #include "sql/ddl/schema_change.h"
+#include "sql/table/table_builder.h"
 
 namespace tusker::sql {
-
-using RowConverter = absl::FunctionRef<void(std::span<const Value> old_row, std::span<Value> new_row)>;
 
 // Gives `index` a new, empty tree, and records which snapshots may read through it once it is filled.
 void CreateIndexTree(const SchemaChange& change, Index& index);

@@ -25,6 +25,46 @@ constexpr transaction::ReadOptions kBulkRead{.view = ReadView::kLatest, .is_bulk
                             DescribeIndexKey(context, program.table, index, row) + " is duplicated.");
 }
 
+// Writes rows to a table's own tree.
+class RowLoader {
+ public:
+  RowLoader(ExecutionContext& context, const Table& table)
+      : program(WriteProgram::Get(context, table)),
+        row(table.columns.size()),
+        context_(context),
+        loader_(context, {table.tree_id}, [this](const TreeLoader::Duplicate& duplicate) {
+          ThrowDuplicateKey(context_, program, *program.primary_index, duplicate.entry.row);
+        }) {}
+
+  // `row` must hold the columns of the primary key.
+  void Add(RowView stored_row) {
+    for (const int column : program.not_null_columns) {
+      const bool is_null = static_cast<size_t>(column) < stored_row.GetColumnCount()
+                               ? stored_row.IsNull(column)
+                               : !program.table.columns[column].missing_value.has_value();
+      if (is_null) ThrowColumnHasNulls(context_, program.table, column);
+    }
+    EvaluationState state{context_.functions, nullptr, row.data()};
+    if (program.primary_index == nullptr) {
+      row_ids_.GenerateKey(context_, key_);
+    } else {
+      program.EncodeKey(*program.primary_index, state, key_);
+    }
+    loader_.Add(0, key_, stored_row);
+  }
+
+  void Finish() { loader_.Finish(); }
+
+  const WriteProgram& program;
+  std::vector<Value> row;
+
+ private:
+  ExecutionContext& context_;
+  TreeLoader loader_;
+  RowIdGenerator row_ids_;
+  std::string key_;
+};
+
 // Encodes the entries of one secondary index from stored rows.
 class EntryEncoder {
  public:
@@ -84,33 +124,33 @@ void BuildIndex(ExecutionContext& context, const Table& table, const Index& inde
   loader.Finish();
 }
 
-void CopyRows(ExecutionContext& context, const Table& source, const Table& target,
-              absl::FunctionRef<void(std::span<const Value>, std::span<Value>)> convert) {
-  const WriteProgram& program = WriteProgram::Get(context, target);
-  TreeLoader loader(context, {target.tree_id}, [&](const TreeLoader::Duplicate& duplicate) {
-    ThrowDuplicateKey(context, program, *program.primary_index, duplicate.entry.row);
-  });
+void CopyRows(ExecutionContext& context, const Table& source, const Table& target) {
+  RowLoader loader(context, target);
+  const IndexProgram* primary_index = loader.program.primary_index;
+  const std::vector<int> key_columns =
+      primary_index == nullptr ? std::vector<int>() : primary_index->input_columns;
+  transaction::Cursor cursor;
+  cursor.Open(context.transaction, source.tree_id, {}, kBulkRead);
+  while (cursor.Next()) {
+    const RowView stored_row = cursor.GetRow();
+    for (const int column : key_columns) loader.row[column] = loader.program.DecodeColumn(stored_row, column);
+    loader.Add(stored_row);
+  }
+  loader.Finish();
+}
+
+void ConvertRows(ExecutionContext& context, const Table& source, const Table& target, RowConverter convert) {
+  RowLoader loader(context, target);
   memory::Arena arena(context.accountant, memory::Consumer::kOperators);
-  std::vector<Value> row(target.columns.size());
-  EvaluationState state{context.functions, &arena, row.data()};
-  RowIdGenerator row_ids;
-  std::string key;
+  EvaluationState state{context.functions, &arena, loader.row.data()};
   transaction::RowBuilder builder;
   ScanLatestRows(context, source, [&](std::string_view, std::span<const Value> source_row) {
     arena.Reset();
-    convert(source_row, row);
-    for (const WriteProgram::GeneratedColumn& generated : program.generated_columns) {
-      row[generated.column_index] = generated.expression->Evaluate(state);
+    convert(source_row, loader.row);
+    for (const WriteProgram::GeneratedColumn& generated : loader.program.generated_columns) {
+      loader.row[generated.column_index] = generated.expression->Evaluate(state);
     }
-    for (const int column : program.not_null_columns) {
-      if (row[column].IsNull()) ThrowColumnHasNulls(context, target, column);
-    }
-    if (program.primary_index == nullptr) {
-      row_ids.GenerateKey(context, key);
-    } else {
-      program.EncodeKey(*program.primary_index, state, key);
-    }
-    loader.Add(0, key, program.EncodeRow(row, builder));
+    loader.Add(loader.program.EncodeRow(loader.row, builder));
   });
   loader.Finish();
 }

@@ -19,13 +19,15 @@ void ScanLatestRows(ExecutionContext& context, const Table& table,
 // `index` is a secondary index of `table` with an empty tree. Throws 23505 for a duplicate key.
 void BuildIndex(ExecutionContext& context, const Table& table, const Index& index);
 
-// Copies the rows of `source` to the empty tree of `target`, whose primary key and columns may differ, and
-// computes its generated columns. `convert` sets a row of `target` from one of `source`; the bytes that it
-// points to must be valid until the next call. Throws 23505 for a duplicate key and 23502 for a NULL in a
-// NOT NULL column. Builds no secondary index.
-void CopyRows(
-    ExecutionContext& context, const Table& source, const Table& target,
-    absl::FunctionRef<void(std::span<const Value> source_row, std::span<Value> target_row)> convert);
+// Sets a new row from an old one. The bytes that it points to must be valid until the next call.
+using RowConverter = absl::FunctionRef<void(std::span<const Value> old_row, std::span<Value> new_row)>;
+
+// Both fill the empty tree of `target` from `source`, whose primary key may differ, and build no secondary
+// index. They throw 23505 for a duplicate key and 23502 for a NULL in a NOT NULL column.
+// For tables with the same columns.
+void CopyRows(ExecutionContext& context, const Table& source, const Table& target);
+// Also computes the generated columns.
+void ConvertRows(ExecutionContext& context, const Table& source, const Table& target, RowConverter convert);
 
 // One step of a build during which writers run and maintain `index` themselves. Adds the entries of some
 // rows from `next_key` on, under row locks, and advances `next_key`. Commit after each step. Returns false
