@@ -87,7 +87,10 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     TUSKER_CHECK(SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
                                              key.size()) &&
                  SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256)) &&
-                 SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION));
+                 SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) &&
+                 SSL_SESSION_set1_id_context(session,
+                                             reinterpret_cast<const unsigned char*>(kKeyIdentity.data()),
+                                             kKeyIdentity.size()));
     return session;
   }
 
