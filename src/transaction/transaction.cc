@@ -246,17 +246,24 @@ bool Transaction::PrepareRerun() {
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};
   read_set_.DiscardStatement();
-  if (has_written) UndoWrites(statement.start_.first_command);
+  if (has_written) UndoWrites(statement.start_.first_command, /*were_reported=*/false);
   return wait_ == nullptr;
 }
 
-void Transaction::UndoWrites(uint32_t first_command) {
+void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   first_command = failed_undo_command_ = std::min(first_command, failed_undo_command_);
   std::string record_buffer;
   bool has_undone = false;
   while (last_undo_record_ != 0) {
     const UndoRecord record = core_.undo_logs.Read(last_undo_record_, record_buffer);
     if (record.command < first_command) break;
+    // A successful insert has told the client that the key was free, and from now on nothing keeps it so.
+    if (were_reported && record.Has(UndoRecord::kCoversRange)) {
+      read_set_.Invalidate();
+    } else if (were_reported && record.tree != kGarbageTree) {
+      read_set_.AddKey(record.tree, record.key, /*columns=*/0);
+      read_set_.StartStatement();
+    }
     core_.writer.UndoActive(last_undo_record_, record);
     last_undo_record_ = record.previous_record;
     has_undone = true;
@@ -281,7 +288,7 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   CountRarePath("transaction.savepoint_rollback");
   if (wait_ != nullptr) SettleWait();
   if (statement_ != nullptr) statement_->attempt_.covered_ranges.clear();
-  UndoWrites(savepoint.first_command);
+  UndoWrites(savepoint.first_command, /*were_reported=*/true);
   if (lock_tree_ != 0) {
     core_.spilled_locks.RollBack(id_, savepoint.first_lock_sequence);
     core_.locks.EndBarriers(*id_lock_);

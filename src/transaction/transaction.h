@@ -246,7 +246,7 @@ class Transaction {
   void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);
   [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
-  void UndoWrites(uint32_t first_command);
+  void UndoWrites(uint32_t first_command, bool were_reported);
   void Finish(bool is_committed);
 
   // transaction_locks.cc
