@@ -139,7 +139,10 @@ std::vector<uint32_t> Engine::GetBlockingSessionIds(uint32_t session_id) {
 }
 
 EngineStatistics Engine::GetStatistics() {
-  EngineStatistics total{.undo_page_count = core_->undo_logs.GetPageCount()};
+  const std::vector<Snapshot> snapshots = core_->snapshots.Collect();
+  EngineStatistics total{
+      .undo_page_count = core_->undo_logs.GetPageCount(),
+      .oldest_snapshot_lag_bytes = static_cast<int64_t>(snapshots.back().lsn - snapshots.front().lsn)};
   for (EngineStatistics& shard : core_->statistics) {
     for (const auto counter :
          {&EngineStatistics::commit_count, &EngineStatistics::abort_count,

@@ -80,7 +80,8 @@ struct EngineStatistics {
   int64_t snapshot_advance_count = 0;
   int64_t serialization_failure_count = 0;
   int64_t deadlock_count = 0;
-  int64_t undo_page_count = 0;  // Allocated by this process, and not yet purged.
+  int64_t undo_page_count = 0;
+  int64_t oldest_snapshot_lag_bytes = 0;  // How far it is behind the commit point, in the log.
 };
 
 // Thread-safe. Methods that read or write pages may park, and throw what the pool and the volume throw.

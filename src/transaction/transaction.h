@@ -276,6 +276,13 @@ class Transaction {
   bool IsRowVisible(TreeId tree, std::string_view key, const RowLockOptions& options);
   void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
   RowStatus ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options);
+  LockGrant AcquireRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
+                           RowStatus& status);
+  bool AdvanceForRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
+                         const VersionTrail& trail, Lsn stamp, RowStatus& status);
+  bool FindSuccessor(TreeId tree, std::string_view key, const RowLockOptions& options, ColumnMask columns,
+                     RowBuffer& row, VersionTrail trail);
+  void RecordLockedRead(TreeId tree, std::string_view key, const RowLockOptions& options, ColumnMask columns);
   void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
   void MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode);
   WriteOrigin GetWriteOrigin();

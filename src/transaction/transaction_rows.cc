@@ -22,6 +22,10 @@ bool DoVersionsConflict(RowLockMode mode, uint8_t flags) {
   return mode != RowLockMode::kKeyShare || (flags & VersionHeader::kChangesKey) != 0;
 }
 
+bool IsChanged(RowLockMode mode, const VersionTrail& trail) {
+  return trail.has_newer_commit && DoVersionsConflict(mode, trail.newer_flags);
+}
+
 void AddSaturating(uint32_t& counter, size_t amount) {
   counter = std::min<uint64_t>(counter + amount, UINT32_MAX);
 }
@@ -101,90 +105,116 @@ void Transaction::ClaimRowLock(LockRequest& request, TreeId tree, std::string_vi
   }
 }
 
+// Takes the lock in the lock table. Returns no request if LockRow is to end with `status` instead.
+LockGrant Transaction::AcquireRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
+                                      RowStatus& status) {
+  const LockArguments arguments{session_, GetRowLockName(tree, key), static_cast<uint8_t>(options.mode),
+                                /*is_session_level=*/false, requests_};
+  if (const LockGrant grant = TryAcquire(arguments); grant.request != nullptr) return grant;
+  const bool is_known_visible = options.view == ReadView::kStatement && statement_->attempt_.has_scanned;
+  if (!is_known_visible && !IsRowVisible(tree, key, options)) {
+    status = ReportMissingRow(tree, key, options);
+  } else if (options.wait_policy == WaitPolicy::kSkip) {
+    status = RowStatus::kBusy;
+  } else {
+    return Acquire(arguments);
+  }
+  return {};
+}
+
+// The row is locked, and `trail` leads to the version that the view sees. Returns true if the view has moved,
+// so that the row has to be read again.
+bool Transaction::AdvanceForRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
+                                    const VersionTrail& trail, Lsn stamp, RowStatus& status) {
+  const Statement& statement = *statement_;
+  const bool is_changed = IsChanged(options.mode, trail);
+  if (IsMutationEnabled("ignore_lock_stamps") || stamp <= statement.snapshot_->lsn) stamp = 0;
+  if (!is_changed && stamp == 0) return false;
+  const Lsn min_lsn = std::max(is_changed ? trail.newer_commit_lsn : 0, stamp);
+  session_.RaiseDependencyLsn(min_lsn);
+  if (options.view == ReadView::kLatest) return is_changed;
+  if (statement.snapshot_ != &snapshot_ && statement.attempt_.has_read) return false;
+  const bool can_recheck =
+      options.can_recheck && !statement.attempt_.has_scanned && read_set_.HasStatementReadOnly(tree, key);
+  AdvanceSnapshot(min_lsn, can_recheck);
+  if (can_recheck && trail.has_newer_commit) status = RowStatus::kChanged;
+  return true;
+}
+
+// READ COMMITTED follows a locked row to its newest version, but not past a delete to another row with its
+// key.
+bool Transaction::FindSuccessor(TreeId tree, std::string_view key, const RowLockOptions& options,
+                                ColumnMask columns, RowBuffer& row, VersionTrail trail) {
+  ScopedSnapshot latest_snapshot(core_.snapshots);
+  if ((trail.newer_flags & VersionHeader::kDeleted) != 0) {
+    // The delete may have been rolled back to a savepoint between the copy of the entry and its writer's
+    // commit.
+    FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), /*columns=*/0, row, trail = {});
+  }
+  if ((trail.newer_flags & VersionHeader::kMoved) != 0) RerunAtNewSnapshot();
+  return (trail.newer_flags & VersionHeader::kDeleted) == 0 &&
+         FindVersion(tree, key, GetVisibility(ReadView::kLatest, latest_snapshot), columns, row, trail);
+}
+
+// A lock keeps the row as it was read, unless it is kKeyShare or a rollback to a savepoint releases it.
+void Transaction::RecordLockedRead(TreeId tree, std::string_view key, const RowLockOptions& options,
+                                   ColumnMask columns) {
+  if (options.view == ReadView::kLatest) return;
+  if (columns != 0 && options.mode == RowLockMode::kKeyShare) {
+    RecordKeyRead(tree, key, columns);
+  } else if (has_savepoint_ && statement_->snapshot_ == &snapshot_) {
+    read_set_.AddKey(tree, key, columns);
+  }
+}
+
 RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
                                RowBuffer* row) {
   CheckInterruption();
-  Statement& statement = GetStatement();
+  const Statement& statement = GetStatement();
   if (spillable_count_ >= static_cast<uint32_t>(core_.options.max_memory_row_locks)) SpillRowLocks();
-  const bool is_latest = options.view == ReadView::kLatest;
-  const bool is_snapshot_isolation = statement.snapshot_ == &snapshot_;
-  const bool should_skip = options.wait_policy == WaitPolicy::kSkip;
   const ColumnMask columns = row != nullptr ? kAllColumns : 0;
   RowBuffer unused_row;
   RowBuffer& version = row != nullptr ? *row : unused_row;
   RowStatus status = RowStatus::kLocked;
   LockGrant grant;
   while (true) {
-    if (grant.request == nullptr) {
-      const LockArguments arguments{session_, GetRowLockName(tree, key), static_cast<uint8_t>(options.mode),
-                                    /*is_session_level=*/false, requests_};
-      grant = TryAcquire(arguments);
-      if (grant.request == nullptr) {
-        const bool is_known_visible = options.view == ReadView::kStatement && statement.attempt_.has_scanned;
-        if (!is_known_visible && !IsRowVisible(tree, key, options))
-          return ReportMissingRow(tree, key, options);
-        if (should_skip) return RowStatus::kBusy;
-        grant = Acquire(arguments);
-      }
-      if (!IsUnclaimed(*grant.request)) grant.stamp = 0;
-    }
+    if (grant.request == nullptr) grant = AcquireRowLock(tree, key, options, status);
+    if (grant.request == nullptr) return status;
 
     // The lock may also be held in a tree of spilled locks, or by the writer of the newest version.
     const SpilledRowLocks::Conflict spilled =
         core_.spilled_locks.FindConflict(id_, *statement.snapshot_, tree, key, options.mode);
     ScopedSnapshot latest_snapshot(core_.snapshots);
     VersionTrail trail;
-    const bool is_found =
-        FindVersion(tree, key, GetLockVisibility(options, latest_snapshot), columns, version, trail);
-    if (!is_found || trail.has_hidden_own_version) {
-      if (is_found && IsUnclaimed(*grant.request)) ClaimRowLock(*grant.request, tree, key);
-      if (is_found) return RowStatus::kSelfModified;
+    if (!FindVersion(tree, key, GetLockVisibility(options, latest_snapshot), columns, version, trail)) {
       ReleaseUnclaimedRequest(grant.request);
       return ReportMissingRow(tree, key, options);
+    }
+    if (trail.has_hidden_own_version) {
+      ClaimRowLock(*grant.request, tree, key);
+      return RowStatus::kSelfModified;
     }
     const bool is_being_written =
         trail.active_writer != 0 && DoVersionsConflict(options.mode, trail.active_flags);
     if (is_being_written || spilled.holder != 0) {
       CountRarePath("transaction.row_lock_outside_memory");
       ReleaseUnclaimedRequest(std::exchange(grant.request, nullptr));  // The holder may need it again.
-      if (should_skip) return RowStatus::kBusy;
+      if (options.wait_policy == WaitPolicy::kSkip) return RowStatus::kBusy;
       WaitForTransaction(is_being_written ? trail.active_writer : spilled.holder);
       continue;
     }
 
-    const bool is_changed = trail.has_newer_commit && DoVersionsConflict(options.mode, trail.newer_flags);
     const Lsn stamp = IsUnclaimed(*grant.request) ? std::max(grant.stamp, spilled.stamp) : 0;
-    const bool is_stamped = stamp > statement.snapshot_->lsn && !IsMutationEnabled("ignore_lock_stamps");
-    if (is_stamped) session_.RaiseDependencyLsn(stamp);
-    if (is_latest && is_changed) continue;
-    if (!is_latest && (is_changed || is_stamped) && (is_snapshot_isolation || !statement.attempt_.has_read)) {
-      const bool can_recheck =
-          options.can_recheck && !statement.attempt_.has_scanned && read_set_.HasStatementReadOnly(tree, key);
-      AdvanceSnapshot(is_changed ? std::max(trail.newer_commit_lsn, stamp) : stamp, can_recheck);
-      if (can_recheck && trail.has_newer_commit) status = RowStatus::kChanged;
-      continue;
-    }
-    if (is_changed) {
-      // READ COMMITTED follows the row to its newest version, but not past a delete to another row with its
-      // key.
-      session_.RaiseDependencyLsn(trail.newer_commit_lsn);
-      if ((trail.newer_flags & VersionHeader::kMoved) != 0) RerunAtNewSnapshot();
-      if ((trail.newer_flags & VersionHeader::kDeleted) != 0) {
+    if (AdvanceForRowLock(tree, key, options, trail, stamp, status)) continue;
+    if (IsChanged(options.mode, trail)) {
+      if (!FindSuccessor(tree, key, options, columns, version, trail)) {
         ReleaseUnclaimedRequest(grant.request);
         return RowStatus::kNotFound;
       }
-      const bool is_live =
-          FindVersion(tree, key, GetVisibility(ReadView::kLatest, latest_snapshot), columns, version, trail);
-      TUSKER_CHECK(is_live);
       status = RowStatus::kChanged;
     }
     ClaimRowLock(*grant.request, tree, key);
-    // The lock keeps the row as it was read, unless it is kKeyShare or a rollback to a savepoint releases it.
-    if (row != nullptr && !is_latest && options.mode == RowLockMode::kKeyShare) {
-      RecordKeyRead(tree, key, kAllColumns);
-    } else if (has_savepoint_ && is_snapshot_isolation && !is_latest) {
-      read_set_.AddKey(tree, key, columns);
-    }
+    RecordLockedRead(tree, key, options, columns);
     return status;
   }
 }
