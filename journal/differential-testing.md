@@ -1,0 +1,46 @@
+# Differential testing against PostgreSQL
+
+## Problem
+
+Random SQL usually has several right answers: which row hits a division by zero first, which of two equal
+numerics DISTINCT keeps, which rows LIMIT returns. A comparison that tolerates all that also tolerates bugs.
+
+## Choice
+
+Two generators, both compared strictly. Queries are built only from operations that cannot fail, on few small
+values, and every LIMIT has a total order. Overflow, rounding and invalid input go in statements of one
+operation, whose error is defined. `tests/differential/README.md` lists what is still not compared. To check
+the generators, we ran PostgreSQL against itself: 16,007 statements, no difference.
+
+## The million-statement run
+
+Commit bdc2ff5, seeds 10000 to 11009, eight connections to one database of a local cluster (gateway, compute,
+six storage nodes), 13 minutes. It generated 1,009,922 queries, writes and schema changes; with repeats under
+other literals and the table comparisons, 2,138,929 statements ran, of which 88,625 fail on PostgreSQL. No
+process crashed. Six statements differed, so the goal of none was missed:
+
+| Count | Difference |
+| --- | --- |
+| 1 | The float8 36028797002186752 printed as `3.602879700218675e+16`, and PostgreSQL prints one more digit. Both read back as the same value. |
+| 4 | A binary array slice without NULLs, cut from an array with one. PostgreSQL leaves its has-nulls flag set. The elements are the same. |
+| 1 | Seed 10569: an UPDATE in a transaction block failed with 40001, although no other session used its schema. The seed passes alone. The cause is not established; a hashed lock stamp of another session, with a read set past its bound, would explain it. |
+
+## What earlier runs found
+
+375,000 statements against an in-memory database, the scripts, and about 80,000 random edits of the scripts' tokens:
+
+- A wrong answer: `WHERE a = b` on two whole rows was NULL if a field was. It was bound like `ROW(...) =
+  ROW(...)`, but records treat their nulls as equal. A hand-written statement found it; the generator makes no
+  whole-row references.
+- A comment between NOT and IN was a syntax error, and a USING column kept a typmod that it should lose.
+- `'2024-02-29'::interval` was accepted, `~*` folded non-ASCII letters, and a binary numeric infinity had
+  another scale field than PostgreSQL's.
+
+Two differences were PostgreSQL's own accidents, and the tests now avoid them: a result's typmod depends on
+whether its planner simplified a CASE, and `age()` of an infinite timestamp returns a meaningless interval.
+
+## Not covered
+
+Concurrent transactions on the same tables, tables that spill or outgrow the pool, sessions in a time zone
+other than UTC (only the scripts change it), and statement text with several errors, where the two servers
+sometimes report different ones.
