@@ -10,7 +10,7 @@
 namespace tusker::sql {
 namespace {
 
-constexpr int kSectionCount = 4000;
+constexpr int kSectionCount = 2000;
 constexpr int kOrderCount = 100'000;
 
 Database& GetDatabase() {
@@ -18,17 +18,18 @@ Database& GetDatabase() {
     auto* test_database = new TestDatabase({}, /*pool_limit_bytes=*/kGiB);
     LocalSession(test_database->GetDatabase())
         .RunAndDiscard(fmt::format(R"(
-      CREATE TABLE sections (id int PRIMARY KEY, sold int NOT NULL);
-      CREATE TABLE seats (section_id int REFERENCES sections, number int, state smallint NOT NULL, price int,
-                          label text, PRIMARY KEY (section_id, number));
-      CREATE TABLE orders (id int8 PRIMARY KEY, customer_id int NOT NULL, total numeric(10, 2));
-      CREATE INDEX ON orders (customer_id);
-      CREATE TABLE tickets (order_id int8 REFERENCES orders, section_id int, number int,
-                            PRIMARY KEY (order_id, section_id, number));
-      INSERT INTO sections SELECT n, 0 FROM generate_series(0, {0}) n;
-      INSERT INTO seats SELECT s, n, 0, 5000, 'Row ' || n FROM generate_series(0, {0}) s, generate_series(1, 200) n;
-      INSERT INTO orders SELECT n, n % ({1} / 2), 99.5 FROM generate_series(0, {1}) n;
-      INSERT INTO tickets SELECT o, o % {0}, n FROM generate_series(0, {1}) o, generate_series(1, 3) n;
+      CREATE TABLE events (id int PRIMARY KEY, name text NOT NULL);
+      CREATE TABLE sections (id int PRIMARY KEY, event_id int REFERENCES events, name text, sold int CHECK (sold >= 0));
+      CREATE TABLE seats (section_id int REFERENCES sections, number int, price int, is_sold bool NOT NULL,
+                          cart_id int8, held_until timestamptz, label text, notes text, PRIMARY KEY (section_id, number));
+      CREATE TABLE orders (id int8 PRIMARY KEY, section_id int REFERENCES sections, total int8);
+      CREATE TABLE tickets (order_id int8 REFERENCES orders, number int, barcode text, PRIMARY KEY (order_id, number));
+      INSERT INTO events SELECT n, 'Concert ' || n FROM generate_series(0, {0} / 20) n;
+      INSERT INTO sections SELECT n, n / 20, 'Section ' || n, 0 FROM generate_series(0, {0}) n;
+      INSERT INTO seats SELECT s, n, 5000, n <= 250, NULL, NULL, 'Row 1, seat ' || n, 'Gate 1, stairs 2, clear view'
+        FROM generate_series(0, {0}) s, generate_series(1, 500) n;
+      INSERT INTO orders SELECT n, n % {0}, 9950 FROM generate_series(0, {1}) n;
+      INSERT INTO tickets SELECT o, n, md5(o::text) FROM generate_series(0, {1}) o, generate_series(1, 4) n;
       ANALYZE)",
                                    kSectionCount, kOrderCount));
     return test_database->GetDatabase();
@@ -46,32 +47,32 @@ void RunStatement(benchmark::State& state, const char* format, int key_count) {
   while (state.KeepRunning()) session.RunAndDiscard(texts[index++ % texts.size()]);
 }
 
-// NOLINTNEXTLINE(bugprone-macro-parentheses): `name` is an identifier.
-#define TUSKER_STATEMENT_BENCHMARK(name, format, key_count) \
-  BENCHMARK_CAPTURE(RunStatement, name, format, key_count)->Threads(1)->Threads(8)
+constexpr char kSeatMap[] = R"(
+  SELECT number, label, price, is_sold OR coalesce(held_until > now(), false) FROM seats
+  WHERE section_id = {} AND number BETWEEN 251 AND 300 ORDER BY number)";
+constexpr char kOrderLookup[] = R"(
+  SELECT o.total, e.name, s.name, t.number, t.barcode FROM orders o JOIN sections s ON s.id = o.section_id
+  JOIN events e ON e.id = s.event_id JOIN tickets t ON t.order_id = o.id WHERE o.id = {})";
+// The holds expire at once, so that every run finds the same seats after the 250 that are sold.
+constexpr char kClaim[] = R"(
+  WITH free AS (SELECT number FROM seats WHERE section_id = {0} AND NOT is_sold
+                AND (held_until IS NULL OR held_until < now()) ORDER BY number LIMIT 3 FOR UPDATE SKIP LOCKED)
+  UPDATE seats SET cart_id = 1, held_until = now() FROM free
+  WHERE section_id = {0} AND seats.number = free.number RETURNING seats.number)";
+constexpr char kSale[] = R"(
+  UPDATE seats SET price = price + 1 WHERE section_id = {} AND number = ANY ('{{7,8,9}}'::int[]) AND is_sold
+  RETURNING number, price)";
+constexpr char kDistinctSort[] =
+    "SELECT DISTINCT label FROM seats WHERE section_id = {} AND number <= 100 ORDER BY 1";
 
-TUSKER_STATEMENT_BENCHMARK(constant, "SELECT {}", 100);
-TUSKER_STATEMENT_BENCHMARK(point, "SELECT sold FROM sections WHERE id = {}", kSectionCount);
-TUSKER_STATEMENT_BENCHMARK(range,
-                           "SELECT number, state, price, label FROM seats WHERE section_id = {} AND "
-                           "number BETWEEN 51 AND 100 ORDER BY number",
-                           kSectionCount);
-TUSKER_STATEMENT_BENCHMARK(distinct_sort,
-                           "SELECT DISTINCT label FROM seats WHERE section_id = {} AND number <= 100 "
-                           "ORDER BY label",
-                           kSectionCount);
-TUSKER_STATEMENT_BENCHMARK(
-    join,
-    "SELECT o.id, o.total, s.label FROM orders o JOIN tickets t ON t.order_id = o.id "
-    "JOIN seats s USING (section_id, number) WHERE o.customer_id = {} ORDER BY o.id DESC, s.label",
-    kOrderCount / 2);
-TUSKER_STATEMENT_BENCHMARK(
-    claim,
-    "UPDATE seats SET price = price + 1 WHERE (section_id, number) IN (SELECT section_id, "
-    "number FROM seats WHERE section_id = {} AND state = 0 ORDER BY number LIMIT 3 "
-    "FOR UPDATE SKIP LOCKED) RETURNING number, price",
-    kSectionCount);
-TUSKER_STATEMENT_BENCHMARK(counter, "UPDATE sections SET sold = sold + 1 WHERE id = {}", kSectionCount);
+BENCHMARK_CAPTURE(RunStatement, constant, "SELECT {}", 100);
+BENCHMARK_CAPTURE(RunStatement, point, "SELECT sold FROM sections WHERE id = {}", kSectionCount);
+BENCHMARK_CAPTURE(RunStatement, seat_map, kSeatMap, kSectionCount)->Threads(1)->Threads(8);
+BENCHMARK_CAPTURE(RunStatement, order_lookup, kOrderLookup, kOrderCount)->Threads(1)->Threads(8);
+BENCHMARK_CAPTURE(RunStatement, distinct_sort, kDistinctSort, kSectionCount)->Threads(1)->Threads(8);
+BENCHMARK_CAPTURE(RunStatement, claim, kClaim, kSectionCount);
+BENCHMARK_CAPTURE(RunStatement, sale, kSale, kSectionCount);
+BENCHMARK_CAPTURE(RunStatement, counter, "UPDATE sections SET sold = sold + 1 WHERE id = {}", kSectionCount);
 
 }  // namespace
 }  // namespace tusker::sql

@@ -297,10 +297,12 @@ class AccessPlanner {
     scanned_count = std::max(scanned_count, row_count);
 
     const bool is_secondary = index.index != nullptr && !index.index->is_primary;
-    // Entries of a secondary index are short, but without a condition the table's own order is as good.
-    const bool is_selective = !path.index_conjuncts.empty() || !index.predicate.empty();
-    double row_cost =
-        cost::kScanRow * (is_secondary && !is_selective ? 1.01 : 1) + EstimateConditionCost(path.filters);
+    double row_cost = cost::kScanRow + EstimateConditionCost(path.filters);
+    // Without a condition, a secondary index only saves bytes. That matters in a large table; a small one
+    // keeps its own order, which users expect to see.
+    if (is_secondary && path.index_conjuncts.empty() && index.predicate.empty()) {
+      row_cost += table_.row_count >= kMinBulkRowCount ? static_cast<double>(index.parts.size()) - 10 : 1;
+    }
     if (is_secondary && !IsCovering(path)) row_cost += cost::kLookup;
     const double seek_cost = path.is_point ? cost::kLookup : cost::kSeek;
     path.scanned_row_count = scanned_count;
