@@ -1,0 +1,127 @@
+openapi: 3.0.3
+info:
+  title: Tusker controller
+  version: "1"
+  description: >
+    Bodies and replies are JSON objects. Only the leading controller answers; the others reply 503, after which a
+    request can be repeated on any controller. After a 500, a change may or may not have been saved.
+security:
+  - token: []
+paths:
+  /v1/nodes:
+    get:
+      summary: List storage nodes, agents and gateways
+      responses: &responses
+        "200": {description: Done., content: {application/json: {schema: {type: object}}}}
+        default:
+          description: 400 for bad input, 401, 404, 409 for a conflict with the current state, 500 or 503.
+          content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+    post:
+      summary: Register a storage node
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, zone, address]
+              properties: {name: {type: string}, zone: {type: string}, address: {type: string}}
+      responses: *responses
+  /v1/nodes/{name}:
+    parameters: &name
+      - {name: name, in: path, required: true, schema: {type: string}}
+    patch:
+      summary: Start or stop draining a node
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [is_draining], properties: {is_draining: {type: boolean}}}
+      responses: *responses
+    delete:
+      summary: Forget a node that holds no database
+      responses: *responses
+  /v1/databases:
+    get:
+      summary: List the databases
+      parameters:
+        - {name: status, in: query, description: Also ask each compute for its status., schema: {type: boolean}}
+      responses: *responses
+    post:
+      summary: Create a database. The reply's `url` has the password, which cannot be read again.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties: {name: {type: string}, min_units: {type: integer}, max_units: {type: integer}}
+      responses: *responses
+  /v1/databases/{name}:
+    parameters: *name
+    get:
+      summary: Get the placement and the columns of tusker_status
+      responses: *responses
+    patch:
+      summary: Change the bounds of the size
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {min_units: {type: integer}, max_units: {type: integer}}}
+      responses: *responses
+    delete:
+      summary: Drop the database
+      parameters:
+        - {name: purge, in: query, description: Delete the data now., schema: {type: boolean}}
+      responses: *responses
+  /v1/databases/{name}/undrop:
+    parameters: *name
+    post:
+      summary: Bring a dropped database back
+      responses: *responses
+  /v1/databases/{name}/password:
+    parameters: *name
+    post:
+      summary: Replace the password. The reply has the new `url`.
+      responses: *responses
+  /v1/databases/{name}/recover:
+    parameters: *name
+    post:
+      summary: Open once while assuming fewer storage nodes with old copies. This can lose acknowledged commits.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [max_rollback_nodes], properties: {max_rollback_nodes: {type: integer}}}
+      responses: *responses
+  /v1/databases/{name}/history:
+    parameters: *name
+    get:
+      summary: List the recent changes of size
+      responses: *responses
+  /v1/databases/{name}/schedules:
+    parameters: *name
+    get:
+      summary: List the schedules that have not ended
+      responses: *responses
+    post:
+      summary: Raise the minimum size for a period. The reply has the schedule's `id`.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [start_time, end_time, units]
+              properties:
+                start_time: {type: string, format: date-time}
+                end_time: {type: string, format: date-time}
+                units: {type: integer}
+                prewarm_sql: {type: string}
+      responses: *responses
+  /v1/databases/{name}/schedules/{id}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: id, in: path, required: true, schema: {type: integer}}
+    delete:
+      summary: Cancel a schedule
+      responses: *responses
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
