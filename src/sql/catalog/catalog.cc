@@ -8,13 +8,10 @@
 namespace tusker::sql {
 namespace {
 
-// The descriptors, their entries in the snapshot's maps, and the programs that sql/table derives from them.
 int64_t EstimateMemoryBytes(const CatalogSnapshot& snapshot) {
   int64_t bytes = 0;
   for (const auto& [oid, table] : snapshot.GetTables()) {
-    bytes += 2 * sizeof(Table) + table->columns.size() * sizeof(Column) +
-             2 * table->indexes.size() * sizeof(Index) + 2 * table->constraints.size() * sizeof(Constraint);
-    if (table->view.has_value()) bytes += table->view->query.size();
+    bytes += table->EstimateMemoryBytes();
     const TableStatistics* statistics = snapshot.FindStatistics(oid);
     if (statistics == nullptr) continue;
     for (const ColumnStatistics& column : statistics->columns) {

@@ -17,16 +17,16 @@ uint64_t AllocateVersion() {
 
 template <typename T>
 const T* FindIn(const CatalogSnapshot::OidMap<T>& objects, Oid oid) {
-  const auto entry = objects.find(oid);
-  return entry == objects.end() ? nullptr : entry->second.get();
+  const std::shared_ptr<const T>* object = objects.Find(oid);
+  return object == nullptr ? nullptr : object->get();
 }
 
 template <typename T>
 void ApplyTo(CatalogSnapshot::OidMap<T>& objects, const CatalogChange& change) {
   if (change.object == nullptr) {
-    objects.erase(change.oid);
+    objects.Erase(change.oid);
   } else {
-    objects[change.oid] = std::static_pointer_cast<const T>(change.object);
+    objects.Put(change.oid, std::static_pointer_cast<const T>(change.object));
   }
 }
 
@@ -39,7 +39,7 @@ CatalogSnapshot::CatalogSnapshot(const VirtualTableRegistry& virtual_tables)
       {.oid = kPublicSchemaOid, .name = "public", .comment = "standard public schema"},
       {.oid = kInformationSchemaOid, .name = "information_schema"},
   };
-  for (const Schema& schema : initial_schemas) schemas_[schema.oid] = std::make_shared<Schema>(schema);
+  for (const Schema& schema : initial_schemas) schemas_.Put(schema.oid, std::make_shared<Schema>(schema));
 }
 
 std::vector<Oid> CatalogSnapshot::ResolveSearchPath(std::string_view setting,
@@ -89,8 +89,8 @@ Oid CatalogSnapshot::FindRelationOid(Oid schema_oid, std::string_view name) cons
   if (schema_oid == kPgCatalogSchemaOid || schema_oid == kInformationSchemaOid) {
     return virtual_tables_->FindOid(schema_oid, name);
   }
-  const auto entry = relation_oids_.find(std::pair(schema_oid, name));
-  return entry == relation_oids_.end() ? 0 : entry->second;
+  const Oid* oid = relation_oids_.Find({schema_oid, name});
+  return oid == nullptr ? 0 : *oid;
 }
 
 Oid CatalogSnapshot::FindRelationOid(std::string_view schema_name, std::string_view name,
@@ -109,9 +109,9 @@ Oid CatalogSnapshot::FindRelationOid(std::string_view schema_name, std::string_v
 }
 
 IndexReference CatalogSnapshot::FindIndex(Oid oid) const {
-  const auto entry = index_table_oids_.find(oid);
-  if (entry == index_table_oids_.end()) return {};
-  const Table* table = FindTable(entry->second);
+  const Oid* table_oid = index_table_oids_.Find(oid);
+  if (table_oid == nullptr) return {};
+  const Table* table = FindTable(*table_oid);
   return {table, table->FindIndex(oid)};
 }
 
@@ -154,9 +154,9 @@ const TableStatistics* CatalogSnapshot::FindStatistics(Oid table_oid) const {
 }
 
 std::span<const ForeignKeyReference> CatalogSnapshot::GetReferences(Oid table_oid) const {
-  const auto entry = references_.find(table_oid);
-  if (entry == references_.end()) return {};
-  return entry->second;
+  const std::vector<ForeignKeyReference>* references = FindIn(references_, table_oid);
+  if (references == nullptr) return {};
+  return *references;
 }
 
 std::shared_ptr<const CatalogSnapshot> CatalogSnapshot::Apply(std::span<const CatalogChange> changes) const {
@@ -187,36 +187,39 @@ std::shared_ptr<const CatalogSnapshot> CatalogSnapshot::Apply(std::span<const Ca
   return next;
 }
 
+void CatalogSnapshot::UpdateReferences(Oid table_oid, const Constraint& constraint, bool is_added) {
+  if (constraint.kind != ConstraintKind::kForeignKey) return;
+  const std::span<const ForeignKeyReference> old_references = GetReferences(constraint.referenced_table_oid);
+  auto references =
+      std::make_shared<std::vector<ForeignKeyReference>>(old_references.begin(), old_references.end());
+  // Referential actions run in the order in which their constraints were created.
+  const auto position = std::partition_point(references->begin(), references->end(), [&](const auto& each) {
+    return each.constraint_oid < constraint.oid;
+  });
+  is_added ? references->insert(position, {table_oid, constraint.oid}) : references->erase(position);
+  if (references->empty()) return references_.Erase(constraint.referenced_table_oid);
+  references_.Put(constraint.referenced_table_oid, std::move(references));
+}
+
 void CatalogSnapshot::ReplaceTable(Oid oid, std::shared_ptr<const Table> table) {
   if (const Table* previous = FindIn(tables_, oid)) {
-    relation_oids_.erase(std::pair(previous->schema_oid, std::string_view(previous->name)));
+    relation_oids_.Erase({previous->schema_oid, previous->name});
     for (const Index& index : previous->indexes) {
-      relation_oids_.erase(std::pair(previous->schema_oid, std::string_view(index.name)));
-      index_table_oids_.erase(index.oid);
+      relation_oids_.Erase({previous->schema_oid, index.name});
+      index_table_oids_.Erase(index.oid);
     }
-    for (const Constraint& constraint : previous->constraints) {
-      if (constraint.kind != ConstraintKind::kForeignKey) continue;
-      std::erase_if(references_[constraint.referenced_table_oid],
-                    [&](const ForeignKeyReference& reference) { return reference.table_oid == oid; });
-    }
-    tables_.erase(oid);
+    for (const Constraint& constraint : previous->constraints)
+      UpdateReferences(oid, constraint, /*is_added=*/false);
   }
-  if (table == nullptr) return;
-  relation_oids_[{table->schema_oid, table->name}] = oid;
+  if (table == nullptr) return tables_.Erase(oid);
+  relation_oids_.Put({table->schema_oid, table->name}, oid);
   for (const Index& index : table->indexes) {
-    relation_oids_[{table->schema_oid, index.name}] = index.oid;
-    index_table_oids_[index.oid] = oid;
+    relation_oids_.Put({table->schema_oid, index.name}, index.oid);
+    index_table_oids_.Put(index.oid, oid);
   }
-  for (const Constraint& constraint : table->constraints) {
-    if (constraint.kind != ConstraintKind::kForeignKey) continue;
-    // Referential actions run in the order in which their constraints were created.
-    std::vector<ForeignKeyReference>& references = references_[constraint.referenced_table_oid];
-    const auto later = std::find_if(references.begin(), references.end(), [&](const auto& reference) {
-      return reference.constraint_oid > constraint.oid;
-    });
-    references.insert(later, {oid, constraint.oid});
-  }
-  tables_[oid] = std::move(table);
+  for (const Constraint& constraint : table->constraints)
+    UpdateReferences(oid, constraint, /*is_added=*/true);
+  tables_.Put(oid, std::move(table));
 }
 
 }  // namespace tusker::sql

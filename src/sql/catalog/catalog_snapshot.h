@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -13,6 +10,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/shared_map.h"
 
 namespace tusker::sql {
 
@@ -46,7 +44,7 @@ struct CatalogChange {
 class CatalogSnapshot {
  public:
   template <typename T>
-  using OidMap = absl::btree_map<Oid, std::shared_ptr<const T>>;
+  using OidMap = SharedMap<Oid, std::shared_ptr<const T>>;
 
   explicit CatalogSnapshot(const VirtualTableRegistry& virtual_tables);
 
@@ -94,8 +92,9 @@ class CatalogSnapshot {
 
  private:
   // The name points into a descriptor of this snapshot.
-  using NameMap = absl::flat_hash_map<std::pair<Oid, std::string_view>, Oid>;
+  using NameMap = SharedMap<std::pair<Oid, std::string_view>, Oid>;
 
+  void UpdateReferences(Oid table_oid, const Constraint& constraint, bool is_added);
   void ReplaceTable(Oid oid, std::shared_ptr<const Table> table);
 
   uint64_t version_;
@@ -106,8 +105,8 @@ class CatalogSnapshot {
   OidMap<TableStatistics> statistics_;
   std::map<std::string, std::string> settings_;
   NameMap relation_oids_;
-  absl::flat_hash_map<Oid, Oid> index_table_oids_;
-  absl::flat_hash_map<Oid, std::vector<ForeignKeyReference>> references_;
+  SharedMap<Oid, Oid> index_table_oids_;
+  OidMap<std::vector<ForeignKeyReference>> references_;
 };
 
 }  // namespace tusker::sql

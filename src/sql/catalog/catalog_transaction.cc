@@ -1,5 +1,6 @@
 #include "sql/catalog/catalog_transaction.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "common/error.h"
@@ -46,6 +47,7 @@ void CatalogTransaction::RollbackTo(size_t mark) {
   if (change_count >= changes_.size()) return;
   changes_.erase(changes_.begin() + change_count, changes_.end());
   snapshot_ = nullptr;
+  marked_count_ = change_count;
 }
 
 Oid CatalogTransaction::AllocateOid() {
@@ -93,7 +95,16 @@ SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) 
 void CatalogTransaction::PutTable(Table table) {
   if (table.kind == TableKind::kSequence) DefineSequenceRelation(table);
   const Oid oid = table.oid;
+  const bool replaces_last = changes_.size() > marked_count_ &&
+                             changes_.back().kind == CatalogChange::Kind::kTable &&
+                             changes_.back().oid == oid;
+  reservation_.Grow(table.EstimateMemoryBytes());
   Record({CatalogChange::Kind::kTable, oid, "", std::make_shared<Table>(std::move(table))});
+  if (!replaces_last) return;
+  const auto replaced = changes_.end() - 2;
+  reservation_.Shrink(static_cast<const Table*>(replaced->object.get())->EstimateMemoryBytes());
+  changes_.erase(replaced);
+  applied_count_ = std::min(applied_count_, changes_.size() - 1);
 }
 
 void CatalogTransaction::PutSchema(Schema schema) {

@@ -38,7 +38,9 @@ class CatalogTransaction {
   };
 
   CatalogTransaction(Catalog& catalog, transaction::Transaction& transaction)
-      : catalog_(catalog), transaction_(transaction) {}
+      : catalog_(catalog),
+        transaction_(transaction),
+        reservation_(catalog.GetAccountant(), memory::Consumer::kCatalog) {}
 
   Catalog& GetCatalog() const { return catalog_; }
   transaction::Transaction& GetTransaction() const { return transaction_; }
@@ -51,6 +53,7 @@ class CatalogTransaction {
   // Take a mark with each savepoint and before each statement, and roll back to it together with the
   // transaction, also before a statement is rerun.
   size_t GetMark() const {
+    marked_count_ = changes_.size();
     return changes_.size() | (attachment == nullptr ? 0 : size_t{attachment->GetMark()} << 32);
   }
   void RollbackTo(size_t mark);
@@ -88,10 +91,12 @@ class CatalogTransaction {
 
   Catalog& catalog_;
   transaction::Transaction& transaction_;
+  memory::Reservation reservation_;  // For the tables in changes_.
   std::vector<CatalogChange> changes_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;
-  uint64_t base_version_ = 0;  // The committed version under snapshot_.
-  size_t applied_count_ = 0;   // How many of changes_ snapshot_ includes.
+  uint64_t base_version_ = 0;        // The committed version under snapshot_.
+  mutable size_t marked_count_ = 0;  // No rollback stops between later changes, so they can be merged.
+  size_t applied_count_ = 0;         // How many of changes_ snapshot_ includes.
 };
 
 }  // namespace tusker::sql

@@ -16,6 +16,17 @@ const ViewDependency* ViewDefinition::FindDependency(Oid table_oid) const {
   return nullptr;
 }
 
+size_t Table::EstimateMemoryBytes() const {
+  size_t bytes = 2 * (sizeof(Table) + indexes.size() * sizeof(Index)) + comment.size();
+  for (const Column& column : columns) {
+    bytes += sizeof column + column.default_expression.size() + column.generation_expression.size() +
+             column.comment.size() + (column.missing_value.has_value() ? column.missing_value->size() : 0);
+  }
+  for (const Constraint& constraint : constraints)
+    bytes += 2 * (sizeof constraint + constraint.check_expression.size());
+  return bytes + (view.has_value() ? view->query.size() : 0);
+}
+
 int Table::FindColumn(std::string_view column_name) const {
   for (size_t index = 0; index < columns.size(); ++index) {
     if (!columns[index].is_dropped && columns[index].name == column_name) return static_cast<int>(index);

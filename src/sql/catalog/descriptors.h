@@ -215,6 +215,9 @@ struct Table {
   VirtualRowProducer produce_rows;
   DerivedState write_program;
 
+  // Includes an allowance for its entries in a snapshot's maps and for `write_program`.
+  size_t EstimateMemoryBytes() const;
+
   // Returns -1 if there is no such column.
   int FindColumn(std::string_view column_name) const;
   // Throws 42703 instead.
