@@ -78,7 +78,7 @@ class RecursiveUnionOperator final : public Operator {
     }
     if (seen_rows_.empty()) seen_rows_.emplace_front(state_);
     seen_rows_.front().Add(key_);
-    if (seen_rows_.front().IsSpilling()) {
+    if (seen_rows_.front().HasSpilled()) {
       seen_rows_.front().Finish();
       seen_rows_.emplace_front(state_);
     }

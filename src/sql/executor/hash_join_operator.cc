@@ -1,8 +1,10 @@
 // A hash join of any type. If the build side exceeds the operator budget, both sides are sorted by their key
 // bytes and merged instead, which needs no assumption about the distribution of keys.
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "sql/executor/key_file.h"
 #include "sql/executor/key_table.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operator_sorter.h"
@@ -45,7 +47,7 @@ bool KeepsProbeRows(JoinType type) {
   return type == JoinType::kLeft || type == JoinType::kFull || type == JoinType::kAnti;
 }
 
-// MergeSource and HashSource both list the probe rows and, for each, its candidate build rows. A call that
+// Each source lists the probe rows and, for each, its candidate build rows. A call that
 // returns true has loaded a row's slots. If NextProbeRow sets `is_unmatched_build_row`, it has loaded a build
 // row that matched nothing instead of a probe row.
 class MergeSource {
@@ -140,6 +142,37 @@ class MergeSource {
   uint64_t unmatched_index_ = 0;
 };
 
+// For a join that is opened once for each probe row, and so must keep its build side searchable.
+class FileSource {
+ public:
+  FileSource(ExecutionState& state, const HashJoinNode& node, Operator& probe, KeyEncoder& encoder)
+      : node_(node), slots_(state.GetSlots()), probe_(probe), encoder_(encoder), file_(state) {}
+
+  void AddBuildRow(std::string_view key, std::string_view payload) { file_.Add(key, payload); }
+  void Finish() { file_.Finish(); }
+
+  bool NextProbeRow(bool& /*is_unmatched_build_row*/) {
+    if (!probe_.Next()) return false;
+    file_.Seek(GetSortKey(encoder_.Encode(&HashKey::probe)));
+    return true;
+  }
+
+  bool NextCandidate() {
+    if (!file_.Next()) return false;
+    DecodeColumns(node_.build.columns, file_.GetPayload().data(), slots_);
+    return true;
+  }
+
+  void MarkCandidateMatched() {}
+
+ private:
+  const HashJoinNode& node_;
+  Value* const slots_;
+  Operator& probe_;
+  KeyEncoder& encoder_;
+  KeyFile file_;
+};
+
 class HashSource {
  public:
   HashSource(ExecutionState& state, const HashJoinNode& node, Operator& probe, KeyEncoder& encoder)
@@ -165,9 +198,10 @@ class HashSource {
     list.last = row;
   }
 
-  void MoveTo(MergeSource& merge) {
+  template <typename Source>
+  void MoveTo(Source& source) {
     VisitRows([&](std::string_view key, Row& row) {
-      merge.AddBuildRow(key, {row.GetPayload(), row.payload_bytes});
+      source.AddBuildRow(key, {row.GetPayload(), row.payload_bytes});
     });
     Clear();
   }
@@ -277,30 +311,52 @@ class HashJoinOperator final : public Operator {
 
   void Open() override {
     if (correlation_.HasChanged(slots_) || merge_ != nullptr) Build();
-    merge_ != nullptr ? merge_->Start(*probe_, encoder_) : hash_.Start();
+    if (file_ != nullptr) {
+      probe_->Open();
+    } else if (merge_ != nullptr) {
+      merge_->Start(*probe_, encoder_);
+    } else {
+      hash_.Start();
+    }
     has_probe_row_ = false;
   }
 
-  bool Next() override { return merge_ != nullptr ? Join(*merge_) : Join(hash_); }
+  bool Next() override {
+    if (file_ != nullptr) return Join(*file_);
+    return merge_ != nullptr ? Join(*merge_) : Join(hash_);
+  }
 
  private:
   void Build() {
     hash_.Clear();
     merge_.reset();
-    for (build_->Open(); build_->Next();) {
+    file_.reset();
+    build_->Open();
+    while (const std::optional<const EqualityKey*> key = ReadBuildRow()) {
+      hash_.AddBuildRow(*key, payload_);
+      if (!hash_.IsOverBudget()) continue;
+      if (!node_.is_lookup) return Spill(*(merge_ = std::make_unique<MergeSource>(state_, node_)));
+      Spill(*(file_ = std::make_unique<FileSource>(state_, node_, *probe_, encoder_)));
+      return file_->Finish();
+    }
+  }
+
+  // Sets payload_, and returns the row's key.
+  std::optional<const EqualityKey*> ReadBuildRow() {
+    while (build_->Next()) {
       const EqualityKey* key = encoder_.Encode(&HashKey::build);
       if (key == nullptr && !KeepsBuildRows(node_.type)) continue;
       EncodeColumns(node_.build.columns, slots_, payload_);
-      if (merge_ != nullptr) {
-        merge_->AddBuildRow(GetSortKey(key), payload_);
-        continue;
-      }
-      hash_.AddBuildRow(key, payload_);
-      if (hash_.IsOverBudget()) {
-        merge_ = std::make_unique<MergeSource>(state_, node_);
-        hash_.MoveTo(*merge_);
-      }
+      return key;
     }
+    return std::nullopt;
+  }
+
+  template <typename Source>
+  void Spill(Source& source) {
+    hash_.MoveTo(source);
+    while (const std::optional<const EqualityKey*> key = ReadBuildRow())
+      source.AddBuildRow(GetSortKey(*key), payload_);
   }
 
   template <typename Source>
@@ -352,6 +408,7 @@ class HashJoinOperator final : public Operator {
   std::string payload_;
   HashSource hash_;
   std::unique_ptr<MergeSource> merge_;
+  std::unique_ptr<FileSource> file_;
   bool has_probe_row_ = false;
   bool is_probe_row_matched_ = false;
 };

@@ -106,6 +106,17 @@ TEST_F(PlanChoiceTest, ChoosesTheJoinMethodBySize) {
   EXPECT_THAT(Explain("SELECT count(*) FROM seats JOIN sections ON id = price"), HasSubstr("Hash Join"));
 }
 
+TEST_F(PlanChoiceTest, EstimatesARangePastTheStatistics) {
+  Execute(
+      "INSERT INTO seats SELECT n, 1, 'sold' FROM generate_series(401, 20000) n;"
+      "INSERT INTO sections SELECT generate_series(401, 20000)");
+  constexpr std::string_view kQuery =
+      "SELECT count(n) FROM sections LEFT JOIN (SELECT section_id, count(*) n FROM seats WHERE section_id > "
+      "400 GROUP BY 1) s ON section_id = id WHERE id > 400";
+  EXPECT_THAT(Explain(kQuery), Not(HasSubstr("Nested Loop")));
+  EXPECT_EQ(Query(kQuery), "19600");
+}
+
 TEST_F(PlanChoiceTest, DrivesAnUpdateFromItsSubquery) {
   EXPECT_THAT(
       Explain("UPDATE seats SET status = 'held' WHERE (section_id, number) IN (SELECT section_id, number "

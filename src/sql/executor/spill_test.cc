@@ -48,6 +48,10 @@ TEST_F(SpillTest, JoinWithOneFrequentKey) {
             "79998|2000");
 }
 
+TEST_F(SpillTest, CorrelatedSubqueryReadsItsInputOnce) {
+  EXPECT_EQ(Query("SELECT count((SELECT padding FROM wide b WHERE b.n = 2 * a.n)) FROM wide a"), "20000");
+}
+
 TEST_F(SpillTest, CteAndWindow) {
   EXPECT_EQ(Query("WITH c AS (TABLE wide) SELECT (SELECT count(padding) FROM c), (SELECT max(n) FROM c)"),
             "40000|40000");

@@ -87,9 +87,6 @@ bool IsTrueForValue(PlanningContext& context, BoundExpression* predicate, const 
   return result->kind == ExpressionKind::kConstant && result->value.IsTrue();
 }
 
-bool IsUpperBound(Comparison comparison) {
-  return comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual;
-}
 bool IsLowerBound(Comparison comparison) { return IsUpperBound(Commute(comparison)); }
 
 bool ImpliesComparison(PlanningContext& context, const ColumnComparison& condition,

@@ -14,6 +14,10 @@ void SplitConjuncts(BoundExpression* condition, ExpressionList& conjuncts);
 // Removes the casts that change neither the value nor its representation.
 BoundExpression* StripCasts(BoundExpression* expression);
 
+inline bool IsUpperBound(Comparison comparison) {
+  return comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual;
+}
+
 // `subject` compared with `operand`. Only `subject` uses the columns that were asked for.
 struct ColumnComparison {
   BoundExpression* subject;

@@ -6,12 +6,13 @@
 namespace tusker::sql {
 namespace {
 
-// A hash table of a larger table would probably spill, and then be built again for every run.
-constexpr double kMaxHashedTableRowCount = 500'000;
-
-bool IsHashableScan(const AccessPath& path) {
-  return path.branches.empty() && path.index_conjuncts.empty() &&
-         path.table->row_count <= kMaxHashedTableRowCount;
+// Whether the path reads the same entries on every run.
+bool IsUncorrelatedScan(const AccessPath& path) {
+  return path.branches.empty() && !path.is_point &&
+         std::all_of(path.index_conjuncts.begin(), path.index_conjuncts.end(),
+                     [&](const BoundExpression* conjunct) {
+                       return path.table->columns.ContainsColumnsOf(*conjunct);
+                     });
 }
 
 struct JoinSide {
@@ -45,11 +46,11 @@ PlanNode* BuildInput(PlanningContext& context, const InputPath& input) {
 
 // A correlated subquery, or the inner side of a loop, that has no index for its equalities would read the
 // whole input on every run. A hash join with a single probe row reads it once, and keeps the table between
-// runs.
+// runs. So a loop that was chosen from a wrong estimate is not quadratic.
 PlanNode* TryBuildHashedInput(PlanningContext& context, const InputPath& input) {
   const JoinItem& item = *input.item;
   if (item.group != nullptr || !item.outer_columns.IsEmpty() ||
-      (input.access && !IsHashableScan(*input.access)))
+      (input.access && !IsUncorrelatedScan(*input.access)))
     return nullptr;
   ExpressionList local;
   ExpressionList correlated;
@@ -66,6 +67,7 @@ PlanNode* TryBuildHashedInput(PlanningContext& context, const InputPath& input) 
   (input.access ? local_input.access->filters : local_input.filters) = local;
   PlanNode* node = MakeHashJoin(context, JoinType::kInner, {MakeSingleRow(context), {}},
                                 {BuildInput(context, local_input), item.columns}, correlated);
+  node->As<HashJoinNode>().is_lookup = true;
   node->estimate = input.estimate;
   return node;
 }
@@ -74,7 +76,9 @@ PlanNode* TryBuildHashedInput(PlanningContext& context, const InputPath& input) 
 PlanNode* BuildStep(PlanningContext& context, const JoinStep& step, ColumnSet& columns) {
   const JoinItem& item = *step.input->item;
   PlanNode* prefix = step.previous != nullptr ? BuildStep(context, *step.previous, columns) : nullptr;
-  PlanNode* node = step.method == JoinMethod::kFirst ? TryBuildHashedInput(context, *step.input) : nullptr;
+  const bool may_repeat = step.method == JoinMethod::kFirst ||
+                          (step.method == JoinMethod::kNestedLoop && !step.previous->is_single_row);
+  PlanNode* node = may_repeat ? TryBuildHashedInput(context, *step.input) : nullptr;
   if (node == nullptr) node = BuildInput(context, *step.input);
   switch (step.method) {
     case JoinMethod::kFirst:

@@ -229,6 +229,7 @@ struct HashKey {
 struct HashJoinNode : JoinNode {
   HashJoinNode() : JoinNode{{PlanKind::kHashJoin}} {}
 
+  bool is_lookup = false;  // An inner join of one probe row, which is opened many times.
   std::span<HashKey> keys;
   PlanExpression condition;
   ColumnList probe_columns;  // Compiled.

@@ -6,7 +6,9 @@
 #include "sql/expression/expression_compiler.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/expression_analysis.h"
+#include "sql/table/key_codec.h"
 #include "sql/types/array.h"
+#include "transaction/cursor.h"
 
 namespace tusker::sql {
 namespace {
@@ -27,9 +29,13 @@ constexpr double kMaxPinnedDistinctCount = 16;
 // The literals of a range are pinned if it has this many rows: planning is then cheap in comparison.
 constexpr double kMinPinnedRangeRowCount = 10'000;
 
+// A smaller table has too few pages for a descent to say much.
+constexpr double kMinMeasuredRowCount = 1000;
+
 // What is known about one expression.
 struct Distribution {
   const TableSource* table = nullptr;
+  size_t column_index = 0;
   const ColumnStatistics* statistics = nullptr;
   double distinct_count = 0;  // 0: unknown.
   double null_fraction = kDefaultNullFraction;
@@ -40,7 +46,7 @@ Distribution GetDistribution(const PlanningContext& context, BoundExpression* ex
   Distribution result;
   expression = StripCasts(expression);
   if (expression->type.oid == oid::kBool) result.distinct_count = 2;
-  size_t column_index = 0;
+  size_t& column_index = result.column_index;
   if (expression->kind == ExpressionKind::kColumn)
     result.table = context.FindOrigin(expression->index, column_index);
   if (result.table == nullptr) return result;
@@ -150,20 +156,36 @@ class Estimator {
       return IsSameExpression(*known.subject, *bound.subject);
     });
     if (range == ranges.end()) range = ranges.insert(range, {bound.subject});
-    const bool is_upper =
-        bound.comparison == Comparison::kLess || bound.comparison == Comparison::kLessOrEqual;
-    (is_upper ? range->upper : range->lower) = bound;
+    (IsUpperBound(bound.comparison) ? range->upper : range->lower) = bound;
   }
 
-  double EstimateRange(const Range& range) {
-    const Distribution distribution = GetDistribution(context_, range.subject);
-    const auto is_known = [](const std::optional<ColumnComparison>& bound) {
-      return !bound || !FindKnownValue(bound->operand).value_or(Value()).IsNull();
-    };
-    if (distribution.statistics == nullptr || !is_known(range.lower) || !is_known(range.upper)) {
-      if (range.lower && range.upper) return kClosedRangeSelectivity;
-      return distribution.is_indexed ? kIndexedOpenRangeSelectivity : kOpenRangeSelectivity;
+  // Descends an index that starts with the column. Unlike statistics, it knows the newest rows.
+  std::optional<double> MeasureIndexRange(const Range& range, const Distribution& distribution) const {
+    const std::vector<IndexSource>& indexes = distribution.table->indexes;
+    const auto source = std::find_if(indexes.begin(), indexes.end(), [&](const IndexSource& candidate) {
+      return candidate.index != nullptr && candidate.predicate.empty() &&
+             candidate.index->keys[0].column_index == static_cast<int>(distribution.column_index);
+    });
+    if (source == indexes.end() || distribution.table->row_count < kMinMeasuredRowCount) return std::nullopt;
+    const KeyOrder order = source->parts[0].order;
+    std::string lower(1, kNullFirstByte + 1);
+    std::string upper(1, kNullLastByte);
+    for (const std::optional<ColumnComparison>& bound : {range.lower, range.upper}) {
+      if (!bound) continue;
+      const bool is_lower = IsUpperBound(bound->comparison) == order.is_descending;
+      std::string key;
+      AppendKey(GetRepresentation(range.subject->type.oid), *FindKnownValue(bound->operand), order, key);
+      key.resize(std::min(key.size(), kMaxKeyBytes));
+      const bool is_inclusive =
+          bound->comparison == Comparison::kLessOrEqual || bound->comparison == Comparison::kGreaterOrEqual;
+      (is_lower ? lower : upper) = is_lower == is_inclusive ? key : transaction::GetPrefixUpperBound(key);
     }
+    return lower < upper
+               ? context_.catalog.GetEngine().EstimateFraction(source->index->tree_id, {lower, upper})
+               : 0;
+  }
+
+  static double ReadHistogram(const Range& range, const Distribution& distribution) {
     const auto get_fraction = [&](const ColumnComparison& bound) {
       return GetFractionBelow(
           *distribution.statistics, EncodeStatistic(*range.subject, *FindKnownValue(bound.operand)),
@@ -171,6 +193,27 @@ class Estimator {
     };
     const double fraction = (range.upper ? get_fraction(*range.upper) : 1 - distribution.null_fraction) -
                             (range.lower ? get_fraction(*range.lower) : 0);
+    // The rows that were added since ANALYZE may all lie past the histogram, as new ids and times do.
+    const double new_fraction = 1 - distribution.table->statistics->row_count / distribution.table->row_count;
+    return std::max(fraction, new_fraction * (range.upper ? kClosedRangeSelectivity : kOpenRangeSelectivity));
+  }
+
+  double EstimateRange(const Range& range) {
+    const Distribution distribution = GetDistribution(context_, range.subject);
+    const auto is_known = [](const std::optional<ColumnComparison>& bound) {
+      return !bound || !FindKnownValue(bound->operand).value_or(Value()).IsNull();
+    };
+    std::optional<double> known_fraction;
+    if (distribution.table != nullptr && is_known(range.lower) && is_known(range.upper)) {
+      known_fraction = MeasureIndexRange(range, distribution);
+      if (!known_fraction && distribution.statistics != nullptr)
+        known_fraction = ReadHistogram(range, distribution);
+    }
+    if (!known_fraction) {
+      if (range.lower && range.upper) return kClosedRangeSelectivity;
+      return distribution.is_indexed ? kIndexedOpenRangeSelectivity : kOpenRangeSelectivity;
+    }
+    const double fraction = *known_fraction;
     if (distribution.is_indexed && fraction > kIndexedOpenRangeSelectivity &&
         fraction * distribution.table->row_count >= kMinPinnedRangeRowCount) {
       if (range.lower) PinLiterals(context_, *range.lower->operand);
