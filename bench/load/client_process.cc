@@ -2,8 +2,6 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <csignal>
 #include <deque>
@@ -16,7 +14,7 @@ namespace tusker::bench {
 namespace {
 
 constexpr int kConnectorThreadCount = 2;
-constexpr int kConnectorNiceValue = 10;
+constexpr int64_t kOverdueDelayNs = 3 * kSecond;
 constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
 // A transaction that has waited this long for a session is given up, and counts with this latency.
 constexpr int64_t kMaxQueueDelayNs = 30 * kSecond;
@@ -29,8 +27,11 @@ class ClientProcess {
   [[noreturn]] void Run() {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     prctl(PR_SET_TIMERSLACK, 1000);
-    for (int index = 0; index < kConnectorThreadCount; ++index)
-      std::thread([this] { OpenSessions(); }).detach();
+    io::PreallocateDescriptorTable();
+    for (int index = 0; index < kConnectorThreadCount; ++index) {
+      std::thread([this] { OpenSessions(/*is_fallback=*/false); }).detach();
+    }
+    std::thread([this] { OpenSessions(/*is_fallback=*/true); }).detach();
     loop_.SpawnFiber([this] { GenerateArrivals(); });
     loop_.Run();
     std::_Exit(0);
@@ -52,22 +53,24 @@ class ClientProcess {
     return assignment_.seconds[std::min<size_t>(GetTimeSeconds(time_ns), assignment_.seconds.size() - 1)];
   }
 
-  int GetTargetSessionCount() const {
-    const int total_count = assignment_.plan.GetSessionCount(GetTimeSeconds(io::GetMonotonicNs()));
+  int GetTargetSessionCount(int64_t delay_ns = 0) const {
+    const int total_count =
+        assignment_.plan.GetSessionCount(std::max(0.0, GetTimeSeconds(io::GetMonotonicNs() - delay_ns)));
     return (total_count + assignment_.plan.process_count - 1 - assignment_.process_index) /
            assignment_.plan.process_count;
   }
 
-  // SCRAM costs libpq milliseconds of CPU, which must not delay the transactions of other sessions.
-  void OpenSessions() {
+  // SCRAM costs libpq 10 ms of CPU, which must not delay the transactions of other sessions. Only SCHED_IDLE
+  // gives way at once, but it starves on a busy machine. So a fallback thread opens the sessions that are
+  // overdue.
+  void OpenSessions(bool is_fallback) {
     const sched_param no_priority{};
-    sched_setscheduler(0, SCHED_BATCH, &no_priority);
-    setpriority(PRIO_PROCESS, gettid(), kConnectorNiceValue);
+    sched_setscheduler(0, is_fallback ? SCHED_BATCH : SCHED_IDLE, &no_priority);
     while (true) {
       int count = claimed_session_count_;
-      if (count >= GetTargetSessionCount() ||
+      if (count >= GetTargetSessionCount(is_fallback ? kOverdueDelayNs : 0) ||
           !claimed_session_count_.compare_exchange_strong(count, count + 1)) {
-        io::SleepFor(kPollIntervalNs);
+        io::SleepFor(is_fallback ? 25 * kPollIntervalNs : kPollIntervalNs);
         continue;
       }
       try {

@@ -84,7 +84,8 @@ absl::Status ComputeNode::OpenVolume() {
   options.holds_assignment_lock = true;
   options.confirm_generation = [this] { return agent_->ConfirmGeneration(); };
   options.on_opening_status = [this](const std::string& waiting_for) { agent_->ReportWaiting(waiting_for); };
-  options.opening_max_rollback_nodes = assignment.max_rollback_nodes;
+  options.max_rollback_nodes = assignment.max_rollback_nodes;
+  options.opening_max_rollback_nodes = assignment.opening_max_rollback_nodes;
   options.commit_timeout_ns = assignment.commit_timeout_ns;
   TUSKER_ASSIGN_OR_RETURN(
       volume_, volume::QuorumVolume::Open(io::MakeSystemEnvironment(volume_thread_.GetLoop()), accountant_,

@@ -38,6 +38,7 @@ int main(int argument_count, char** arguments) {
   service::ParseFlags(app, argument_count, arguments);
 
   const size_t open_file_limit = service::InitializeProcess(options.name);
+  io::PreallocateDescriptorTable();
   options.max_connection_count = std::min(options.max_connection_count, open_file_limit * 19 / 20);
   options.max_buffered_bytes = buffer_mib * kMiB;
   options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));

@@ -1,5 +1,6 @@
 #include "io/system_loop.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -204,6 +205,13 @@ void SystemLoop::RunBatch() {
   running_tasks_.clear();
   constexpr size_t kMaxRetainedTaskCount = 2048;
   if (running_tasks_.capacity() > kMaxRetainedTaskCount) running_tasks_.shrink_to_fit();
+}
+
+void PreallocateDescriptorTable() {
+  constexpr long kMaxDescriptorCount = 32768;
+  const long last_descriptor = std::min(sysconf(_SC_OPEN_MAX), kMaxDescriptorCount) - 1;
+  const int descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(last_descriptor));
+  if (descriptor >= 0) close(descriptor);
 }
 
 LoopThread::LoopThread(const std::string& thread_name)

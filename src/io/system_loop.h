@@ -90,6 +90,11 @@ class SystemLoop final : public EventLoop {
   std::atomic<int> waking_thread_count_{0};
 };
 
+// Grows the kernel's table of this process's descriptors to the limit of open files. Otherwise each doubling
+// of the table blocks a process with several threads for about 30 ms, inside the call that opens a
+// descriptor.
+void PreallocateDescriptorTable();
+
 // A SystemLoop on a thread of its own, which the destructor stops and joins.
 class LoopThread {
  public:
