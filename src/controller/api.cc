@@ -126,7 +126,7 @@ service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
   } catch (const std::invalid_argument& error) {
     result = absl::InvalidArgumentError(error.what());
   }
-  const json body = result.ok() ? *std::move(result) : json{{"error", GetStatusMessage(result.status())}};
+  const json body = result.ok() ? *result : json{{"error", GetStatusMessage(result.status())}};
   return {result.ok() ? 200 : GetHttpStatus(result.status()),
           body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
 }

@@ -326,7 +326,7 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate)
   if (term != store_.GetTerm()) return MakeNotLeaderError();
   const std::string host = record.host;
   pending_loads_[host] += host != previous_host;
-  const absl::Status status = store_.PutDatabase(std::move(record));
+  absl::Status status = store_.PutDatabase(std::move(record));
   pending_loads_[host] -= host != previous_host;
   if (status.ok()) nodes_.PublishDatabase(id, previous_host);
   return status;

@@ -28,7 +28,9 @@ def create_with_row(cluster, name):
 def test_status_lists_every_node(cluster):
     nodes = cluster.get_nodes()
     assert {node["role"] for node in nodes} == {"storage", "gateway", "agent", "controller", "etcd"}
-    assert all(node["state"] == "up" and node["pid"] and node["address"] and node["data_dir"] for node in nodes)
+    assert all(
+        node["state"] == "up" and node["pid"] and node["address"] and node["data_dir"] for node in nodes
+    )
     assert sorted(node["zone"] for node in cluster.get_nodes("storage")) == list("aabbcc")
 
 
@@ -95,7 +97,9 @@ def test_new_password_keeps_open_sessions(cluster, database, connection):
 def test_schedule_raises_the_minimum(cluster, database_name):
     schedule = cluster.run_json("db", "schedule", database_name, "--at", "now", "--units", 8, "--for", "1h")
     wait_until(lambda: cluster.get_database_status(database_name)["units"] >= 8)
-    assert [each["id"] for each in cluster.run_json("db", "schedules", database_name)["schedules"]] == [schedule["id"]]
+    assert [each["id"] for each in cluster.run_json("db", "schedules", database_name)["schedules"]] == [
+        schedule["id"]
+    ]
     cluster.run("db", "unschedule", database_name, schedule["id"])
     assert cluster.run_json("db", "schedules", database_name)["schedules"] == []
 
@@ -199,3 +203,25 @@ def test_copies_move_off_drained_and_dead_storage_nodes(start_cluster):
     for name in ("storage-2", "storage-4"):
         cluster.run("node", "stop", name)
     assert query_value(url, "INSERT INTO t VALUES (2) RETURNING (SELECT count(*) FROM t)") == 1
+
+
+def test_operator_opens_a_database_on_four_restarted_nodes(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "a")
+    cluster.run("down")
+    for name in (
+        "etcd-1",
+        "etcd-2",
+        "controller-1",
+        "agent-1",
+        "storage-1",
+        "storage-2",
+        "storage-3",
+        "storage-4",
+    ):
+        cluster.run("node", "start", name)
+    wait_until(lambda: "starting" not in cluster.get_database_status("a")["waiting_for"])
+    assert "can be lost" in cluster.run("db", "recover", "a", "--max-rollback-nodes", 1, check=False).stderr
+    cluster.run("db", "recover", "a", "--max-rollback-nodes", 1, "--accept-data-loss")
+    cluster.run("node", "start", "gateway-1")
+    assert query_value(url, "SELECT count(*) FROM t") == 1

@@ -17,12 +17,16 @@ from support.ports import PortBlock
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("TUSKER_BIN_DIR", REPOSITORY / "build/release/bin")).resolve()
-CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|ended with signal (4|6|7|8|11)\b")
+CRASH_PATTERN = re.compile(
+    r"check failed|Sanitizer|runtime error:|terminate called|ended with signal (4|6|7|8|11)\b"
+)
 
 Result = TypeVar("Result")
 
 
-def wait_until(get_result: Callable[[], Result], timeout_seconds: float = 30, description: str = "") -> Result:
+def wait_until(
+    get_result: Callable[[], Result], timeout_seconds: float = 30, description: str = ""
+) -> Result:
     """Polls until `get_result` returns something true, and returns that."""
     deadline = time.monotonic() + timeout_seconds
     while not (result := get_result()):
@@ -63,8 +67,12 @@ class Cluster:
     def make_command(self, *arguments: object) -> list[str]:
         return [str(BIN_DIRECTORY / "tusker"), "--data-dir", str(self.data_directory), *map(str, arguments)]
 
-    def run(self, *arguments: object, check: bool = True, timeout: float = 300) -> subprocess.CompletedProcess[str]:
-        result = subprocess.run(self.make_command(*arguments), capture_output=True, text=True, timeout=timeout)
+    def run(
+        self, *arguments: object, check: bool = True, timeout: float = 300
+    ) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run(
+            self.make_command(*arguments), capture_output=True, text=True, timeout=timeout
+        )
         if check and result.returncode != 0:
             raise RuntimeError(f"tusker {arguments} failed:\n{result.stdout[-4000:]}{result.stderr[-4000:]}")
         return result
@@ -77,7 +85,9 @@ class Cluster:
 
     def create_database(self, name: str, min_units: int = 1, max_units: int = 64) -> str:
         """Returns the URL."""
-        return self.run("db", "create", name, "--min-units", min_units, "--max-units", max_units).stdout.strip()
+        return self.run(
+            "db", "create", name, "--min-units", min_units, "--max-units", max_units
+        ).stdout.strip()
 
     def drop_database(self, name: str) -> None:
         self._collect_crash_reports()  # The drop deletes the compute's log.
@@ -90,7 +100,7 @@ class Cluster:
         return self.run_json("db", "status", name)
 
     def get_nodes(self, role: str | None = None) -> list[Any]:
-        """Names are storage-1 to storage-6 (zones a a b b c c), gateway-N, agent-N, controller-N and etcd-N."""
+        """Names are ROLE-N. storage-1 to storage-6 are in the zones a, a, b, b, c and c."""
         return [node for node in self.run_json("status")["nodes"] if role in (None, node["role"])]
 
     def get_node(self, name: str) -> Any:
@@ -101,7 +111,7 @@ class Cluster:
 
     def signal_compute(self, database_name: str, signal_number: int = signal.SIGKILL) -> int:
         """Returns the pid that was signalled."""
-        pid: int = wait_until(lambda: self.get_database_status(database_name)["pid"])
+        pid = wait_until(lambda: int(self.get_database_status(database_name)["pid"] or 0))
         os.kill(pid, signal_number)
         return pid
 

@@ -22,7 +22,9 @@ class PostgreSql:
         self._user = "nobody" if os.geteuid() == 0 else None
         if self._user:
             shutil.chown(self._directory, self._user)
-        self._run("initdb", "-D", "data", "-U", "tusker", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
+        self._run(
+            "initdb", "-D", "data", "-U", "tusker", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync"
+        )
         settings = f"-p {self.port} -h 127.0.0.1 -k {self._directory} -c fsync=off -c jit=off -c timezone=UTC"
         self._run("pg_ctl", "-D", "data", "-l", "log", "-o", settings, "-w", "start")
 
