@@ -8,6 +8,7 @@
 #include "sql/executor/row_store.h"
 #include "sql/functions/function.h"
 #include "sql/types/array.h"
+#include "sql/types/compare.h"
 
 namespace tusker::sql {
 namespace {
@@ -146,7 +147,32 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
     return true;
   }
 
+  // Of the rows of an ordering test, only the lowest, the highest and a NULL can decide it.
+  void StoreExtremeRows() {
+    std::string lowest;
+    std::string highest;
+    const auto keep_if_beyond = [&](std::string& extreme, int sign) {
+      Value value;
+      if (!extreme.empty()) ReadValue(extreme.data(), value);
+      if (!value.IsNull() && sign * CompareValues(tests_[0].representation, row_[0], value) <= 0) return;
+      EncodeColumns(plan_.outputs, state_.GetSlots(), extreme);
+    };
+    for (root_->Open(); ReadFromPlan();) {
+      has_null_row_ |= row_[0].IsNull();
+      if (row_[0].IsNull()) continue;
+      keep_if_beyond(lowest, -1);
+      keep_if_beyond(highest, 1);
+    }
+    std::string null_row;
+    if (has_null_row_) AppendValue(Value::Null(), null_row);
+    for (const std::string* record : {&lowest, &highest, &null_row}) {
+      if (!record->empty()) rows_.Append(*record);
+    }
+  }
+
   void StoreRows() {
+    if (!is_hashed_ && tests_.size() == 1 && tests_[0].function->comparison != Comparison::kNone)
+      return StoreExtremeRows();
     std::string record;
     for (root_->Open(); ReadFromPlan();) {
       EncodeColumns(plan_.outputs, state_.GetSlots(), record);

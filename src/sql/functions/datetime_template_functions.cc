@@ -121,6 +121,7 @@ struct Token {
 };
 
 bool ConsumeKeyword(Text& rest, Text keyword) {
+  if (rest.empty() || ToUpper(rest[0]) != keyword[0]) return false;
   if (!rest.starts_with(keyword) && !rest.starts_with(ToLowerCase(keyword))) return false;
   rest.remove_prefix(keyword.size());
   return true;
@@ -152,7 +153,10 @@ class Tokenizer {
   }
 
   bool ReadPattern(Token& token) {
+    if (rest_.empty() || !IsLetter(rest_[0])) return false;
+    const char initial = ToUpper(rest_[0]);
     for (const Pattern& pattern : kPatterns) {
+      if (pattern.name[0] != initial) continue;
       const Text spelling = rest_.substr(0, pattern.name.size());
       if (!EqualsIgnoringCase(spelling, pattern.name)) continue;
       const bool is_name = pattern.field == kMonthName || pattern.field == kDayName;

@@ -102,9 +102,17 @@ Value MakeNumeric(Int128 coefficient, int scale, memory::Arena& arena) {
   if (coefficient == static_cast<int64_t>(coefficient) && scale >= 0 && scale <= kMaxInlineScale) {
     return Value::FromDecimal(static_cast<int64_t>(coefficient), scale);
   }
-  char buffer[40];
+  // One 128-bit division splits the digits into two words.
+  constexpr uint64_t kWordLimit = 10'000'000'000'000'000'000U;
+  constexpr int kWordDigitCount = 19;
   const auto bits = static_cast<unsigned __int128>(coefficient);
-  const char* end = std::to_chars(buffer, buffer + sizeof buffer, coefficient < 0 ? -bits : bits).ptr;
+  const unsigned __int128 magnitude = coefficient < 0 ? -bits : bits;
+  const auto high = static_cast<uint64_t>(magnitude / kWordLimit);
+  auto low = static_cast<uint64_t>(magnitude - static_cast<unsigned __int128>(high) * kWordLimit);
+  char buffer[40];
+  char* const low_begin = std::to_chars(buffer, buffer + sizeof buffer, high).ptr;
+  char* const end = low_begin + kWordDigitCount;
+  for (char* digit = end; digit != low_begin; low /= 10) *--digit = static_cast<char>('0' + low % 10);
   return MakeNumeric(coefficient < 0, std::string_view(buffer, end - buffer), scale, arena);
 }
 

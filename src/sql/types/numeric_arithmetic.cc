@@ -1,4 +1,5 @@
-// Arithmetic on numerics: in 128 bits where the operands are inline and the result fits, otherwise with GMP.
+// Arithmetic on numerics: in 128 bits where the operands and the result fit, otherwise with GMP.
+#include <absl/container/fixed_array.h>
 #include <gmpxx.h>
 
 #include <algorithm>
@@ -47,18 +48,56 @@ mpz_class ComputePowerOfTen(int exponent) {
   return power;
 }
 
+constexpr size_t kWordDigitCount = 18;
+
+uint64_t ParseWord(std::string_view digits) {
+  uint64_t word = 0;
+  for (const char digit : digits) word = word * 10 + (digit - '0');
+  return word;
+}
+
+// The coefficient of a finite value multiplied by 10^shift, if the sum of two such results fits 128 bits.
+std::optional<Int128> TryGetWideCoefficient(Value value, int shift) {
+  if (!IsSmallShift(shift)) return std::nullopt;
+  if (value.GetExternalSize() == 0) return value.GetInteger() * kPowersOfTen[shift];
+  const NumericDigits number(value);
+  if (number.digits.size() + shift > 2 * kWordDigitCount) return std::nullopt;
+  const size_t high_count = number.digits.size() - std::min(number.digits.size(), kWordDigitCount);
+  const Int128 magnitude = ParseWord(number.digits.substr(0, high_count)) * kPowersOfTen[kWordDigitCount] +
+                           ParseWord(number.digits.substr(high_count));
+  return (number.kind == NumericKind::kNegative ? -magnitude : magnitude) * kPowersOfTen[shift];
+}
+
 // The coefficient of a finite value, multiplied by 10^shift.
 mpz_class GetCoefficient(Value value, int shift = 0) {
+  // Up to this length, quadratic conversion beats the setup of GMP's.
+  constexpr size_t kMaxQuadraticDigitCount = 200;
   const NumericDigits number(value);
-  if (number.digits.empty()) return 0;
-  mpz_class coefficient(std::string(number.digits), 10);
+  mpz_class coefficient;
+  if (number.digits.size() > kMaxQuadraticDigitCount) {
+    coefficient.set_str(std::string(number.digits), 10);
+  } else {
+    mpz_realloc2(coefficient.get_mpz_t(), 4 * (number.digits.size() + std::max(shift, 0)) + 128);
+    for (size_t offset = 0; offset < number.digits.size(); offset += kWordDigitCount) {
+      const std::string_view digits = number.digits.substr(offset, kWordDigitCount);
+      coefficient *= static_cast<uint64_t>(kPowersOfTen[digits.size()]);
+      coefficient += ParseWord(digits);
+    }
+  }
   if (number.kind == NumericKind::kNegative) coefficient = -coefficient;
-  if (shift > 0) coefficient *= ComputePowerOfTen(shift);
+  if (shift > 0 && IsSmallShift(shift)) {
+    coefficient *= static_cast<uint64_t>(kPowersOfTen[shift]);
+  } else if (shift > 0) {
+    coefficient *= ComputePowerOfTen(shift);
+  }
   return coefficient;
 }
 
 Value MakeNumeric(const mpz_class& coefficient, int scale, memory::Arena& arena) {
-  return sql::MakeNumeric(coefficient < 0, mpz_class(abs(coefficient)).get_str(), scale, arena);
+  absl::FixedArray<char, 128> text(mpz_sizeinbase(coefficient.get_mpz_t(), 10) + 2);
+  mpz_get_str(text.data(), 10, coefficient.get_mpz_t());
+  const bool is_negative = coefficient < 0;
+  return sql::MakeNumeric(is_negative, text.data() + (is_negative ? 1 : 0), scale, arena);
 }
 
 template <typename Integer>
@@ -140,7 +179,7 @@ mpf_class ComputeExponential(mpf_class real) {
 mpf_class ComputeLogarithm(mpf_class real) {
   const auto bits = static_cast<int64_t>(real.get_prec());
   int root_count = 0;
-  for (; abs(real - 1) > 1e-9; ++root_count) real = sqrt(real);
+  for (; abs(real - 1) > 1e-2; ++root_count) real = sqrt(real);
   mpf_class power((real - 1) / (real + 1), bits);
   const mpf_class square(power * power, bits);
   mpf_class sum(power, bits);
@@ -223,6 +262,9 @@ Value AddWithSign(Value left, Value right, int right_sign, memory::Arena& arena)
   }
   if (!IsFiniteNumeric(left)) return left;
   const int scale = std::max(GetScale(left), GetScale(right));
+  const std::optional<Int128> wide_left = TryGetWideCoefficient(left, scale - GetScale(left));
+  const std::optional<Int128> wide_right = TryGetWideCoefficient(right, scale - GetScale(right));
+  if (wide_left && wide_right) return sql::MakeNumeric(*wide_left + *wide_right * right_sign, scale, arena);
   const mpz_class sum = GetCoefficient(left, scale - GetScale(left)) +
                         GetCoefficient(right, scale - GetScale(right)) * right_sign;
   return MakeNumeric(sum, scale, arena);
@@ -264,11 +306,10 @@ Value DivideNumerics(Value left, Value right, int scale, Rounding rounding, memo
   if (!IsFiniteNumeric(right)) return IsFiniteNumeric(left) ? kZero : MakeNan();
   if (!IsFiniteNumeric(left)) return MakeInfinity(GetNumericSign(left) * GetNumericSign(right));
   const int shift = scale - GetScale(left) + GetScale(right);
-  if (AreInline(left, right) && IsSmallShift(shift)) {
-    const Int128 dividend = left.GetInteger() * kPowersOfTen[std::max(shift, 0)];
-    const Int128 divisor = right.GetInteger() * kPowersOfTen[std::max(-shift, 0)];
-    return sql::MakeNumeric(DivideRounded(dividend, divisor, rounding), scale, arena);
-  }
+  const std::optional<Int128> dividend = TryGetWideCoefficient(left, std::max(shift, 0));
+  const std::optional<Int128> divisor = TryGetWideCoefficient(right, std::max(-shift, 0));
+  if (dividend && divisor)
+    return sql::MakeNumeric(DivideRounded(*dividend, *divisor, rounding), scale, arena);
   return MakeNumeric(DivideRounded(GetCoefficient(left, shift), GetCoefficient(right, -shift), rounding),
                      scale, arena);
 }

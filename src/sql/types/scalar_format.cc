@@ -120,6 +120,31 @@ double ParseFloat(Oid type, std::string_view text) {
                               : ParseFloatAs<double>("double precision", text);
 }
 
+namespace {
+
+// Whether `text`, in scientific notation, is exactly halfway between two floats with `mantissa_bits`. Only an
+// integer can be: no other decimal that short has enough binary digits.
+bool IsFloatMidpoint(std::string_view text, int mantissa_bits) {
+  constexpr int kMaxExponent = 23;  // Beyond it, the power of five alone has too many bits.
+  const size_t exponent_offset = text.find('e');
+  if (exponent_offset == std::string_view::npos || text[exponent_offset + 1] == '-') return false;
+  int exponent = 0;
+  std::from_chars(text.data() + exponent_offset + 2, text.data() + text.size(), exponent);
+  uint64_t digits = 0;
+  for (const char character : text.substr(0, exponent_offset)) {
+    if (!IsDigit(character)) continue;
+    if (digits != 0) --exponent;
+    digits = digits * 10 + (character - '0');
+  }
+  for (; exponent < 0 && digits % 10 == 0; ++exponent) digits /= 10;
+  if (exponent < 0 || exponent > kMaxExponent) return false;
+  unsigned __int128 odd_part = digits >> std::countr_zero(digits);
+  for (; exponent > 0; --exponent) odd_part *= 5;
+  return odd_part >> mantissa_bits == 1;
+}
+
+}  // namespace
+
 void FormatFloat(Oid type, double value, int extra_digits, std::string& output) {
   if (!std::isfinite(value)) {
     if (value < 0) output += '-';
@@ -142,6 +167,12 @@ void FormatFloat(Oid type, double value, int extra_digits, std::string& output) 
     end = (is_single ? std::to_chars(buffer, limit, static_cast<float>(value), format)
                      : std::to_chars(buffer, limit, value, format))
               .ptr;
+    // A midpoint reads back correctly only by the rule for ties, so PostgreSQL prints more digits.
+    const int mantissa_bits = is_single ? 24 : 53;
+    while (!is_fixed && IsFloatMidpoint({buffer, end}, mantissa_bits)) {
+      const auto digit_count = std::count_if(buffer, std::find(buffer, limit, 'e'), IsDigit);
+      end = std::to_chars(buffer, limit, value, format, static_cast<int>(digit_count)).ptr;
+    }
   }
   output.append(buffer, end - buffer);
 }
