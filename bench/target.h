@@ -21,7 +21,8 @@ struct BenchOptions {
   int session_count = 0;
   int process_count = 0;
   double time_scale = 1;  // Multiplies the duration of each phase.
-  std::string variant;    // Each scenario names its own.
+  int peak_seconds = 0;
+  std::string variant;  // Each scenario names its own.
 
   admin::ApiClient* api = nullptr;                   // Null with --url.
   std::optional<admin::LocalCluster> local_cluster;  // Set if the cluster is on this machine.

@@ -26,6 +26,7 @@ LoadPlan MakePlan(const BenchOptions& options) {
                  {"decay", scale(30, 5), rate, 0, session_count},
                  {"after", is_full ? 150 : 120, 0, 0, session_count}},
                 ChooseProcessCount(options, session_count, rate)};
+  if (options.peak_seconds > 0) plan.phases[2].duration_seconds = options.peak_seconds;
   if (options.variant != "plain") {
     plan.phases[0].duration_seconds = 1;
     plan.phases.resize(3);

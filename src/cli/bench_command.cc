@@ -33,6 +33,8 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
   command->add_option("--processes", options->process_count, "Client processes")->check(CLI::Range(1, 256));
   command->add_option("--time-scale", options->time_scale, "Multiplies the length of the phases")
       ->check(CLI::Range(0.01, 100.0));
+  command->add_option("--peak-seconds", options->peak_seconds, "The length of the peak of onsale")
+      ->check(CLI::Range(3, 86400));
   if (!scenario.variants.empty()) {
     options->variant = scenario.variants[0];
     command->add_option("--variant", options->variant)

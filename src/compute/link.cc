@@ -75,6 +75,10 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
   const auto position = connections_.find(record.session_id);
   if (position == connections_.end()) return true;
   Connection& connection = *position->second;
+  // With thousands of sessions, none of a connection is cached. These misses overlap instead of adding up.
+  for (size_t offset = 0; offset < sizeof connection; offset += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&connection) + offset, /*is_write=*/1);
+  }
   if (record.kind != pgwire::RecordKind::kClose)
     return connection.ReceiveLocked(record.credit_bytes, record.payload);
   (connection.IsWaitingForLockLocked() ? sessions_to_terminate_ : abandoned_sessions_)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "page/page.h"
 #include "sql/functions/function.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
@@ -229,6 +230,15 @@ constexpr Function kFunctions[] = {
         .Volatile(),
 };
 
+void ProduceTransactionRow(ExecutionContext& context, VirtualRowSink& sink) {
+  const transaction::EngineStatistics statistics = context.transaction.GetEngine().GetStatistics();
+  sink.AddRow({MakeInteger(statistics.commit_count), MakeInteger(statistics.abort_count),
+               MakeInteger(statistics.snapshot_advance_count),
+               MakeInteger(statistics.serialization_failure_count), MakeInteger(statistics.deadlock_count),
+               MakeInteger(statistics.undo_page_count * page::kPageBytes),
+               MakeInteger(statistics.oldest_snapshot_lag_bytes)});
+}
+
 }  // namespace
 
 void RegisterSessionTables(Catalog& catalog) {
@@ -249,6 +259,11 @@ void RegisterSessionTables(Catalog& catalog) {
        "classid oid, objid oid, objsubid int2, virtualtransaction text, pid int4, mode text, granted bool, "
        "fastpath bool, waitstart timestamptz",
        ProduceLockRows});
+  catalog.RegisterVirtualTable(
+      {"tusker_transactions",
+       "write_commits int8, write_aborts int8, snapshot_advances int8, serialization_failures int8, "
+       "deadlocks int8, undo_bytes int8, oldest_snapshot_lag_bytes int8",
+       ProduceTransactionRow});
   catalog.RegisterVirtualTable(
       {"pg_settings",
        "name text, setting text, unit text, category text, short_desc text, extra_desc text, context text, "
