@@ -25,8 +25,8 @@ int64_t ReadTotal(const std::string& url) {
 
 }  // namespace
 
-int64_t PrepareAccounts(const std::string& url, bool is_full_scale) {
-  const int64_t page_count = (is_full_scale ? 4 * kGiB : 768 * kMiB) / kPageBytes;
+int64_t PrepareAccounts(const std::string& url, int64_t table_bytes) {
+  const int64_t page_count = table_bytes / kPageBytes;
   const int64_t row_count = page_count * kAccountsPerPage;
   Connection connection(url);
   connection.Execute(

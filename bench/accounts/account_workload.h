@@ -12,8 +12,9 @@ namespace tusker::bench {
 
 inline constexpr int64_t kAccountsPerPage = 20;
 
-// Creates and loads the table unless an earlier run did: 4 GB at full scale. Returns its number of pages.
-int64_t PrepareAccounts(const std::string& url, bool is_full_scale);
+// Creates and loads the table with `table_bytes` of rows, unless an earlier run did. Returns their number of
+// pages.
+int64_t PrepareAccounts(const std::string& url, int64_t table_bytes);
 
 // A statement that modifies each of the table's last `page_count` pages, in rows that the workload never
 // uses.

@@ -92,7 +92,7 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   report.AddFigure("units_before_load", result.seconds[peak_second - 1].server.units);
   report.AddFigure("first_second_hit_percent", GetHitPercent(result.seconds[peak_second].server));
   report.AddFigure("first_second_p99_ms", result.seconds[peak_second].GetAllLatencies().GetQuantileMs(0.99));
-  report.AddFigure("seconds_until_p99_stays_under_10_ms",
+  report.AddFigure("seconds_until_p99_under_10_ms",
                    MeasureRecoverySeconds(result, peak_second, kLatencyLimitMs));
   report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
@@ -144,7 +144,7 @@ Report RunMissStorm(const BenchOptions& options, const Target& target) {
   plan.phases[0] = {"writes", plan.phases[1].duration_seconds, write_rate, write_rate,
                     plan.phases[1].end_session_count};
   const int storm_second = plan.GetStartSecond("peak");
-  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale);
+  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale ? 4 * kGiB : 768 * kMiB);
   AccountWorkload workload(target.GetUrl(), page_count, [&](double time_seconds) {
     // The cold writes leave redo pending for the pages that the reads miss.
     return AccessPattern{

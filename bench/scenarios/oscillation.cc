@@ -62,7 +62,7 @@ Report RunOscillation(const BenchOptions& options) {
   const LoadPlan plan = MakePlan(options);
   const Target target(options);
   target.SetBounds(1, 64, /*waits=*/false);
-  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale);
+  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale ? 4 * kGiB : 256 * kMiB);
   const int64_t hot_bytes = (options.is_full_scale ? 160 : 64) * kMiB;
   const int moving_second = plan.GetStartSecond("moving");
   const int settle_second = plan.GetStartSecond("settle");

@@ -10,6 +10,7 @@ namespace tusker::autoscaler {
 namespace {
 
 constexpr double kTargetCpuUtilization = 0.7;
+constexpr double kRoundingMargin = 0.999;
 constexpr double kSaturatedCpuUtilization = 0.85;
 constexpr double kCpuAveragingNs = 1.0 * kSecond;
 constexpr double kShrinkThreshold = 0.8;
@@ -110,6 +111,10 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   }
   const double weight = 1 - std::exp(-static_cast<double>(now_ns - state.last_step_ns) / kCpuAveragingNs);
   state.average_cpu_cores += (inputs.cpu_cores - state.average_cpu_cores) * weight;
+  // Load that the maximum has already refused must not cause growth when the maximum is raised later.
+  state.average_cpu_cores =
+      std::min(state.average_cpu_cores,
+               kTargetCpuUtilization * UnitScale::GetCpuCores(inputs.max_units) * kRoundingMargin);
   state.last_step_ns = now_ns;
   if (!inputs.is_idle) state.last_busy_ns = now_ns;
   ApplyBounds(state, inputs);

@@ -74,7 +74,7 @@ bool BufferPool::Prefetch(page::PageId page_id, AccessHint hint) {
 
 void BufferPool::AdmitWrite() {
   state_->volume.WaitForLogSpace();
-  state_->uncommitted_pages.WaitForRoom(static_cast<int64_t>(state_->allocator.GetCapacity() / 2));
+  state_->uncommitted_pages.WaitForRoom(static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount()));
 }
 
 void BufferPool::SetLimit(int64_t limit_bytes) { state_->allocator.SetLimit(limit_bytes); }

@@ -46,6 +46,13 @@ size_t FrameAllocator::GetCapacity() const {
   return std::max(pool_.queues.GetBoundary(), min_chunk_count * pool_.frames.GetFramesPerChunk());
 }
 
+size_t FrameAllocator::GetMaxUncommittedCount() const {
+  const size_t capacity = GetCapacity();
+  const size_t limit_frame_count =
+      limit_chunk_count_.load(std::memory_order_relaxed) * pool_.frames.GetFramesPerChunk();
+  return std::clamp(limit_frame_count / 2, capacity / 2, capacity - capacity / 8);
+}
+
 bool FrameAllocator::CanAddChunk() const {
   const int64_t chunk_count = chunk_count_.load(std::memory_order_relaxed);
   if (chunk_count >= limit_chunk_count_.load(std::memory_order_relaxed)) return false;

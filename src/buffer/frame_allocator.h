@@ -20,8 +20,10 @@ class FrameAllocator final : public memory::Reclaimer {
   int64_t GetLimitBytes() const { return GetChunkBytes() * limit_chunk_count_.load(); }
   int64_t GetAllocatedBytes() const { return GetChunkBytes() * chunk_count_.load(); }
   int64_t GetChunkBytes() const;
-  // The frames that the pool has, or could have now without anybody else's memory.
+  // The frames that the pool has, or can have without anybody else's memory.
   size_t GetCapacity() const;
+  // Half of the limit, but always leaving reads an eighth of the present capacity.
+  size_t GetMaxUncommittedCount() const;
 
   // Each returns a frame that the caller owns: unlatched, empty and in no queue; or null.
   Frame* TryAcquireUnusedFrame();
