@@ -1,1 +1,1 @@
-tusker_library(sql_executor DEPENDS sql_planner sql_table TEST_DEPENDS sql_session_testing)
+tusker_library(sql_executor DEPENDS sql_planner sql_table)

@@ -56,7 +56,8 @@ uint64_t ComputeLookup3(Bytes bytes, std::optional<uint64_t> seed) {
   }
   char tail[12] = {};
   std::copy(bytes.begin(), bytes.end(), tail);
-  for (size_t index = 0; index < 3; ++index) state[index] += Load<uint32_t>(tail + 4 * index) << (index == 2 ? 8 : 0);
+  for (size_t index = 0; index < 3; ++index)
+    state[index] += Load<uint32_t>(tail + 4 * index) << (index == 2 ? 8 : 0);
   size_t index = 2;
   for (const int rotation : {14, 11, 25, 16, 4, 14, 24}) {
     const uint32_t previous = state[(index + 2) % 3];
@@ -75,7 +76,9 @@ uint64_t HashIntegerExtended(int64_t value, std::optional<uint64_t> seed) {
 
 int32_t HashSqlInteger(int64_t value) { return static_cast<int32_t>(HashIntegerExtended(value, {})); }
 
-[[noreturn]] void ThrowUnknownEncoding(Bytes name) { ThrowError(sqlstate::kInvalidParameterValue, "unrecognized encoding: \"{}\"", name); }
+[[noreturn]] void ThrowUnknownEncoding(Bytes name) {
+  ThrowError(sqlstate::kInvalidParameterValue, "unrecognized encoding: \"{}\"", name);
+}
 
 std::string Encode(Bytes bytes, Bytes encoding) {
   std::string text;
@@ -86,7 +89,8 @@ std::string Encode(Bytes bytes, Bytes encoding) {
     for (size_t offset = 0; offset < bytes.size(); offset += kLineBytes) {
       const Bytes line = bytes.substr(offset, kLineBytes);
       unsigned char buffer[80];
-      const int size = EVP_EncodeBlock(buffer, reinterpret_cast<const unsigned char*>(line.data()), static_cast<int>(line.size()));
+      const int size = EVP_EncodeBlock(buffer, reinterpret_cast<const unsigned char*>(line.data()),
+                                       static_cast<int>(line.size()));
       text.append(reinterpret_cast<const char*>(buffer), size);
       if (line.size() == kLineBytes) text += '\n';
     }
@@ -115,7 +119,9 @@ Value Decode(const FunctionCall& call, Bytes text, Bytes encoding) {
   std::erase_if(digits, IsSpace);
   const size_t padding_size = digits.size() - std::min(digits.find('='), digits.size());
   char* bytes = call.arena.Allocate(digits.size());
-  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes), reinterpret_cast<const unsigned char*>(digits.data()), static_cast<int>(digits.size()));
+  const int size =
+      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes),
+                      reinterpret_cast<const unsigned char*>(digits.data()), static_cast<int>(digits.size()));
   if (size != static_cast<int>(digits.size() / 4 * 3) || digits.size() % 4 != 0 || padding_size > 2) {
     ThrowError(sqlstate::kInvalidParameterValue, "invalid base64 sequence");
   }
@@ -123,14 +129,16 @@ Value Decode(const FunctionCall& call, Bytes text, Bytes encoding) {
 }
 
 Bytes ConvertEncoding(Bytes bytes, Bytes encoding) {
-  if (!ContainsWord("utf8 utf-8 unicode", ToLowerCase(encoding))) ThrowNotSupported(fmt::format("conversion of encoding \"{}\"", encoding));
+  if (!ContainsWord("utf8 utf-8 unicode", ToLowerCase(encoding)))
+    ThrowNotSupported(fmt::format("conversion of encoding \"{}\"", encoding));
   ValidateUtf8(bytes);
   return bytes;
 }
 
 uint8_t GetByte(Bytes bytes, int64_t index) {
   if (static_cast<size_t>(index) >= bytes.size()) {
-    ThrowError(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index, std::ssize(bytes) - 1);
+    ThrowError(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
+               std::ssize(bytes) - 1);
   }
   return bytes[index];
 }

@@ -15,7 +15,9 @@ std::string FunctionContext::GetUserName() { ThrowNoSession(); }
 int32_t FunctionContext::GetBackendPid() { ThrowNoSession(); }
 std::vector<std::string> FunctionContext::GetSearchPath(bool) { ThrowNoSession(); }
 std::optional<std::string> FunctionContext::FindSetting(std::string_view) { return {}; }
-void FunctionContext::SetSetting(std::string_view, std::optional<std::string_view>, bool) { ThrowNoSession(); }
+void FunctionContext::SetSetting(std::string_view, std::optional<std::string_view>, bool) {
+  ThrowNoSession();
+}
 int64_t FunctionContext::AdvanceSequence(Oid) { ThrowNoSession(); }
 int64_t FunctionContext::GetCurrentSequenceValue(Oid) { ThrowNoSession(); }
 int64_t FunctionContext::GetLastSequenceValue() { ThrowNoSession(); }

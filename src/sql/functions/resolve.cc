@@ -15,14 +15,17 @@ constexpr size_t kMaxArgumentCount = 100;
 
 // Functions of PostgreSQL that applications use and Tusker lacks. They get 0A000 instead of 42883.
 constexpr std::string_view kUnsupportedFunctions =
-    "percentile_cont percentile_disc mode corr covar_pop covar_samp regr_slope regr_intercept setseed normalize "
+    "percentile_cont percentile_disc mode corr covar_pop covar_samp regr_slope regr_intercept setseed "
+    "normalize "
     "to_tsvector to_tsquery plainto_tsquery websearch_to_tsquery ts_rank json_populate_record "
     "jsonb_populate_record json_populate_recordset jsonb_populate_recordset json_to_record jsonb_to_record "
     "json_to_recordset jsonb_to_recordset jsonb_path_query jsonb_path_query_array jsonb_path_query_first "
     "jsonb_path_exists jsonb_path_match int4range int8range numrange daterange tsrange tstzrange pg_notify "
     "pg_export_snapshot pg_current_snapshot txid_current_snapshot lo_create lo_creat lo_import";
 
-bool IsImplicitlyCastable(Oid source, Oid target) { return FindCast(source, target, CastContext::kImplicit).has_value(); }
+bool IsImplicitlyCastable(Oid source, Oid target) {
+  return FindCast(source, target, CastContext::kImplicit).has_value();
+}
 
 Oid GetDeclaredType(const Function& function, size_t index) {
   return function.argument_types[std::min<size_t>(index, function.argument_count - 1)];
@@ -46,7 +49,9 @@ std::optional<PolymorphicTypes> MatchArguments(const Function& function, std::sp
     Oid type = types[index];
     needs_enum |= declared == oid::kAnyEnum;
     needs_non_array |= declared == oid::kAnyNonArray;
-    if (declared == oid::kAny || (type == oid::kUnknown && declared != oid::kAnyCompatible && declared != oid::kAnyCompatibleArray)) continue;
+    if (declared == oid::kAny ||
+        (type == oid::kUnknown && declared != oid::kAnyCompatible && declared != oid::kAnyCompatibleArray))
+      continue;
     if ((declared == oid::kAnyArray || declared == oid::kAnyCompatibleArray) && type != oid::kUnknown) {
       if (declared == oid::kAnyArray) bound.array = type;
       type = GetElementType(type);
@@ -54,21 +59,26 @@ std::optional<PolymorphicTypes> MatchArguments(const Function& function, std::sp
     }
     if (declared == oid::kAnyCompatible || declared == oid::kAnyCompatibleArray) {
       compatible_types.push_back(type);
-    } else if (declared == oid::kAnyArray || declared == oid::kAnyElement || declared == oid::kAnyNonArray || declared == oid::kAnyEnum) {
+    } else if (declared == oid::kAnyArray || declared == oid::kAnyElement || declared == oid::kAnyNonArray ||
+               declared == oid::kAnyEnum) {
       if (bound.element != oid::kInvalid && bound.element != type) return {};
       bound.element = type;
     } else if (!IsImplicitlyCastable(type, declared)) {
       return {};
     }
   }
-  if ((needs_enum && !IsEnumType(bound.element)) || (needs_non_array && IsArrayType(bound.element))) return {};
-  if (!compatible_types.empty() && (bound.compatible = FindCommonType(compatible_types)) == oid::kInvalid) return {};
+  if ((needs_enum && !IsEnumType(bound.element)) || (needs_non_array && IsArrayType(bound.element)))
+    return {};
+  if (!compatible_types.empty() && (bound.compatible = FindCommonType(compatible_types)) == oid::kInvalid)
+    return {};
   return bound;
 }
 
 Oid RequireArrayType(Oid element) {
   const Oid array = GetArrayType(element);
-  if (array == oid::kInvalid) ThrowError(sqlstate::kUndefinedObject, "could not find array type for data type {}", FormatTypeName(element));
+  if (array == oid::kInvalid)
+    ThrowError(sqlstate::kUndefinedObject, "could not find array type for data type {}",
+               FormatTypeName(element));
   return array;
 }
 
@@ -79,7 +89,8 @@ Oid Substitute(Oid declared, const PolymorphicTypes& bound) {
     case oid::kAnyEnum:
     case oid::kAnyArray:
       if (bound.element == oid::kInvalid) {
-        ThrowError(sqlstate::kDatatypeMismatch, "could not determine polymorphic type because input has type unknown");
+        ThrowError(sqlstate::kDatatypeMismatch,
+                   "could not determine polymorphic type because input has type unknown");
       }
       if (declared != oid::kAnyArray) return bound.element;
       return bound.array != oid::kInvalid ? bound.array : RequireArrayType(bound.element);
@@ -94,7 +105,9 @@ Oid Substitute(Oid declared, const PolymorphicTypes& bound) {
 
 ResolvedFunction Instantiate(const Function& function, std::span<const Oid> types) {
   const PolymorphicTypes bound = *MatchArguments(function, types);
-  ResolvedFunction resolved{.function = &function, .result_type = Substitute(function.result_type, bound), .element_type = bound.element};
+  ResolvedFunction resolved{.function = &function,
+                            .result_type = Substitute(function.result_type, bound),
+                            .element_type = bound.element};
   for (size_t index = 0; index < types.size(); ++index) {
     const Oid declared = GetDeclaredType(function, index);
     resolved.argument_types.push_back(declared == oid::kAny ? types[index] : Substitute(declared, bound));
@@ -104,7 +117,8 @@ ResolvedFunction Instantiate(const Function& function, std::span<const Oid> type
 
 const Function* FindExactMatch(const Candidates& candidates, std::span<const Oid> types) {
   for (const Function* function : candidates) {
-    if (!function->is_variadic && std::equal(types.begin(), types.end(), function->argument_types.begin())) return function;
+    if (!function->is_variadic && std::equal(types.begin(), types.end(), function->argument_types.begin()))
+      return function;
   }
   return nullptr;
 }
@@ -123,13 +137,15 @@ void KeepBest(Candidates& candidates, std::span<const Oid> types, bool (*is_good
   std::erase_if(candidates, [&](const Function* function) { return get_score(function) < best_score; });
 }
 
-// An unknown argument is a string if any candidate takes one there, or else of the one category that all take.
+// An unknown argument is a string if any candidate takes one there, or else of the one category that all
+// take.
 void NarrowByUnknownCategories(Candidates& candidates, std::span<const Oid> types) {
   Candidates kept = candidates;
   for (size_t index = 0; index < types.size(); ++index) {
     if (types[index] != oid::kUnknown) continue;
     std::string categories;
-    for (const Function* function : candidates) categories += GetTypeCategory(GetDeclaredType(*function, index));
+    for (const Function* function : candidates)
+      categories += GetTypeCategory(GetDeclaredType(*function, index));
     const char category = categories.find('S') != std::string::npos ? 'S' : categories[0];
     if (category != 'S' && categories.find_first_not_of(category) != std::string::npos) return;
     const auto is_preferred = [&](const Function* function) {
@@ -138,7 +154,8 @@ void NarrowByUnknownCategories(Candidates& candidates, std::span<const Oid> type
     };
     const bool has_preferred = std::any_of(candidates.begin(), candidates.end(), is_preferred);
     std::erase_if(kept, [&](const Function* function) {
-      return has_preferred ? !is_preferred(function) : GetTypeCategory(GetDeclaredType(*function, index)) != category;
+      return has_preferred ? !is_preferred(function)
+                           : GetTypeCategory(GetDeclaredType(*function, index)) != category;
     });
   }
   if (!kept.empty()) candidates = kept;
@@ -167,7 +184,8 @@ void SelectCandidates(Candidates& candidates, std::span<const Oid> types) {
   std::erase_if(candidates, [&](const Function* function) { return !MatchArguments(*function, types); });
   KeepBest(candidates, types, [](Oid declared, Oid actual) { return declared == actual; });
   KeepBest(candidates, types, [](Oid declared, Oid actual) {
-    return declared == actual || (IsPreferredType(declared) && GetTypeCategory(declared) == GetTypeCategory(actual));
+    return declared == actual ||
+           (IsPreferredType(declared) && GetTypeCategory(declared) == GetTypeCategory(actual));
   });
   if (candidates.size() > 1) NarrowByUnknownCategories(candidates, types);
   if (candidates.size() > 1) NarrowByKnownType(candidates, types);
@@ -176,15 +194,17 @@ void SelectCandidates(Candidates& candidates, std::span<const Oid> types) {
 Candidates FindCandidates(std::string_view name, size_t argument_count) {
   Candidates candidates = FindFunctions(name);
   std::erase_if(candidates, [argument_count](const Function* function) {
-    return function->is_variadic ? function->argument_count > argument_count : function->argument_count != argument_count;
+    return function->is_variadic ? function->argument_count > argument_count
+                                 : function->argument_count != argument_count;
   });
   return candidates;
 }
 
 [[noreturn]] void ThrowUnresolved(bool is_ambiguous, std::string message) {
   throw Error(is_ambiguous ? sqlstate::kAmbiguousFunction : sqlstate::kUndefinedFunction, std::move(message))
-      .WithHint(is_ambiguous ? "Several overloads match. Add explicit casts to choose one."
-                             : "No overload has this name and these argument types. Explicit casts may help.");
+      .WithHint(is_ambiguous
+                    ? "Several overloads match. Add explicit casts to choose one."
+                    : "No overload has this name and these argument types. Explicit casts may help.");
 }
 
 // Stores in `conflict` the first type of another category than the result's, if there is one.
@@ -196,7 +216,8 @@ Oid SelectCommonType(std::span<const Oid> types, Oid& conflict) {
       conflict = type;
       break;
     }
-    if (common == oid::kUnknown || (!IsPreferredType(common) && IsImplicitlyCastable(common, type) && !IsImplicitlyCastable(type, common))) {
+    if (common == oid::kUnknown || (!IsPreferredType(common) && IsImplicitlyCastable(common, type) &&
+                                    !IsImplicitlyCastable(type, common))) {
       common = type;
     }
   }
@@ -205,9 +226,11 @@ Oid SelectCommonType(std::span<const Oid> types, Oid& conflict) {
 
 }  // namespace
 
-ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> argument_types, TypeContext* context) {
+ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> argument_types,
+                                 TypeContext* context) {
   if (argument_types.size() > kMaxArgumentCount) {
-    ThrowError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function", kMaxArgumentCount);
+    ThrowError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
+               kMaxArgumentCount);
   }
   Candidates candidates = FindCandidates(name, argument_types.size());
   SelectCandidates(candidates, argument_types);
@@ -215,7 +238,8 @@ ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> arg
   if (ContainsWord(kUnsupportedFunctions, name)) ThrowNotSupported(fmt::format("function {}", name));
   std::string names;
   for (const Oid type : argument_types) names += (names.empty() ? "" : ", ") + FormatTypeName(type, context);
-  ThrowUnresolved(!candidates.empty(), fmt::format("function {}({}) {}", name, names, candidates.empty() ? "does not exist" : "is not unique"));
+  ThrowUnresolved(!candidates.empty(), fmt::format("function {}({}) {}", name, names,
+                                                   candidates.empty() ? "does not exist" : "is not unique"));
 }
 
 ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, TypeContext* context) {
@@ -224,20 +248,23 @@ ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, Typ
   Candidates candidates = FindCandidates(name, types.size());
   if (types.size() == 2 && (left == oid::kUnknown) != (right == oid::kUnknown)) {
     const Oid known_type = left == oid::kUnknown ? right : left;
-    if (const Function* exact = FindExactMatch(candidates, std::array{known_type, known_type})) return Instantiate(*exact, types);
+    if (const Function* exact = FindExactMatch(candidates, std::array{known_type, known_type}))
+      return Instantiate(*exact, types);
   }
   SelectCandidates(candidates, types);
   if (candidates.size() == 1) return Instantiate(*candidates[0], types);
   ThrowUnresolved(!candidates.empty(),
                   fmt::format("operator {}: {}{} {}", candidates.empty() ? "does not exist" : "is not unique",
-                              types.size() == 2 ? FormatTypeName(left, context) + " " : "", name, FormatTypeName(right, context)));
+                              types.size() == 2 ? FormatTypeName(left, context) + " " : "", name,
+                              FormatTypeName(right, context)));
 }
 
 Oid FindCommonType(std::span<const Oid> types) {
   Oid conflict = oid::kInvalid;
   const Oid common = SelectCommonType(types, conflict);
   const auto is_castable = [common](Oid type) { return IsImplicitlyCastable(type, common); };
-  return conflict == oid::kInvalid && std::all_of(types.begin(), types.end(), is_castable) ? common : oid::kInvalid;
+  return conflict == oid::kInvalid && std::all_of(types.begin(), types.end(), is_castable) ? common
+                                                                                           : oid::kInvalid;
 }
 
 Type ResolveCommonType(std::span<const Type> types, std::string_view construct, TypeContext* context) {
@@ -246,13 +273,16 @@ Type ResolveCommonType(std::span<const Type> types, std::string_view construct, 
   Oid conflict = oid::kInvalid;
   const Oid common = SelectCommonType(oids, conflict);
   if (conflict != oid::kInvalid) {
-    ThrowError(sqlstate::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct, FormatTypeName(common, context), FormatTypeName(conflict, context));
+    ThrowError(sqlstate::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
+               FormatTypeName(common, context), FormatTypeName(conflict, context));
   }
   for (const Oid type : oids) {
     if (IsImplicitlyCastable(type, common)) continue;
-    ThrowError(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct, FormatTypeName(type, context), FormatTypeName(common, context));
+    ThrowError(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct,
+               FormatTypeName(type, context), FormatTypeName(common, context));
   }
-  const bool is_uniform = !types.empty() && std::all_of(types.begin(), types.end(), [&](Type type) { return type == types[0]; });
+  const bool is_uniform =
+      !types.empty() && std::all_of(types.begin(), types.end(), [&](Type type) { return type == types[0]; });
   return {common, is_uniform && types[0].oid == common ? types[0].typmod : -1};
 }
 

@@ -38,7 +38,9 @@ Text Concatenate(const FunctionCall& call, Text left, Text right) { return Join(
 
 Text ConcatenateAny(const FunctionCall& call, Value left, Value right) {
   const auto convert = [&](Value value, size_t index) {
-    return CastValue(value, call.argument_types[index], kText, CastContext::kExplicit, call.context, call.arena).GetBytes();
+    return CastValue(value, call.argument_types[index], kText, CastContext::kExplicit, call.context,
+                     call.arena)
+        .GetBytes();
   };
   return Concatenate(call, convert(left, 0), convert(right, 1));
 }
@@ -62,10 +64,12 @@ int64_t FindPosition(const FunctionCall& call, Text text, Text substring) {
   return static_cast<int64_t>(IsBinary(call) ? offset : CountCharacters(text.substr(0, offset))) + 1;
 }
 
-Text Overlay(const FunctionCall& call, Text text, Text replacement, int64_t start, std::optional<int64_t> length) {
+Text Overlay(const FunctionCall& call, Text text, Text replacement, int64_t start,
+             std::optional<int64_t> length) {
   if (!length) length = IsBinary(call) ? replacement.size() : CountCharacters(replacement);
   const Text prefix = GetSubstring(call, text, 1, start - 1);
-  return Join(call.arena, {prefix, replacement, GetSubstring(call, text, CheckInteger(kInt4, start + *length), {})});
+  return Join(call.arena,
+              {prefix, replacement, GetSubstring(call, text, CheckInteger(kInt4, start + *length), {})});
 }
 
 Text GetLeft(Text text, int64_t count) {
@@ -73,11 +77,15 @@ Text GetLeft(Text text, int64_t count) {
   return text.substr(0, GetPrefixSize(text, count));
 }
 
-Text GetRight(Text text, int64_t count) { return count == 0 ? "" : text.substr(GetLeft(text, -count).size()); }
+Text GetRight(Text text, int64_t count) {
+  return count == 0 ? "" : text.substr(GetLeft(text, -count).size());
+}
 
 template <bool kTrimsLeft, bool kTrimsRight>
 Text Trim(const FunctionCall& call, Text text, std::optional<Text> characters) {
-  const auto is_trimmed = [&](Text character) { return characters.value_or(" ").find(character) != Text::npos; };
+  const auto is_trimmed = [&](Text character) {
+    return characters.value_or(" ").find(character) != Text::npos;
+  };
   while (kTrimsLeft && !text.empty()) {
     const Text first = IsBinary(call) ? text.substr(0, 1) : GetFirstCharacter(text);
     if (!is_trimmed(first)) break;
@@ -95,7 +103,8 @@ Text Repeat(const FunctionCall& call, Text text, int64_t count) {
   const size_t size = text.size() * std::max<int64_t>(count, 0);
   CheckValueSize(size);
   char* bytes = call.arena.Allocate(size);
-  for (size_t offset = 0; offset < size; offset += text.size()) std::memcpy(bytes + offset, text.data(), text.size());
+  for (size_t offset = 0; offset < size; offset += text.size())
+    std::memcpy(bytes + offset, text.data(), text.size());
   return {bytes, size};
 }
 
@@ -113,7 +122,8 @@ Text Pad(const FunctionCall& call, Text text, int64_t length, std::optional<Text
 Text Replace(const FunctionCall& call, Text text, Text from, Text to) {
   if (from.empty()) return text;
   ArenaString result;
-  for (size_t offset = 0; (offset = FindSubstring(text, from)) != Text::npos; text.remove_prefix(offset + from.size())) {
+  for (size_t offset = 0; (offset = FindSubstring(text, from)) != Text::npos;
+       text.remove_prefix(offset + from.size())) {
     result.Append(text.substr(0, offset), call.arena);
     result.Append(to, call.arena);
   }
@@ -162,10 +172,13 @@ Text CapitalizeWords(const FunctionCall& call, Text text) {
 }
 
 // Without a delimiter, every character is a field.
-std::span<Value> Split(const FunctionCall& call, Text text, std::optional<Text> delimiter, std::optional<Text> null_text) {
+std::span<Value> Split(const FunctionCall& call, Text text, std::optional<Text> delimiter,
+                       std::optional<Text> null_text) {
   ValueList fields;
   for (bool has_field = !text.empty(); has_field;) {
-    const Text field = !delimiter ? GetFirstCharacter(text) : text.substr(0, delimiter->empty() ? Text::npos : FindSubstring(text, *delimiter));
+    const Text field =
+        !delimiter ? GetFirstCharacter(text)
+                   : text.substr(0, delimiter->empty() ? Text::npos : FindSubstring(text, *delimiter));
     fields.Append(field == null_text ? Value::Null() : Value::FromBytes(field), call.arena);
     has_field = field.size() < text.size();
     if (has_field) text.remove_prefix(field.size() + delimiter.value_or("").size());
@@ -180,13 +193,17 @@ Value SplitPart(const FunctionCall& call, Text text, Text delimiter, int64_t pos
   return index < fields.size() ? fields[index] : Value::FromBytes("");
 }
 
-Value SplitToArray(const FunctionCall& call, std::optional<Text> text, std::optional<Text> delimiter, std::optional<Text> null_text) {
+Value SplitToArray(const FunctionCall& call, std::optional<Text> text, std::optional<Text> delimiter,
+                   std::optional<Text> null_text) {
   return text ? MakeArray(kText, Split(call, *text, delimiter, null_text), call.arena) : Value::Null();
 }
 
 RowGenerator* OpenSplit(const FunctionCall& call, const Value* arguments) {
-  const auto get_argument = [&](size_t index) { return adapter_internal::ReadArgument<std::optional<Text>>(call, arguments, index); };
-  return MakeListGenerator(call.arena, Split(call, get_argument(0).value_or(""), get_argument(1), get_argument(2)));
+  const auto get_argument = [&](size_t index) {
+    return adapter_internal::ReadArgument<std::optional<Text>>(call, arguments, index);
+  };
+  return MakeListGenerator(call.arena,
+                           Split(call, get_argument(0).value_or(""), get_argument(1), get_argument(2)));
 }
 
 std::string ConvertCodePoint(int64_t code_point) {
@@ -216,7 +233,8 @@ Value ConcatenateArguments(const FunctionCall& call, const Value* arguments) {
 // Expands the specifiers %[position$][-][width | * | *position$]type of format().
 class TemplateExpander {
  public:
-  TemplateExpander(const FunctionCall& call, const Value* arguments) : call_(call), arguments_(arguments), rest_(arguments[0].GetBytes()) {}
+  TemplateExpander(const FunctionCall& call, const Value* arguments)
+      : call_(call), arguments_(arguments), rest_(arguments[0].GetBytes()) {}
 
   Text Expand() {
     while (!rest_.empty()) {
@@ -254,17 +272,22 @@ class TemplateExpander {
 
   std::optional<std::string> TakeArgument(std::optional<int64_t> position) {
     const size_t index = position.value_or(next_index_);
-    if (index == 0) ThrowError(sqlstate::kInvalidParameterValue, "format specifies argument 0, but arguments are numbered from 1");
-    if (index >= call_.argument_types.size()) ThrowError(sqlstate::kInvalidParameterValue, "too few arguments for format()");
+    if (index == 0)
+      ThrowError(sqlstate::kInvalidParameterValue,
+                 "format specifies argument 0, but arguments are numbered from 1");
+    if (index >= call_.argument_types.size())
+      ThrowError(sqlstate::kInvalidParameterValue, "too few arguments for format()");
     next_index_ = static_cast<int64_t>(index) + 1;
-    return arguments_[index].IsNull() ? std::nullopt : std::optional(FormatArgument(call_, arguments_, index));
+    return arguments_[index].IsNull() ? std::nullopt
+                                      : std::optional(FormatArgument(call_, arguments_, index));
   }
 
   Text ExpandSpecifier() {
     const std::optional<int64_t> position = ReadPosition();
     bool is_left_aligned = false;
     while (Consume('-')) is_left_aligned = true;
-    const int64_t width = Consume('*') ? ParseInteger(kInt4, TakeArgument(ReadPosition()).value_or("0")) : ReadNumber().value_or(0);
+    const int64_t width = Consume('*') ? ParseInteger(kInt4, TakeArgument(ReadPosition()).value_or("0"))
+                                       : ReadNumber().value_or(0);
     if (rest_.empty()) ThrowError(sqlstate::kInvalidParameterValue, "unterminated format() type specifier");
     std::string text;
     if (Consume('s')) {
@@ -274,13 +297,16 @@ class TemplateExpander {
       text = argument ? QuoteLiteral(*argument) : "NULL";
     } else if (Consume('I')) {
       const std::optional<std::string> argument = TakeArgument(position);
-      if (!argument) ThrowError(sqlstate::kNullValueNotAllowed, "null values cannot be formatted as an SQL identifier");
+      if (!argument)
+        ThrowError(sqlstate::kNullValueNotAllowed, "null values cannot be formatted as an SQL identifier");
       text = QuoteIdentifier(*argument);
     } else {
-      ThrowError(sqlstate::kInvalidParameterValue, "unrecognized format() type specifier \"{}\"", GetFirstCharacter(rest_));
+      ThrowError(sqlstate::kInvalidParameterValue, "unrecognized format() type specifier \"{}\"",
+                 GetFirstCharacter(rest_));
     }
     const Text padding = Repeat(call_, " ", std::abs(width) - static_cast<int64_t>(CountCharacters(text)));
-    return is_left_aligned || width < 0 ? Join(call_.arena, {text, padding}) : Join(call_.arena, {padding, text});
+    return is_left_aligned || width < 0 ? Join(call_.arena, {text, padding})
+                                        : Join(call_.arena, {padding, text});
   }
 
   const FunctionCall& call_;
@@ -296,7 +322,9 @@ Value ExpandTemplate(const FunctionCall& call, const Value* arguments) {
 
 std::string QuoteValue(const FunctionCall& call, Value value) {
   if (value.IsNull()) return "NULL";
-  return QuoteLiteral(CastValue(value, call.argument_types[0], kText, CastContext::kExplicit, call.context, call.arena).GetBytes());
+  return QuoteLiteral(
+      CastValue(value, call.argument_types[0], kText, CastContext::kExplicit, call.context, call.arena)
+          .GetBytes());
 }
 
 size_t GetSize(Text text) { return text.size(); }
@@ -307,7 +335,8 @@ constexpr auto DefineForTextAndBytea(Oid type) {
   return std::to_array({
       Define<Concatenate>("||", {type, type}, type),
       Define<GetSize>("octet_length", {type}, kInt4),
-      Define("bit_length", {type}, kInt4, [](Text text) { return CheckInteger(kInt4, __int128{text.size()} * 8); }),
+      Define("bit_length", {type}, kInt4,
+             [](Text text) { return CheckInteger(kInt4, __int128{text.size()} * 8); }),
       Define<GetSubstring>("substring", {type, kInt4}, type),
       Define<GetSubstring>("substring", {type, kInt4, kInt4}, type),
       Define<GetSubstring>("substr", {type, kInt4}, type),
@@ -322,11 +351,13 @@ constexpr auto DefineForTextAndBytea(Oid type) {
 }
 
 constexpr auto DefineLength(Text name) {
-  return std::to_array({Define<CountCharacters>(name, {kText}, kInt4), Define<CountUnpaddedCharacters>(name, {kBpchar}, kInt4)});
+  return std::to_array({Define<CountCharacters>(name, {kText}, kInt4),
+                        Define<CountUnpaddedCharacters>(name, {kBpchar}, kInt4)});
 }
 
 constexpr auto kFunctions = JoinTables(
-    DefineForTextAndBytea(kText), DefineForTextAndBytea(kBytea), DefineLength("length"), DefineLength("char_length"), DefineLength("character_length"),
+    DefineForTextAndBytea(kText), DefineForTextAndBytea(kBytea), DefineLength("length"),
+    DefineLength("char_length"), DefineLength("character_length"),
     std::to_array({
         Define<ConcatenateAny>("||", {kText, kAnyNonArray}, kText).Stable(),
         Define<ConcatenateAny>("||", {kAnyNonArray, kText}, kText).Stable(),
@@ -359,7 +390,10 @@ constexpr auto kFunctions = JoinTables(
         Define("ascii", {kText}, kInt4, [](Text text) { return text.empty() ? 0 : DecodeCodePoint(text); }),
         Define<ConvertCodePoint>("chr", {kInt4}, kText),
         DefineScalar("concat", {kAny}, kText, ConcatenateArguments<false>).Variadic().NonStrict().Stable(),
-        DefineScalar("concat_ws", {kText, kAny}, kText, ConcatenateArguments<true>).Variadic().NonStrict().Stable(),
+        DefineScalar("concat_ws", {kText, kAny}, kText, ConcatenateArguments<true>)
+            .Variadic()
+            .NonStrict()
+            .Stable(),
         DefineScalar("format", {kText}, kText, ExpandTemplate).NonStrict().Stable(),
         DefineScalar("format", {kText, kAny}, kText, ExpandTemplate).Variadic().NonStrict().Stable(),
         Define<QuoteIdentifier>("quote_ident", {kText}, kText),

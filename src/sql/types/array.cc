@@ -17,7 +17,8 @@ constexpr uint32_t kNullFlag = uint32_t{1} << 31;
 constexpr int64_t kMaxElementCount = kMaxValueBytes / sizeof(Value);
 
 [[noreturn]] void ThrowArrayTooLarge() {
-  ThrowError(sqlstate::kProgramLimitExceeded, "array size exceeds the maximum allowed ({})", kMaxElementCount);
+  ThrowError(sqlstate::kProgramLimitExceeded, "array size exceeds the maximum allowed ({})",
+             kMaxElementCount);
 }
 
 // Empty if a subscript is out of bounds.
@@ -49,7 +50,8 @@ ArrayView::ArrayView(Value array) {
 Value ArrayView::GetElement(size_t index) const {
   const auto end = Load<uint32_t>(offsets_ + index * sizeof(uint32_t));
   if ((end & kNullFlag) != 0) return Value::Null();
-  const uint32_t start = index == 0 ? 0 : Load<uint32_t>(offsets_ + (index - 1) * sizeof(uint32_t)) & ~kNullFlag;
+  const uint32_t start =
+      index == 0 ? 0 : Load<uint32_t>(offsets_ + (index - 1) * sizeof(uint32_t)) & ~kNullFlag;
   return DecodeStored(representation_, {data_ + start, end - start});
 }
 
@@ -63,12 +65,14 @@ Value MakeArray(Oid element_type, std::span<const Value> elements, std::span<con
                 memory::Arena& arena) {
   if (elements.empty()) dimensions = {};
   if (dimensions.size() > kMaxArrayDimensions) {
-    ThrowError(sqlstate::kProgramLimitExceeded, "number of array dimensions ({}) exceeds the maximum allowed ({})",
-               dimensions.size(), kMaxArrayDimensions);
+    ThrowError(sqlstate::kProgramLimitExceeded,
+               "number of array dimensions ({}) exceeds the maximum allowed ({})", dimensions.size(),
+               kMaxArrayDimensions);
   }
   for (const ArrayDimension& dimension : dimensions) {
     if (int64_t{dimension.lower_bound} + dimension.length > INT32_MAX) {
-      ThrowError(sqlstate::kProgramLimitExceeded, "array lower bound is too large: {}", dimension.lower_bound);
+      ThrowError(sqlstate::kProgramLimitExceeded, "array lower bound is too large: {}",
+                 dimension.lower_bound);
     }
   }
   const Representation representation = GetRepresentation(element_type);
@@ -81,7 +85,8 @@ Value MakeArray(Oid element_type, std::span<const Value> elements, std::span<con
   char* const bytes = arena.Allocate(size);
   Store<Oid>(bytes, element_type);
   bytes[sizeof(Oid)] = static_cast<char>(dimensions.size());
-  char* offsets = std::copy_n(reinterpret_cast<const char*>(dimensions.data()), dimensions.size_bytes(), bytes + kHeaderBytes);
+  char* offsets = std::copy_n(reinterpret_cast<const char*>(dimensions.data()), dimensions.size_bytes(),
+                              bytes + kHeaderBytes);
   char* const data = offsets + elements.size() * sizeof(uint32_t);
   char* end = data;
   for (const Value element : elements) {
@@ -116,10 +121,13 @@ Value MakeNestedArray(Oid element_type, std::span<const Value> arrays, memory::A
   size_t count = 0;
   for (const Value value : arrays) {
     const ArrayView array(value.IsNull() ? empty : value);
-    if (!std::equal(dimensions.begin() + 1, dimensions.end(), array.GetDimensions().begin(), array.GetDimensions().end())) {
-      ThrowError(sqlstate::kArraySubscriptError, "multidimensional arrays must have array expressions with matching dimensions");
+    if (!std::equal(dimensions.begin() + 1, dimensions.end(), array.GetDimensions().begin(),
+                    array.GetDimensions().end())) {
+      ThrowError(sqlstate::kArraySubscriptError,
+                 "multidimensional arrays must have array expressions with matching dimensions");
     }
-    for (size_t index = 0; index < array.GetElementCount(); ++index) elements[count++] = array.GetElement(index);
+    for (size_t index = 0; index < array.GetElementCount(); ++index)
+      elements[count++] = array.GetElement(index);
   }
   return MakeArray(element_type, elements, dimensions, arena);
 }
@@ -140,7 +148,8 @@ Value GetArraySlice(Value array, std::span<const ArraySlice> slices, memory::Are
   for (size_t index = 0; index < source.size(); ++index) {
     const ArraySlice slice = index < slices.size() ? slices[index] : ArraySlice{};
     const int64_t lower = std::max<int64_t>(slice.lower.value_or(INT32_MIN), source[index].lower_bound);
-    const int64_t upper = std::min<int64_t>(slice.upper.value_or(INT32_MAX), source[index].lower_bound + source[index].length - 1);
+    const int64_t upper = std::min<int64_t>(slice.upper.value_or(INT32_MAX),
+                                            source[index].lower_bound + source[index].length - 1);
     if (lower > upper) return MakeArray(view.GetElementType(), {}, arena);
     dimensions.push_back({static_cast<int32_t>(upper - lower + 1), 1});
     starts.push_back(lower);
@@ -150,7 +159,8 @@ Value GetArraySlice(Value array, std::span<const ArraySlice> slices, memory::Are
   std::vector<int64_t> subscripts = starts;
   for (Value& element : elements) {
     element = view.GetElement(*FindElementIndex(view, subscripts));
-    for (size_t index = subscripts.size(); index-- > 0 && ++subscripts[index] == starts[index] + dimensions[index].length;) {
+    for (size_t index = subscripts.size();
+         index-- > 0 && ++subscripts[index] == starts[index] + dimensions[index].length;) {
       subscripts[index] = starts[index];
     }
   }
@@ -165,7 +175,8 @@ Value SetArrayElement(Oid element_type, Value array, std::span<const int64_t> su
     return MakeArray(element_type, {&element, 1}, dimensions, arena);
   }
   const ArrayView view(array);
-  if (subscripts.size() != view.GetDimensions().size()) ThrowError(sqlstate::kArraySubscriptError, "wrong number of array subscripts");
+  if (subscripts.size() != view.GetDimensions().size())
+    ThrowError(sqlstate::kArraySubscriptError, "wrong number of array subscripts");
   if (const std::optional<size_t> index = FindElementIndex(view, subscripts)) {
     const std::span<Value> elements = view.GetElements(arena);
     elements[*index] = element;
@@ -177,7 +188,8 @@ Value SetArrayElement(Oid element_type, Value array, std::span<const int64_t> su
   const int64_t length = std::max<int64_t>(old_lower + old_length - 1, subscripts[0]) - lower + 1;
   if (length > kMaxElementCount) ThrowArrayTooLarge();
   const std::span<Value> elements = arena.NewArray<Value>(length);
-  for (int32_t index = 0; index < old_length; ++index) elements[old_lower - lower + index] = view.GetElement(index);
+  for (int32_t index = 0; index < old_length; ++index)
+    elements[old_lower - lower + index] = view.GetElement(index);
   elements[subscripts[0] - lower] = element;
   const ArrayDimension dimension{static_cast<int32_t>(length), static_cast<int32_t>(lower)};
   return MakeArray(element_type, elements, {&dimension, 1}, arena);

@@ -13,7 +13,8 @@ constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
 constexpr std::string_view kEscapedBytes = "\"\\\b\f\n\r\t/";
 
 [[noreturn]] void ThrowInvalidJson(std::string detail) {
-  throw Error(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json").WithDetail(std::move(detail));
+  throw Error(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json")
+      .WithDetail(std::move(detail));
 }
 
 // Consumes \uXXXX, which SkipString has validated.
@@ -27,11 +28,13 @@ uint32_t ConsumeCodeUnit(std::string_view& text) {
 uint32_t ConsumeCodePoint(std::string_view& text) {
   const uint32_t first = ConsumeCodeUnit(text);
   if (first == 0) {
-    throw Error(sqlstate::kUntranslatableCharacter, "unsupported Unicode escape sequence").WithDetail("Text cannot contain \\u0000.");
+    throw Error(sqlstate::kUntranslatableCharacter, "unsupported Unicode escape sequence")
+        .WithDetail("Text cannot contain \\u0000.");
   }
   if (first < 0xd800 || first > 0xdfff) return first;
   const uint32_t second = text.starts_with("\\u") ? ConsumeCodeUnit(text) : 0;
-  if (first > 0xdbff || second < 0xdc00 || second > 0xdfff) ThrowInvalidJson("A Unicode surrogate is not part of a pair.");
+  if (first > 0xdbff || second < 0xdc00 || second > 0xdfff)
+    ThrowInvalidJson("A Unicode surrogate is not part of a pair.");
   return 0x10000 + ((first & 0x3ff) << 10) + (second & 0x3ff);
 }
 
@@ -42,7 +45,9 @@ void JsonScanner::Fail(std::string_view expected) const {
   ThrowInvalidJson(fmt::format("Expected {} at \"{}\".", expected, ClipToBytes(rest_, 30)));
 }
 
-void JsonScanner::SkipWhiteSpace() { rest_.remove_prefix(std::min(rest_.find_first_not_of(" \t\n\r"), rest_.size())); }
+void JsonScanner::SkipWhiteSpace() {
+  rest_.remove_prefix(std::min(rest_.find_first_not_of(" \t\n\r"), rest_.size()));
+}
 
 bool JsonScanner::Consume(char expected) {
   if (!rest_.starts_with(expected)) return false;
@@ -82,15 +87,18 @@ std::string_view JsonScanner::SkipString() {
   if (!Consume('"')) Fail("a string");
   const std::string_view start = rest_;
   while (!Consume('"')) {
-    if (rest_.empty() || static_cast<uint8_t>(rest_[0]) < ' ') Fail("a closing quote or an escaped control character");
+    if (rest_.empty() || static_cast<uint8_t>(rest_[0]) < ' ')
+      Fail("a closing quote or an escaped control character");
     size_t size = 1;
     if (rest_.starts_with("\\u")) {
       size = 6;
       const auto is_hex_digit = [](char byte) { return GetHexDigitValue(byte) >= 0; };
-      if (rest_.size() < size || !std::all_of(rest_.begin() + 2, rest_.begin() + size, is_hex_digit)) Fail("four hexadecimal digits");
+      if (rest_.size() < size || !std::all_of(rest_.begin() + 2, rest_.begin() + size, is_hex_digit))
+        Fail("four hexadecimal digits");
     } else if (rest_[0] == '\\') {
       size = 2;
-      if (rest_.size() < size || kEscapeLetters.find(rest_[1]) == std::string_view::npos) Fail("a valid escape sequence");
+      if (rest_.size() < size || kEscapeLetters.find(rest_[1]) == std::string_view::npos)
+        Fail("a valid escape sequence");
     }
     rest_.remove_prefix(size);
   }
@@ -140,7 +148,8 @@ bool JsonScanner::EnterContainer() {
   rest_.remove_prefix(1);
   SkipWhiteSpace();
   if (Consume(closing)) return false;
-  if (++depth_ > kMaxJsonDepth) ThrowError(sqlstate::kStatementTooComplex, "JSON is nested more than {} levels deep", kMaxJsonDepth);
+  if (++depth_ > kMaxJsonDepth)
+    ThrowError(sqlstate::kStatementTooComplex, "JSON is nested more than {} levels deep", kMaxJsonDepth);
   io::CheckStackDepth();
   return true;
 }
@@ -148,7 +157,8 @@ bool JsonScanner::EnterContainer() {
 bool JsonScanner::ContinueContainer(JsonKind kind) {
   SkipWhiteSpace();
   if (Consume(',')) return true;
-  if (!Consume(kind == JsonKind::kObject ? '}' : ']')) Fail(kind == JsonKind::kObject ? "\",\" or \"}\"" : "\",\" or \"]\"");
+  if (!Consume(kind == JsonKind::kObject ? '}' : ']'))
+    Fail(kind == JsonKind::kObject ? "\",\" or \"}\"" : "\",\" or \"]\"");
   --depth_;
   return false;
 }

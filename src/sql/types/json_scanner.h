@@ -24,8 +24,8 @@ class JsonScanner {
   // Consumes a string and returns its content, which points into the text or into `buffer`.
   std::string_view ReadString(std::string& buffer);
 
-  // Consumes the opening bracket or brace, and returns whether a member follows. Read that member's key, if it
-  // has one, and its value. Then ContinueContainer consumes a comma and returns true, or the end.
+  // Consumes the opening bracket or brace, and returns whether a member follows. Read that member's key, if
+  // it has one, and its value. Then ContinueContainer consumes a comma and returns true, or the end.
   bool EnterContainer();
   bool ContinueContainer(JsonKind kind);
   // Like ReadString, and consumes the colon.

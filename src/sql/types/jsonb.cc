@@ -27,7 +27,8 @@ void ParseValue(JsonScanner& scanner, JsonbBuilder& builder, std::string& buffer
     builder.AddLiteral(kind);
   } else {
     builder.BeginContainer(kind);
-    for (bool has_member = scanner.EnterContainer(); has_member; has_member = scanner.ContinueContainer(kind)) {
+    for (bool has_member = scanner.EnterContainer(); has_member;
+         has_member = scanner.ContinueContainer(kind)) {
       if (kind == JsonKind::kObject) builder.AddKey(scanner.ReadKey(buffer));
       ParseValue(scanner, builder, buffer, arena);
     }
@@ -139,7 +140,8 @@ void JsonbBuilder::EndContainer() {
   const Container container = containers_.back();
   containers_.pop_back();
   if (static_cast<JsonKind>(bytes_[container.start - 1]) == JsonKind::kObject) SortPairs(container);
-  for (size_t index = container.first_entry; index < entry_ends_.size(); ++index) Append<uint32_t>(bytes_, entry_ends_[index]);
+  for (size_t index = container.first_entry; index < entry_ends_.size(); ++index)
+    Append<uint32_t>(bytes_, entry_ends_[index]);
   Append<uint32_t>(bytes_, entry_ends_.size() - container.first_entry);
   entry_ends_.resize(container.first_entry);
   EndEntry();

@@ -1,8 +1,8 @@
 // The jsonb type. Every nested value is a complete jsonb, so extracting one copies nothing.
 //
-// A value is a JsonKind byte and a payload: the text of a string, the stored form of a number, or a container's
-// entries followed by their 32-bit end offsets and their count. An object's entries alternate between key and
-// value, with unique keys ordered by length and then by bytes. It is a disk format.
+// A value is a JsonKind byte and a payload: the text of a string, the stored form of a number, or a
+// container's entries followed by their 32-bit end offsets and their count. An object's entries alternate
+// between key and value, with unique keys ordered by length and then by bytes. It is a disk format.
 #pragma once
 
 #include <cstdint>

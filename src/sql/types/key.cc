@@ -39,7 +39,9 @@ void AppendIntegerKey(int64_t value, std::string& output) {
   output.append(bytes, 1 + size);
 }
 
-size_t GetIntegerPayloadSize(int tag) { return tag < kZeroTag ? kZeroTag - tag : std::max(tag - kLastSmallTag, 0); }
+size_t GetIntegerPayloadSize(int tag) {
+  return tag < kZeroTag ? kZeroTag - tag : std::max(tag - kLastSmallTag, 0);
+}
 
 void AppendTerminated(std::string_view text, std::string& output) {
   output += text;
@@ -119,14 +121,17 @@ void AppendPayload(Representation representation, Value value, std::string& outp
       }
       output += kEndOfMembers;
       AppendIntegerKey(static_cast<int64_t>(array.GetDimensions().size()), output);
-      for (const ArrayDimension& dimension : array.GetDimensions()) AppendIntegerKey(dimension.length, output);
-      for (const ArrayDimension& dimension : array.GetDimensions()) AppendIntegerKey(dimension.lower_bound, output);
+      for (const ArrayDimension& dimension : array.GetDimensions())
+        AppendIntegerKey(dimension.length, output);
+      for (const ArrayDimension& dimension : array.GetDimensions())
+        AppendIntegerKey(dimension.lower_bound, output);
       return;
     }
     case Representation::kRecord: {
       io::CheckStackDepth();
       RecordReader reader(value);
-      for (RecordField field; reader.ReadField(field);) AppendMember(GetRepresentation(field.type), field.value, output);
+      for (RecordField field; reader.ReadField(field);)
+        AppendMember(GetRepresentation(field.type), field.value, output);
       output += kEndOfMembers;
       return;
     }
@@ -134,7 +139,8 @@ void AppendPayload(Representation representation, Value value, std::string& outp
 }
 
 void InvertFrom(size_t start, std::string& output) {
-  for (size_t index = start; index < output.size(); ++index) output[index] = static_cast<char>(~output[index]);
+  for (size_t index = start; index < output.size(); ++index)
+    output[index] = static_cast<char>(~output[index]);
 }
 
 bool IsNullKey(std::string_view key) { return key[0] == kNullFirstByte || key[0] == kNullLastByte; }

@@ -29,7 +29,8 @@ bool RecordReader::ReadField(RecordField& field) {
   field.type = reader_.ReadVarint();
   field.name = reader_.ReadLengthPrefixed();
   const bool is_null = reader_.Read<uint8_t>() != 0;
-  field.value = is_null ? Value::Null() : DecodeStored(GetRepresentation(field.type), reader_.ReadLengthPrefixed());
+  field.value =
+      is_null ? Value::Null() : DecodeStored(GetRepresentation(field.type), reader_.ReadLengthPrefixed());
   return true;
 }
 

@@ -36,7 +36,8 @@ std::optional<std::string> FindZoneFile(std::string_view name) {
     const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir((kZoneDirectory + path).c_str()), closedir);
     if (directory == nullptr || component.starts_with('.')) return {};
     const dirent* entry = readdir(directory.get());
-    while (entry != nullptr && !EqualsIgnoringCase(entry->d_name, component)) entry = readdir(directory.get());
+    while (entry != nullptr && !EqualsIgnoringCase(entry->d_name, component))
+      entry = readdir(directory.get());
     if (entry == nullptr) return {};
     path += entry->d_name;
     if (component.size() == name.size()) return entry->d_type == DT_DIR ? std::nullopt : std::optional(path);
@@ -93,7 +94,8 @@ std::optional<TimeZone> TimeZone::Find(std::string_view name, std::string* canon
     if (!(std::abs(hours) * 3600 < kMaxPosixOffsetSeconds)) return {};
     const auto offset = static_cast<int32_t>(hours * 3600);
     const std::string text = FormatOffset(offset);
-    return make_result(FromOffset(offset), fmt::format("<{}>{}{}", text, offset < 0 ? '+' : '-', text.substr(1)));
+    return make_result(FromOffset(offset),
+                       fmt::format("<{}>{}{}", text, offset < 0 ? '+' : '-', text.substr(1)));
   }
 
   // Bounded by the number of files in tzdata.
@@ -116,12 +118,31 @@ std::optional<TimeZone> TimeZone::Find(std::string_view name, std::string* canon
 
 std::optional<TimeZone> TimeZone::FindAbbreviation(std::string_view abbreviation) {
   constexpr std::pair<int32_t, std::string_view> kAbbreviationsByMinutes[] = {
-      {0, "z zulu ut utc uct gmt wet"}, {60, "cet met mez bst wat wetdst"},
-      {120, "cest mest mesz eet sast ist cetdst"}, {180, "eest msk eat idt eetdst"},
-      {300, "pkt"}, {420, "ict"}, {480, "awst hkt sgt myt pht"}, {540, "jst kst"},
-      {570, "acst"}, {600, "aest"}, {630, "acdt"}, {660, "aedt"}, {720, "nzst nzt"}, {780, "nzdt"},
-      {-120, "brst"}, {-150, "ndt"}, {-180, "adt brt art"}, {-210, "nst"}, {-240, "edt ast"},
-      {-300, "est cdt cot"}, {-360, "cst mdt"}, {-420, "mst pdt"}, {-480, "pst akdt"}, {-540, "akst"}, {-600, "hst"}};
+      {0, "z zulu ut utc uct gmt wet"},
+      {60, "cet met mez bst wat wetdst"},
+      {120, "cest mest mesz eet sast ist cetdst"},
+      {180, "eest msk eat idt eetdst"},
+      {300, "pkt"},
+      {420, "ict"},
+      {480, "awst hkt sgt myt pht"},
+      {540, "jst kst"},
+      {570, "acst"},
+      {600, "aest"},
+      {630, "acdt"},
+      {660, "aedt"},
+      {720, "nzst nzt"},
+      {780, "nzdt"},
+      {-120, "brst"},
+      {-150, "ndt"},
+      {-180, "adt brt art"},
+      {-210, "nst"},
+      {-240, "edt ast"},
+      {-300, "est cdt cot"},
+      {-360, "cst mdt"},
+      {-420, "mst pdt"},
+      {-480, "pst akdt"},
+      {-540, "akst"},
+      {-600, "hst"}};
   const std::string word = ToLowerCase(abbreviation);
   for (const auto& [minutes, words] : kAbbreviationsByMinutes) {
     if (ContainsWord(words, word)) return FromOffset(minutes * 60);
@@ -137,7 +158,8 @@ int32_t TimeZone::GetOffsetSecondsAtLocal(int64_t local_us) const {
   if (rules_ == nullptr) return offset_seconds_;
   const int64_t seconds = DivideFloor(local_us, kUsPerSecond);
   const absl::TimeZone::TimeInfo info = rules_->zone.At(absl::CivilSecond(2000, 1, 1) + seconds);
-  return static_cast<int32_t>(seconds + kEpochUnixSeconds - absl::ToUnixSeconds(std::max(info.pre, info.post)));
+  return static_cast<int32_t>(seconds + kEpochUnixSeconds -
+                              absl::ToUnixSeconds(std::max(info.pre, info.post)));
 }
 
 std::string TimeZone::GetAbbreviationAtUtc(int64_t utc_us) const {

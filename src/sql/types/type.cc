@@ -86,11 +86,13 @@ constexpr auto kTypes = [] {
   std::array<TypeInfo, kTypeCount> types{};
   size_t count = 0;
   for (const BaseType& base : kBaseTypes) {
-    types[count++] = {base.oid,          base.array_name.substr(1), base.sql_name, base.representation, base.category,
-                      base.is_preferred, base.length, base.element, base.array};
+    types[count++] = {base.oid,      base.array_name.substr(1), base.sql_name, base.representation,
+                      base.category, base.is_preferred,         base.length,   base.element,
+                      base.array};
     if (base.array == oid::kInvalid) continue;
-    types[count++] = {base.array, base.array_name, base.array_name, kArray, base.oid == oid::kRecord ? 'P' : 'A',
-                      false, -1, base.oid, oid::kInvalid};
+    types[count++] = {
+        base.array, base.array_name, base.array_name, kArray, base.oid == oid::kRecord ? 'P' : 'A', false,
+        -1,         base.oid,        oid::kInvalid};
   }
   return types;
 }();
@@ -113,9 +115,9 @@ const TypeInfo& GetTraits(Oid type) {
 
 std::string FormatIntervalFields(int mask) {
   if (mask == kIntervalAllFields) return "";
-  constexpr std::pair<int, const char*> kFields[] = {{kIntervalYear, "year"},     {kIntervalMonth, "month"},
-                                                     {kIntervalDay, "day"},       {kIntervalHour, "hour"},
-                                                     {kIntervalMinute, "minute"}, {kIntervalSecond, "second"}};
+  constexpr std::pair<int, const char*> kFields[] = {
+      {kIntervalYear, "year"}, {kIntervalMonth, "month"},   {kIntervalDay, "day"},
+      {kIntervalHour, "hour"}, {kIntervalMinute, "minute"}, {kIntervalSecond, "second"}};
   std::string first;
   std::string last;
   for (const auto& [bit, name] : kFields) {
@@ -125,7 +127,8 @@ std::string FormatIntervalFields(int mask) {
 }
 
 int32_t ClampPrecision(int32_t precision) {
-  if (precision < 0) ThrowError(sqlstate::kInvalidParameterValue, "precision {} must not be negative", precision);
+  if (precision < 0)
+    ThrowError(sqlstate::kInvalidParameterValue, "precision {} must not be negative", precision);
   return std::min(precision, 6);
 }
 
@@ -170,7 +173,9 @@ bool IsCollatable(Oid type) {
   return type == oid::kPgNodeTree || GetTypeCategory(IsArrayType(type) ? GetElementType(type) : type) == 'S';
 }
 
-bool IsComparable(Oid type) { return type != oid::kJson && type != oid::kVoid && GetElementType(type) != oid::kJson; }
+bool IsComparable(Oid type) {
+  return type != oid::kJson && type != oid::kVoid && GetElementType(type) != oid::kJson;
+}
 
 int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
   if (modifiers.empty()) return -1;
@@ -183,7 +188,8 @@ int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
     case oid::kVarchar: {
       constexpr int32_t kMaxLength = 10'485'760;
       const char* name = type == oid::kBpchar ? "char" : "varchar";
-      if (first < 1) ThrowError(sqlstate::kInvalidParameterValue, "length for type {} must be at least 1", name);
+      if (first < 1)
+        ThrowError(sqlstate::kInvalidParameterValue, "length for type {} must be at least 1", name);
       if (first > kMaxLength) {
         ThrowError(sqlstate::kInvalidParameterValue, "length for type {} cannot exceed {}", name, kMaxLength);
       }
@@ -192,10 +198,12 @@ int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
     case oid::kNumeric: {
       const int32_t scale = modifiers.size() > 1 ? modifiers[1] : 0;
       if (first < 1 || first > 1000) {
-        ThrowError(sqlstate::kInvalidParameterValue, "NUMERIC precision {} must be between 1 and 1000", first);
+        ThrowError(sqlstate::kInvalidParameterValue, "NUMERIC precision {} must be between 1 and 1000",
+                   first);
       }
       if (scale < -1000 || scale > 1000) {
-        ThrowError(sqlstate::kInvalidParameterValue, "NUMERIC scale {} must be between -1000 and 1000", scale);
+        ThrowError(sqlstate::kInvalidParameterValue, "NUMERIC scale {} must be between -1000 and 1000",
+                   scale);
       }
       return ((first << 16) | (scale & 0x7ff)) + kTypmodOffset;
     }
@@ -211,7 +219,8 @@ int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
       if (modifiers.size() == 1 && first == kIntervalAllFields) return -1;
       return (first << 16) | (modifiers.size() > 1 ? ClampPrecision(modifiers[1]) : kIntervalFullPrecision);
     default:
-      ThrowError(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"", FormatTypeName(type));
+      ThrowError(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"",
+                 FormatTypeName(type));
   }
 }
 
@@ -236,7 +245,8 @@ std::string FormatTypeName(Type type, TypeContext* context) {
     case oid::kTimetz:
     case oid::kTimestamp:
     case oid::kTimestamptz:
-      return fmt::format("{}({}){}", name.substr(0, name.find(' ')), type.typmod, name.substr(name.find(' ')));
+      return fmt::format("{}({}){}", name.substr(0, name.find(' ')), type.typmod,
+                         name.substr(name.find(' ')));
     case oid::kInterval: {
       const int precision = type.typmod & 0xffff;
       return "interval" + FormatIntervalFields(type.typmod >> 16) +

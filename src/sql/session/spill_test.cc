@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "common/units.h"
-#include "sql/executor/testing/sql_fixture.h"
+#include "sql/session/testing/sql_fixture.h"
 
 namespace tusker::sql {
 namespace {

@@ -1,4 +1,4 @@
-#include "sql/executor/testing/sql_fixture.h"
+#include "sql/session/testing/sql_fixture.h"
 
 namespace tusker::sql {
 namespace {

@@ -1,6 +1,6 @@
 #include "common/units.h"
 #include "io/fiber.h"
-#include "sql/executor/testing/sql_fixture.h"
+#include "sql/session/testing/sql_fixture.h"
 
 namespace tusker::sql {
 namespace {
