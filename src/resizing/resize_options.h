@@ -15,7 +15,7 @@ struct ResizeOptions {
   autoscaler::Settings autoscaler;
   buffer::ShrinkPolicy shrink_policy = buffer::ShrinkPolicy::kByFrequency;
   // Takes the distinct pages of the last second as the working set. It needs no model, but its value follows
-  // the request rate and the cold traffic, so it is only a baseline for benchmarks (journal/working_set.md).
+  // the request rate and the cold traffic, so it is only a baseline for benchmarks (journal/working-set.md).
   bool counts_distinct_pages = false;
   bool prewarms = true;
 };
