@@ -137,7 +137,7 @@ BoundFrom* StatementBinder::BindView(const Table& view) {
   }
   BoundQuery* query = nullptr;
   {
-    const ScopedAssignment search_path(context_.search_path, view.view->search_path);
+    const ScopedAssignment search_path(context_.search_path, SearchPath());
     const ScopeGuard guard(*this, /*sees_outer_names=*/false);
     views_.push_back(&view);
     query = BindQuery(*ParseQuery(view.view->query, syntax_arena_));

@@ -48,7 +48,7 @@ void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarge
   const ast::Query& definition = *ParseQuery(view.view->query, syntax_arena_);
   if (!IsSingleTableSelect(definition)) ThrowNotUpdatable(view);
   if (syntax.on_conflict != nullptr) ThrowNotSupported("ON CONFLICT on a view");
-  const ScopedAssignment search_path(context_.search_path, view.view->search_path);
+  const ScopedAssignment search_path(context_.search_path, SearchPath());
   const ScopedAssignment parent(scope_->parent, nullptr);
   const ScopedAssignment ctes(scope_->ctes, {});
   const ast::FromItem& source = *definition.from[0];
@@ -75,9 +75,8 @@ void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarge
     BoundExpression* value = ResolveUnknown(outputs[index].expression);
     // Each reference to the column shares `value`.
     if (IsVolatile(*value) ||
-        ContainsExpression(*value, [](const auto& node) { return node.subquery != nullptr; }) ||
-        !view.columns[index].default_expression.empty()) {
-      ThrowNotSupported("modifying a view whose columns have a subquery, a volatile function or a default");
+        ContainsExpression(*value, [](const auto& node) { return node.subquery != nullptr; })) {
+      ThrowNotSupported("modifying a view whose columns have a subquery or a volatile function");
     }
     target.relation.columns[index] = {view.columns[index].name, value->index,
                                       value->kind == Kind::kColumn ? nullptr : value};

@@ -25,7 +25,7 @@ int64_t EstimateMemoryBytes(const CatalogSnapshot& snapshot) {
 
 Catalog::Catalog(transaction::Engine& engine, memory::Accountant& accountant)
     : engine_(engine), accountant_(accountant), reservation_(accountant, memory::Consumer::kCatalog) {
-  Publish(CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine)));
+  Publish(CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, virtual_tables_)));
   version_ = snapshot_->GetVersion();
 }
 

@@ -30,6 +30,17 @@ void ApplyTo(CatalogSnapshot::OidMap<T>& objects, const CatalogChange& change) {
   }
 }
 
+// Whether PostgreSQL has, or may have, a system table that Tusker lacks under this name.
+bool IsUnsupportedSystemTable(std::string_view schema_name, std::string_view name) {
+  constexpr std::string_view kPrefixes[] = {
+      "pg_stat",   "pg_timezone_", "pg_available_", "pg_replication_", "pg_authid",
+      "pg_shadow", "pg_group",     "pg_policies",   "pg_rules",        "pg_prepared_xacts"};
+  return schema_name == "information_schema" ||
+         ((schema_name.empty() || schema_name == "pg_catalog") &&
+          std::any_of(std::begin(kPrefixes), std::end(kPrefixes),
+                      [&](std::string_view prefix) { return name.starts_with(prefix); }));
+}
+
 }  // namespace
 
 CatalogSnapshot::CatalogSnapshot(const VirtualTableRegistry& virtual_tables)
@@ -77,6 +88,8 @@ const Table& CatalogSnapshot::GetTable(std::string_view schema_name, std::string
                                        SearchPath search_path) const {
   const Oid oid = FindRelationOid(schema_name, name, search_path);
   if (oid == 0) {
+    if (IsUnsupportedSystemTable(schema_name, name))
+      ThrowNotSupported(fmt::format("the system table \"{}\"", name));
     ThrowError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist", schema_name,
                schema_name.empty() ? "" : ".", name);
   }

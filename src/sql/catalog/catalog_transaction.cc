@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "common/error.h"
-#include "sql/catalog/sequence_relation.h"
 #include "sql/catalog/stored_catalog.h"
 
 namespace tusker::sql {
@@ -93,7 +92,7 @@ SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) 
 }
 
 void CatalogTransaction::PutTable(Table table) {
-  if (table.kind == TableKind::kSequence) DefineSequenceRelation(table);
+  if (table.kind == TableKind::kSequence) catalog_.GetVirtualTables().DefineSequenceRelation(table);
   const Oid oid = table.oid;
   const bool replaces_last = changes_.size() > marked_count_ &&
                              changes_.back().kind == CatalogChange::Kind::kTable &&

@@ -153,11 +153,10 @@ struct ViewDependency {
 };
 
 struct ViewDefinition {
-  std::string query;             // One SELECT. Its output columns are the table's, by position.
-  std::vector<Oid> search_path;  // Resolves the names in `query`.
+  std::string query;  // One SELECT, with qualified names. Its output columns are the table's, by position.
   std::vector<ViewDependency> dependencies;
   std::vector<Oid> enum_oids;  // The enums that it names.
-  TUSKER_FIELDS(query, search_path, dependencies, enum_oids)
+  TUSKER_FIELDS(query, dependencies, enum_oids)
 
   const ViewDependency* FindDependency(Oid table_oid) const;
 };

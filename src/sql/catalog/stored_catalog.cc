@@ -2,7 +2,7 @@
 
 #include "common/check.h"
 #include "common/error.h"
-#include "sql/catalog/sequence_relation.h"
+#include "sql/catalog/virtual_table.h"
 #include "transaction/cursor.h"
 
 namespace tusker::sql {
@@ -49,7 +49,8 @@ std::shared_ptr<T> DecodeAs(std::string_view bytes) {
   return std::make_shared<T>(std::move(*object));
 }
 
-std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes) {
+std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes,
+                                         const VirtualTableRegistry& virtual_tables) {
   switch (kind) {
     case Kind::kSchema:
       return DecodeAs<Schema>(bytes);
@@ -59,7 +60,7 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes) {
       return DecodeAs<DatabaseSetting>(bytes);
     case Kind::kTable: {
       std::shared_ptr<Table> table = DecodeAs<Table>(bytes);
-      if (table->kind == TableKind::kSequence) DefineSequenceRelation(*table);
+      if (table->kind == TableKind::kSequence) virtual_tables.DefineSequenceRelation(*table);
       return table;
     }
     case Kind::kEnum: {
@@ -71,7 +72,8 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes) {
   ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry of unknown kind {}", static_cast<int>(kind));
 }
 
-CatalogChange DecodeEntry(std::string_view key, transaction::RowView row) {
+CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
+                          const VirtualTableRegistry& virtual_tables) {
   if (row.GetColumnCount() < 2 || row.GetColumn(0) != kFormatVersion) {
     ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {}",
                kFormatVersion);
@@ -80,7 +82,7 @@ CatalogChange DecodeEntry(std::string_view key, transaction::RowView row) {
   CatalogChange change{.kind = static_cast<Kind>(reader.Read<uint8_t>())};
   change.oid = reader.ReadBigEndian<Oid>();
   change.setting_name = reader.GetRemaining();
-  if (!row.IsNull(1)) change.object = DecodeObject(change.kind, row.GetColumn(1));
+  if (!row.IsNull(1)) change.object = DecodeObject(change.kind, row.GetColumn(1), virtual_tables);
   return change;
 }
 
@@ -103,7 +105,8 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
   transaction.Put(tree, key, row.Finish());
 }
 
-std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine) {
+std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine,
+                                       const VirtualTableRegistry& virtual_tables) {
   transaction::SessionState session(0);
   transaction::Transaction transaction(engine, session);
   transaction::Statement statement;
@@ -111,7 +114,7 @@ std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine) {
   std::vector<CatalogChange> changes;
   transaction::Cursor cursor;
   cursor.Open(transaction, engine.GetCatalogTree(), {}, {.view = transaction::ReadView::kLatest});
-  while (cursor.Next()) changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow()));
+  while (cursor.Next()) changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow(), virtual_tables));
   return changes;
 }
 

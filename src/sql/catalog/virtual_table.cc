@@ -41,6 +41,15 @@ void VirtualTableRegistry::Register(VirtualTableDefinition definition) {
   entries_.push_back({std::move(definition)});
 }
 
+void VirtualTableRegistry::DefineSequenceRelation(Table& sequence) const {
+  sequence.columns = {{.name = "last_value", .type_oid = oid::kInt8, .is_not_null = true},
+                      {.name = "log_cnt", .type_oid = oid::kInt8, .is_not_null = true},
+                      {.name = "is_called", .type_oid = oid::kBool, .is_not_null = true}};
+  sequence.produce_rows = [this, oid = sequence.oid](ExecutionContext& context, VirtualRowSink& sink) {
+    produce_sequence_row_(oid, context, sink);
+  };
+}
+
 Oid VirtualTableRegistry::FindOid(Oid schema_oid, std::string_view name) const {
   for (const Entry& entry : entries_) {
     if (entry.definition.schema_oid == schema_oid && entry.definition.name == name) {

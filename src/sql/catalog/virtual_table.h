@@ -40,7 +40,13 @@ struct VirtualTableDefinition {
 // Thread-safe, except that all registration precedes the first session.
 class VirtualTableRegistry {
  public:
+  using SequenceRowProducer = void (*)(Oid sequence_oid, ExecutionContext&, VirtualRowSink&);
+
   void Register(VirtualTableDefinition definition);
+  void SetSequenceRowProducer(SequenceRowProducer producer) { produce_sequence_row_ = producer; }
+
+  // Gives a table of kind kSequence the columns and the one row that SELECT reads from a sequence.
+  void DefineSequenceRelation(Table& sequence) const;
 
   // Returns 0 if there is no such table.
   Oid FindOid(Oid schema_oid, std::string_view name) const;
@@ -58,6 +64,7 @@ class VirtualTableRegistry {
 
   mutable std::mutex mutex_;
   std::vector<Entry> entries_;
+  SequenceRowProducer produce_sequence_row_ = nullptr;
 };
 
 }  // namespace tusker::sql

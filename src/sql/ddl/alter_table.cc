@@ -182,6 +182,10 @@ void RunAction(const SchemaChange& change, const Table& table, const Action& act
     if (!action.name.empty()) table.GetColumnIndex(action.name);
     return;
   }
+  if (table.kind == TableKind::kView &&
+      (action.kind == Kind::kSetDefault || action.kind == Kind::kDropDefault)) {
+    ThrowNotSupported("a default for a column of a view");
+  }
   if (table.kind != TableKind::kTable)
     ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   switch (action.kind) {

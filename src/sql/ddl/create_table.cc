@@ -25,6 +25,18 @@ std::optional<Table> StartTable(const SchemaChange& change, const ast::Qualified
   return table;
 }
 
+// The options have no effect, but pg_dump hands them back to PostgreSQL.
+void CheckStorageOption(const ast::Option& option) {
+  constexpr std::string_view kPrefixes[] = {"fillfactor",         "autovacuum_", "vacuum_",
+                                            "log_autovacuum_",    "toast",       "parallel_workers",
+                                            "user_catalog_table", "oids"};
+  if (std::none_of(std::begin(kPrefixes), std::end(kPrefixes),
+                   [&](std::string_view prefix) { return option.name.starts_with(prefix); })) {
+    ThrowError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", option.name);
+  }
+  if (option.name == "oids" && GetBooleanOption(option)) ThrowNotSupported("a table WITH OIDS");
+}
+
 // A table of a LIKE clause, and where its columns are in the new table.
 struct LikeSource {
   const ast::LikeClause* clause;
@@ -125,6 +137,7 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
     ThrowError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
   }
   for (const ast::Option& option : statement.storage_options) {
+    CheckStorageOption(option);
     table->storage_options.push_back(
         fmt::format("{}={}", option.name, option.has_value ? option.value : "true"));
   }
@@ -156,18 +169,21 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
 }
 
 std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatement& statement) {
+  ExecutionContext& context = change.GetContext();
+  BindContext bind_context = change.MakeBindContext();
+  const DdlSession::Parameters parameters = change.GetSession().GetParameters();
+  std::unique_ptr<BoundStatement> query =
+      BindAndLockQuery(context, *statement.query, bind_context,
+                       {.allows_parameters = !parameters.types.empty(), .parameter_types = parameters.types});
   std::optional<Table> definition =
       StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
   if (!definition.has_value()) return "CREATE TABLE AS";
-  ExecutionContext& context = change.GetContext();
-  BindContext bind_context = change.MakeBindContext();
-  std::unique_ptr<BoundStatement> query = BindAndLockQuery(context, *statement.query, bind_context);
   AppendOutputColumns(*query, statement.column_names, *definition);
   const TablePointer table = change.PutTable(std::move(*definition));
   if (!statement.with_data) return "CREATE TABLE AS";
 
   const Plan plan(std::move(query), bind_context, context.catalog.GetCatalog());
-  Execution execution(plan, context, {});
+  Execution execution(plan, context, parameters.values);
   TableWriter writer(context, *table);
   std::vector<Value> row(table->columns.size());
   int64_t row_count = 0;

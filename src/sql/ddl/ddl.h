@@ -2,9 +2,12 @@
 // Also LOCK and SET CONSTRAINTS.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "common/error.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
 
 namespace tusker::sql {
 
@@ -17,6 +20,13 @@ struct ExecutionContext;
 // What a schema change needs from its session.
 class DdlSession {
  public:
+  struct Parameters {
+    std::span<const Oid> types;
+    std::span<const Value> values;
+  };
+
+  // For CREATE TABLE AS.
+  virtual Parameters GetParameters() const { return {}; }
   // True after BEGIN, and within a query string of several statements.
   virtual bool IsInTransactionBlock() const = 0;
   // Severity WARNING if the SQLSTATE's class is not 00, 42 or 2B, and otherwise NOTICE.

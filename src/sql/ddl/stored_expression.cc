@@ -4,6 +4,7 @@
 #include "sql/catalog/syntax_walker.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
+#include "sql/table/write_program.h"
 #include "sql/types/array.h"
 #include "sql/types/format.h"
 
@@ -155,11 +156,18 @@ StoredExpression StoreExpression(const SchemaChange& change, const ast::Expressi
       *ParseLocatedQuery("SELECT " + DeparseExpression(expression), arena).targets[0].expression;
   ExpressionNormalizer normalizer(change, arena);
   normalizer.AddConstants(*BindExpression(copy, request, context, *statement));
-  if (copy.kind == Kind::kString && request.target_type.oid != oid::kInvalid) {
+  if (copy.kind == Kind::kString && request.target_type.oid == oid::kBool) {
+    copy = {.kind = Kind::kBoolean,
+            .integer = ParseText(oid::kBool, copy.text, context.functions, arena).GetInteger()};
+  } else if (copy.kind == Kind::kString && request.target_type.oid != oid::kInvalid) {
     WrapInCast(copy, MakeTypeName(change, request.target_type.oid, arena), arena);
   }
   VisitExpression(copy, [&](ast::Expression& node) {
     if (node.kind == Kind::kColumn) node.names = node.names.last(1);
+    const bool names_column = node.kind == Kind::kColumn && request.table->FindColumn(node.names[0]) >= 0;
+    if (!names_column && (node.kind == Kind::kColumn || node.kind == Kind::kStar)) {
+      ThrowNotSupported("a whole row or a system column in a table's definition");
+    }
     normalizer.Normalize(node);
   });
   stored.text = DeparseExpression(copy);
@@ -168,7 +176,7 @@ StoredExpression StoreExpression(const SchemaChange& change, const ast::Expressi
 }
 
 Type RebindExpression(const SchemaChange& change, std::string_view text, const ExpressionRequest& request) {
-  const BindContext context = change.MakeBindContext();
+  const BindContext context = MakeStoredExpressionContext(change.GetContext());
   return BindExpression(text, request, context, *MakeExpressionStatement(request.table, context))->type;
 }
 

@@ -12,6 +12,7 @@
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/table/query_locks.h"
+#include "sql/table/write_program.h"
 
 namespace tusker::sql {
 namespace {
@@ -60,7 +61,7 @@ void ExpandStars(ast::Query& root, const BoundStatement& statement, memory::Aren
 
 std::unique_ptr<BoundStatement> BindText(const SchemaChange& change, std::string_view text) {
   memory::Arena arena;
-  return BindQuery(*ParseQuery(text, arena), change.MakeBindContext());
+  return BindQuery(*ParseQuery(text, arena), MakeStoredExpressionContext(change.GetContext()));
 }
 
 // Also returns the enums and relations that expressions name.

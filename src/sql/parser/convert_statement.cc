@@ -47,6 +47,7 @@ std::string GetLeadingWords(std::string_view text) {
     for (const char character : token.text.substr(0, NAMEDATALEN)) {
       if (static_cast<unsigned char>(character) < 0x80) words += static_cast<char>(std::toupper(character));
     }
+    if (words != "CREATE" && words != "ALTER" && words != "DROP") break;
   }
   return words;
 }

@@ -1,1 +1,1 @@
-tusker_library(sql_system DEPENDS sql_catalog sql_parser)
+tusker_library(sql_system DEPENDS sql_expression sql_catalog sql_parser)

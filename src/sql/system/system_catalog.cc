@@ -22,6 +22,14 @@ VirtualRowProducer FindProducer(const TableLayout& layout) {
   return nullptr;
 }
 
+void ProduceSequenceRow(Oid sequence_oid, ExecutionContext& context, VirtualRowSink& sink) {
+  const Table* sequence = context.functions.GetCatalogSnapshot().FindTable(sequence_oid);
+  if (sequence == nullptr) return;
+  const SequencePosition position = context.catalog.GetSequencePosition(*sequence);
+  sink.AddRow(
+      {Value::FromInteger(position.last_value), Value::FromInteger(0), Value::FromBool(position.is_called)});
+}
+
 void RegisterTables(Catalog& catalog, Oid schema_oid, std::span<const TableLayout> layouts) {
   for (const TableLayout& layout : layouts) {
     catalog.RegisterVirtualTable({layout.name, layout.columns, FindProducer(layout), schema_oid, layout.oid});
@@ -33,6 +41,7 @@ void RegisterTables(Catalog& catalog, Oid schema_oid, std::span<const TableLayou
 void RegisterSystemCatalog(Catalog& catalog) {
   RegisterTables(catalog, kPgCatalogSchemaOid, GetPgCatalogLayouts());
   RegisterTables(catalog, kInformationSchemaOid, GetInformationSchemaLayouts());
+  catalog.GetVirtualTables().SetSequenceRowProducer(ProduceSequenceRow);
   RegisterFunctions(GetSystemFunctions());
 }
 

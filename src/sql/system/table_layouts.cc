@@ -206,6 +206,10 @@ constexpr TableLayout kInformationSchemaLayouts[] = {
      "constraint_catalog name, constraint_schema name, constraint_name name, "
      "unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name, "
      "match_option varchar, update_rule varchar, delete_rule varchar"},
+    {"routines", 13371,
+     "specific_catalog name, specific_schema name, specific_name name, routine_catalog name, "
+     "routine_schema name, routine_name name, routine_type varchar, data_type varchar, routine_body varchar, "
+     "routine_definition varchar, external_language varchar"},
     {"schemata", 13382,
      "catalog_name name, schema_name name, schema_owner name, default_character_set_catalog name, "
      "default_character_set_schema name, default_character_set_name name, sql_path varchar"},
