@@ -38,8 +38,8 @@ struct EngineOptions {
   int recent_transaction_count = 8192;
   // Purge runs this long after a commit that finds it idle, so that it works in batches.
   int64_t purge_delay_ns = 10'000'000;
-  // A deadlock is reported within about this time.
-  int64_t deadlock_check_delay_ns = 50'000'000;
+  // A deadlock is reported within about this time, or later while the search for one is slow.
+  int64_t deadlock_check_delay_ns = 5'000'000;
 };
 
 struct SequenceOptions {

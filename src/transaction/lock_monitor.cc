@@ -198,6 +198,9 @@ class WaitGraph {
 void RunLockMonitor(LockTable& locks, int64_t deadlock_check_delay_ns) {
   // A search for expired waits visits every waiter, so deadlines that are close together share one.
   constexpr int64_t kMinTimeoutIntervalNs = 2 * kMillisecond;
+  // Keeps the search for deadlocks to 2% of a core.
+  constexpr int64_t kDelayPerSearchTime = 50;
+  int64_t check_delay_ns = deadlock_check_delay_ns;
   WakeSignal& signal = locks.GetMonitorSignal();
   int64_t next_check_ns = io::kNoDeadline;
   int64_t earliest_timeout_ns = 0;
@@ -211,10 +214,12 @@ void RunLockMonitor(LockTable& locks, int64_t deadlock_check_delay_ns) {
     bool needs_check = false;
     if (now_ns >= next_check_ns) {
       needs_check = WaitGraph(locks, locks.ClearNewWaits()).BreakCycles();
+      check_delay_ns = std::max(deadlock_check_delay_ns,
+                                std::min((io::GetMonotonicNs() - now_ns) * kDelayPerSearchTime, kSecond));
       next_check_ns = io::kNoDeadline;
     }
     if (next_check_ns == io::kNoDeadline && (needs_check || locks.HasNewWaits())) {
-      next_check_ns = now_ns + deadlock_check_delay_ns;
+      next_check_ns = now_ns + check_delay_ns;
     }
     signal.Wait(std::min(next_check_ns, std::max(locks.GetNextDeadlineNs(), earliest_timeout_ns)));
   }

@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 
+#include "common/checksum.h"
 #include "io/sync.h"
 #include "transaction/engine.h"
 
@@ -37,6 +38,14 @@ struct LockName {
 
   bool operator==(const LockName&) const = default;
 };
+
+// The high bits of a row lock's key depend on its tree alone, so that stamps can be kept apart by table.
+inline constexpr int kStampGroupBits = 10;
+
+inline LockName GetRowLockName(TreeId tree, std::string_view key) {
+  return {HashInteger(tree) << (64 - kStampGroupBits) | HashBytes(key, tree) >> kStampGroupBits,
+          LockKind::kRow};
+}
 
 struct LockHead;
 struct LockWait;

@@ -8,6 +8,7 @@
 #include "common/fault_injection.h"
 #include "common/units.h"
 #include "io/fiber.h"
+#include "transaction/atomic_maximum.h"
 
 namespace tusker::transaction {
 namespace {
@@ -19,8 +20,11 @@ bool IsExclusive(LockKind kind, uint8_t mode) {
 }
 
 uint64_t HashName(LockName name) {
+  if (name.kind == LockKind::kRow) return name.key;
   return HashInteger(name.key + 0x9e3779b97f4a7c15 * static_cast<uint64_t>(name.kind));
 }
+
+size_t GetStampGroup(uint64_t name_hash) { return name_hash >> (64 - kStampGroupBits); }
 
 bool IsSufficient(const LockRequest& request, const LockArguments& arguments) {
   return request.is_session_level == arguments.is_session_level &&
@@ -124,7 +128,7 @@ LockTable::~LockTable() {
   }
 }
 
-Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) {
+Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const {
   if (name.kind == LockKind::kTable || name.kind == LockKind::kTransaction) return 0;
   const uint64_t name_hash = HashName(name);
   Lsn lsn = 0;
@@ -134,7 +138,10 @@ Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) {
     }
   }
   for (size_t other_mode = 0; other_mode < bucket.evicted_stamps.size(); ++other_mode) {
-    if (DoModesConflict(name.kind, mode, other_mode)) lsn = std::max(lsn, bucket.evicted_stamps[other_mode]);
+    if (bucket.evicted_stamps[other_mode] <= lsn || !DoModesConflict(name.kind, mode, other_mode)) continue;
+    const Lsn group_lsn =
+        evicted_group_stamps_[GetStampGroup(name_hash)][other_mode].load(std::memory_order_relaxed);
+    lsn = std::max(lsn, std::min(bucket.evicted_stamps[other_mode], group_lsn));
   }
   return lsn;
 }
@@ -149,7 +156,11 @@ void LockTable::SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn) {
     }
     if (stamp.lsn < oldest->lsn) oldest = &stamp;
   }
-  bucket.evicted_stamps[oldest->mode] = std::max<Lsn>(bucket.evicted_stamps[oldest->mode], oldest->lsn);
+  if (oldest->lsn > horizon_lsn_.load(std::memory_order_relaxed)) {
+    CountRarePath("transaction.stamp_evicted");
+    bucket.evicted_stamps[oldest->mode] = std::max<Lsn>(bucket.evicted_stamps[oldest->mode], oldest->lsn);
+    RaiseAtomic(evicted_group_stamps_[GetStampGroup(oldest->name_hash)][oldest->mode], oldest->lsn);
+  }
   *oldest = {name_hash, lsn, mode};
 }
 

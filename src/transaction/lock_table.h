@@ -58,6 +58,9 @@ class LockTable {
   // Frees `request`. A `stamp` of zero leaves none.
   void Release(LockRequest* request, Lsn stamp);
 
+  // No snapshot is below `lsn`, so older stamps can be dropped.
+  void SetHorizon(Lsn lsn) { horizon_lsn_.store(lsn, std::memory_order_relaxed); }
+
   // Runs `callback` once `wait` has a result, at once if it has one already.
   void SetCallback(LockWait& wait, absl::AnyInvocable<void()> callback);
   // Call it after the callback. Returns false if the lock has been borrowed: the wait then goes on, and its
@@ -104,8 +107,8 @@ class LockTable {
   };
   class BucketGuard;
 
-  static Lsn GetStamp(const Bucket& bucket, LockName name, uint8_t mode);
-  static void SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn);
+  Lsn GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const;
+  void SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn);
   static LockHead* FindHead(const Bucket& bucket, LockName name);
   static LockRequest* FindWait(const Bucket& bucket, LockName name, uint64_t wait_id);
   static void Grant(Bucket& bucket, LockRequest* request);
@@ -123,6 +126,9 @@ class LockTable {
 
   ShardedReservation& memory_;
   const std::unique_ptr<Bucket[]> buckets_;
+  // Like Bucket::evicted_stamps, by the high bits of the name's hash. The lower of the two bounds applies.
+  std::array<std::array<std::atomic<Lsn>, 4>, 1 << kStampGroupBits> evicted_group_stamps_{};
+  std::atomic<Lsn> horizon_lsn_{0};
   WakeSignal monitor_signal_;
   alignas(64) std::atomic<uint64_t> next_wait_id_{1};
   std::atomic<bool> has_new_waits_{false};

@@ -159,6 +159,23 @@ TEST_P(LockTest, StampOutlivesAnAbortedHolder) {
   EXPECT_EQ(third_.Get(tree_, "ticket"), "sold");
 }
 
+TEST_P(LockTest, StampsOfOtherTablesDoNotFailAnOldTransaction) {
+  const TreeId other_tree = first_.CreateTree();
+  for (int index = 0; index < 20000; ++index) first_.Insert(other_tree, MakeNumberKey(index), "");
+  first_.Commit();
+  third_.Get(tree_, "a");
+  CommitValue("a", "10");
+  for (int index = 0; index < 20000; ++index) {
+    first_.LockRow(other_tree, MakeNumberKey(index), RowLockMode::kUpdate);
+    if (index >= 100) first_.Commit();
+  }
+  for (uint32_t table_id = 100; table_id < 400; ++table_id)
+    LockTable(first_, table_id, TableLockMode::kAccessExclusive);
+  first_.Commit();
+  LockTable(third_, 7, TableLockMode::kRowExclusive);
+  EXPECT_TRUE(third_.Update(tree_, "b", "20"));
+}
+
 TEST_P(LockTest, RowAndTableLocksLeaveStamps) {
   const std::function<void(TestSession&)> lock_operations[] = {
       [&](TestSession& session) { session.LockRow(tree_, "a", RowLockMode::kUpdate); },

@@ -75,6 +75,7 @@ bool PurgeWorker::RunPass() {
   const std::vector<Snapshot> snapshots = core_.snapshots.Collect();
   horizon_ = snapshots.front();
   core_.transactions.Prune(snapshots);
+  core_.locks.SetHorizon(horizon_.lsn);
   if (core_.transactions.IsRecovered(core_.transactions.GetSettledLimit())) return false;
   core_.writer.PublishHorizon(horizon_);
 

@@ -18,8 +18,6 @@ namespace {
 // The value of an entry: for each mode, the sequence with which it was first acquired, or zero.
 using ModeSequences = std::array<uint32_t, 4>;
 
-size_t HashTree(TreeId tree) { return HashInteger(tree) % 64; }
-
 std::string_view AsBytes(const ModeSequences& sequences) {
   return {reinterpret_cast<const char*>(sequences.data()), sizeof sequences};
 }
@@ -52,7 +50,7 @@ void SpilledRowLocks::Add(TransactionId holder_id, TreeId lock_tree, std::string
       holder_count_.store(holders_.size());
     }
     holder->last_sequence = std::max(holder->last_sequence, sequence);
-    holder->tree_hash_sets[mode_index] |= uint64_t{1} << HashTree(LoadBigEndian<TreeId>(key.data()));
+    holder->modes[LoadBigEndian<TreeId>(key.data())] |= 1 << mode_index;
   }
   btree::EntryEditor editor(btree::Tree(pool_, lock_tree), key);
   while (!editor.Reserve(sizeof(ModeSequences))) {
@@ -70,7 +68,6 @@ void SpilledRowLocks::RollBack(TransactionId holder_id, uint32_t first_sequence)
     const std::lock_guard lock(lock_);
     const auto holder = FindHolder(holder_id);
     if (holder == holders_.end() || holder->last_sequence < first_sequence) return;
-    Stamp(*holder);
     lock_tree = holder->lock_tree;
   }
   const btree::Tree tree(pool_, lock_tree);
@@ -91,9 +88,9 @@ void SpilledRowLocks::RollBack(TransactionId holder_id, uint32_t first_sequence)
 
 void SpilledRowLocks::Stamp(const Holder& holder) {
   const Lsn stamp = newest_commit_lsn_.load();
-  for (size_t tree_hash = 0; tree_hash < kTreeHashCount; ++tree_hash) {
+  for (const auto& [tree, modes] : holder.modes) {
     for (size_t mode = 0; mode < kModeCount; ++mode) {
-      if ((holder.tree_hash_sets[mode] >> tree_hash & 1) != 0) stamps_[tree_hash][mode] = stamp;
+      if ((modes >> mode & 1) != 0) stamps_.Raise(tree, mode, stamp);
     }
   }
   newest_stamp_.store(stamp);
@@ -110,39 +107,35 @@ void SpilledRowLocks::Release(TransactionId holder_id) {
 
 SpilledRowLocks::Conflict SpilledRowLocks::Search(TransactionId requester, TreeId tree,
                                                   std::string_view row_key, RowLockMode mode) {
-  const auto conflicts_with = [mode](size_t other_mode) {
-    return DoModesConflict(LockKind::kRow, static_cast<uint8_t>(mode), other_mode);
-  };
-  const size_t tree_hash = HashTree(tree);
-  Conflict conflict;
-  absl::InlinedVector<Holder, 2> candidates;
+  const LockModeSet conflicting_modes = GetConflictingModes(LockKind::kRow, static_cast<uint8_t>(mode));
+  absl::InlinedVector<std::pair<TransactionId, TreeId>, 2> candidates;
   {
     const std::lock_guard lock(lock_);
-    for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
-      if (conflicts_with(other_mode))
-        conflict.stamp = std::max(conflict.stamp, stamps_[tree_hash][other_mode]);
-    }
     for (const Holder& holder : holders_) {
-      bool may_conflict = false;
-      for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
-        may_conflict |=
-            conflicts_with(other_mode) && (holder.tree_hash_sets[other_mode] >> tree_hash & 1) != 0;
+      const auto modes = holder.modes.find(tree);
+      if (holder.id != requester && modes != holder.modes.end() && (modes->second & conflicting_modes) != 0) {
+        candidates.emplace_back(holder.id, holder.lock_tree);
       }
-      if (may_conflict && holder.id != requester) candidates.push_back(holder);
     }
   }
+  Conflict conflict;
   std::string value;
-  for (const Holder& holder : candidates) {
+  for (const auto& [holder_id, lock_tree] : candidates) {
     // If the holder is active now, the caller's snapshot keeps its tree from being freed.
-    const Outcome outcome = transactions_.GetOutcome(holder.id);
-    if (outcome.kind != Outcome::Kind::kActive) {
+    if (transactions_.GetOutcome(holder_id).kind != Outcome::Kind::kActive) {
       conflict.stamp = newest_commit_lsn_.load();
-    } else if (btree::Tree(pool_, holder.lock_tree).Get(MakeKey(tree, row_key), value)) {
+    } else if (btree::Tree(pool_, lock_tree).Get(MakeKey(tree, row_key), value)) {
       const auto sequences = Load<ModeSequences>(value.data());
       for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
-        if (sequences[other_mode] != 0 && conflicts_with(other_mode)) conflict.holder = holder.id;
+        if (sequences[other_mode] != 0 && (conflicting_modes >> other_mode & 1) != 0)
+          conflict.holder = holder_id;
       }
     }
+  }
+  const auto stamps = stamps_.Get(tree);
+  for (size_t other_mode = 0; other_mode < kModeCount; ++other_mode) {
+    if ((conflicting_modes >> other_mode & 1) != 0)
+      conflict.stamp = std::max(conflict.stamp, stamps[other_mode]);
   }
   return conflict;
 }

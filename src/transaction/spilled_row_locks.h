@@ -10,6 +10,8 @@
 
 #include "buffer/buffer_pool.h"
 #include "common/spin_lock.h"
+#include "transaction/lock_request.h"
+#include "transaction/stamp_map.h"
 #include "transaction/transaction_table.h"
 
 namespace tusker::transaction {
@@ -44,14 +46,13 @@ class SpilledRowLocks {
   }
 
  private:
-  static constexpr size_t kTreeHashCount = 64;
   static constexpr size_t kModeCount = 4;
 
   struct Holder {
     TransactionId id;
     TreeId lock_tree;
     uint32_t last_sequence = 0;
-    std::array<uint64_t, kModeCount> tree_hash_sets{};  // For each mode, where the holder may have a lock.
+    absl::flat_hash_map<TreeId, LockModeSet> modes;  // In which the holder may have locks in each tree.
   };
 
   Conflict Search(TransactionId requester, TreeId tree, std::string_view row_key, RowLockMode mode);
@@ -65,8 +66,8 @@ class SpilledRowLocks {
   std::atomic<size_t> holder_count_{0};
   std::atomic<Lsn> newest_stamp_{0};
   alignas(64) SpinLock lock_;
-  std::vector<Holder> holders_;                                       // Guarded by lock_.
-  std::array<std::array<Lsn, kModeCount>, kTreeHashCount> stamps_{};  // Guarded by lock_.
+  std::vector<Holder> holders_;  // Guarded by lock_.
+  StampMap<kModeCount> stamps_;
 };
 
 }  // namespace tusker::transaction

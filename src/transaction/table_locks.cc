@@ -73,29 +73,28 @@ void TableLocks::EndRequest(uint32_t table_id, TableLockMode mode) {
   if (IsStrong(mode)) partitions_[table_id % kPartitionCount].strong_request_count.fetch_sub(1);
 }
 
-TableStamps TableLocks::GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit) {
+TableStamps TableLocks::GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit, Lsn snapshot_lsn) {
   TableStamps result;
   Lsn& implicit_lsn = is_explicit ? result.required_lsn : result.preferred_lsn;
-  const Partition& partition = partitions_[table_id % kPartitionCount];
-  if (partition.newest_stamp.load() != 0) {
+  if (partitions_[table_id % kPartitionCount].newest_stamp.load() > snapshot_lsn) {
+    const auto stamps = stamps_.Get(table_id);
     for (uint8_t other_mode = kWeakModeCount; other_mode < kLockModeCount; ++other_mode) {
       if (!DoModesConflict(LockKind::kTable, static_cast<uint8_t>(mode), other_mode)) continue;
-      implicit_lsn = std::max(implicit_lsn, partition.stamps[0][other_mode - kWeakModeCount].load());
-      result.required_lsn =
-          std::max(result.required_lsn, partition.stamps[1][other_mode - kWeakModeCount].load());
+      implicit_lsn = std::max(implicit_lsn, stamps[other_mode]);
+      result.required_lsn = std::max(result.required_lsn, stamps[kLockModeCount + other_mode]);
     }
   }
-  if (IsStrong(mode)) {
-    for (Shard& shard : shards_) {
-      const std::lock_guard lock(shard.lock);
-      implicit_lsn = std::max(implicit_lsn, shard.writer_stamps[table_id % kWriterStampCount]);
-    }
+  if (!IsStrong(mode)) return result;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    const WriterStamp& stamp = shard.writer_stamps[table_id % kWriterStampCount];
+    implicit_lsn = std::max(implicit_lsn, stamp.table_id == table_id ? stamp.lsn : stamp.other_tables_lsn);
   }
   return result;
 }
 
 void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
-                         const std::atomic<Lsn>& newest_commit_lsn) {
+                         const std::atomic<Lsn>* newest_commit_lsn) {
   if (set.shard_index < 0) return;
   Shard& shard = shards_[set.shard_index];
   absl::InlinedVector<TableLockSet::Hold, 4> requested_holds;
@@ -105,8 +104,11 @@ void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
       const TableLockSet::Hold& hold = set.holds.back();
       if (hold.request != nullptr) requested_holds.push_back(hold);
       // A plain reader leaves no stamp, and so does not load the contended LSN.
-      if (IsWeak(hold.mode) && static_cast<TableLockMode>(hold.mode) != TableLockMode::kAccessShare) {
-        shard.writer_stamps[hold.table_id % kWriterStampCount] = newest_commit_lsn.load();
+      if (newest_commit_lsn != nullptr && IsWeak(hold.mode) &&
+          static_cast<TableLockMode>(hold.mode) != TableLockMode::kAccessShare) {
+        WriterStamp& stamp = shard.writer_stamps[hold.table_id % kWriterStampCount];
+        stamp = {hold.table_id, newest_commit_lsn->load(),
+                 stamp.table_id == hold.table_id ? stamp.other_tables_lsn : stamp.lsn};
       }
     }
     if (set.holds.empty()) {
@@ -116,10 +118,10 @@ void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
     }
   }
   for (const TableLockSet::Hold& hold : requested_holds) {
-    if (!IsWeak(hold.mode)) {
+    if (newest_commit_lsn != nullptr && !IsWeak(hold.mode)) {
       Partition& partition = partitions_[hold.table_id % kPartitionCount];
-      const Lsn stamp = newest_commit_lsn.load();
-      RaiseAtomic(partition.stamps[hold.is_explicit][hold.mode - kWeakModeCount], stamp);
+      const Lsn stamp = newest_commit_lsn->load();
+      stamps_.Raise(hold.table_id, hold.is_explicit * kLockModeCount + hold.mode, stamp);
       RaiseAtomic(partition.newest_stamp, stamp);
     }
     locks_.Release(hold.request, /*stamp=*/0);

@@ -8,6 +8,7 @@
 
 #include "common/spin_lock.h"
 #include "transaction/lock_table.h"
+#include "transaction/stamp_map.h"
 #include "transaction/table_lock_set.h"
 #include "transaction/thread_shard.h"
 
@@ -33,28 +34,32 @@ class TableLocks {
   void EndRequest(uint32_t table_id, TableLockMode mode);
   void Add(TableLockSet& set, TableLockSet::Hold hold);
 
-  // Call it with the lock held.
-  TableStamps GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit);
-  // Releases the locks with a sequence of at least `first_sequence`, and stamps them with
-  // `newest_commit_lsn`.
-  void Release(TableLockSet& set, uint32_t first_sequence, const std::atomic<Lsn>& newest_commit_lsn);
+  // Call it with the lock held. May leave out stamps up to `snapshot_lsn`.
+  TableStamps GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit, Lsn snapshot_lsn);
+  // Releases the locks with a sequence of at least `first_sequence`, and stamps them with `newest_commit_lsn`
+  // unless that is null.
+  void Release(TableLockSet& set, uint32_t first_sequence, const std::atomic<Lsn>* newest_commit_lsn);
 
   void ListFastLocks(std::vector<LockDescription>& descriptions);
 
  private:
   static constexpr size_t kPartitionCount = 256;
-  static constexpr size_t kWriterStampCount = 64;
+  static constexpr size_t kWriterStampCount = 61;
 
   struct Partition {
     std::atomic<uint32_t> strong_request_count{0};
     std::atomic<Lsn> newest_stamp{0};
-    std::array<std::array<std::atomic<Lsn>, 5>, 2>
-        stamps{};  // By is_explicit, and by mode above the weak ones.
+  };
+  // Of kRowShare and kRowExclusive, for the tables with one hash.
+  struct WriterStamp {
+    uint32_t table_id = 0;
+    Lsn lsn = 0;
+    Lsn other_tables_lsn = 0;
   };
   struct alignas(64) Shard {
     SpinLock lock;
     TableLockSet* head = nullptr;
-    std::array<Lsn, kWriterStampCount> writer_stamps{};  // Of kRowShare and kRowExclusive, hashed by table.
+    std::array<WriterStamp, kWriterStampCount> writer_stamps;
   };
 
   Shard& GetShard(const TableLockSet& set);
@@ -63,6 +68,7 @@ class TableLocks {
   LockTable& locks_;
   std::array<Partition, kPartitionCount> partitions_;
   std::array<Shard, kShardCount> shards_;
+  StampMap<2 * kLockModeCount> stamps_;  // Of the modes that are not weak. The second half is for LOCK TABLE.
 };
 
 }  // namespace tusker::transaction

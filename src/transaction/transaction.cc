@@ -293,7 +293,7 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
     core_.spilled_locks.RollBack(id_, savepoint.first_lock_sequence);
     core_.locks.EndBarriers(*id_lock_);
   }
-  ReleaseLocks(savepoint.first_lock_sequence, /*is_committed=*/false);
+  ReleaseLocks(savepoint.first_lock_sequence, /*should_stamp=*/false);
 }
 
 Lsn Transaction::Commit() {
@@ -311,7 +311,7 @@ Lsn Transaction::Commit() {
     }
     session_.RaiseDependencyLsn(lsn);
   }
-  Finish(/*is_committed=*/true);
+  Finish();
   if (lsn != 0) {
     core_.volume.RequestFlush(lsn);
     core_.Count(&EngineStatistics::commit_count);
@@ -323,18 +323,18 @@ Lsn Transaction::Commit() {
 void Transaction::Abort() {
   if (is_finished_) return;
   if (id_ != 0) core_.transactions.SetOutcome(id_, Outcome::Kind::kActive, {Outcome::Kind::kAborted});
-  Finish(/*is_committed=*/false);
+  Finish();
   if (id_ != 0) {
     core_.Count(&EngineStatistics::abort_count);
     core_.rollback_worker.Enqueue(id_, last_undo_record_);
   }
 }
 
-void Transaction::Finish(bool is_committed) {
+void Transaction::Finish() {
   is_finished_ = true;
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
   if (lock_tree_ != 0) core_.spilled_locks.Release(id_);
-  ReleaseLocks(/*first_sequence=*/0, is_committed);
+  ReleaseLocks(/*first_sequence=*/0, /*should_stamp=*/true);
   if (id_lock_ != nullptr) core_.locks.Release(std::exchange(id_lock_, nullptr), /*stamp=*/0);
   core_.snapshots.Release(snapshot_);
   if (charged_bytes_ != 0) core_.transaction_memory.Add(-int64_t{charged_bytes_});

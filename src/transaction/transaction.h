@@ -85,6 +85,7 @@ class Statement {
   struct Attempt {
     uint32_t read_count = 0;  // Entries. Saturating, as is write_count.
     uint32_t write_count = 0;
+    uint8_t skipped_early_release_count = 0;
     bool has_read = false;     // From the snapshot, without a lock that keeps the result true.
     bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
     std::vector<CoveredRange> covered_ranges;
@@ -247,7 +248,7 @@ class Transaction {
   void HonorStamp(Lsn stamp, bool is_required);
   [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
   void UndoWrites(uint32_t first_command, bool were_reported);
-  void Finish(bool is_committed);
+  void Finish();
 
   // transaction_locks.cc
   LockGrant TryAcquire(const LockArguments& arguments);
@@ -257,7 +258,7 @@ class Transaction {
   void ReleaseRequest(LockRequest*& link, Lsn stamp);
   void ReleaseUnclaimedRequest(const LockRequest* request);
   void ReleaseUnclaimedRequests();
-  void ReleaseLocks(uint32_t first_sequence, bool is_committed);
+  void ReleaseLocks(uint32_t first_sequence, bool should_stamp);
   LockWait& NewWait();
   void AwaitLock();
   void ParkUntilWaitEnds();
@@ -278,6 +279,7 @@ class Transaction {
   RowStatus ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options);
   LockGrant AcquireRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
                            RowStatus& status);
+  bool ShouldSkipEarlyRelease(RowLockMode mode, const VersionTrail& trail);
   bool AdvanceForRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
                          const VersionTrail& trail, Lsn stamp, RowStatus& status);
   bool FindSuccessor(TreeId tree, std::string_view key, const RowLockOptions& options, ColumnMask columns,

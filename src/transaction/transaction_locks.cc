@@ -116,12 +116,15 @@ void Transaction::ReleaseUnclaimedRequests() {
   }
 }
 
-void Transaction::ReleaseLocks(uint32_t first_sequence, bool is_committed) {
-  const Lsn stamp = requests_ != nullptr ? core_.GetNewestCommitLsn() : 0;
+// A rollback to a savepoint adds no stamps. Those of earlier holders stay, and the transaction must not be
+// made to advance by its own.
+void Transaction::ReleaseLocks(uint32_t first_sequence, bool should_stamp) {
+  const Lsn stamp = should_stamp && requests_ != nullptr ? core_.GetNewestCommitLsn() : 0;
   while (requests_ != nullptr && requests_->sequence >= first_sequence) {
-    ReleaseRequest(requests_, is_committed && requests_->is_written ? 0 : stamp);
+    ReleaseRequest(requests_, requests_->is_written ? 0 : stamp);
   }
-  core_.table_locks.Release(table_locks_, first_sequence, core_.status_log.GetNewestCommitLsn());
+  core_.table_locks.Release(table_locks_, first_sequence,
+                            should_stamp ? &core_.status_log.GetNewestCommitLsn() : nullptr);
 }
 
 LockWait& Transaction::NewWait() {
@@ -244,7 +247,8 @@ bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wa
       return false;
     }
   }
-  const TableStamps stamps = core_.table_locks.GetStamps(table_id, mode, is_explicit);
+  const TableStamps stamps =
+      core_.table_locks.GetStamps(table_id, mode, is_explicit, statement.snapshot_->lsn);
   HonorStamp(stamps.required_lsn, /*is_required=*/true);
   HonorStamp(stamps.preferred_lsn, /*is_required=*/false);
   return true;

@@ -15,8 +15,6 @@ namespace {
 constexpr uint32_t kMinCoveringWriteCount = 128;
 constexpr uint32_t kMinYieldingWriteCount = 32;
 
-LockName GetRowLockName(TreeId tree, std::string_view key) { return {HashBytes(key, tree), LockKind::kRow}; }
-
 // Whether versions with these header flags conflict with a lock in `mode`.
 bool DoVersionsConflict(RowLockMode mode, uint8_t flags) {
   return mode != RowLockMode::kKeyShare || (flags & VersionHeader::kChangesKey) != 0;
@@ -122,6 +120,21 @@ LockGrant Transaction::AcquireRowLock(TreeId tree, std::string_view key, const R
   return {};
 }
 
+// To its client, a writer whose commit is not durable still holds its rows. Skipping them spares a rerun and
+// a wait for the flush, until there are so many that the rerun is cheaper.
+bool Transaction::ShouldSkipEarlyRelease(RowLockMode mode, const VersionTrail& trail) {
+  constexpr uint8_t kMaxSkippedCount = 24;
+  uint8_t& skipped_count = statement_->attempt_.skipped_early_release_count;
+  if (mode == RowLockMode::kKeyShare || skipped_count == kMaxSkippedCount ||
+      trail.newer_commit_lsn <= session_.GetDependencyLsn() ||
+      trail.newer_commit_lsn <= core_.volume.GetCommitPoint()) {
+    return false;
+  }
+  CountRarePath("transaction.early_release_skipped");
+  ++skipped_count;
+  return true;
+}
+
 // The row is locked, and `trail` leads to the version that the view sees. Returns true if the view has moved,
 // so that the row has to be read again.
 bool Transaction::AdvanceForRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
@@ -204,6 +217,10 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
       continue;
     }
 
+    if (options.wait_policy == WaitPolicy::kSkip && ShouldSkipEarlyRelease(options.mode, trail)) {
+      ReleaseUnclaimedRequest(grant.request);
+      return RowStatus::kBusy;
+    }
     const Lsn stamp = IsUnclaimed(*grant.request) ? std::max(grant.stamp, spilled.stamp) : 0;
     if (AdvanceForRowLock(tree, key, options, trail, stamp, status)) continue;
     if (IsChanged(options.mode, trail)) {

@@ -215,6 +215,16 @@ TEST_F(VisibilityTest, AdvancePastDurableCommitAddsNoWait) {
   EXPECT_LE(session.GetState().GetDependencyLsn(), GetVolume().GetCommitPoint());
 }
 
+TEST_F(VisibilityTest, SkipLockedPassesRowsOfCommitThatIsNotDurable) {
+  GetVolume().SetStalled(true);
+  CommitValue("a", "10");
+  TestSession session(GetEngine());
+  EXPECT_EQ(session.LockRow(tree_, "a", RowLockMode::kUpdate, WaitPolicy::kSkip), RowStatus::kBusy);
+  EXPECT_LE(session.GetState().GetDependencyLsn(), GetVolume().GetCommitPoint());
+  GetVolume().SetStalled(false);
+  EXPECT_EQ(session.LockRow(tree_, "a", RowLockMode::kUpdate, WaitPolicy::kSkip), RowStatus::kLocked);
+}
+
 TEST_F(VisibilityTest, LostQuorumRefusesCommitAndAbortsWithoutLogging) {
   TestSession session(GetEngine());
   session.Update(tree_, "a", "refused");
