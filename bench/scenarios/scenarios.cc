@@ -12,6 +12,7 @@ std::vector<Scenario> ListScenarios() {
        "A ticket on-sale: idle, ramp, peak, decay, idle",
        RunOnSale,
        {"plain", "peak-only", "kill-zone", "kill-compute"}},
+      {"fleet", "Many idle databases beside an on-sale", RunFleet, {"plain", "idle", "cold-start"}},
       {"shrink",
        "From 64 to 8 units under writes, with a hot set that fits in 8 units or exceeds them",
        RunShrink,

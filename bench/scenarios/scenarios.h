@@ -24,5 +24,6 @@ Report RunShrink(const BenchOptions& options);
 Report RunGrowth(const BenchOptions& options);
 Report RunOscillation(const BenchOptions& options);
 Report RunCompare(const BenchOptions& options);
+Report RunFleet(const BenchOptions& options);
 
 }  // namespace tusker::bench
