@@ -23,7 +23,7 @@ process crashed. Six statements differed, so the goal of none was missed:
 | --- | --- |
 | 1 | The float8 36028797002186752 printed as `3.602879700218675e+16`, and PostgreSQL prints one more digit. Both read back as the same value. |
 | 4 | A binary array slice without NULLs, cut from an array with one. PostgreSQL leaves its has-nulls flag set. The elements are the same. |
-| 1 | Seed 10569: an UPDATE in a transaction block failed with 40001, although no other session used its schema. The seed passes alone. The cause is not established; a hashed lock stamp of another session, with a read set past its bound, would explain it. |
+| 1 | Seed 10569: an UPDATE in a transaction block failed with 40001, although no other session used its schema. The seed passed alone and failed beside any unrelated commits: a rollback to a savepoint stamped the locks that it released, and the transaction's next lock of the same row honored its own stamp (`lock-stamps.md`). Fixed. |
 
 ## What earlier runs found
 

@@ -159,6 +159,14 @@ void KeyShareOnHotRow(benchmark::State& state) {
   });
 }
 
+// A foreign key check of the parent, and then an update of its counter.
+void KeyShareAndUpdateHotRow(benchmark::State& state) {
+  RunAutocommit(state, TableLockMode::kRowExclusive, [](Transaction& transaction, TreeId tree, uint64_t) {
+    transaction.LockRow(tree, Key(2), {.mode = RowLockMode::kKeyShare, .view = ReadView::kCurrent});
+    IncrementRow(transaction, tree, 2);
+  });
+}
+
 // Purge has to remove one entry for each iteration.
 void InsertAndDelete(benchmark::State& state) {
   RunAutocommit(state, TableLockMode::kRowExclusive,
@@ -196,6 +204,7 @@ BENCHMARK(RangeOf50Rows)->Threads(1)->Threads(16)->UseRealTime();
 BENCHMARK(UpdateRandomRow)->Threads(1)->Threads(4)->Threads(16)->UseRealTime();
 BENCHMARK(UpdateHotRow)->Threads(1)->Threads(4)->Threads(16)->UseRealTime();
 BENCHMARK(KeyShareOnHotRow)->Threads(1)->Threads(16)->UseRealTime();
+BENCHMARK(KeyShareAndUpdateHotRow)->Threads(16)->UseRealTime();
 BENCHMARK(InsertAndDelete)->Threads(1)->Threads(16)->UseRealTime();
 BENCHMARK(Queue)->Arg(0)->Arg(1)->Iterations(30000)->UseRealTime();
 
