@@ -88,6 +88,7 @@ bool RecordReader::ReadRecord() {
   } else {
     SplitCsv();
   }
+  if (!is_ascii_ && !scratch_.empty()) ValidateUtf8(record_);  // A quote or backslash may split a character.
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include <algorithm>
 
+#include "sql/catalog/expression_references.h"
+#include "sql/catalog/object_names.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
@@ -35,6 +37,37 @@ void CheckStorageOption(const ast::Option& option) {
     ThrowError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", option.name);
   }
   if (option.name == "oids" && GetBooleanOption(option)) ThrowNotSupported("a table WITH OIDS");
+}
+
+// For definitions that were copied from another table or from a query.
+void LockReferencedObjects(const SchemaChange& change, const Table& table) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  std::vector<Oid> oids;
+  const auto add_references = [&](const std::string& text) {
+    for (const Oid oid : FindReferences(*catalog, text).object_oids) oids.push_back(oid);
+  };
+  for (const Column& column : table.columns) {
+    if (column.type_oid >= kFirstUserObjectOid) oids.push_back(column.type_oid & ~Oid{1});
+    if (column.default_sequence_oid != 0) oids.push_back(column.default_sequence_oid);
+    add_references(column.default_expression);
+    add_references(column.generation_expression);
+  }
+  for (const Constraint& constraint : table.constraints) add_references(constraint.check_expression);
+  for (const Index& index : table.indexes) {
+    add_references(index.predicate);
+    for (const IndexKey& key : index.keys) add_references(key.expression);
+  }
+  for (const Oid oid : oids) change.Lock(oid, TableLockMode::kAccessShare);
+  const std::shared_ptr<const CatalogSnapshot> current = change.GetCatalog();
+  for (const Oid oid : oids) {
+    if (current->FindEnum(oid) != nullptr ? current->FindEnum(oid) == catalog->FindEnum(oid)
+                                          : FindRelationName(*current, oid).has_value() &&
+                                                current->FindTable(oid) == catalog->FindTable(oid)) {
+      continue;
+    }
+    ThrowError(sqlstate::kSerializationFailure, "an object that table \"{}\" uses was changed concurrently",
+               table.name);
+  }
 }
 
 // A table of a LIKE clause, and where its columns are in the new table.
@@ -146,6 +179,7 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
     for (const ast::LikeClause& clause : statement.like_clauses) {
       if (clause.column_position != position) continue;
       sources.push_back({&clause, change.OpenRelation(clause.table, TableLockMode::kAccessShare)});
+      LockReferencedObjects(change, *sources.back().table);
       CopyColumns(change, sources.back(), *table);
       if (clause.includes_constraints) CopyChecks(change, sources.back(), *table);
     }
@@ -179,6 +213,7 @@ std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatemen
       StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
   if (!definition.has_value()) return "CREATE TABLE AS";
   AppendOutputColumns(*query, statement.column_names, *definition);
+  LockReferencedObjects(change, *definition);
   const TablePointer table = change.PutTable(std::move(*definition));
   if (!statement.with_data) return "CREATE TABLE AS";
 

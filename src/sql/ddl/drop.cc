@@ -215,7 +215,7 @@ void ObjectDropper::DropRelation(Oid oid) {
       if (constraint.kind == ConstraintKind::kForeignKey) LockExclusively(constraint.referenced_table_oid);
     }
     for (const Oid sequence_oid : change_.GetCatalog()->FindOwnedSequences(oid)) DropRelation(sequence_oid);
-    DropTrees(change_, *table);
+    DropTrees(change_, *change_.FindTable(oid));
     catalog.Remove(Kind::kStatistics, oid);
   }
   catalog.Remove(Kind::kTable, oid);

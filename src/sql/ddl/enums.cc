@@ -66,7 +66,9 @@ void CreateEnum(SchemaChange& change, const ast::CreateEnumStatement& statement)
 
 void AlterEnum(SchemaChange& change, const ast::AlterEnumStatement& statement) {
   using Action = ast::AlterEnumStatement::Action;
-  EnumType type = change.OpenEnum(statement.type, TableLockMode::kExclusive);
+  EnumType type =
+      change.OpenEnum(statement.type, statement.action == Action::kRename ? TableLockMode::kAccessExclusive
+                                                                          : TableLockMode::kExclusive);
   CheckLabelLength(statement.new_label);
   if (FindLabel(type, statement.new_label) != type.labels.end()) {
     return change.ThrowOrSkip(statement.if_not_exists, sqlstate::kDuplicateObject,

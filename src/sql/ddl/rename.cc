@@ -102,6 +102,14 @@ void RenameSchema(const SchemaChange& change, std::string_view old_name, std::st
     ThrowError(sqlstate::kInsufficientPrivilege, "must be owner of schema {}", old_name);
   }
   ClaimSchemaName(change, name, /*if_not_exists=*/false);
+  // Waits for the transactions that are storing the old name in a definition.
+  const std::shared_ptr<const CatalogSnapshot> members = change.GetCatalog();
+  for (const auto& [oid, table] : members->GetTables()) {
+    if (table->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);
+  }
+  for (const auto& [oid, type] : members->GetEnums()) {
+    if (type->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);
+  }
   const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
   schema.name = name;
   change.GetContext().catalog.PutSchema(std::move(schema));

@@ -50,6 +50,13 @@ void SchemaChange::ThrowOrSkip(bool is_conditional, SqlState state, const std::s
              message + ", skipping");
 }
 
+void SchemaChange::RepeatUntilStable(absl::FunctionRef<void()> resolve) const {
+  for (uint64_t version = 0; version != context_->catalog.GetVersion();) {
+    version = context_->catalog.GetVersion();
+    resolve();
+  }
+}
+
 void SchemaChange::CheckDatabase(const ast::QualifiedName& name) const {
   if (!name.database.empty() && name.database != context_->functions.GetDatabaseName()) {
     ThrowNotSupported("a reference to another database");
@@ -174,8 +181,12 @@ EnumType SchemaChange::OpenEnum(const ast::QualifiedName& name, TableLockMode mo
 }
 
 Type SchemaChange::OpenType(const ast::TypeName& name) const {
-  FindAndLockEnum(name.name, TableLockMode::kAccessShare);
-  return BindTypeName(name, MakeBindContext());
+  Type type;
+  RepeatUntilStable([&] {
+    type = BindTypeName(name, MakeBindContext());
+    if (type.oid >= kFirstUserObjectOid) Lock(type.oid & ~Oid{1}, TableLockMode::kAccessShare);
+  });
+  return type;
 }
 
 void SchemaChange::LockName(Oid scope_oid, std::string_view name) const {

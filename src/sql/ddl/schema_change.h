@@ -50,6 +50,10 @@ class SchemaChange {
   // Throws the error, or with `is_conditional` sends it as a notice.
   void ThrowOrSkip(bool is_conditional, SqlState state, const std::string& message) const;
 
+  // Repeats `resolve`, which locks what it finds but changes nothing, until no schema change has committed
+  // during it. Its names then all refer to the objects that it locked.
+  void RepeatUntilStable(absl::FunctionRef<void()> resolve) const;
+
   void Lock(Oid oid, TableLockMode mode) const { GetTransaction().LockTable(oid, mode); }
   // Returns 0 if there is no such relation. Locks the relation, or an index's table.
   Oid LockRelation(const ast::QualifiedName& name, TableLockMode mode) const;

@@ -91,14 +91,49 @@ void WrapInCast(ast::Expression& node, const ast::TypeName& type, memory::Arena&
   node.type = arena.New<ast::TypeName>(type);
 }
 
-// The sequence of nextval('name') or nextval('name'::regclass), or 0 for any other expression.
-Oid FindDefaultSequence(const SchemaChange& change, const ast::Expression& expression) {
+// The sequence of nextval('name') or nextval('name'::regclass), or 0 for any other stored expression.
+Oid FindDefaultSequence(const SchemaChange& change, std::string_view text) {
+  memory::Arena arena;
+  const ast::Expression& expression = *ParseExpression(text, arena);
   if (!IsCallOf(expression, "nextval")) return 0;
   const ast::Expression& naming_node =
       expression.arguments[0]->kind == Kind::kCast ? *expression.arguments[0] : expression;
-  const Oid oid = FindNamedObject(*change.GetCatalog(), change.GetSearchPath(), naming_node);
-  const TablePointer sequence = change.FindTable(oid);
-  return sequence != nullptr && sequence->kind == TableKind::kSequence ? oid : 0;
+  const TablePointer sequence = change.FindTable(FindNamedObject(*change.GetCatalog(), {}, naming_node));
+  return sequence != nullptr && sequence->kind == TableKind::kSequence ? sequence->oid : 0;
+}
+
+StoredExpression NormalizeExpression(const SchemaChange& change, const ast::Expression& expression,
+                                     const ExpressionRequest& request) {
+  const BindContext context = change.MakeBindContext();
+  const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
+  const BoundExpression& bound = *BindExpression(expression, request, context, *statement);
+  StoredExpression stored{.type = bound.type};
+  VisitColumns(bound, [&](ColumnId id) {
+    if (!Contains(stored.columns, static_cast<int>(id))) stored.columns.push_back(id);
+  });
+
+  memory::Arena& arena = statement->arena;
+  ast::Expression& copy =
+      *ParseLocatedQuery("SELECT " + DeparseExpression(expression), arena).targets[0].expression;
+  ExpressionNormalizer normalizer(change, arena);
+  normalizer.AddConstants(*BindExpression(copy, request, context, *statement));
+  if (copy.kind == Kind::kString && request.target_type.oid == oid::kBool) {
+    copy = {.kind = Kind::kBoolean,
+            .integer = ParseText(oid::kBool, copy.text, context.functions, arena).GetInteger()};
+  } else if (copy.kind == Kind::kString && request.target_type.oid != oid::kInvalid) {
+    WrapInCast(copy, MakeTypeName(change, request.target_type.oid, arena), arena);
+  }
+  VisitExpression(copy, [&](ast::Expression& node) {
+    if (node.kind == Kind::kColumn) node.names = node.names.last(1);
+    const bool names_column = node.kind == Kind::kColumn && request.table->FindColumn(node.names[0]) >= 0;
+    if (!names_column && (node.kind == Kind::kColumn || node.kind == Kind::kStar)) {
+      ThrowNotSupported("a whole row or a system column in a table's definition");
+    }
+    normalizer.Normalize(node);
+  });
+  stored.text = DeparseExpression(copy);
+  RebindExpression(change, stored.text, request);
+  return stored;
 }
 
 }  // namespace
@@ -143,35 +178,8 @@ ast::Query& ParseLocatedQuery(std::string_view text, memory::Arena& arena) {
 
 StoredExpression StoreExpression(const SchemaChange& change, const ast::Expression& expression,
                                  const ExpressionRequest& request) {
-  const BindContext context = change.MakeBindContext();
-  const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
-  const BoundExpression& bound = *BindExpression(expression, request, context, *statement);
-  StoredExpression stored{.type = bound.type};
-  VisitColumns(bound, [&](ColumnId id) {
-    if (!Contains(stored.columns, static_cast<int>(id))) stored.columns.push_back(id);
-  });
-
-  memory::Arena& arena = statement->arena;
-  ast::Expression& copy =
-      *ParseLocatedQuery("SELECT " + DeparseExpression(expression), arena).targets[0].expression;
-  ExpressionNormalizer normalizer(change, arena);
-  normalizer.AddConstants(*BindExpression(copy, request, context, *statement));
-  if (copy.kind == Kind::kString && request.target_type.oid == oid::kBool) {
-    copy = {.kind = Kind::kBoolean,
-            .integer = ParseText(oid::kBool, copy.text, context.functions, arena).GetInteger()};
-  } else if (copy.kind == Kind::kString && request.target_type.oid != oid::kInvalid) {
-    WrapInCast(copy, MakeTypeName(change, request.target_type.oid, arena), arena);
-  }
-  VisitExpression(copy, [&](ast::Expression& node) {
-    if (node.kind == Kind::kColumn) node.names = node.names.last(1);
-    const bool names_column = node.kind == Kind::kColumn && request.table->FindColumn(node.names[0]) >= 0;
-    if (!names_column && (node.kind == Kind::kColumn || node.kind == Kind::kStar)) {
-      ThrowNotSupported("a whole row or a system column in a table's definition");
-    }
-    normalizer.Normalize(node);
-  });
-  stored.text = DeparseExpression(copy);
-  RebindExpression(change, stored.text, request);  // An object may have been dropped before it was locked.
+  StoredExpression stored;
+  change.RepeatUntilStable([&] { stored = NormalizeExpression(change, expression, request); });
   return stored;
 }
 
@@ -189,7 +197,7 @@ void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Exp
       .usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name};
   std::string text = StoreExpression(change, *expression, request).text;
   column.default_oid = change.AllocateOid();
-  column.default_sequence_oid = FindDefaultSequence(change, *expression);
+  column.default_sequence_oid = FindDefaultSequence(change, text);
   if (column.default_sequence_oid == 0) column.default_expression = std::move(text);
 }
 

@@ -256,14 +256,16 @@ void CreateView(SchemaChange& change, const ast::CreateViewStatement& statement)
   Table view{.schema_oid = change.OpenCreationSchema(statement.view),
              .name = std::string(statement.view.name),
              .kind = TableKind::kView};
-  BindContext bind_context = change.MakeBindContext();
-  const std::unique_ptr<BoundStatement> query =
-      BindAndLockQuery(change.GetContext(), *statement.query, bind_context);
-  if (query->has_modification) {
-    ThrowError(sqlstate::kFeatureNotSupported, "views must not contain data-modifying statements in WITH");
-  }
+  std::unique_ptr<BoundStatement> query;
+  change.RepeatUntilStable([&] {
+    BindContext bind_context = change.MakeBindContext();
+    query = BindAndLockQuery(change.GetContext(), *statement.query, bind_context);
+    if (query->has_modification) {
+      ThrowError(sqlstate::kFeatureNotSupported, "views must not contain data-modifying statements in WITH");
+    }
+    view.view = DefineView(change, *statement.query, *query);
+  });
   AppendOutputColumns(*query, statement.column_names, view);
-  view.view = DefineView(change, *statement.query, *query);
   std::vector<Column> output_columns;
   for (const BoundOutput& output : query->query->outputs)
     output_columns.push_back({std::string(output.name)});

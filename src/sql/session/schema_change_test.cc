@@ -184,6 +184,33 @@ TEST_P(SchemaChangeTest, OnlyOneWriterOfADeferrableKeyCommits) {
   EXPECT_EQ(RunSql(*first, "COMMIT"), "ERROR 23505");
 }
 
+TEST_P(SchemaChangeTest, InterleavedBulkLoadsRollBackIndependently) {
+  Run("CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE); CREATE TABLE keyless (id int); CREATE INDEX ON "
+      "keyless (id)");
+  const auto kept = Connect();
+  const auto undone = Connect();
+  for (int round = 0; round < 3; ++round) {
+    for (LocalSession* session : {undone.get(), kept.get()}) {
+      std::string pairs;
+      std::string singles;
+      for (int number = round * 4000 + (session == kept.get()); number < (round + 1) * 4000; number += 2) {
+        pairs += fmt::format("{}\t{}\n", number, -number);
+        singles += fmt::format("{}\n", number);
+      }
+      ASSERT_EQ(RunSql(*session, round == 0 ? "BEGIN; COPY t FROM STDIN" : "COPY t FROM STDIN", pairs),
+                "COPY 2000");
+      ASSERT_EQ(RunSql(*session, "COPY keyless FROM STDIN", singles), "COPY 2000");
+    }
+  }
+  undone->Run("ROLLBACK");
+  kept->Run("COMMIT");
+  database_.GetEngine().GetEngine().WaitForPurge();
+  EXPECT_EQ(Run("SELECT count(*), sum(id % 2) FROM t"), "6000|6000");
+  EXPECT_EQ(Run("SELECT count(*), sum(id % 2) FROM keyless"), "6000|6000");
+  EXPECT_EQ(Run("SELECT count(*) FROM t WHERE a BETWEEN -4100 AND -4001"), "50");
+  EXPECT_EQ(Run("SELECT count(*) FROM keyless WHERE id BETWEEN 4001 AND 4100"), "50");
+}
+
 TEST_P(SchemaChangeTest, RandomWritesLeaveNoOrphan) {
   Run("CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE);"
       "CREATE TABLE cascaded (id int PRIMARY KEY, parent_id int REFERENCES parent ON DELETE CASCADE ON "

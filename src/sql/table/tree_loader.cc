@@ -1,5 +1,7 @@
 #include "sql/table/tree_loader.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "sql/expression/execution_context.h"
 
@@ -7,6 +9,7 @@ namespace tusker::sql {
 namespace {
 
 constexpr size_t kBatchBytes = 128 * kKiB;
+constexpr int64_t kReservationStepBytes = 16 * kKiB;
 constexpr size_t kTagBytes = 5;
 
 }  // namespace
@@ -18,7 +21,6 @@ TreeLoader::TreeLoader(ExecutionContext& context, const std::vector<transaction:
       reservation_(context.accountant, memory::Consumer::kOperators),
       sorter_(context.spill_space, context.accountant, [this] { transaction_.CheckInterruption(); }) {
   for (const transaction::TreeId tree : trees) batches_.push_back({tree});
-  reservation_.Grow(4 * kBatchBytes);
 }
 
 void TreeLoader::Add(size_t tree_index, std::string_view key, transaction::RowView row, uint64_t tag) {
@@ -52,14 +54,14 @@ void TreeLoader::SwitchToSorter(size_t tree_index) {
 }
 
 void TreeLoader::AddToBatch(Batch& batch, std::string_view key, std::string_view row, uint64_t tag) {
-  if (row.size() > kBatchBytes) {
-    const int64_t growth_bytes = static_cast<int64_t>(4 * kBatchBytes + row.size()) - reservation_.GetBytes();
-    if (growth_bytes > 0) reservation_.Grow(growth_bytes);
-    batch.bytes.reserve(batch.bytes.size() + key.size() + row.size());
-  }
+  batched_bytes_ += key.size() + row.size() + sizeof(Item) + sizeof(transaction::Entry);
+  // Buffers double as they grow, except for a long row.
+  const auto needed_bytes = static_cast<int64_t>(batched_bytes_ + std::min(batched_bytes_, 2 * kBatchBytes));
+  if (needed_bytes > reservation_.GetBytes())
+    reservation_.Grow(needed_bytes + kReservationStepBytes - reservation_.GetBytes());
+  if (row.size() > kBatchBytes) batch.bytes.reserve(batch.bytes.size() + key.size() + row.size());
   batch.items.push_back({static_cast<uint32_t>(key.size()), static_cast<uint32_t>(row.size()), tag});
   batch.bytes.append(key).append(row);
-  batched_bytes_ += key.size() + row.size() + sizeof(Item) + sizeof(transaction::Entry);
   if (batched_bytes_ >= kBatchBytes) FlushBatches();
 }
 
@@ -82,6 +84,7 @@ void TreeLoader::FlushBatches() {
       TUSKER_UNREACHABLE();
     }
     batch.bytes.clear();
+    if (batch.bytes.capacity() > 2 * kBatchBytes) batch.bytes.shrink_to_fit();
     batch.items.clear();
   }
   batched_bytes_ = 0;
