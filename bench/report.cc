@@ -41,6 +41,7 @@ ordered_json DescribeSecond(const Second& second) {
           {"p99_ms", second.GetAllLatencies().GetQuantileMs(0.99)},
           {"read_p99_ms", second.reads.GetQuantileMs(0.99)},
           {"write_p99_ms", second.writes.GetQuantileMs(0.99)},
+          {"client_delay_p99_ms", second.dispatch_delays.GetQuantileMs(0.99)},
           {"units", server.units},
           {"pool_mib", ConvertToMib(server.buffer_pool_bytes)},
           {"working_set_mib", ConvertToMib(server.working_set_bytes)},
@@ -93,6 +94,7 @@ void Report::AddLoad(const LoadResult& result) {
   AddFigure("worst_window_start_second", worst_second);
   AddFigure("reads", DescribeLatencies(total.reads));
   AddFigure("writes", DescribeLatencies(total.writes));
+  AddFigure("client_delays", DescribeLatencies(total.dispatch_delays));
   ordered_json errors = ordered_json::object();
   for (const auto& [code, error] : result.errors)
     errors[code] = {{"count", error.count}, {"example", error.first_message}};

@@ -131,6 +131,7 @@ class ClientProcess {
   }
 
   void Dispatch(int64_t arrival_ns) {
+    GetSecond(arrival_ns).dispatch_delays.Add(io::GetMonotonicNs() - arrival_ns);
     arrivals_.push_back(arrival_ns);
     while (!idle_indexes_.empty()) {
       const size_t index = idle_indexes_.front();

@@ -13,6 +13,7 @@ namespace tusker::bench {
 struct ClientSecond {
   Histogram reads;
   Histogram writes;
+  Histogram dispatch_delays;
   uint32_t error_count;
   uint32_t completed_count;  // Successes by the second of their end.
 };

@@ -91,11 +91,12 @@ class Clients {
 
   // While the load runs, this misses the transactions that are still in flight.
   void ReadSecond(size_t second_index, Second& second) const {
-    second.reads = second.writes = {};
+    second.reads = second.writes = second.dispatch_delays = {};
     second.completed_count = second.error_count = 0;
     for (size_t index = 0; index < reports_.size(); ++index) {
       const ClientSecond& client = seconds_[index * second_count_ + second_index];
       second.reads.Merge(client.reads);
+      second.dispatch_delays.Merge(client.dispatch_delays);
       second.writes.Merge(client.writes);
       second.completed_count += client.completed_count;
       second.error_count += client.error_count;
@@ -158,6 +159,7 @@ Second LoadResult::Merge(int first_second, int end_second) const {
     sum.completed_count += second.completed_count;
     sum.error_count += second.error_count;
     sum.reads.Merge(second.reads);
+    sum.dispatch_delays.Merge(second.dispatch_delays);
     sum.writes.Merge(second.writes);
     ServerSecond& server = sum.server;
     server.units = second.server.units;

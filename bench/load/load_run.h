@@ -20,6 +20,9 @@ struct Second {
   uint64_t error_count = 0;
   Histogram reads;
   Histogram writes;
+  // How late the client noticed each arrival. It is part of the latencies, and is high when the client
+  // saturates.
+  Histogram dispatch_delays;
   ServerSecond server;
 
   Histogram GetAllLatencies() const;

@@ -174,7 +174,7 @@ bool IsLoaded(Connection& connection, const DatasetShape& shape) {
 }  // namespace
 
 DatasetShape DatasetShape::ForScale(bool is_full_scale) {
-  if (is_full_scale) return {5'000'000, 20'000, 14'000, 2'000, 450'000, 280'000};
+  if (is_full_scale) return {5'000'000, 26'000, 14'000, 2'000, 450'000, 280'000};
   return {200'000, 600, 600, 400, 90'000, 56'000};
 }
 

@@ -61,6 +61,7 @@ void SystemLoop::Run() {
     RunPostedTasks();
     RunDeferredTasks();
     if (iteration_hook_) iteration_hook_(HasReadyTasks());
+    stall_log_.FinishIteration();
   }
   SetCurrent(nullptr);
 }
@@ -159,6 +160,7 @@ void SystemLoop::Poll() {
     event_count = WaitForWork(events);
     is_idle_.store(false, std::memory_order_relaxed);
   }
+  stall_log_.StartIteration();
   for (int index = 0; index < event_count; ++index) {
     undispatched_events_ = {events + index + 1, events + event_count};
     if (events[index].data.fd != wake_descriptor_)

@@ -13,6 +13,7 @@
 
 #include "common/spin_lock.h"
 #include "io/event_loop.h"
+#include "io/stall_log.h"
 
 namespace tusker::io {
 
@@ -81,6 +82,7 @@ class SystemLoop final : public EventLoop {
   std::function<void(bool)> iteration_hook_;
   std::unique_ptr<DiskRing> disk_ring_;
   bool is_disk_ring_probed_ = false;
+  StallLog stall_log_;
 
   alignas(64) SpinLock remote_lock_;
   std::vector<Task> remote_tasks_;  // Guarded by remote_lock_.

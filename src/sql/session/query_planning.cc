@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "sql/parser/ast_ddl.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
 #include "sql/types/format.h"
@@ -55,6 +56,8 @@ const ast::Query* FindInnerQuery(const ast::Statement& statement) {
       return statement.As<ast::QueryStatement>().query;
     case ast::StatementKind::kDeclareCursor:
       return statement.As<ast::DeclareCursorStatement>().query;
+    case ast::StatementKind::kCreateTableAs:
+      return statement.As<ast::CreateTableAsStatement>().query;
     case ast::StatementKind::kExplain:
       return FindInnerQuery(*statement.As<ast::ExplainStatement>().statement);
     default:

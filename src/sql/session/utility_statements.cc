@@ -18,6 +18,9 @@ class SchemaChangeSession final : public DdlSession {
  public:
   SchemaChangeSession(ActiveSession& session, Portal& portal) : session_(session), portal_(portal) {}
 
+  Parameters GetParameters() const override {
+    return {GetInnerBindOptions(portal_).parameter_types, portal_.parameters};
+  }
   bool IsInTransactionBlock() const override { return session_.IsInTransactionBlock(); }
   void SendNotice(Error notice) override { session_.SendNotice(notice); }
 
