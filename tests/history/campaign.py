@@ -1,0 +1,117 @@
+"""Runs rounds of load and faults on a private local cluster, and checks each while the next one runs."""
+
+import dataclasses
+import functools
+import multiprocessing
+import shutil
+import time
+from collections import Counter
+from concurrent.futures import Future, ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from history.checker import Report, check_round
+from history.nemesis import RECOVERY_TIMEOUT_SECONDS, Nemesis, Resizer
+from history.recorder import Recorder
+from history.records import Round
+from history.workload import WorkloadOptions
+from support.cluster import CRASH_PATTERN, Cluster
+
+DATABASE_NAME = "history"
+# Small limits make checkpoints, the recycling of the journal and page cache misses frequent.
+STORAGE_FLAGS = ["--journal-mib=64", "--redo-memory-mib=48", "--page-cache-mib=16"]
+
+
+@dataclass(frozen=True)
+class CampaignOptions:
+    output_directory: Path
+    seconds: float | None  # None runs one round, with each fault of `fault_names` once.
+    fault_names: list[str]
+    round_seconds: float = 60
+    commit_timeout_seconds: float = 10
+    max_hold_seconds: float = 60  # Shortens the faults that last a random time.
+    is_continued_after_violation: bool = False
+
+
+class Campaign:
+    """Keeps the directory of a round only if it has a violation, and then adds the cluster's logs to it."""
+
+    def __init__(self, cluster: Cluster, workload: WorkloadOptions, options: CampaignOptions) -> None:
+        url = cluster.create_database(DATABASE_NAME)
+        self.total = Report()
+        self._cluster = cluster
+        self._options = options
+        self._nemesis = Nemesis(cluster, DATABASE_NAME, url, options.max_hold_seconds)
+        self._recorder = Recorder(dataclasses.replace(workload, urls=[url]), options.output_directory,
+                                  RECOVERY_TIMEOUT_SECONDS)
+        self._log_offsets: dict[Path, int] = {}
+        self._remaining_seconds = options.seconds or 0
+
+    def run(self) -> None:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+            while True:
+                directory, is_available = self._recorder.record_round(self._run_faults)
+                crash_reports = self._copy_logs(directory)
+                executor.submit(check_round, directory).add_done_callback(
+                    functools.partial(self._finish_round, directory, crash_reports))
+                is_failed = self.total.violation_counts and not self._options.is_continued_after_violation
+                if is_failed or not is_available or self._remaining_seconds <= 0:
+                    return
+
+    def _run_faults(self, record: Round) -> None:
+        options = self._options
+        record.commit_timeout_seconds = options.commit_timeout_seconds
+        with Resizer(self._cluster, DATABASE_NAME, record):
+            if options.seconds is None:
+                for name in options.fault_names:
+                    time.sleep(0.5)
+                    if not self._nemesis.run_fault(record, name):
+                        break
+            else:
+                self._nemesis.run_random_faults(record, options.fault_names,
+                                                min(options.round_seconds, self._remaining_seconds))
+        self._remaining_seconds -= time.monotonic() - record.start
+
+    def _copy_logs(self, round_directory: Path) -> list[str]:
+        """Copies what was logged since the previous round, and returns the reports of crashes in it."""
+        crash_reports = []
+        nodes_directory = self._cluster.data_directory / "nodes"
+        for path in [*nodes_directory.glob("*/log"), *nodes_directory.glob("*/data/computes/*/log")]:
+            try:
+                content = path.read_bytes()
+            except FileNotFoundError:
+                continue
+            offset = self._log_offsets.get(path, 0)
+            text = content[offset if offset <= len(content) else 0:].decode(errors="replace")
+            self._log_offsets[path] = len(content)
+            parts = path.relative_to(nodes_directory).parts
+            name = parts[0] + "-compute" * (len(parts) > 2)
+            (round_directory / f"{name}.log").write_text(text)
+            if match := CRASH_PATTERN.search(text):
+                crash_reports.append(f"\ncrash: {name}: {text[max(0, match.start() - 300):][:3000]}\n")
+        return crash_reports
+
+    def _finish_round(self, directory: Path, crash_reports: list[str], future: "Future[Report]") -> None:
+        if error := future.exception():
+            report = Report(violation_counts=Counter(["checker-failure"]), examples=repr(error))
+        else:
+            report = future.result()
+        if crash_reports:
+            report.violation_counts["crash"] = len(crash_reports)
+            report.examples += "".join(crash_reports)
+        print(f"{directory.name}: {report.format()}", flush=True)
+        self.total.add(report)
+        if report.violation_counts:
+            (directory / "violations.txt").write_text(report.examples)
+        else:
+            shutil.rmtree(directory)
+
+
+def run_campaign(workload: WorkloadOptions, options: CampaignOptions) -> Report:
+    node_flags = [f"controller:--commit-timeout-ms={round(options.commit_timeout_seconds * 1000)}",
+                  *(f"storage:{flag}" for flag in STORAGE_FLAGS)]
+    with Cluster("--compute-hosts", "2", "--gateways", "2",
+                 *(f"--node-flag={flag}" for flag in node_flags)) as cluster:
+        campaign = Campaign(cluster, workload, options)
+        campaign.run()
+    return campaign.total

@@ -1,0 +1,102 @@
+"""Runs all checks on a round, and reports the result."""
+
+import gc
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+from itertools import pairwise
+from pathlib import Path
+
+from history import check_state
+from history.check_availability import check_availability, check_errors, get_stalls
+from history.check_lists import ListChecker
+from history.records import Round, Violation, read_round
+
+MAX_REPORTS_PER_KIND = 3
+
+
+def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
+    """Also returns the ids of the committed transactions."""
+    violations = [*check_errors(record), *check_availability(record),
+                  *check_state.check_identifiers(record.transactions)]
+    if (state := record.final_state) is None:
+        return [Violation("no-recovery", "the final state could not be read"), *violations], set()
+    committed_ids, outcome_violations = check_state.resolve_outcomes(record.transactions, state)
+    violations += outcome_violations
+    violations += ListChecker(record.transactions, committed_ids, state).check()
+    violations += check_state.check_xact_statuses(record.transactions, committed_ids, state)
+    violations += check_state.check_bank(record, committed_ids, state)
+    violations += check_state.check_final_state(record, state)
+    return violations, committed_ids
+
+
+@dataclass
+class Report:
+    """Of one round, or the sum of several."""
+
+    counts: Counter[str] = field(default_factory=Counter)
+    fault_counts: Counter[str] = field(default_factory=Counter)
+    error_counts: Counter[str] = field(default_factory=Counter)
+    violation_counts: Counter[str] = field(default_factory=Counter)
+    longest_stall_seconds: float = 0
+    examples: str = ""
+
+    def add(self, other: "Report") -> None:
+        self.counts += other.counts
+        self.fault_counts += other.fault_counts
+        self.error_counts += other.error_counts
+        self.violation_counts += other.violation_counts
+        self.longest_stall_seconds = max(self.longest_stall_seconds, other.longest_stall_seconds)
+        self.examples = self.examples or other.examples
+
+    def format(self) -> str:
+        def format_counts(counts: Counter[str]) -> str:
+            return ", ".join(f"{count:,} {name}" for name, count in sorted(counts.items())) or "none"
+
+        return (f"violations: {format_counts(self.violation_counts)}\n  {format_counts(self.counts)}\n"
+                f"  errors: {format_counts(self.error_counts)}\n"
+                f"  faults: {format_counts(self.fault_counts)}\n"
+                f"  longest stall of commits: {self.longest_stall_seconds:.2f} s")
+
+
+def _count_events(record: Round, committed_ids: set[int], report: Report) -> None:
+    counts = report.counts
+    counts["seconds"] = round(record.end - record.start)
+    for transaction in record.transactions:
+        counts["transactions"] += transaction.workload != "connect"
+        if transaction.is_writer():
+            counts[f"{transaction.outcome} writers"] += 1
+            if transaction.outcome == "unknown" and transaction.id in committed_ids:
+                counts["unknown writers that committed"] += 1
+        if transaction.error:
+            fallback = "connect" if transaction.workload == "connect" else "disconnect"
+            name = "timeout" if transaction.is_timed_out else transaction.sqlstate or fallback
+            report.error_counts[name] += 1
+    for earlier, later in pairwise(record.size_samples):
+        counts["size changes"] += earlier.units != later.units
+        counts["page misses"] += max(0, later.page_misses - earlier.page_misses)
+    report.fault_counts.update(fault.name for fault in record.faults or [])
+    report.longest_stall_seconds = max((end - start for start, end in get_stalls(record)), default=0)
+
+
+def check_round(round_directory: Path) -> Report:
+    """Writes violations.txt to `round_directory` if there are any."""
+    gc.disable()  # The records have no reference cycles, and collections would double the time.
+    try:
+        record = read_round(round_directory)
+        violations, committed_ids = find_violations(record)
+    finally:
+        gc.enable()
+    report = Report()
+    _count_events(record, committed_ids, report)
+    for violation in violations:
+        report.violation_counts[violation.kind] += 1
+        if report.violation_counts[violation.kind] <= MAX_REPORTS_PER_KIND:
+            report.examples += f"\n{violation.kind}: {violation.description}\n"
+    if violations:
+        start = time.strftime("%FT%TZ", time.gmtime(int(record.start + record.wall_clock_offset)))
+        start_time = int(record.start + record.wall_clock_offset) - record.wall_clock_offset
+        header = f"seed {record.seed}, round {record.number}; time {start_time:.3f} is {start}\n"
+        report.examples = header + report.examples
+        (round_directory / "violations.txt").write_text(report.examples)
+    return report

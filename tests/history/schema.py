@@ -1,0 +1,110 @@
+"""The workload's tables, and the reading of their state between rounds."""
+
+from typing import Any
+
+from history.records import ACCOUNTS_PER_BRANCH, DatabaseState
+from history.session import Session
+from support.cluster import wait_until
+
+# Round n uses the keys and transaction ids from n * ROUND_STRIDE.
+ROUND_STRIDE = 10**10
+RETAINED_ROUND_COUNT = 4
+
+# Accounts take 1 KB each. The padding of a list changes its length with every append, and every 64th list
+# is larger than a page.
+ACCOUNT_PADDING = "repeat(md5(id::text), 30)"
+
+
+def make_list_padding(key: str, element: str) -> str:
+    return (f"repeat(md5(({element})::text), "
+            f"(case when ({key}) & 63 = 0 then 300 else 1 end + (({element}) >> 4 & 15))::int)")
+
+
+TABLES = """
+    drop table if exists history_lists, history_accounts, history_receipts, history_probes;
+    create table history_lists (key bigint primary key, indexed_key bigint not null,
+                                elements bigint[] not null, last_element bigint not null, padding text);
+    create index history_lists_index on history_lists (indexed_key, last_element);
+    create table history_accounts (id int primary key, branch int not null, balance bigint not null,
+                                   padding text);
+    create index history_accounts_index on history_accounts (branch, balance);
+    create table history_receipts (id bigint primary key, indexed_id bigint not null,
+                                   sequence_value bigserial);
+    create unique index history_receipts_index on history_receipts (indexed_id, sequence_value);
+    create table history_probes (id int primary key, probe_count bigint not null);
+    insert into history_probes values (1, 0)
+"""
+
+
+def get_application_name(round_number: int) -> str:
+    return f"history-round-{round_number}"
+
+
+def create_tables(session: Session, account_count: int) -> None:
+    """Account `id` is in branch `id % branch_count`, so each account of a branch is on another page."""
+    session.execute(TABLES)
+    branch_count = account_count // ACCOUNTS_PER_BRANCH
+    for first_id in range(0, account_count, 10_000):
+        last_id = min(first_id + 10_000, account_count) - 1
+        session.execute(f"insert into history_accounts select id, id % {branch_count}, 0, {ACCOUNT_PADDING} "
+                        f"from generate_series({first_id}, {last_id}) id")
+
+
+def commit_probe(session: Session) -> None:
+    session.execute("update history_probes set probe_count = probe_count + 1")
+
+
+def delete_expired_round(session: Session, round_number: int) -> None:
+    """Keeps RETAINED_ROUND_COUNT rounds before `round_number`."""
+    end = (round_number - RETAINED_ROUND_COUNT) * ROUND_STRIDE
+    session.execute(f"delete from history_lists where key < {end}")
+    session.execute(f"delete from history_receipts where id < {end}")
+
+
+def _read_index(session: Session, query: str, index_name: str) -> list[Any]:
+    plan = str(session.execute(f"explain {query}"))
+    if index_name not in plan:
+        raise RuntimeError(f"the plan of '{query}' does not use {index_name}: {plan}")
+    return session.execute(query)
+
+
+def _terminate_clients(session: Session, round_number: int) -> None:
+    """Otherwise a request that timed out could still arrive, and commit after the state was read."""
+    query = ("select pg_terminate_backend(pid) from pg_stat_activity "
+             f"where application_name = '{get_application_name(round_number)}'")
+    wait_until(lambda: not session.execute(query), 60, f"the sessions of round {round_number} have ended")
+
+
+def read_state(session: Session, round_number: int, xids: list[int]) -> DatabaseState:
+    _terminate_clients(session, round_number)
+    commit_probe(session)  # There is one log, so every earlier commit is settled now.
+    in_round = f"between {round_number * ROUND_STRIDE} and {(round_number + 1) * ROUND_STRIDE - 1}"
+    state = DatabaseState()
+    session.execute("begin isolation level repeatable read")
+    state.lists = session.execute(f"select key, elements from history_lists where key {in_round}")
+    state.lists_index = _read_index(
+        session, f"select indexed_key, last_element from history_lists where indexed_key {in_round} "
+        "order by indexed_key", "history_lists_index")
+    state.receipts = session.execute(f"select id, sequence_value from history_receipts where id {in_round}")
+    state.receipts_index = _read_index(
+        session, f"select indexed_id, sequence_value from history_receipts where indexed_id {in_round} "
+        "order by indexed_id", "history_receipts_index")
+    state.balances = session.execute("select id, balance from history_accounts where length(padding) > 0")
+    state.balances_index = _read_index(
+        session, "select id, balance from history_accounts where branch >= 0 order by branch, balance",
+        "history_accounts_index")
+    for table, padding in (("history_accounts", ACCOUNT_PADDING),
+                           ("history_lists", make_list_padding("key", "last_element"))):
+        query = f"select count(*) from {table} where padding is distinct from {padding}"
+        state.corrupt_row_count += session.execute(query)[0][0]
+    for table, key, value in (("history_lists", "key", "elements"),
+                              ("history_receipts", "id", "sequence_value")):
+        query = (f"select {key} / {ROUND_STRIDE}, count(*), sum(hashtext({key}::text || {value}::text)) "
+                 f"from {table} group by 1")
+        for number, row_count, hash_sum in session.execute(query):
+            if number > round_number - RETAINED_ROUND_COUNT - 1:
+                state.digests[f"{table} {number}"] = f"{row_count} rows, hash {hash_sum}"
+    session.execute("commit")
+    state.xact_statuses = session.execute(
+        "select xid, pg_xact_status(xid::text::xid8) from unnest(%s::bigint[]) xid", [xids])
+    return state

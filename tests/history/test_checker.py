@@ -1,0 +1,267 @@
+"""The checker accepts valid histories, and rejects each kind of invalid one."""
+
+import gzip
+
+import pytest
+
+from history.checker import check_round, find_violations
+from history.records import (ACCOUNTS_PER_BRANCH, DatabaseState, Fault, Round, SizeSample, Statement,
+                             Transaction, encode_record, get_history_path, write_round)
+
+READ_COMMITTED = "read committed"
+X, Y = 1, 2
+
+
+def append(key, element, **fields):
+    return Statement(0, append=(key, element), **fields)
+
+
+def read(*keys_and_lists):
+    return Statement(0, reads=list(zip(keys_and_lists[::2], keys_and_lists[1::2])))
+
+
+def read_index(key, last_element):
+    return Statement(0, index_reads=[(key, last_element)])
+
+
+def make_transaction(*statements, start=0, end=1, outcome="acknowledged", workload="list", **fields):
+    """By default all transactions are concurrent."""
+    for statement in statements:
+        statement.start, statement.end = start, end
+    fields.setdefault("commit_request_time", start)
+    return Transaction(0, workload, start, end, outcome=outcome, statements=list(statements),
+                       last_request_time=start, **fields)
+
+
+def make_round(transactions, lists=None, receipt_ids=(), balances=None, **fields):
+    """Numbers the transactions from 1."""
+    for number, transaction in enumerate(transactions, 1):
+        transaction.id = number
+    lists = list((lists or {}).items())
+    receipts = [(receipt_id, receipt_id) for receipt_id in receipt_ids]
+    final_balances = make_balances(balances)
+    state = DatabaseState(lists, [(key, elements[-1]) for key, elements in lists], receipts, list(receipts),
+                          final_balances, list(final_balances))
+    return Round(1, 1, ACCOUNTS_PER_BRANCH, initial_balances=make_balances(), final_state=state,
+                 transactions=transactions, **fields)
+
+
+def make_balances(changes=None):
+    return [(account, (changes or {}).get(account, 0)) for account in range(ACCOUNTS_PER_BRANCH)]
+
+
+def get_violation_kinds(record):
+    return {violation.kind for violation in find_violations(record)[0]}
+
+
+T = make_transaction
+
+# The expected violations, the final lists, and the transactions.
+LIST_CASES = {
+    "serial": (set(), {X: [1, 2]}, [T(append(X, 1)), T(read(X, [1]), append(X, 2), start=2, end=3)]),
+    "write skew": (set(), {X: [1], Y: [2]}, [T(read(Y, []), append(X, 1)), T(read(X, []), append(Y, 2))]),
+    "unknown and committed": (set(), {X: [1]}, [
+        T(append(X, 1), outcome="unknown"), T(read(X, []), start=2, end=3), T(read(X, [1]), start=4, end=5)]),
+    "unknown and aborted": (set(), {}, [T(append(X, 1), outcome="unknown")]),
+    "savepoint": (set(), {X: [2]}, [
+        T(append(X, 1, is_undone=True, reads=[(X, [1])]), read(X, []), append(X, 2), read_index(X, 2))]),
+    "G0": ({"G0"}, {X: [1, 2], Y: [4, 3]}, [T(append(X, 1), append(Y, 3)), T(append(X, 2), append(Y, 4))]),
+    "G0 in real time": ({"G0-realtime"}, {X: [2, 1]}, [T(append(X, 1)), T(append(X, 2), start=2, end=3)]),
+    "G1a": ({"G1a"}, {}, [T(append(X, 1), outcome="refused"), T(read(X, [1]))]),
+    "G1a of a commit that was not durable": ({"G1a"}, {}, [
+        T(append(X, 1), outcome="unknown"), T(read(X, [1]), outcome="refused")]),
+    "G1a of a savepoint": ({"G1a"}, {}, [T(append(X, 1, is_undone=True)), T(read(X, [1]))]),
+    "G1a through the index": ({"G1a"}, {}, [T(append(X, 1), outcome="refused"), T(read_index(X, 1))]),
+    "G1b": ({"G1b"}, {X: [1, 2]}, [T(append(X, 1), append(X, 2)), T(read(X, [1]))]),
+    "G1c": ({"G1c"}, {X: [1], Y: [2]}, [T(append(X, 1), read(Y, [2])), T(append(Y, 2), read(X, [1]))]),
+    "read before the commit was sent": ({"dirty-read"}, {X: [1]}, [
+        T(append(X, 1), end=3, commit_request_time=2), T(read(X, [1]))]),
+    "one statement sees half a commit": ({"G-single"}, {X: [1], Y: [2]}, [
+        T(append(X, 1), append(Y, 2)), T(read(X, [], Y, [2]))]),
+    "a later statement goes back": ({"G-single"}, {X: [1]}, [T(append(X, 1)), T(read(X, [1]), read(X, []))]),
+    "stale read": ({"stale-read"}, {X: [1]}, [T(append(X, 1)), T(read(X, []), start=2, end=3)]),
+    "stale index": ({"stale-read"}, {X: [1]}, [T(append(X, 1)), T(read_index(X, None), start=2, end=3)]),
+    "a later client goes back": ({"G-single-realtime"}, {X: [1]}, [
+        T(append(X, 1), outcome="unknown"), T(read(X, [1])), T(read(X, []), start=2, end=3)]),
+    "own write is missing": ({"read-your-writes"}, {X: [1]}, [T(append(X, 1), read(X, []))]),
+    "own write is not indexed": ({"read-your-writes"}, {X: [1]}, [T(append(X, 1), read_index(X, None))]),
+    "own writes are reordered": ({"incompatible-order"}, {X: [2, 1]}, [T(append(X, 1), append(X, 2))]),
+    "write under a locked row": ({"lost-update"}, {X: [1, 2]}, [
+        T(append(X, 1)), T(append(X, 2, reads=[(X, [2])]))]),
+    "diverged orders": ({"incompatible-order"}, {X: [1, 2]}, [
+        T(append(X, 1)), T(append(X, 2)), T(read(X, [2, 1]))]),
+    "applied twice": ({"duplicate-element"}, {X: [1, 1]}, [T(append(X, 1))]),
+    "row returned twice": ({"duplicate-row"}, {X: [1]}, [T(append(X, 1)), T(read(X, [1], X, [1]))]),
+    "unwritten element": ({"unwritten-element"}, {}, [T(read(X, [9]))]),
+    "lost commit": ({"lost-commit"}, {}, [T(append(X, 1))]),
+    "refused commit": ({"refused-commit-present", "G1a"}, {X: [1]}, [T(append(X, 1), outcome="refused")]),
+    "partial commit": ({"partial-transaction"}, {X: [1]}, [T(append(X, 1), append(Y, 2), outcome="unknown")]),
+}
+# READ COMMITTED allows these.
+SNAPSHOT_ISOLATION_CASES = {
+    "read skew": ({"G-single"}, {X: [1], Y: [2]}, [
+        T(append(X, 1), append(Y, 2)), T(read(X, []), read(Y, [2]))]),
+    "read skew in an aborted transaction": ({"G-single"}, {X: [1], Y: [2]}, [
+        T(append(X, 1), append(Y, 2)), T(read(X, []), read(Y, [2]), outcome="refused")]),
+    "lost update": ({"lost-update"}, {X: [1, 2]}, [
+        T(read(X, []), append(X, 1)), T(read(X, []), append(X, 2))]),
+    "long fork": ({"G-nonadjacent"}, {X: [1], Y: [2]}, [
+        T(append(X, 1)), T(append(Y, 2)), T(read(Y, []), read(X, [1])), T(read(X, []), read(Y, [2]))]),
+}
+
+
+@pytest.mark.parametrize("isolation", ["repeatable read", READ_COMMITTED])
+@pytest.mark.parametrize("name", [*LIST_CASES, *SNAPSHOT_ISOLATION_CASES])
+def test_list_history(name, isolation):
+    expected, lists, transactions = (LIST_CASES | SNAPSHOT_ISOLATION_CASES)[name]
+    for transaction in transactions:
+        transaction.isolation = isolation
+    if isolation == READ_COMMITTED and name in SNAPSHOT_ISOLATION_CASES:
+        expected = set()
+    assert get_violation_kinds(make_round(transactions, lists)) == expected
+
+
+def make_transfer(outcome="acknowledged", **fields):
+    return T(outcome=outcome, workload="transfer", has_receipt=True, balance_changes=[(0, -5), (1, 5)],
+             **fields)
+
+
+@pytest.mark.parametrize("outcome, receipt_ids, balances, expected", [
+    ("acknowledged", [1], {0: -5, 1: 5}, set()),
+    ("unknown", [1], {0: -5, 1: 5}, set()),
+    ("unknown", [], {}, set()),
+    ("acknowledged", [], {}, {"lost-commit", "wrong-balance"}),
+    ("acknowledged", [1], {0: -5}, {"wrong-balance"}),
+    ("unknown", [], {0: -5, 1: 5}, {"wrong-balance"}),
+    ("refused", [1], {}, {"refused-commit-present"}),
+    ("refused", [7], {}, {"unwritten-element"}),
+])
+def test_transfer(outcome, receipt_ids, balances, expected):
+    assert get_violation_kinds(make_round([make_transfer(outcome)], {}, receipt_ids, balances)) == expected
+
+
+@pytest.mark.parametrize("fields, expected", [
+    ({"branch_readings": [make_balances(), make_balances()[::-1]], "bank_total": (20, 0)}, set()),
+    ({"branch_readings": [make_balances({0: 1})]}, {"wrong-bank-total"}),
+    ({"branch_readings": [make_balances()[1:]]}, {"wrong-bank-total"}),
+    ({"branch_readings": [make_balances(), make_balances({0: 1, 1: -1})]}, {"index-mismatch"}),
+    ({"bank_total": (20, 1)}, {"wrong-bank-total"}),
+    ({"bank_total": (19, 0)}, {"wrong-bank-total"}),
+    ({"corrupt_row_count": 1}, {"corrupt-row"}),
+])
+def test_audit(fields, expected):
+    assert get_violation_kinds(make_round([T(workload="audit", **fields)])) == expected
+
+
+@pytest.mark.parametrize("index_name", ["lists_index", "receipts_index", "balances_index"])
+@pytest.mark.parametrize("change", [list.pop, lambda rows: rows.append(rows[0])])
+def test_final_index_must_agree_with_its_table(index_name, change):
+    record = make_round([T(append(X, 1), has_receipt=True)], {X: [1]}, [1])
+    change(getattr(record.final_state, index_name))
+    assert get_violation_kinds(record) == {"index-mismatch"}
+
+
+def test_earlier_rounds_must_not_change():
+    record = make_round([], initial_digests={"history_lists 1": "5 rows, hash 7"})
+    assert get_violation_kinds(record) == {"changed-earlier-round"}
+
+
+@pytest.mark.parametrize("name", ["xid", "sequence_value"])
+def test_identifiers_must_not_repeat(name):
+    assert get_violation_kinds(make_round([T(**{name: 7}), T(**{name: 7})])) == {"reused-identifier"}
+
+
+@pytest.mark.parametrize("early_status, final_status, is_valid", [
+    ("in progress", "aborted", True), ("aborted", "aborted", True), ("committed", "aborted", False),
+    (None, "aborted", False), ("aborted", "committed", False), ("aborted", "in progress", False),
+])
+def test_xact_status(early_status, final_status, is_valid):
+    record = make_round([make_transfer("unknown", xid=7), T(xact_status=(7, early_status))])
+    record.final_state.xact_statuses = [(7, final_status)]
+    assert get_violation_kinds(record) == (set() if is_valid else {"wrong-xact-status"})
+
+
+def make_fault_round(impact, *transactions):
+    """A fault lasts from 10 to 30. Writers commit every second outside it, and readers all the time."""
+    background = [T(start=second, end=second + 0.1, has_receipt=impact == "none" or not 10 <= second < 30)
+                  for second in range(40)]
+    all_transactions = [*background, *transactions]
+    receipt_ids = [number for number, transaction in enumerate(all_transactions, 1)
+                   if transaction.has_receipt and transaction.outcome == "acknowledged"]
+    fault = Fault("test", impact, start=10, injected=10, healing=30, end=31, sqlstate="57P02")
+    return make_round(all_transactions, {}, receipt_ids, end=40, faults=[fault])
+
+
+def make_failure(sqlstate, start, end, **fields):
+    return T(start=start, end=end, outcome="refused", error="failed", sqlstate=sqlstate, has_receipt=True,
+             **fields)
+
+
+@pytest.mark.parametrize("impact, transaction, expected", [
+    ("none", make_failure("40001", 15, 16), set()),
+    ("none", make_failure("40001", 15, 16, workload="private"), {"unexpected-error"}),
+    ("none", make_failure("40001", 15, 16, workload="read"), {"unexpected-error"}),
+    ("none", make_failure("40001", 15, 16, isolation=READ_COMMITTED), {"unexpected-error"}),
+    ("none", make_failure(None, 15, 16, is_disconnected=True), {"unexplained-error"}),
+    ("none", make_failure("58000", 15, 26), {"unexplained-error"}),
+    ("quorum-loss", make_failure("08007", 11, 21), set()),
+    ("quorum-loss", make_failure("58000", 25, 25.1), set()),
+    ("quorum-loss", T(start=9.9, end=10.1, has_receipt=True), set()),
+    ("quorum-loss", T(start=11, end=12, has_receipt=True), {"commit-without-quorum"}),
+    ("quorum-loss", make_failure("58000", 11, 12), {"unexplained-error"}),
+    ("quorum-loss", make_failure("58000", 11, 21, is_disconnected=True), {"unexplained-error"}),
+    ("quorum-loss", make_failure("08007", 11, 21, commit_request_time=None), {"unexpected-error"}),
+    ("quorum-loss", make_failure("08007", 11, 26), {"late-error"}),
+    ("quorum-loss", make_failure("58000", 24, 29), {"late-error"}),
+    ("compute-crash", make_failure("57P02", 11, 12), set()),
+    ("compute-crash", make_failure("58000", 11, 12), {"unexplained-error"}),
+    ("unavailability", make_failure(None, 11, 12), set()),
+    ("unavailability", make_failure(None, 35, 36), {"unexplained-error"}),
+    ("unavailability", make_failure("XX000", 11, 12), {"unexpected-error"}),
+    ("unavailability", make_failure(None, 11, 56, is_timed_out=True), {"hang"}),
+])
+def test_errors_during_a_fault(impact, transaction, expected):
+    assert get_violation_kinds(make_fault_round(impact, transaction)) == expected
+
+
+def test_compute_crash_must_be_reported():
+    record = make_fault_round("compute-crash")
+    record.faults[0].sqlstate = None
+    assert get_violation_kinds(record) == {"missing-error"}
+
+
+def test_commits_must_go_on_during_a_tolerated_fault():
+    record = make_fault_round("quorum-loss")
+    record.faults[0].impact = "none"
+    assert get_violation_kinds(record) == {"stalled-commits"}
+
+
+def test_reads_must_go_on_without_a_quorum():
+    record = make_fault_round("quorum-loss")
+    record.transactions = [transaction for transaction in record.transactions if transaction.has_receipt]
+    assert get_violation_kinds(record) == {"stalled-reads"}
+
+
+def test_cluster_must_recover():
+    record = make_fault_round("unavailability")
+    record.faults[0].failure = "timeout"
+    assert get_violation_kinds(record) == {"no-recovery"}
+    assert get_violation_kinds(Round(1, 1, 0)) == {"no-recovery"}
+
+
+def test_memory_must_be_within_the_cap():
+    record = make_fault_round("none")
+    record.size_samples = [SizeSample(1, 1, 0, memory_cap_bytes=100, memory_bytes=101)]
+    assert get_violation_kinds(record) == {"memory-above-cap"}
+
+
+@pytest.mark.parametrize("name", ["savepoint", "G1b", "stale index"])
+def test_result_is_the_same_from_files(name, tmp_path):
+    expected, lists, transactions = LIST_CASES[name]
+    record = make_round(transactions, lists)
+    with gzip.open(get_history_path(tmp_path, 0), "wt") as output:
+        output.writelines(encode_record(transaction) + "\n" for transaction in transactions)
+    record.transactions = []
+    write_round(tmp_path, record)
+    assert set(check_round(tmp_path).violation_counts) == expected
+    assert (tmp_path / "violations.txt").exists() == bool(expected)

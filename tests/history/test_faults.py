@@ -1,0 +1,32 @@
+"""Short seeded runs on real processes. `python3 -m history run` does the long ones."""
+
+import pytest
+
+from history.campaign import CampaignOptions, run_campaign
+from history.workload import WorkloadOptions
+
+SCHEDULES = {
+    "storage": ["pause_storage_minority", "replace_storage", "roll_back_storage", "lose_quorum_past_timeout"],
+    "crashes": ["kill_compute", "kill_compute_without_quorum", "wipe_zone_and_node", "kill_everything"],
+    "control_plane": ["pause_host", "stop_gateways", "kill_compute_without_control_plane"],
+}
+
+
+def make_workload_options():
+    return WorkloadOptions([], seed=1, account_count=40_000, process_count=2, transactions_per_second=600)
+
+
+@pytest.mark.parametrize("schedule", SCHEDULES)
+def test_faults_under_load(schedule, tmp_path):
+    report = run_campaign(make_workload_options(), CampaignOptions(
+        tmp_path, None, SCHEDULES[schedule], commit_timeout_seconds=3, max_hold_seconds=1))
+    assert not report.violation_counts, report.examples
+    assert set(report.fault_counts) == set(SCHEDULES[schedule])
+    assert report.counts["acknowledged writers"] > 0
+
+
+def test_resizes_under_load(tmp_path):
+    report = run_campaign(make_workload_options(), CampaignOptions(tmp_path, 8, [], round_seconds=4))
+    assert not report.violation_counts, report.examples
+    assert report.counts["size changes"] > 0
+    assert report.counts["page misses"] > 0
