@@ -11,6 +11,7 @@ namespace {
 // After this many failures in a row, a replica gives up until its writer or a reader prompts it again.
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
+constexpr uint64_t kTransfersPerStripe = 8;
 
 bool SleepAfterFailure(NodeContext& context, int failure_count) {
   return context.fibers.Sleep(context.options.retry_delay_ns
@@ -119,40 +120,87 @@ std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member&
   return images;
 }
 
-// Copies the pages that changed after the replica's checkpoint, each as of `target` or later, from the
-// sources in turn. Redo after `target` that an image already includes is skipped when it arrives.
-absl::Status CopyChangedPages(Replica& replica, std::vector<Source> sources, const LogSummary& target) {
-  NodeContext& context = replica.GetContext();
-  StoredVolume& stored = replica.GetStored();
-  const Lsn checkpoint_lsn = stored.GetRecord().checkpoint.end_lsn;
-  int failure_count = 0;
-  uint64_t next_page_id = 0;
-  for (size_t turn = 0; next_page_id < kPageIdLimit; ++turn) {
-    if (replica.IsShuttingDown() || failure_count > kMaxFailureCount) {
-      CountRarePath("page_copy_abandoned");
-      return absl::CancelledError("no peer supplies the pages");
-    }
-    if (sources.empty()) {
-      SleepAfterFailure(context, ++failure_count);
-      sources = FindSources(replica, stored.GetLog().GetEndLsn());
-      continue;
-    }
-    const size_t source_index = turn % sources.size();
-    const FetchPagesRequest request{replica.MakePeerCredentials(), target.end_lsn,
-                                    static_cast<page::PageId>(next_page_id), checkpoint_lsn};
-    const auto images = FetchPages(replica, sources[source_index].peer, request, next_page_id);
-    if (!images.has_value()) {
-      sources.erase(sources.begin() + static_cast<ptrdiff_t>(source_index));
-      continue;
-    }
-    failure_count = 0;
-    if (absl::Status status = stored.GetPages().StorePeerImages(*images, target.end_lsn); !status.ok())
-      return status;
-    context.counters.fetched_page_count += images->size();
-    context.repair_rate.Pace(images->size() * page::kPageBytes);
+// Copies the pages that changed after the replica's checkpoint, each as of `target_lsn` or later. Redo after
+// that LSN which an image already includes is skipped when it arrives. Several fibers each take the next
+// stripe of page ids, and ask the sources in turn.
+class PageCopy {
+ public:
+  PageCopy(Replica& replica, std::vector<Source> sources, Lsn target_lsn)
+      : replica_(replica),
+        context_(replica.GetContext()),
+        sources_(std::move(sources)),
+        target_lsn_(target_lsn) {}
+
+  absl::Status Run() {
+    const size_t fiber_count = context_.options.page_fetches_per_volume;
+    context_.fibers.RunInParallel(fiber_count, fiber_count, [this](size_t) {
+      while (status_.ok() && next_stripe_start_ < kPageIdLimit) CopyNextStripe();
+    });
+    return status_;
   }
-  return stored.SkipTo(target);
-}
+
+ private:
+  void CopyNextStripe() {
+    StoredVolume& stored = replica_.GetStored();
+    uint64_t page_id = next_stripe_start_;
+    const uint64_t end_page_id =
+        std::min(kPageIdLimit, page_id + kTransfersPerStripe * context_.options.pages_per_transfer);
+    next_stripe_start_ = end_page_id;
+    for (int failure_count = 0; page_id < end_page_id;) {
+      const std::optional<Member> peer = ChoosePeer();
+      if (!peer.has_value() || failure_count > kMaxFailureCount * static_cast<int>(kMemberCount)) {
+        CountRarePath("page_copy_abandoned");
+        return status_.Update(absl::CancelledError("no peer supplies the pages"));
+      }
+      const FetchPagesRequest request{replica_.MakePeerCredentials(), target_lsn_,
+                                      static_cast<page::PageId>(page_id),
+                                      stored.GetRecord().checkpoint.end_lsn, end_page_id};
+      const auto images = FetchPages(replica_, *peer, request, page_id);
+      if (!images.has_value()) {
+        ++failure_count;
+        std::erase_if(sources_, [&](const Source& source) { return source.peer.name == peer->name; });
+        continue;
+      }
+      failure_count = 0;
+      StoreImages(*images);
+    }
+    next_stripe_start_ = std::max(next_stripe_start_, page_id);
+  }
+
+  // Returns nothing if the copy has failed, or no peer answers.
+  std::optional<Member> ChoosePeer() {
+    std::lock_guard lock(survey_mutex_);
+    for (int failure_count = 1; status_.ok() && !replica_.IsShuttingDown(); ++failure_count) {
+      if (!sources_.empty()) return sources_[turn_++ % sources_.size()].peer;
+      if (failure_count > kMaxFailureCount) break;
+      SleepAfterFailure(context_, failure_count);
+      sources_ = FindSources(replica_, replica_.GetStored().GetLog().GetEndLsn());
+    }
+    return std::nullopt;
+  }
+
+  void StoreImages(const std::vector<PageImage>& images) {
+    {
+      std::lock_guard lock(write_mutex_);
+      if (status_.ok()) {
+        const absl::Status status = replica_.GetStored().GetPages().StorePeerImages(images, target_lsn_);
+        if (!status.ok()) status_ = status;
+      }
+    }
+    context_.counters.fetched_page_count += images.size();
+    context_.repair_rate.Pace(images.size() * page::kPageBytes);
+  }
+
+  Replica& replica_;
+  NodeContext& context_;
+  std::vector<Source> sources_;
+  const Lsn target_lsn_;
+  size_t turn_ = 0;
+  uint64_t next_stripe_start_ = 0;
+  absl::Status status_;
+  Semaphore survey_mutex_{1};
+  Semaphore write_mutex_{1};
+};
 
 // Returns true if the log moved forward.
 bool CopyPages(Replica& replica, std::vector<Source> sources) {
@@ -169,7 +217,8 @@ bool CopyPages(Replica& replica, std::vector<Source> sources) {
           stored.GetRecord().checkpoint.end_lsn, target.end_lsn);
   stored.RaiseCommitPoint(target.end_lsn);
   replica.SetCopyingPages(true);
-  const absl::Status status = CopyChangedPages(replica, std::move(sources), target);
+  absl::Status status = PageCopy(replica, std::move(sources), target.end_lsn).Run();
+  if (status.ok()) status = stored.SkipTo(target);
   replica.SetCopyingPages(false);
   if (!status.ok() && !IsRecoverableStoreError(status)) replica.GetContext().fail(status);
   replica.NoteActivity();

@@ -12,6 +12,7 @@ namespace tusker::storage {
 namespace {
 
 constexpr int64_t kPrewriteChunkBytes = 256 * kKiB;
+constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 
 }  // namespace
 
@@ -133,7 +134,12 @@ BatchHeader Journal::EncodeBatch(const std::vector<QueuedRecord>& records) {
 bool Journal::WriteBatch(const BatchHeader& header) {
   const std::string_view batch(buffer_.data(), GetBatchBytes(header.payload_bytes));
   while (!fibers_.IsStopping()) {
+    const int64_t start_ns = fibers_.GetNowNs();
     const absl::Status status = TryWriteBatch(batch);
+    if (const int64_t elapsed_ns = fibers_.GetNowNs() - start_ns; elapsed_ns > kSlowWriteNs) {
+      LogWarning("a journal write of {} bytes at offset {} took {} ms", batch.size(), offset_,
+                 elapsed_ns / kMillisecond);
+    }
     if (status.ok()) {
       if (std::exchange(is_disk_full_, false)) LogInfo("the journal accepts writes again");
       offset_ += batch.size();

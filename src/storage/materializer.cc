@@ -11,12 +11,21 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kReadConcurrency = 8;
-constexpr size_t kHashesPerTransfer = 4;
+constexpr size_t kHashesPerTransfer = 8;
 // Folding yields to appends and reads after this many pages.
 constexpr int kPagesPerYield = 16;
 
 absl::Status MakeCancelledError() {
   return absl::CancelledError("the volume was deleted or the node is stopping");
+}
+
+// Every write of a checkpoint lengthens the journal's next fsync, so a checkpoint is as slow as memory
+// allows. The limit on its rate rises smoothly, and is gone when three quarters of the redo memory are in
+// use.
+void PaceCheckpoint(NodeContext& context, size_t written_bytes) {
+  const double used_fraction = static_cast<double>(context.redo_bytes) / context.options.redo_memory_bytes;
+  const double slack = context.is_journal_short ? 0 : std::clamp((0.75 - used_fraction) / 0.4, 0.0, 1.0);
+  context.checkpoint_rate.Pace(static_cast<int64_t>(written_bytes * slack * slack));
 }
 
 }  // namespace
@@ -136,9 +145,7 @@ absl::Status Materializer::WritePagesThrough(Lsn lsn) {
     }
     if (IsCancelled()) break;
     if (absl::Status status = StoreImages(images, CachePolicy::kFill); !status.ok()) return status;
-    if (!context_.IsMemoryShort() && !context_.is_journal_short) {
-      context_.checkpoint_rate.Pace(images.size() * page::kPageBytes);
-    }
+    PaceCheckpoint(context_, images.size() * page::kPageBytes);
   }
   return MakeCancelledError();
 }

@@ -45,11 +45,11 @@ struct StorageNodeOptions {
   int64_t fold_bytes = 16 * kKiB;
   // A volume is checkpointed at about this much redo memory.
   int64_t checkpoint_bytes = 128 * kMiB;
-  // Checkpoints write at this rate unless memory or the journal is short.
-  int64_t checkpoint_bytes_per_second = 96 * kMiB;
+  // Checkpoints write at this rate while memory is plentiful, and faster as it fills.
+  int64_t checkpoint_bytes_per_second = 32 * kMiB;
   // A volume that pins old journal is copied forward below this much foldable log, and checkpointed above.
   int64_t copy_forward_bytes = 32 * kKiB;
-  int64_t pages_per_transfer = 64;  // In one write of a checkpoint, and in one reply to a peer.
+  int64_t pages_per_transfer = 32;  // In one write of a checkpoint, and in one reply to a peer.
   int64_t max_dirty_map_blocks = 64;
   int64_t max_history_length = 32;
 
@@ -64,7 +64,8 @@ struct StorageNodeOptions {
 
   int max_concurrent_reads = 256;
   int max_concurrent_checkpoints = 4;
-  int max_concurrent_fetches = 16;
+  int max_concurrent_fetches = 32;
+  int page_fetches_per_volume = 16;
 };
 
 }  // namespace tusker::storage

@@ -44,10 +44,15 @@ absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const Fetc
 
   FetchPagesReply reply{.page_ids = {request.first_page_id}, .next_page_id = kPageIdLimit};
   if (request.changed_after_lsn.has_value()) {
-    auto page_ids = pages.ListPagesAfter(*request.changed_after_lsn, request.first_page_id, max_page_count);
+    auto page_ids =
+        pages.ListPagesAfter(*request.changed_after_lsn, request.first_page_id, max_page_count + 1);
     if (!page_ids.ok()) return page_ids.status();
     reply.page_ids = *std::move(page_ids);
-    if (reply.page_ids.size() == max_page_count) reply.next_page_id = uint64_t{reply.page_ids.back()} + 1;
+    while (!reply.page_ids.empty() &&
+           (reply.page_ids.size() > max_page_count || reply.page_ids.back() >= request.end_page_id)) {
+      reply.next_page_id = reply.page_ids.back();
+      reply.page_ids.pop_back();
+    }
   }
   const auto images = pages.BuildPages(reply.page_ids, pages.GetFoldLimit(), CachePolicy::kNoFill);
   reply.images.reserve(images.size() * page::kPageBytes);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kPreferredRunSlots = 8;
 constexpr uint64_t kMaxSearchSlots = 16384;
+constexpr uint64_t kMaxFreeFractionDivisor = 12;
 
 }  // namespace
 
@@ -33,7 +34,8 @@ SlotAllocator::Run SlotAllocator::Allocate(uint32_t max_count) {
     run = FindFreeRun(std::min(max_count, kPreferredRunSlots), max_count,
                       std::min(slot_limit_, kMaxSearchSlots));
   }
-  if (run.slot_count == 0 && free_count * 5 > slot_limit_) run = FindFreeRun(1, max_count, slot_limit_ + 64);
+  if (run.slot_count == 0 && free_count * kMaxFreeFractionDivisor > slot_limit_)
+    run = FindFreeRun(1, max_count, slot_limit_ + 64);
   if (run.slot_count == 0) {
     TUSKER_CHECK(slot_limit_ + max_count < UINT32_MAX);
     run = {static_cast<uint32_t>(slot_limit_), max_count};

@@ -19,7 +19,7 @@ class SlotAllocator {
   void MarkUsed(uint32_t slot);
   void Free(uint32_t slot);
   // Returns 1 to `max_count` consecutive slots. Extends the file instead of scattering a write, as long as
-  // less than a fifth of it is free.
+  // less than a twelfth of it is free.
   Run Allocate(uint32_t max_count);
 
   uint64_t GetUsedCount() const { return used_count_; }

@@ -168,7 +168,7 @@ struct FetchLogRequest {
 struct FetchPagesReply {
   std::vector<page::PageId> page_ids;
   std::string images;
-  uint64_t next_page_id = 0;  // kPageIdLimit at the end.
+  uint64_t next_page_id = 0;  // No other page before this one has changed. It may be past `end_page_id`.
   TUSKER_FIELDS(page_ids, images, next_page_id)
 };
 
@@ -183,7 +183,8 @@ struct FetchPagesRequest {
   // If set, the next pages that changed after this LSN. Otherwise only the first page, even if it is
   // unwritten.
   std::optional<Lsn> changed_after_lsn;
-  TUSKER_FIELDS(credentials, min_lsn, first_page_id, changed_after_lsn)
+  uint64_t end_page_id = kPageIdLimit;
+  TUSKER_FIELDS(credentials, min_lsn, first_page_id, changed_after_lsn, end_page_id)
 };
 
 }  // namespace tusker::storage

@@ -38,8 +38,11 @@ struct QuorumVolumeOptions {
   int64_t log_buffer_limit_bytes = 4 * kMiB;
 
   int64_t lease_ns = kSecond;
-  // A flush waits while this many batches are uncommitted, so batches grow with the load.
-  int max_batches_in_flight = 3;
+  // A flush starts at once if no batch is uncommitted. Otherwise it waits for this interval after the last
+  // batch, and while this many are uncommitted, so batches grow with the load. See
+  // journal/commit-batching.md.
+  int64_t batch_interval_ns = 500 * kMicrosecond;
+  int max_batches_in_flight = 8;
   int64_t log_chunk_bytes = 64 * kKiB;       // Also the usual limit of a frame.
   int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.
   int64_t lazy_flush_ns = 4 * kMillisecond;  // For log whose flush nobody has requested.

@@ -158,18 +158,22 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     condition.NotifyAll();
   }
 
-  // Leaves the request standing while too many batches are in flight. The next commit then releases it.
+  // A request that has to wait stays raised. A commit or the timer releases it later.
   void ReleaseBatchIfAllowed() {
-    if (is_flush_requested_.load() && std::ssize(batch_end_lsns_) < options_.max_batches_in_flight)
-      ReleaseBatch();
+    if (!is_flush_requested_.load() || std::ssize(batch_end_lsns_) >= options_.max_batches_in_flight) return;
+    if (batch_end_lsns_.empty() || clock_.GetMonotonicNs() >= next_batch_time_ns_) return ReleaseBatch();
+    if (batch_timer_.sequence != 0) return;
+    batch_timer_ = loop_.RunAt(next_batch_time_ns_, lifetime_.Guard([this] { ReleaseBatch(); }));
   }
 
   void ReleaseBatch() {
+    loop_.CancelTimer(std::exchange(batch_timer_, {}));
     is_flush_requested_.store(false);
     const Lsn end_lsn = buffer_.SynchronizeEndLsn();
     if (end_lsn <= released_lsn_.load(std::memory_order_relaxed)) return;
     released_lsn_.store(end_lsn, std::memory_order_relaxed);
     if (end_lsn > GetCommitPoint()) batch_end_lsns_.push_back(end_lsn);
+    next_batch_time_ns_ = clock_.GetMonotonicNs() + options_.batch_interval_ns;
     replicator_.Release(end_lsn);
   }
 
@@ -246,6 +250,8 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   Replicator replicator_;
   PageReader reader_;
   std::deque<Lsn> batch_end_lsns_;  // Of the batches in flight.
+  int64_t next_batch_time_ns_ = 0;
+  io::TimerId batch_timer_;
 
   std::mutex wait_mutex_;
   io::ConditionVariable commit_point_changed_;

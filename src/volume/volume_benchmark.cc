@@ -29,9 +29,9 @@ double GetElapsedSeconds(int64_t start_ns) {
   return static_cast<double>(io::GetMonotonicNs() - start_ns) / kSecond;
 }
 
-double GetCpuSeconds() {
+double GetCpuSeconds(int scope = RUSAGE_SELF) {
   rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
+  getrusage(scope, &usage);
   return usage.ru_utime.tv_sec + usage.ru_stime.tv_sec +
          (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
@@ -67,7 +67,13 @@ class Latencies {
 
 class Cluster final : public VolumeListener {
  public:
-  Cluster() : nodes(storage::kMemberCount, {.page_cache_bytes = 128 * kMiB}) {
+  explicit Cluster(QuorumVolumeOptions options = {}, const storage::StorageNodeOptions& node_options = {})
+      : nodes(storage::kMemberCount, node_options), options_(std::move(options)) {
+    options_.volume_id = kVolumeId;
+    options_.generation = 1;
+    options_.members = nodes.GetMembers();
+    options_.cluster_key = storage::LocalNodes::kClusterKey;
+    options_.holds_assignment_lock = true;
     // As in tusker-storage.
     mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
     mallopt(M_TRIM_THRESHOLD, 384 * kMiB);
@@ -76,16 +82,16 @@ class Cluster final : public VolumeListener {
   }
 
   void Open() {
-    const QuorumVolumeOptions options{.volume_id = kVolumeId,
-                                      .generation = 1,
-                                      .members = nodes.GetMembers(),
-                                      .cluster_key = storage::LocalNodes::kClusterKey,
-                                      .holds_assignment_lock = true};
-    TUSKER_CHECK(writer_.Open(options, kTimeoutNs).ok());
+    TUSKER_CHECK(writer_.Open(options_, kTimeoutNs).ok());
     GetVolume().AddListener(this);
   }
 
   Volume& GetVolume() { return writer_.GetVolume(); }
+  double GetWriterCpuSeconds() {
+    double cpu_seconds = 0;
+    io::RunOnFiber(writer_.GetLoop(), [&] { cpu_seconds = GetCpuSeconds(RUSAGE_THREAD); });
+    return cpu_seconds;
+  }
   void Flush() {
     TUSKER_CHECK(GetVolume().WaitForCommitPoint(GetVolume().GetAppendedLsn(), io::kNoDeadline));
   }
@@ -147,6 +153,11 @@ class Cluster final : public VolumeListener {
     read_latencies_.Report(state, "read");
   }
 
+  void ResetLatencies() {
+    const std::lock_guard lock(mutex_);
+    commit_latencies_ = {};
+  }
+
   void WaitUntilTrusted(size_t index) {
     while (nodes.GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus()).trust !=
            storage::Trust::kTrusted) {
@@ -183,6 +194,7 @@ class Cluster final : public VolumeListener {
     }
   }
 
+  QuorumVolumeOptions options_;
   std::mt19937_64 generator_{1};
   std::vector<Lsn> page_lsns_;
   int64_t started_read_count_ = 0;
@@ -207,6 +219,31 @@ void SerialCommit(benchmark::State& state) {
   latencies.Report(state, "commit");
 }
 BENCHMARK(SerialCommit)->Iterations(5000)->UseRealTime()->Unit(benchmark::kMillisecond);
+
+// 10,000 commits/s under other limits of batching.
+void Batching(benchmark::State& state) {
+  constexpr int64_t kDurationNs = 2 * kSecond;
+  Cluster cluster({.batch_interval_ns = state.range(0) * kMicrosecond,
+                   .max_batches_in_flight = static_cast<int>(state.range(1))});
+  cluster.Load(1024);
+  cluster.RunTraffic(10000, 0, kSecond / 4);
+  cluster.ResetLatencies();
+  const double start_cpu_seconds = cluster.GetWriterCpuSeconds();
+  for (auto _ : state) cluster.RunTraffic(10000, 0, kDurationNs);
+  state.counters["writer_cores"] =
+      (cluster.GetWriterCpuSeconds() - start_cpu_seconds) * kSecond / kDurationNs;
+  cluster.Report(state);
+}
+BENCHMARK(Batching)
+    ->ArgNames({"interval_us", "in_flight"})
+    ->Args({0, 1})
+    ->Args({0, 3})
+    ->Args({0, 1000})
+    ->Args({250, 8})
+    ->Args({500, 8})
+    ->Args({1000, 8})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
 
 void Reopen(benchmark::State& state) {
   Cluster cluster;
@@ -250,7 +287,7 @@ BENCHMARK(Load)->ArgName("mib")->Arg(1024)->Arg(4096)->Iterations(1)->Unit(bench
 enum Fault : int64_t { kNoFault, kZoneRestart, kPausedNode };
 
 void Traffic(benchmark::State& state) {
-  Cluster cluster;
+  Cluster cluster({}, {.page_cache_bytes = 128 * kMiB});
   cluster.Load(1024 * kPagesPerMiB);
   io::SleepFor(3 * kSecond);
   const double start_cpu_seconds = GetCpuSeconds();
