@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
                      metavar="NAME", help="default: all; without names, only resizes")
     run.add_argument("--keep-going", action="store_true", help="continue after a violation")
     for command in (record, run):
-        command.add_argument("--seconds", type=float, required=True, help="the duration of the load")
+        command.add_argument("--seconds", type=float, required=True, help="the duration of the run")
         command.add_argument("--output", type=Path, required=True, help="a directory without a history")
         command.add_argument("--round-seconds", type=float, default=60)
         command.add_argument("--seed", type=int, default=1)

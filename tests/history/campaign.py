@@ -45,7 +45,7 @@ class Campaign:
         self._recorder = Recorder(dataclasses.replace(workload, urls=[url]), options.output_directory,
                                   RECOVERY_TIMEOUT_SECONDS)
         self._log_offsets: dict[Path, int] = {}
-        self._remaining_seconds = options.seconds or 0
+        self._deadline = time.monotonic() + (options.seconds or 0)
 
     def run(self) -> None:
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
@@ -55,7 +55,7 @@ class Campaign:
                 executor.submit(check_round, directory).add_done_callback(
                     functools.partial(self._finish_round, directory, crash_reports))
                 is_failed = self.total.violation_counts and not self._options.is_continued_after_violation
-                if is_failed or not is_available or self._remaining_seconds <= 0:
+                if is_failed or not is_available or time.monotonic() >= self._deadline:
                     return
 
     def _run_faults(self, record: Round) -> None:
@@ -68,9 +68,8 @@ class Campaign:
                     if not self._nemesis.run_fault(record, name):
                         break
             else:
-                self._nemesis.run_random_faults(record, options.fault_names,
-                                                min(options.round_seconds, self._remaining_seconds))
-        self._remaining_seconds -= time.monotonic() - record.start
+                seconds = min(options.round_seconds, self._deadline - record.start)
+                self._nemesis.run_random_faults(record, options.fault_names, seconds)
 
     def _copy_logs(self, round_directory: Path) -> list[str]:
         """Copies what was logged since the previous round, and returns the reports of crashes in it."""

@@ -78,7 +78,8 @@ class Nemesis:
         return fault.failure is None
 
     def _wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
-        run_with_retries([self._url], commit_probe, timeout_seconds, request_timeout_seconds=3)
+        # A paused gateway still gets half of the connections to the shared port, so many attempts are needed.
+        run_with_retries([self._url], commit_probe, timeout_seconds, request_timeout_seconds=2)
 
     def _wait_until_trusted(self, names: list[str]) -> None:
         for name in names:

@@ -23,8 +23,8 @@ class Session:
 
     def __init__(self, url: str, application_name: str,
                  timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> None:
-        self.connection = psycopg.connect(url, autocommit=True, connect_timeout=CONNECT_TIMEOUT_SECONDS,
-                                          application_name=application_name)
+        self.connection = psycopg.connect(url, autocommit=True, application_name=application_name,
+                                          connect_timeout=int(min(CONNECT_TIMEOUT_SECONDS, timeout_seconds)))
         self.is_timed_out = False
         self.last_request_time = self.last_reply_time = time.monotonic()
         self._timeout_seconds = timeout_seconds
