@@ -4,10 +4,11 @@ import dataclasses
 import enum
 import typing
 
-from psycopg import pq
+from psycopg import postgres, pq
 
 NUMERIC_OID = 1700
 FIRST_USER_OID = 16384
+ARRAY_OIDS = {type_info.array_oid for type_info in postgres.types}
 
 Row = tuple[typing.Optional[bytes], ...]
 
@@ -57,12 +58,19 @@ def strip_numeric_scale(value: typing.Optional[bytes]) -> typing.Optional[bytes]
     return value.rstrip(b"0").rstrip(b".") if value and b"." in value else value
 
 
+def clear_null_flag(array: typing.Optional[bytes]) -> typing.Optional[bytes]:
+    """PostgreSQL leaves the flag of a binary array set in a slice that has no NULL."""
+    return array and array[:4] + bytes(4) + array[8:]
+
+
 def read_rows(result: pq.abc.PGresult, request: Request) -> list[Row]:
     columns = []
     for column in range(result.nfields):
         values = [result.get_value(row, column) for row in range(result.ntuples)]
         if request.ignores_numeric_scale and result.ftype(column) == NUMERIC_OID:
             values = [strip_numeric_scale(value) for value in values]
+        if request.protocol == Protocol.BINARY and result.ftype(column) in ARRAY_OIDS:
+            values = [clear_null_flag(value) for value in values]
         columns.append(values)
     rows = list(zip(*columns)) if columns else [()] * result.ntuples
     return rows if request.is_ordered else sorted(rows, key=repr)

@@ -1,6 +1,7 @@
 // Reads stored tables, through their own tree or a secondary index.
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/operator_sorter.h"
 #include "sql/table/key_codec.h"
 #include "transaction/cursor.h"
 
@@ -120,7 +121,7 @@ class PointScanOperator final : public ScanOperator {
   transaction::RowBuffer entry_;
 };
 
-class RangeScanOperator final : public ScanOperator {
+class RangeScanOperator : public ScanOperator {
  public:
   RangeScanOperator(ExecutionState& state, const ScanNode& node) : ScanOperator(state, node) {}
 
@@ -139,7 +140,7 @@ class RangeScanOperator final : public ScanOperator {
     return false;
   }
 
- private:
+ protected:
   bool OpenNextRange() {
     if (!ranges_.Next()) return false;
     state_.CheckInterruption();
@@ -154,10 +155,46 @@ class RangeScanOperator final : public ScanOperator {
   bool is_in_range_ = false;
 };
 
+// Fetches the rows of many index entries in the table's order, so that each page is visited once.
+class SortedFetchOperator final : public RangeScanOperator {
+ public:
+  SortedFetchOperator(ExecutionState& state, const ScanNode& node)
+      : RangeScanOperator(state, node), entries_(state) {}
+
+  void Open() override {
+    RangeScanOperator::Open();
+    entries_.Clear();
+    while (OpenNextRange()) {
+      while (cursor_.Next()) {
+        payload_.clear();
+        AppendLengthPrefixed(payload_, cursor_.GetKey());
+        payload_ += cursor_.GetRow().GetBytes();
+        entries_.Add(GetTableKey(cursor_.GetKey(), cursor_.GetRow().GetColumn(kLocatorField)), payload_);
+      }
+    }
+    entries_.Finish();
+  }
+
+  bool Next() override {
+    while (entries_.Next()) {
+      state_.CheckInterruption();
+      ByteReader reader(entries_.GetPayload());
+      const std::string_view key = reader.ReadLengthPrefixed();
+      if (Accept(key, reader.GetRemaining())) return true;
+    }
+    return false;
+  }
+
+ private:
+  OperatorSorter entries_;
+  std::string payload_;
+};
+
 }  // namespace
 
 Operator* MakeScanOperator(ExecutionState& state, const ScanNode& node) {
   if (node.is_point) return state.New<PointScanOperator>(state, node);
+  if (node.sorts_table_keys) return state.New<SortedFetchOperator>(state, node);
   return state.New<RangeScanOperator>(state, node);
 }
 

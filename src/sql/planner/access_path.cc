@@ -1,5 +1,6 @@
 #include "sql/planner/access_path.h"
 
+#include "sql/expression/expression_compiler.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/datetime_bounds.h"
 #include "sql/planner/expression_analysis.h"
@@ -14,6 +15,11 @@ using Match = KeyCondition::Match;
 constexpr double kDefaultArrayLength = 10;
 // A scan of at least this many rows reads ahead, and leaves the cache alone.
 constexpr double kMinBulkRowCount = 50'000;
+// From here on, enough rows share pages for sorting their keys to pay.
+constexpr double kMinSortedFetchCount = 2000;
+constexpr size_t kMaxOptionalConditionCount = 32;
+// That the parameters switch an optional condition off.
+constexpr double kUnrestrictedProbability = 0.01;
 constexpr size_t kMaxUnionBranchCount = 100'000;
 
 // A conjunct in the form that an index can evaluate.
@@ -93,6 +99,10 @@ Restriction AnalyzeConjunct(PlanningContext& context, const ColumnSet& columns, 
   return {conjunct};
 }
 
+BoundExpression* MakeDisjunction(PlanningContext& context, const ExpressionList& arms) {
+  return arms.size() == 1 ? arms[0] : MakeExpression(context.arena, ExpressionKind::kOr, oid::kBool, arms);
+}
+
 bool IsSingleValue(const AccessPath::Condition& condition) {
   return condition.match == Match::kEqual || condition.match == Match::kIsNull;
 }
@@ -133,8 +143,7 @@ class AccessPlanner {
       AccessPath path{.table = &table_};
       double total_cost = cost::kHashSetup;
       for (BoundExpression* arm : disjunction.arguments) {
-        ExpressionList conjuncts = conjuncts_;
-        conjuncts.erase(conjuncts.begin() + static_cast<ptrdiff_t>(index));
+        ExpressionList conjuncts = GetConjunctsWithout(index);
         SplitConjuncts(arm, conjuncts);
         const AccessPath& branch =
             path.branches.emplace_back(*AccessPlanner(context_, table_, conjuncts).ChooseIndex({}, 1));
@@ -146,7 +155,45 @@ class AccessPlanner {
     }
   }
 
+  // In `$1 IS NULL OR column = $1`, the parameter decides whether an index can help. Plans both cases.
+  void ConsiderOptionalConditions(AccessPath& best) {
+    std::optional<AccessPath> chosen;
+    ExpressionList other_conjuncts;
+    for (size_t index = 0; index < conjuncts_.size() && conjuncts_.size() <= kMaxOptionalConditionCount;
+         ++index) {
+      if (conjuncts_[index]->kind != ExpressionKind::kOr) continue;
+      ExpressionList guards;
+      ExpressionList arms;
+      for (BoundExpression* arm : conjuncts_[index]->arguments)
+        (IsRowIndependent(*arm) ? guards : arms).push_back(arm);
+      if (guards.empty() || arms.empty()) continue;
+      ExpressionList conjuncts = GetConjunctsWithout(index);
+      SplitConjuncts(MakeDisjunction(context_, arms), conjuncts);
+      AccessPlanner planner(context_, table_, conjuncts);
+      AccessPath restricted = *planner.ChooseIndex({}, 1);
+      planner.ConsiderUnions(restricted);
+      const double cost_to_beat = chosen ? chosen->estimate.total_cost : best.estimate.total_cost / 2;
+      if (restricted.estimate.total_cost >= cost_to_beat) continue;
+      chosen = {.table = &table_,
+                .branches = {restricted},
+                .guard = MakeDisjunction(context_, guards),
+                .estimate = restricted.estimate};
+      other_conjuncts = GetConjunctsWithout(index);
+    }
+    if (!chosen) return;
+    chosen->branches.push_back(*ChooseAccessPath(context_, table_, other_conjuncts));
+    chosen->estimate.row_count = row_count_;
+    chosen->estimate.total_cost += kUnrestrictedProbability * chosen->branches[1].estimate.total_cost;
+    best = std::move(*chosen);
+  }
+
  private:
+  ExpressionList GetConjunctsWithout(size_t index) const {
+    ExpressionList conjuncts = conjuncts_;
+    conjuncts.erase(conjuncts.begin() + static_cast<ptrdiff_t>(index));
+    return conjuncts;
+  }
+
   bool Restricts(const Restriction& restriction, BoundExpression* part) {
     return restriction.subject != nullptr && MatchesIndexExpression(context_, restriction.subject, part);
   }
@@ -303,7 +350,8 @@ class AccessPlanner {
     if (is_secondary && path.index_conjuncts.empty() && index.predicate.empty()) {
       row_cost += table_.row_count >= kMinBulkRowCount ? static_cast<double>(index.parts.size()) - 10 : 1;
     }
-    if (is_secondary && !IsCovering(path)) row_cost += cost::kLookup;
+    path.fetches_rows = is_secondary && !IsCovering(path);
+    if (path.fetches_rows) row_cost += cost::kLookup;
     const double seek_cost = path.is_point ? cost::kLookup : cost::kSeek;
     path.scanned_row_count = scanned_count;
     path.estimate = {row_count, seek_cost, range_count * seek_cost + std::max(scanned_count, 1.0) * row_cost};
@@ -325,13 +373,32 @@ std::optional<AccessPath> ChooseAccessPath(PlanningContext& context, const Table
   for (BoundExpression* conjunct : conjuncts) AppendDatetimeBounds(context, table, conjunct, all_conjuncts);
   AccessPlanner planner(context, table, all_conjuncts);
   std::optional<AccessPath> best = planner.ChooseIndex(order, fraction);
-  if (order.empty()) planner.ConsiderUnions(*best);
-  if (best) best->scanned_row_count *= std::min(fraction, 1.0);
+  if (order.empty()) {
+    planner.ConsiderUnions(*best);
+    planner.ConsiderOptionalConditions(*best);
+  }
+  if (!best) return best;
+  best->scanned_row_count *= std::min(fraction, 1.0);
+  best->sorts_table_keys = order.empty() && fraction >= 1 && !best->is_point &&
+                           best->scanned_row_count >= kMinSortedFetchCount && best->fetches_rows;
+  if (best->sorts_table_keys) best->estimate.startup_cost += best->scanned_row_count * cost::kScanRow;
   return best;
 }
 
 PlanNode* BuildAccessPath(PlanningContext& context, const AccessPath& path) {
   const TableSource& table = *path.table;
+  if (path.guard != nullptr) {
+    BoundExpression* is_true =
+        MakeExpression(context.arena, ExpressionKind::kIsTrue, oid::kBool, {&path.guard, 1});
+    BoundExpression* is_not_true =
+        MakeExpression(context.arena, ExpressionKind::kNot, oid::kBool, {&is_true, 1});
+    PlanNode* node = MakeAppend(
+        context, {AddOneTimeFilter(context, BuildAccessPath(context, path.branches[0]), {is_not_true}),
+                  AddOneTimeFilter(context, BuildAccessPath(context, path.branches[1]), {is_true})});
+    node->estimate = path.estimate;
+    node->estimate.row_count = cost::ClampRowCount(path.estimate.row_count);
+    return node;
+  }
   if (!path.branches.empty()) {
     std::vector<PlanNode*> branches;
     for (const AccessPath& branch : path.branches) branches.push_back(BuildAccessPath(context, branch));
@@ -358,6 +425,7 @@ PlanNode* BuildAccessPath(PlanningContext& context, const AccessPath& path) {
   scan->key_column = table.key_column;
   scan->is_backward = path.is_backward;
   scan->is_point = path.is_point;
+  scan->sorts_table_keys = path.sorts_table_keys;
   scan->is_bulk = !path.is_point && path.scanned_row_count >= std::max(kMinBulkRowCount, table.row_count / 4);
   scan->estimate = path.estimate;
   scan->estimate.row_count = cost::ClampRowCount(path.estimate.row_count);

@@ -22,9 +22,13 @@ struct AccessPath {
   ExpressionList filters;
   // If not empty, the path is the union of these, one for each arm of an OR, and has no index of its own.
   std::vector<AccessPath> branches;
+  // If not null, only one of two branches runs: the second if this is true, and otherwise the first.
+  BoundExpression* guard = nullptr;
   bool is_backward = false;
   bool is_point = false;
   bool is_single_row = false;
+  bool fetches_rows = false;
+  bool sorts_table_keys = false;
   double scanned_row_count = 0;
   Estimate estimate;  // Its row count may be below one.
 };

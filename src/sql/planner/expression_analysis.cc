@@ -145,6 +145,18 @@ std::optional<ColumnComparison> MatchComparison(BoundExpression* condition, cons
                          : ColumnComparison{right, Commute(comparison), left};
 }
 
+int CountRowCalls(BoundExpression& expression) {
+  io::CheckStackDepth();
+  BoundExpression& node = *StripCasts(&expression);
+  if (IsRowIndependent(node)) return 0;
+  const bool is_call = node.kind == ExpressionKind::kCast || IsSubquery(node) ||
+                       (node.function != nullptr && node.function->comparison == Comparison::kNone &&
+                        !node.function->name.ends_with("~~"));
+  int call_count = is_call ? 1 : 0;
+  for (BoundExpression* argument : node.arguments) call_count += CountRowCalls(*argument);
+  return call_count;
+}
+
 bool RejectsNulls(const BoundExpression& condition, const ColumnSet& columns) {
   io::CheckStackDepth();
   const auto rejects = [&](const BoundExpression* argument) { return RejectsNulls(*argument, columns); };

@@ -27,6 +27,10 @@ struct ColumnComparison {
 // Recognizes a comparison that an index or a hash table can evaluate. Both sides are stripped of casts.
 std::optional<ColumnComparison> MatchComparison(BoundExpression* condition, const ColumnSet& columns);
 
+// The number of calls that evaluating `expression` makes for each row, apart from comparisons and LIKE. If it
+// is zero, the evaluation cannot fail on a row's values.
+int CountRowCalls(BoundExpression& expression);
+
 // Whether `condition` cannot be true when all of `columns` are NULL.
 bool RejectsNulls(const BoundExpression& condition, const ColumnSet& columns);
 

@@ -12,9 +12,17 @@ namespace {
 
 constexpr double kVirtualTableRowCount = 200;
 constexpr double kRecursionIterationCount = 10;
+// A condition can grow at each level through which it is pushed.
+constexpr int kMaxPushedCallCount = 1000;
 
 BoundExpression* MakeInteger(PlanningContext& context, int64_t value) {
   return MakeConstant(context.arena, oid::kInt8, Value::FromInteger(value));
+}
+
+// Null for an outer column.
+BoundExpression* FindOutput(const BoundQuery& query, const BoundFrom& from, ColumnId column) {
+  const uint32_t index = column - from.first_column;
+  return index < from.column_count ? query.outputs[index].expression : nullptr;
 }
 
 bool AcceptsCondition(const BoundQuery& query, const BoundFrom& from, const BoundExpression& condition) {
@@ -24,17 +32,17 @@ bool AcceptsCondition(const BoundQuery& query, const BoundFrom& from, const Boun
   }
   bool is_accepted = true;
   VisitColumns(condition, [&](ColumnId column) {
-    const BoundExpression& output = *query.outputs[column - from.first_column].expression;
-    is_accepted = is_accepted && !ContainsExpression(output, IsSubquery) && !IsVolatile(output);
+    const BoundExpression* output = FindOutput(query, from, column);
+    if (output != nullptr && (ContainsExpression(*output, IsSubquery) || IsVolatile(*output)))
+      is_accepted = false;
   });
   return is_accepted;
 }
 
 void PushCondition(PlanningContext& context, BoundQuery& query, const BoundFrom& from,
                    BoundExpression* condition) {
-  condition = ReplaceColumns(context.arena, condition, [&](ColumnId column) {
-    return query.outputs[column - from.first_column].expression;
-  });
+  condition = ReplaceColumns(context.arena, condition,
+                             [&](ColumnId column) { return FindOutput(query, from, column); });
   BoundExpression*& clause = query.is_grouped ? query.having : query.where;
   clause = MakeConjunction(context.arena, std::array{clause, condition});
 }
@@ -163,7 +171,11 @@ PlanNode* PlanSubqueryItem(PlanningContext& context, const BoundFrom& from) {
 }
 
 bool TryPushCondition(PlanningContext& context, const BoundFrom& from, BoundExpression* condition) {
-  if (ContainsExpression(*condition, IsSubquery) || IsVolatile(*condition)) return false;
+  int call_count = 0;
+  const auto prevents_push = [&](const BoundExpression& node) {
+    return IsSubquery(node) || (!node.arguments.empty() && ++call_count > kMaxPushedCallCount);
+  };
+  if (ContainsExpression(*condition, prevents_push) || IsVolatile(*condition)) return false;
   const std::array queries = {FindInlinedQuery(from), from.left_query, from.right_query};
   for (const BoundQuery* query : queries) {
     if (query != nullptr && !AcceptsCondition(*query, from, *condition)) return false;

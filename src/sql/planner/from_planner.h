@@ -15,7 +15,8 @@ PlanNode* PlanLeafItem(PlanningContext& context, const BoundFrom& from, ColumnSe
 // For set operations, and items with an inlined query.
 PlanNode* PlanSubqueryItem(PlanningContext& context, const BoundFrom& from);
 
-// Moves a simplified condition on the columns of such an item into its query, if that keeps the result.
+// Moves a simplified condition into the query of such an item, if that keeps the result. The condition uses
+// no other item of the same join group.
 bool TryPushCondition(PlanningContext& context, const BoundFrom& from, BoundExpression* condition);
 
 // Plans the CTE on the first call.

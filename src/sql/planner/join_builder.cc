@@ -52,21 +52,29 @@ PlanNode* TryBuildHashedInput(PlanningContext& context, const InputPath& input) 
   if (item.group != nullptr || !item.outer_columns.IsEmpty() ||
       (input.access && !IsUncorrelatedScan(*input.access)))
     return nullptr;
+  // What can fail on a row is evaluated only for the rows that match, as it would be without the table.
   ExpressionList local;
-  ExpressionList correlated;
-  bool has_key = false;
-  for (BoundExpression* conjunct : input.access ? input.access->filters : input.filters) {
+  ExpressionList keys;
+  ExpressionList remaining;
+  ExpressionList conjuncts;
+  SplitConjuncts(context.MakeCondition(input.access ? input.access->filters : input.filters), conjuncts);
+  for (BoundExpression* conjunct : conjuncts) {
     if (IsVolatile(*conjunct)) return nullptr;
     const bool is_local = item.columns.ContainsColumnsOf(*conjunct);
-    (is_local ? local : correlated).push_back(conjunct);
     const std::optional<ColumnComparison> key = MatchHashKey(conjunct, item.columns, {});
-    has_key |= !is_local && key && item.columns.ContainsColumnsOf(*key->subject);
+    if (!is_local && key && item.columns.ContainsColumnsOf(*key->subject) &&
+        (CountRowCalls(*key->subject) == 0 || conjunct == conjuncts[0])) {
+      keys.push_back(conjunct);
+    } else {
+      (is_local && CountRowCalls(*conjunct) == 0 ? local : remaining).push_back(conjunct);
+    }
   }
-  if (!has_key) return nullptr;
+  if (keys.empty()) return nullptr;
   InputPath local_input = input;
   (input.access ? local_input.access->filters : local_input.filters) = local;
   PlanNode* node = MakeHashJoin(context, JoinType::kInner, {MakeSingleRow(context), {}},
-                                {BuildInput(context, local_input), item.columns}, correlated);
+                                {BuildInput(context, local_input), item.columns}, keys);
+  node->As<HashJoinNode>().condition.bound = context.MakeCondition(remaining);
   node->As<HashJoinNode>().is_lookup = true;
   node->estimate = input.estimate;
   return node;
@@ -117,12 +125,8 @@ PlanNode* BuildStep(PlanningContext& context, const JoinStep& step, ColumnSet& c
 PlanNode* BuildJoinPlan(PlanningContext& context, const JoinChoice& choice) {
   io::CheckStackDepth();
   ColumnSet columns;
-  PlanNode* node = BuildStep(context, *choice.path->last_step, columns);
-  if (choice.path->one_time_filters.empty()) return node;
-  auto* filter = context.MakeNode<FilterNode>({node});
-  filter->condition.bound = context.MakeCondition(choice.path->one_time_filters);
-  filter->is_one_time = true;
-  return filter;
+  return AddOneTimeFilter(context, BuildStep(context, *choice.path->last_step, columns),
+                          choice.path->one_time_filters);
 }
 
 PlanNode* PlanFullJoin(PlanningContext& context, const JoinGroup& left, const JoinGroup& right,

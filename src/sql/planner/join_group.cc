@@ -16,6 +16,14 @@ namespace {
 // A group with this many items absorbs no further subqueries.
 constexpr size_t kMaxMergingItemCount = 20;
 
+// Merging copies an output into each of its uses, which can multiply the size of expressions at every level.
+constexpr int kMaxComputedDepth = 4;
+
+bool HasComputedOutput(const BoundQuery& query) {
+  return std::any_of(query.outputs.begin(), query.outputs.end(),
+                     [](const BoundOutput& output) { return !output.expression->arguments.empty(); });
+}
+
 bool HasOnlyFromAndWhere(const BoundQuery& query) {
   return query.modification == nullptr && !query.is_grouped && query.windows.empty() &&
          query.set_calls.empty() && query.offset == nullptr;
@@ -71,17 +79,31 @@ void PropagateConstants(PlanningContext& context, JoinGroup& group) {
       constants.emplace(match->subject->index, match->operand);
     }
   }
-  for (bool has_changed = !constants.empty(); std::exchange(has_changed, false);) {
-    for (BoundExpression*& conjunct : group.conjuncts) {
-      std::optional<Equality> equality = MatchEquality(conjunct);
-      if (!equality || !is_own_column(equality->left) || !is_own_column(equality->right)) continue;
-      if (!constants.contains(equality->left->index)) std::swap(equality->left, equality->right);
-      if (!constants.contains(equality->left->index) || constants.contains(equality->right->index)) continue;
-      BoundExpression* constant = constants[equality->left->index];
-      constants[equality->right->index] = constant;
-      conjunct = context.MakeCall(conjunct->function, oid::kBool, {equality->right, constant});
-      has_changed = true;
+  // Returns the column of `targets` that got a constant, with the constant.
+  const auto substitute =
+      [&](BoundExpression*& conjunct,
+          const ColumnSet& targets) -> std::optional<std::pair<ColumnId, BoundExpression*>> {
+    std::optional<Equality> equality = MatchEquality(conjunct);
+    if (!equality || !is_own_column(equality->left) || !is_own_column(equality->right)) return std::nullopt;
+    if (!constants.contains(equality->left->index)) std::swap(equality->left, equality->right);
+    if (!constants.contains(equality->left->index) || constants.contains(equality->right->index) ||
+        !targets.Contains(equality->right->index)) {
+      return std::nullopt;
     }
+    BoundExpression* constant = constants[equality->left->index];
+    conjunct = context.MakeCall(conjunct->function, oid::kBool, {equality->right, constant});
+    return std::pair(equality->right->index, constant);
+  };
+  for (size_t known_count = 0; known_count < constants.size();) {
+    known_count = constants.size();
+    for (BoundExpression*& conjunct : group.conjuncts) {
+      if (const auto derived = substitute(conjunct, group.columns)) constants.insert(*derived);
+    }
+  }
+  // A join condition may use the constants, but it does not hold for the group's rows and so gives no new
+  // ones.
+  for (JoinItem& item : group.items) {
+    for (BoundExpression*& condition : item.conditions) substitute(condition, item.columns);
   }
 }
 
@@ -135,7 +157,10 @@ class GroupBuilder {
     if (from.kind == FromKind::kJoin) return AddJoin(group, from, position);
     BoundQuery* query = FindInlinedQuery(from);
     if (query != nullptr && CanMerge(group, *query, from.first_column, position)) {
+      const int computed_count = HasComputedOutput(*query) ? 1 : 0;
+      computed_depth_ += computed_count;
       AddQuery(group, *query, position);
+      computed_depth_ -= computed_count;
       for (uint32_t index = 0; index < from.column_count; ++index) {
         context_.substitutions[from.first_column + index] = {query->outputs[index].expression};
       }
@@ -160,6 +185,7 @@ class GroupBuilder {
   bool CanMerge(const JoinGroup& group, const BoundQuery& query, ColumnId first_column,
                 Position position) const {
     if (!IsSimpleQuery(query) || group.items.size() >= kMaxMergingItemCount) return false;
+    if (computed_depth_ == kMaxComputedDepth && HasComputedOutput(query)) return false;
     if (query.has_row_locks && (position != Position::kOutermost || !can_lock_rows_)) return false;
     if (query.where != nullptr && IsVolatile(*query.where)) return false;
     for (uint32_t index = 0; index < query.visible_count; ++index) {
@@ -294,12 +320,24 @@ class GroupBuilder {
     bool has_inner_item = false;
     for (JoinItem& item : group.items) {
       has_inner_item |= item.type == JoinType::kInner;
-      if (item.group != nullptr) Complete(*item.group, item.conditions);
+      ColumnSet other_columns = group.columns;
+      other_columns.Remove(item.columns);
+      if (item.group != nullptr) {
+        std::erase_if(item.conditions, [&](BoundExpression* condition) {
+          const bool is_local = !other_columns.IsUsedBy(*condition);
+          if (is_local) item.group->conjuncts.push_back(condition);
+          return is_local;
+        });
+        Complete(*item.group, item.conditions);
+      }
       if (item.subquery == nullptr) continue;
       std::erase_if(group.conjuncts, [&](BoundExpression* conjunct) {
-        return item.columns.IsUsedBy(*conjunct) && item.columns.ContainsColumnsOf(*conjunct) &&
-               TryPushCondition(context_, *item.subquery, conjunct);
+        const bool is_pushed = item.columns.IsUsedBy(*conjunct) && !other_columns.IsUsedBy(*conjunct) &&
+                               TryPushCondition(context_, *item.subquery, conjunct);
+        if (is_pushed) item.outer_columns.AddColumnsOf(*conjunct);
+        return is_pushed;
       });
+      item.outer_columns.Remove(item.columns);
       item.plan = PlanSubqueryItem(context_, *std::exchange(item.subquery, nullptr));
     }
     if (!has_inner_item) AddItem(group, {.plan = MakeSingleRow(context_)});
@@ -308,6 +346,7 @@ class GroupBuilder {
   PlanningContext& context_;
   const bool can_lock_rows_;  // A row of the query is still a row of its tables.
   std::vector<const TableSource*> locked_tables_;
+  int computed_depth_ = 0;  // How many of the subqueries that are being merged have computed outputs.
 };
 
 transaction::RowLockMode GetLockMode(RowLockStrength strength) {

@@ -23,6 +23,10 @@ using InputPointer = std::shared_ptr<const InputPath>;
 
 constexpr uint64_t GetBit(size_t item_index) { return uint64_t{1} << item_index; }
 
+bool StopsAtMatch(const JoinItem& item) {
+  return item.type == JoinType::kSemi || item.type == JoinType::kAnti;
+}
+
 int GetNestingHeight(const JoinGroup& group) {
   int height = 0;
   for (const JoinItem& item : group.items) {
@@ -139,9 +143,10 @@ class JoinSearch {
     return conditions;
   }
 
-  // Null if the item cannot give `order`.
+  // Null if the item cannot give `order`. `fraction` is for a table, and `row_limit` for a nested group.
   InputPointer MakeInput(const JoinItem& item, const ExpressionList& conjuncts,
-                         std::span<const BoundSortKey> order = {}, double fraction = 1) {
+                         std::span<const BoundSortKey> order = {}, double fraction = 1,
+                         double row_limit = cost::kNoRowLimit) {
     auto input = std::make_shared<InputPath>();
     input->item = &item;
     if (item.table != nullptr) {
@@ -152,7 +157,7 @@ class JoinSearch {
     } else if (!order.empty()) {
       return nullptr;
     } else if (item.group != nullptr) {
-      input->group = ChooseJoinPlan(context_, *item.group, {}, conjuncts);
+      input->group = ChooseJoinPlan(context_, *item.group, {.row_limit = row_limit}, conjuncts);
       input->estimate = input->group.estimate;
       input->is_single_row = input->group.path->last_step->is_single_row;
     } else {
@@ -186,7 +191,8 @@ class JoinSearch {
     } else if (is_lateral ||
                (item.plan == nullptr &&
                 (item.group == nullptr || GetNestingHeight(*item.group) < kMaxNestedLoopHeight))) {
-      candidate.looped_input = MakeInput(item, Concatenate(conditions.local, conditions.join));
+      candidate.looped_input = MakeInput(item, Concatenate(conditions.local, conditions.join), {}, 1,
+                                         StopsAtMatch(item) ? 1 : cost::kNoRowLimit);
     }
     candidate.match_count =
         local_input->estimate.row_count * EstimateSelectivity(context_, conditions.join, item.columns);
@@ -286,7 +292,7 @@ class JoinSearch {
   void AddJoinSteps(Level& level, const StepPointer& prefix, int item_index) {
     const JoinItem& item = group_.items[item_index];
     const Candidate& candidate = GetCandidate(prefix->item_mask, item_index, prefix->distinct_item);
-    const bool stops_at_match = item.type == JoinType::kSemi || item.type == JoinType::kAnti;
+    const bool stops_at_match = StopsAtMatch(item);
     const double row_count = prefix->row_count * GetRowsPerOuterRow(item.type, candidate.match_count);
 
     const auto consider = [&](JoinMethod method, const InputPointer& input, Estimate estimate,

@@ -68,6 +68,14 @@ PlanNode* AddFilter(PlanningContext& context, PlanNode* input, const ExpressionL
   return node;
 }
 
+PlanNode* AddOneTimeFilter(PlanningContext& context, PlanNode* input, const ExpressionList& conjuncts) {
+  if (conjuncts.empty()) return input;
+  auto* node = context.MakeNode<FilterNode>({input});
+  node->condition.bound = context.MakeCondition(conjuncts);
+  node->is_one_time = true;
+  return node;
+}
+
 PlanNode* AddProjections(PlanningContext& context, PlanNode* input,
                          const std::vector<Projection>& projections) {
   if (projections.empty()) return input;

@@ -15,6 +15,8 @@ SetCallNode* MakeSetCalls(PlanningContext& context, PlanNode* input, std::span<B
 
 // These return `input` if there is nothing to do.
 PlanNode* AddFilter(PlanningContext& context, PlanNode* input, const ExpressionList& conjuncts);
+// `conjuncts` use no column of `input`.
+PlanNode* AddOneTimeFilter(PlanningContext& context, PlanNode* input, const ExpressionList& conjuncts);
 PlanNode* AddProjections(PlanningContext& context, PlanNode* input,
                          const std::vector<Projection>& projections);
 

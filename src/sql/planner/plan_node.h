@@ -120,6 +120,8 @@ struct ScanNode : PlanNodeOf<PlanKind::kScan> {
   bool is_backward = false;
   bool is_point = false;  // `conditions` give complete unique keys.
   bool is_bulk = false;
+  bool sorts_table_keys =
+      false;  // A secondary index is read to its end, and the rows are fetched in key order.
 
   // Compiled. Key loads cover a prefix of the key, with kNoColumn for the parts to skip.
   std::span<KeyColumn> index_key_loads;

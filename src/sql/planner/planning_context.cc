@@ -113,9 +113,16 @@ BoundExpression* PlanningContext::MakeOperatorCall(std::string_view name, BoundE
 }
 
 BoundExpression* PlanningContext::MakeCondition(ExpressionList conjuncts) {
-  std::stable_partition(conjuncts.begin(), conjuncts.end(), [](const BoundExpression* conjunct) {
-    return !ContainsExpression(*conjunct, IsSubquery) && !IsVolatile(*conjunct);
-  });
+  // Applications rely on this order, which is PostgreSQL's too: in `value::int > 5 AND kind = 'number'` the
+  // test of `kind` guards the cast.
+  std::vector<std::pair<double, BoundExpression*>> ranked;
+  for (BoundExpression* conjunct : conjuncts) {
+    const bool is_last = ContainsExpression(*conjunct, IsSubquery) || IsVolatile(*conjunct);
+    ranked.emplace_back(is_last ? std::numeric_limits<double>::max() : CountRowCalls(*conjunct), conjunct);
+  }
+  std::stable_sort(ranked.begin(), ranked.end(),
+                   [](const auto& left, const auto& right) { return left.first < right.first; });
+  for (size_t index = 0; index < ranked.size(); ++index) conjuncts[index] = ranked[index].second;
   return MakeConjunction(arena, conjuncts);
 }
 

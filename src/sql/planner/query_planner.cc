@@ -168,10 +168,16 @@ class ClausePlanner {
 
   void RemoveDuplicates() {
     if (is_ordered_ && !order_.empty()) return KeepFirstOfAdjacentRows(order_.size());
+    const double group_count = EstimateGroupCount(context_, outputs_, node_->estimate.row_count);
+    if (!query_.order_by.empty() && 2 * group_count > node_->estimate.row_count) {
+      const std::vector<KeyColumn> sort_keys = GetKeyColumns(order_.size());
+      node_ = AddSort(context_, node_, sort_keys);
+      is_ordered_ = true;
+      return KeepFirstOfAdjacentRows(order_.size());
+    }
     std::vector<ColumnId> keys;
     for (const KeyColumn& key : GetKeyColumns(order_.size())) keys.push_back(key.column);
-    node_ =
-        AddDistinct(context_, node_, keys, EstimateGroupCount(context_, outputs_, node_->estimate.row_count));
+    node_ = AddDistinct(context_, node_, keys, group_count);
   }
 
   void KeepFirstOfAdjacentRows(size_t key_count) {

@@ -74,7 +74,9 @@ ColumnSet CompileScanLoads(PlanningContext& context, ScanNode& scan, const Colum
   all.Intersect(table_columns);
   all.Add(early);
 
-  if (!scan.IsSecondary() || !TryLoadFromEntry(context, scan, all)) {
+  const bool is_index_only = scan.IsSecondary() && TryLoadFromEntry(context, scan, all);
+  if (is_index_only || !scan.IsSecondary()) scan.sorts_table_keys = false;
+  if (!is_index_only) {
     if (!scan.IsSecondary() || !TryLoadFromEntry(context, scan, early)) {
       scan.filter_loads = MakeFieldLoads(context, *scan.from, early);
     }

@@ -65,6 +65,28 @@ TEST_F(PlanChoiceTest, UsesAPartialIndexOnlyForItsLiteral) {
   EXPECT_EQ(Query("SELECT count(*) FROM seats WHERE section_id = 5 AND status = 'sold'"), "45");
 }
 
+TEST_F(PlanChoiceTest, PlansBothCasesOfAnOptionalCondition) {
+  Execute(
+      "PREPARE q(int, text) AS SELECT count(*) FROM seats WHERE ($1 IS NULL OR section_id = $1) AND ($2 IS "
+      "NULL OR code = $2)");
+  EXPECT_THAT(Explain("EXECUTE q(1, '')"),
+              testing::AllOf(HasSubstr("using seats_pkey"), HasSubstr("using seat_codes")));
+  EXPECT_EQ(Query("EXECUTE q(NULL, NULL)"), "20000");
+  EXPECT_EQ(Query("EXECUTE q(3, NULL)"), "50");
+  EXPECT_EQ(Query("EXECUTE q(NULL, '3-1')"), "1");
+  EXPECT_EQ(Query("EXECUTE q(4, '3-1')"), "0");
+}
+
+TEST_F(PlanChoiceTest, PushesKeysIntoAGroupedView) {
+  Execute("CREATE VIEW totals AS SELECT section_id, sum(price) AS total FROM seats GROUP BY 1");
+  for (const std::string_view query :
+       {"SELECT total FROM sections LEFT JOIN totals ON section_id = id WHERE id = 7",
+        "SELECT (SELECT total FROM totals WHERE section_id = id) FROM sections WHERE id = 7"}) {
+    EXPECT_THAT(Explain(query), HasSubstr("Index Scan using seats_pkey"));
+    EXPECT_EQ(Query(query), "1275");
+  }
+}
+
 TEST_F(PlanChoiceTest, UsesIndexOrder) {
   EXPECT_THAT(Explain("SELECT * FROM seats ORDER BY section_id DESC, number DESC LIMIT 3"),
               Not(HasSubstr("Sort")));

@@ -45,6 +45,14 @@ TEST_F(QueryTest, SubqueriesFollowThreeValuedLogic) {
             "{2,1}\n{3}\n{}");
 }
 
+TEST_F(QueryTest, PlainComparisonsGuardCasts) {
+  Execute("CREATE TABLE settings (kind int, value text); INSERT INTO settings VALUES (0, 'on'), (1, '10')");
+  EXPECT_EQ(Query("SELECT count(*) FROM settings WHERE value::int > 5 AND kind = 1"), "1");
+  EXPECT_EQ(Query("SELECT (SELECT count(*) FROM settings WHERE value::int = x AND value::int > 5 AND kind = "
+                  "id) FROM a ORDER BY id"),
+            "1\n0\n0");
+}
+
 TEST_F(QueryTest, Aggregates) {
   EXPECT_EQ(Query("SELECT a_id, count(*), sum(y) FROM b GROUP BY 1 HAVING count(*) > 1"), "1|2|21");
   EXPECT_EQ(Query("SELECT count(DISTINCT a_id), count(*) FILTER (WHERE y > 10), "
