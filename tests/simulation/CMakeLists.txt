@@ -1,0 +1,1 @@
+tusker_library(simulation DEPENDS storage transaction volume PROGRAM simulate)

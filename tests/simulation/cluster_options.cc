@@ -1,0 +1,79 @@
+#include "tests/simulation/cluster.h"
+
+namespace tusker::simulation {
+
+ClusterOptions MakeSmallClusterOptions() {
+  return {.node = {.journal = {.segment_bytes = 32 * kKiB,
+                               .target_bytes = 128 * kKiB,
+                               .max_batch_bytes = 16 * kKiB,
+                               .prewrite_after_batch_count = 4,
+                               .disk_full_retry_ns = 10 * kMillisecond},
+                   .redo_memory_bytes = 512 * kKiB,
+                   .early_frame_bytes = 256 * kKiB,
+                   .retained_log_bytes = 8 * kKiB,
+                   .page_cache_bytes = 64 * kKiB,
+                   .fold_record_count = 16,
+                   .checkpoint_bytes = 128 * kKiB,
+                   .copy_forward_bytes = 4 * kKiB,
+                   .pages_per_transfer = 4,
+                   .max_dirty_map_blocks = 2,
+                   .max_history_length = 3,
+                   .fetch_log_bytes = 8 * kKiB,
+                   .scrub_interval_ns = 0,
+                   .peer_timeout_ns = 100 * kMillisecond,
+                   .retry_delay_ns = 2 * kMillisecond,
+                   .idle_timeout_ns = 200 * kMillisecond},
+          .writer = {.commit_timeout_ns = 500 * kMillisecond,
+                     .log_buffer_limit_bytes = 64 * kKiB,
+                     .lease_ns = 50 * kMillisecond,
+                     .log_chunk_bytes = 4 * kKiB,
+                     .max_unsent_bytes = 8 * kKiB,
+                     .min_hedge_delay_ns = 2 * kMillisecond,
+                     .monitor_interval_ns = 10 * kMillisecond,
+                     .node_timeout_ns = 100 * kMillisecond,
+                     .stall_threshold_ns = 25 * kMillisecond,
+                     .idle_reconnect_ns = 500 * kMillisecond}};
+}
+
+ClusterOptions DrawClusterOptions(Generator& generator) {
+  const auto draw_kib = [&](std::initializer_list<int64_t> sizes) {
+    return generator.DrawFrom(sizes) * kKiB;
+  };
+  ClusterOptions options = MakeSmallClusterOptions();
+
+  storage::StorageNodeOptions& node = options.node;
+  node.journal.segment_bytes = draw_kib({16, 32, 64});
+  node.journal.target_bytes = node.journal.segment_bytes * generator.DrawFrom({4, 8});
+  node.journal.max_batch_bytes = draw_kib({4, 16, 64});
+  node.journal.prewrite_after_batch_count = generator.DrawFrom({1, 4, 64});
+  node.redo_memory_bytes = draw_kib({96, 256, 1024});
+  node.checkpoint_bytes = node.redo_memory_bytes / 3;
+  node.early_frame_bytes = draw_kib({32, 256});
+  node.retained_log_bytes = draw_kib({0, 8, 64});
+  node.page_cache_bytes = draw_kib({32, 128});
+  node.fold_record_count = generator.DrawFrom({4, 32});
+  node.copy_forward_bytes = draw_kib({1, 4, 32});
+  node.pages_per_transfer = generator.DrawFrom({2, 8});
+  node.max_dirty_map_blocks = generator.DrawFrom({2, 64});
+  node.max_history_length = generator.DrawFrom({1, 3, 32});
+  node.fetch_log_bytes = draw_kib({1, 32});
+  node.scrub_interval_ns = generator.DrawFrom({0, 0, 300}) * kMillisecond;
+  node.idle_timeout_ns = generator.DrawFrom({20, 200, 1000}) * kMillisecond;
+
+  volume::QuorumVolumeOptions& writer = options.writer;
+  writer.commit_timeout_ns = generator.DrawFrom({150, 500}) * kMillisecond;
+  writer.log_buffer_limit_bytes = draw_kib({8, 64});
+  writer.lease_ns = generator.DrawFrom({20, 50, 150}) * kMillisecond;
+  writer.max_batches_in_flight = generator.DrawFrom({1, 3});
+  writer.log_chunk_bytes = draw_kib({1, 4, 16});
+  writer.max_reads_in_flight = generator.DrawFrom({4, 128});
+
+  options.network.max_latency_ns = generator.DrawFrom({100, 400, 1500}) * kMicrosecond;
+  options.network.window_bytes = draw_kib({16, 256});
+  options.max_disk_latency_ns = generator.DrawFrom({100, 500, 2000}) * kMicrosecond;
+  options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
+  options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
+  return options;
+}
+
+}  // namespace tusker::simulation

@@ -1,0 +1,86 @@
+#include "tests/simulation/random_run.h"
+
+#include "common/fault_injection.h"
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/page_workload.h"
+#include "tests/simulation/report.h"
+
+namespace tusker::simulation {
+namespace {
+
+Workload& DrawWorkload(Cluster& cluster, uint64_t /*seed*/) {
+  Generator& generator = cluster.GetGenerator();
+  return *new PageWorkload(cluster, {.page_count = generator.DrawFrom<size_t>({4, 8, 16}),
+                                     .page_id_stride = generator.DrawFrom<page::PageId>({1, 100, 40'000}),
+                                     .max_write_bytes = generator.DrawFrom({100, 1000, 6000}),
+                                     .max_think_time_ns = generator.DrawFrom({16, 64}) * kMillisecond});
+}
+
+// True if the members are all up, and yet too many are empty or suspect for an opening.
+bool NeedsOperator(Cluster& cluster, const std::string& names) {
+  int trusted_count = 0;
+  int suspect_count = 0;
+  for (const char name : names) {
+    if (cluster.GetNode(name).server == nullptr) return false;
+    const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(cluster.GetNode(name));
+    trusted_count += status.has_value() && status->trust == storage::Trust::kTrusted ? 1 : 0;
+    suspect_count += status.has_value() && status->trust == storage::Trust::kSuspect ? 1 : 0;
+  }
+  const int max_rollback_nodes = cluster.GetOptions().writer.max_rollback_nodes;
+  return !names.empty() && trusted_count + std::max(0, suspect_count - max_rollback_nodes) <
+                               static_cast<int>(storage::kReadQuorum);
+}
+
+void RequireRecovery(Cluster& cluster, Workload& workload, ControlPlane& control_plane,
+                     FaultInjector& injector) {
+  injector.EndAllFaults();
+  const int64_t operator_time_ns =
+      cluster.GetScheduler().GetNowNs() + 4 * cluster.GetOptions().writer.node_timeout_ns;
+  const CommitHistory& history = workload.GetHistory();
+  const CommitId first_new_commit = history.GetNextId();
+  bool has_operator_acted = false;
+  cluster.RequireProgress("the current writer commits, and any membership change ends", [&] {
+    control_plane.Reconcile();
+    if (history.GetAcknowledged() >= first_new_commit &&
+        history.GetAcknowledgedCount(control_plane.GetWriter()) > 0 &&
+        control_plane.GetNextMemberNames().empty()) {
+      return true;
+    }
+    if (!has_operator_acted && cluster.GetScheduler().GetNowNs() > operator_time_ns &&
+        (NeedsOperator(cluster, control_plane.GetMemberNames()) ||
+         NeedsOperator(cluster, control_plane.GetNextMemberNames()))) {
+      has_operator_acted = true;
+      control_plane.OpenWithRollbackLimit(injector.CountPossibleRollbacks());
+    }
+    return false;
+  });
+}
+
+}  // namespace
+
+void RunRandomFaults(uint64_t seed) {
+  Generator options_generator(~seed);
+  Cluster& cluster = Cluster::Start(seed, DrawClusterOptions(options_generator));
+  Generator& generator = cluster.GetGenerator();
+  Workload& workload = DrawWorkload(cluster, seed);
+  ControlPlane& control_plane = *new ControlPlane(cluster, workload);
+  FaultInjector injector(cluster, workload, control_plane);
+
+  const int64_t max_gap_ns = generator.DrawFrom({20, 60, 120}) * kMillisecond;
+  injector.RunFor(generator.DrawLogarithmic(kMillisecond, 200 * kMillisecond), false);
+  for (int64_t count = generator.DrawUniform(4, 24); count > 0; --count) {
+    injector.InjectFault();
+    const int64_t gap_ns = generator.DrawUniform(0, max_gap_ns);
+    injector.RunFor(gap_ns, generator.DrawOneIn(3));
+  }
+  RequireRecovery(cluster, workload, control_plane, injector);
+
+  // The live writer must repair every member by itself. Then a successor verifies the whole volume.
+  workload.SetSuspended(true);
+  cluster.VerifyCopies(control_plane.GetWriter(), cluster.GetMembers(control_plane.GetMemberNames()));
+  control_plane.RestartWriter(control_plane.GetWriter());
+  cluster.RequireProgress("the last writer opens",
+                          [&] { return workload.GetHistory().HasOpened(control_plane.GetWriter()); });
+}
+
+}  // namespace tusker::simulation

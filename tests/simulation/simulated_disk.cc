@@ -1,0 +1,296 @@
+#include "tests/simulation/simulated_disk.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "tests/simulation/report.h"
+
+namespace tusker::simulation {
+namespace {
+
+constexpr size_t kBlockBytes = SimulatedDisk::kBlockBytes;
+constexpr size_t kSectorBytes = 512;
+constexpr int64_t kMinLatencyNs = 20 * kMicrosecond;
+
+using Block = SimulatedDisk::Block;
+using BlockBytes = std::array<char, kBlockBytes>;
+using Content = SimulatedDisk::Content;
+
+constexpr BlockBytes kZeros{};
+
+size_t CountBlocks(uint64_t byte_count) { return (byte_count + kBlockBytes - 1) / kBlockBytes; }
+const BlockBytes& GetBytes(const Block& block) { return block != nullptr ? *block : kZeros; }
+Block GetBlock(const Content& content, size_t index) {
+  return index < content.blocks.size() ? content.blocks[index] : nullptr;
+}
+
+void SetSize(Content& content, uint64_t size_bytes) {
+  content.size_bytes = size_bytes;
+  content.blocks.resize(CountBlocks(size_bytes));
+}
+
+Block OverwriteBlock(const Block& block, size_t offset, std::string_view bytes) {
+  if (bytes == std::string_view(kZeros.data(), kBlockBytes)) return {Block(), &kZeros};
+  auto copy = std::make_shared_for_overwrite<BlockBytes>();
+  if (bytes.size() < kBlockBytes) *copy = GetBytes(block);
+  std::memcpy(copy->data() + offset, bytes.data(), bytes.size());
+  return copy;
+}
+
+bool IsInDirectory(std::string_view path, std::string_view directory) {
+  return path.substr(0, path.rfind('/')) == directory;
+}
+
+absl::Status MakeFullError() {
+  CountRarePath("simulator.write_refused");
+  return absl::ResourceExhaustedError("no space left on the simulated disk");
+}
+
+}  // namespace
+
+class SimulatedDisk::SimulatedFile final : public io::File {
+ public:
+  SimulatedFile(SimulatedDisk& disk, std::shared_ptr<Inode> inode, bool is_direct)
+      : disk_(disk), inode_(std::move(inode)), is_direct_(is_direct) {}
+
+  absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) override {
+    CheckAlignment(offset, {buffer.data(), buffer.size()});
+    // A read that races with a write may see the file as of its start or its end.
+    const bool reads_first = disk_.generator_.DrawOneIn(2);
+    if (!reads_first) disk_.WaitForDevice();
+    const Content& content = inode_->written;
+    const size_t read_bytes =
+        std::min<uint64_t>(buffer.size(), content.size_bytes - std::min(offset, content.size_bytes));
+    for (size_t copied_bytes = 0; copied_bytes < read_bytes;) {
+      const uint64_t position = offset + copied_bytes;
+      const size_t byte_count = std::min(read_bytes - copied_bytes, kBlockBytes - position % kBlockBytes);
+      std::memcpy(buffer.data() + copied_bytes,
+                  GetBytes(content.blocks[position / kBlockBytes]).data() + position % kBlockBytes,
+                  byte_count);
+      copied_bytes += byte_count;
+    }
+    if (reads_first) disk_.WaitForDevice();
+    return read_bytes;
+  }
+
+  absl::Status Write(uint64_t offset, std::string_view bytes) override {
+    CheckAlignment(offset, bytes);
+    disk_.WaitForChange();
+    return StoreBytes(offset, bytes);
+  }
+
+  absl::Status Sync() override { return SyncBlocks(0, SIZE_MAX); }
+
+  absl::Status WriteDurably(uint64_t offset, std::string_view bytes) override {
+    CheckAlignment(offset, bytes);
+    const absl::Status status =
+        disk_.generator_.DrawOneIn(4) ? Write(offset, bytes) : StoreBytes(offset, bytes);
+    return status.ok() ? SyncBlocks(offset / kBlockBytes, CountBlocks(offset + bytes.size())) : status;
+  }
+
+  absl::Status Allocate(uint64_t offset, uint64_t byte_count) override {
+    disk_.WaitForChange();
+    if (disk_.is_full_) return MakeFullError();
+    Content& content = inode_->written;
+    SetSize(content, std::max(content.size_bytes, offset + byte_count));
+    for (size_t index = offset / kBlockBytes; index < CountBlocks(offset + byte_count); ++index) {
+      if (content.blocks[index] == nullptr) content.blocks[index] = {Block(), &kZeros};
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Truncate(uint64_t size_bytes) override {
+    TUSKER_CHECK(size_bytes % kBlockBytes == 0);
+    disk_.WaitForChange();
+    for (size_t index = CountBlocks(size_bytes); index < inode_->written.blocks.size(); ++index)
+      inode_->dirty_blocks.insert(index);
+    SetSize(inode_->written, size_bytes);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<uint64_t> GetSize() override { return inode_->written.size_bytes; }
+
+ private:
+  void CheckAlignment(uint64_t offset, std::string_view buffer) const {
+    const uint64_t bits = offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data());
+    TUSKER_CHECK(!is_direct_ || bits % io::kDirectIoAlignment == 0);
+  }
+
+  // On a full disk, the blocks before the first new one are written.
+  absl::Status StoreBytes(uint64_t offset, std::string_view bytes) {
+    Content& content = inode_->written;
+    while (!bytes.empty()) {
+      const size_t index = offset / kBlockBytes;
+      const std::string_view part = bytes.substr(0, kBlockBytes - offset % kBlockBytes);
+      if (disk_.is_full_ && GetBlock(content, index) == nullptr) return MakeFullError();
+      SetSize(content, std::max(content.size_bytes, offset + part.size()));
+      content.blocks[index] = OverwriteBlock(content.blocks[index], offset % kBlockBytes, part);
+      inode_->dirty_blocks.insert(index);
+      offset += part.size();
+      bytes.remove_prefix(part.size());
+    }
+    return absl::OkStatus();
+  }
+
+  // Covers only what was written before it started.
+  absl::Status SyncBlocks(size_t first_index, size_t end_index) {
+    Inode& inode = *inode_;
+    std::vector<std::pair<size_t, Block>> blocks;
+    for (auto index = inode.dirty_blocks.lower_bound(first_index);
+         index != inode.dirty_blocks.end() && *index < end_index; ++index)
+      blocks.emplace_back(*index, GetBlock(inode.written, *index));
+    disk_.WaitForChange();
+
+    const bool has_failed = std::exchange(disk_.fails_next_sync_, false);
+    SetSize(inode.durable, inode.written.size_bytes);
+    for (const auto& [index, block] : blocks) {
+      const bool is_current = GetBlock(inode.written, index) == block;
+      if (is_current) inode.dirty_blocks.erase(index);
+      // A concurrent sync has already stored a later version.
+      if (!is_current && !inode.dirty_blocks.contains(index)) continue;
+      if (index >= inode.durable.blocks.size()) continue;
+      Block& durable_block = inode.durable.blocks[index];
+      durable_block = has_failed ? disk_.TearBlock(durable_block, block) : block;
+      // As on Linux, the page cache goes on showing what a failed sync did not write.
+      if (has_failed && is_direct_ && is_current) inode.written.blocks[index] = durable_block;
+    }
+    if (!has_failed) return absl::OkStatus();
+    CountRarePath("simulator.sync_failed");
+    return absl::InternalError("input/output error on the simulated disk");
+  }
+
+  SimulatedDisk& disk_;
+  const std::shared_ptr<Inode> inode_;
+  const bool is_direct_;
+};
+
+void SimulatedDisk::WaitForDevice() { io::SleepFor(generator_.DrawUniform(kMinLatencyNs, max_latency_ns_)); }
+
+void SimulatedDisk::WaitForChange() {
+  ++step_count_;
+  WaitForDevice();
+  ++step_count_;
+}
+
+absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::Open(const std::string& path,
+                                                              io::OpenOptions options) {
+  WaitForDevice();
+  if (!names_.contains(path)) {
+    if (!options.create) return absl::NotFoundError(path);
+    if (is_full_) return MakeFullError();
+    names_[path] = std::make_shared<Inode>();
+  }
+  return std::make_unique<SimulatedFile>(*this, names_[path], options.direct);
+}
+
+absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::OpenTemporary(const std::string& /*directory*/) {
+  return std::make_unique<SimulatedFile>(*this, std::make_shared<Inode>(), false);
+}
+
+// Every directory exists.
+absl::Status SimulatedDisk::CreateDirectories(const std::string& /*path*/) { return absl::OkStatus(); }
+
+absl::StatusOr<std::vector<std::string>> SimulatedDisk::ListDirectory(const std::string& path) {
+  WaitForDevice();
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : names_) {
+    if (IsInDirectory(name, path)) names.push_back(name.substr(path.size() + 1));
+  }
+  return names;
+}
+
+absl::Status SimulatedDisk::Rename(const std::string& old_path, const std::string& new_path) {
+  WaitForChange();
+  const auto entry = names_.extract(old_path);
+  if (!entry) return absl::NotFoundError(old_path);
+  names_[new_path] = entry.mapped();
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedDisk::Remove(const std::string& path) {
+  WaitForChange();
+  return names_.erase(path) != 0 ? absl::OkStatus() : absl::NotFoundError(path);
+}
+
+absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
+  WaitForChange();
+  std::erase_if(durable_names_, [&](const auto& entry) { return IsInDirectory(entry.first, path); });
+  for (const auto& entry : names_) {
+    if (IsInDirectory(entry.first, path)) durable_names_.insert(entry);
+  }
+  return absl::OkStatus();
+}
+
+Block SimulatedDisk::TearBlock(const Block& old_block, const Block& new_block) {
+  if (!generator_.DrawOneIn(3)) return generator_.DrawOneIn(2) ? old_block : new_block;
+  CountRarePath("simulator.block_torn");
+  auto torn = std::make_shared<BlockBytes>(GetBytes(old_block));
+  for (size_t offset = 0; offset < kBlockBytes; offset += kSectorBytes) {
+    if (generator_.DrawOneIn(2))
+      std::memcpy(torn->data() + offset, GetBytes(new_block).data() + offset, kSectorBytes);
+  }
+  return torn;
+}
+
+void SimulatedDisk::LosePower() {
+  std::erase_if(durable_names_,
+                [&](const auto& entry) { return !names_.contains(entry.first) && generator_.DrawOneIn(2); });
+  for (const auto& [path, inode] : names_) {
+    if (generator_.DrawOneIn(2)) durable_names_[path] = inode;
+  }
+  names_ = durable_names_;
+  for (const auto& [path, inode] : names_) {
+    if (generator_.DrawOneIn(2)) SetSize(inode->durable, inode->written.size_bytes);
+    std::vector<Block>& blocks = inode->durable.blocks;
+    for (const size_t index : std::exchange(inode->dirty_blocks, {})) {
+      if (index < blocks.size()) blocks[index] = TearBlock(blocks[index], GetBlock(inode->written, index));
+    }
+    inode->written = inode->durable;
+  }
+}
+
+SimulatedDisk::Snapshot SimulatedDisk::TakeSnapshot() const {
+  Snapshot snapshot;
+  for (const auto& [path, inode] : durable_names_) snapshot[path] = inode->durable;
+  return snapshot;
+}
+
+void SimulatedDisk::Restore(const Snapshot& snapshot) {
+  names_.clear();
+  for (const auto& [path, content] : snapshot)
+    names_[path] = std::make_shared<Inode>(Inode{content, content});
+  durable_names_ = names_;
+}
+
+bool SimulatedDisk::FlipRandomBit(std::string_view path_part) {
+  std::vector<std::string> paths;
+  for (const auto& [path, inode] : names_) {
+    if (path.find(path_part) != std::string::npos && inode->written.size_bytes > 0) paths.push_back(path);
+  }
+  if (paths.empty()) return false;
+  const std::string& path = paths[generator_.DrawIndex(paths.size())];
+  const Content& content = names_[path]->written;
+  // Most of a journal block is padding, so offsets near the start of a block are preferred.
+  const uint64_t block_offset = generator_.DrawIndex(content.blocks.size()) * kBlockBytes;
+  FlipBit(
+      path,
+      std::min<uint64_t>(content.size_bytes, block_offset + generator_.DrawLogarithmic(1, kBlockBytes)) - 1);
+  return true;
+}
+
+void SimulatedDisk::FlipBit(const std::string& path, uint64_t byte_offset) {
+  Trace("flipping a bit of {} at offset {}", path, byte_offset);
+  Inode& inode = *names_.at(path);
+  const size_t index = byte_offset / kBlockBytes;
+  Block& block = inode.written.blocks.at(index);
+  const char byte =
+      static_cast<char>(GetBytes(block)[byte_offset % kBlockBytes] ^ (1 << generator_.DrawIndex(8)));
+  const bool is_durable = index < inode.durable.blocks.size() && inode.durable.blocks[index] == block;
+  block = OverwriteBlock(block, byte_offset % kBlockBytes, {&byte, 1});
+  if (is_durable) inode.durable.blocks[index] = block;
+}
+
+}  // namespace tusker::simulation

@@ -1,0 +1,80 @@
+// A file system in memory that tells what has been written from what is durable.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+#include "io/disk.h"
+#include "tests/simulation/generator.h"
+
+namespace tusker::simulation {
+
+class SimulatedDisk final : public io::Disk {
+ public:
+  static constexpr size_t kBlockBytes = 4096;
+  // Blocks are immutable and shared. Null is a hole.
+  using Block = std::shared_ptr<const std::array<char, kBlockBytes>>;
+  struct Content {
+    std::vector<Block> blocks;
+    uint64_t size_bytes = 0;
+  };
+  using Snapshot = std::map<std::string, Content>;
+
+  explicit SimulatedDisk(Generator& generator) : generator_(generator) {}
+
+  absl::StatusOr<std::unique_ptr<io::File>> Open(const std::string& path, io::OpenOptions options) override;
+  absl::StatusOr<std::unique_ptr<io::File>> OpenTemporary(const std::string& directory) override;
+  absl::Status CreateDirectories(const std::string& path) override;
+  absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
+  absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
+  absl::Status Remove(const std::string& path) override;
+  absl::Status SyncDirectory(const std::string& path) override;
+
+  // These three require that no process uses the disk.
+  // Each unsynced block is kept, dropped or torn at 512-byte sectors. Each unsynced name is kept or dropped.
+  void LosePower();
+  void Wipe() { Restore({}); }
+  void Restore(const Snapshot& snapshot);
+  // What is durable now.
+  Snapshot TakeSnapshot() const;
+
+  // Inverts a bit in a random file whose path contains `path_part`. Returns false if there is no such file.
+  bool FlipRandomBit(std::string_view path_part);
+  void FlipBit(const std::string& path, uint64_t byte_offset);
+  // While the disk is full, new files and new blocks are refused. Overwrites succeed.
+  void SetFull(bool is_full) { is_full_ = is_full; }
+  // The next sync or durable write fails. Its blocks may be lost, and no later sync writes them.
+  void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
+  void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
+
+  // Rises when a change starts and again when it ends: the crash points of a scenario.
+  int64_t GetStepCount() const { return step_count_; }
+
+ private:
+  class SimulatedFile;
+  struct Inode {
+    Content written;
+    Content durable;
+    std::set<size_t> dirty_blocks;
+  };
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  void WaitForDevice();
+  void WaitForChange();
+  Block TearBlock(const Block& old_block, const Block& new_block);
+
+  Generator& generator_;
+  Names names_;
+  Names durable_names_;
+  int64_t max_latency_ns_ = 500 * kMicrosecond;
+  int64_t step_count_ = 0;
+  bool is_full_ = false;
+  bool fails_next_sync_ = false;
+};
+
+}  // namespace tusker::simulation
