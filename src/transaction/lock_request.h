@@ -111,13 +111,11 @@ struct CountedRequestList : LockRequestList {
 // A lock that is held or awaited. Guarded by the bucket's lock; `name` and `bucket_index` are constant.
 struct LockHead {
   static constexpr int64_t kNoHoldTime = -1;
-  static constexpr uint8_t kNoShard = 0xff;
   LockName name;
   LockHead* next = nullptr;
   uint16_t bucket_index = 0;
   // The rest of this group is about holds in an exclusive mode. They are timed only after a wait.
-  uint8_t running_shard_index = kNoShard;  // The thread on which the holder last ran.
-  bool is_hold_short = false;              // The last one took less time than waking a waiter does.
+  bool is_hold_short = false;  // The last one took less time than waking a waiter does.
   int64_t hold_start_ns = kNoHoldTime;
   LockWait* revocable_wait = nullptr;  // Granted, but its owner has not resumed yet.
   CountedRequestList holders;          // Newest first.

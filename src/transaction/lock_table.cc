@@ -217,20 +217,14 @@ LockGrant LockTable::Acquire(const LockArguments& arguments, LockWait* wait) {
   const LockModeCounts own_hold_counts = is_busy ? CountOwnHolds(*head, arguments) : LockModeCounts{};
   const bool is_upgrade = is_busy && IsUpgrade(*head, arguments.mode, own_hold_counts);
   if (is_upgrade) is_busy = IsBlockedByHolders(*head, arguments.mode, own_hold_counts);
-  if (is_busy && arguments.may_borrow) {
-    if (LockRequest* request = TryBorrow(*head, arguments, guard))
-      return {.request = request, .is_new = true, .stamp = stamp};
-  }
-  if (is_busy && wait == nullptr) {
-    return {.is_worth_spinning = (head->waiters.first == nullptr || head->is_hold_short) &&
-                                 head->running_shard_index != LockHead::kNoShard &&
-                                 head->running_shard_index != GetThreadShardIndex()};
+  if (is_busy && wait == nullptr) return {};
+  if (LockRequest* request = is_busy ? TryBorrow(*head, arguments, guard) : nullptr) {
+    return {.request = request, .is_new = true, .stamp = stamp};
   }
 
   LockRequest* request = NewRequest(arguments, head);
   if (!is_busy) {
     Grant(guard.bucket, request);
-    if (IsExclusive(arguments.name.kind, arguments.mode)) head->running_shard_index = GetThreadShardIndex();
     return {.request = request, .is_new = true, .stamp = stamp};
   }
   request->is_upgrade = is_upgrade;
@@ -248,7 +242,6 @@ LockRequest* LockTable::TryBorrow(LockHead& head, const LockArguments& arguments
     return nullptr;
   CountRarePath("transaction.lock_borrowed");
   head.revocable_wait = nullptr;
-  head.running_shard_index = GetThreadShardIndex();
   head.hold_start_ns = io::GetMonotonicNs();
   head.holders.Remove(wait.request);
   LockRequest* request = NewRequest(arguments, &head);
@@ -362,7 +355,6 @@ void LockTable::Release(LockRequest* request, Lsn stamp) {
   BucketGuard guard(buckets_[head->bucket_index]);
   if (stamp != 0) SetStamp(guard.bucket, head->name, request->mode, stamp);
   if (IsExclusive(head->name.kind, request->mode)) {
-    head->running_shard_index = LockHead::kNoShard;
     const int64_t start_ns = std::exchange(head->hold_start_ns, LockHead::kNoHoldTime);
     head->is_hold_short =
         start_ns != LockHead::kNoHoldTime && io::GetMonotonicNs() - start_ns < kMaxShortHoldNs;
@@ -394,7 +386,6 @@ bool LockTable::TryFinishWait(LockWait& wait) {
   wait.is_revocable = false;
   if (wait.result == WaitResult::kPending) return false;
   if (wait.request != nullptr && IsExclusive(wait.name.kind, wait.mode)) {
-    wait.request->head->running_shard_index = GetThreadShardIndex();
     wait.request->head->revocable_wait = nullptr;
     wait.request->head->hold_start_ns = io::GetMonotonicNs();
   }

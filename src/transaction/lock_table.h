@@ -28,13 +28,11 @@ struct LockArguments {
   bool is_session_level = false;
   // The owner's requests of the same level, linked by owner_next. Searched only if the lock has many holders.
   LockRequest* owned_requests = nullptr;
-  bool may_borrow = false;
 };
 
 struct LockGrant {
   LockRequest* request = nullptr;  // Null if the lock is busy.
   bool is_new = false;             // False: `request` is one that the owner already had.
-  bool is_worth_spinning = false;  // If busy: the holder may be about to release it, on another thread.
   Lsn stamp = 0;                   // The newest stamp of a conflicting mode.
 };
 

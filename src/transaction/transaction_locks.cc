@@ -1,6 +1,4 @@
 // A transaction's use of the lock table: waits, table locks, advisory locks, and releases.
-#include <x86intrin.h>
-
 #include <algorithm>
 
 #include "common/check.h"
@@ -17,14 +15,6 @@ namespace {
 constexpr uint32_t kMaxStacklessReadCount = 4096;
 constexpr uint32_t kMaxStacklessWriteCount = 64;
 constexpr size_t kMaxRerunnableSessionLockCount = 256;
-
-// About 25 microseconds in all, which is less than a park and a wake-up cost.
-constexpr int kSpinRoundCount = 24;
-
-void PauseForSpinRound() {
-  const uint64_t end_cycle = __rdtsc() + 2500;
-  while (__rdtsc() < end_cycle) _mm_pause();
-}
 
 LockName GetName(const AdvisoryLock& lock) {
   return {lock.key, lock.is_key_pair ? LockKind::kAdvisoryPair : LockKind::kAdvisory};
@@ -52,12 +42,6 @@ LockGrant Transaction::TryAcquire(const LockArguments& arguments) {
 
 // For a row or advisory lock that TryAcquire has found busy.
 LockGrant Transaction::Acquire(LockArguments arguments) {
-  arguments.may_borrow = true;
-  for (int round = 0; round < kSpinRoundCount; ++round, PauseForSpinRound()) {
-    const LockGrant grant = TryAcquire(arguments);
-    if (grant.request != nullptr) return grant;
-    if (!grant.is_worth_spinning) break;
-  }
   const LockGrant grant = core_.locks.Acquire(arguments, &NewWait());
   if (grant.request != nullptr) {
     wait_.reset();
@@ -162,11 +146,7 @@ void Transaction::ParkUntilWaitEnds() {
 
 // After the callback of wait_. Takes over the lock, or throws.
 void Transaction::CompleteWait() {
-  while (!core_.locks.TryFinishWait(*wait_)) {
-    for (int round = 0; round < kSpinRoundCount && wait_->result == WaitResult::kPending; ++round)
-      PauseForSpinRound();
-    if (wait_->result == WaitResult::kPending) ParkUntilWaitEnds();
-  }
+  while (!core_.locks.TryFinishWait(*wait_)) ParkUntilWaitEnds();
   ThrowIfFailed(*SettleWait());
 }
 

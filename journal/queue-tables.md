@@ -1,0 +1,31 @@
+# Queue tables under an old snapshot
+
+## Problem
+
+A queue inserts at one end, and claims and deletes at the other. An old snapshot keeps purge from removing the
+deleted entries, so each claim steps over all earlier ones. `transaction_benchmark`'s `Queue` (100 live rows, 30,000
+claims) took 488 µs for each claim under an old snapshot, growing linearly, and 17 µs without one, because purge runs
+only every 10 ms.
+
+## Options
+
+Moving deleted entries to a second tree would keep the first one short, but every old reader would have to merge two
+trees, and each delete would be written twice. It was not built.
+
+`dead_ranges.h` instead remembers, in memory, key ranges that hold only committed deletes, with the oldest snapshot
+for which that is true. A forward scan consults it after 32 deleted entries in a row. An insert into such a range
+shortens it. Tables without long runs pay one load for each insert.
+
+| Microseconds for each claim, one run | Before | After |
+| --- | --- | --- |
+| No old snapshot | 16.6 | 4.5 |
+| Old snapshot | 488 | 9.5 |
+
+Through SQL, 32 pgbench clients claimed 11,000 rows/s from a table by its primary key, and 13,500/s through a partial
+index, after 190,000 claims under one snapshot. Without the old snapshot, on the same shared machine, they claimed
+9,000 to 15,000/s.
+
+## Limits
+
+Backward scans do not use it. There are at most four ranges for each of 32 groups of trees, and keys above 128 bytes
+are not remembered. A scan with an old snapshot of its own reads every entry that it needs, as it must.
