@@ -12,12 +12,13 @@ namespace tusker::storage {
 namespace {
 
 constexpr int64_t kPrewriteChunkBytes = 256 * kKiB;
+constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 
 }  // namespace
 
 Journal::Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
-                 uint64_t salt, const RecoveredJournal& recovered, Callbacks callbacks)
+                 uint64_t salt, RecoveredJournal recovered, Callbacks callbacks)
     : disk_(disk),
       fibers_(fibers),
       options_(options),
@@ -171,49 +172,63 @@ absl::Status Journal::TryWriteBatch(std::string_view batch) {
   const bool has_faster_spare = offset_ > 0 && !IsPrewritten(live_segments_.back()) && HasPrewrittenSpare();
   if (live_segments_.empty() || is_full || has_faster_spare) {
     if (absl::Status status = OpenNextSegment(); !status.ok()) return status;
-  } else if (file_ == nullptr) {
-    auto file = disk_.Open(GetSegmentPath(directory_, live_segments_.back().file_number), {.direct = true});
-    if (!file.ok()) return file.status();
-    file_ = *std::move(file);
   }
-  return file_->WriteDurably(offset_, batch);
+  return live_segments_.back().file->WriteDurably(offset_, batch);
+}
+
+SegmentFile Journal::TakeSegment(bool prefers_prewritten) {
+  if (free_segments_.empty() || (!prefers_prewritten && IsPrewritten(free_segments_.front()))) {
+    return {.file_number = next_file_number_++};
+  }
+  SegmentFile segment = std::move(prefers_prewritten ? free_segments_.back() : free_segments_.front());
+  prefers_prewritten ? free_segments_.pop_back() : free_segments_.pop_front();
+  return segment;
+}
+
+absl::Status Journal::CreateFileIfMissing(SegmentFile& segment) {
+  if (segment.file != nullptr) return absl::OkStatus();
+  auto file = disk_.Open(GetSegmentPath(directory_, segment.file_number), {.create = true, .direct = true});
+  if (!file.ok()) return file.status();
+  if (absl::Status status = disk_.SyncDirectory(directory_); !status.ok()) return status;
+  segment.file = *std::move(file);
+  return absl::OkStatus();
 }
 
 absl::Status Journal::OpenNextSegment() {
-  const bool is_new = free_segments_.empty();
-  SegmentFile segment = is_new ? SegmentFile{.file_number = next_file_number_++} : free_segments_.back();
-  if (!is_new) free_segments_.pop_back();
-  auto file = disk_.Open(GetSegmentPath(directory_, segment.file_number), {.create = true, .direct = true});
-  absl::Status status = file.status();
-  if (status.ok() && !IsPrewritten(segment)) status = disk_.SyncDirectory(directory_);
-  if (!status.ok()) {
+  SegmentFile segment = TakeSegment(true);
+  if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) {
     AddFreeSegment(segment);
     return status;
   }
   if (segment.last_batch_number != 0) CountRarePath("journal_segment_recycled");
   segment.last_batch_number = last_header_.number;
-  live_segments_.push_back(segment);
-  file_ = *std::move(file);
+  live_segments_.push_back(std::move(segment));
   offset_ = 0;
   callbacks_.on_new_segment();
   return absl::OkStatus();
 }
 
+// Deleting a file can stall the whole disk, so the journal keeps its segments up to its target size.
 void Journal::RecycleSegments() {
   while (live_segments_.size() > 1 &&
          live_segments_.front().last_batch_number < last_header_.first_live_number) {
-    const SegmentFile segment = live_segments_.front();
+    SegmentFile segment = std::move(live_segments_.front());
     live_segments_.pop_front();
-    const int64_t kept_bytes =
-        GetLiveBytes() + static_cast<int64_t>(free_segments_.size()) * options_.segment_bytes;
-    if (IsPrewritten(segment) && (kept_bytes < options_.target_bytes || free_segments_.empty())) {
+    const auto free_count = static_cast<int64_t>(free_segments_.size());
+    if (GetLiveBytes() + free_count * options_.segment_bytes < options_.target_bytes ||
+        free_count < kMaxSpareCount) {
       AddFreeSegment(segment);
     } else {
-      // A file that survives is found to be free by the next recovery.
-      fibers_.Start(
-          [this, segment] { disk_.Remove(GetSegmentPath(directory_, segment.file_number)).IgnoreError(); });
+      fibers_.Start([this, segment = std::move(segment)]() mutable { RemoveSegment(segment); });
     }
   }
+}
+
+// The file is closed first, so that its blocks are freed by Remove, which parks, and not by the close, which
+// blocks. A file that survives is found to be free by the next recovery.
+void Journal::RemoveSegment(SegmentFile& segment) {
+  segment.file = nullptr;
+  disk_.Remove(GetSegmentPath(directory_, segment.file_number)).IgnoreError();
 }
 
 void Journal::AddFreeSegment(const SegmentFile& segment) {
@@ -224,21 +239,22 @@ void Journal::AddFreeSegment(const SegmentFile& segment) {
   }
 }
 
+// The number of spares grows with the journal's use, so that a busy node has seconds of reserve.
 void Journal::StartPrewriteIfNeeded() {
-  if (is_prewriting_ || HasPrewrittenSpare()) return;
-  if (static_cast<int64_t>(batch_count_) < options_.prewrite_after_batch_count) return;
-  if (IsPrewritten(live_segments_.back()) && static_cast<int64_t>(offset_) < options_.segment_bytes / 4)
+  if (is_prewriting_ || static_cast<int64_t>(batch_count_) < options_.prewrite_after_batch_count) return;
+  const int64_t used_count =
+      (static_cast<int64_t>(written_bytes_) + options_.segment_bytes * 3 / 4) / options_.segment_bytes;
+  const int64_t spare_count = IsPrewritten(live_segments_.back()) ? std::min(used_count, kMaxSpareCount) : 1;
+  if (spare_count == 0 ||
+      (std::ssize(free_segments_) >= spare_count && IsPrewritten(free_segments_.end()[-spare_count])))
     return;
   is_prewriting_ = true;
-  SegmentFile segment =
-      free_segments_.empty() ? SegmentFile{.file_number = next_file_number_++} : free_segments_.front();
-  if (!free_segments_.empty()) free_segments_.pop_front();
-  fibers_.Start([this, segment]() mutable {
+  fibers_.Start([this, segment = TakeSegment(false)]() mutable {
     const absl::Status status = PrewriteSegment(segment);
     if (status.ok()) {
       AddFreeSegment(segment);
     } else if (absl::IsResourceExhausted(status)) {
-      disk_.Remove(GetSegmentPath(directory_, segment.file_number)).IgnoreError();
+      RemoveSegment(segment);
       fibers_.Sleep(10 * options_.disk_full_retry_ns);
     } else if (!fibers_.IsStopping()) {
       callbacks_.on_failure(status);
@@ -247,20 +263,21 @@ void Journal::StartPrewriteIfNeeded() {
   });
 }
 
+// Fills what the file lacks of a whole segment. Its old batches are harmless, as in any recycled segment.
 absl::Status Journal::PrewriteSegment(SegmentFile& segment) {
-  auto file = disk_.Open(GetSegmentPath(directory_, segment.file_number), {.create = true, .direct = true});
-  if (!file.ok()) return file.status();
+  if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) return status;
   const io::AlignedBuffer zeros(std::min(kPrewriteChunkBytes, options_.segment_bytes));
   std::memset(zeros.data(), 0, zeros.size());
-  for (int64_t offset = 0; offset < options_.segment_bytes; offset += zeros.size()) {
+  for (int64_t offset = segment.size_bytes / kBatchAlignment * kBatchAlignment;
+       offset < options_.segment_bytes; offset += zeros.size()) {
     if (fibers_.IsStopping()) return absl::CancelledError("the node is stopping");
     const size_t byte_count = std::min<int64_t>(zeros.size(), options_.segment_bytes - offset);
-    if (absl::Status status = (*file)->Write(offset, {zeros.data(), byte_count}); !status.ok()) return status;
+    if (absl::Status status = segment.file->Write(offset, {zeros.data(), byte_count}); !status.ok())
+      return status;
   }
-  if (absl::Status status = (*file)->Sync(); !status.ok()) return status;
+  if (absl::Status status = segment.file->Sync(); !status.ok()) return status;
   segment.size_bytes = options_.segment_bytes;
-  segment.last_batch_number = 0;
-  return disk_.SyncDirectory(directory_);
+  return absl::OkStatus();
 }
 
 }  // namespace tusker::storage

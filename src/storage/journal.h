@@ -37,7 +37,7 @@ class Journal {
   };
 
   Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
-          uint64_t salt, const RecoveredJournal& recovered, Callbacks callbacks);
+          uint64_t salt, RecoveredJournal recovered, Callbacks callbacks);
 
   // The payload is `head` followed by `tail`. The records of one volume become durable, and their callbacks
   // run, in order. Callbacks never run inside this call, nor once the node is stopping.
@@ -75,7 +75,12 @@ class Journal {
   // Retries while the disk is full. Returns false if the journal has stopped.
   bool WriteBatch(const BatchHeader& header);
   absl::Status TryWriteBatch(std::string_view batch);
+  // Returns a free segment, or a new one that has no file yet. Only `prefers_prewritten` takes a prewritten
+  // one.
+  SegmentFile TakeSegment(bool prefers_prewritten);
+  absl::Status CreateFileIfMissing(SegmentFile& segment);
   absl::Status OpenNextSegment();
+  void RemoveSegment(SegmentFile& segment);
   void RecycleSegments();
   void StartPrewriteIfNeeded();
   absl::Status PrewriteSegment(SegmentFile& segment);
@@ -99,7 +104,7 @@ class Journal {
 
   std::deque<SegmentFile> live_segments_;  // The last one is being written.
   std::deque<SegmentFile> free_segments_;  // Prewritten ones are at the back.
-  std::unique_ptr<io::File> file_;         // Of the last live segment, once it has been opened.
+
   uint64_t offset_;
   uint64_t next_file_number_ = 1;
   BatchHeader last_header_;

@@ -17,7 +17,7 @@ constexpr size_t kReadChunkBytes = kMiB;
 
 struct Candidate {
   SegmentFile segment;
-  std::unique_ptr<io::File> file;
+
   // Of the first batch written since the file was last recycled. Lower numbers in the file are stale.
   uint64_t first_number = 0;
 };
@@ -47,7 +47,7 @@ class SegmentReader {
     if (buffer_.size() < byte_count) buffer_ = io::AlignedBuffer(byte_count);
     for (size_t offset = 0; offset < byte_count; offset += kReadChunkBytes) {
       const std::span<char> chunk(buffer_.data() + offset, std::min(kReadChunkBytes, byte_count - offset));
-      const size_t read_bytes = candidate.file->Read(offset, chunk).value_or(0);
+      const size_t read_bytes = candidate.segment.file->Read(offset, chunk).value_or(0);
       std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
     }
     return {buffer_.data(), byte_count};
@@ -70,8 +70,8 @@ absl::StatusOr<std::vector<Candidate>> OpenSegments(io::Disk& disk, const std::s
     if (suffix != kSegmentSuffix) continue;
     auto file = disk.Open(directory + "/" + name, {.direct = true});
     if (!file.ok()) return file.status();
-    candidate.file = *std::move(file);
-    const auto size_bytes = candidate.file->GetSize();
+    candidate.segment.file = *std::move(file);
+    const auto size_bytes = candidate.segment.file->GetSize();
     if (!size_bytes.ok()) return size_bytes.status();
     candidate.segment.size_bytes = *size_bytes;
     candidate.first_number = reader.FindFirstNumber(candidate);
@@ -132,7 +132,7 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
       journal.last_header = batch.header;
       journal.end_offset = batch.end_offset;
       candidate.segment.last_batch_number = batch.header.number;
-      last_file = candidate.file.get();
+      last_file = candidate.segment.file.get();
     }
     const bool is_live = candidate.segment.last_batch_number != 0;
     (is_live ? journal.live_segments : journal.free_segments).push_back(candidate.segment);

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct SegmentFile {
   uint64_t file_number = 0;
   uint64_t size_bytes = 0;
   uint64_t last_batch_number = 0;
+  std::shared_ptr<io::File> file;  // Stays open, so that a switch of segments needs no system call.
 };
 
 struct RecoveredJournal {

@@ -140,7 +140,7 @@ TEST_F(JournalTest, RecyclesSegmentsWithoutRevivingTheirBatches) {
             boot.journal->Release(boot.Write(expected.back()));
           }
           boot.Write(expected.emplace_back("last"));
-          EXPECT_LE(boot.journal->GetFileBytes(), options.target_bytes + options.segment_bytes);
+          EXPECT_LE(boot.journal->GetFileBytes(), options.target_bytes + 3 * options.segment_bytes);
         },
         options);
     ExpectRecovery(expected, false);

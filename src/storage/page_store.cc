@@ -17,6 +17,8 @@ using page::kPageBytes;
 
 constexpr Location kLostLocation{.lsn = ~Lsn{0}, .slot = Location::kLostSlot};
 constexpr size_t kWriteConcurrency = 8;
+constexpr uint64_t kDeletionStepBytes = 16 * kMiB;
+constexpr int64_t kDeletionPauseNs = 2 * kMillisecond;
 static_assert(sizeof(Location) == 16);
 
 struct FileHeader {
@@ -174,7 +176,25 @@ void PageStore::Unload() {
   write_buffer_ = {};
 }
 
+void PageStore::DeleteFile() {
+  if (std::exchange(is_deleted_, true)) return;
+  while (user_count_ > 0) {
+    if (!resources_.fibers.Sleep(kDeletionPauseNs)) return;
+  }
+  file_ = nullptr;
+  const std::string path = resources_.directory + "/" + GetPageFileName(volume_id_);
+  // Freeing gigabytes at once can stall the disk, and with it the commits of every other volume.
+  if (auto file = resources_.disk.Open(path, {}); file.ok()) {
+    for (uint64_t size_bytes = (*file)->GetSize().value_or(0); size_bytes > kDeletionStepBytes;) {
+      size_bytes -= kDeletionStepBytes;
+      if (!(*file)->Truncate(size_bytes).ok() || !resources_.fibers.Sleep(kDeletionPauseNs)) break;
+    }
+  }
+  resources_.disk.Remove(path).IgnoreError();
+}
+
 absl::Status PageStore::Load() {
+  if (is_deleted_) return absl::CancelledError("the volume was deleted");
   if (file_ != nullptr && directories_.size() == root_.directories.size()) return absl::OkStatus();
   std::lock_guard lock(load_mutex_);
   if (file_ != nullptr) return absl::OkStatus();
@@ -197,8 +217,8 @@ absl::Status PageStore::Load() {
 }
 
 absl::Status PageStore::PrepareForWriting() {
-  if (allocator_.has_value()) return absl::OkStatus();
   absl::Status status = Load();
+  if (allocator_.has_value()) return status;
   if (status.ok()) status = WriteFileHeader();
   if (status.ok()) status = resources_.disk.SyncDirectory(resources_.directory);
   if (!status.ok()) return status;

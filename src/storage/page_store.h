@@ -70,6 +70,9 @@ class PageStore {
   bool IsLoaded() const { return file_ != nullptr; }
   // Closes the file and forgets the map, unless they are in use or hold unpublished changes. Never parks.
   void Unload();
+  // Waits for the calls in progress, and makes later ones fail. A file that survives a crash is removed at
+  // the next start.
+  void DeleteFile();
 
  private:
   static constexpr size_t kFanout = page::kPageBytes / sizeof(Location);
@@ -115,6 +118,7 @@ class PageStore {
 
   Semaphore load_mutex_{1};
   int user_count_ = 0;
+  bool is_deleted_ = false;
   std::unique_ptr<io::File> file_;
   std::vector<std::shared_ptr<Block>> directories_;  // Null where nothing was written.
   absl::btree_set<uint32_t> dirty_directories_;

@@ -201,17 +201,12 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
 void StoredVolume::Delete() {
   is_deleted_ = true;
   pages_.Cancel();
-  const std::string path = context_.store_resources.directory + "/" + GetPageFileName(volume_id_);
-  io::Disk& disk = context_.environment.disk;
   // On a full disk, the journal may need this space to record the deletion.
-  if (context_.journal->IsDiskFull()) {
-    if (auto file = disk.Open(path, {}); file.ok()) (*file)->Truncate(0).IgnoreError();
-  }
+  if (context_.journal->IsDiskFull()) pages_.GetStore().DeleteFile();
   JournalMetadata(RecordType::kDelete, {});
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);
-  // A file that survives a crash is removed at the next start.
-  disk.Remove(path).IgnoreError();
+  pages_.GetStore().DeleteFile();
 }
 
 }  // namespace tusker::storage

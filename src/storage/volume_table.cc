@@ -15,14 +15,14 @@ absl::Status VolumeTable::Recover() {
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
   bool are_records_valid = true;
-  const auto recovered = RecoverJournal(context_.environment.disk, directory, *salt, [&](const Batch& batch) {
+  auto recovered = RecoverJournal(context_.environment.disk, directory, *salt, [&](const Batch& batch) {
     if (!ReplayBatch(batch, volumes)) are_records_valid = false;
   });
   if (!recovered.ok()) return recovered.status();
   const bool is_damaged = recovered->is_damaged || !are_records_valid;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
   context_.journal = std::make_unique<Journal>(
-      context_.environment.disk, context_.fibers, options.journal, directory, *salt, *recovered,
+      context_.environment.disk, context_.fibers, options.journal, directory, *salt, *std::move(recovered),
       Journal::Callbacks{.on_new_segment = context_.request_maintenance, .on_failure = context_.fail});
 
   for (auto& [volume_id, replayed] : volumes) {

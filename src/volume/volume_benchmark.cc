@@ -23,7 +23,7 @@ constexpr storage::VolumeId kVolumeId = 1;
 constexpr int64_t kTimeoutNs = 60 * kSecond;
 constexpr size_t kPagesPerMiB = kMiB / page::kPageBytes;
 constexpr size_t kHotPageCount = 300 * kPagesPerMiB;
-constexpr int64_t kTrafficNs = 20 * kSecond;
+constexpr int64_t kTrafficNs = 12 * kSecond;
 
 double GetElapsedSeconds(int64_t start_ns) {
   return static_cast<double>(io::GetMonotonicNs() - start_ns) / kSecond;
