@@ -1,8 +1,13 @@
 """Short seeded runs on real processes. `python3 -m history run` does the long ones."""
 
+import time
+
 import pytest
 
 from history.campaign import CampaignOptions, run_campaign
+from history.checker import find_violations
+from history.recorder import Recorder
+from history.records import read_round
 from history.workload import WorkloadOptions
 
 SCHEDULES = {
@@ -30,3 +35,15 @@ def test_resizes_under_load(tmp_path):
     assert not report.violation_counts, report.examples
     assert report.counts["size changes"] > 0
     assert report.counts["page misses"] > 0
+
+
+def test_recorded_history_is_rejected_at_a_stronger_level(database_url, tmp_path):
+    """Real anomalies: READ COMMITTED transactions, relabelled as REPEATABLE READ."""
+    options = WorkloadOptions([database_url], seed=1, account_count=2000, process_count=2)
+    directory, _ = Recorder(options, tmp_path, 60).record_round(lambda _: time.sleep(4))
+    record = read_round(directory)
+    assert find_violations(record)[0] == []
+    for transaction in record.transactions:
+        transaction.isolation = "repeatable read"
+    [violation] = find_violations(record)[0]
+    assert violation.kind in ("G-single", "G-nonadjacent", "lost-update")
