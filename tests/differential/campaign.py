@@ -8,6 +8,7 @@ import random
 import re
 import typing
 
+from .equality_queries import EqualityQueryGenerator
 from .outcome import Difference, Protocol, Request, ServerPair
 from .queries import QueryGenerator
 from .scalars import generate_scalar_query
@@ -78,7 +79,8 @@ class SeedRun:
             root = generate_scalar_query(self.random)
             template = Request("", self.random.choice(list(Protocol)), is_ordered=True)
         else:
-            root, is_ordered = QueryGenerator(self.random, self.tables + self.views).generate_statement()
+            generator_type = self.random.choice([QueryGenerator, QueryGenerator, EqualityQueryGenerator])
+            root, is_ordered = generator_type(self.random, self.tables + self.views).generate_statement()
             protocol = self.random.choice([Protocol.SIMPLE, Protocol.SIMPLE, Protocol.EXTENDED])
             template = Request("", protocol, is_ordered=is_ordered)
             template.ignores_numeric_scale = template.ignores_typmods = True
