@@ -245,6 +245,13 @@ def test_corrupted_messages_harm_nothing_else(client, database_url):
     assert "D(3)" in client.exchange(make_query("SELECT count(*) FROM t"))
 
 
+def test_slow_statement_log(cluster, connection):
+    connection.execute("SET log_min_duration_statement = 20")
+    connection.execute("SELECT pg_sleep(0.05) AS slow_marker")
+    logs = cluster.data_directory.glob("nodes/*/data/computes/*/log")
+    assert any("slow_marker" in path.read_text() for path in logs)
+
+
 def test_startup_parameters(database_url):
     with psycopg.connect(
         database_url, options="-c statement_timeout=1500 -c TimeZone=Europe/Berlin"

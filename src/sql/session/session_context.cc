@@ -60,6 +60,9 @@ std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
 
 void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
   const std::string lower_name = ToLowerAscii(name);
+  // The owner is the only role, so switching to it changes nothing.
+  if ((lower_name == "role" || lower_name == "session_authorization") && value == GetUserName())
+    value.reset();
   if (lower_name == "transaction_isolation" || lower_name == "transaction_read_only") {
     const std::string canonical_value =
         value ? CanonicalizeSettingValue(*FindSettingDefinition(lower_name), *value)
