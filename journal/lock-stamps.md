@@ -32,4 +32,4 @@ whose other rows pass thousands of foreign key checks can still be made to advan
 
 A background fiber searches for cycles, so that 20,000 waiters cost nothing when they arrive. With a fixed delay of
 50 ms, 32 clients that update two of 50 rows in random order spent nearly all their time in deadlocks (58 in 3 s).
-The delay is now 5 ms, or 50 times the duration of the last search. One run each gave 1,522 and 2,422 transactions/s.
+The delay is now 5 ms, plus 2 µs for each lock that the last search visited. One run each gave 1,522 and 2,422 transactions/s.

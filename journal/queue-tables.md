@@ -21,9 +21,9 @@ shortens it. Tables without long runs pay one load for each insert.
 | No old snapshot | 16.6 | 4.5 |
 | Old snapshot | 488 | 9.5 |
 
-Through SQL, 32 pgbench clients claimed 11,000 rows/s from a table by its primary key, and 13,500/s through a partial
-index, after 190,000 claims under one snapshot. Without the old snapshot, on the same shared machine, they claimed
-9,000 to 15,000/s.
+Through SQL, 32 pgbench clients made 190,000 claims under one snapshot: at 1,163 and 11,105/s from a table by its
+primary key, and at 13,659 and 13,511/s through a partial index. Without the old snapshot they ran at 643 to 15,200/s.
+The machine and its disk were shared, so this shows only that the rate does not fall as the snapshot ages.
 
 ## Limits
 

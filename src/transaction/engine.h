@@ -38,7 +38,7 @@ struct EngineOptions {
   int recent_transaction_count = 8192;
   // Purge runs this long after a commit that finds it idle, so that it works in batches.
   int64_t purge_delay_ns = 10'000'000;
-  // A deadlock is reported within about this time, or later while the search for one is slow.
+  // A deadlock is reported within about this time, or later if thousands of locks are held.
   int64_t deadlock_check_delay_ns = 5'000'000;
 };
 

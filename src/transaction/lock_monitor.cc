@@ -22,6 +22,9 @@ class WaitGraph {
     for (size_t index = 0; index < nodes_.size(); ++index) node_indexes_[nodes_[index].session] = index;
   }
 
+  // The locks and requests that the copy has looked at.
+  int64_t GetVisitCount() const { return visit_count_ + nodes_.size(); }
+
   // Returns true if it found a cycle.
   bool BreakCycles() {
     bool has_found_cycle = false;
@@ -61,6 +64,7 @@ class WaitGraph {
   };
 
   void AddHead(const LockHead& head) {
+    ++visit_count_;
     if (head.waiters.first == nullptr && head.barriers.first == nullptr) return;
     Lock lock{head.name};
     LockModeSet awaited_modes = head.waiters.modes;
@@ -69,6 +73,7 @@ class WaitGraph {
     }
     bool has_waiting_holder = false;
     for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
+      ++visit_count_;
       const LockModeSet blocked_modes = GetConflictingModes(head.name.kind, holder->mode) & awaited_modes;
       if (blocked_modes == 0 || !holder->session->IsWaitingForLock()) continue;
       has_waiting_holder = true;
@@ -188,6 +193,7 @@ class WaitGraph {
 
   LockTable& locks_;
   const uint64_t wait_id_limit_;
+  int64_t visit_count_ = 0;
   std::vector<Lock> contended_locks_;
   std::vector<Node> nodes_;
   absl::flat_hash_map<const SessionState*, size_t> node_indexes_;
@@ -198,8 +204,8 @@ class WaitGraph {
 void RunLockMonitor(LockTable& locks, int64_t deadlock_check_delay_ns) {
   // A search for expired waits visits every waiter, so deadlines that are close together share one.
   constexpr int64_t kMinTimeoutIntervalNs = 2 * kMillisecond;
-  // Keeps the search for deadlocks to 2% of a core.
-  constexpr int64_t kDelayPerSearchTime = 50;
+  // Keeps the search for deadlocks to a few percent of a core.
+  constexpr int64_t kDelayPerVisitNs = 2 * kMicrosecond;
   int64_t check_delay_ns = deadlock_check_delay_ns;
   WakeSignal& signal = locks.GetMonitorSignal();
   int64_t next_check_ns = io::kNoDeadline;
@@ -213,9 +219,9 @@ void RunLockMonitor(LockTable& locks, int64_t deadlock_check_delay_ns) {
     }
     bool needs_check = false;
     if (now_ns >= next_check_ns) {
-      needs_check = WaitGraph(locks, locks.ClearNewWaits()).BreakCycles();
-      check_delay_ns = std::max(deadlock_check_delay_ns,
-                                std::min((io::GetMonotonicNs() - now_ns) * kDelayPerSearchTime, kSecond));
+      WaitGraph graph(locks, locks.ClearNewWaits());
+      needs_check = graph.BreakCycles();
+      check_delay_ns = deadlock_check_delay_ns + graph.GetVisitCount() * kDelayPerVisitNs;
       next_check_ns = io::kNoDeadline;
     }
     if (next_check_ns == io::kNoDeadline && (needs_check || locks.HasNewWaits())) {
