@@ -140,7 +140,7 @@ BoundFrom* StatementBinder::BindView(const Table& view) {
     const ScopedAssignment search_path(context_.search_path, SearchPath());
     const ScopeGuard guard(*this, /*sees_outer_names=*/false);
     views_.push_back(&view);
-    query = BindQuery(*ParseQuery(view.view->query, syntax_arena_));
+    query = BindQuery(*ParseQuery(view.view->query, syntax_arena_, context_.accountant));
     views_.pop_back();
   }
   if (query->visible_count != view.columns.size()) {

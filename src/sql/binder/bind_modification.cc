@@ -91,7 +91,7 @@ BoundExpression* StatementBinder::BindDefault(const Column& column) {
     value = ConvertForAssignment(value, column.GetType(), column.name);
   } else if (!column.default_expression.empty()) {
     value = BindStandalone(
-        *ParseExpression(column.default_expression, syntax_arena_),
+        *ParseExpression(column.default_expression, syntax_arena_, context_.accountant),
         {.usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name});
   }
   defaults_.emplace_back(&column, value);
@@ -306,7 +306,8 @@ std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& 
   }
   BoundExpression* const predicate = BindCondition(Clause::kIndexPredicate, syntax.index_predicate, "WHERE");
   const auto bind_stored = [&](const std::string& text, ExpressionUsage usage) {
-    return BindStandalone(*ParseExpression(text, syntax_arena_), {usage, &table, target.first_column});
+    return BindStandalone(*ParseExpression(text, syntax_arena_, context_.accountant),
+                          {usage, &table, target.first_column});
   };
   const auto is_match = [&](const Index& index) {
     Expressions index_keys;

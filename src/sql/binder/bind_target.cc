@@ -45,7 +45,7 @@ uint32_t StatementBinder::GetTargetColumn(const ModificationTarget& target, std:
 // Binds the view's select list and WHERE in the current scope, which has no relation yet.
 void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& target) {
   const Table& view = *target.named_table;
-  const ast::Query& definition = *ParseQuery(view.view->query, syntax_arena_);
+  const ast::Query& definition = *ParseQuery(view.view->query, syntax_arena_, context_.accountant);
   if (!IsSingleTableSelect(definition)) ThrowNotUpdatable(view);
   if (syntax.on_conflict != nullptr) ThrowNotSupported("ON CONFLICT on a view");
   const ScopedAssignment search_path(context_.search_path, SearchPath());

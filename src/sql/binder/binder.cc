@@ -126,8 +126,9 @@ BoundExpression* BindExpression(const ast::Expression& expression, const Express
 
 BoundExpression* BindExpression(std::string_view text, const ExpressionRequest& request,
                                 const BindContext& context, BoundStatement& statement) {
-  memory::Arena syntax_arena;
-  return BindExpression(*ParseExpression(text, syntax_arena), request, context, statement);
+  memory::Arena syntax_arena = MakeSyntaxArena(context);
+  return BindExpression(*ParseExpression(text, syntax_arena, context.accountant), request, context,
+                        statement);
 }
 
 BoundExpression* BindColumnDefault(const Column& column, const BindContext& context,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -30,7 +31,8 @@ struct BoundRelation {
 // allocate from its arena. After that it is immutable, and threads may share it.
 struct BoundStatement {
   BoundStatement() = default;
-  BoundStatement(memory::Accountant& accountant, memory::Consumer consumer) : arena(accountant, consumer) {}
+  BoundStatement(memory::Accountant& accountant, memory::Consumer consumer)
+      : arena(accountant, consumer), column_reservation(std::in_place, accountant, consumer) {}
 
   ColumnId AddColumn(std::string_view name, Type type) {
     columns.push_back({name, type});
@@ -42,7 +44,8 @@ struct BoundStatement {
   void PinLiteral(const BoundExpression& parameter) { literal_template.PinParameter(parameter.index); }
 
   memory::Arena arena;
-  std::shared_ptr<const CatalogSnapshot> catalog;  // Keeps the descriptors alive.
+  std::optional<memory::Reservation> column_reservation;  // For `columns`, when there are many.
+  std::shared_ptr<const CatalogSnapshot> catalog;         // Keeps the descriptors alive.
 
   BoundQuery* query = nullptr;                // Null for standalone expressions.
   std::vector<BoundExpression*> expressions;  // Standalone expressions, in the order they were bound.

@@ -36,6 +36,7 @@ StatementBinder::StatementBinder(const BindContext& context, const BindOptions& 
       options_(options),
       statement_(statement),
       arena_(statement.arena),
+      syntax_arena_(MakeSyntaxArena(context)),
       origins_(statement.columns.size()) {}
 
 StatementBinder::ScopeGuard::ScopeGuard(StatementBinder& binder, bool sees_outer_names)
@@ -125,11 +126,16 @@ BoundExpression* StatementBinder::MakeInteger(Oid type, int64_t value) {
 
 ColumnId StatementBinder::AddColumn(std::string_view name, Type type, ColumnRole role,
                                     const BoundFrom* from) {
-  // Views and CTEs multiply a short text, and these vectors are not charged to the accountant.
+  // Views and CTEs multiply a short text.
+  constexpr size_t kMaxUnchargedColumnCount = 128;
   constexpr size_t kMaxStatementColumnCount = 200'000;
   if (origins_.size() == kMaxStatementColumnCount) {
     ThrowError(sqlstate::kStatementTooComplex, "statement involves more than {} columns",
                kMaxStatementColumnCount);
+  }
+  if (origins_.size() == origins_.capacity() && origins_.size() >= kMaxUnchargedColumnCount &&
+      statement_.column_reservation.has_value()) {
+    statement_.column_reservation->Grow(2 * origins_.size() * (sizeof(BoundColumn) + sizeof(ColumnOrigin)));
   }
   const ColumnId id = statement_.AddColumn(name, type);
   statement_.columns[id].from = from;

@@ -302,4 +302,10 @@ class StatementBinder {
   std::vector<std::pair<const Column*, BoundExpression*>> defaults_;
 };
 
+// For the syntax trees of text that the catalog stores.
+inline memory::Arena MakeSyntaxArena(const BindContext& context) {
+  if (context.accountant == nullptr) return {};
+  return {*context.accountant, memory::Consumer::kParser};
+}
+
 }  // namespace tusker::sql

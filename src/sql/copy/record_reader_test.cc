@@ -60,9 +60,7 @@ std::string GetErrorCode(const CopyOptions& options, std::string_view data) {
 
 TEST(RecordReaderTest, AcceptsEveryLineEndingAndAByteOrderMark) {
   for (const std::string_view data : {"a\tb\nc\td\n", "a\tb\r\nc\td\r\n", "a\tb\rc\td\r", "a\tb\nc\td",
-                                      "\xef\xbb\xbf"
-                                      "a\tb\r\nc\td\n",
-                                      "a\tb\nc\td\n\\.\nignored"}) {
+                                      "\uFEFFa\tb\r\nc\td\n", "a\tb\nc\td\n\\.\nignored"}) {
     ExpectRecords({}, data, {{"a", "b"}, {"c", "d"}});
   }
   ExpectRecords({}, "\xef\xbb\x80\tb\n", {{"\xef\xbb\x80", "b"}});

@@ -87,7 +87,7 @@ std::string NormalizeQuery(const SchemaChange& change, const ast::Query& written
   };
   walker.Walk(query);
   named_objects = normalizer.GetNamedObjects();
-  const std::string text = DeparseQuery(query);
+  std::string text = DeparseQuery(query);
   BindText(change, text);
 
   ExpandStars(query, *statement, arena);

@@ -32,6 +32,15 @@ void CheckText(std::string_view text) {
   }
 }
 
+std::optional<memory::Reservation> ReserveGrammarMemory(std::string_view text,
+                                                        memory::Accountant* accountant) {
+  std::optional<memory::Reservation> reservation;
+  if (accountant != nullptr && text.size() > kMaxUnreservedTextBytes) {
+    reservation.emplace(*accountant, memory::Consumer::kParser).Grow(EstimateGrammarBytes(text));
+  }
+  return reservation;
+}
+
 // Parses `text`, which is the catalog's, and passes its only top-level node to `convert`.
 template <typename Convert>
 auto ConvertStoredText(std::string_view text, RawParseMode mode, memory::Arena& arena, Convert convert) {
@@ -64,10 +73,7 @@ int64_t MeasureGrammarBytes(std::string_view text) {
 std::span<ast::Statement*> ParseStatements(std::string_view text, memory::Arena& arena,
                                            memory::Accountant* accountant) {
   CheckText(text);
-  std::optional<memory::Reservation> reservation;
-  if (accountant != nullptr && text.size() > kMaxUnreservedTextBytes) {
-    reservation.emplace(*accountant, memory::Consumer::kParser).Grow(EstimateGrammarBytes(text));
-  }
+  std::optional<memory::Reservation> reservation = ReserveGrammarMemory(text, accountant);
   const RawTree tree(text, RAW_PARSE_DEFAULT);
   if (reservation) {
     const int64_t excess_bytes = reservation->GetBytes() - static_cast<int64_t>(tree.GetAllocatedBytes());
@@ -82,7 +88,8 @@ std::span<ast::Statement*> ParseStatements(std::string_view text, memory::Arena&
   return statements;
 }
 
-ast::Query* ParseQuery(std::string_view text, memory::Arena& arena) {
+ast::Query* ParseQuery(std::string_view text, memory::Arena& arena, memory::Accountant* accountant) {
+  const std::optional<memory::Reservation> reservation = ReserveGrammarMemory(text, accountant);
   return ConvertStoredText(text, RAW_PARSE_DEFAULT, arena, [](Converter& converter, const Node* node) {
     const Node* statement = CastNode<RawStmt>(node).stmt;
     if (!IsA(statement, SelectStmt)) ThrowError(sqlstate::kSyntaxError, "expected a SELECT statement");
@@ -90,8 +97,9 @@ ast::Query* ParseQuery(std::string_view text, memory::Arena& arena) {
   });
 }
 
-ast::Expression* ParseExpression(std::string_view text, memory::Arena& arena) {
-  const ast::Query& query = *ParseQuery("SELECT " + std::string(text), arena);
+ast::Expression* ParseExpression(std::string_view text, memory::Arena& arena,
+                                 memory::Accountant* accountant) {
+  const ast::Query& query = *ParseQuery("SELECT " + std::string(text), arena, accountant);
   if (query.targets.size() != 1 || !query.from.empty())
     ThrowError(sqlstate::kSyntaxError, "expected one expression");
   return query.targets[0].expression;

@@ -23,8 +23,9 @@ std::span<ast::Statement*> ParseStatements(std::string_view text, memory::Arena&
                                            memory::Accountant* accountant = nullptr);
 
 // These parse text that the catalog stores. The result does not point into `text`, and has no locations.
-ast::Expression* ParseExpression(std::string_view text, memory::Arena& arena);
-ast::Query* ParseQuery(std::string_view text, memory::Arena& arena);
+ast::Expression* ParseExpression(std::string_view text, memory::Arena& arena,
+                                 memory::Accountant* accountant = nullptr);
+ast::Query* ParseQuery(std::string_view text, memory::Arena& arena, memory::Accountant* accountant = nullptr);
 ast::TypeName ParseTypeName(std::string_view text, memory::Arena& arena);
 
 // What ParseStatements reserves for the grammar's temporary memory, and, for tests, what the grammar uses.
