@@ -3,13 +3,18 @@
 #include "common/fault_injection.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/page_workload.h"
-#include "tests/simulation/report.h"
+#include "tests/simulation/transaction_workload.h"
 
 namespace tusker::simulation {
 namespace {
 
-Workload& DrawWorkload(Cluster& cluster, uint64_t /*seed*/) {
+// Every third seed runs transactions, which cost more than the pages of the other two.
+constexpr uint64_t kTransactionSeedInterval = 3;
+
+Workload& DrawWorkload(Cluster& cluster, uint64_t seed) {
   Generator& generator = cluster.GetGenerator();
+  if (seed % kTransactionSeedInterval == 0)
+    return *new TransactionWorkload(cluster, DrawTransactionWorkloadOptions(generator));
   return *new PageWorkload(cluster, {.page_count = generator.DrawFrom<size_t>({4, 8, 16}),
                                      .page_id_stride = generator.DrawFrom<page::PageId>({1, 100, 40'000}),
                                      .max_write_bytes = generator.DrawFrom({100, 1000, 6000}),

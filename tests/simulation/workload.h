@@ -14,10 +14,12 @@ class Workload {
   // Returns at once. The writer opens the volume, verifies all of it, and starts its clients if
   // `has_clients`.
   Writer& StartWriter(HostId host, volume::QuorumVolumeOptions options, bool has_clients = true) {
-    return cluster_.StartWriter(host, std::move(options),
-                                [this, has_clients, required = history_.GetAcknowledged()](Writer& writer) {
-                                  if (Recover(writer, required) && has_clients) StartClients(writer);
-                                });
+    Writer& started = cluster_.StartWriter(
+        host, std::move(options), [this, has_clients, required = history_.GetAcknowledged()](Writer& writer) {
+          if (Recover(writer, required) && has_clients) StartClients(writer);
+        });
+    PrepareWriter(started);
+    return started;
   }
 
   const CommitHistory& GetHistory() const { return history_; }
@@ -25,6 +27,8 @@ class Workload {
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
  protected:
+  // Runs before the writer does.
+  virtual void PrepareWriter(Writer& /*writer*/) {}
   // Ends with CommitHistory::RecordOpening. Returns false if the writer is fenced first.
   virtual bool Recover(Writer& writer, CommitId required) = 0;
   virtual void StartClients(Writer& writer) = 0;

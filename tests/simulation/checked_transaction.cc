@@ -1,0 +1,280 @@
+#include "tests/simulation/checked_transaction.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+#include "tests/simulation/report.h"
+#include "transaction/cursor.h"
+
+namespace tusker::simulation {
+namespace {
+
+using transaction::IsolationLevel;
+using transaction::RowBuffer;
+using transaction::RowLockMode;
+using transaction::RowStatus;
+using transaction::RowView;
+
+constexpr transaction::SequenceId kSequenceId = 1;
+
+// New values for consecutive rows.
+struct SortedRows {
+  SortedRows(Database& database, size_t first_row, size_t end_row) {
+    for (size_t row_number = first_row; row_number < end_row; ++row_number) {
+      values.push_back(++database.record.last_value);
+      const std::string& key = bytes.emplace_back(database.MakeRowKey(row_number));
+      entries.push_back({key, RowView(bytes.emplace_back(database.MakeRow(values.back())))});
+    }
+  }
+
+  std::vector<ValueId> values;
+  std::deque<std::string> bytes;
+  std::vector<transaction::Entry> entries;
+};
+
+}  // namespace
+
+CheckedTransaction::CheckedTransaction(Database& database, transaction::SessionState& session,
+                                       IsolationLevel level,
+                                       const transaction::StatementOptions& statement_options)
+    : database_(database),
+      transaction_(*database.engine, session, level),
+      statement_options_(statement_options),
+      required_commit_(database.history.GetAcknowledged()),
+      min_depth_(database.history.GetDepth(required_commit_)),
+      read_groups_{{min_depth_}} {}
+
+void CheckedTransaction::Execute(absl::FunctionRef<void()> body) {
+  const Effects earlier_effects = effects_;
+  const size_t earlier_group_count = read_groups_.size();
+  const size_t earlier_read_count = read_groups_[0].reads.size();
+  const auto discard_results = [&] {
+    effects_ = earlier_effects;
+    read_groups_.resize(earlier_group_count);
+    read_groups_[0].reads.resize(earlier_read_count);
+  };
+  try {
+    RunStatement(
+        transaction_,
+        [&] {
+          discard_results();
+          if (transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
+            statement_group_index_ = read_groups_.size();
+            read_groups_.push_back({min_depth_});
+          }
+          body();
+        },
+        statement_options_);
+  } catch (const Error&) {
+    discard_results();
+    throw;
+  }
+}
+
+void CheckedTransaction::RecordRead(size_t row_number, ValueId value, bool is_latest) {
+  if (const auto write = effects_.writes.find(row_number); write != effects_.writes.end()) {
+    if (write->second != value)
+      ReportViolation("own write not read: row {} has value {}, but {} is expected", row_number, value,
+                      write->second);
+  } else if (is_latest) {
+    read_groups_.push_back({min_depth_, {{row_number, value}}});
+  } else {
+    read_groups_[statement_group_index_].reads.push_back({row_number, value});
+  }
+}
+
+ValueId CheckedTransaction::Get(size_t row_number) {
+  ValueId value = kNoRow;
+  Execute([&] {
+    RowBuffer row;
+    const bool exists = transaction_.Get(database_.table_tree, database_.MakeRowKey(row_number), row);
+    value = exists ? database_.ParseRow(row.GetRow()) : kNoRow;
+    RecordRead(row_number, value);
+  });
+  return value;
+}
+
+void CheckedTransaction::Scan(size_t first_row, size_t end_row, bool uses_index,
+                              transaction::ScanDirection direction, bool is_bulk) {
+  const std::string lower =
+      uses_index ? database_.MakeIndexKey(first_row, kNoRow) : database_.MakeRowKey(first_row);
+  const std::string upper =
+      uses_index ? database_.MakeIndexKey(end_row, kNoRow) : database_.MakeRowKey(end_row);
+  Execute([&] {
+    std::vector<RowRead> rows;
+    transaction::Cursor cursor;
+    cursor.Open(transaction_, uses_index ? database_.index_tree : database_.table_tree, {lower, upper},
+                {.is_bulk = is_bulk}, direction);
+    while (cursor.Next()) {
+      rows.push_back(
+          uses_index ? database_.ParseIndexKey(cursor.GetKey())
+                     : RowRead{database_.ParseRowKey(cursor.GetKey()), database_.ParseRow(cursor.GetRow())});
+    }
+    if (direction == transaction::ScanDirection::kBackward) std::reverse(rows.begin(), rows.end());
+    auto row = rows.begin();
+    for (size_t row_number = first_row; row_number < end_row; ++row_number)
+      RecordRead(row_number, row != rows.end() && row->row_number == row_number ? row++->value : kNoRow);
+    if (row != rows.end())
+      ReportViolation("wrong scan: row {} with value {} is repeated or out of order (uses_index {})",
+                      row->row_number, row->value, uses_index);
+  });
+}
+
+void CheckedTransaction::WriteRow(size_t row_number, bool deletes) {
+  const std::string key = database_.MakeRowKey(row_number);
+  const bool is_latest = transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted;
+  RowBuffer row;
+  const bool exists = transaction_.LockRow(database_.table_tree, key,
+                                           {deletes ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate},
+                                           &row) != RowStatus::kNotFound;
+  const ValueId old_value = exists ? database_.ParseRow(row.GetRow()) : kNoRow;
+  RecordRead(row_number, old_value, is_latest);
+
+  const ValueId value = exists && deletes ? kNoRow : ++database_.record.last_value;
+  const std::string bytes = database_.MakeRow(value);
+  if (value == kNoRow) {
+    transaction_.Delete(database_.table_tree, key);
+  } else if (exists) {
+    transaction_.Update(database_.table_tree, key, RowView(bytes));
+  } else if (!transaction_.Insert(database_.table_tree, key, RowView(bytes), &row)) {
+    return RecordRead(row_number, database_.ParseRow(row.GetRow()), true);
+  }
+  if (exists) transaction_.Erase(database_.index_tree, database_.MakeIndexKey(row_number, old_value));
+  if (value != kNoRow) transaction_.Put(database_.index_tree, database_.MakeIndexKey(row_number, value), {});
+  effects_.overwritten_values.try_emplace(row_number, old_value);
+  effects_.writes[row_number] = value;
+}
+
+void CheckedTransaction::Write(size_t first_row, size_t end_row, bool deletes) {
+  Execute([&] {
+    for (size_t row_number = first_row; row_number < end_row; ++row_number) WriteRow(row_number, deletes);
+  });
+}
+
+void CheckedTransaction::Load(size_t first_row, size_t end_row) {
+  Execute([&] {
+    const SortedRows rows(database_, first_row, end_row);
+    const size_t inserted_count = transaction_.InsertSorted(database_.table_tree, rows.entries);
+    for (size_t index = 0; index < inserted_count; ++index) {
+      transaction_.Put(database_.index_tree, database_.MakeIndexKey(first_row + index, rows.values[index]),
+                       {});
+      effects_.overwritten_values.try_emplace(first_row + index, kNoRow);
+      effects_.writes[first_row + index] = rows.values[index];
+    }
+  });
+}
+
+void CheckedTransaction::UseScratchTree(size_t row_count) {
+  const SortedRows rows(database_, 0, row_count);
+  transaction::TreeId tree = 0;
+  Execute([&] {
+    tree = transaction_.CreateTree();
+    transaction_.InsertSorted(tree, rows.entries);
+  });
+  Execute([&] {
+    std::vector<ValueId> values;
+    transaction::Cursor cursor;
+    for (cursor.Open(transaction_, tree, {}); cursor.Next();)
+      values.push_back(database_.ParseRow(cursor.GetRow()));
+    if (values != rows.values)
+      ReportViolation("own write not read: a new tree has {} of {} rows", values.size(), row_count);
+  });
+  Execute([&] { transaction_.DropTree(tree); });
+}
+
+void CheckedTransaction::LockRow(size_t row_number, RowLockMode mode) {
+  Execute([&] {
+    RowBuffer row;
+    const bool exists = transaction_.LockRow(database_.table_tree, database_.MakeRowKey(row_number), {mode},
+                                             &row) != RowStatus::kNotFound;
+    RecordRead(row_number, exists ? database_.ParseRow(row.GetRow()) : kNoRow,
+               transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted);
+  });
+}
+
+void CheckedTransaction::LockAdvisory(uint64_t key) {
+  Execute([&] { transaction_.LockAdvisory({key}); });
+  effects_.advisory_locks.push_back(key);
+  min_depth_ = read_groups_[0].min_depth = std::max(min_depth_, database_.advisory_lock_depths[key]);
+}
+
+void CheckedTransaction::DrawSequenceValue() {
+  held_sequence_values_.push_back(
+      database_.engine->GetNextSequenceValue(transaction_.GetSession(), kSequenceId).value_or(0));
+}
+
+void CheckedTransaction::ShowTransactionId() {
+  if (std::exchange(has_shown_id_, true)) return;
+  Execute([&] { held_id_ = transaction_.GetOrAssignId(); });
+}
+
+void CheckedTransaction::CreateSavepoint() { savepoint_.emplace(transaction_.CreateSavepoint(), effects_); }
+
+void CheckedTransaction::RollBackToSavepoint() {
+  if (!savepoint_.has_value()) return;
+  transaction_.RollbackToSavepoint(savepoint_->first);
+  effects_ = savepoint_->second;
+}
+
+void CheckedTransaction::Commit() {
+  const uint64_t ledger_number = ++database_.record.last_ledger_number;
+  if (transaction_.GetIdIfAssigned() != 0) {
+    Execute([&] {
+      if (!transaction_.Insert(database_.ledger_tree, Database::MakeLedgerKey(ledger_number), {}))
+        ReportViolation("wrong row: ledger number {} already exists", ledger_number);
+    });
+  }
+  const transaction::TransactionId id = transaction_.GetIdIfAssigned();
+  const page::Lsn lsn = transaction_.Commit();
+  if (lsn == 0) return;
+  // The model's order is the log's only if Commit does not park after its append.
+  TUSKER_CHECK(lsn == database_.engine->GetNewestCommitLsn());
+  for (const auto& [row_number, value] : effects_.overwritten_values) {
+    const ValueId latest_value = database_.model.GetValue(row_number, database_.model.GetDepth());
+    if (value != latest_value)
+      ReportViolation("lost update: row {} had value {}, but a commit replaced value {}", row_number,
+                      latest_value, value);
+  }
+  commit_ = database_.RecordCommit(ledger_number, lsn, {effects_.writes, id});
+  for (const uint64_t key : effects_.advisory_locks)
+    database_.advisory_lock_depths[key] = database_.model.GetDepth();
+}
+
+bool CheckedTransaction::ReleaseOutput() {
+  compute::OutputGate gate;
+  gate.AddRequirements(transaction_.GetSession().GetDependencyLsn(), /*needs_read_lease=*/true,
+                       commit_.has_value());
+  if (!database_.WaitForRelease(gate)) return false;
+  VerifyOutput();
+  return true;
+}
+
+void CheckedTransaction::VerifyOutput() {
+  database_.history.RecordRead(database_.writer, required_commit_);
+  const RowModel& model = database_.model;
+  const size_t durable_depth = database_.GetDurableDepth();
+  for (const ReadGroup& group : read_groups_) {
+    if (group.reads.empty() || model.HasSnapshot(group.reads, group.min_depth, durable_depth)) continue;
+    const char* kind = model.HasSnapshot(group.reads, group.min_depth, model.GetDepth())
+                           ? "read before durable"
+                       : model.HasSnapshot(group.reads, 0, model.GetDepth()) ? "old snapshot"
+                                                                             : "inconsistent snapshot";
+    ReportViolation("{}: no depth from {} to {} explains these reads:{}", kind, group.min_depth,
+                    durable_depth, model.DescribeReads(group.reads));
+  }
+  for (const int64_t value : std::exchange(held_sequence_values_, {})) {
+    if (!database_.record.sequence_values.insert(value).second)
+      ReportViolation("reused value: the sequence returned {} twice", value);
+  }
+  if (const auto id = std::exchange(held_id_, 0);
+      id != 0 && !database_.record.transaction_ids.insert(id).second)
+    ReportViolation("reused value: transaction id {} was shown twice", id);
+  if (!commit_.has_value()) return;
+  if (database_.history.GetDepth(*commit_) > durable_depth)
+    ReportViolation("acknowledged before durable: commit {}", *commit_);
+  CountRarePath("simulator.transaction_acknowledged");
+  database_.history.RecordAcknowledgement(database_.writer, *commit_);
+}
+
+}  // namespace tusker::simulation

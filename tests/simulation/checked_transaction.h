@@ -1,0 +1,75 @@
+// A transaction whose every result is compared with the model when the output gate releases it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tests/simulation/database.h"
+
+namespace tusker::simulation {
+
+// The statements throw tusker::Error, after which only Abort and ReleaseOutput may be called.
+class CheckedTransaction {
+ public:
+  CheckedTransaction(Database& database, transaction::SessionState& session,
+                     transaction::IsolationLevel level,
+                     const transaction::StatementOptions& statement_options = {});
+
+  ValueId Get(size_t row_number);
+  void Scan(size_t first_row, size_t end_row, bool uses_index, transaction::ScanDirection direction = {},
+            bool is_bulk = false);
+  // Each row is updated, or deleted if `deletes`. One that does not exist is inserted.
+  void Write(size_t first_row, size_t end_row, bool deletes = false);
+  // Inserts with InsertSorted, up to the first row that exists.
+  void Load(size_t first_row, size_t end_row);
+  // Creates a tree, fills it, reads it back, and drops it.
+  void UseScratchTree(size_t row_count);
+  void LockRow(size_t row_number, transaction::RowLockMode mode);
+  // Later reads must see every commit of the lock's earlier holders.
+  void LockAdvisory(uint64_t key);
+  void DrawSequenceValue();
+  void ShowTransactionId();
+  void CreateSavepoint();
+  // Does nothing without a savepoint.
+  void RollBackToSavepoint();
+
+  void Commit();
+  void Abort() { transaction_.Abort(); }
+  // Parks until the results so far may reach the client, and checks them. Returns false if they are
+  // discarded.
+  bool ReleaseOutput();
+
+ private:
+  // A statement's results count only if it completes, and a rerun starts them again.
+  struct Effects {
+    RowWrites writes;
+    RowWrites overwritten_values;  // What the first write of each row replaced.
+    std::vector<uint64_t> advisory_locks;
+  };
+  // Reads that one snapshot must explain.
+  struct ReadGroup {
+    size_t min_depth;
+    std::vector<RowRead> reads;
+  };
+
+  void Execute(absl::FunctionRef<void()> body);
+  void RecordRead(size_t row_number, ValueId value, bool is_latest = false);
+  void WriteRow(size_t row_number, bool deletes);
+  void VerifyOutput();
+
+  Database& database_;
+  transaction::Transaction transaction_;
+  const transaction::StatementOptions statement_options_;
+  const CommitId required_commit_;
+  size_t min_depth_;
+  Effects effects_;
+  std::optional<std::pair<transaction::Savepoint, Effects>> savepoint_;
+  std::vector<ReadGroup> read_groups_;  // The first is the transaction's snapshot.
+  size_t statement_group_index_ = 0;
+  std::vector<int64_t> held_sequence_values_;
+  transaction::TransactionId held_id_ = 0;
+  bool has_shown_id_ = false;
+  std::optional<CommitId> commit_;
+};
+
+}  // namespace tusker::simulation

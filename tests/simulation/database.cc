@@ -1,0 +1,236 @@
+#include "tests/simulation/database.h"
+
+#include <algorithm>
+
+#include "common/fault_injection.h"
+#include "tests/simulation/report.h"
+#include "transaction/cursor.h"
+
+namespace tusker::simulation {
+namespace {
+
+using transaction::RowView;
+using transaction::Transaction;
+using transaction::TreeId;
+
+constexpr std::string_view kTreeIdsKey = "trees";
+constexpr size_t kNumberDigits = 8;
+constexpr size_t kMaxPoolFrameCount = 1024;
+// One value in this many needs overflow pages.
+constexpr uint64_t kLargeValueInterval = 32;
+constexpr size_t kLargeValueBytes = 20'000;
+
+std::string FormatNumber(uint64_t number) { return fmt::format("{:0{}}", number, kNumberDigits); }
+
+uint64_t ParseNumber(std::string_view text) {
+  return std::strtoull(std::string(text.substr(0, kNumberDigits)).c_str(), nullptr, 10);
+}
+
+template <typename Visit>
+void ScanTree(Transaction& transaction, TreeId tree, Visit visit) {
+  RunStatement(transaction, [&] {
+    transaction::Cursor cursor;
+    for (cursor.Open(transaction, tree, {}); cursor.Next();) visit(cursor.GetKey(), cursor.GetRow());
+  });
+}
+
+}  // namespace
+
+void RunStatement(Transaction& transaction, absl::FunctionRef<void()> body,
+                  const transaction::StatementOptions& options) {
+  transaction::Statement statement;
+  transaction.BeginStatement(statement, options);
+  while (true) {
+    try {
+      return body();
+    } catch (const transaction::RerunStatement&) {
+    }
+    if (transaction.PrepareRerun()) continue;
+    io::Event wait_ended;
+    transaction.NotifyWhenLockWaitEnds([&wait_ended] { wait_ended.Set(); });
+    wait_ended.Wait();
+    transaction.FinishLockWait();
+  }
+}
+
+Database::Database(Writer& owner, const DatabaseOptions& database_options, CommitHistory& commit_history,
+                   DatabaseRecord& database_record,
+                   std::set<transaction::TransactionId> earlier_transaction_ids)
+    : writer(owner),
+      options(database_options),
+      history(commit_history),
+      record(database_record),
+      pool(*writer.volume, writer.accountant,
+           {.limit_bytes = static_cast<int64_t>(options.pool_frame_count * page::kPageBytes),
+            .max_limit_bytes = kMaxPoolFrameCount * page::kPageBytes,
+            .frames_per_chunk = kFramesPerChunk}),
+      model(options.row_count),
+      earlier_transaction_ids_(std::move(earlier_transaction_ids)) {
+  writer.volume->AddListener(this);
+}
+
+std::string Database::MakeRowKey(size_t row_number) const {
+  return FormatNumber(row_number) + std::string(options.key_padding_bytes, 'k');
+}
+
+std::string Database::MakeIndexKey(size_t row_number, ValueId value) const {
+  return FormatNumber(row_number) + FormatNumber(value) + std::string(options.key_padding_bytes, 'i');
+}
+
+std::string Database::MakeLedgerKey(uint64_t ledger_number) { return FormatNumber(ledger_number); }
+
+std::string Database::MakeRow(ValueId value) const {
+  const uint64_t hash = HashInteger(value);
+  const size_t max_bytes = value % kLargeValueInterval == 0 ? kLargeValueBytes : options.max_value_bytes;
+  transaction::RowBuilder builder;
+  builder.AddColumn(FormatNumber(value));
+  // Many versions have equal padding, which makes their redo and undo compact.
+  builder.AddColumn(hash % 2 == 0 ? std::string(options.max_value_bytes / 2, 'p')
+                                  : std::string((hash >> 8) % max_bytes, static_cast<char>(hash >> 56)));
+  return std::string(builder.Finish().GetBytes());
+}
+
+size_t Database::ParseRowKey(std::string_view key) const {
+  const size_t row_number = ParseNumber(key);
+  if (row_number >= options.row_count || key != MakeRowKey(row_number))
+    ReportViolation("wrong row: a key of the table is damaged");
+  return row_number;
+}
+
+ValueId Database::ParseRow(RowView row) const {
+  const ValueId value = row.GetColumnCount() == 2 ? ParseNumber(row.GetColumn(0)) : kNoRow;
+  if (value == kNoRow || row.GetBytes() != MakeRow(value))
+    ReportViolation("wrong row: the bytes of value {} are damaged", value);
+  return value;
+}
+
+RowRead Database::ParseIndexKey(std::string_view key) const {
+  const RowRead entry{ParseNumber(key), ParseNumber(key.substr(std::min(key.size(), kNumberDigits)))};
+  if (entry.row_number >= options.row_count || key != MakeIndexKey(entry.row_number, entry.value))
+    ReportViolation("wrong row: a key of the index is damaged");
+  return entry;
+}
+
+void Database::OpenTrees(transaction::SessionState& session) {
+  Transaction transaction(*engine, session);
+  RunStatement(transaction, [&] {
+    transaction::RowBuffer row;
+    const bool exists = transaction.Get(engine->GetCatalogTree(), kTreeIdsKey, row);
+    transaction::RowBuilder builder;
+    size_t column_index = 0;
+    for (TreeId* tree : {&table_tree, &index_tree, &ledger_tree}) {
+      *tree = exists ? ParseNumber(row.GetRow().GetColumn(column_index++)) : transaction.CreateTree();
+      builder.AddColumn(FormatNumber(*tree));
+    }
+    if (!exists) transaction.Put(engine->GetCatalogTree(), kTreeIdsKey, builder.Finish());
+  });
+  transaction.Commit();
+}
+
+CommitId Database::FindHead(Transaction& transaction) {
+  std::vector<CommitId> commits{kEmptyVolume};
+  ScanTree(transaction, ledger_tree, [&](std::string_view key, RowView) {
+    const auto entry = record.ledger.find(ParseNumber(key));
+    if (entry == record.ledger.end())
+      ReportViolation("aborted write: transaction {} is visible, but never committed", key);
+    commits.push_back(entry->second);
+  });
+  std::sort(commits.begin(), commits.end());
+  if (commits != history.ListPath(commits.back()))
+    ReportViolation("lost commit: the {} commits through commit {} have gaps", commits.size() - 1,
+                    commits.back());
+  return commits.back();
+}
+
+void Database::VerifyRows(Transaction& transaction) {
+  std::vector<ValueId> table_values(options.row_count, kNoRow);
+  std::vector<ValueId> index_values(options.row_count, kNoRow);
+  ScanTree(transaction, table_tree,
+           [&](std::string_view key, RowView row) { table_values[ParseRowKey(key)] = ParseRow(row); });
+  ScanTree(transaction, index_tree, [&](std::string_view key, RowView) {
+    const RowRead entry = ParseIndexKey(key);
+    if (std::exchange(index_values[entry.row_number], entry.value) != kNoRow)
+      ReportViolation("partial transaction: the index has two entries for row {}", entry.row_number);
+  });
+  for (size_t row_number = 0; row_number < options.row_count; ++row_number) {
+    const ValueId expected_value = model.GetValue(row_number, model.GetDepth());
+    if (table_values[row_number] == expected_value && index_values[row_number] == expected_value) continue;
+    ReportViolation(
+        "partial transaction: row {} has value {} in the table and {} in the index, but {} is expected",
+        row_number, table_values[row_number], index_values[row_number], expected_value);
+  }
+}
+
+void Database::VerifyTransactionStatuses() {
+  std::set<transaction::TransactionId> committed_ids;
+  for (const CommitId commit : path) committed_ids.insert(record.commits[commit].transaction_id);
+  for (const transaction::TransactionId id : earlier_transaction_ids_) {
+    const transaction::TransactionStatus status = engine->GetTransactionStatus(id);
+    const bool is_committed = committed_ids.contains(id);
+    if (status == (is_committed ? transaction::TransactionStatus::kCommitted
+                                : transaction::TransactionStatus::kAborted))
+      continue;
+    ReportViolation("wrong status: transaction id {} has status {}, but is_committed is {}", id,
+                    static_cast<int>(status), is_committed);
+  }
+}
+
+void Database::Recover(CommitId required) {
+  if (engine == nullptr)
+    engine = std::make_unique<transaction::Engine>(pool, *writer.volume, writer.accountant, writer.process,
+                                                   options.engine);
+  transaction::SessionState session;
+  OpenTrees(session);
+  Transaction transaction(*engine, session);
+  if (path.empty()) {
+    path = history.ListPath(FindHead(transaction));
+    for (size_t depth = 1; depth < path.size(); ++depth)
+      model.ApplyCommit(record.commits[path[depth]].writes);
+  }
+  VerifyRows(transaction);
+  VerifyTransactionStatuses();
+  // The clients' sessions do not share this one's dependency on the creation of the trees.
+  writer.volume->WaitForCommitPoint(session.GetDependencyLsn(), io::kNoDeadline);
+  history.RecordOpening(writer, path.back(), required);
+}
+
+CommitId Database::RecordCommit(uint64_t ledger_number, page::Lsn lsn, DatabaseRecord::Commit commit) {
+  model.ApplyCommit(commit.writes);
+  record.commits.push_back(std::move(commit));
+  return record.ledger[ledger_number] = path.emplace_back(history.RecordAppend(writer, lsn));
+}
+
+size_t Database::GetDurableDepth() const {
+  size_t depth = model.GetDepth();
+  while (history.GetLsn(path[depth]) > writer.volume->GetCommitPoint()) --depth;
+  return depth;
+}
+
+bool Database::WaitForRelease(compute::OutputGate gate) {
+  while (!writer.IsFenced()) {
+    gate.RequestRelease(*writer.volume);
+    const compute::OutputGate::Decision decision =
+        gate.Decide(*writer.volume, writer.options.commit_timeout_ns);
+    if (decision == compute::OutputGate::Decision::kRelease) return true;
+    if (decision == compute::OutputGate::Decision::kDiscard) break;
+    volume_changed_.WaitUntil(io::GetMonotonicNs() + writer.options.stall_threshold_ns);
+  }
+  CountRarePath("simulator.output_discarded");
+  return false;
+}
+
+void Database::Resize(size_t frame_count) {
+  Trace("resizing the pool to {} frames", frame_count);
+  const auto limit_bytes = static_cast<int64_t>(frame_count * page::kPageBytes);
+  const buffer::PoolStatistics statistics = pool.GetStatistics();
+  if (statistics.eviction_count > 0) CountRarePath("simulator.resize_of_evicting_pool");
+  const bool is_shrink = statistics.allocated_bytes > limit_bytes;
+  pool.SetLimit(limit_bytes);
+  if (!is_shrink || pool.ShrinkToLimit().status != buffer::ShrinkResult::Status::kDone) return;
+  CountRarePath("simulator.pool_shrunk");
+  if (const int64_t allocated_bytes = pool.GetStatistics().allocated_bytes; allocated_bytes > limit_bytes)
+    ReportViolation("pool over its limit: {} bytes are allocated after a shrink to {}", allocated_bytes,
+                    limit_bytes);
+}
+
+}  // namespace tusker::simulation
