@@ -233,6 +233,7 @@ void LocalCluster::StartAll() {
         up_count < expected_count
             ? fmt::format("only {} of {} nodes answer the controller", up_count, expected_count)
             : "";
+    const int64_t request_start_ns = io::GetMonotonicNs();
     const json databases = api.Call("GET", "/v1/databases?status=true").at("databases");
     for (const json& database : databases) {
       if (database.at("state") != "starting") continue;
@@ -241,7 +242,8 @@ void LocalCluster::StartAll() {
     }
     if (waiting_for.empty()) return;
     if (io::GetMonotonicNs() > deadline_ns) throw std::runtime_error(waiting_for);
-    io::SleepFor(5 * kPollIntervalNs);
+    // Asking thousands of computes is work that would slow their start.
+    io::SleepFor(5 * kPollIntervalNs + 2 * (io::GetMonotonicNs() - request_start_ns));
   }
 }
 

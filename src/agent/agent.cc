@@ -135,6 +135,7 @@ void Agent::StartCompute(control::ComputeConfig config) {
   UpdateReservation(compute.config.assignment);
   const std::string directory = compute.config.directory;
   const auto prepare_start = [this, &compute] {
+    start_limiter_.Acquire(compute.config.assignment.database_id);
     control::ComputeConfig start_config = compute.config;
     const control::Assignment& assignment = start_config.assignment;
     const int held_units = std::min(budget_.GetGrantedUnits(assignment.database_id), assignment.max_units);
@@ -172,6 +173,7 @@ void Agent::RemoveCompute(control::DatabaseId id) {
   compute->process->Stop();
   const std::string directory = compute->config.directory;
   computes_.erase(id);
+  start_limiter_.Release(id);
   budget_.Remove(id);
   DistributeUnits(0);
   std::error_code error;
@@ -209,6 +211,7 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
   Compute* const compute = FindCompute(report.database_id);
   if (compute == nullptr) return;
   if (report.generation != compute->config.assignment.generation) return compute->process->Restart();
+  if (!report.address.empty()) start_limiter_.Release(report.database_id);
   if (compute->channel.get() != &channel) {
     compute->channel = channel.shared_from_this();
     channel_owners_[&channel] = report.database_id;

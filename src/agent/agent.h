@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/start_limiter.h"
 #include "agent/supervised_process.h"
 #include "agent/unit_budget.h"
 #include "control/controller_client.h"
@@ -76,6 +77,7 @@ class Agent {
   std::map<const rpc::Channel*, control::DatabaseId> channel_owners_;
   std::set<control::DatabaseId> unreported_ids_;
   UnitBudget budget_;
+  StartLimiter start_limiter_;
   // Nothing is granted before this time, while running computes report what they hold.
   int64_t first_grant_ns_ = 0;
 };
