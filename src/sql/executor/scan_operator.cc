@@ -125,6 +125,8 @@ class RangeScanOperator : public ScanOperator {
  public:
   RangeScanOperator(ExecutionState& state, const ScanNode& node) : ScanOperator(state, node) {}
 
+  virtual ~RangeScanOperator() = default;
+
   void Open() override {
     ranges_.Open();
     is_in_range_ = false;
