@@ -238,16 +238,31 @@ bool FillGap(Replica& replica) {
   return !sources.empty() && CopyPages(replica, std::move(sources));
 }
 
-bool RepairPage(Replica& replica, page::PageId page_id, Lsn required_lsn, size_t& peer_turn) {
+// Repairs damaged pages from `first_page_id` on, as many as one reply covers. Returns false if no peer has
+// that one.
+bool RepairRange(Replica& replica, page::PageId first_page_id, size_t& peer_turn) {
+  Materializer& pages = replica.GetStored().GetPages();
+  const auto& damaged_pages = pages.GetDamagedPages();
+  FetchPagesRequest request{.first_page_id = first_page_id, .end_page_id = first_page_id};
+  for (auto damaged = damaged_pages.find(first_page_id);
+       damaged != damaged_pages.end() && damaged->first == request.end_page_id; ++damaged) {
+    request.min_lsn = std::max(request.min_lsn, damaged->second);
+    ++request.end_page_id;
+  }
   const std::vector<Member> peers = replica.GetPeers();
   for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt, ++peer_turn) {
-    const FetchPagesRequest request{replica.MakePeerCredentials(), required_lsn, page_id};
+    request.credentials = replica.MakePeerCredentials();
     uint64_t next_page_id = 0;
     const auto images = FetchPages(replica, peers[peer_turn % peers.size()], request, next_page_id);
-    if (!images.has_value() || images->size() != 1 || images->front().page_id != page_id) continue;
-    const bool is_repaired = replica.GetStored().GetPages().RepairPage(images->front(), required_lsn);
-    replica.GetContext().repair_rate.Pace(page::kPageBytes);
-    return is_repaired;
+    if (!images.has_value()) continue;
+    auto image = images->begin();
+    for (uint64_t page_id = first_page_id; page_id < std::min(next_page_id, request.end_page_id); ++page_id) {
+      const bool is_written = image != images->end() && image->page_id == page_id;
+      pages.RepairPage(is_written ? *image++ : PageImage{static_cast<page::PageId>(page_id), GetZeroBlock()},
+                       request.min_lsn);
+    }
+    replica.GetContext().repair_rate.Pace(images->size() * page::kPageBytes);
+    return true;
   }
   return false;
 }
@@ -267,24 +282,38 @@ void CatchUp(Replica& replica) {
 }
 
 void RepairDamagedPages(Replica& replica) {
-  const auto& damaged_pages = replica.GetStored().GetPages().GetDamagedPages();
+  NodeContext& context = replica.GetContext();
+  Materializer& pages = replica.GetStored().GetPages();
+  const auto& damaged_pages = pages.GetDamagedPages();
   size_t peer_turn = 0;
-  page::PageId previous_page_id = 0;
-  for (int failure_count = 0; !damaged_pages.empty() && !replica.IsShuttingDown();) {
+  uint64_t next_lost_page_id = 0;
+  std::optional<page::PageId> failed_page_id;
+  for (int failure_count = 0; !replica.IsShuttingDown();) {
+    if (damaged_pages.empty()) {
+      if (next_lost_page_id == kPageIdLimit) break;
+      next_lost_page_id = pages.ReportLostPages(next_lost_page_id);
+      continue;
+    }
     // Going round keeps one page that no peer has from blocking the others.
-    auto damaged = damaged_pages.upper_bound(previous_page_id);
-    if (damaged == damaged_pages.end()) damaged = damaged_pages.begin();
-    previous_page_id = damaged->first;
-    if (RepairPage(replica, damaged->first, damaged->second, peer_turn)) {
+    auto damaged =
+        failed_page_id.has_value() ? damaged_pages.upper_bound(*failed_page_id) : damaged_pages.end();
+    const page::PageId page_id = (damaged == damaged_pages.end() ? damaged_pages.begin() : damaged)->first;
+    if (RepairRange(replica, page_id, peer_turn)) {
       failure_count = 0;
+      // The repaired images wait in memory for a checkpoint.
+      replica.Advance();
+      if (context.redo_bytes >= context.options.redo_memory_bytes && replica.IsCheckpointing()) {
+        context.fibers.Sleep(context.options.retry_delay_ns);
+      }
     } else if (++failure_count > kMaxFailureCount) {
-      LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(),
-               previous_page_id);
+      LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(), page_id);
       break;
     } else {
-      SleepAfterFailure(replica.GetContext(), failure_count);
+      failed_page_id = page_id;
+      SleepAfterFailure(context, failure_count);
     }
   }
+  replica.NoteActivity();
   replica.StartCheckpoint();
 }
 

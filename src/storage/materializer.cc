@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kReadConcurrency = 8;
 constexpr size_t kHashesPerTransfer = 8;
+constexpr size_t kLostPagesPerRepair = 4096;
 // Folding yields to appends and reads after this many pages.
 constexpr int kPagesPerYield = 16;
 
@@ -87,10 +88,7 @@ void Materializer::FoldPages() {
     const std::optional<page::PageId> page_id = index_.TakePageToFold(fold_limit_);
     if (!page_id.has_value()) return;
     auto image = BuildPage(*page_id, fold_limit_, CachePolicy::kNoFill);
-    if (image.ok()) {
-      index_.SetFoldedImage(*page_id, *std::move(image));
-      damaged_pages_.erase(*page_id);
-    }
+    if (image.ok()) SetFoldedImage({*page_id, *std::move(image)});
     if (folded_count % kPagesPerYield == 0) io::Yield();
   }
 }
@@ -99,8 +97,11 @@ absl::Status Materializer::ScrubPages() {
   for (uint64_t next_page_id = 0; !IsCancelled();) {
     const auto page_ids = store_.ListPagesAfter(0, next_page_id, context_.options.pages_per_transfer);
     if (!page_ids.ok() || page_ids->empty()) return page_ids.status();
+    size_t read_count = 0;
     context_.fibers.RunInParallel(page_ids->size(), kReadConcurrency / 2, [&](size_t index) {
       const page::PageId page_id = (*page_ids)[index];
+      if (index_.HasFoldedImage(page_id)) return;  // The next checkpoint replaces the stored image.
+      ++read_count;
       if (absl::IsDataLoss(store_.Read(page_id, CachePolicy::kBypass).status())) {
         CountRarePath("scrub_found_damage");
         ReportDamage(page_id).IgnoreError();
@@ -108,7 +109,8 @@ absl::Status Materializer::ScrubPages() {
     });
     next_page_id = uint64_t{page_ids->back()} + 1;
     context_.counters.scrubbed_page_count += page_ids->size();
-    context_.scrub_rate.Pace(page_ids->size() * page::kPageBytes);
+    context_.scrub_rate.Pace(read_count * page::kPageBytes);
+    io::Yield();
   }
   return MakeCancelledError();
 }
@@ -145,14 +147,15 @@ absl::Status Materializer::WritePagesThrough(Lsn lsn) {
     }
     if (IsCancelled()) break;
     if (absl::Status status = StoreImages(images, CachePolicy::kFill); !status.ok()) return status;
-    PaceCheckpoint(context_, images.size() * page::kPageBytes);
+    const auto is_written = [](const PageImage& image) { return image.block != GetZeroBlock(); };
+    PaceCheckpoint(context_, std::count_if(images.begin(), images.end(), is_written) * page::kPageBytes);
   }
   return MakeCancelledError();
 }
 
 absl::Status Materializer::StorePeerImages(std::span<const PageImage> images, Lsn min_lsn) {
   if (IsCancelled()) return MakeCancelledError();
-  peer_image_lsn_ = std::max(peer_image_lsn_, min_lsn);
+  base_limit_ = std::max(base_limit_, min_lsn);
   return StoreImages(images, CachePolicy::kNoFill);
 }
 
@@ -160,28 +163,41 @@ absl::Status Materializer::StoreImages(std::span<const PageImage> images, CacheP
   if (images.empty()) return absl::OkStatus();
   if (absl::Status status = store_.Write(images, policy); !status.ok()) return status;
   for (const PageImage& image : images) {
+    base_limit_ = std::max(base_limit_, page::GetPageLsn(image.block->bytes));
     index_.MarkStored(image.page_id, page::GetPageLsn(image.block->bytes));
     damaged_pages_.erase(image.page_id);
   }
   return absl::OkStatus();
 }
 
-bool Materializer::RepairPage(const PageImage& image, Lsn included_lsn) {
+uint64_t Materializer::ReportLostPages(uint64_t first_page_id) {
+  const auto page_ids = store_.ListLostPages(first_page_id, kLostPagesPerRepair);
+  if (!page_ids.ok() || page_ids->empty()) return kPageIdLimit;
+  for (const page::PageId page_id : *page_ids) {
+    if (!index_.HasFoldedImage(page_id)) ReportDamage(page_id).IgnoreError();
+  }
+  return uint64_t{page_ids->back()} + 1;
+}
+
+void Materializer::RepairPage(const PageImage& image, Lsn included_lsn) {
   const auto damaged = damaged_pages_.find(image.page_id);
-  if (damaged == damaged_pages_.end()) return true;
-  if (included_lsn < damaged->second) return false;
-  damaged_pages_.erase(damaged);
-  index_.SetFoldedImage(image.page_id, image.block);
+  if (damaged == damaged_pages_.end() || included_lsn < damaged->second) return;
+  SetFoldedImage(image);
   ++context_.counters.repaired_page_count;
-  CountRarePath("page_repaired");
-  return true;
+  if (page::GetPageLsn(image.block->bytes) != 0) CountRarePath("page_repaired");
+}
+
+void Materializer::SetFoldedImage(const PageImage& image) {
+  base_limit_ = std::max(base_limit_, page::GetPageLsn(image.block->bytes));
+  index_.SetFoldedImage(image.page_id, image.block);
+  damaged_pages_.erase(image.page_id);
 }
 
 absl::Status Materializer::ReportDamage(page::PageId page_id) {
   absl::Status error =
       absl::DataLossError(fmt::format("page {} of volume {} is damaged on this node", page_id, volume_id_));
   // The index may have dropped the page's records up to either LSN.
-  if (damaged_pages_.try_emplace(page_id, std::max(fold_limit_, peer_image_lsn_)).second) {
+  if (damaged_pages_.try_emplace(page_id, std::max(fold_limit_, base_limit_)).second) {
     if (std::has_single_bit(++damage_count_)) {
       LogWarning("{}; fetching it from a peer ({} so far)", std::string(error.message()), damage_count_);
     }

@@ -53,12 +53,17 @@ class Materializer {
 
   // Each damaged page, with the LSN that its replacement must include.
   const absl::btree_map<page::PageId, Lsn>& GetDamagedPages() const { return damaged_pages_; }
-  // `image` includes all redo through `included_lsn`. Returns false if the page still needs repair.
-  bool RepairPage(const PageImage& image, Lsn included_lsn);
+  // Adds to them the next pages whose locations were in a damaged map block. Returns the id to continue from,
+  // or kPageIdLimit. Parks.
+  uint64_t ReportLostPages(uint64_t first_page_id);
+  // `image` includes all redo through `included_lsn`. Does nothing unless the page is damaged and that is
+  // enough.
+  void RepairPage(const PageImage& image, Lsn included_lsn);
 
  private:
   bool IsCancelled() const { return is_cancelled_ || context_.fibers.IsStopping(); }
   absl::Status StoreImages(std::span<const PageImage> images, CachePolicy policy);
+  void SetFoldedImage(const PageImage& image);
   absl::Status ReportDamage(page::PageId page_id);
 
   NodeContext& context_;
@@ -68,7 +73,9 @@ class Materializer {
   PageStore store_;
   RedoIndex index_;
   Lsn fold_limit_;
-  Lsn peer_image_lsn_ = 0;  // The highest `min_lsn` of StorePeerImages.
+  // Images from peers can be ahead of the fold limit. No base includes more of the log than this and that
+  // limit.
+  Lsn base_limit_ = 0;
   bool is_cancelled_ = false;
   uint64_t damage_count_ = 0;
   absl::btree_map<page::PageId, Lsn> damaged_pages_;

@@ -125,7 +125,8 @@ absl::Status PageStore::Write(std::span<const PageImage> images, CachePolicy pol
     SetLeafLocation(leaf_index, leaf_location);
 
     const BlockCache::Key key = GetCacheKey(Level::kPage, image.page_id);
-    policy == CachePolicy::kFill ? resources_.cache.Insert(key, image.block) : resources_.cache.Erase(key);
+    const bool is_cached = policy == CachePolicy::kFill && location.HasSlot();
+    is_cached ? resources_.cache.Insert(key, image.block) : resources_.cache.Erase(key);
   }
   return absl::OkStatus();
 }
@@ -305,7 +306,7 @@ absl::StatusOr<std::vector<uint32_t>> PageStore::WriteBlocks(std::span<const Blo
   return slots;
 }
 
-// The pages under a damaged map block count as damaged, and are repaired one by one.
+// The pages under a damaged map block count as damaged, and are fetched from a peer.
 std::shared_ptr<Block> PageStore::MakeLostMapBlock(Level level, uint32_t index) const {
   const uint64_t child_limit = level == Level::kLeaf ? root_.page_id_limit : GetLeafLimit();
   std::shared_ptr<Block> block = CopyBlock(GetZeroBlock()->bytes);

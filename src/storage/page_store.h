@@ -57,6 +57,11 @@ class PageStore {
   // Up to `max_count` ids from `first_page_id` on, ascending, of pages newer than `lsn` or of unknown age.
   absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count);
 
+  // The same for pages whose locations were in a damaged map block.
+  absl::StatusOr<std::vector<page::PageId>> ListLostPages(uint64_t first_page_id, size_t max_count) {
+    return ListPagesAfter(~Lsn{0} - 1, first_page_id, max_count);
+  }
+
   // The writer's calls. Write makes `images` current, without parking between that and its return. Flush
   // makes them durable. Once the journal holds its result, FreeSupersededSlots lets the old versions be
   // overwritten. After kResourceExhausted each can be retried.

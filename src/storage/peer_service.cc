@@ -13,10 +13,13 @@ absl::Status CheckEpoch(const StoredVolume& stored, const PeerCredentials& crede
   return absl::FailedPreconditionError("this node has promised a higher epoch");
 }
 
-// Returns the end of the matching log, and learns how much of it is committed.
+// Returns the end of the matching log. It also learns how much of that is committed, except from a higher
+// epoch: this node's own writer must not be served pages beyond its commit point.
 Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
   const Lsn matching_end = stored.FindMatchingEnd(credentials.history);
-  stored.RaiseCommitPoint(std::min(matching_end, credentials.commit_point));
+  if (credentials.epoch == stored.GetRecord().promised_epoch) {
+    stored.RaiseCommitPoint(std::min(matching_end, credentials.commit_point));
+  }
   return matching_end;
 }
 
@@ -42,23 +45,19 @@ absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const Fetc
   Materializer& pages = stored.GetPages();
   if (pages.GetFoldLimit() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
 
-  FetchPagesReply reply{.page_ids = {request.first_page_id}, .next_page_id = kPageIdLimit};
-  if (request.changed_after_lsn.has_value()) {
-    auto page_ids =
-        pages.ListPagesAfter(*request.changed_after_lsn, request.first_page_id, max_page_count + 1);
-    if (!page_ids.ok()) return page_ids.status();
-    reply.page_ids = *std::move(page_ids);
-    while (!reply.page_ids.empty() &&
-           (reply.page_ids.size() > max_page_count || reply.page_ids.back() >= request.end_page_id)) {
-      reply.next_page_id = reply.page_ids.back();
-      reply.page_ids.pop_back();
-    }
+  auto page_ids = pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_page_count + 1);
+  if (!page_ids.ok()) return page_ids.status();
+  FetchPagesReply reply{.page_ids = *std::move(page_ids), .next_page_id = kPageIdLimit};
+  while (!reply.page_ids.empty() &&
+         (reply.page_ids.size() > max_page_count || reply.page_ids.back() >= request.end_page_id)) {
+    reply.next_page_id = reply.page_ids.back();
+    reply.page_ids.pop_back();
   }
   const auto images = pages.BuildPages(reply.page_ids, pages.GetFoldLimit(), CachePolicy::kNoFill);
   reply.images.reserve(images.size() * page::kPageBytes);
   for (size_t index = 0; index < images.size(); ++index) {
     if (!images[index].ok()) {
-      if (index == 0) return images[index].status();
+      if (reply.page_ids[index] == request.first_page_id) return images[index].status();
       reply.next_page_id = reply.page_ids[index];
       reply.page_ids.resize(index);
       break;

@@ -14,7 +14,8 @@ constexpr int64_t kEntryBytes = 96;
 
 int64_t RedoIndex::PendingPage::GetMemoryBytes() const {
   if (records.empty() && folded_image == nullptr) return 0;
-  return kEntryBytes + records.capacity() * sizeof(Record) + (folded_image != nullptr ? sizeof(Block) : 0);
+  const bool owns_image = folded_image != nullptr && folded_image != GetZeroBlock();
+  return kEntryBytes + records.capacity() * sizeof(Record) + (owns_image ? sizeof(Block) : 0);
 }
 
 RedoIndex::PendingPage& RedoIndex::FindOrAddPage(page::PageId page_id) {
@@ -85,6 +86,11 @@ void RedoIndex::DropRecordsAfter(Lsn lsn) {
       page.is_queued = false;
     });
   }
+}
+
+bool RedoIndex::HasFoldedImage(page::PageId page_id) const {
+  const auto position = pages_.find(page_id);
+  return position != pages_.end() && position->second.folded_image != nullptr;
 }
 
 BlockPointer RedoIndex::FindBase(page::PageId page_id, Lsn lsn) const {

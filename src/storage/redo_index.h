@@ -48,6 +48,7 @@ class RedoIndex {
   std::vector<page::PageId> ListPagesThrough(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
   std::vector<page::PageId> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
 
+  bool HasFoldedImage(page::PageId page_id) const;
   bool HasFoldedImages() const { return folded_count_ > 0; }
   int64_t GetBytes() const { return charge_.GetBytes(); }
 

@@ -152,7 +152,7 @@ Lsn Replica::GetGapEnd() const {
 }
 
 std::vector<Member> Replica::GetPeers() const {
-  std::vector<Member> peers = peers_.empty() ? stored_.GetLog().GetConfiguration().GetAllMembers() : peers_;
+  std::vector<Member> peers = IsAttached() ? peers_ : stored_.GetLog().GetConfiguration().GetAllMembers();
   std::erase_if(peers, [&](const Member& peer) { return peer.name == context_.options.name; });
   return peers;
 }
@@ -300,9 +300,15 @@ void Replica::Scrub() {
     std::lock_guard store_lock(stored_.GetStoreMutex());
     if (!IsShuttingDown()) status = pages.GetStore().VerifyMap();
   }
+  const auto repair_pages = [&] {
+    StartBackgroundTask(is_repairing_, RepairDamagedPages);
+    while (is_repairing_ && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
+    }
+  };
+  const auto lost_page_ids = pages.GetStore().ListLostPages(0, 1);
+  if (lost_page_ids.ok() && !lost_page_ids->empty()) repair_pages();
   if (status.ok()) status = pages.ScrubPages();
-  while (is_repairing_ && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
-  }
+  if (!pages.GetDamagedPages().empty()) repair_pages();
   if (status.ok() && pages.GetDamagedPages().empty()) {
     needs_scrub_ = false;
   } else {

@@ -172,7 +172,8 @@ struct FetchPagesReply {
   TUSKER_FIELDS(page_ids, images, next_page_id)
 };
 
-// Committed images, each at least as new as `min_lsn`, which the peer must know to be committed.
+// Committed images of the next pages of a range that changed after `changed_after_lsn`. The answer covers the
+// log through `min_lsn`, which the peer must know to be committed.
 struct FetchPagesRequest {
   static constexpr uint16_t kType = 21;
   using Reply = FetchPagesReply;
@@ -180,9 +181,7 @@ struct FetchPagesRequest {
   PeerCredentials credentials;
   Lsn min_lsn = 0;
   page::PageId first_page_id = 0;
-  // If set, the next pages that changed after this LSN. Otherwise only the first page, even if it is
-  // unwritten.
-  std::optional<Lsn> changed_after_lsn;
+  Lsn changed_after_lsn = 0;
   uint64_t end_page_id = kPageIdLimit;
   TUSKER_FIELDS(credentials, min_lsn, first_page_id, changed_after_lsn, end_page_id)
 };

@@ -65,7 +65,8 @@ void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(c
 }
 
 void NodeLink::OnInspected(const ReplicaState& state) {
-  CallForState(owner_.MakeAttachRequest(state), &NodeLink::OnAttached);
+  needs_peers_ = false;
+  CallForState(owner_.MakeAttachRequest(state.boot_id, !state.exists), &NodeLink::OnAttached);
 }
 
 void NodeLink::OnAttached(const ReplicaState& state) {
@@ -80,6 +81,7 @@ void NodeLink::OnAttached(const ReplicaState& state) {
   sent_lsn_ = state.log.end_lsn;
   progress_time_ns_ = stream_.GetNowNs();
   needs_reply_ = true;
+  if (needs_peers_) SendPeers();
   owner_.OnLinkChange(*this);
   SendLog();
 }
@@ -163,6 +165,14 @@ void NodeLink::SendAdmission(Lsn required_lsn) {
   session_.is_admission_sent = true;
   channel_->Send(
       storage::AdmitMessage{stream_.options.volume_id, stream_.epoch, session_.boot_id, required_lsn});
+}
+
+void NodeLink::SendPeers() {
+  needs_peers_ = !session_.is_attached;
+  if (needs_peers_) return;
+  channel_->StartCall(storage::AttachRequest::kType,
+                      Encode(owner_.MakeAttachRequest(session_.boot_id, false)),
+                      stream_.options.node_timeout_ns, [](absl::StatusOr<std::string_view>) {});
 }
 
 void NodeLink::CheckProgress() {

@@ -33,7 +33,7 @@ class NodeLink {
   // Calls may destroy other links, but not the calling one.
   class Owner {
    public:
-    virtual storage::AttachRequest MakeAttachRequest(const storage::ReplicaState& state) = 0;
+    virtual storage::AttachRequest MakeAttachRequest(uint64_t boot_id, bool creates_copy) = 0;
     virtual int64_t GetMaxReconnectDelayNs() = 0;
     // The link has attached or disconnected, or the node's trust has changed.
     virtual void OnLinkChange(NodeLink& link) = 0;
@@ -89,6 +89,8 @@ class NodeLink {
   // Also sends the commit point if no frame carries it.
   void SendCommitPoint();
   void SendAdmission(Lsn required_lsn);
+  // Repeats the Attach, which gives the node the current list of peers.
+  void SendPeers();
   // Reconnects, probes or resends if the node is not making progress.
   void CheckProgress();
 
@@ -120,6 +122,7 @@ class NodeLink {
   Lsn sent_commit_point_ = 0;
   bool needs_empty_frame_ = false;  // To tell the node where the stream or the commit point is.
   bool needs_reply_ = false;
+  bool needs_peers_ = false;  // They changed while the Attach was in flight.
   uint64_t reply_request_token_ = 0;
   int64_t reply_deadline_ns_ = io::kNoDeadline;
   int64_t progress_time_ns_ = 0;  // When the node last had everything, or received more.

@@ -66,9 +66,9 @@ void Replicator::Release(Lsn lsn) {
   DiscardSentLog();
 }
 
-storage::AttachRequest Replicator::MakeAttachRequest(const storage::ReplicaState& state) {
-  storage::AttachRequest request{{options_.volume_id, stream_.epoch, state.boot_id}, history_};
-  if (!state.exists) request.fence.empty_copy = opening_.identity;
+storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool creates_copy) {
+  storage::AttachRequest request{{options_.volume_id, stream_.epoch, boot_id}, history_};
+  if (creates_copy) request.fence.empty_copy = opening_.identity;
   for (const auto& link : links_) request.peers.push_back(link->GetMember());
   // Until the marker commits, a node that is no longer a member may hold the only copy of the chosen tail.
   if (stream_.commit_point == 0 && FindLink(opening_.log_holder.name) == nullptr) {
@@ -252,13 +252,32 @@ void Replicator::UpdateLinks() {
   std::vector<Member> members = configuration_.GetAllMembers();
   for (Member& member : members) member = ResolveAddress(options_, member);
   members.insert(members.end(), desired_members_.begin(), desired_members_.end());
+  const size_t old_link_count = links_.size();
   for (const Member& member : members) {
     if (FindLink(member.name) != nullptr) continue;
     links_.push_back(std::make_shared<NodeLink>(stream_, static_cast<NodeLink::Owner&>(*this), member));
     links_.back()->Connect();
   }
+  if (links_.size() != old_link_count) SendPeers();
   for (const auto& link : links_)
     link->set_mask = storage::GetSetMask(configuration_, link->GetMember().name);
+}
+
+void Replicator::SendPeers() {
+  for (const auto& link : links_) link->SendPeers();
+}
+
+void Replicator::RetireLinks() {
+  if (configuration_.IsJoint() || stream_.commit_point < std::max(serving_lsn_, configuration_lsn_)) return;
+  const size_t retired_count = std::erase_if(links_, [&](const std::shared_ptr<NodeLink>& link) {
+    if (link->set_mask != 0 || FindMember(desired_members_, link->GetMember().name) != nullptr) return false;
+    if (link->GetSession().is_attached) {
+      link->GetChannel().Send(storage::RetireMessage{options_.volume_id, stream_.epoch});
+    }
+    link->Close();
+    return true;
+  });
+  if (retired_count > 0) SendPeers();
 }
 
 bool Replicator::IsMembershipChanging() const {
@@ -302,16 +321,7 @@ void Replicator::NoteActivity() {
 }
 
 void Replicator::RunMonitor() {
-  if (!configuration_.IsJoint() && stream_.commit_point >= std::max(serving_lsn_, configuration_lsn_)) {
-    std::erase_if(links_, [&](const std::shared_ptr<NodeLink>& link) {
-      if (link->set_mask != 0 || FindMember(desired_members_, link->GetMember().name) != nullptr)
-        return false;
-      if (link->GetSession().is_attached)
-        link->GetChannel().Send(storage::RetireMessage{options_.volume_id, stream_.epoch});
-      link->Close();
-      return true;
-    });
-  }
+  RetireLinks();
   for (size_t index = 0; index < links_.size(); ++index) links_[index]->CheckProgress();
   const int64_t now_ns = stream_.GetNowNs();
   if (renewal_token_.has_value() &&

@@ -50,7 +50,7 @@ class Replicator final : private NodeLink::Owner {
   void NoteActivity();
 
  private:
-  storage::AttachRequest MakeAttachRequest(const storage::ReplicaState& state) override;
+  storage::AttachRequest MakeAttachRequest(uint64_t boot_id, bool creates_copy) override;
   int64_t GetMaxReconnectDelayNs() override;
   void OnLinkChange(NodeLink& link) override;
   void OnAcknowledgement() override;
@@ -73,6 +73,8 @@ class Replicator final : private NodeLink::Owner {
 
   void AppendConfiguration(storage::Configuration configuration);
   void UpdateLinks();
+  void SendPeers();
+  void RetireLinks();
   bool IsMembershipChanging() const;
   void AdvanceMembership();
 
