@@ -12,9 +12,12 @@ namespace {
 constexpr double kTargetCpuUtilization = 0.7;
 constexpr double kRoundingMargin = 0.999;
 constexpr double kSaturatedCpuUtilization = 0.85;
+// From this size on, a queue for CPU is often just the catching up after a stall, and an overshoot is
+// expensive. The queue must then last for two steps, and the size grows by half.
+constexpr int kMaxDoublingUnits = 16;
 constexpr double kCpuAveragingNs = 1.0 * kSecond;
 constexpr double kShrinkThreshold = 0.8;
-constexpr double kShrinkMargin = 1.1;
+constexpr double kShrinkMargin = 1.05;
 constexpr int64_t kShrinkStepIntervalNs = 900 * kMillisecond;
 constexpr int kShrinkStepDivisor = 10;
 constexpr int kIdleShrinkStepDivisor = 4;
@@ -34,9 +37,9 @@ int GetCpuUnits(double cpu_cores) {
                   1);
 }
 
-Demand ComputeDemand(const State& state, const Inputs& inputs) {
+Demand ComputeDemand(const State& state, const Inputs& inputs, bool is_cpu_saturated) {
   const double cpu_cores =
-      inputs.is_cpu_saturated ? std::max(inputs.cpu_cores, state.average_cpu_cores) : state.average_cpu_cores;
+      is_cpu_saturated ? std::max(inputs.cpu_cores, state.average_cpu_cores) : state.average_cpu_cores;
   const int cpu_units = GetCpuUnits(cpu_cores);
   const int cache_units =
       inputs.has_unused_frames ? std::min(inputs.cache_units, inputs.units) : inputs.cache_units;
@@ -90,12 +93,18 @@ void StepDown(State& state, const Inputs& inputs, int goal_units, std::string re
   state.reason = std::move(reason);
 }
 
+void ForgetReversals(State& state) {
+  state.hold_doubling_count = 0;
+  state.is_last_change_shrink = false;
+}
+
 void ApplyBounds(State& state, const Inputs& inputs) {
   if (state.target_units < inputs.min_units) {
     state.target_units = inputs.min_units;
     state.reason = fmt::format("the minimum is {} units", inputs.min_units);
   } else if (state.target_units > inputs.max_units) {
     state.target_units = inputs.max_units;
+    ForgetReversals(state);
     state.reason = fmt::format("the maximum is {} units", inputs.max_units);
   }
 }
@@ -119,16 +128,20 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   if (!inputs.is_idle) state.last_busy_ns = now_ns;
   ApplyBounds(state, inputs);
 
-  Demand demand = ComputeDemand(state, inputs);
-  if (inputs.is_cpu_saturated && demand.units < 2 * inputs.units &&
+  const bool is_small = inputs.units < kMaxDoublingUnits;
+  const bool is_cpu_saturated = inputs.is_cpu_saturated && (is_small || state.was_cpu_saturated);
+  state.was_cpu_saturated = inputs.is_cpu_saturated;
+  Demand demand = ComputeDemand(state, inputs, is_cpu_saturated);
+  const int saturated_units = inputs.units + (is_small ? inputs.units : inputs.units / 2);
+  if (is_cpu_saturated && demand.units < saturated_units &&
       inputs.cpu_cores >= kSaturatedCpuUtilization * UnitScale::GetCpuCores(inputs.units)) {
-    demand = {2 * inputs.units, fmt::format("work queues for CPU at {:.2f} cores", inputs.cpu_cores)};
+    demand = {saturated_units, fmt::format("work queues for CPU at {:.2f} cores", inputs.cpu_cores)};
   }
   demand.units = std::clamp(demand.units, 1, inputs.max_units);
   const int needed_units = std::max(demand.units, inputs.min_units);
 
-  int64_t hold_ns = GetHoldNs(settings, state);
-  if (now_ns - state.last_busy_ns >= kIdleHoldNs) hold_ns = std::min(hold_ns, kIdleHoldNs);
+  if (now_ns - state.last_busy_ns >= kIdleHoldNs) state.hold_doubling_count = 0;
+  const int64_t hold_ns = GetHoldNs(settings, state);
   const int peak_units = UpdatePeaks(state, now_ns, demand.units, hold_ns);
   const int goal_units = std::max(static_cast<int>(peak_units * kShrinkMargin), inputs.min_units);
 

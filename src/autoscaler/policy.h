@@ -46,6 +46,7 @@ struct State {
   bool is_started = false;
   int64_t last_step_ns = 0;
   double average_cpu_cores = 0;
+  bool was_cpu_saturated = false;
   std::vector<Peak> peaks;  // The highest demand since each time: times ascend and units descend.
   int hold_doubling_count = 0;
   int64_t hold_start_ns = 0;

@@ -83,8 +83,19 @@ TEST(PolicyTest, IdleDatabaseShrinksDespiteLengthenedHold) {
   TraceReplay replay;
   replay.decision.state.hold_doubling_count = 4;
   replay.Run(60, 10.0);
-  replay.Run(100, 0.0);
+  replay.Run(72, 0.0);
+  replay.Run(1, 0.05);  // The shrink's own work.
+  replay.Run(27, 0.0);
   EXPECT_EQ(replay.inputs.units, 1);
+}
+
+TEST(PolicyTest, BriefQueueDoesNotGrowLargeDatabase) {
+  TraceReplay replay;
+  replay.inputs.units = 24;
+  replay.Run(10, 3.0);
+  replay.Run(0.1, 20.0);
+  replay.Run(10, 3.0);
+  EXPECT_EQ(replay.inputs.units, 24);
 }
 
 TEST(PolicyTest, CacheDemandWaitsForFullPool) {
