@@ -43,9 +43,15 @@ CheckedTransaction::CheckedTransaction(Database& database, transaction::SessionS
       statement_options_(statement_options),
       required_commit_(database.history.GetAcknowledged()),
       min_depth_(database.history.GetDepth(required_commit_)),
-      read_groups_{{min_depth_}} {}
+      read_groups_{{min_depth_}} {
+  TraceStep(level == IsolationLevel::kSnapshot ? "begin" : "begin read committed");
+}
 
-void CheckedTransaction::Execute(absl::FunctionRef<void()> body) {
+void CheckedTransaction::TraceStep(std::string_view description) const {
+  Trace("session {}: {}", transaction_.GetSession().GetSessionId(), description);
+}
+
+void CheckedTransaction::Execute(const std::string& description, absl::FunctionRef<void()> body) {
   const Effects earlier_effects = effects_;
   const size_t earlier_group_count = read_groups_.size();
   const size_t earlier_read_count = read_groups_[0].reads.size();
@@ -58,6 +64,7 @@ void CheckedTransaction::Execute(absl::FunctionRef<void()> body) {
     RunStatement(
         transaction_,
         [&] {
+          TraceStep(description);
           discard_results();
           if (transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
             statement_group_index_ = read_groups_.size();
@@ -66,7 +73,8 @@ void CheckedTransaction::Execute(absl::FunctionRef<void()> body) {
           body();
         },
         statement_options_);
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    TraceStep(error.message);
     discard_results();
     throw;
   }
@@ -86,7 +94,7 @@ void CheckedTransaction::RecordRead(size_t row_number, ValueId value, bool is_la
 
 ValueId CheckedTransaction::Get(size_t row_number) {
   ValueId value = kNoRow;
-  Execute([&] {
+  Execute(fmt::format("get {}", row_number), [&] {
     RowBuffer row;
     const bool exists = transaction_.Get(database_.table_tree, database_.MakeRowKey(row_number), row);
     value = exists ? database_.ParseRow(row.GetRow()) : kNoRow;
@@ -101,7 +109,7 @@ void CheckedTransaction::Scan(size_t first_row, size_t end_row, bool uses_index,
       uses_index ? database_.MakeIndexKey(first_row, kNoRow) : database_.MakeRowKey(first_row);
   const std::string upper =
       uses_index ? database_.MakeIndexKey(end_row, kNoRow) : database_.MakeRowKey(end_row);
-  Execute([&] {
+  Execute(fmt::format("scan {} to {}", first_row, end_row), [&] {
     std::vector<RowRead> rows;
     transaction::Cursor cursor;
     cursor.Open(transaction_, uses_index ? database_.index_tree : database_.table_tree, {lower, upper},
@@ -121,20 +129,29 @@ void CheckedTransaction::Scan(size_t first_row, size_t end_row, bool uses_index,
   });
 }
 
+ValueId CheckedTransaction::LockAndRead(size_t row_number, RowLockMode mode) {
+  RowBuffer row;
+  const RowStatus status =
+      transaction_.LockRow(database_.table_tree, database_.MakeRowKey(row_number), {mode}, &row);
+  const ValueId value = status != RowStatus::kNotFound ? database_.ParseRow(row.GetRow()) : kNoRow;
+  const bool is_read_committed = transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted;
+  // As in PostgreSQL, READ COMMITTED does not follow a deleted row to a new one with the same key.
+  if (is_read_committed && value == kNoRow && database_.delete_depths[row_number] > min_depth_) return kNoRow;
+  RecordRead(row_number, value, is_read_committed);
+  return value;
+}
+
 void CheckedTransaction::WriteRow(size_t row_number, bool deletes) {
   const std::string key = database_.MakeRowKey(row_number);
-  const bool is_latest = transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted;
+  const ValueId old_value =
+      LockAndRead(row_number, deletes ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate);
+  const bool exists = old_value != kNoRow;
   RowBuffer row;
-  const bool exists = transaction_.LockRow(database_.table_tree, key,
-                                           {deletes ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate},
-                                           &row) != RowStatus::kNotFound;
-  const ValueId old_value = exists ? database_.ParseRow(row.GetRow()) : kNoRow;
-  RecordRead(row_number, old_value, is_latest);
-
   const ValueId value = exists && deletes ? kNoRow : ++database_.record.last_value;
   const std::string bytes = database_.MakeRow(value);
   if (value == kNoRow) {
     transaction_.Delete(database_.table_tree, key);
+    effects_.deleted_rows.push_back(row_number);
   } else if (exists) {
     transaction_.Update(database_.table_tree, key, RowView(bytes));
   } else if (!transaction_.Insert(database_.table_tree, key, RowView(bytes), &row)) {
@@ -147,13 +164,13 @@ void CheckedTransaction::WriteRow(size_t row_number, bool deletes) {
 }
 
 void CheckedTransaction::Write(size_t first_row, size_t end_row, bool deletes) {
-  Execute([&] {
+  Execute(fmt::format("write {} to {}", first_row, end_row), [&] {
     for (size_t row_number = first_row; row_number < end_row; ++row_number) WriteRow(row_number, deletes);
   });
 }
 
 void CheckedTransaction::Load(size_t first_row, size_t end_row) {
-  Execute([&] {
+  Execute(fmt::format("load {} to {}", first_row, end_row), [&] {
     const SortedRows rows(database_, first_row, end_row);
     const size_t inserted_count = transaction_.InsertSorted(database_.table_tree, rows.entries);
     for (size_t index = 0; index < inserted_count; ++index) {
@@ -168,11 +185,11 @@ void CheckedTransaction::Load(size_t first_row, size_t end_row) {
 void CheckedTransaction::UseScratchTree(size_t row_count) {
   const SortedRows rows(database_, 0, row_count);
   transaction::TreeId tree = 0;
-  Execute([&] {
+  Execute("create tree", [&] {
     tree = transaction_.CreateTree();
     transaction_.InsertSorted(tree, rows.entries);
   });
-  Execute([&] {
+  Execute("scan tree", [&] {
     std::vector<ValueId> values;
     transaction::Cursor cursor;
     for (cursor.Open(transaction_, tree, {}); cursor.Next();)
@@ -180,21 +197,15 @@ void CheckedTransaction::UseScratchTree(size_t row_count) {
     if (values != rows.values)
       ReportViolation("own write not read: a new tree has {} of {} rows", values.size(), row_count);
   });
-  Execute([&] { transaction_.DropTree(tree); });
+  Execute("drop tree", [&] { transaction_.DropTree(tree); });
 }
 
 void CheckedTransaction::LockRow(size_t row_number, RowLockMode mode) {
-  Execute([&] {
-    RowBuffer row;
-    const bool exists = transaction_.LockRow(database_.table_tree, database_.MakeRowKey(row_number), {mode},
-                                             &row) != RowStatus::kNotFound;
-    RecordRead(row_number, exists ? database_.ParseRow(row.GetRow()) : kNoRow,
-               transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted);
-  });
+  Execute(fmt::format("lock {}", row_number), [&] { LockAndRead(row_number, mode); });
 }
 
 void CheckedTransaction::LockAdvisory(uint64_t key) {
-  Execute([&] { transaction_.LockAdvisory({key}); });
+  Execute(fmt::format("lock advisory {}", key), [&] { transaction_.LockAdvisory({key}); });
   effects_.advisory_locks.push_back(key);
   min_depth_ = read_groups_[0].min_depth = std::max(min_depth_, database_.advisory_lock_depths[key]);
 }
@@ -206,13 +217,14 @@ void CheckedTransaction::DrawSequenceValue() {
 
 void CheckedTransaction::ShowTransactionId() {
   if (std::exchange(has_shown_id_, true)) return;
-  Execute([&] { held_id_ = transaction_.GetOrAssignId(); });
+  Execute("show id", [&] { held_id_ = transaction_.GetOrAssignId(); });
 }
 
 void CheckedTransaction::CreateSavepoint() { savepoint_.emplace(transaction_.CreateSavepoint(), effects_); }
 
 void CheckedTransaction::RollBackToSavepoint() {
   if (!savepoint_.has_value()) return;
+  TraceStep("roll back to the savepoint");
   transaction_.RollbackToSavepoint(savepoint_->first);
   effects_ = savepoint_->second;
 }
@@ -220,7 +232,7 @@ void CheckedTransaction::RollBackToSavepoint() {
 void CheckedTransaction::Commit() {
   const uint64_t ledger_number = ++database_.record.last_ledger_number;
   if (transaction_.GetIdIfAssigned() != 0) {
-    Execute([&] {
+    Execute("insert into the ledger", [&] {
       if (!transaction_.Insert(database_.ledger_tree, Database::MakeLedgerKey(ledger_number), {}))
         ReportViolation("wrong row: ledger number {} already exists", ledger_number);
     });
@@ -236,7 +248,10 @@ void CheckedTransaction::Commit() {
       ReportViolation("lost update: row {} had value {}, but a commit replaced value {}", row_number,
                       latest_value, value);
   }
+  TraceStep(fmt::format("commit at depth {}", database_.model.GetDepth() + 1));
   commit_ = database_.RecordCommit(ledger_number, lsn, {effects_.writes, id});
+  for (const size_t row_number : effects_.deleted_rows)
+    database_.delete_depths[row_number] = database_.model.GetDepth();
   for (const uint64_t key : effects_.advisory_locks)
     database_.advisory_lock_depths[key] = database_.model.GetDepth();
 }
@@ -251,6 +266,7 @@ bool CheckedTransaction::ReleaseOutput() {
 }
 
 void CheckedTransaction::VerifyOutput() {
+  TraceStep("output released");
   database_.history.RecordRead(database_.writer, required_commit_);
   const RowModel& model = database_.model;
   const size_t durable_depth = database_.GetDurableDepth();

@@ -44,6 +44,7 @@ class CheckedTransaction {
   struct Effects {
     RowWrites writes;
     RowWrites overwritten_values;  // What the first write of each row replaced.
+    std::vector<size_t> deleted_rows;
     std::vector<uint64_t> advisory_locks;
   };
   // Reads that one snapshot must explain.
@@ -52,8 +53,10 @@ class CheckedTransaction {
     std::vector<RowRead> reads;
   };
 
-  void Execute(absl::FunctionRef<void()> body);
+  void TraceStep(std::string_view description) const;
+  void Execute(const std::string& description, absl::FunctionRef<void()> body);
   void RecordRead(size_t row_number, ValueId value, bool is_latest = false);
+  ValueId LockAndRead(size_t row_number, transaction::RowLockMode mode);
   void WriteRow(size_t row_number, bool deletes);
   void VerifyOutput();
 

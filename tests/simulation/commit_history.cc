@@ -4,16 +4,26 @@
 #include "tests/simulation/report.h"
 
 namespace tusker::simulation {
+namespace {
+
+// Within a generation, a writer starts only after the one before it has exited.
+bool IsOlder(const Writer& left, const Writer& right) {
+  return std::pair(left.options.generation, left.index) < std::pair(right.options.generation, right.index);
+}
+
+}  // namespace
 
 void CommitHistory::RecordOpening(Writer& writer, CommitId head, CommitId required) {
   Trace("found {}", Describe(head));
   CountRarePath("simulator.opening_verified");
+  if (acknowledged_ != kEmptyVolume && IsOlder(GetAuthor(acknowledged_), writer)) required = acknowledged_;
   if (!Includes(head, required)) {
     ReportViolation("lost commit: {} was acknowledged, but the opening found {}", Describe(required),
                     Describe(head));
   }
   branches_.emplace(writer.index, Branch{&writer, head});
   RecordAcknowledgement(writer, head);
+  if (newest_writer_ == nullptr || IsOlder(*newest_writer_, writer)) newest_writer_ = &writer;
 }
 
 CommitId CommitHistory::RecordAppend(Writer& writer, page::Lsn lsn) {
@@ -30,6 +40,11 @@ void CommitHistory::RecordAcknowledgement(Writer& writer, CommitId commit) {
   if (!Includes(commit, acknowledged_)) {
     ReportViolation("diverged logs: {} and {} were both acknowledged, but neither follows the other",
                     Describe(acknowledged_), Describe(commit));
+  }
+  for (CommitId earlier = commit; earlier != acknowledged_; earlier = GetParent(earlier)) {
+    if (!IsOlder(GetAuthor(earlier), *newest_writer_)) continue;
+    ReportViolation("revived commit: writer {} opened without {}, which is now acknowledged",
+                    newest_writer_->index, Describe(earlier));
   }
   acknowledged_ = commit;
   // This covers every read that any other writer could answer from now on, paused ones included.

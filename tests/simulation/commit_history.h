@@ -52,11 +52,15 @@ class CommitHistory {
     size_t acknowledged_count = 0;
   };
 
+  const Writer& GetAuthor(CommitId commit) const {
+    return *branches_.at(commits_[commit].writer_index).writer;
+  }
   std::string Describe(CommitId commit) const;
 
   std::vector<Commit> commits_{1};
   std::map<size_t, Branch> branches_;  // By writer index.
   CommitId acknowledged_ = kEmptyVolume;
+  const Writer* newest_writer_ = nullptr;  // Of those that have opened.
 };
 
 }  // namespace tusker::simulation

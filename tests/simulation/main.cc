@@ -6,6 +6,7 @@
 
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/runner.h"
+#include "tests/simulation/scenarios.h"
 
 namespace tusker::simulation {
 namespace {
@@ -55,8 +56,15 @@ int main(int argument_count, char** arguments) {
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
   app.add_option("--mutation", options.mutation, "A known-wrong shortcut to enable");
+  std::map<std::string, simulation::RunBody> bodies{{"random", simulation::RunRandomFaults}};
+  for (const simulation::Scenario& scenario : simulation::ListScenarios())
+    bodies[scenario.name] = scenario.body;
+  std::string scenario_name = "random";
+  app.add_option("--scenario", scenario_name, "The schedule of faults")
+      ->capture_default_str()
+      ->check(CLI::IsMember(bodies));
   app.add_flag("--verbose", options.is_verbose, "Print every fault, rare path and log line");
   app.add_flag("--counters", prints_counters, "Print how often each rare path was reached");
   CLI11_PARSE(app, argument_count, arguments);
-  return simulation::RunCampaign(options, simulation::RunRandomFaults, prints_counters);
+  return simulation::RunCampaign(options, bodies.at(scenario_name), prints_counters);
 }

@@ -1,0 +1,27 @@
+// Directed schedules, for interleavings that random faults reach too rarely. The seed varies only the timing.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tests/simulation/runner.h"
+
+namespace tusker::simulation {
+
+// Passes on the product, and reports a violation when `mutation` (if not empty) is enabled.
+struct Scenario {
+  std::string name;
+  std::string mutation;
+  RunBody body;
+};
+
+std::vector<Scenario> ListQuorumScenarios();
+std::vector<Scenario> ListEngineScenarios();
+
+inline std::vector<Scenario> ListScenarios() {
+  std::vector<Scenario> scenarios = ListQuorumScenarios();
+  for (Scenario& scenario : ListEngineScenarios()) scenarios.push_back(std::move(scenario));
+  return scenarios;
+}
+
+}  // namespace tusker::simulation

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/simulation/random_run.h"
+#include "tests/simulation/scenarios.h"
+
+namespace tusker::simulation {
+namespace {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool kIsSanitized = true;
+#else
+constexpr bool kIsSanitized = false;
+#endif
+
+constexpr size_t kJobCount = 4;
+constexpr uint64_t kRandomSeedCount = kIsSanitized ? 60 : 1500;
+constexpr uint64_t kReplaySeedCount = kIsSanitized ? 3 : 60;
+constexpr uint64_t kScenarioSeedCount = kIsSanitized ? 1 : 5;
+
+TEST(SimulationTest, RandomFaultsBreakNoPromise) {
+  std::set<std::string> reached_paths;
+  RunSeeds({.seed_count = kRandomSeedCount, .job_count = kJobCount}, RunRandomFaults,
+           [&](const RunResult& result) {
+             EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed)
+                 << "simulate --verbose --seed " << result.seed << "\n"
+                 << result.output;
+             for (const auto& [name, count] : result.counters) reached_paths.insert(name);
+             return true;
+           });
+  if (kIsSanitized) return;
+  for (const char* name : {"btree_merge",
+                           "buffer_shrink_awaits_quorum",
+                           "buffer_wait_for_uncommitted_pages",
+                           "empty_copy_admitted",
+                           "generation_confirmed",
+                           "journal_damage_found",
+                           "journal_disk_full",
+                           "journal_write_failed",
+                           "laggard_detached",
+                           "log_truncated",
+                           "opening_found_joint_configuration",
+                           "page_repaired",
+                           "pages_fetched_from_peer",
+                           "quorum_lost",
+                           "simulator.block_torn",
+                           "simulator.pool_shrunk",
+                           "simulator.volume_rebuilt",
+                           "transaction.deadlock",
+                           "transaction.recovery_rollback",
+                           "transaction.snapshot_advanced",
+                           "transaction.stackless_lock_wait",
+                           "writer_fenced"}) {
+    EXPECT_TRUE(reached_paths.contains(name)) << "no seed reached " << name;
+  }
+}
+
+TEST(SimulationTest, SeedReplaysAtOtherAddresses) {
+  // Abseil's iteration order depends on addresses, so the replay runs on a fragmented heap.
+  const auto replay = [](uint64_t seed) {
+    std::vector<std::string> allocations;
+    for (size_t index = 0; index < 1000; ++index) allocations.emplace_back(16 + index * 7 % 900, ' ');
+    for (size_t index = 0; index < allocations.size(); index += 2) std::string().swap(allocations[index]);
+    RunRandomFaults(seed);
+  };
+  std::map<uint64_t, uint64_t> trace_hashes;
+  std::set<uint64_t> distinct_hashes;
+  const RunOptions options{.seed_count = kReplaySeedCount, .job_count = kJobCount};
+  RunSeeds(options, RunRandomFaults, [&](const RunResult& result) {
+    distinct_hashes.insert(trace_hashes[result.seed] = result.trace_hash);
+    return true;
+  });
+  RunSeeds(options, replay, [&](const RunResult& result) {
+    EXPECT_EQ(result.trace_hash, trace_hashes[result.seed]) << "seed " << result.seed;
+    return true;
+  });
+  EXPECT_EQ(distinct_hashes.size(), kReplaySeedCount);
+}
+
+using DirectedScheduleTest = testing::TestWithParam<size_t>;
+
+TEST_P(DirectedScheduleTest, PassesAndCatchesItsMutation) {
+  const Scenario scenario = ListScenarios()[GetParam()];
+  const auto expect_outcome = [&](const std::string& mutation, RunResult::Outcome outcome) {
+    RunSeeds({.seed_count = kScenarioSeedCount, .job_count = kJobCount, .mutation = mutation}, scenario.body,
+             [&](const RunResult& result) {
+               EXPECT_EQ(result.outcome, outcome)
+                   << "seed " << result.seed << ", mutation \"" << mutation << "\"\n"
+                   << result.output;
+               return true;
+             });
+  };
+  expect_outcome("", RunResult::Outcome::kPassed);
+  if (!scenario.mutation.empty()) expect_outcome(scenario.mutation, RunResult::Outcome::kViolation);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, DirectedScheduleTest, testing::Range<size_t>(0, ListScenarios().size()),
+                         [](const auto& parameter) { return ListScenarios()[parameter.param].name; });
+
+}  // namespace
+}  // namespace tusker::simulation
