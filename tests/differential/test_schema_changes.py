@@ -9,6 +9,7 @@ import random
 
 import pytest
 
+from .campaign import SCRIPT_DIRECTORY, read_script
 from .outcome import Request, ServerPair
 from .queries import QueryGenerator
 from .schema import generate_schema
@@ -153,31 +154,42 @@ def test_random_schema_changes_agree(reference_url: str, module_database_url: st
                 assert difference is None, f"after {text}: {difference}"
 
 
+def check_view_definitions(servers: ServerPair, name: str, query: str) -> None:
+    """Each server's definition of a view, as pg_dump would move it, gives the query's rows on the other."""
+    expected = servers.reference.execute(Request(query, ignores_numeric_scale=True))
+    creation = Request(f"CREATE VIEW {name} AS {query}")
+    if expected.sqlstate is not None or servers.reference.execute(creation).sqlstate is not None:
+        return
+    outcome = servers.subject.execute(creation)
+    assert outcome.sqlstate is None, f"{query}: {outcome.message}"
+    requests = [(servers.subject, f"TABLE {name}")]
+    for source, target in ((servers.subject, servers.reference), (servers.reference, servers.subject)):
+        definition = source.execute(Request(f"SELECT pg_get_viewdef('{name}')")).rows[0][0]
+        requests.append((target, (definition or b"").decode()))
+    for server, text in requests:
+        actual = server.execute(Request(text, ignores_numeric_scale=True))
+        is_equal = (actual.column_names, actual.rows) == (expected.column_names, expected.rows)
+        assert is_equal, f"{actual.message} {text} from {query}"
+
+
 @pytest.mark.parametrize("seed", SEEDS)
-def test_view_definition_reproduces_its_query(
-    reference_url: str, module_database_url: str, seed: int
-) -> None:
-    """The text that Tusker stores for a view gives, on both servers, the rows of the original query."""
+def test_view_definitions_are_portable(reference_url: str, module_database_url: str, seed: int) -> None:
     source = random.Random(seed)
     with contextlib.closing(ServerPair(reference_url, module_database_url, f"views_{seed}")) as servers:
         tables, statements = generate_schema(source)
         assert not any(servers.compare(Request(text)) for text in statements)
         for number in range(STATEMENTS_PER_SEED // 3):
             root, _ = QueryGenerator(source, tables).generate_statement()
-            request = render_request(root, Request("", ignores_numeric_scale=True))
-            expected = servers.reference.execute(request)
-            creation = servers.subject.execute(Request(f"CREATE VIEW v{number} AS {request.text}"))
-            if expected.sqlstate is not None or creation.sqlstate == "42701":  # Repeated column names.
-                continue
-            assert creation.sqlstate is None, (request.text, creation.message)
-            definition = servers.subject.execute(Request(f"SELECT pg_get_viewdef('v{number}')")).rows[0][0]
-            assert definition is not None
-            for server, text in (
-                (servers.reference, definition.decode()),
-                (servers.subject, f"TABLE v{number}"),
-            ):
-                actual = server.execute(Request(text, ignores_numeric_scale=True))
-                assert (actual.column_names, actual.rows) == (
-                    expected.column_names,
-                    expected.rows,
-                ), definition
+            check_view_definitions(servers, f"v{number}", render_request(root, Request("")).text)
+
+
+@pytest.mark.parametrize("script_name", ["arrays_and_json", "names", "queries", "windows"])
+def test_script_queries_make_portable_views(
+    reference_url: str, module_database_url: str, script_name: str
+) -> None:
+    with contextlib.closing(ServerPair(reference_url, module_database_url, "script_views")) as servers:
+        for number, text in enumerate(read_script(SCRIPT_DIRECTORY / f"{script_name}.sql")):
+            if text.startswith(("SELECT", "WITH", "VALUES")):
+                check_view_definitions(servers, f"v{number}", text)
+            else:
+                servers.compare(Request(text))

@@ -222,11 +222,26 @@ ast::Window Converter::ConvertWindow(const WindowDef& raw) {
   return window;
 }
 
+// pg_dump writes f(a, b, c) as f(a, VARIADIC ARRAY[b, c]).
+ast::ExpressionList Converter::SpreadVariadicArgument(ast::ExpressionList arguments) {
+  const ast::ExpressionList elements = arguments.back()->arguments;
+  const auto is_array = [](const ast::Expression* expression) { return expression->kind == Kind::kArray; };
+  if (!is_array(arguments.back()) || elements.empty() ||
+      std::any_of(elements.begin(), elements.end(), is_array)) {
+    RefuseFeature("VARIADIC with anything but ARRAY[elements]");
+  }
+  const ast::ExpressionList spread =
+      arena_.NewArray<ast::Expression*>(arguments.size() - 1 + elements.size());
+  std::copy(elements.begin(), elements.end(),
+            std::copy(arguments.begin(), arguments.end() - 1, spread.begin()));
+  return spread;
+}
+
 ast::Expression* Converter::ConvertCall(const FuncCall& raw) {
-  if (raw.func_variadic) RefuseFeature("VARIADIC");
   ast::Expression* call = NewExpression(Kind::kCall, raw.location);
   call->names = ConvertNames(raw.funcname);
   call->arguments = ConvertExpressions(raw.args);
+  if (raw.func_variadic) call->arguments = SpreadVariadicArgument(call->arguments);
   call->call = nullptr;
   if (raw.agg_star || raw.agg_distinct || raw.agg_order != nullptr || raw.agg_filter != nullptr ||
       raw.over != nullptr) {

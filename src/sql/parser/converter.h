@@ -77,6 +77,7 @@ class Converter {
   ast::Expression* ConvertColumn(const ColumnRef& raw);
   ast::Expression* ConvertOperator(const A_Expr& raw);
   ast::Expression* ConvertOperatorWithList(ast::ExpressionKind kind, const A_Expr& raw, bool is_negated);
+  ast::ExpressionList SpreadVariadicArgument(ast::ExpressionList arguments);
   ast::Expression* ConvertCall(const FuncCall& raw);
   ast::Expression* ConvertCase(const CaseExpr& raw);
   ast::Expression* ConvertSubquery(const SubLink& raw);

@@ -141,7 +141,7 @@ void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   if (loader_ == nullptr) {
     std::vector<transaction::TreeId> trees = {program_->table.tree_id};
     for (const IndexProgram& index : program_->secondary_indexes) trees.push_back(index.index->tree_id);
-    loader_ = std::make_unique<TreeLoader>(*context_, trees,
+    loader_ = std::make_unique<TreeLoader>(*context_, trees, TreeLoader::Tagging::kTagged,
                                            [this](const auto& duplicate) { ReportDuplicate(duplicate); });
   }
   CompleteRow(row);

@@ -32,9 +32,10 @@ class RowLoader {
       : program(WriteProgram::Get(context, table)),
         row(table.columns.size()),
         context_(context),
-        loader_(context, {table.tree_id}, [this](const TreeLoader::Duplicate& duplicate) {
-          ThrowDuplicateKey(context_, program, *program.primary_index, duplicate.entry.row);
-        }) {}
+        loader_(context, {table.tree_id}, TreeLoader::Tagging::kNone,
+                [this](const TreeLoader::Duplicate& duplicate) {
+                  ThrowDuplicateKey(context_, program, *program.primary_index, duplicate.entry.row);
+                }) {}
 
   // `row` must hold the columns of the primary key.
   void Add(RowView stored_row) {
@@ -109,13 +110,14 @@ void ScanLatestRows(ExecutionContext& context, const Table& table,
 
 void BuildIndex(ExecutionContext& context, const Table& table, const Index& index) {
   EntryEncoder encoder(context, table, index);
-  TreeLoader loader(context, {index.tree_id}, [&](const TreeLoader::Duplicate& duplicate) {
-    transaction::RowBuffer row;
-    context.transaction.Get(table.tree_id,
-                            GetTableKey(duplicate.entry.key, duplicate.entry.row.GetColumn(kLocatorField)),
-                            row, {.view = ReadView::kLatest});
-    ThrowDuplicateKey(context, encoder.program, encoder.index_program, row.GetRow());
-  });
+  TreeLoader loader(
+      context, {index.tree_id}, TreeLoader::Tagging::kNone, [&](const TreeLoader::Duplicate& duplicate) {
+        transaction::RowBuffer row;
+        context.transaction.Get(
+            table.tree_id, GetTableKey(duplicate.entry.key, duplicate.entry.row.GetColumn(kLocatorField)),
+            row, {.view = ReadView::kLatest});
+        ThrowDuplicateKey(context, encoder.program, encoder.index_program, row.GetRow());
+      });
   transaction::Cursor cursor;
   cursor.Open(context.transaction, table.tree_id, {}, kBulkRead);
   while (cursor.Next()) {

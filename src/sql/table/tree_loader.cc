@@ -15,9 +15,10 @@ constexpr size_t kTagBytes = 5;
 }  // namespace
 
 TreeLoader::TreeLoader(ExecutionContext& context, const std::vector<transaction::TreeId>& trees,
-                       std::function<void(const Duplicate&)> report_duplicate)
+                       Tagging tagging, std::function<void(const Duplicate&)> report_duplicate)
     : transaction_(context.transaction),
       report_duplicate_(std::move(report_duplicate)),
+      tag_bytes_(tagging == Tagging::kTagged ? kTagBytes : 0),
       reservation_(context.accountant, memory::Consumer::kOperators),
       sorter_(context.spill_space, context.accountant, [this] { transaction_.CheckInterruption(); }) {
   for (const transaction::TreeId tree : trees) batches_.push_back({tree});
@@ -32,11 +33,12 @@ void TreeLoader::Add(size_t tree_index, std::string_view key, transaction::RowVi
 }
 
 void TreeLoader::AddToSorter(size_t tree_index, std::string_view key, std::string_view row, uint64_t tag) {
+  if (batches_.size() == 1 && tag_bytes_ == 0) return sorter_.Add(key, row);
   sort_key_.clear();
-  AppendVarint(sort_key_, tree_index);
+  if (batches_.size() > 1) AppendVarint(sort_key_, tree_index);
   char tag_bytes[sizeof tag];
   StoreBigEndian<uint64_t>(tag_bytes, tag);
-  sorter_.Add(sort_key_.append(key).append(std::end(tag_bytes) - kTagBytes, kTagBytes), row);
+  sorter_.Add(sort_key_.append(key).append(std::end(tag_bytes) - tag_bytes_, tag_bytes_), row);
 }
 
 // The batched entries move too, so that unordered input finds its tree still empty, and fills whole pages.
@@ -95,8 +97,8 @@ void TreeLoader::Finish() {
   sorter_.Finish();
   for (Batch* previous = nullptr; sorter_.Next();) {
     ByteReader reader(sorter_.GetKey());
-    Batch& batch = batches_[reader.ReadVarint()];
-    const std::string_view key = reader.ReadBytes(reader.GetRemaining().size() - kTagBytes);
+    Batch& batch = batches_[batches_.size() > 1 ? reader.ReadVarint() : 0];
+    const std::string_view key = reader.ReadBytes(reader.GetRemaining().size() - tag_bytes_);
     uint64_t tag = 0;
     while (!reader.IsAtEnd()) tag = tag << 8 | reader.Read<uint8_t>();
     if (previous != &batch) {
@@ -107,8 +109,9 @@ void TreeLoader::Finish() {
     // The engine finds a duplicate only in the tree, not within one batch.
     if (!batch.items.empty()) {
       const Item& last = batch.items.back();
-      const size_t last_offset = batch.bytes.size() - last.row_bytes - last.key_bytes;
-      if (std::string_view(batch.bytes).substr(last_offset, last.key_bytes) == key) FlushBatches();
+      const std::string_view last_key(
+          batch.bytes.data() + batch.bytes.size() - last.row_bytes - last.key_bytes, last.key_bytes);
+      if (last_key.back() == key.back() && last_key == key) FlushBatches();
     }
     AddToBatch(batch, key, sorter_.GetPayload(), tag);
   }

@@ -24,11 +24,14 @@ class TreeLoader {
     uint64_t tag;
   };
 
+  enum class Tagging : uint8_t { kNone, kTagged };
+
   // `report_duplicate` gets an entry whose key is already present, and must throw.
-  TreeLoader(ExecutionContext& context, const std::vector<transaction::TreeId>& trees,
+  TreeLoader(ExecutionContext& context, const std::vector<transaction::TreeId>& trees, Tagging tagging,
              std::function<void(const Duplicate&)> report_duplicate);
 
-  // Of two entries with the same key, the one with the higher `tag` is reported. Tags are below 2^40.
+  // Of two entries with the same key, the one with the higher `tag` is reported. Tags are below 2^40, and 0
+  // unless kTagged.
   void Add(size_t tree_index, std::string_view key, transaction::RowView row, uint64_t tag = 0);
   void Finish();
 
@@ -54,12 +57,13 @@ class TreeLoader {
 
   transaction::Transaction& transaction_;
   std::function<void(const Duplicate&)> report_duplicate_;
+  const size_t tag_bytes_;
   memory::Reservation reservation_;
   std::vector<Batch> batches_;
   size_t batched_bytes_ = 0;
   std::vector<transaction::Entry> entries_;
   ExternalSorter sorter_;
-  std::string sort_key_;  // The tree's index, the key and the tag.
+  std::string sort_key_;  // The tree's index if there are several, the key, and the tag if there is one.
 };
 
 }  // namespace tusker::sql
