@@ -82,6 +82,15 @@ paths:
     post:
       summary: Replace the password. The reply has the new `url`.
       responses: *responses
+  /v1/databases/{name}/move:
+    parameters: *name
+    post:
+      summary: Try once to move the database. A reply with `waiting_for` means that nothing has changed.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [host], properties: {host: {type: string}}}
+      responses: *responses
   /v1/databases/{name}/recover:
     parameters: *name
     post:

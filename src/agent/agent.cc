@@ -13,6 +13,7 @@ namespace {
 
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 32;
+constexpr int64_t kHandoverTimeoutNs = 5 * kSecond;
 constexpr int64_t kReviewIntervalNs = 1 * kSecond;
 // Longer than a compute's longest delay between attempts to reconnect.
 constexpr int64_t kReconnectWindowNs = 700 * kMillisecond;
@@ -76,16 +77,18 @@ absl::Status Agent::ApplyUpdate(const control::HostUpdate& update) {
     for (const control::Assignment& assignment : update.assignments)
       removed_ids.erase(assignment.database_id);
   }
-  for (const control::DatabaseId id : removed_ids) RemoveCompute(id);
+  for (const control::DatabaseId id : removed_ids) TUSKER_RETURN_IF_ERROR(RemoveCompute(id));
 
   absl::Status status;
-  io::ForEachConcurrently(update.assignments.size(), kMaxFiberCount,
-                          [&](size_t index) { status.Update(ApplyAssignment(update.assignments[index])); });
+  io::ForEachConcurrently(update.assignments.size(), kMaxFiberCount, [&](size_t index) {
+    status.Update(ApplyAssignment(update.assignments[index], update.handover));
+  });
   if (!status.ok()) LogError("cannot apply an assignment: {}", GetStatusMessage(status));
   return status;
 }
 
-absl::Status Agent::ApplyAssignment(const control::Assignment& assignment) {
+absl::Status Agent::ApplyAssignment(const control::Assignment& assignment,
+                                    const control::Handover& handover) {
   Compute* const compute = FindCompute(assignment.database_id);
   if (compute == nullptr) {
     control::ComputeConfig config{
@@ -93,6 +96,7 @@ absl::Status Agent::ApplyAssignment(const control::Assignment& assignment) {
         .directory = fmt::format("{}/{:016x}", GetComputesDirectory(), assignment.database_id)};
     TUSKER_RETURN_IF_ERROR(environment_.disk.CreateDirectories(config.directory));
     TUSKER_RETURN_IF_ERROR(SaveConfig(config));
+    if (handover.database_id == assignment.database_id) config.handover = handover;
     StartCompute(std::move(config));
     return absl::OkStatus();
   }
@@ -112,7 +116,8 @@ absl::Status Agent::ApplyAssignment(const control::Assignment& assignment) {
 }
 
 absl::Status Agent::SaveConfig(const control::ComputeConfig& config) {
-  return io::ReplaceFile(environment_.disk, GetConfigPath(config.directory), control::EncodeState(config));
+  const control::ComputeConfig saved{.assignment = config.assignment};
+  return io::ReplaceFile(environment_.disk, GetConfigPath(config.directory), control::EncodeState(saved));
 }
 
 absl::StatusOr<std::string> Agent::ChooseListenAddress() const {
@@ -135,11 +140,14 @@ void Agent::StartCompute(control::ComputeConfig config) {
   UpdateReservation(compute.config.assignment);
   const std::string directory = compute.config.directory;
   const auto prepare_start = [this, &compute] {
+    if (io::GetMonotonicNs() < compute.earliest_start_ns) return false;
     start_limiter_.Acquire(compute.config.assignment.database_id);
     control::ComputeConfig start_config = compute.config;
+    compute.config.handover = {};
     const control::Assignment& assignment = start_config.assignment;
     const int held_units = std::min(budget_.GetGrantedUnits(assignment.database_id), assignment.max_units);
-    budget_.SetRequest(assignment.database_id, held_units, assignment.min_units);
+    budget_.SetRequest(assignment.database_id, held_units,
+                       std::clamp(start_config.handover.units, assignment.min_units, assignment.max_units));
     DistributeUnits(0);
     const absl::StatusOr<std::string> listen_address = ChooseListenAddress();
     if (!listen_address.ok()) {
@@ -167,9 +175,9 @@ void Agent::StartCompute(control::ComputeConfig config) {
                  .prepare_start = prepare_start});
 }
 
-void Agent::RemoveCompute(control::DatabaseId id) {
+absl::Status Agent::RemoveCompute(control::DatabaseId id) {
   Compute* const compute = FindCompute(id);
-  if (compute == nullptr) return;
+  if (compute == nullptr) return absl::OkStatus();
   compute->process->Stop();
   const std::string directory = compute->config.directory;
   computes_.erase(id);
@@ -178,7 +186,8 @@ void Agent::RemoveCompute(control::DatabaseId id) {
   DistributeUnits(0);
   std::error_code error;
   io::RunBlocking([&] { std::filesystem::remove_all(directory, error); });
-  if (error) LogWarning("cannot remove {}: {}", directory, error.message());
+  if (error) return MakeErrnoStatus(error.value(), "remove " + directory);
+  return environment_.disk.SyncDirectory(GetComputesDirectory());
 }
 
 void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
@@ -191,6 +200,8 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
     return control::Acknowledgement();
   });
   rpc::AnswerCall<control::DescribeCompute>(channel, message, std::bind_front(&Agent::DescribeCompute, this));
+  rpc::AnswerCall<control::HandOverSessions>(channel, message,
+                                             std::bind_front(&Agent::HandOverSessions, this));
   rpc::AnswerCall<control::ConfirmGeneration>(channel, message, [this](const auto& request) -> Acknowledged {
     const std::shared_ptr<rpc::Channel> controller = controller_->GetChannel();
     if (controller == nullptr) return absl::UnavailableError("no controller is reachable");
@@ -245,6 +256,21 @@ absl::StatusOr<control::ComputeDescription> Agent::DescribeCompute(const control
       std::shared_ptr(compute->channel)->Call(request, kCallTimeoutNs);
   if (!description.ok()) return control::ComputeDescription{pid, "its compute does not answer"};
   return description;
+}
+
+absl::StatusOr<control::Handover> Agent::HandOverSessions(const control::HandOverSessions& request) {
+  Compute* compute = FindCompute(request.database_id);
+  if (compute == nullptr || compute->channel == nullptr) return absl::AbortedError("its compute is starting");
+  absl::StatusOr<control::Handover> handover =
+      std::shared_ptr(compute->channel)->Call(request, kHandoverTimeoutNs);
+  compute = FindCompute(request.database_id);
+  if (!handover.ok() || compute == nullptr) return handover;
+  // If the controller does not finish the move, the sessions continue on a new compute here.
+  compute->earliest_start_ns = io::GetMonotonicNs() + kHandoverTimeoutNs;
+  compute->config.handover = *handover;
+  compute->report = {};
+  compute->process->Restart();
+  return handover;
 }
 
 control::Heartbeat Agent::MakeHeartbeat(bool is_first) {

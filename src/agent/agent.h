@@ -45,22 +45,25 @@ class Agent {
     std::unique_ptr<SupervisedProcess> process;
     std::shared_ptr<rpc::Channel> channel;
     control::ComputeReport report;
+    int64_t earliest_start_ns = 0;
   };
 
   std::string GetComputesDirectory() const { return options_.data_directory + "/computes"; }
   Compute* FindCompute(control::DatabaseId id);
 
   absl::Status ApplyUpdate(const control::HostUpdate& update);
-  absl::Status ApplyAssignment(const control::Assignment& assignment);
+  absl::Status ApplyAssignment(const control::Assignment& assignment, const control::Handover& handover);
   absl::StatusOr<std::string> ChooseListenAddress() const;
   absl::Status SaveConfig(const control::ComputeConfig& config);
   void StartCompute(control::ComputeConfig config);
-  void RemoveCompute(control::DatabaseId id);
+  // After it succeeds, no compute of that assignment runs again.
+  absl::Status RemoveCompute(control::DatabaseId id);
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void HandleReport(rpc::Channel& channel, const control::ComputeReport& report);
   void HandleClose(rpc::Channel& channel);
   absl::StatusOr<control::ComputeDescription> DescribeCompute(const control::DescribeCompute& request);
+  absl::StatusOr<control::Handover> HandOverSessions(const control::HandOverSessions& request);
   control::Heartbeat MakeHeartbeat(bool is_first);
 
   void UpdateReservation(const control::Assignment& assignment);

@@ -7,6 +7,7 @@
 #include "admin/files.h"
 #include "cli/context.h"
 #include "cli/time_flags.h"
+#include "io/fiber.h"
 
 namespace tusker::cli {
 namespace {
@@ -43,6 +44,9 @@ class DatabaseCommands {
     add_command("drop", "Stop a database, and delete its data after a day", &DatabaseCommands::Drop)
         ->add_flag("--purge", self->purges_, "Delete the data now");
     add_command("undrop", "Bring a dropped database back", &DatabaseCommands::Undrop);
+    add_command("move", "Move a database to another host; its sessions stay open", &DatabaseCommands::Move)
+        ->add_option("--host", self->host_, "The name of the host's agent")
+        ->required();
     CLI::App* const recover = add_command("recover", "Open a database with fewer storage nodes than is safe",
                                           &DatabaseCommands::Recover);
     recover
@@ -102,6 +106,16 @@ class DatabaseCommands {
   void Undrop() {
     GetApi().UndropDatabase(name_);
     WaitUntilServing();
+  }
+
+  void Move() {
+    // Each attempt holds new transactions for a moment, so attempts become rare.
+    for (int64_t delay_ns = 200 * kMillisecond;; delay_ns = std::min(2 * delay_ns, 5 * kSecond)) {
+      const json reply = GetApi().Call("POST", GetPath() + "/move", {{"host", host_}});
+      if (!reply.contains("waiting_for")) return WaitUntilServing();
+      fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
+      io::SleepFor(delay_ns);
+    }
   }
 
   void Recover() {
@@ -171,6 +185,7 @@ class DatabaseCommands {
   int max_rollback_nodes_ = 0;
   int units_ = 0;
   uint64_t schedule_id_ = 0;
+  std::string host_;
   std::string start_text_;
   std::string duration_text_;
   std::string prewarm_path_;

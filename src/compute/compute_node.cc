@@ -45,6 +45,7 @@ absl::Status ComputeNode::Start() {
       scheduler_, *database_, *volume_,
       LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
                         config_.assignment.commit_timeout_ns, [this] { resizer_->NotifyActivity(); }});
+  link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   resizer_->Start();
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {
@@ -68,6 +69,14 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_shrink_request = [this] {
     if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink();
   };
+  handlers.hand_over = [this]() -> absl::StatusOr<control::Handover> {
+    TUSKER_ASSIGN_OR_RETURN(const int lock_holder_count, link_server_->HandOverSessions());
+    LogInfo("exiting: the sessions have been handed over");
+    // The agent normally ends the process sooner, when it gets the reply.
+    volume_thread_.GetLoop().RunAfter(kSecond, [] { std::_Exit(0); });
+    return control::Handover{config_.assignment.database_id, ready_resizer_->GetStatus().units,
+                             lock_holder_count};
+  };
   handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
@@ -82,6 +91,7 @@ absl::Status ComputeNode::OpenVolume() {
   options.cluster_key = config_.cluster_key;
   options.local_zone = config_.zone;
   options.holds_assignment_lock = true;
+  options.exited_generation = config_.handover.exited_generation;
   options.confirm_generation = [this] { return agent_->ConfirmGeneration(); };
   options.on_opening_status = [this](const std::string& waiting_for) { agent_->ReportWaiting(waiting_for); };
   options.max_rollback_nodes = assignment.max_rollback_nodes;

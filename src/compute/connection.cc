@@ -74,6 +74,7 @@ bool Connection::IsRunnableLocked() const {
   if (is_held_ || IsWaitingForLockLocked()) return false;
   if (is_opening_ || has_hold_expired_ || is_terminating_ || is_peer_closed_) return true;
   if (status_ == Status::kClosed || status_ == Status::kWaitingForLock) return true;
+  if (is_between_transactions_ && link_.IsPausedLocked()) return link_.IsHandingOverLocked();
   const bool has_work = status_ == Status::kOutputFull || (buffers_ != nullptr && !buffers_->arrived.empty());
   return has_work && output_credit_bytes_ > 0 && !link_.IsCongestedLocked();
 }
@@ -95,18 +96,17 @@ void Connection::Run() {
   ConnectionBuffers& buffers = *buffers_;
   Result result;
   switch (work) {
+    case Work::kHandOver:
+      HandOver();
+      [[fallthrough]];
     case Work::kDelete:
       GetSession().Close();
       link_.RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
       delete this;
       return;
-    case Work::kOpen: {
-      const auto request = Decode<pgwire::OpenSession>(std::exchange(buffers.input, {}));
-      result = request
-                   ? Open(*request, buffers.output)
-                   : Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
+    case Work::kOpen:
+      result = OpenOrRestore();
       break;
-    }
     case Work::kReplaceOutput:
       result = ReplaceOutput(std::exchange(buffers.gate, {}).MakeTimeoutError(),
                              link_.GetServer().GetVolume().GetCommitPoint(), buffers.output);
@@ -152,6 +152,8 @@ Connection::Work Connection::BeginTurn() {
       (is_peer_closed_ && status_ != Status::kWaitingForLock && buffers.arrived.empty())) {
     return Work::kDelete;
   }
+  if (is_between_transactions_ && link_.IsHandingOverLocked() && !is_terminating_ && !is_peer_closed_)
+    return Work::kHandOver;
   if (buffers.input.empty() && !buffers.large_input) {
     buffers.input.swap(buffers.arrived);
   } else {
@@ -159,6 +161,28 @@ Connection::Work Connection::BeginTurn() {
   }
   buffers.arrived.clear();
   return Work::kProcess;
+}
+
+Connection::Result Connection::OpenOrRestore() {
+  ConnectionBuffers& buffers = *buffers_;
+  auto request = Decode<pgwire::OpenSession>(std::exchange(buffers.input, {}));
+  if (!request) return Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
+  if (request->session_image.empty()) return Open(*request, buffers.output);
+  Result result = Restore(
+      request->session_image, [this] { return link_.GetServer().AdmitLockHolder(); }, buffers.output);
+  buffers.input = std::move(request->pending_input);
+  // Makes the next turn look at that input.
+  if (result.status == Status::kNeedsInput && !buffers.input.empty()) result.status = Status::kOutputFull;
+  return result;
+}
+
+void Connection::HandOver() {
+  const sql::SessionImage image = GetSession().Capture().value();
+  if (!image.advisory_locks.empty()) link_.GetServer().CountLockHolder();
+  pgwire::OpenSession request{.session_image = Encode(image)};
+  const std::lock_guard lock(link_.GetLock());
+  request.pending_input = buffers_->input + buffers_->arrived;
+  link_.SendLocked({pgwire::RecordKind::kHandOver, GetId(), 0, Encode(request)});
 }
 
 Connection::Result Connection::ProcessInput() {
@@ -198,9 +222,12 @@ void Connection::ReserveLargeOutput(size_t size_bytes) {
 
 void Connection::EndTurn(Result result, size_t input_window_bytes) {
   const bool is_lock_holder = GetSession().IsLockHolder();
+  const bool is_between_transactions =
+      IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_.GetLock());
   is_scheduled_ = false;
   is_lock_holder_ = is_lock_holder;
+  is_between_transactions_ = is_between_transactions;
   status_ = result.status;
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();

@@ -48,6 +48,8 @@ class Connection final : public ProtocolSession, public Job {
   void ScheduleLocked();
 
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
+  // Between transactions, with all output sent.
+  bool IsIdleLocked() const { return is_between_transactions_ && !is_scheduled_ && !is_held_; }
   bool HasExpiredLocked() const { return has_hold_expired_; }
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
@@ -56,13 +58,15 @@ class Connection final : public ProtocolSession, public Job {
   void WakeForTermination() override;
 
  private:
-  enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kDelete };
+  enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
 
   void ReserveLargeOutput(size_t size_bytes) override;
 
   ConnectionBuffers& GetBuffersLocked();
   bool IsRunnableLocked() const;
   Work BeginTurn();
+  Result OpenOrRestore();
+  void HandOver();
   Result ProcessInput();
   // Returns how many bytes of input the connection can take, counted from the start of buffers_->input.
   size_t ReserveInputWindow();
@@ -81,6 +85,7 @@ class Connection final : public ProtocolSession, public Job {
   bool is_terminating_ : 1 = false;
   bool is_peer_closed_ : 1 = false;
   bool is_lock_holder_ : 1 = false;
+  bool is_between_transactions_ : 1 = false;
   bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
   uint32_t input_credit_bytes_ = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.

@@ -1,5 +1,6 @@
 #include "compute/link.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "common/log.h"
@@ -68,6 +69,11 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     position->second->ReceiveOpenLocked(record.payload);
     return true;
   }
+  if (record.kind == pgwire::RecordKind::kPause) {
+    is_handing_over_ = is_paused_;
+    for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
+    return is_paused_;
+  }
   if (record.kind == pgwire::RecordKind::kCancel) {
     sessions_to_cancel_.push_back(record.session_id);
     return true;
@@ -120,6 +126,24 @@ void Link::RequestClose() {
   const std::lock_guard lock(lock_);
   is_close_requested_ = true;
   ScheduleServiceLocked();
+}
+
+void Link::SetPaused(bool is_paused) {
+  const std::lock_guard lock(lock_);
+  is_paused_ = is_paused;
+  if (is_paused) return;
+  for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
+}
+
+bool Link::AreSessionsIdle() {
+  const std::lock_guard lock(lock_);
+  return std::all_of(connections_.begin(), connections_.end(),
+                     [](const auto& entry) { return entry.second->IsIdleLocked(); });
+}
+
+void Link::StartHandover() {
+  const std::lock_guard lock(lock_);
+  SendLocked({pgwire::RecordKind::kPause});
 }
 
 void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBuffers> buffers,

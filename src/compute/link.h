@@ -35,12 +35,20 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Closes the channel and ends the sessions.
   void RequestClose();
 
+  // While paused, no session starts a transaction.
+  void SetPaused(bool is_paused);
+  bool AreSessionsIdle();
+  // The link must be paused. The gateway closes it once it has the sessions.
+  void StartHandover();
+
   bool DetachFromLoop() override;
   void AttachToLoop(io::EventLoop& loop) override;
 
   // For Connection.
   LinkServer& GetServer() const { return server_; }
   SpinLock& GetLock() { return lock_; }
+  bool IsPausedLocked() const { return is_paused_; }
+  bool IsHandingOverLocked() const { return is_handing_over_; }
   bool IsCongestedLocked() const { return is_congested_; }
   void SubmitLocked(Connection& connection, bool is_lock_holder);
   void SendLocked(pgwire::LinkRecord record);
@@ -86,6 +94,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   io::EventLoop* loop_ = nullptr;  // Null while the link moves, and once it is closed.
   bool is_closed_ = false;
   bool is_close_requested_ = false;
+  bool is_paused_ = false;
+  bool is_handing_over_ = false;  // The gateway has stopped sending input.
   bool is_service_scheduled_ = false;
   bool is_hold_timer_set_ = false;
   bool is_congested_ = false;  // The gateway is not reading, so sessions must not produce more.

@@ -35,6 +35,7 @@ absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {
                                                     const auto link = std::make_shared<Link>(*this);
                                                     link->Start(std::move(stream));
                                                     const std::lock_guard lock(mutex_);
+                                                    link->SetPaused(is_paused_);
                                                     links_.push_back(link);
                                                   });
     if (!listener.ok()) {

@@ -41,7 +41,18 @@ class LinkServer final : private volume::VolumeListener {
   absl::StatusOr<std::string> Listen(const std::string& address);
   void ReleaseIdleMemory();
 
+  // Parks. Holds new transactions until the open ones have ended, stops listening, gives the sessions to the
+  // gateways, and returns how many hold advisory locks. Fails with kAborted, and serves on, if one stays
+  // open.
+  absl::StatusOr<int> HandOverSessions();
+  // Before Listen. No transaction starts until that many sessions with advisory locks have been restored, or
+  // for a few seconds.
+  void AwaitLockHolders(int session_count);
+
   // For links.
+  void CountLockHolder() { ++lock_holder_count_; }
+  // Returns false if the wait for lock holders is over.
+  bool AdmitLockHolder();
   Scheduler& GetScheduler() const { return scheduler_; }
   sql::Database& GetDatabase() const { return database_; }
   memory::Accountant& GetAccountant() const { return database_.GetAccountant(); }
@@ -63,6 +74,8 @@ class LinkServer final : private volume::VolumeListener {
   void OnQuorumState(volume::QuorumState /*state*/) override { OnCommitPoint(kEveryLsn); }
   void OnReadLease() override { OnCommitPoint(kEveryLsn); }
 
+  void SetPausedLocked(bool is_paused);
+
   static constexpr page::Lsn kEveryLsn = UINT64_MAX;
 
   Scheduler& scheduler_;
@@ -70,6 +83,7 @@ class LinkServer final : private volume::VolumeListener {
   volume::Volume& volume_;
   const LinkServerOptions options_;
   std::atomic<int64_t> extra_window_bytes_{0};
+  std::atomic<int> lock_holder_count_{0};
 
   // Used only on the first worker.
   std::unique_ptr<io::Listener> listener_;
@@ -78,6 +92,8 @@ class LinkServer final : private volume::VolumeListener {
   std::mutex mutex_;
   io::ConditionVariable link_removed_;
   std::vector<std::shared_ptr<Link>> links_;  // Guarded by mutex_.
+  bool is_paused_ = false;                    // Guarded by mutex_.
+  int awaited_lock_holder_count_ = 0;         // Guarded by mutex_.
 };
 
 }  // namespace tusker::compute

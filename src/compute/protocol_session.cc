@@ -61,6 +61,24 @@ ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request
   return MakeResult(0);
 }
 
+ProtocolSession::Result ProtocolSession::Restore(std::string_view encoded_image,
+                                                 const std::function<bool()>& admit_lock_holder,
+                                                 std::string& output) {
+  output_ = &output;
+  const auto error = CatchError([&] {
+    const auto image = Decode<sql::SessionImage>(encoded_image);
+    if (!image) ThrowError(sqlstate::kProtocolViolation, "malformed session image");
+    session_.Restore(*image);
+    if (!image->advisory_locks.empty() && !admit_lock_holder()) {
+      ThrowError(sqlstate::kCrashShutdown,
+                 "terminating connection because its advisory locks were lost in a move");
+    }
+  });
+  if (error) return Terminate(*error, output);
+  output.clear();
+  return MakeResult(0);
+}
+
 ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::string& output) {
   output_ = &output;
   is_waiting_for_lock_ = false;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -35,6 +36,10 @@ class ProtocolSession : public ResultEncoder {
   ProtocolSession(sql::Database& database, pgwire::SessionId id) : session_(database, *this, id) {}
 
   Result Open(const pgwire::OpenSession& request, std::string& output);
+  // In place of Open, for a session of another compute. `admit_lock_holder` runs once its advisory locks are
+  // restored, and returns false if they may have been free in between.
+  Result Restore(std::string_view encoded_image, const std::function<bool()>& admit_lock_holder,
+                 std::string& output);
   // Continues a paused statement, and then runs the complete messages at the start of `input`.
   Result Process(std::string_view input, std::string& output);
   // Replaces `output`, which must not reach the client, with `error` in the place of each of its results, and
@@ -44,6 +49,7 @@ class ProtocolSession : public ResultEncoder {
   Result Terminate(const Error& error, std::string& output);
 
   sql::Session& GetSession() { return session_; }
+  bool IsBetweenTransactions() const { return mode_ == Mode::kReady && !is_cycle_open_ && session_.IsIdle(); }
   bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
 
  protected:

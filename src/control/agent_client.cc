@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/server.h"
+
 namespace tusker::control {
 namespace {
 
@@ -75,6 +77,13 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
     if (update && handlers_.on_assignment) handlers_.on_assignment(update->assignment);
   } else if (message.type == ShrinkRequest::kType) {
     if (handlers_.on_shrink_request) handlers_.on_shrink_request();
+  } else if (message.type == HandOverSessions::kType) {
+    rpc::AnswerCall<HandOverSessions>(channel, message,
+                                      [this](const HandOverSessions&) -> absl::StatusOr<Handover> {
+                                        if (report_.address.empty() || !handlers_.hand_over)
+                                          return absl::AbortedError("the compute does not serve");
+                                        return handlers_.hand_over();
+                                      });
   } else if (message.type == DescribeCompute::kType) {
     ComputeDescription description{.pid = getpid(), .waiting_for = report_.waiting_for};
     if (!report_.address.empty()) {

@@ -19,7 +19,8 @@ class AgentClient {
     // The compute may now use `units`. `shortage` says why that is less than it requested.
     std::function<void(int units, const std::string& shortage)> on_grant;
     std::function<void()> on_shrink_request;
-    // These two are called only after ReportServing.
+    // These are called only after ReportServing, the first on a fiber.
+    std::function<absl::StatusOr<Handover>()> hand_over;
     std::function<ComputeStatus()> get_status;
     std::function<std::vector<ResizeEvent>()> get_history;
   };

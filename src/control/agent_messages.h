@@ -92,4 +92,14 @@ struct LocateCompute {
   TUSKER_FIELDS(database_id)
 };
 
+// Controller to agent, and agent to compute. The compute gives its sessions to the gateways and exits. Fails
+// with kAborted, having changed nothing, if a transaction stays open.
+struct HandOverSessions {
+  static constexpr uint16_t kType = 157;
+  using Reply = Handover;
+
+  DatabaseId database_id = 0;
+  TUSKER_FIELDS(database_id)
+};
+
 }  // namespace tusker::control

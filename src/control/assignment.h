@@ -57,6 +57,16 @@ inline constexpr int64_t kScheduleReservationLeadUs = 120 * kSecond / kMicroseco
 // The most units that the database's host has to keep for it at any moment of the interval.
 int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us);
 
+// What the first compute after a move knows of its predecessor.
+struct Handover {
+  DatabaseId database_id = 0;
+  int units = 1;
+  // Sessions with advisory locks. No statement runs until they are back.
+  int lock_holder_count = 0;
+  uint64_t exited_generation = 0;  // Zero unless no compute of it can run again.
+  TUSKER_FIELDS(database_id, units, lock_holder_count, exited_generation)
+};
+
 // The agent writes this file and runs `tusker-compute FILE`.
 struct ComputeConfig {
   Assignment assignment;
@@ -66,7 +76,9 @@ struct ComputeConfig {
   std::string listen_address;  // For gateway links. The port may be 0.
   std::string zone;
   std::string directory;  // Local and private to this database: the lock file and spill files.
-  TUSKER_FIELDS(assignment, initial_units, cluster_key, agent_address, listen_address, zone, directory)
+  Handover handover;
+  TUSKER_FIELDS(assignment, initial_units, cluster_key, agent_address, listen_address, zone, directory,
+                handover)
 };
 
 absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path);

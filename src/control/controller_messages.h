@@ -48,7 +48,8 @@ struct HostUpdate {
   bool is_complete = false;  // Every other database is removed.
   std::vector<Assignment> assignments;
   std::vector<DatabaseId> removed_database_ids;
-  TUSKER_FIELDS(is_complete, assignments, removed_database_ids)
+  Handover handover;  // Of an assignment that has moved here.
+  TUSKER_FIELDS(is_complete, assignments, removed_database_ids, handover)
 };
 
 struct Route {

@@ -148,6 +148,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"PATCH", "/v1/databases/*", &Api::ResizeDatabase},
       {"DELETE", "/v1/databases/*", &Api::DropDatabase},
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
+      {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
       {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
       {"POST", "/v1/databases/*/password", &Api::RotatePassword},
       {"GET", "/v1/databases/*/history", &Api::GetHistory},
@@ -333,6 +334,12 @@ Api::Result Api::DropDatabase(const Call& call) {
 
 Api::Result Api::UndropDatabase(const Call& call) {
   return MakeEmptyReply(fleet_.UndropDatabase(call.arguments[0]));
+}
+
+Api::Result Api::MoveDatabase(const Call& call) {
+  const absl::Status status = failover_.MoveDatabase(call.arguments[0], call.body.at("host"));
+  if (absl::IsAborted(status)) return json{{"waiting_for", GetStatusMessage(status)}};
+  return MakeEmptyReply(status);
 }
 
 Api::Result Api::RecoverDatabase(const Call& call) {

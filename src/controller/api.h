@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/fleet.h"
+#include "controller/failover.h"
 #include "service/http.h"
 
 namespace tusker::controller {
@@ -17,8 +17,8 @@ struct ApiOptions {
 
 class Api {
  public:
-  Api(StateStore& store, NodeRegistry& nodes, Fleet& fleet, ApiOptions options)
-      : store_(store), nodes_(nodes), fleet_(fleet), options_(std::move(options)) {}
+  Api(StateStore& store, NodeRegistry& nodes, Fleet& fleet, Failover& failover, ApiOptions options)
+      : store_(store), nodes_(nodes), fleet_(fleet), failover_(failover), options_(std::move(options)) {}
 
   service::HttpResponse HandleRequest(const service::HttpRequest& request);
 
@@ -38,6 +38,7 @@ class Api {
   Result ResizeDatabase(const Call& call);
   Result DropDatabase(const Call& call);
   Result UndropDatabase(const Call& call);
+  Result MoveDatabase(const Call& call);
   Result RecoverDatabase(const Call& call);
   Result RotatePassword(const Call& call);
   Result GetHistory(const Call& call);
@@ -51,6 +52,7 @@ class Api {
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
+  Failover& failover_;
   const ApiOptions options_;
 };
 

@@ -15,7 +15,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       fleet_(environment, store_, nodes_, options_.fleet),
       failover_(store_, nodes_, fleet_),
       membership_(store_, nodes_, fleet_, options_.replace_delay_ns),
-      api_(store_, nodes_, fleet_, options_.api) {}
+      api_(store_, nodes_, fleet_, failover_, options_.api) {}
 
 absl::Status Controller::Start() {
   TUSKER_RETURN_IF_ERROR(
@@ -40,6 +40,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(100 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
   RunWhileLeading(1 * kSecond, [this] { failover_.AuditAllGenerations(); });
   RunWhileLeading(200 * kMillisecond, [this] { membership_.ReplaceMembers(); });
+  RunWhileLeading(2 * kSecond, [this] { failover_.MoveDatabasesOffDrainingHosts(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.EndFinishedRecoveries(); });
   return absl::OkStatus();

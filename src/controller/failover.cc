@@ -11,6 +11,8 @@ namespace {
 constexpr int64_t kProbeTimeoutNs = 500 * kMillisecond;
 constexpr int64_t kAuditTimeoutNs = 1 * kSecond;
 constexpr size_t kMaxConcurrentMoveCount = 64;
+// Few, because the sessions of each wait for it.
+constexpr size_t kMaxPlannedMoveCount = 4;
 // A promise that took effect is on four of six nodes, so three nodes that have not lost state include one.
 constexpr int kSufficientReplyCount = 3;
 
@@ -52,6 +54,24 @@ void Failover::MoveDatabasesOffDeadHosts() {
     if (!status.ok())
       LogDebug("cannot fail over {:016x}: {}", stranded[index].second, GetStatusMessage(status));
   });
+}
+
+void Failover::MoveDatabasesOffDrainingHosts() {
+  std::vector<std::string> names;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    const NodeRecord* const host = store_.FindNode(record.host);
+    if (record.state == DatabaseState::kReady && host != nullptr && host->is_draining)
+      names.push_back(record.assignment.database_name);
+  }
+  // Those that fail are tried again in the next round.
+  io::ForEachConcurrently(names.size(), kMaxPlannedMoveCount,
+                          [&](size_t index) { MoveDatabase(names[index], "").IgnoreError(); });
+}
+
+absl::Status Failover::MoveDatabase(const std::string& name, const std::string& host) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
+  TUSKER_RETURN_IF_ERROR(AuditGeneration(record.assignment.database_id));
+  return fleet_.MoveDatabase(name, host);
 }
 
 bool Failover::IsComputeAlive(control::DatabaseId id) {

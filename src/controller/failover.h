@@ -15,9 +15,12 @@ class Failover {
 
   void HandleLeadershipChange() { audited_ids_.clear(); }
 
-  // These park. The first two are called periodically.
+  // These park. The first three are called periodically.
   void AuditAllGenerations();
   void MoveDatabasesOffDeadHosts();
+  void MoveDatabasesOffDrainingHosts();
+  // See Fleet::MoveDatabase.
+  absl::Status MoveDatabase(const std::string& name, const std::string& host);
   absl::Status ConfirmGeneration(const control::ConfirmGeneration& request);
 
   // Raises the generation above every promise that the volume's nodes report. etcd may have been restored

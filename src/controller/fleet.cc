@@ -255,6 +255,36 @@ absl::Status Fleet::RemoveSchedule(const std::string& name, uint64_t schedule_id
   });
 }
 
+absl::Status Fleet::MoveDatabase(const std::string& name, const std::string& host) {
+  const NameLock lock(*this, name);
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetReadyDatabase(name));
+  TUSKER_ASSIGN_OR_RETURN(const std::string new_host,
+                          host.empty() ? ChooseHost(current.assignment) : absl::StatusOr<std::string>(host));
+  if (new_host == current.host) return absl::OkStatus();
+  const NodeRecord* const destination = store_.FindNode(new_host);
+  if (destination == nullptr || destination->role != control::NodeRole::kAgent) {
+    return absl::NotFoundError(fmt::format("host \"{}\" does not exist", new_host));
+  }
+  if (!nodes_.IsUp(new_host) || destination->is_draining || !nodes_.IsUp(current.host)) {
+    return absl::FailedPreconditionError(
+        fmt::format("hosts {} and {} must be up, and the latter not draining", current.host, new_host));
+  }
+  TUSKER_RETURN_IF_ERROR(CheckHostHasRoom(new_host, current.assignment));
+
+  const control::DatabaseId id = current.assignment.database_id;
+  control::Handover handover;
+  const auto hand_over = [&](DatabaseRecord& record) -> absl::Status {
+    TUSKER_ASSIGN_OR_RETURN(handover,
+                            nodes_.GetChannels().Call(store_.FindNode(record.host)->address,
+                                                      control::HandOverSessions{id}, kStorageCallTimeoutNs));
+    LogInfo("database {} moves from {} to {}", name, record.host, new_host);
+    handover.exited_generation = record.assignment.generation++;
+    record.host = new_host;
+    return absl::OkStatus();
+  };
+  return UpdateLocked(id, hand_over, handover);
+}
+
 absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes) {
   return UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
     if (max_rollback_nodes < 0 || max_rollback_nodes >= record.assignment.max_rollback_nodes) {
@@ -315,7 +345,8 @@ absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutat
   return UpdateLocked(id, mutate);
 }
 
-absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate) {
+absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate,
+                                 const control::Handover& handover) {
   const DatabaseRecord* const stored = store_.FindDatabase(id);
   if (stored == nullptr) return absl::NotFoundError("the database was purged");
   const int64_t term = store_.GetTerm();
@@ -328,7 +359,7 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate)
   pending_loads_[host] += host != previous_host;
   absl::Status status = store_.PutDatabase(std::move(record));
   pending_loads_[host] -= host != previous_host;
-  if (status.ok()) nodes_.PublishDatabase(id, previous_host);
+  if (status.ok()) nodes_.PublishDatabase(id, previous_host, handover);
   return status;
 }
 

@@ -37,6 +37,10 @@ class Fleet {
   absl::StatusOr<control::Schedule> AddSchedule(const std::string& name, control::Schedule schedule);
   absl::Status RemoveSchedule(const std::string& name, uint64_t schedule_id);
 
+  // Moves the database with its sessions, to `host` or, if that is empty, the best other one. Fails with
+  // kAborted, having changed nothing, while a transaction stays open. The generation must have been audited.
+  absl::Status MoveDatabase(const std::string& name, const std::string& host);
+
   // Lets a database that does not serve open once while assuming fewer nodes with old copies.
   absl::Status StartRecovery(const std::string& name, int max_rollback_nodes);
   void EndFinishedRecoveries();
@@ -69,7 +73,9 @@ class Fleet {
   };
 
   absl::Status UpdateReadyDatabase(const std::string& name, const Mutation& mutate);
-  absl::Status UpdateLocked(control::DatabaseId id, const Mutation& mutate);
+  // `mutate` may fill in `handover`, which is read afterwards.
+  absl::Status UpdateLocked(control::DatabaseId id, const Mutation& mutate,
+                            const control::Handover& handover = {});
   absl::Status CreateVolume(const control::Assignment& assignment);
   absl::Status PurgeLocked(control::DatabaseId id);
   // The most recently dropped database of this name, or null.

@@ -173,7 +173,16 @@ control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool is_complete) const {
   return update;
 }
 
-void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& previous_host) {
+void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& previous_host,
+                                   control::Handover handover) {
+  // The new compute need not wait out the old one's read lease if the old agent will never start that again.
+  if (handover.exited_generation != 0) {
+    const std::shared_ptr<rpc::Channel> old_agent = states_[previous_host].channel;
+    if (old_agent == nullptr ||
+        !old_agent->Call(control::HostUpdate{.removed_database_ids = {id}}, kSecond).ok()) {
+      handover.exited_generation = 0;
+    }
+  }
   const DatabaseRecord* const record = store_.FindDatabase(id);
   const bool is_served = record != nullptr && record->state == DatabaseState::kReady;
   io::Event answered;
@@ -193,7 +202,7 @@ void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& pr
   control::RouteUpdate route_update = MakeRouteUpdate(false);
   if (is_served) {
     route_update.routes.push_back(MakeRoute(*record));
-    send_update(record->host, control::HostUpdate{.assignments = {record->assignment}});
+    send_update(record->host, control::HostUpdate{.assignments = {record->assignment}, .handover = handover});
   } else {
     route_update.removed_database_ids.push_back(id);
   }

@@ -34,7 +34,8 @@ class NodeRegistry {
 
   // Sends the stored record to its agent and the gateways, and parks until those that are up have applied it.
   // The others get it when they register. `previous_host` stops its compute if the database has moved.
-  void PublishDatabase(control::DatabaseId id, const std::string& previous_host);
+  void PublishDatabase(control::DatabaseId id, const std::string& previous_host,
+                       control::Handover handover = {});
   // Asks one storage node, or all of them, for its status.
   void PollStorageNode(const std::string& name);
   void PollStorageNodes();

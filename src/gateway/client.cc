@@ -64,6 +64,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
   } else if (step == Handshake::Step::kAuthenticated) {
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
+    gateway_.CheckConnectionLimit();
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   }
   return input_bytes - input.size();
@@ -72,16 +73,21 @@ size_t Client::ContinueHandshake(std::string_view input) {
 void Client::AttachToLink(Link& link) {
   link_ = &link;
   link_->AddClient(*this);
-  link_->Send(
-      {.kind = pgwire::RecordKind::kOpen, .session_id = id_, .payload = Encode(handshake_->GetSession())});
-  handshake_.reset();
+  if (handshake_ == nullptr) {
+    link_->Send({pgwire::RecordKind::kOpen, id_, 0, std::exchange(handover_, {})});
+    due_output_credit_bytes_ = 0;
+  } else {
+    link_->Send(
+        {.kind = pgwire::RecordKind::kOpen, .session_id = id_, .payload = Encode(handshake_->GetSession())});
+    handshake_.reset();
 
-  cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
-  std::string key_data;
-  pgwire::MessageWriter(key_data, 'K')
-      .AddInt32(static_cast<int32_t>(id_))
-      .AddInt32(static_cast<int32_t>(cancel_secret_));
-  stream_->Write(key_data);
+    cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
+    std::string key_data;
+    pgwire::MessageWriter(key_data, 'K')
+        .AddInt32(static_cast<int32_t>(id_))
+        .AddInt32(static_cast<int32_t>(cancel_secret_));
+    stream_->Write(key_data);
+  }
   input_credit_bytes_ = pgwire::kInitialInputCreditBytes;
   UpdateReading();
 }
@@ -97,6 +103,21 @@ size_t Client::ForwardInput(std::string_view input) {
   return payload.size();
 }
 
+void Client::PauseInput() {
+  input_credit_bytes_ = 0;
+  UpdateReading();
+}
+
+void Client::ContinueOnNextCompute() {
+  const control::DatabaseId database_id = link_->GetDatabaseId();
+  std::exchange(link_, nullptr)->RemoveClient(*this);
+  try {
+    gateway_.ConnectToDatabase(*this, database_id);
+  } catch (const Error& error) {
+    Fail(error);
+  }
+}
+
 void Client::UpdateReading() {
   stream_->LimitReadSize(std::max(input_credit_bytes_, kMinReadBytes));
   stream_->SetReading(input_credit_bytes_ > 0);
@@ -107,7 +128,12 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
     std::exchange(link_, nullptr)->RemoveClient(*this);
     return CloseWhenSent();
   }
-  if (record.credit_bytes > 0) {
+  if (link_->IsPaused() && record.kind != pgwire::RecordKind::kData) {
+    handover_.append(record.payload);
+    if (record.kind == pgwire::RecordKind::kHandOver) ContinueOnNextCompute();
+    return;
+  }
+  if (record.credit_bytes > 0 && !link_->IsPaused()) {
     input_credit_bytes_ += record.credit_bytes;
     UpdateReading();
   }

@@ -24,10 +24,11 @@ class Client final : private io::StreamHandler {
   pgwire::SessionId GetId() const { return id_; }
   size_t GetBufferedBytes() const { return buffered_bytes_; }
 
-  // Opens the session of an authenticated client.
+  // Opens the session of an authenticated client, or continues it after a move.
   void AttachToLink(Link& link);
   // The link has already forgotten this client.
   void DetachFromLink() { link_ = nullptr; }
+  void PauseInput();
   // May end the client.
   void HandleRecord(const pgwire::LinkRecord& record);
   // Does nothing if `secret` is wrong.
@@ -42,6 +43,7 @@ class Client final : private io::StreamHandler {
 
   size_t ContinueHandshake(std::string_view input);
   size_t ForwardInput(std::string_view input);
+  void ContinueOnNextCompute();
   void UpdateReading();
   void UpdateOutputCredit();
   void CloseSession();
@@ -50,6 +52,7 @@ class Client final : private io::StreamHandler {
   Gateway& gateway_;
   std::unique_ptr<io::Stream> stream_;
   std::unique_ptr<Handshake> handshake_;  // Until the session is open.
+  std::string handover_;                  // The session, while it is between two computes.
   Link* link_ = nullptr;
   io::TimerId timer_;
   const pgwire::SessionId id_;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr int64_t kComputeWaitTimeoutNs = 15 * kSecond;
 constexpr int64_t kAttemptTimeoutNs = 1 * kSecond;
-constexpr int64_t kRetryDelayNs = 20 * kMillisecond;
+constexpr int64_t kRetryDelayNs = 10 * kMillisecond;
 // A further link, which another worker of the compute can serve, opens once each link has this many sessions.
 constexpr size_t kClientsPerNewLink = 4;
 
@@ -34,11 +34,14 @@ void Database::CloseLinks(const Error& error) {
 }
 
 Link* Database::FindLeastLoadedLink() {
-  std::erase_if(links_, [](const auto& link) { return !link->IsOpen(); });
-  const auto link = std::min_element(links_.begin(), links_.end(), [](const auto& left, const auto& right) {
-    return left->GetClientCount() < right->GetClientCount();
-  });
-  return link == links_.end() ? nullptr : link->get();
+  // A paused link stays until its sessions have been handed over.
+  std::erase_if(links_, [](const auto& link) { return !link->IsOpen() && link->GetClientCount() == 0; });
+  Link* best = nullptr;
+  for (const auto& link : links_) {
+    if (link->IsOpen() && (best == nullptr || link->GetClientCount() < best->GetClientCount()))
+      best = link.get();
+  }
+  return best;
 }
 
 void Database::AddClient(Client& client) {

@@ -112,12 +112,15 @@ void Gateway::RemoveClient(pgwire::SessionId id) {
   if (is_draining_ && clients_.empty()) std::_Exit(0);
 }
 
-void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id) {
+void Gateway::CheckConnectionLimit() {
   if (clients_.size() > options_.max_connection_count) {
     ++counters_.refused_count;
     ThrowError(sqlstate::kTooManyConnections, "too many connections: gateway {} holds at most {}",
                options_.name, options_.max_connection_count);
   }
+}
+
+void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id) {
   const auto entry = databases_.find(database_id);
   if (entry == databases_.end()) ThrowError(sqlstate::kInvalidCatalogName, "the database was dropped");
   entry->second->AddClient(client);

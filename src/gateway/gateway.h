@@ -60,7 +60,9 @@ class Gateway {
   std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream) const;
   Client* FindClient(pgwire::SessionId id) const;
   void RemoveClient(pgwire::SessionId id);
-  // Throws if the database was dropped or the gateway is full.
+  // Throws 53300 if the gateway is full.
+  void CheckConnectionLimit();
+  // Throws if the database was dropped.
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
   // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
   void CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id);

@@ -22,6 +22,7 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const st
                                     int64_t deadline_ns) {
   auto link = std::make_shared<Link>(environment.loop);
   Link* const self = link.get();
+  link->database_id_ = database_id;
   link->channel_ = rpc::Channel::Connect(
       environment, address, cluster_key,
       {.on_message = [self](rpc::Channel&,
@@ -51,7 +52,8 @@ void Link::RemoveClient(Client& client) {
 }
 
 void Link::StartIdleTimer() {
-  idle_timer_ = loop_.RunAfter(kIdleTimeoutNs, [this] { channel_->Close(); });
+  loop_.CancelTimer(idle_timer_);
+  idle_timer_ = loop_.RunAfter(is_paused_ ? 0 : kIdleTimeoutNs, [this] { channel_->Close(); });
 }
 
 void Link::Send(const pgwire::LinkRecord& record) {
@@ -67,10 +69,20 @@ void Link::FlushBatch() {
   if (batch_.capacity() > kRetainedBatchBytes) batch_.shrink_to_fit();
 }
 
+void Link::Pause() {
+  is_paused_ = true;
+  for (const auto& [id, client] : clients_) client->PauseInput();
+  Send({pgwire::RecordKind::kPause});
+  if (clients_.empty()) StartIdleTimer();
+}
+
 void Link::HandleBatch(std::string_view batch) {
+  const std::shared_ptr<Link> self = shared_from_this();  // A handover may make the database drop this link.
   ByteReader reader(batch);
   while (const std::optional<pgwire::LinkRecord> record = pgwire::ReadRecord(reader)) {
-    if (const auto entry = clients_.find(record->session_id); entry != clients_.end()) {
+    if (record->kind == pgwire::RecordKind::kPause) {
+      Pause();
+    } else if (const auto entry = clients_.find(record->session_id); entry != clients_.end()) {
       entry->second->HandleRecord(*record);
     }
   }

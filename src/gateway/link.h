@@ -23,7 +23,10 @@ class Link final : public std::enable_shared_from_this<Link> {
   explicit Link(io::EventLoop& loop) : loop_(loop) {}
   ~Link();
 
-  bool IsOpen() const { return channel_->IsReady(); }
+  bool IsOpen() const { return channel_->IsReady() && !is_paused_; }
+  // The compute is handing its sessions over.
+  bool IsPaused() const { return is_paused_; }
+  control::DatabaseId GetDatabaseId() const { return database_id_; }
   size_t GetClientCount() const { return clients_.size(); }
 
   void AddClient(Client& client);
@@ -34,6 +37,7 @@ class Link final : public std::enable_shared_from_this<Link> {
 
  private:
   void HandleBatch(std::string_view batch);
+  void Pause();
   void FlushBatch();
   void StartIdleTimer();
 
@@ -43,6 +47,8 @@ class Link final : public std::enable_shared_from_this<Link> {
   absl::flat_hash_map<pgwire::SessionId, Client*> clients_;
   std::string batch_;
   io::TimerId idle_timer_;
+  control::DatabaseId database_id_ = 0;
+  bool is_paused_ = false;
 };
 
 // What the sessions of a compute that crashed or was fenced get.

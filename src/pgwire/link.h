@@ -14,6 +14,10 @@
 // - The compute produces output while its credit, which starts at kInitialOutputCreditBytes, is positive, and
 //   may overdraw it by one message. The gateway returns credit as the client reads, at the latest once half
 //   of the initial credit is due.
+//
+// Before a database moves, its compute waits until every session is between transactions, and sends kPause.
+// The gateway stops sending input, and answers with kPause. The compute then ends each session with
+// kHandOver, whose payload the gateway gives the next compute in kOpen.
 #pragma once
 
 #include <cstdint>
@@ -49,7 +53,11 @@ struct OpenSession {
   // The startup packet's other parameters, `options` among them, without `user` and `database`.
   std::vector<std::pair<std::string, std::string>> parameters;
   bool is_encrypted = false;
-  TUSKER_FIELDS(user_name, parameters, is_encrypted)
+  // Set instead of the above for a session that continues from another compute, which sends the client
+  // nothing.
+  std::string session_image;
+  std::string pending_input;
+  TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input)
 };
 
 enum class RecordKind : uint8_t {
@@ -59,6 +67,8 @@ enum class RecordKind : uint8_t {
   kCredit,       // No payload.
   kCancel,       // To the compute: an authenticated CancelRequest.
   kClose,        // The session has ended, after the data before it. Not answered; later records are ignored.
+  kPause,        // For the whole link.
+  kHandOver,     // From the compute. With the kPartialData records since kPause, an OpenSession.
 };
 
 struct LinkRecord {
@@ -87,7 +97,7 @@ inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
   record.session_id = batch.Read<uint32_t>();
   record.credit_bytes = batch.Read<uint32_t>();
   record.payload = batch.ReadBytes(batch.Read<uint32_t>());
-  if (record.kind > RecordKind::kClose) batch.Invalidate();
+  if (record.kind > RecordKind::kHandOver) batch.Invalidate();
   if (!batch.IsValid()) return std::nullopt;
   return record;
 }

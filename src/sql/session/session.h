@@ -45,7 +45,8 @@ class Session {
   void Open(std::string_view user_name, const std::vector<std::pair<std::string, std::string>>& parameters);
   // In place of Open: continues a session of another compute, and sends nothing.
   void Restore(const SessionImage& image);
-  // Returns nothing unless the session is idle, outside a transaction and without a cursor.
+  // Outside a statement and a transaction, and without a cursor. Capture returns nothing otherwise.
+  bool IsIdle() const { return data_.active == nullptr; }
   std::optional<SessionImage> Capture() const { return CaptureSessionImage(data_); }
   // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
   // end that with Database::TerminateSession first.
