@@ -227,7 +227,9 @@ class OverflowOperator final : public Operator {
   std::string payload_;
 };
 
-// Once the table exceeds the operator budget, it keeps its groups and takes no new ones.
+// Once the table exceeds the operator budget, it keeps its groups and takes no new ones. States that
+// grow with their rows would go on growing, so if they are not expected to fit, the table takes no group at
+// all.
 class HashAggregateOperator final : public Operator {
  public:
   HashAggregateOperator(ExecutionState& state, const AggregateNode& node)
@@ -241,6 +243,9 @@ class HashAggregateOperator final : public Operator {
     if (table_.GetFirst() != nullptr) table_.Clear();
     is_full_ = false;
     is_reading_overflow_ = false;
+    if (node_.collected_bytes > 0 &&
+        node_.collected_bytes > static_cast<double>(GetOperatorLimitBytes(state_.GetAccountant(), 0)))
+      StartOverflow();
     for (input_->Open(); input_->Next();) {
       EncodeEqualityKey(node_.keys, slots_, key_);
       if (KeyTable::Entry* entry = is_full_ ? table_.Find(key_) : FindOrAddGroup()) {
@@ -277,13 +282,17 @@ class HashAggregateOperator final : public Operator {
     if (!is_new) return entry;
     EncodeColumns(node_.carried_columns, slots_, first_row_);
     GetGroup(entry).first_row = table_.GetArena().Copy(first_row_).data();
-    is_full_ = table_.IsOverBudget();
-    if (is_full_ && overflow_ == nullptr) {
+    if (table_.IsOverBudget()) StartOverflow();
+    return entry;
+  }
+
+  void StartOverflow() {
+    is_full_ = true;
+    if (overflow_ == nullptr) {
       overflow_ = state_.New<OverflowOperator>(state_, node_);
       overflow_groups_ = MakeAdjacentOperator(state_, node_, overflow_);
     }
-    if (is_full_) overflow_->Clear();
-    return entry;
+    overflow_->Clear();
   }
 
   bool ReadOverflow() {

@@ -325,9 +325,12 @@ class GroupBuilder {
       if (item.group != nullptr) {
         std::erase_if(item.conditions, [&](BoundExpression* condition) {
           const bool is_local = !other_columns.IsUsedBy(*condition);
-          if (is_local) item.group->conjuncts.push_back(condition);
-          return is_local;
+          if (!is_local) return false;
+          item.group->conjuncts.push_back(condition);
+          item.outer_columns.AddColumnsOf(*condition);
+          return true;
         });
+        item.outer_columns.Remove(item.columns);
         Complete(*item.group, item.conditions);
       }
       if (item.subquery == nullptr) continue;

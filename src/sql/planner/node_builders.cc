@@ -8,6 +8,10 @@
 namespace tusker::sql {
 namespace {
 
+// For each row of an aggregate that keeps its inputs, including the slack of a growing buffer.
+constexpr double kCollectedIntegerBytes = 64;
+constexpr double kCollectedValueBytes = 400;
+
 double EstimateSetRowCount(const SetCall& call) {
   if (call.call->function == nullptr) return 1;
   if (call.call->function->name != "generate_series") return 10;
@@ -110,6 +114,11 @@ AggregateNode* AddAggregate(PlanningContext& context, PlanNode* input, const std
   node->calls = context.CopyArray(calls);
   node->is_hashed = is_hashed;
   Estimate& estimate = node->estimate;
+  for (const AggregateCall& call : calls) {
+    if (!call.function->name.ends_with("_agg")) continue;
+    const bool is_inline = GetRepresentation(call.argument_types[0].oid) == Representation::kInteger;
+    node->collected_bytes += estimate.row_count * (is_inline ? kCollectedIntegerBytes : kCollectedValueBytes);
+  }
   estimate.total_cost += estimate.row_count * cost::kRow * static_cast<double>(1 + calls.size());
   if (is_hashed) estimate.total_cost += cost::kHashSetup + estimate.row_count * cost::kHashProbe;
   if (is_hashed || keys.empty()) estimate.startup_cost = estimate.total_cost;

@@ -1,6 +1,7 @@
 #include "sql/planner/plan_compiler.h"
 
 #include "common/check.h"
+#include "common/error.h"
 #include "io/fiber.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/functions/function.h"
@@ -19,6 +20,14 @@ struct Footprint {
     outer.Add(other.outer);
   }
 };
+
+// A join order that ignores a lateral reference would give wrong rows, so it is better to fail.
+void CheckIndependence(const Footprint& reader, const Footprint& writer) {
+  if (reader.outer.Intersects(writer.written)) {
+    ThrowError(sqlstate::kInternalError,
+               "a join input reads a column that the other input has not yet produced");
+  }
+}
 
 ColumnSet Unite(ColumnSet first, const ColumnSet& second) {
   first.Add(second);
@@ -256,7 +265,9 @@ class PlanCompiler {
   Footprint VisitNestedLoop(NestedLoopNode& node, const ColumnSet& needed) {
     Footprint footprint = VisitReopened(node.inputs[1], needed);
     node.inner_columns = Intersect(needed, footprint.written);
-    footprint.Add(VisitInput(node, needed, footprint.outer));
+    const Footprint outer_side = VisitInput(node, needed, footprint.outer);
+    CheckIndependence(outer_side, footprint);
+    footprint.Add(outer_side);
     return footprint;
   }
 
@@ -270,7 +281,10 @@ class PlanCompiler {
     }
     Footprint footprint = VisitInput(node, needed, used);
     node.probe_columns = Intersect(copied, footprint.written);
-    footprint.Add(VisitBuffered(node.inputs[1], copied, build_key_columns, node.build));
+    const Footprint build_side = VisitBuffered(node.inputs[1], copied, build_key_columns, node.build);
+    CheckIndependence(footprint, build_side);
+    CheckIndependence(build_side, footprint);
+    footprint.Add(build_side);
     used.Add(build_key_columns);
     return footprint;
   }

@@ -265,6 +265,9 @@ struct AggregateNode : PlanNodeOf<PlanKind::kAggregate> {
   std::span<AggregateCall> calls;
   bool is_hashed = false;  // Otherwise the rows of a group are adjacent. No call of a hashed node is sorted.
 
+  double collected_bytes =
+      0;  // An estimate for the states of all groups that keep every row, like array_agg's.
+
   // Compiled.
   ColumnList carried_columns;
   ColumnList input_columns;  // The carried ones, the keys, and those that the calls read.

@@ -84,6 +84,12 @@ TEST_F(QueryTest, LateralAndSetReturningFunctions) {
   EXPECT_EQ(Query("SELECT generate_series(1, id), unnest(ARRAY[name]) FROM a WHERE id = 2"), "1|two\n2|NULL");
 }
 
+TEST_F(QueryTest, LateralReferenceInsideAFullJoin) {
+  EXPECT_EQ(Query("SELECT count(s.y) FROM a, LATERAL (SELECT c.y FROM (a d LEFT JOIN b c ON c.a_id = d.id "
+                  "AND c.id <= a.id) FULL JOIN a e ON e.id = d.id) s"),
+            "5");
+}
+
 TEST_F(QueryTest, RecursiveCtes) {
   EXPECT_EQ(Query("WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LIMIT 3"),
             "1\n2\n3");

@@ -32,6 +32,12 @@ TEST_F(SpillTest, Aggregation) {
   EXPECT_EQ(Query("SELECT count(DISTINCT padding) FROM wide"), "40000");
 }
 
+TEST_F(SpillTest, AggregatesThatKeepTheirRows) {
+  EXPECT_EQ(
+      Query("SELECT sum(cardinality(a)) FROM (SELECT array_agg(padding) a FROM wide GROUP BY n % 500) g"),
+      "40000");
+}
+
 TEST_F(SpillTest, Joins) {
   EXPECT_EQ(
       Query("SELECT count(*), count(a.n), count(b.n) FROM (SELECT * FROM wide WHERE n % 2 = 0) a FULL JOIN "
