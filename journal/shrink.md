@@ -1,0 +1,49 @@
+# Shrinking under writes
+
+## Problem
+
+Going from 64 to 8 units drops seven eighths of the pool while 50,000 or more of its pages are modified. It must return
+real memory, keep the hot pages, and pause nobody.
+
+## Design
+
+Rank all pages by a decayed access count, evict those below the cutoff wherever they are, move the survivors out of the last
+chunks, and release those chunks whole. A modified page costs nothing extra: once its log is durable it is simply dropped.
+
+## Victims
+
+`tusker bench shrink --scale full --time-scale 0.3` on an otherwise idle 32-core machine: 4 GB, 15,000 transactions a second
+of which 80% write, three alternating runs. The naive policy drops whatever the released chunks hold.
+
+| Hot set | Victims | Lowest hit rate in a second (steady) | Worst 1 s p99 in the next 10 s (ms) | Steady p99 (ms) | Duration (ms) |
+| --- | --- | --- | --- | --- | --- |
+| 96 MiB | By address | 93.8 / 94.1 / 94.1 (99.8) | 2.7 / 2.7 / 3.4 | 2.2 / 2.8 / 2.9 | 27 / 30 / 29 |
+| 96 MiB | By frequency | 99.0 / 99.0 / 99.0 (99.8) | 2.8 / 2.6 / 3.2 | 3.6 / 2.6 / 2.0 | 51 / 51 / 31 |
+| 300 MiB | By address | 92.5 / 92.7 / 93.0 (96.2) | 2.8 / 3.3 / 3.8 | 2.5 / 2.2 / 3.0 | 50 / 52 / 50 |
+| 300 MiB | By frequency | 96.0 / 96.0 / 96.0 (96.3) | 2.4 / 2.6 / 8.7 | 2.0 / 2.8 / 3.4 | 50 / 52 / 51 |
+
+Ranking is worth 5 and 3 points of hit rate, which is the difference between missing and meeting the 2-point target. Hit rates
+count inner nodes and undo pages, so the loss among table leaves is several times larger.
+
+**A wrong guess:** the naive policy was expected to raise p99 a hundredfold. It did not raise it measurably. Nothing is written
+on eviction, and six local storage nodes serve the extra few thousand misses a second in under a millisecond each. The scenario
+detects the naive policy by its hit rate alone. The one slow second (8.7 ms) was not among the first three of its run, so it came
+after the shrink had ended.
+
+**A second wrong guess:** the first microbenchmark (`autoscaler_benchmark --benchmark_filter=HitRate`) showed only 72.8% against
+81.3% at 128 MiB, and 91.1% against 99.2% at 384 MiB. Hot pages are loaded first and so lie at low addresses, which flatters the
+naive policy. The scenario therefore fills the start of the pool with the modified pages.
+
+## Bounding the work of one miss
+
+S3-FIFO passes every referenced page, up to three times, before it finds a victim, so one miss could walk the whole pool. A search
+now settles for a rarely used page after 1,024 referenced ones, and for any page after 4,096. The steady hit rates in the
+microbenchmark did not change (80.17% and 99.10%).
+
+## A stalled quorum
+
+Pages above the commit point are counted in two generations around a fence LSN, so no commit has to visit them. Writers wait at
+half of the pool, and a shrink stops at four thirds of the count.
+
+The first version took half of the memory allocated so far. In a pool that was still filling, it blocked a writer at 32,000 pages
+although the limit had room for 131,000. It is now half of the limit, leaving reads an eighth of what is allocated.
