@@ -25,14 +25,19 @@ Cluster& Cluster::Start(uint64_t seed, const ClusterOptions& options) {
   Cluster& cluster = *new Cluster(seed, options);
   for (size_t index = 0; index < storage::kMemberCount; ++index)
     cluster.AddNode(fmt::format("zone-{}", index / 2));
-  const storage::CreateVolumeRequest request{kVolumeId, "simulation", cluster.GetMembers("ABCDEF")};
-  for (const Node& node : cluster.nodes_) {
-    cluster.RequireProgress("a new node starts", [&] { return node.server != nullptr; });
-    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
-      TUSKER_CHECK(channels.Call(node.member.address, request, kSecond).ok());
+  cluster.CreateVolume(kVolumeId);
+  return cluster;
+}
+
+void Cluster::CreateVolume(storage::VolumeId volume_id) {
+  volume_ids_.push_back(volume_id);
+  const storage::CreateVolumeRequest request{volume_id, "simulation", GetMembers("ABCDEF")};
+  for (const storage::Member& member : request.members) {
+    RequireProgress("a new node starts", [&] { return GetNode(member).server != nullptr; });
+    RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      TUSKER_CHECK(channels.Call(member.address, request, kSecond).ok());
     });
   }
-  return cluster;
 }
 
 Process& Cluster::StartProcess(std::string name, HostId host, size_t slow_clock_read_interval) {
@@ -48,15 +53,15 @@ std::vector<storage::Member> Cluster::GetMembers(std::string_view names) {
   return members;
 }
 
-std::optional<storage::VolumeStatus> Cluster::GetStatus(const Node& node) {
+std::optional<storage::VolumeStatus> Cluster::GetStatus(const Node& node, storage::VolumeId volume_id) {
   if (node.server == nullptr || node.has_failed) return std::nullopt;
-  storage::NodeStatus status = node.server->GetStatus({.volume_ids = {kVolumeId}});
+  storage::NodeStatus status = node.server->GetStatus({.volume_ids = {volume_id}});
   if (status.volumes.empty()) return std::nullopt;
   return std::move(status.volumes.front());
 }
 
-bool Cluster::IsTrusted(const Node& node) {
-  const std::optional<storage::VolumeStatus> status = GetStatus(node);
+bool Cluster::IsTrusted(const Node& node, storage::VolumeId volume_id) {
+  const std::optional<storage::VolumeStatus> status = GetStatus(node, volume_id);
   return status.has_value() && status->trust == storage::Trust::kTrusted;
 }
 
@@ -118,7 +123,8 @@ volume::QuorumVolumeOptions Cluster::MakeWriterOptions(uint64_t generation, std:
 Writer& Cluster::StartWriter(HostId host, volume::QuorumVolumeOptions options,
                              std::function<void(Writer&)> on_open) {
   const size_t index = writers_.size();
-  Trace("starting writer {} of generation {} on host {}", index, options.generation, host);
+  Trace("starting writer {} of volume {}, generation {}, on host {}", index, options.volume_id,
+        options.generation, host);
   Process& process = StartProcess(fmt::format("writer {}", index), host, options_.slow_clock_read_interval);
   Writer& writer = writers_.emplace_back(index, host, process, std::move(options));
   process.SpawnFiber([this, &writer, on_open = std::move(on_open)] {
@@ -152,14 +158,16 @@ void Cluster::RunAsAdministrator(absl::FunctionRef<void(const io::Environment&, 
 }
 
 void Cluster::VerifyCopies(Writer& writer, const std::vector<storage::Member>& members) {
+  const storage::VolumeId volume_id = writer.options.volume_id;
   const page::Lsn lsn = writer.volume->GetCommitPoint();
   RequireProgress("every member becomes trusted and catches up", [&] {
     return std::all_of(members.begin(), members.end(), [&](const storage::Member& member) {
-      return IsTrusted(GetNode(member)) && GetStatus(GetNode(member))->flushed_lsn >= lsn;
+      return IsTrusted(GetNode(member), volume_id) &&
+             GetStatus(GetNode(member), volume_id)->flushed_lsn >= lsn;
     });
   });
   RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
-    const auto comparison = storage::CompareCopies(channels, members, kVolumeId);
+    const auto comparison = storage::CompareCopies(channels, members, volume_id);
     if (!comparison.ok())
       FailRun("the copies cannot be read: {}\n{}", comparison.status().ToString(), DescribeProcesses());
     if (comparison->differing_page_count != 0)
@@ -174,31 +182,36 @@ void Cluster::RequireProgress(std::string_view expectation, absl::FunctionRef<bo
   }
 }
 
-std::string Cluster::DescribeProcesses() {
+std::string Cluster::DescribeCopy(const Node& node, storage::VolumeId volume_id) {
   constexpr const char* kTrustNames[] = {"empty", "suspect", "trusted"};
+  const std::optional<storage::VolumeStatus> status = GetStatus(node, volume_id);
+  if (!status.has_value()) return node.server == nullptr || node.has_failed ? "down" : "no copy";
+  std::string names;
+  for (const storage::Member& member : status->members) names += member.name;
+  return fmt::format(
+      "{}, generation {}, flushed_lsn {}, commit_point {}, members {}, is_catching_up {}, damaged_page_count "
+      "{}",
+      kTrustNames[static_cast<int>(status->trust)], status->promised_epoch.generation, status->flushed_lsn,
+      status->commit_point, names, status->is_catching_up, status->damaged_page_count);
+}
+
+std::string Cluster::DescribeProcesses() {
   std::string text;
-  for (const Node& node : nodes_) {
-    const std::optional<storage::VolumeStatus> status = GetStatus(node);
-    if (!status.has_value()) {
-      text += fmt::format("  node {}: {}\n", node.member.name, node.server == nullptr ? "down" : "no volume");
-      continue;
-    }
-    std::string names;
-    for (const storage::Member& member : status->members) names += member.name;
-    text += fmt::format(
-        "  node {}: {}, generation {}, flushed_lsn {}, commit_point {}, members {}, "
-        "is_catching_up {}, damaged_page_count {}\n",
-        node.member.name, kTrustNames[static_cast<int>(status->trust)], status->promised_epoch.generation,
-        status->flushed_lsn, status->commit_point, names, status->is_catching_up, status->damaged_page_count);
+  for (const storage::VolumeId volume_id : volume_ids_) {
+    for (const Node& node : nodes_)
+      text += fmt::format("  volume {}, node {}: {}\n", volume_id, node.member.name,
+                          DescribeCopy(node, volume_id));
   }
   for (const Writer& writer : writers_) {
     if (!writer.IsRunning()) continue;
-    text += fmt::format("  writer {}: generation {}, {}\n", writer.index, writer.options.generation,
-                        writer.volume == nullptr
-                            ? "opening"
-                            : fmt::format("appended_lsn {}, commit_point {}, quorum_state {}",
-                                          writer.volume->GetAppendedLsn(), writer.volume->GetCommitPoint(),
-                                          static_cast<int>(writer.volume->GetQuorumState())));
+    const volume::Volume* const volume = writer.volume.get();
+    const std::string state =
+        volume == nullptr
+            ? "opening"
+            : fmt::format("appended_lsn {}, commit_point {}, quorum_state {}", volume->GetAppendedLsn(),
+                          volume->GetCommitPoint(), static_cast<int>(volume->GetQuorumState()));
+    text += fmt::format("  volume {}, writer {}: generation {}, {}\n", writer.options.volume_id, writer.index,
+                        writer.options.generation, state);
   }
   return text;
 }

@@ -1,4 +1,4 @@
-// Real storage nodes and writers of one volume, on simulated machines.
+// Real storage nodes and writers, on simulated machines.
 #pragma once
 
 #include <deque>
@@ -67,7 +67,7 @@ struct Writer {
 // Call it from outside every process, except for the getters. It is never destroyed.
 class Cluster {
  public:
-  // Starts six nodes, A to F, and creates the volume on them.
+  // Starts six nodes, A to F, and creates volume kVolumeId on them.
   static Cluster& Start(uint64_t seed, const ClusterOptions& options = MakeSmallClusterOptions());
 
   Scheduler& GetScheduler() { return scheduler_; }
@@ -80,9 +80,12 @@ class Cluster {
   Node& GetNode(const storage::Member& member) { return GetNode(member.name[0]); }
   std::vector<storage::Member> GetMembers(std::string_view names);
   // Returns nothing if the node is down or lacks the volume.
-  static std::optional<storage::VolumeStatus> GetStatus(const Node& node);
-  static bool IsTrusted(const Node& node);
+  static std::optional<storage::VolumeStatus> GetStatus(const Node& node,
+                                                        storage::VolumeId volume_id = kVolumeId);
+  static bool IsTrusted(const Node& node, storage::VolumeId volume_id = kVolumeId);
 
+  // On nodes A to F, which must be up.
+  void CreateVolume(storage::VolumeId volume_id);
   // Starts a node without volumes, named by the next letter.
   Node& AddNode(std::string zone);
   // Returns at once. Does nothing if the node is up.
@@ -108,6 +111,7 @@ class Cluster {
  private:
   Cluster(uint64_t seed, const ClusterOptions& options);
 
+  static std::string DescribeCopy(const Node& node, storage::VolumeId volume_id);
   Process& StartProcess(std::string name, HostId host, size_t slow_clock_read_interval = 0);
 
   const ClusterOptions options_;
@@ -117,6 +121,7 @@ class Cluster {
   Process& administrator_;
   std::deque<Node> nodes_;
   std::deque<Writer> writers_;
+  std::vector<storage::VolumeId> volume_ids_;
 };
 
 }  // namespace tusker::simulation

@@ -8,10 +8,19 @@
 
 namespace tusker::simulation {
 
-ControlPlane::ControlPlane(Cluster& cluster, Workload& workload)
-    : cluster_(cluster), workload_(workload), confirms_generations_(cluster.GetGenerator().DrawOneIn(2)) {
+ControlPlane::ControlPlane(Cluster& cluster, Workload& workload, storage::VolumeId volume_id)
+    : cluster_(cluster),
+      workload_(workload),
+      volume_id_(volume_id),
+      confirms_generations_(cluster.GetGenerator().DrawOneIn(2)) {
   for (HostId& host : hosts_) host = cluster.GetNetwork().AddHost();
   FailOver();
+}
+
+volume::QuorumVolumeOptions ControlPlane::MakeWriterOptions(uint64_t generation) {
+  volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(generation, member_names_);
+  options.volume_id = volume_id_;
+  return options;
 }
 
 Writer& ControlPlane::StartWriter(volume::QuorumVolumeOptions options) {
@@ -35,12 +44,12 @@ Writer& ControlPlane::StartWriter(volume::QuorumVolumeOptions options) {
 
 void ControlPlane::FailOver() {
   if (writer_ != nullptr && writer_->process.HasCrashed()) exited_generation_ = generation_;
-  StartWriter(cluster_.MakeWriterOptions(++generation_, member_names_));
+  StartWriter(MakeWriterOptions(++generation_));
 }
 
 void ControlPlane::RestartWriter(Writer& writer) {
   cluster_.CrashWriter(writer);
-  volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(writer.options.generation, member_names_);
+  volume::QuorumVolumeOptions options = MakeWriterOptions(writer.options.generation);
   if (options.generation != generation_) {
     CountRarePath("simulator.old_generation_restarted");
     options.members = writer.options.members;
@@ -77,20 +86,20 @@ void ControlPlane::Rebuild(std::string_view lost_names) {
     member_names_[member_names_.find(name)] =
         cluster_.AddNode(cluster_.GetNode(name).member.zone).member.name[0];
   Trace("rebuilding on {} without {}", member_names_, lost_names);
-  volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(++generation_, member_names_);
+  volume::QuorumVolumeOptions options = MakeWriterOptions(++generation_);
   options.opening_max_rollback_nodes = 0;
   cluster_.RunAsAdministrator([&](const io::Environment& environment, rpc::ChannelPool&) {
     const absl::Status status =
         volume::RebuildVolume(environment, options, io::GetMonotonicNs() + kProgressTimeoutNs);
     if (!status.ok()) FailRun("the rebuild failed: {}\n{}", status.ToString(), cluster_.DescribeProcesses());
   });
-  StartWriter(cluster_.MakeWriterOptions(++generation_, member_names_));
+  StartWriter(MakeWriterOptions(++generation_));
 }
 
 void ControlPlane::OpenWithRollbackLimit(int max_rollback_nodes) {
   CountRarePath("simulator.rollback_limit_lowered");
   cluster_.CrashWriter(*writer_);
-  volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(++generation_, member_names_);
+  volume::QuorumVolumeOptions options = MakeWriterOptions(++generation_);
   options.opening_max_rollback_nodes = max_rollback_nodes;
   StartWriter(std::move(options));
 }
@@ -104,14 +113,14 @@ void ControlPlane::Reconcile() {
 
   if (next_member_names_.empty()) {
     for (const Node& node : cluster_.GetNodes()) {
-      if (const auto status = Cluster::GetStatus(node))
+      if (const auto status = GetStatus(node))
         change_start_lsn_ = std::max(change_start_lsn_, status->commit_point);
     }
     return;
   }
   const std::vector<storage::Member> members = cluster_.GetMembers(next_member_names_);
   for (const storage::Member& member : members) {
-    const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(cluster_.GetNode(member));
+    const std::optional<storage::VolumeStatus> status = GetStatus(cluster_.GetNode(member));
     // An earlier configuration may have had the same members.
     if (!status.has_value() || !status->is_membership_committed || status->commit_point <= change_start_lsn_)
       continue;

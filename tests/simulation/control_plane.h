@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <set>
 #include <string>
 
 #include "tests/simulation/workload.h"
@@ -11,7 +10,13 @@ namespace tusker::simulation {
 
 class ControlPlane {
  public:
-  ControlPlane(Cluster& cluster, Workload& workload);
+  // For one volume, which must exist. Starts its first writer.
+  ControlPlane(Cluster& cluster, Workload& workload, storage::VolumeId volume_id = kVolumeId);
+
+  Workload& GetWorkload() const { return workload_; }
+  std::optional<storage::VolumeStatus> GetStatus(const Node& node) const {
+    return Cluster::GetStatus(node, volume_id_);
+  }
 
   // The names of the members, and of those that a change in progress leads to (or the empty string).
   const std::string& GetMemberNames() const { return member_names_; }
@@ -34,11 +39,13 @@ class ControlPlane {
   void Reconcile();
 
  private:
+  volume::QuorumVolumeOptions MakeWriterOptions(uint64_t generation);
   Writer& StartWriter(volume::QuorumVolumeOptions options);
   char ChooseNewcomer(const std::string& zone, const std::string& excluded_names);
 
   Cluster& cluster_;
   Workload& workload_;
+  const storage::VolumeId volume_id_;
   const bool confirms_generations_;
   std::array<HostId, 3> hosts_{};
   uint64_t generation_ = 0;

@@ -70,7 +70,7 @@ Database::Database(Writer& owner, const DatabaseOptions& database_options, Commi
 }
 
 std::string Database::MakeRowKey(size_t row_number) const {
-  return FormatNumber(row_number) + std::string(options.key_padding_bytes, 'k');
+  return std::string(options.key_padding_bytes, 'k') + FormatNumber(row_number);
 }
 
 std::string Database::MakeIndexKey(size_t row_number, ValueId value) const {
@@ -91,7 +91,7 @@ std::string Database::MakeRow(ValueId value) const {
 }
 
 size_t Database::ParseRowKey(std::string_view key) const {
-  const size_t row_number = ParseNumber(key);
+  const size_t row_number = ParseNumber(key.substr(std::min(key.size(), options.key_padding_bytes)));
   if (row_number >= options.row_count || key != MakeRowKey(row_number))
     ReportViolation("wrong row: a key of the table is damaged");
   return row_number;

@@ -15,10 +15,10 @@ constexpr int64_t kReconcileIntervalNs = 10 * kMillisecond;
 
 }  // namespace
 
-FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, ControlPlane& control_plane)
+FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes)
     : cluster_(cluster),
-      workload_(workload),
-      control_plane_(control_plane),
+      control_planes_(std::move(control_planes)),
+      target_(control_planes_.front()),
       generator_(cluster.GetGenerator()),
       max_fault_duration_ns_(generator_.DrawFrom({20, 150, 600}) * kMillisecond) {
   const std::pair<const char*, Fault> all_faults[] = {
@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, ControlPlane&
       {"fault.pause_writer", &FaultInjector::PauseWriter},
       {"fault.crash_writer", &FaultInjector::CrashWriter},
       {"fault.start_competing_writer", &FaultInjector::StartCompetingWriter},
+      {"fault.leave_divergent_tails", &FaultInjector::LeaveDivergentTails},
       {"fault.partition_hosts", &FaultInjector::PartitionHosts},
       {"fault.block_links", &FaultInjector::BlockLinks},
       {"fault.delay_host", &FaultInjector::DelayHost},
@@ -50,6 +51,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, ControlPlane&
 }
 
 void FaultInjector::InjectFault() {
+  target_ = control_planes_[generator_.DrawIndex(control_planes_.size())];
   UpdateDamage();
   if (Node& node = DrawNode(); !GetDamage(node).IsDamaged())
     GetDamage(node).snapshot = node.disk.TakeSnapshot();
@@ -74,7 +76,7 @@ void FaultInjector::RunFor(int64_t duration_ns, bool stops_at_event) {
     for (Node& node : cluster_.GetNodes()) {
       if (node.has_failed) CrashAndRestart(node, CrashKind::kProcess, DrawDurationNs());
     }
-    control_plane_.Reconcile();
+    for (ControlPlane* control_plane : control_planes_) control_plane->Reconcile();
   }
 }
 
@@ -88,22 +90,33 @@ void FaultInjector::EndAllFaults() {
   while (!fault_ends_.empty()) fault_ends_.extract(fault_ends_.begin()).mapped()();
 }
 
+bool FaultInjector::IsRepaired(const Node& node) const {
+  bool has_copy = false;
+  for (const ControlPlane* control_plane : control_planes_) {
+    const std::optional<storage::VolumeStatus> status = control_plane->GetStatus(node);
+    const std::string names = control_plane->GetMemberNames() + control_plane->GetNextMemberNames();
+    if (!status.has_value() && names.find(node.member.name) == std::string::npos) continue;
+    if (!status.has_value() || status->trust != storage::Trust::kTrusted) return false;
+    has_copy = true;
+  }
+  return has_copy;
+}
+
 void FaultInjector::UpdateDamage() {
   for (const Node& node : cluster_.GetNodes()) {
     Damage& damage = GetDamage(node);
-    if (damage.repair_boot_count == 0 || node.boot_count < damage.repair_boot_count ||
-        !Cluster::IsTrusted(node))
+    if (damage.repair_boot_count == 0 || node.boot_count < damage.repair_boot_count || !IsRepaired(node))
       continue;
     damage.repair_boot_count = 0;
     damage.may_be_old = false;
   }
 }
 
-int FaultInjector::CountPossibleRollbacks() {
+int FaultInjector::CountPossibleRollbacks(const ControlPlane& control_plane) {
   UpdateDamage();
   int count = 0;
   for (const Node& node : cluster_.GetNodes()) {
-    const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(node);
+    const std::optional<storage::VolumeStatus> status = control_plane.GetStatus(node);
     count +=
         GetDamage(node).may_be_old && status.has_value() && status->trust != storage::Trust::kEmpty ? 1 : 0;
   }
@@ -122,12 +135,15 @@ bool FaultInjector::CanDamage(Node& node, bool may_be_old) {
 }
 
 Node& FaultInjector::DrawNode() {
-  const std::string names = control_plane_.GetMemberNames() + control_plane_.GetNextMemberNames();
+  const std::string names = target_->GetMemberNames() + target_->GetNextMemberNames();
   return cluster_.GetNode(names[generator_.DrawIndex(names.size())]);
 }
 
 std::vector<Node*> FaultInjector::DrawNodes() {
-  const size_t count = generator_.DrawFrom({1, 1, 1, 2, 2, 3, 4, 6});
+  return DrawNodes(generator_.DrawFrom({1, 1, 1, 2, 2, 3, 4, 6}));
+}
+
+std::vector<Node*> FaultInjector::DrawNodes(size_t count) {
   std::vector<Node*> nodes;
   while (nodes.size() < count) {
     Node* const node = &DrawNode();
@@ -141,9 +157,10 @@ HostId FaultInjector::DrawHost() { return generator_.DrawOneIn(2) ? DrawWriter()
 Writer& FaultInjector::DrawWriter() {
   std::vector<Writer*> writers;
   for (Writer& writer : cluster_.GetWriters()) {
-    if (!writer.process.HasCrashed()) writers.push_back(&writer);
+    if (!writer.process.HasCrashed() && writer.options.volume_id == target_->GetWriter().options.volume_id)
+      writers.push_back(&writer);
   }
-  return writers.empty() ? control_plane_.GetWriter() : *writers[generator_.DrawIndex(writers.size())];
+  return writers.empty() ? target_->GetWriter() : *writers[generator_.DrawIndex(writers.size())];
 }
 
 int64_t FaultInjector::DrawDurationNs() {
@@ -175,7 +192,7 @@ void FaultInjector::Block(const std::vector<std::pair<HostId, HostId>>& links) {
 void FaultInjector::CrashNodes() {
   const CrashKind kind = generator_.DrawOneIn(3) ? CrashKind::kProcess : CrashKind::kPowerLoss;
   for (Node* node : DrawNodes()) CrashAndRestart(*node, kind, DrawDurationNs());
-  if (generator_.DrawOneIn(4)) cluster_.CrashWriter(control_plane_.GetWriter());
+  if (generator_.DrawOneIn(4)) cluster_.CrashWriter(target_->GetWriter());
 }
 
 void FaultInjector::PauseNodes() {
@@ -192,28 +209,77 @@ void FaultInjector::PauseWriter() {
   Trace("pausing {}", process.GetName());
   process.SetPaused(true);
   ScheduleEnd(DrawDurationNs(), [&process] { process.SetPaused(false); });
-  if (generator_.DrawOneIn(2)) control_plane_.FailOver();
+  if (generator_.DrawOneIn(2)) target_->FailOver();
 }
 
 void FaultInjector::CrashWriter() {
   Writer& writer = DrawWriter();
-  if (generator_.DrawOneIn(2)) return control_plane_.RestartWriter(writer);
+  if (generator_.DrawOneIn(2)) return target_->RestartWriter(writer);
   cluster_.CrashWriter(writer);
-  control_plane_.Reconcile();
+  target_->Reconcile();
 }
 
 // The old writer is cut off from some nodes, so that it does not learn of its successor at once.
 void FaultInjector::StartCompetingWriter() {
-  const HostId old_host = control_plane_.GetWriter().host;
-  control_plane_.FailOver();
+  const HostId old_host = target_->GetWriter().host;
+  target_->FailOver();
   std::vector<std::pair<HostId, HostId>> links;
   const std::vector<Node*> old_side = DrawNodes();
   for (Node& node : cluster_.GetNodes()) {
     const bool is_on_old_side = std::find(old_side.begin(), old_side.end(), &node) != old_side.end();
-    const HostId host = is_on_old_side ? control_plane_.GetWriter().host : old_host;
+    const HostId host = is_on_old_side ? target_->GetWriter().host : old_host;
     links.insert(links.end(), {{host, node.host}, {node.host, host}});
   }
   if (!generator_.DrawOneIn(4)) Block(links);
+}
+
+// Writers follow each other quickly. Each opens on one set of nodes, writes to another, and ends when it has
+// just opened or acknowledged. Disks may go back to how they were before it.
+void FaultInjector::LeaveDivergentTails() {
+  SimulatedNetwork& network = cluster_.GetNetwork();
+  const CommitHistory& history = target_->GetWorkload().GetHistory();
+  const int64_t step_timeout_ns = 2 * cluster_.GetOptions().writer.lease_ns + 20 * kMillisecond;
+  const auto restrict_writer = [&](const Writer& writer, size_t reachable_count) {
+    const std::vector<Node*> reachable_nodes = DrawNodes(reachable_count);
+    for (const Node& node : cluster_.GetNodes()) {
+      const bool is_blocked =
+          std::find(reachable_nodes.begin(), reachable_nodes.end(), &node) == reachable_nodes.end();
+      if (!is_blocked) Trace("writer {} reaches node {}", writer.index, node.member.name);
+      network.SetBlocked(writer.host, node.host, is_blocked);
+    }
+  };
+  std::vector<HostId> hosts;
+  for (int64_t count = generator_.DrawUniform(1, 4); count > 0; --count) {
+    Writer& writer = target_->GetWriter();
+    hosts.push_back(writer.host);
+    UpdateDamage();
+    const std::vector<Node*> rolled_back_nodes = DrawNodes(generator_.DrawFrom({0, 0, 1, 2}));
+    for (Node* node : rolled_back_nodes) {
+      if (!GetDamage(*node).IsDamaged()) GetDamage(*node).snapshot = node->disk.TakeSnapshot();
+    }
+    if (!history.HasOpened(writer)) {
+      restrict_writer(writer, generator_.DrawFrom({3, 4, 4, 4}));
+      cluster_.GetScheduler().RunUntil([&] { return history.HasOpened(writer); }, step_timeout_ns);
+    }
+    if (!generator_.DrawOneIn(4)) {
+      restrict_writer(writer, generator_.DrawFrom({1, 2, 3, 4, 4}));
+      const CommitId first_new_commit = history.GetNextId();
+      cluster_.GetScheduler().RunUntil([&] { return history.GetAcknowledged() >= first_new_commit; },
+                                       step_timeout_ns / 2);
+    }
+    if (!generator_.DrawOneIn(3)) cluster_.CrashWriter(writer);
+    for (const Node& node : cluster_.GetNodes()) network.ResetConnections(writer.host, node.host);
+    for (Node* node : rolled_back_nodes) RestoreSnapshot(*node);
+    generator_.DrawOneIn(4) ? target_->RestartWriter(writer) : target_->FailOver();
+    for (Node* node : rolled_back_nodes) cluster_.StartNode(*node);
+  }
+  hosts.push_back(target_->GetWriter().host);
+  restrict_writer(target_->GetWriter(), storage::kWriteQuorum);
+  ScheduleEnd(step_timeout_ns, [this, &network, hosts] {
+    for (const HostId host : hosts) {
+      for (const Node& node : cluster_.GetNodes()) network.SetBlocked(host, node.host, false);
+    }
+  });
 }
 
 void FaultInjector::PartitionHosts() {
@@ -284,18 +350,19 @@ void FaultInjector::WipeDisk() {
   damage.repair_boot_count = node.boot_count + 1;
 }
 
+void FaultInjector::RestoreSnapshot(Node& node) {
+  Damage& damage = GetDamage(node);
+  if (!damage.snapshot.has_value() || !CanDamage(node, true)) return;
+  Trace("rolling back node {}", node.member.name);
+  CrashAndRestart(node, CrashKind::kPowerLoss, DrawDurationNs() / 8);
+  node.disk.Restore(*damage.snapshot);
+  damage.has_damaged_pages = false;
+  damage.may_be_old = true;
+  damage.repair_boot_count = node.boot_count + 1;
+}
+
 void FaultInjector::RollBackDisks() {
-  for (int64_t count = generator_.DrawUniform(1, 2); count > 0; --count) {
-    Node& node = DrawNode();
-    Damage& damage = GetDamage(node);
-    if (!damage.snapshot.has_value() || !CanDamage(node, true)) continue;
-    Trace("rolling back node {}", node.member.name);
-    CrashAndRestart(node, CrashKind::kPowerLoss, DrawDurationNs() / 8);
-    node.disk.Restore(*damage.snapshot);
-    damage.has_damaged_pages = false;
-    damage.may_be_old = true;
-    damage.repair_boot_count = node.boot_count + 1;
-  }
+  for (Node* node : DrawNodes(generator_.DrawUniform(1, kMaxRollbackCount))) RestoreSnapshot(*node);
 }
 
 // Damage to the final batch cannot be told from a torn write, so it counts as a rollback.
@@ -318,16 +385,16 @@ void FaultInjector::FlipPageBits() {
 
 void FaultInjector::ChangeMembers() {
   if (cluster_.GetNodes().size() < kMaxNodeCount)
-    control_plane_.StartMembershipChange(generator_.DrawFrom({1, 1, 2, 2, 3}));
+    target_->StartMembershipChange(generator_.DrawFrom({1, 1, 2, 2, 3}));
 }
 
 void FaultInjector::DestroyThreeNodes() {
   const bool has_damage =
       std::any_of(damage_.begin(), damage_.end(), [](const auto& entry) { return entry.second.IsDamaged(); });
-  if (has_damage || !control_plane_.GetNextMemberNames().empty() ||
+  if (has_damage || control_planes_.size() > 1 || !target_->GetNextMemberNames().empty() ||
       cluster_.GetNodes().size() > storage::kMemberCount + 3)
     return;
-  const std::string names = control_plane_.GetMemberNames();
+  const std::string names = target_->GetMemberNames();
   const std::string lost_names = (names + names).substr(generator_.DrawIndex(names.size()), 3);
   for (const char name : lost_names) {
     damage_[name].is_lost = true;
@@ -335,15 +402,16 @@ void FaultInjector::DestroyThreeNodes() {
   }
   EndAllFaults();
   CountRarePath("simulator.volume_rebuilt");
-  control_plane_.Rebuild(lost_names);
-  for (const char name : control_plane_.GetMemberNames()) {
+  target_->Rebuild(lost_names);
+  for (const char name : target_->GetMemberNames()) {
     if (names.find(name) == std::string::npos) damage_[name].repair_boot_count = 1;
   }
 }
 
 void FaultInjector::SuspendWorkload() {
-  workload_.SetSuspended(true);
-  ScheduleEnd(DrawDurationNs(), [this] { workload_.SetSuspended(false); });
+  Workload& workload = target_->GetWorkload();
+  workload.SetSuspended(true);
+  ScheduleEnd(DrawDurationNs(), [&workload] { workload.SetSuspended(false); });
 }
 
 }  // namespace tusker::simulation

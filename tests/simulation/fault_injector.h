@@ -14,7 +14,7 @@ namespace tusker::simulation {
 class FaultInjector {
  public:
   // Draws the kinds of fault that this run uses, and their weights.
-  FaultInjector(Cluster& cluster, Workload& workload, ControlPlane& control_plane);
+  FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes);
 
   // Injects one fault, which ends by itself in a later call of RunFor.
   void InjectFault();
@@ -22,7 +22,7 @@ class FaultInjector {
   void RunFor(int64_t duration_ns, bool stops_at_event);
   void EndAllFaults();
   // The number of nodes that may hold an old copy without knowing it.
-  int CountPossibleRollbacks();
+  int CountPossibleRollbacks(const ControlPlane& control_plane);
 
  private:
   struct Damage {
@@ -39,10 +39,12 @@ class FaultInjector {
   using Fault = void (FaultInjector::*)();
 
   Damage& GetDamage(const Node& node) { return damage_[node.member.name[0]]; }
+  bool IsRepaired(const Node& node) const;
   void UpdateDamage();
   bool CanDamage(Node& node, bool may_be_old);
   Node& DrawNode();
   std::vector<Node*> DrawNodes();
+  std::vector<Node*> DrawNodes(size_t count);
   HostId DrawHost();
   Writer& DrawWriter();
   int64_t DrawDurationNs();
@@ -50,11 +52,14 @@ class FaultInjector {
   void CrashAndRestart(Node& node, CrashKind kind, int64_t delay_ns);
   void Block(const std::vector<std::pair<HostId, HostId>>& links);
 
+  void RestoreSnapshot(Node& node);
+
   void CrashNodes();
   void PauseNodes();
   void PauseWriter();
   void CrashWriter();
   void StartCompetingWriter();
+  void LeaveDivergentTails();
   void PartitionHosts();
   void BlockLinks();
   void DelayHost();
@@ -71,8 +76,8 @@ class FaultInjector {
   void SuspendWorkload();
 
   Cluster& cluster_;
-  Workload& workload_;
-  ControlPlane& control_plane_;
+  const std::vector<ControlPlane*> control_planes_;
+  ControlPlane* target_;  // Of the volume that the current fault is aimed at.
   Generator& generator_;
   std::vector<std::pair<const char*, Fault>> faults_;  // Repeated by weight.
   const int64_t max_fault_duration_ns_;

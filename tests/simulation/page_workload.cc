@@ -56,6 +56,8 @@ void PageWorkload::VerifyPage(const WriterState& state, size_t page_index, const
 bool PageWorkload::Recover(Writer& writer, CommitId required) {
   WriterState& state = states_.try_emplace(writer.index, history_, writer).first->second;
   const page::Lsn opening_lsn = writer.volume->GetOpeningLsn();
+  if (options_.is_memory_short)
+    writer.accountant.SetCap(memory::Accountant::kFixedReserveBytes, memory::Accountant::kFixedReserveBytes);
   state.pages.resize(options_.page_count);
   io::ForEachConcurrently(options_.page_count, kConcurrentReadCount, [&](size_t page_index) {
     while (state.pages[page_index].empty() && !writer.IsFenced())

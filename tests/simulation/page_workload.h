@@ -17,6 +17,7 @@ struct PageWorkloadOptions {
   page::PageId page_id_stride = 100;  // A leaf of the page map covers 512 ids.
   int64_t max_write_bytes = 400;
   int64_t max_think_time_ns = 20 * kMillisecond;
+  bool is_memory_short = false;  // The accountant has nothing to spare for the log buffer.
 };
 
 class PageWorkload final : public Workload {

@@ -1,6 +1,5 @@
 #include "tests/simulation/random_run.h"
 
-#include "common/fault_injection.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/transaction_workload.h"
@@ -11,23 +10,22 @@ namespace {
 // Every third seed runs transactions, which cost more than the pages of the other two.
 constexpr uint64_t kTransactionSeedInterval = 3;
 
-Workload& DrawWorkload(Cluster& cluster, uint64_t seed) {
+Workload& DrawPageWorkload(Cluster& cluster) {
   Generator& generator = cluster.GetGenerator();
-  if (seed % kTransactionSeedInterval == 0)
-    return *new TransactionWorkload(cluster, DrawTransactionWorkloadOptions(generator));
   return *new PageWorkload(cluster, {.page_count = generator.DrawFrom<size_t>({4, 8, 16}),
                                      .page_id_stride = generator.DrawFrom<page::PageId>({1, 100, 40'000}),
                                      .max_write_bytes = generator.DrawFrom({100, 1000, 6000}),
-                                     .max_think_time_ns = generator.DrawFrom({16, 64}) * kMillisecond});
+                                     .max_think_time_ns = generator.DrawFrom({16, 64}) * kMillisecond,
+                                     .is_memory_short = generator.DrawOneIn(4)});
 }
 
-// True if the members are all up, and yet too many are empty or suspect for an opening.
-bool NeedsOperator(Cluster& cluster, const std::string& names) {
+// True if the nodes `names` are all up, and yet too many are empty or suspect for an opening.
+bool NeedsOperator(Cluster& cluster, const ControlPlane& control_plane, const std::string& names) {
   int trusted_count = 0;
   int suspect_count = 0;
   for (const char name : names) {
     if (cluster.GetNode(name).server == nullptr) return false;
-    const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(cluster.GetNode(name));
+    const std::optional<storage::VolumeStatus> status = control_plane.GetStatus(cluster.GetNode(name));
     trusted_count += status.has_value() && status->trust == storage::Trust::kTrusted ? 1 : 0;
     suspect_count += status.has_value() && status->trust == storage::Trust::kSuspect ? 1 : 0;
   }
@@ -36,14 +34,13 @@ bool NeedsOperator(Cluster& cluster, const std::string& names) {
                                static_cast<int>(storage::kReadQuorum);
 }
 
-void RequireRecovery(Cluster& cluster, Workload& workload, ControlPlane& control_plane,
-                     FaultInjector& injector) {
-  injector.EndAllFaults();
+void RequireCommit(Cluster& cluster, ControlPlane& control_plane, FaultInjector& injector) {
   const int64_t operator_time_ns =
       cluster.GetScheduler().GetNowNs() + 4 * cluster.GetOptions().writer.node_timeout_ns;
-  const CommitHistory& history = workload.GetHistory();
+  const CommitHistory& history = control_plane.GetWorkload().GetHistory();
   const CommitId first_new_commit = history.GetNextId();
   bool has_operator_acted = false;
+  control_plane.GetWorkload().SetSuspended(false);
   cluster.RequireProgress("the current writer commits, and any membership change ends", [&] {
     control_plane.Reconcile();
     if (history.GetAcknowledged() >= first_new_commit &&
@@ -52,12 +49,22 @@ void RequireRecovery(Cluster& cluster, Workload& workload, ControlPlane& control
       return true;
     }
     if (!has_operator_acted && cluster.GetScheduler().GetNowNs() > operator_time_ns &&
-        (NeedsOperator(cluster, control_plane.GetMemberNames()) ||
-         NeedsOperator(cluster, control_plane.GetNextMemberNames()))) {
+        (NeedsOperator(cluster, control_plane, control_plane.GetMemberNames()) ||
+         NeedsOperator(cluster, control_plane, control_plane.GetNextMemberNames()))) {
       has_operator_acted = true;
-      control_plane.OpenWithRollbackLimit(injector.CountPossibleRollbacks());
+      control_plane.OpenWithRollbackLimit(injector.CountPossibleRollbacks(control_plane));
     }
     return false;
+  });
+  control_plane.GetWorkload().SetSuspended(true);
+}
+
+// The live writer must repair every member by itself. Then a successor verifies the whole volume.
+void VerifyVolume(Cluster& cluster, ControlPlane& control_plane) {
+  cluster.VerifyCopies(control_plane.GetWriter(), cluster.GetMembers(control_plane.GetMemberNames()));
+  control_plane.RestartWriter(control_plane.GetWriter());
+  cluster.RequireProgress("the last writer opens", [&] {
+    return control_plane.GetWorkload().GetHistory().HasOpened(control_plane.GetWriter());
   });
 }
 
@@ -67,25 +74,27 @@ void RunRandomFaults(uint64_t seed) {
   Generator options_generator(~seed);
   Cluster& cluster = Cluster::Start(seed, DrawClusterOptions(options_generator));
   Generator& generator = cluster.GetGenerator();
-  Workload& workload = DrawWorkload(cluster, seed);
-  ControlPlane& control_plane = *new ControlPlane(cluster, workload);
-  FaultInjector injector(cluster, workload, control_plane);
+  Workload& workload = seed % kTransactionSeedInterval == 0
+                           ? *new TransactionWorkload(cluster, DrawTransactionWorkloadOptions(generator))
+                           : DrawPageWorkload(cluster);
+  std::vector<ControlPlane*> control_planes{new ControlPlane(cluster, workload)};
+  // A second volume shares the nodes' journals and memory.
+  if (generator.DrawOneIn(4)) {
+    cluster.CreateVolume(kVolumeId + 1);
+    control_planes.push_back(new ControlPlane(cluster, DrawPageWorkload(cluster), kVolumeId + 1));
+  }
+  FaultInjector injector(cluster, control_planes);
 
   const int64_t max_gap_ns = generator.DrawFrom({20, 60, 120}) * kMillisecond;
-  injector.RunFor(generator.DrawLogarithmic(kMillisecond, 200 * kMillisecond), false);
+  injector.RunFor(generator.DrawLogarithmic(kMillisecond, 200 * kMillisecond), /*stops_at_event=*/false);
   for (int64_t count = generator.DrawUniform(4, 24); count > 0; --count) {
     injector.InjectFault();
     const int64_t gap_ns = generator.DrawUniform(0, max_gap_ns);
-    injector.RunFor(gap_ns, generator.DrawOneIn(3));
+    injector.RunFor(gap_ns, /*stops_at_event=*/generator.DrawOneIn(3));
   }
-  RequireRecovery(cluster, workload, control_plane, injector);
-
-  // The live writer must repair every member by itself. Then a successor verifies the whole volume.
-  workload.SetSuspended(true);
-  cluster.VerifyCopies(control_plane.GetWriter(), cluster.GetMembers(control_plane.GetMemberNames()));
-  control_plane.RestartWriter(control_plane.GetWriter());
-  cluster.RequireProgress("the last writer opens",
-                          [&] { return workload.GetHistory().HasOpened(control_plane.GetWriter()); });
+  injector.EndAllFaults();
+  for (ControlPlane* control_plane : control_planes) RequireCommit(cluster, *control_plane, injector);
+  for (ControlPlane* control_plane : control_planes) VerifyVolume(cluster, *control_plane);
 }
 
 }  // namespace tusker::simulation
