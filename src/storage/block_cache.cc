@@ -18,22 +18,35 @@ const BlockPointer& GetZeroBlock() {
 BlockPointer BlockCache::Find(const Key& key) {
   const auto position = positions_.find(key);
   if (position == positions_.end()) return nullptr;
-  entries_.splice(entries_.begin(), entries_, position->second);
-  return position->second->second;
+  MoveToFront(position->second, kProtected);
+  return position->second->block;
 }
 
-void BlockCache::Insert(const Key& key, BlockPointer block) {
+void BlockCache::Insert(const Key& key, BlockPointer block, Segment segment) {
   Erase(key);
-  entries_.emplace_front(key, std::move(block));
-  positions_.emplace(key, entries_.begin());
-  if (entries_.size() > capacity_) Erase(Key(entries_.back().first));
+  segments_[segment].push_front({key, std::move(block), segment});
+  positions_.emplace(key, segments_[segment].begin());
+  EnforceLimits();
 }
 
 void BlockCache::Erase(const Key& key) {
   const auto position = positions_.find(key);
   if (position == positions_.end()) return;
-  entries_.erase(position->second);
+  segments_[position->second->segment].erase(position->second);
   positions_.erase(position);
+}
+
+void BlockCache::MoveToFront(Entries::iterator entry, Segment segment) {
+  segments_[segment].splice(segments_[segment].begin(), segments_[entry->segment], entry);
+  entry->segment = segment;
+}
+
+// Protected blocks take at most three quarters of a full cache.
+void BlockCache::EnforceLimits() {
+  if (positions_.size() <= capacity_) return;
+  if (segments_[kProtected].size() > capacity_ * 3 / 4)
+    MoveToFront(std::prev(segments_[kProtected].end()), kProbationary);
+  Erase(Key(segments_[kProbationary].back().key));
 }
 
 }  // namespace tusker::storage

@@ -22,7 +22,8 @@ using BlockPointer = std::shared_ptr<const Block>;
 std::shared_ptr<Block> CopyBlock(const char* source);
 const BlockPointer& GetZeroBlock();
 
-// Evicts the least recently used block.
+// A segmented LRU. The writer caches the pages that it reads, so a block that has only been read once goes
+// first, and a storm of reads does not evict the blocks that the next checkpoint will change again.
 class BlockCache {
  public:
   struct Key {
@@ -36,21 +37,31 @@ class BlockCache {
     }
   };
 
+  enum Segment : uint8_t { kProbationary, kProtected };
+
   explicit BlockCache(int64_t capacity_bytes) : capacity_(capacity_bytes / sizeof(Block)) {}
 
   uint64_t AllocateStoreId() { return ++last_store_id_; }
 
   // Returns null on a miss.
   BlockPointer Find(const Key& key);
-  void Insert(const Key& key, BlockPointer block);
+  void Insert(const Key& key, BlockPointer block, Segment segment);
   void Erase(const Key& key);
 
  private:
-  using Entries = std::list<std::pair<Key, BlockPointer>>;
+  struct Entry {
+    Key key;
+    BlockPointer block;
+    Segment segment;
+  };
+  using Entries = std::list<Entry>;
+
+  void MoveToFront(Entries::iterator entry, Segment segment);
+  void EnforceLimits();
 
   const size_t capacity_;
   uint64_t last_store_id_ = 0;
-  Entries entries_;  // Most recently used first.
+  std::array<Entries, 2> segments_;  // Most recently used first.
   absl::flat_hash_map<Key, Entries::iterator> positions_;
 };
 

@@ -11,7 +11,7 @@
 namespace tusker::storage {
 namespace {
 
-constexpr int64_t kPrewriteChunkBytes = 256 * kKiB;
+constexpr int64_t kPrewriteChunkBytes = 64 * kKiB;
 constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 
@@ -268,12 +268,14 @@ absl::Status Journal::PrewriteSegment(SegmentFile& segment) {
   if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) return status;
   const io::AlignedBuffer zeros(std::min(kPrewriteChunkBytes, options_.segment_bytes));
   std::memset(zeros.data(), 0, zeros.size());
+  RateLimiter rate(fibers_, options_.prewrite_bytes_per_second);
   for (int64_t offset = segment.size_bytes / kBatchAlignment * kBatchAlignment;
        offset < options_.segment_bytes; offset += zeros.size()) {
     if (fibers_.IsStopping()) return absl::CancelledError("the node is stopping");
     const size_t byte_count = std::min<int64_t>(zeros.size(), options_.segment_bytes - offset);
     if (absl::Status status = segment.file->Write(offset, {zeros.data(), byte_count}); !status.ok())
       return status;
+    rate.Pace(static_cast<int64_t>(byte_count));
   }
   if (absl::Status status = segment.file->Sync(); !status.ok()) return status;
   segment.size_bytes = options_.segment_bytes;

@@ -17,6 +17,7 @@ struct JournalOptions {
   int64_t max_batch_bytes = kMiB;
   // A spare segment is prewritten only after this many batches, so that an unused node stays small.
   int64_t prewrite_after_batch_count = 64;
+  int64_t prewrite_bytes_per_second = 32 * kMiB;
   int64_t disk_full_retry_ns = 200 * kMillisecond;
 };
 

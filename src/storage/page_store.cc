@@ -69,7 +69,7 @@ absl::StatusOr<BlockPointer> PageStore::Read(page::PageId page_id, CachePolicy p
       resources_.cache.Erase(key);
       return absl::DataLossError(fmt::format("page {} of volume {} is damaged", page_id, volume_id_));
     }
-    if (policy == CachePolicy::kFill) resources_.cache.Insert(key, block);
+    if (policy == CachePolicy::kFill) resources_.cache.Insert(key, block, BlockCache::kProbationary);
     return block;
   }
   return GetZeroBlock();
@@ -126,7 +126,8 @@ absl::Status PageStore::Write(std::span<const PageImage> images, CachePolicy pol
 
     const BlockCache::Key key = GetCacheKey(Level::kPage, image.page_id);
     const bool is_cached = policy == CachePolicy::kFill && location.HasSlot();
-    is_cached ? resources_.cache.Insert(key, image.block) : resources_.cache.Erase(key);
+    is_cached ? resources_.cache.Insert(key, image.block, BlockCache::kProtected)
+              : resources_.cache.Erase(key);
   }
   return absl::OkStatus();
 }
@@ -345,7 +346,7 @@ BlockPointer PageStore::GetLeaf(uint32_t leaf_index) {
     BlockPointer leaf = ReadBlock(Level::kLeaf, leaf_index, location);
     if (dirty_leaves_.contains(leaf_index) || !GetLeafLocation(leaf_index).IsSameBlock(location)) continue;
     if (leaf != nullptr) {
-      resources_.cache.Insert(key, leaf);
+      resources_.cache.Insert(key, leaf, BlockCache::kProtected);
       return leaf;
     }
     CountRarePath("map_leaf_damaged");
@@ -377,7 +378,7 @@ absl::Status PageStore::WriteDirtyLeaves() {
     }
     Supersede(GetLeafLocation(leaf_index));
     SetLeafLocation(leaf_index, location);
-    resources_.cache.Insert(GetCacheKey(Level::kLeaf, leaf_index), std::move(leaf));
+    resources_.cache.Insert(GetCacheKey(Level::kLeaf, leaf_index), std::move(leaf), BlockCache::kProtected);
   }
   dirty_leaves_.clear();
   return absl::OkStatus();

@@ -23,6 +23,8 @@ constexpr storage::VolumeId kVolumeId = 1;
 constexpr int64_t kTimeoutNs = 60 * kSecond;
 constexpr size_t kPagesPerMiB = kMiB / page::kPageBytes;
 constexpr size_t kHotPageCount = 300 * kPagesPerMiB;
+// As many bytes of log as the peak of the on-sale benchmark, 8.5 MB/s.
+constexpr int64_t kOnSaleCommitsPerSecond = 17000;
 constexpr int64_t kTrafficNs = 12 * kSecond;
 
 double GetElapsedSeconds(int64_t start_ns) {
@@ -312,8 +314,10 @@ BENCHMARK(Traffic)
     ->ArgNames({"commits", "reads", "fault"})
     ->Args({40000, 0, kNoFault})
     ->Args({40000, 50000, kNoFault})
-    ->Args({40000, 1000, kZoneRestart})
-    ->Args({40000, 1000, kPausedNode})
+    ->Args({kOnSaleCommitsPerSecond, 0, kNoFault})
+    ->Args({kOnSaleCommitsPerSecond, 50000, kNoFault})
+    ->Args({kOnSaleCommitsPerSecond, 1000, kZoneRestart})
+    ->Args({kOnSaleCommitsPerSecond, 1000, kPausedNode})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 
