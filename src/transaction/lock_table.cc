@@ -249,7 +249,7 @@ LockRequest* LockTable::TryBorrow(LockHead& head, const LockArguments& arguments
 
   head.waiters.InsertBefore(wait.request, FindEndOfUpgrades(head));
   wait.result = WaitResult::kPending;
-  StartWait(wait.request, wait, guard);
+  RegisterWait(wait, guard);
   return request;
 }
 
@@ -279,12 +279,18 @@ void LockTable::EndBarriers(const LockRequest& request) {
 }
 
 void LockTable::StartWait(LockRequest* request, LockWait& wait, BucketGuard& guard) {
-  SessionState& session = *request->session;
-  request->wait = &wait;
   wait.request = request;
   wait.name = request->head->name;
   wait.mode = request->mode;
   wait.bucket_index = request->head->bucket_index;
+  RegisterWait(wait, guard);
+}
+
+// Makes a queued wait known to interruptions and to the monitor.
+void LockTable::RegisterWait(LockWait& wait, BucketGuard& guard) {
+  LockRequest* request = wait.request;
+  SessionState& session = *request->session;
+  request->wait = &wait;
   wait.wait_id = next_wait_id_.fetch_add(1);
   session.waiting_request_ = request;
   // InterruptWait runs after the interruption is stored, so one of the two sides sees the other.

@@ -117,6 +117,7 @@ class LockTable {
   void DeleteRequest(LockRequest* request);
   LockRequest* TryBorrow(LockHead& head, const LockArguments& arguments, BucketGuard& guard);
   void StartWait(LockRequest* request, LockWait& wait, BucketGuard& guard);
+  void RegisterWait(LockWait& wait, BucketGuard& guard);
   void EndWait(LockRequest* request, WaitResult result, BucketGuard& guard);
   void FailWait(LockRequest* request, WaitResult result, BucketGuard& guard);
   void GrantWaiters(LockHead& head, BucketGuard& guard);

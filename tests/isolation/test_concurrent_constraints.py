@@ -65,7 +65,8 @@ def check_snapshot(connection):
                 assert index >= 2 or len(dict(expected)) == len(expected), f"duplicate {table}.{column}"
                 # The range and the limit make the planner use the column's index, if there is one.
                 query = f"select {column}, id from {table} where {column} >= 0 order by {column} limit 1000"
-                assert sorted(connection.execute(query)) == expected
+                actual = sorted(connection.execute(query))
+                assert actual == expected, (actual, expected, list(connection.execute(f"explain {query}")))
     assert {row[3] for row in rows["children"]} <= {row[0] for row in rows["parents"]} | {None}
     assert {row[4] for row in rows["children"]} <= {row[1] for row in rows["parents"]} | {None}
 
