@@ -105,7 +105,7 @@ void Transaction::ReleaseUnclaimedRequests() {
 void Transaction::ReleaseLocks(uint32_t first_sequence, bool should_stamp) {
   const Lsn stamp = should_stamp && requests_ != nullptr ? core_.GetNewestCommitLsn() : 0;
   while (requests_ != nullptr && requests_->sequence >= first_sequence) {
-    ReleaseRequest(requests_, requests_->is_written ? 0 : stamp);
+    ReleaseRequest(requests_, requests_->is_written || requests_->is_internal ? 0 : stamp);
   }
   core_.table_locks.Release(table_locks_, first_sequence,
                             should_stamp ? &core_.status_log.GetNewestCommitLsn() : nullptr);

@@ -230,6 +230,8 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
       }
       status = RowStatus::kChanged;
     }
+    if (IsUnclaimed(*grant.request) || options.leaves_stamp)
+      grant.request->is_internal = !options.leaves_stamp;
     ClaimRowLock(*grant.request, tree, key);
     RecordLockedRead(tree, key, options, columns);
     return status;

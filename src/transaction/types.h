@@ -93,6 +93,8 @@ struct RowLockOptions {
   ReadView view = ReadView::kStatement;
   // The caller has kept nothing from its Get of this row, and handles kChanged under snapshot isolation too.
   bool can_recheck = false;
+  // False for an internal lock that protects nothing but the row itself, such as that of an index build.
+  bool leaves_stamp = true;
 };
 
 // Why the current statement ends early. Later values take precedence.

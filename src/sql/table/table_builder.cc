@@ -172,8 +172,10 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
     // Waiting only while it holds no row lock keeps the build out of deadlocks with writers.
     const transaction::RowStatus status = transaction.LockRow(
         table.tree_id, next_key,
-        {transaction::RowLockMode::kShare,
-         row_count == 0 ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip, ReadView::kLatest},
+        {.mode = transaction::RowLockMode::kShare,
+         .wait_policy = row_count == 0 ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip,
+         .view = ReadView::kLatest,
+         .leaves_stamp = false},
         &row);
     if (status == transaction::RowStatus::kBusy) return true;
     if (status == transaction::RowStatus::kNotFound || !encoder.Encode(next_key, row.GetRow())) continue;
