@@ -169,6 +169,35 @@ void CheckedTransaction::Write(size_t first_row, size_t end_row, bool deletes) {
   });
 }
 
+void CheckedTransaction::ScanAndWrite(size_t first_row, size_t end_row, bool deletes) {
+  Execute(fmt::format("scan and write {} to {}", first_row, end_row), [&] {
+    transaction::Cursor cursor;
+    cursor.Open(transaction_, database_.table_tree,
+                {database_.MakeRowKey(first_row), database_.MakeRowKey(end_row)});
+    size_t row_number = first_row;
+    for (; cursor.Next(); ++row_number) {
+      while (row_number < database_.ParseRowKey(cursor.GetKey())) RecordRead(row_number++, kNoRow);
+      RecordRead(row_number, database_.ParseRow(cursor.GetRow()));
+      WriteRow(row_number, deletes);
+    }
+    while (row_number < end_row) RecordRead(row_number++, kNoRow);
+  });
+}
+
+void CheckedTransaction::ClaimRow(size_t first_row, size_t end_row) {
+  Execute(fmt::format("claim one of {} to {}", first_row, end_row), [&] {
+    transaction::Cursor cursor;
+    cursor.Open(transaction_, database_.table_tree,
+                {database_.MakeRowKey(first_row), database_.MakeRowKey(end_row)}, {.is_skip_locked = true});
+    while (cursor.Next()) {
+      const RowStatus status = transaction_.LockRow(database_.table_tree, cursor.GetKey(),
+                                                    {RowLockMode::kUpdate, transaction::WaitPolicy::kSkip});
+      if (status != RowStatus::kBusy && status != RowStatus::kNotFound)
+        return WriteRow(database_.ParseRowKey(cursor.GetKey()), /*deletes=*/false);
+    }
+  });
+}
+
 void CheckedTransaction::Load(size_t first_row, size_t end_row) {
   Execute(fmt::format("load {} to {}", first_row, end_row), [&] {
     const SortedRows rows(database_, first_row, end_row);
@@ -222,11 +251,12 @@ void CheckedTransaction::ShowTransactionId() {
 
 void CheckedTransaction::CreateSavepoint() { savepoint_.emplace(transaction_.CreateSavepoint(), effects_); }
 
-void CheckedTransaction::RollBackToSavepoint() {
-  if (!savepoint_.has_value()) return;
+bool CheckedTransaction::RollBackToSavepoint() {
+  if (!savepoint_.has_value()) return false;
   TraceStep("roll back to the savepoint");
   transaction_.RollbackToSavepoint(savepoint_->first);
   effects_ = savepoint_->second;
+  return true;
 }
 
 void CheckedTransaction::Commit() {

@@ -8,7 +8,7 @@
 
 namespace tusker::simulation {
 
-// The statements throw tusker::Error, after which only Abort and ReleaseOutput may be called.
+// The statements throw tusker::Error, after which RollBackToSavepoint or Abort must be called.
 class CheckedTransaction {
  public:
   CheckedTransaction(Database& database, transaction::SessionState& session,
@@ -20,6 +20,10 @@ class CheckedTransaction {
             bool is_bulk = false);
   // Each row is updated, or deleted if `deletes`. One that does not exist is inserted.
   void Write(size_t first_row, size_t end_row, bool deletes = false);
+  // Updates or deletes the rows that a cursor finds.
+  void ScanAndWrite(size_t first_row, size_t end_row, bool deletes);
+  // Updates the first row that exists and is not locked.
+  void ClaimRow(size_t first_row, size_t end_row);
   // Inserts with InsertSorted, up to the first row that exists.
   void Load(size_t first_row, size_t end_row);
   // Creates a tree, fills it, reads it back, and drops it.
@@ -30,8 +34,8 @@ class CheckedTransaction {
   void DrawSequenceValue();
   void ShowTransactionId();
   void CreateSavepoint();
-  // Does nothing without a savepoint.
-  void RollBackToSavepoint();
+  // Returns false if there is no savepoint.
+  bool RollBackToSavepoint();
 
   void Commit();
   void Abort() { transaction_.Abort(); }

@@ -194,6 +194,14 @@ void Database::Recover(CommitId required) {
   history.RecordOpening(writer, path.back(), required);
 }
 
+void Database::VerifyAfterPurge() {
+  engine->WaitForPurge();
+  transaction::SessionState session;
+  Transaction transaction(*engine, session);
+  if (FindHead(transaction) != path.back()) ReportViolation("lost commit: purge removed a row of the ledger");
+  VerifyRows(transaction);
+}
+
 CommitId Database::RecordCommit(uint64_t ledger_number, page::Lsn lsn, DatabaseRecord::Commit commit) {
   model.ApplyCommit(commit.writes);
   record.commits.push_back(std::move(commit));

@@ -51,6 +51,8 @@ class Database final : private volume::VolumeListener {
   // Finds the surviving commits, and compares every tree with them. Throws if storage is unreachable,
   // and may then be called again.
   void Recover(CommitId required);
+  // No transaction may be open.
+  void VerifyAfterPurge();
 
   std::string MakeRowKey(size_t row_number) const;
   std::string MakeIndexKey(size_t row_number, ValueId value) const;

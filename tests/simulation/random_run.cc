@@ -66,6 +66,7 @@ void VerifyVolume(Cluster& cluster, ControlPlane& control_plane) {
   cluster.RequireProgress("the last writer opens", [&] {
     return control_plane.GetWorkload().GetHistory().HasOpened(control_plane.GetWriter());
   });
+  control_plane.GetWorkload().VerifyCleanup(control_plane.GetWriter());
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ TransactionWorkloadOptions DrawTransactionWorkloadOptions(Generator& generator) 
                               .recent_transaction_count = generator.DrawFrom({8, 256}),
                               .purge_delay_ns = generator.DrawFrom({1, 20}) * kMillisecond}},
       .client_count = generator.DrawFrom<size_t>({2, 4, 8}),
-      .max_think_time_ns = generator.DrawFrom({15, 40}) * kMillisecond};
+      .max_think_time_ns = generator.DrawFrom({2, 15, 15, 40, 40}) * kMillisecond};
 }
 
 bool TransactionWorkload::Recover(Writer& writer, CommitId required) {
@@ -64,6 +64,10 @@ void TransactionWorkload::StartClients(Writer& writer) {
   writer.process.SpawnFiber([this, &database] { RunResizer(database); });
 }
 
+void TransactionWorkload::VerifyCleanup(Writer& writer) {
+  cluster_.GetScheduler().RunOnFiber(writer.process, [&] { GetDatabase(writer).VerifyAfterPurge(); });
+}
+
 void TransactionWorkload::RunResizer(Database& database) {
   Generator& generator = cluster_.GetGenerator();
   while (!database.writer.IsFenced()) {
@@ -83,7 +87,7 @@ void TransactionWorkload::RunClient(Database& database, transaction::SessionStat
     // Clients wake at multiples of one interval, so that their transactions overlap.
     const int64_t interval_ns = options_.max_think_time_ns;
     io::SleepFor(interval_ns - io::GetMonotonicNs() % interval_ns +
-                 generator.DrawLogarithmic(10 * kMicrosecond, 4 * kMillisecond));
+                 generator.DrawLogarithmic(10 * kMicrosecond, interval_ns / 4));
     if (is_suspended_) continue;
 
     io::TimerId cancel_timer;
@@ -96,10 +100,11 @@ void TransactionWorkload::RunClient(Database& database, transaction::SessionStat
     const IsolationLevel level =
         generator.DrawOneIn(4) ? IsolationLevel::kReadCommitted : IsolationLevel::kSnapshot;
     CheckedTransaction transaction(database, session, level,
-                                   {.lock_timeout_ns = generator.DrawFrom({0, 0, 0, 2}) * kMillisecond});
+                                   {.lock_timeout_ns = generator.DrawFrom({0, 0, 0, 2}) * kMillisecond,
+                                    .is_rerunnable = !generator.DrawOneIn(8)});
     bool is_released = true;
     try {
-      is_released = RunTransaction(transaction);
+      is_released = RunTransaction(transaction, session);
     } catch (const Error& error) {
       VerifyErrorIsExpected(error);
     }
@@ -111,18 +116,26 @@ void TransactionWorkload::RunClient(Database& database, transaction::SessionStat
 }
 
 // Returns false if output was discarded.
-bool TransactionWorkload::RunTransaction(CheckedTransaction& transaction) {
+bool TransactionWorkload::RunTransaction(CheckedTransaction& transaction,
+                                         transaction::SessionState& session) {
   Generator& generator = cluster_.GetGenerator();
   if (record_.commits.size() == 1 && !generator.DrawOneIn(8))
     transaction.Load(0, options_.database.row_count);
   const bool is_read_only = generator.DrawOneIn(4);
   const bool is_interactive = generator.DrawOneIn(2);
   for (int64_t count = generator.DrawUniform(1, 6); count > 0; --count) {
-    RunRandomStatement(transaction, is_read_only);
+    try {
+      RunRandomStatement(transaction, is_read_only);
+    } catch (const Error& error) {
+      VerifyErrorIsExpected(error);
+      session.ClearInterruption();
+      if (!transaction.RollBackToSavepoint()) throw;
+      CountRarePath("simulator.continued_after_error");
+    }
     if (!is_interactive) continue;
     if (!transaction.ReleaseOutput()) return false;
-    io::SleepFor(
-        generator.DrawLogarithmic(10 * kMicrosecond, is_read_only ? 100 * kMillisecond : 4 * kMillisecond));
+    io::SleepFor(generator.DrawLogarithmic(
+        10 * kMicrosecond, is_read_only ? 4 * options_.max_think_time_ns : options_.max_think_time_ns / 4));
   }
   if (!generator.DrawOneIn(8)) transaction.Commit();
   return true;
@@ -134,7 +147,7 @@ void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bo
   const size_t row_number = generator.DrawIndex(generator.DrawOneIn(2) ? row_count : kHotRowCount);
   const size_t end_row = std::min<size_t>(row_count, row_number + generator.DrawLogarithmic(2, 32));
   const auto direction = generator.DrawFrom({ScanDirection::kForward, ScanDirection::kBackward});
-  switch (generator.DrawIndex(is_read_only ? 4 : 22)) {
+  switch (generator.DrawIndex(is_read_only ? 4 : 25)) {
     case 0:
     case 1:
       transaction.Get(row_number);
@@ -164,7 +177,15 @@ void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bo
       return generator.DrawOneIn(2) ? transaction.Load(row_number, end_row)
                                     : transaction.UseScratchTree(end_row - row_number);
     case 12:
-      return transaction.RollBackToSavepoint();
+      transaction.RollBackToSavepoint();
+      return;
+    case 13:
+    case 14:
+      return transaction.ScanAndWrite(row_number, end_row, generator.DrawOneIn(3));
+    case 15:
+      return transaction.ClaimRow(row_number, end_row);
+    case 16:
+      return transaction.CreateSavepoint();
     default:
       return transaction.Write(row_number, row_number + 1, generator.DrawOneIn(4));
   }

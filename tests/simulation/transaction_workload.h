@@ -24,6 +24,8 @@ class TransactionWorkload final : public Workload {
   // The writer must have opened.
   Database& GetDatabase(const Writer& writer) { return databases_.at(writer.index); }
 
+  void VerifyCleanup(Writer& writer) override;
+
  private:
   void PrepareWriter(Writer& writer) override {
     earlier_transaction_ids_[writer.index] = record_.transaction_ids;
@@ -32,7 +34,7 @@ class TransactionWorkload final : public Workload {
   void StartClients(Writer& writer) override;
 
   void RunClient(Database& database, transaction::SessionState& session);
-  bool RunTransaction(CheckedTransaction& transaction);
+  bool RunTransaction(CheckedTransaction& transaction, transaction::SessionState& session);
   void RunRandomStatement(CheckedTransaction& transaction, bool is_read_only);
   void RunResizer(Database& database);
 

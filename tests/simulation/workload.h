@@ -26,6 +26,10 @@ class Workload {
   // Clients start nothing new while the workload is suspended.
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
+  // For a suspended workload without faults, on a writer that has opened: waits for its background work, and
+  // verifies the data again.
+  virtual void VerifyCleanup(Writer& /*writer*/) {}
+
  protected:
   // Runs before the writer does.
   virtual void PrepareWriter(Writer& /*writer*/) {}
