@@ -11,3 +11,15 @@ machine saturates a core at about 20,000 transactions/s. Latencies here therefor
 | Power loss on all machines during an overloaded on-sale | `e2260ab`, restarted as `66c7c46` | The database served again by itself. Counters, tickets and orders agreed at 1,041,720. The client's record was lost with its machine, so acknowledgements were not compared. |
 | On-sale on 3.8 GB at 8,000 transactions/s and 3,000 sessions, with zone c cut off for 35 s at the peak | `66c7c46` | No error or closed connection; all 100,548 acknowledged orders stored. The worst window's p99, 106 ms, came before the fault. |
 | One storage node wiped under 4,000 transactions/s | `66c7c46` | 3.9 GB rebuilt in 82 s, with no visible change in p99. |
+| The same, with 16 page requests in flight instead of one | `1e74088` | 4.0 GB rebuilt in 16 s. |
+| The history checker for 8 minutes, with a random size every second (below) | `1e74088` | No violation in 147,279 transactions: 102,102 acknowledged writers, 6,704 refused, 31 unknown. |
+
+The faults of that last run, in order: zone c cut off for 12 s; zones b and c unable to reach the compute for 14 s, one way; zone a cut
+off from the others for 15 s; zone b paused for 10 s; the compute's host paused for 6 s; its clock 6 hours ahead; zone b's clocks 20
+minutes behind; power loss on every server within 1.3 s; zone c and one node of zone b destroyed, and replaced by empty machines under the
+same names; then zone a's storage nodes and the compute killed, so that the rebuilt copies had to carry the quorum. With external faults the
+checker verifies safety and SQLSTATEs, not timing.
+
+The second rebuild's on-sale reported 22,855 wrong answers, all lookups of past orders. They were the client's: it reused a database that an
+earlier commit had loaded with 2.5 million past orders, and asked for ids up to 3.25 million, above the highest that existed. Its other checks
+passed.

@@ -3,7 +3,7 @@
 source "$(dirname "$0")/common.sh"
 
 install_packages build
-echo "Building the programs. The first build takes about 25 minutes of CPU time." >&2
+echo "Building the programs. The first build takes about 30 minutes of CPU time." >&2
 if [[ -f build/release/CMakeCache.txt ]]; then
   build_variant release programs
 else

@@ -63,11 +63,15 @@ std::string ReadLastLogLine(const LocalNode& node) {
 
 // Every node is crash-safe, so none needs an orderly shutdown.
 void KillAndWait(const std::vector<int>& pids) {
+  // With thousands of processes, a pid can be reused before its turn to be awaited comes.
+  std::vector<std::pair<int, uint64_t>> killed;
   for (const int pid : pids) {
-    if (pid != 0) kill(pid, SIGKILL);
+    const std::optional<ProcessInfo> process = ReadProcessInfo(pid);
+    if (process && kill(pid, SIGKILL) == 0) killed.emplace_back(pid, process->start_ticks);
   }
-  for (const int pid : pids) {
-    while (pid != 0 && ReadProcessInfo(pid)) io::SleepFor(kMillisecond);
+  for (const auto& [pid, start_ticks] : killed) {
+    while (ReadProcessInfo(pid).value_or(ProcessInfo()).start_ticks == start_ticks)
+      io::SleepFor(kMillisecond);
   }
 }
 
