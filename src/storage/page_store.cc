@@ -156,6 +156,7 @@ absl::Status PageStore::VerifyMap() {
   if (root_.page_id_limit == 0) return absl::OkStatus();
   const UseGuard guard(*this);
   if (absl::Status status = PrepareForWriting(); !status.ok()) return status;
+  if (absl::Status status = WriteFileHeader(); !status.ok()) return status;
   for (uint32_t index = 0; index < root_.directories.size(); ++index) {
     const Location location = root_.directories[index];
     if (location.HasSlot() && ReadBlock(Level::kDirectory, index, location) == nullptr) {
@@ -221,8 +222,8 @@ absl::Status PageStore::Load() {
 absl::Status PageStore::PrepareForWriting() {
   absl::Status status = Load();
   if (allocator_.has_value()) return status;
-  if (status.ok()) status = WriteFileHeader();
-  if (status.ok()) status = resources_.disk.SyncDirectory(resources_.directory);
+  // A file that has been flushed before already has its header and a durable name.
+  if (status.ok() && root_.block_count == 0) status = WriteFileHeader();
   if (!status.ok()) return status;
 
   SlotAllocator allocator;
@@ -246,7 +247,8 @@ absl::Status PageStore::WriteFileHeader() {
   const io::AlignedBuffer buffer(kPageBytes);
   std::memset(buffer.data(), 0, kPageBytes);
   Store<FileHeader>(buffer.data(), header);
-  return file_->Write(0, {buffer.data(), kPageBytes});
+  const absl::Status status = file_->Write(0, {buffer.data(), kPageBytes});
+  return status.ok() ? resources_.disk.SyncDirectory(resources_.directory) : status;
 }
 
 BlockCache::Key PageStore::GetCacheKey(Level level, uint32_t index) const {

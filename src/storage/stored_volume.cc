@@ -132,6 +132,7 @@ uint64_t StoredVolume::GetOldestBatchNumber() const {
 
 void StoredVolume::CopyForward() {
   if (is_deleted_ || std::exchange(is_copying_forward_, true)) return;
+  const int64_t queued_bytes_before = context_.journal->GetQueuedBytes();
   auto first_batch_number = std::make_shared<uint64_t>(0);
   context_.journal->Append(
       RecordType::kNothing, volume_id_, {}, {},
@@ -140,7 +141,7 @@ void StoredVolume::CopyForward() {
     // A checkpoint whose record is already in the journal may still be releasing its frames.
     if (frame.start_lsn < record_.checkpoint.end_lsn) continue;
     CountRarePath("frame_copied_forward");
-    context_.counters.copied_forward_bytes += frame.bytes.view.size();
+
     JournalFrame(frame, nullptr);
   }
   SaveRecord();
@@ -149,6 +150,7 @@ void StoredVolume::CopyForward() {
     is_copying_forward_ = false;
     context_.request_maintenance();
   });
+  context_.counters.copied_forward_bytes += context_.journal->GetQueuedBytes() - queued_bytes_before;
 }
 
 void StoredVolume::ReleaseIdleResources() {

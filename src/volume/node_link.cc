@@ -50,9 +50,10 @@ void NodeLink::Close() {
 template <typename Request>
 void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(const ReplicaState&)) {
   channel_->StartCall(
-      Request::kType, Encode(request), stream_.options.node_timeout_ns,
+      Request::kType, Encode(request), stream_.options.GetCallTimeoutNs(timeout_count_),
       lifetime_.Guard([this, on_state, number = connection_number_](absl::StatusOr<std::string_view> reply) {
         if (number != connection_number_) return;
+        if (absl::IsDeadlineExceeded(reply.status())) ++timeout_count_;
         const std::optional<ReplicaState> state = reply.ok() ? Decode<ReplicaState>(*reply) : std::nullopt;
         if (!state.has_value() || state->node_name != member_.name) {
           LogDebug("storage node {}: {}", member_.name,
@@ -78,6 +79,7 @@ void NodeLink::OnAttached(const ReplicaState& state) {
               .received_lsn = state.log.end_lsn,
               .attach_token = stream_.TakeToken()};
   reconnect_delay_ns_ = 0;
+  timeout_count_ = 0;
   sent_lsn_ = state.log.end_lsn;
   progress_time_ns_ = stream_.GetNowNs();
   needs_reply_ = true;

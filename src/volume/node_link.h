@@ -115,6 +115,7 @@ class NodeLink {
   uint64_t connection_number_ = 0;
   int64_t connect_time_ns_ = 0;
   int64_t reconnect_delay_ns_ = 0;
+  int timeout_count_ = 0;  // Since the link was last attached.
   io::TimerId reconnect_timer_;
 
   Session session_;

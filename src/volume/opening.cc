@@ -34,6 +34,7 @@ struct Contact {
   std::shared_ptr<rpc::Channel> channel;
   bool is_calling = false;
   int failure_count = 0;
+  int timeout_count = 0;
   int64_t retry_time_ns = 0;
   int64_t reply_time_ns = 0;
 
@@ -196,10 +197,11 @@ class Opener {
     }
     contact.is_calling = true;
     contact.channel->StartCall(
-        Request::kType, Encode(request), options_.node_timeout_ns,
+        Request::kType, Encode(request), options_.GetCallTimeoutNs(contact.timeout_count),
         lifetime_.Guard([this, &contact, on_state](absl::StatusOr<std::string_view> reply) {
           contact.is_calling = false;
           contact.reply_time_ns = GetNowNs();
+          if (absl::IsDeadlineExceeded(reply.status())) ++contact.timeout_count;
           contact.state = reply.ok() ? Decode<ReplicaState>(*reply) : std::nullopt;
           if (contact.state.has_value() && contact.state->node_name == contact.member.name) {
             on_state();

@@ -58,6 +58,10 @@ struct QuorumVolumeOptions {
   // An idle writer that has a quorum retries a missing node this often.
   int64_t idle_reconnect_ns = 10 * kSecond;
 
+  // Thousands of writers that retried an overloaded node at a fixed rate would keep it overloaded.
+  int64_t GetCallTimeoutNs(int earlier_timeout_count) const {
+    return node_timeout_ns << std::min(earlier_timeout_count, 2);
+  }
   int GetMaxRollbackNodes(bool is_opening) const {
     return is_opening ? opening_max_rollback_nodes.value_or(max_rollback_nodes) : max_rollback_nodes;
   }

@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "common/check.h"
+#include "io/parallel.h"
+#include "service/program.h"
 #include "storage/testing/local_nodes.h"
 #include "volume/testing/local_writer.h"
 
@@ -253,6 +255,51 @@ void Reopen(benchmark::State& state) {
   for (auto _ : state) cluster.Open();
 }
 BENCHMARK(Reopen)->Iterations(20)->UseRealTime()->Unit(benchmark::kMillisecond);
+
+// Opens 1,000 of 3,000 volumes, 64 at a time, after all six nodes have restarted. Then restarts one node
+// again.
+void ColdStart(benchmark::State& state) {
+  constexpr size_t kVolumeCount = 3000;
+  constexpr size_t kOpenCount = 1000;  // Each takes 12 of this process's 20,000 descriptors.
+  service::InitializeProcess("benchmark");
+  storage::LocalNodes nodes(storage::kMemberCount, {});
+  int64_t start_ns = io::GetMonotonicNs();
+  nodes.CreateVolume(1, kVolumeCount);
+  state.counters["create_s"] = GetElapsedSeconds(start_ns);
+  for (size_t index = 0; index < storage::kMemberCount; ++index) {
+    nodes.StopNode(index);
+    nodes.StartNode(index);
+  }
+  memory::Accountant accountant;
+  std::vector<std::unique_ptr<QuorumVolume>> volumes(kOpenCount);
+  io::LoopThread thread("volume");
+  const auto open_volume = [&](size_t index) {
+    const QuorumVolumeOptions options{.volume_id = 1 + index,
+                                      .generation = 1,
+                                      .members = nodes.GetMembers(),
+                                      .cluster_key = storage::LocalNodes::kClusterKey};
+    volumes[index] =
+        QuorumVolume::Open(io::MakeSystemEnvironment(thread.GetLoop()), accountant, options).value();
+  };
+  const auto wait_until_trusted = [&] {
+    while (nodes.Call(0, storage::NodeStatusRequest{})->trusted_volume_count < kOpenCount)
+      io::SleepFor(10 * kMillisecond);
+  };
+  for (auto _ : state)
+    io::RunOnFiber(thread.GetLoop(), [&] { io::ForEachConcurrently(kOpenCount, 64, open_volume); });
+
+  wait_until_trusted();
+  nodes.StopNode(0);
+  io::SleepFor(5 * kSecond);
+  start_ns = io::GetMonotonicNs();
+  nodes.StartNode(0);
+  wait_until_trusted();
+  state.counters["readmit_idle_s"] = GetElapsedSeconds(start_ns);
+  io::RunOnFiber(thread.GetLoop(), [&] {
+    for (const auto& volume : std::exchange(volumes, {})) volume->Close();
+  });
+}
+BENCHMARK(ColdStart)->Iterations(1)->UseRealTime()->Unit(benchmark::kSecond);
 
 // Then wipes one node, and rebuilds it under 10,000 commits/s.
 void Load(benchmark::State& state) {

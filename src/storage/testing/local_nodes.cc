@@ -10,6 +10,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "io/fiber.h"
 #include "rpc/server.h"
 #include "storage/fiber_scope.h"
 
@@ -130,9 +131,16 @@ void LocalNodes::CreateVolume(VolumeId volume_id, size_t count) {
   io::RunOnFiber(loop, [&] {
     rpc::ChannelPool channels(io::MakeSystemEnvironment(loop), kClusterKey);
     const std::vector<Member> members = GetMembers();
+    const int64_t deadline_ns = io::GetMonotonicNs() + 300 * kSecond;
     FiberScope(loop).RunInParallel(count * kMemberCount, kConcurrency, [&](size_t index) {
       const CreateVolumeRequest request{volume_id + index / kMemberCount, "test", members};
-      TUSKER_CHECK(channels.Call(members[index % kMemberCount].address, request, 60 * kSecond).ok());
+      // A node answers kUnavailable while its disk is slow, and the call is idempotent.
+      absl::Status status = absl::UnavailableError("not sent");
+      while (absl::IsUnavailable(status) && io::GetMonotonicNs() < deadline_ns) {
+        status = channels.Call(members[index % kMemberCount].address, request, 60 * kSecond).status();
+      }
+      if (!status.ok()) LogError("cannot create volume {}: {}", request.volume_id, status.ToString());
+      TUSKER_CHECK(status.ok());
     });
   });
 }
