@@ -20,7 +20,9 @@
 
 namespace tusker::sql {
 
-inline constexpr size_t kMaxKeyBytes = 2032;  // Of the encoded columns of one index or primary key.
+// Of the encoded columns of one index or primary key. It fits 2,000 bytes that all need an escape. The engine
+// also limits the whole key of an entry, which may include the table's key, to 4,064 bytes.
+inline constexpr size_t kMaxKeyBytes = 4056;
 inline constexpr int kLocatorField = 0;
 inline constexpr int kFirstIncludedField = 1;
 

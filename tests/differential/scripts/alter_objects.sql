@@ -202,3 +202,7 @@ CREATE VIEW grouped AS SELECT v.*, count(*) FROM v GROUP BY id;
 ALTER TABLE v DROP CONSTRAINT shirt_pkey;
 ALTER TABLE v DROP CONSTRAINT shirt_pkey CASCADE;
 SELECT * FROM grouped;
+CREATE TABLE parameterized AS SELECT jsonb_extract_path('{"a": 1}', VARIADIC ARRAY['a']) AS a;
+SELECT * FROM parameterized;
+CREATE TABLE bound_value AS SELECT $1::int + 1 AS a /* bind: 4 */;
+SELECT * FROM bound_value;

@@ -40,6 +40,11 @@ CREATE TABLE long_keys (a text PRIMARY KEY, b text);
 CREATE INDEX ON long_keys (b);
 INSERT INTO long_keys VALUES (repeat('a', 2000), repeat('b', 2000));
 SELECT length(a) FROM long_keys WHERE b = repeat('b', 2000);
+CREATE TABLE zero_keys (a bytea PRIMARY KEY);
+INSERT INTO zero_keys VALUES (decode(repeat('00', 2000), 'hex'));
+SELECT length(a) FROM zero_keys WHERE a = decode(repeat('00', 2000), 'hex');
+INSERT INTO long_keys SELECT 'c', string_agg(md5(n::text), '') FROM generate_series(1, 127) n;
+INSERT INTO long_keys SELECT repeat('c', 100), string_agg(md5(n::text), '') FROM generate_series(1, 125) n;
 
 -- A primary key on a loaded table, and back.
 CREATE TABLE loaded (id int, body text);
