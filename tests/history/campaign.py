@@ -109,7 +109,7 @@ class Campaign:
 def run_campaign(workload: WorkloadOptions, options: CampaignOptions) -> Report:
     node_flags = [f"controller:--commit-timeout-ms={round(options.commit_timeout_seconds * 1000)}",
                   *(f"storage:{flag}" for flag in STORAGE_FLAGS)]
-    with Cluster("--compute-hosts", "2", "--gateways", "2",
+    with Cluster("--compute-hosts", "2", "--gateways", "2", "--storage-nodes", "9",
                  *(f"--node-flag={flag}" for flag in node_flags)) as cluster:
         campaign = Campaign(cluster, workload, options)
         campaign.run()

@@ -36,6 +36,8 @@ class ClusterControl:
     def refresh(self) -> None:
         self.nodes = {node["name"]: node for node in self._cluster.get_nodes()}
         self.database_status = self._cluster.get_database_status(self._database_name)
+        for name in set(self.get_names("storage")) - set(self.database_status["storage_nodes"]):
+            self.nodes[name]["role"] = "spare-storage"
         self.nodes[COMPUTE] = {"role": COMPUTE, "pid": self.database_status["pid"]}
 
     def try_refresh(self) -> bool:

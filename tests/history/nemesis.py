@@ -6,12 +6,13 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
 from history.cluster_control import COMPUTE, ClusterControl
 from history.records import Fault, Impact, Round, SizeSample
-from history.schema import commit_probe
+from history.schema import INDEX_DEFINITIONS, commit_probe
 from history.session import Session, run_with_retries
 from support.cluster import Cluster, read_memory_bytes, wait_until
 
@@ -29,6 +30,8 @@ FAULT_WEIGHTS = {
     "kill_compute_without_quorum": 4, "pause_compute": 2, "stop_gateways": 2, "stop_agents": 2,
     "kill_host": 2, "pause_host": 3, "kill_all_storage": 2, "wipe_zone_and_node": 2,
     "roll_back_storage_and_crash": 2, "kill_everything": 2, "stop_random_nodes": 4,
+    "change_membership": 2, "change_membership_and_crash": 3,
+    "rebuild_index": 1, "rebuild_index_and_crash": 2,
 }
 
 
@@ -183,6 +186,39 @@ class Nemesis:
         self._kill_or_pause(self._choose("agent", 1, 2))
         self._hold(0, 12)
 
+    def _change_membership(self, inject_during_change: Callable[[], None]) -> None:
+        """Moves one or two copies to the spare nodes of their zones."""
+        control = self._control
+        zones = {control.nodes[name]["zone"]: name for name in self._choose("storage", 1, 2)}
+        names = set(zones.values())
+
+        def is_changed() -> bool:
+            members = control.database_status["storage_nodes"] if control.try_refresh() else names
+            return len(members) == 6 and names.isdisjoint(members)
+
+        with ThreadPoolExecutor() as executor:
+            for name in sorted(names):
+                executor.submit(control.run, "node", "drain", name)  # A fault may make the command fail.
+            inject_during_change()
+        for name in sorted(names):
+            control.run("node", "drain", name)
+        wait_until(is_changed, RECOVERY_TIMEOUT_SECONDS, f"{names} have left the membership")
+        for name in sorted(names):
+            control.run("node", "undrain", name)
+
+    def change_membership(self) -> None:
+        self._set_impact("none")
+        self._change_membership(lambda: None)
+
+    def rebuild_index(self) -> None:
+        self._set_impact("none")
+        self._rebuild_index(self._random.choice(list(INDEX_DEFINITIONS)))
+
+    def _rebuild_index(self, name: str) -> None:
+        self._control.actions.append((time.monotonic(), f"rebuild {name}"))
+        with contextlib.closing(Session(self._url, "history")) as session:
+            session.execute(f"drop index {name}; {INDEX_DEFINITIONS[name]}")
+
     # Faults with specified errors.
 
     def lose_quorum_briefly(self) -> None:
@@ -249,7 +285,7 @@ class Nemesis:
         self._hold(0.2, 1)
 
     def kill_all_storage(self) -> None:
-        self._control.kill(self._control.get_names("storage"))
+        self._control.kill(self._control.get_names("storage", "spare-storage"))
         self._hold(0, 12)
 
     def wipe_zone_and_node(self) -> None:
@@ -264,6 +300,25 @@ class Nemesis:
 
     def roll_back_storage_and_crash(self) -> None:
         self._roll_back_two_nodes([COMPUTE, *self._choose("storage", 0, 6)])
+
+    def change_membership_and_crash(self) -> None:
+        control = self._control
+
+        def crash() -> None:
+            self._hold(0, 2.5)
+            self._kill_or_pause([COMPUTE, *self._choose("storage", 0, 2), *self._choose("controller", 0, 1),
+                                 *self._choose("spare-storage", 0, 2)])
+            self._hold(0, 2)
+            control.resume_all()
+            control.run("up")
+
+        self._change_membership(crash)
+
+    def rebuild_index_and_crash(self) -> None:
+        with ThreadPoolExecutor() as executor:
+            executor.submit(self._rebuild_index, self._random.choice(list(INDEX_DEFINITIONS)))  # It may fail.
+            self._hold(0, 1.5)
+            self._control.kill([COMPUTE])
 
     def kill_everything(self) -> None:
         self._control.kill(list(self._control.nodes))

@@ -20,14 +20,16 @@ def make_list_padding(key: str, element: str) -> str:
             f"(case when ({key}) & 63 = 0 then 300 else 1 end + (({element}) >> 4 & 15))::int)")
 
 
+INDEX_DEFINITIONS = {
+    "history_lists_index": "create index history_lists_index on history_lists (indexed_key, last_element)",
+    "history_accounts_index": "create index history_accounts_index on history_accounts (branch, balance)",
+}
 TABLES = """
     drop table if exists history_lists, history_accounts, history_receipts, history_probes;
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
-    create index history_lists_index on history_lists (indexed_key, last_element);
     create table history_accounts (id int primary key, branch int not null, balance bigint not null,
                                    padding text);
-    create index history_accounts_index on history_accounts (branch, balance);
     create table history_receipts (id bigint primary key, indexed_id bigint not null,
                                    sequence_value bigserial);
     create unique index history_receipts_index on history_receipts (indexed_id, sequence_value);
@@ -42,7 +44,7 @@ def get_application_name(round_number: int) -> str:
 
 def create_tables(session: Session, account_count: int) -> None:
     """Account `id` is in branch `id % branch_count`, so each account of a branch is on another page."""
-    session.execute(TABLES)
+    session.execute("; ".join([TABLES, *INDEX_DEFINITIONS.values()]))
     branch_count = account_count // ACCOUNTS_PER_BRANCH
     for first_id in range(0, account_count, 10_000):
         last_id = min(first_id + 10_000, account_count) - 1
