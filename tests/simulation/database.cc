@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "buffer/allocator_page.h"
+#include "buffer/mini_transaction.h"
 #include "common/fault_injection.h"
 #include "tests/simulation/report.h"
 #include "transaction/cursor.h"
+#include "transaction/root_page.h"
 
 namespace tusker::simulation {
 namespace {
@@ -24,6 +27,43 @@ std::string FormatNumber(uint64_t number) { return fmt::format("{:0{}}", number,
 
 uint64_t ParseNumber(std::string_view text) {
   return std::strtoull(std::string(text.substr(0, kNumberDigits)).c_str(), nullptr, 10);
+}
+
+uint32_t ReadUint32(buffer::BufferPool& pool, page::PageId page_id, size_t offset) {
+  char bytes[sizeof(uint32_t)];
+  pool.ReadBytes(page_id, offset, bytes);
+  return Load<uint32_t>(bytes);
+}
+
+// An overflow value that a crash left without an owner is freed by the next write that uses its slot.
+void FreeAbandonedOverflow(buffer::BufferPool& pool) {
+  constexpr size_t kSlotCount = 16;  // More than there are clients.
+  std::deque<buffer::PendingOverflow> values;
+  for (size_t slot = 0; slot < kSlotCount; ++slot) values.emplace_back(pool, "value");
+  for (buffer::PendingOverflow& value : values) {
+    buffer::OverflowReference reference;
+    {
+      buffer::MiniTransaction mini_transaction(pool);
+      reference = value.Attach(mini_transaction);
+    }
+    buffer::MiniTransaction mini_transaction(pool);
+    buffer::FreeOverflow(mini_transaction, reference);
+  }
+}
+
+size_t CountFreePages(buffer::BufferPool& pool) {
+  std::set<page::PageId> page_ids;
+  const auto add_page = [&](page::PageId page_id) {
+    if (!page_ids.insert(page_id).second)
+      ReportViolation("double free: page {} is in the free list twice", page_id);
+  };
+  page::PageId list = ReadUint32(pool, buffer::kAllocatorPage, buffer::kFreeListHeadOffset);
+  for (; list != page::kNoPage; list = ReadUint32(pool, list, buffer::kNextListOffset)) {
+    add_page(list);
+    for (size_t index = ReadUint32(pool, list, buffer::kListCountOffset); index > 0; --index)
+      add_page(ReadUint32(pool, list, buffer::GetListEntryOffset(index - 1)));
+  }
+  return page_ids.size();
 }
 
 template <typename Visit>
@@ -200,6 +240,24 @@ void Database::VerifyAfterPurge() {
   Transaction transaction(*engine, session);
   if (FindHead(transaction) != path.back()) ReportViolation("lost commit: purge removed a row of the ledger");
   VerifyRows(transaction);
+}
+
+void Database::VerifyNoPageLeaks() {
+  transaction::SessionState session;
+  Transaction transaction(*engine, session);
+  RunStatement(transaction, [&] {
+    for (const TreeId tree : {table_tree, index_tree, ledger_tree}) transaction.DropTree(tree);
+  });
+  transaction.Commit();
+  engine->WaitForPurge();
+  FreeAbandonedOverflow(pool);
+  const int64_t used_count = buffer::GetAllocatedPageCount(pool) - CountFreePages(pool);
+  // The estimate is exact for a tree of one page.
+  const int64_t expected_count =
+      engine->GetStatistics().undo_page_count + engine->EstimateTree(transaction::kStatusTree).entry_count;
+  if (used_count != expected_count)
+    ReportViolation("page leak: {} pages are in use, but the undo logs and the status log have {}",
+                    used_count, expected_count);
 }
 
 CommitId Database::RecordCommit(uint64_t ledger_number, page::Lsn lsn, DatabaseRecord::Commit commit) {

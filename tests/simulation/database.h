@@ -53,6 +53,8 @@ class Database final : private volume::VolumeListener {
   void Recover(CommitId required);
   // No transaction may be open.
   void VerifyAfterPurge();
+  // Drops the trees, after which the database is unusable, and requires that their pages become free.
+  void VerifyNoPageLeaks();
 
   std::string MakeRowKey(size_t row_number) const;
   std::string MakeIndexKey(size_t row_number, ValueId value) const;

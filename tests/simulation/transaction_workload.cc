@@ -65,7 +65,10 @@ void TransactionWorkload::StartClients(Writer& writer) {
 }
 
 void TransactionWorkload::VerifyCleanup(Writer& writer) {
-  cluster_.GetScheduler().RunOnFiber(writer.process, [&] { GetDatabase(writer).VerifyAfterPurge(); });
+  cluster_.GetScheduler().RunOnFiber(writer.process, [&] {
+    GetDatabase(writer).VerifyAfterPurge();
+    GetDatabase(writer).VerifyNoPageLeaks();
+  });
 }
 
 void TransactionWorkload::RunResizer(Database& database) {
