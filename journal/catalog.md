@@ -52,3 +52,7 @@ Text has to keep its meaning, and each of these was found by comparing with Post
 - Labels had hashed OIDs in `pg_enum`. SQLAlchemy orders labels by OID, and reflected them in the wrong order.
 - An `UPDATE` wrote the default of a newly added column into the row. To a snapshot advance the column then looked
   changed, which gave a needless 40001 after a migration. An interleaving test found it.
+- `CREATE INDEX CONCURRENTLY` could leave a stale entry, which an index-only scan returned as a row. A writer that knew
+  the new index added an entry, and an older writer that did not then changed the row without erasing it. PostgreSQL
+  tolerates such entries because it checks the heap; here an entry is trusted. The first test of builds under load
+  missed it, and one with longer transactions found it. Writers now learn to erase before any of them adds.

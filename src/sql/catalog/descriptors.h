@@ -92,9 +92,12 @@ struct Index {
   bool is_unique = false;
   bool is_nulls_not_distinct = false;
   bool is_valid = true;  // False during CREATE INDEX CONCURRENTLY: queries must not read the index.
+  // False in the first step of such a build: writers erase entries but add none, because a writer that does
+  // not know the index yet would leave them behind.
+  bool is_ready = true;
   std::string comment;
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
-                is_nulls_not_distinct, is_valid, comment)
+                is_nulls_not_distinct, is_valid, comment, is_ready)
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;

@@ -63,6 +63,12 @@ void DropIndexConcurrently(SchemaChange& change, Oid table_oid, Oid index_oid) {
   };
   run_step([&](Table& table) { GetByOid(table.indexes, index_oid).is_valid = false; });
   wait_for_users();
+  run_step([&](Table& table) {
+    if (table.FindIndex(index_oid) == nullptr) return;
+    Index& index = GetByOid(table.indexes, index_oid);
+    index.is_ready = index.is_valid;  // It stays ready only if REINDEX has rebuilt it meanwhile.
+  });
+  wait_for_users();
   transaction::TreeId tree = 0;
   run_step([&](Table& table) {
     if (table.FindIndex(index_oid) == nullptr) return;

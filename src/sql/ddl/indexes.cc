@@ -90,7 +90,7 @@ void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
     Index& index = GetByOid(edited.indexes, index_oid);
     change.GetTransaction().DropTree(index.tree_id);
     CreateIndexTree(change, index);
-    index.is_valid = true;
+    index.is_valid = index.is_ready = true;
   });
   BuildIndex(change.GetContext(), *table, *table->FindIndex(index_oid));
 }
@@ -104,13 +104,17 @@ TablePointer LockForBuildStep(const SchemaChange& change, Oid table_oid, const I
   return table;
 }
 
-// First every writer learns to maintain the index, then short transactions add the rows that were there
-// before. A failure leaves an invalid index behind, as in PostgreSQL.
+// First every writer learns to erase the index's entries, and next to add them. Then short transactions add
+// the rows that were there before. A failure leaves an invalid index behind, as in PostgreSQL.
 void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
   index.oid = change.AllocateOid();
-  index.is_valid = false;
+  index.is_valid = index.is_ready = false;
   CreateIndexTree(change, index);
   change.EditTable(table_oid, [&](Table& table) { table.indexes.push_back(index); });
+  change.CommitAndBegin();
+  change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kShare);
+  LockForBuildStep(change, table_oid, index);
+  change.EditTable(table_oid, [&](Table& table) { GetByOid(table.indexes, index.oid).is_ready = true; });
   change.CommitAndBegin();
   change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kShare);
   std::string next_key;

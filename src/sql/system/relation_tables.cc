@@ -159,7 +159,7 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
                {"indisprimary", key != nullptr && key->kind == ConstraintKind::kPrimaryKey},
                {"indimmediate", key == nullptr || !key->is_deferrable},
                {"indisvalid", index.is_valid},
-               {"indisready", true},
+               {"indisready", index.is_ready},
                {"indislive", true},
                {"indkey", scan.MakeIntegerVector(oid::kInt2, column_numbers)},
                {"indcollation", scan.MakeIntegerVector(oid::kOid, collations)},

@@ -111,6 +111,7 @@ const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
 }
 
 bool RowWriter::InsertEntry(const IndexProgram& index, const IndexEntry& entry) {
+  if (!index.index->is_ready) return true;
   if (entry.must_be_unique) return context_->transaction.Insert(index.index->tree_id, entry.key, entry.row);
   context_->transaction.Put(index.index->tree_id, entry.key, entry.row);
   return true;
@@ -152,7 +153,7 @@ void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   EvaluationState state = MakeState(row);
   for (const IndexProgram& index : program_->secondary_indexes) {
     ++tree_index;
-    if (program_->EncodeEntry(index, state, key_, entry_))
+    if (index.index->is_ready && program_->EncodeEntry(index, state, key_, entry_))
       loader_->Add(tree_index, entry_.key, entry_.row, row_number);
   }
   CheckInsertedRow(row);
