@@ -16,7 +16,10 @@ class ScanOperator : public Operator {
         node_(node),
         ranges_(state, node),
         arena_(state),
-        is_secondary_(node.IsSecondary()) {}
+        is_secondary_(node.IsSecondary()),
+        is_counting_(node.table_columns == 0 && node.index_key_loads.empty() &&
+                     node.table_key_loads.empty() && node.included_loads.empty() &&
+                     node.filter.compiled == nullptr && node.key_column == kNoColumn) {}
   ~ScanOperator() = default;
 
   transaction::TreeId GetTree() const {
@@ -31,6 +34,7 @@ class ScanOperator : public Operator {
 
   // Loads the slots from an entry of GetTree(). Returns false if the filter rejects it.
   [[gnu::always_inline]] bool Accept(std::string_view key, std::string_view row_bytes) {
+    if (is_counting_) return true;
     if (is_secondary_) return AcceptIndexEntry(key, row_bytes);
     const transaction::RowView row(row_bytes);
     if (node_.filter.compiled != nullptr) {
@@ -91,6 +95,7 @@ class ScanOperator : public Operator {
 
   OperatorArena arena_;
   const bool is_secondary_;
+  const bool is_counting_;  // Nothing of an entry is needed.
   transaction::RowBuffer table_row_;
 };
 

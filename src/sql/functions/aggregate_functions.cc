@@ -97,39 +97,63 @@ struct WideIntegerSum {
   int64_t count;
 };
 
-bool HaveSameInlineScale(Value left, Value right) {
-  return left.GetExternalSize() == 0 && right.GetExternalSize() == 0 && left.GetScale() == right.GetScale();
-}
-
+// Adds in 128 bits, and moves what does not fit to a numeric.
 template <bool kIsAverage>
 struct NumericSum {
   void Update(const FunctionCall& call, const Value* arguments) {
     const Value value = arguments[0];
-    const Value total = sum.Get();
-    int64_t coefficient = 0;
-    if (count++ > 0 && HaveSameInlineScale(total, value) &&
-        !__builtin_add_overflow(total.GetInteger(), value.GetInteger(), &coefficient) &&
-        coefficient != INT64_MIN) {
-      return sum.Assign(Value::FromDecimal(coefficient, value.GetScale()), call.arena);
+    const bool is_inline = value.GetExternalSize() == 0;
+    const int value_scale = is_inline ? value.GetScale() : NumericDigits(value).scale;
+    if (count++ == 0) scale = value_scale;
+    has_mixed_scales |= value_scale != scale;
+    if (value_scale > scale) {
+      FlushPartialSum(call);
+      scale = value_scale;
     }
-    has_mixed_scales = count > 1;
-    memory::Arena scratch;
-    sum.Assign(count == 1 ? value : AddNumerics(total, value, scratch), call.arena);
+    std::optional<Int128> term = value.GetInteger();
+    if (!is_inline || value_scale != scale)
+      term = IsFiniteNumeric(value) ? TryGetWideCoefficient(value, scale - value_scale) : std::nullopt;
+    if (!term) return AddToOverflow(call, value);
+    Int128 sum = 0;
+    if (__builtin_add_overflow(Load<Int128>(partial_sum), *term, &sum)) {
+      FlushPartialSum(call);
+      sum = *term;
+    }
+    Store<Int128>(partial_sum, sum);
   }
   // The sum has the largest scale of its terms, which is known afterwards only if all had the same.
-  bool Remove(const FunctionCall& call, const Value* arguments) {
-    if (has_mixed_scales || !HaveSameInlineScale(sum.Get(), arguments[0])) return false;
-    memory::Arena scratch;
-    sum.Assign(SubtractNumerics(sum.Get(), arguments[0], scratch), call.arena);
+  bool Remove(const FunctionCall&, const Value* arguments) {
+    if (has_mixed_scales || !overflow.Get().IsNull()) return false;
+    Int128 sum = 0;
+    if (__builtin_sub_overflow(Load<Int128>(partial_sum), *TryGetWideCoefficient(arguments[0], 0), &sum))
+      return false;
+    Store<Int128>(partial_sum, sum);
     return --count >= 0;
   }
   Value Finalize(const FunctionCall& call) const {
-    return FinalizeNumericSum<kIsAverage>(call, sum.Get(), count);
+    return FinalizeNumericSum<kIsAverage>(call, GetSum(call.arena), count);
   }
 
-  OwnedValue sum;
+  Value GetSum(memory::Arena& arena) const {
+    const Value sum = MakeNumeric(Load<Int128>(partial_sum), scale, arena);
+    return overflow.Get().IsNull() ? sum : AddNumerics(overflow.Get(), sum, arena);
+  }
+  void AddToOverflow(const FunctionCall& call, Value value) {
+    memory::Arena scratch;
+    overflow.Assign(overflow.Get().IsNull() ? value : AddNumerics(overflow.Get(), value, scratch),
+                    call.arena);
+  }
+  void FlushPartialSum(const FunctionCall& call) {
+    memory::Arena scratch;
+    overflow.Assign(GetSum(scratch), call.arena);
+    Store<Int128>(partial_sum, 0);
+  }
+
+  char partial_sum[sizeof(Int128)];  // A coefficient at `scale`.
+  OwnedValue overflow;
   int64_t count;
-  bool has_mixed_scales;  // Also set by a term or sum that is not inline.
+  int scale;  // The largest of any term.
+  bool has_mixed_scales;
 };
 
 template <Oid kType, bool kIsAverage>
@@ -203,9 +227,10 @@ struct NumericVariance {
   Value Finalize(const FunctionCall& call) const {
     if (values.count <= kIsSample) return Value::Null();
     memory::Arena& arena = call.arena;
+    const Value sum = values.GetSum(arena);
     const Value numerator =
-        SubtractNumerics(MultiplyNumerics(Value::FromDecimal(values.count, 0), squares.sum.Get(), arena),
-                         MultiplyNumerics(values.sum.Get(), values.sum.Get(), arena), arena);
+        SubtractNumerics(MultiplyNumerics(Value::FromDecimal(values.count, 0), squares.GetSum(arena), arena),
+                         MultiplyNumerics(sum, sum, arena), arena);
     if (GetNumericSign(numerator) <= 0) return Value::FromDecimal(0, 0);
     const Value denominator = MakeNumeric(Int128{values.count} * (values.count - kIsSample), 0, arena);
     const Value variance = DivideNumerics(numerator, denominator, arena);

@@ -69,6 +69,10 @@ double ConvertNumericToFloat(Value value);
 // Rounds. Empty if the value is not finite or does not fit.
 std::optional<int64_t> ConvertNumericToInteger(Value value, memory::Arena& arena);
 
+// The coefficient of a finite value multiplied by 10^shift, if the sum of two such results fits 128 bits.
+// Requires shift >= 0.
+std::optional<Int128> TryGetWideCoefficient(Value value, int shift);
+
 int CompareNumerics(Value left, Value right);
 // Ascending, and no key is a prefix of another.
 void AppendNumericKey(Value value, std::string& output);

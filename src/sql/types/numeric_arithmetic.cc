@@ -56,18 +56,6 @@ uint64_t ParseWord(std::string_view digits) {
   return word;
 }
 
-// The coefficient of a finite value multiplied by 10^shift, if the sum of two such results fits 128 bits.
-std::optional<Int128> TryGetWideCoefficient(Value value, int shift) {
-  if (!IsSmallShift(shift)) return std::nullopt;
-  if (value.GetExternalSize() == 0) return value.GetInteger() * kPowersOfTen[shift];
-  const NumericDigits number(value);
-  if (number.digits.size() + shift > 2 * kWordDigitCount) return std::nullopt;
-  const size_t high_count = number.digits.size() - std::min(number.digits.size(), kWordDigitCount);
-  const Int128 magnitude = ParseWord(number.digits.substr(0, high_count)) * kPowersOfTen[kWordDigitCount] +
-                           ParseWord(number.digits.substr(high_count));
-  return (number.kind == NumericKind::kNegative ? -magnitude : magnitude) * kPowersOfTen[shift];
-}
-
 // The coefficient of a finite value, multiplied by 10^shift.
 mpz_class GetCoefficient(Value value, int shift = 0) {
   // Up to this length, quadratic conversion beats the setup of GMP's.
@@ -236,6 +224,17 @@ Value ComputeIntegerPower(Value base, int64_t exponent, memory::Arena& arena) {
 }
 
 }  // namespace
+
+std::optional<Int128> TryGetWideCoefficient(Value value, int shift) {
+  if (!IsSmallShift(shift)) return std::nullopt;
+  if (value.GetExternalSize() == 0) return value.GetInteger() * kPowersOfTen[shift];
+  const NumericDigits number(value);
+  if (number.digits.size() + shift > 2 * kWordDigitCount) return std::nullopt;
+  const size_t high_count = number.digits.size() - std::min(number.digits.size(), kWordDigitCount);
+  const Int128 magnitude = ParseWord(number.digits.substr(0, high_count)) * kPowersOfTen[kWordDigitCount] +
+                           ParseWord(number.digits.substr(high_count));
+  return (number.kind == NumericKind::kNegative ? -magnitude : magnitude) * kPowersOfTen[shift];
+}
 
 void ThrowDivisionByZero() { ThrowError(sqlstate::kDivisionByZero, "division by zero"); }
 
