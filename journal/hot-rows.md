@@ -27,6 +27,11 @@ spinning took 4 to 9% of the compute's CPU under pgbench, and three alternating 
 same CPU for each transaction either way (24 to 56 µs with it and 26 to 40 µs without, at 256 clients; throughput
 varied tenfold with other users of the disk). It was removed. Commit 6be8869 is the last that has it.
 
+## Many waiters
+
+At a fixed 2 units, 9,000 pgbench clients waited for one row. The compute peaked at 29.9 MiB, of which the lock table
+had 0.8 and stacks 1.5, and all of them had committed about 0.5 s after the holder did.
+
 ## A foreign key check before the update
 
 `INSERT INTO tickets` and then `UPDATE events SET sold = sold + 1`, pipelined from 256 clients, ran at 1,942

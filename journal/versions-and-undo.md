@@ -42,3 +42,5 @@ statements took 1.9, 0.7 and 1.0 µs for each row. Rolling back a delete of 1 mi
 | --- | --- |
 | `stress_test.cc` | A crash rollback restored a delete that the predecessor's purge had already passed. The new process had not published a horizon yet, so the entry stayed forever. It leaked space and gave no wrong answer. |
 | `model_test.cc` | A successful insert tells the client that the key was free. After a rollback to a savepoint nothing kept it free, and a later advance did not check it. Undone keys now join the read set. |
+| `tests/isolation/test_concurrent_constraints.py` | `CREATE INDEX CONCURRENTLY` returned a phantom row. A writer that had planned before the index existed overwrote a row for which a newer writer had already added an entry. Entries carry their own versions, so nothing hid the stale one, as PostgreSQL's heap would. The build now starts with a step in which writers only erase entries. |
+| ThreadSanitizer | Borrowing a lock rewrote a field of the waiter's state, with the same value, while the waiter read it. |
