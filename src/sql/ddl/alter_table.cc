@@ -215,16 +215,17 @@ void AlterTable(SchemaChange& change, const ast::AlterTableStatement& statement)
     mode = std::max(mode, GetLockMode(action));
     actions.push_back(&action);
   }
-  const Oid oid = change.LockRelation(statement.table, mode);
   const bool only_hints = std::all_of(actions.begin(), actions.end(), [](const Action* action) {
     return action->kind == Kind::kStorageHint || action->kind == Kind::kSetOwner;
   });
-  if (only_hints && change.GetCatalog()->FindIndex(oid).index != nullptr) return;
-  if (change.OpenRelation(statement.table, mode, statement.if_exists) == nullptr) return;
+  const Oid index_oid = only_hints ? change.LockRelation(statement.table, mode) : 0;
+  if (change.GetCatalog()->FindIndex(index_oid).index != nullptr) return;
+  const TablePointer table = change.OpenRelation(statement.table, mode, statement.if_exists);
+  if (table == nullptr) return;
 
   std::stable_sort(actions.begin(), actions.end(),
                    [](const Action* left, const Action* right) { return GetPass(*left) < GetPass(*right); });
-  for (const Action* action : actions) RunAction(change, *change.FindTable(oid), *action);
+  for (const Action* action : actions) RunAction(change, *change.FindTable(table->oid), *action);
 }
 
 }  // namespace tusker::sql

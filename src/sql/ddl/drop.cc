@@ -139,12 +139,26 @@ TablePointer ObjectDropper::LockExclusively(Oid oid) const {
   return change_.FindTable(oid);
 }
 
+void ObjectDropper::LockDependents(absl::FunctionRef<bool(const Table&)> is_dependent) const {
+  if (!is_cascade_) return;
+  change_.RepeatUntilStable([&] {
+    const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+    for (const auto& [oid, table] : catalog->GetTables()) {
+      if (is_dependent(*table)) change_.Lock(oid, TableLockMode::kAccessExclusive);
+    }
+  });
+}
+
 void ObjectDropper::DropDependentViews(const Table& table, const std::string& dropped,
                                        absl::FunctionRef<bool(const ViewDependency&)> is_affected) {
+  const auto is_dependent = [&](const Table& view) {
+    const ViewDependency* dependency = view.view.has_value() ? view.view->FindDependency(table.oid) : nullptr;
+    return dependency != nullptr && is_affected(*dependency) && !targets_.contains(view.oid);
+  };
+  LockDependents(is_dependent);
   for (const Oid view_oid : FindDependentViews(*change_.GetCatalog(), table.oid)) {
     const TablePointer view = change_.FindTable(view_oid);
-    const ViewDependency* dependency = view == nullptr ? nullptr : view->view->FindDependency(table.oid);
-    if (dependency == nullptr || !is_affected(*dependency) || targets_.contains(view_oid)) continue;
+    if (view == nullptr || !is_dependent(*view)) continue;
     AllowCascade(Describe(*view), dropped);
     DropRelation(view_oid);
   }
@@ -187,8 +201,10 @@ void ObjectDropper::DropUsesInExpressions(Oid object_oid, const std::string& dro
       if (column.identity != IdentityKind::kNone) ThrowRequired(dropped, describe_column());
       AllowCascade("default value for " + describe_column(), dropped);
       if (LockExclusively(table.oid) == nullptr) break;
-      change_.EditTable(table.oid,
-                        [&](Table& edited) { SetColumnDefault(change_, edited.columns[index], nullptr); });
+      change_.EditTable(table.oid, [&](Table& edited) {
+        if (edited.columns[index].default_oid == column.default_oid)
+          SetColumnDefault(change_, edited.columns[index], nullptr);
+      });
     }
     for (const Constraint& constraint : table.constraints) {
       if (!names_object(constraint.check_expression)) continue;
@@ -201,6 +217,15 @@ void ObjectDropper::DropUsesInExpressions(Oid object_oid, const std::string& dro
       DropIndex(table.oid, index.oid);
     }
   }
+}
+
+void ObjectDropper::DropOwnedSequences(Oid table_oid, int column_index) {
+  std::vector<Oid> oids;
+  change_.RepeatUntilStable([&] {
+    oids = change_.GetCatalog()->FindOwnedSequences(table_oid, column_index);
+    for (const Oid oid : oids) change_.Lock(oid, TableLockMode::kAccessExclusive);
+  });
+  for (const Oid oid : oids) DropRelation(oid);
 }
 
 void ObjectDropper::DropRelation(Oid oid) {
@@ -220,7 +245,7 @@ void ObjectDropper::DropRelation(Oid oid) {
     for (const Constraint& constraint : table->constraints) {
       if (constraint.kind == ConstraintKind::kForeignKey) LockExclusively(constraint.referenced_table_oid);
     }
-    for (const Oid sequence_oid : change_.GetCatalog()->FindOwnedSequences(oid)) DropRelation(sequence_oid);
+    DropOwnedSequences(oid, -1);
     DropTrees(change_, *change_.FindTable(oid));
     catalog.Remove(Kind::kStatistics, oid);
   }
@@ -305,12 +330,16 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
                                     .type_oid = oid::kBytea,
                                     .is_dropped = true};
   });
-  for (const Oid sequence_oid : catalog->FindOwnedSequences(table_oid, column_index))
-    DropRelation(sequence_oid);
+  DropOwnedSequences(table_oid, column_index);
 }
 
 void ObjectDropper::DropEnum(Oid oid) {
   change_.Lock(oid, TableLockMode::kAccessExclusive);
+  LockDependents([&](const Table& table) {
+    if (table.view.has_value()) return Contains(table.view->enum_oids, oid);
+    return std::any_of(table.columns.begin(), table.columns.end(),
+                       [&](const Column& column) { return (column.type_oid & ~Oid{1}) == oid; });
+  });
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
   const EnumType* type = catalog->FindEnum(oid);
   if (type == nullptr) return;
@@ -333,6 +362,7 @@ void ObjectDropper::DropEnum(Oid oid) {
 }
 
 void ObjectDropper::DropSchema(Oid oid) {
+  LockDependents([&](const Table& table) { return table.schema_oid == oid; });
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
   const std::string description = "schema " + catalog->FindSchema(oid)->name;
   if (oid == kPgCatalogSchemaOid || oid == kInformationSchemaOid) {
@@ -352,7 +382,10 @@ void ObjectDropper::DropSchema(Oid oid) {
   for (const auto& [type_oid, type] : catalog->GetEnums()) {
     if (type->schema_oid != oid) continue;
     AllowCascade("type " + type->name, description);
-    DropEnum(type_oid);
+    change_.Lock(type_oid, TableLockMode::kAccessExclusive);
+    const std::shared_ptr<const CatalogSnapshot> current = change_.GetCatalog();
+    if (current->FindEnum(type_oid) != nullptr && current->FindEnum(type_oid)->schema_oid == oid)
+      DropEnum(type_oid);
   }
   change_.GetContext().catalog.Remove(Kind::kSchema, oid);
 }

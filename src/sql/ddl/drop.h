@@ -28,11 +28,14 @@ class ObjectDropper {
   void AllowCascade(const std::string& dependent, const std::string& dropped) const;
   std::string Describe(const Table& table) const;
   TablePointer LockExclusively(Oid oid) const;
+  // With CASCADE, locks the relations that are to be affected, so that they still are when they are changed.
+  void LockDependents(absl::FunctionRef<bool(const Table&)> is_dependent) const;
 
   void DropDependentViews(const Table& table, const std::string& dropped,
                           absl::FunctionRef<bool(const ViewDependency&)> is_affected);
   void DropReferences(const Table& table, const std::string& dropped,
                       absl::FunctionRef<bool(const Constraint&)> is_affected);
+  void DropOwnedSequences(Oid table_oid, int column_index);
   void DropUsesInExpressions(Oid object_oid, const std::string& dropped);
 
   const SchemaChange& change_;

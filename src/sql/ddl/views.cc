@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 
 #include "sql/catalog/syntax_walker.h"
 #include "sql/catalog/view_aliases.h"
@@ -64,9 +65,9 @@ std::unique_ptr<BoundStatement> BindText(const SchemaChange& change, std::string
   return BindQuery(*ParseQuery(text, arena), MakeStoredExpressionContext(change.GetContext()));
 }
 
-// Also returns the enums and relations that expressions name.
+// Also returns the enums and relations that the query itself names.
 std::string NormalizeQuery(const SchemaChange& change, const ast::Query& written,
-                           std::vector<Oid>& named_objects) {
+                           std::set<Oid>& named_objects) {
   memory::Arena arena(change.GetContext().accountant, memory::Consumer::kParser);
   ast::Query& query = ParseLocatedQuery(DeparseQuery(written), arena);
   const std::unique_ptr<BoundStatement> statement = BindQuery(query, change.MakeBindContext());
@@ -84,9 +85,10 @@ std::string NormalizeQuery(const SchemaChange& change, const ast::Query& written
   walker.visit_relation = [&](ast::FromItem& item) {
     const Table& table = catalog.GetTable(item.table.schema, item.table.name, change.GetSearchPath());
     item.table = {.schema = catalog.FindSchema(table.schema_oid)->name, .name = table.name};
+    named_objects.insert(table.oid);
   };
   walker.Walk(query);
-  named_objects = normalizer.GetNamedObjects();
+  named_objects.insert(normalizer.GetNamedObjects().begin(), normalizer.GetNamedObjects().end());
   std::string text = DeparseQuery(query);
   BindText(change, text);
 
@@ -121,9 +123,10 @@ bool NeedsPrimaryKey(const SchemaChange& change, const ast::Query& query, const 
 
 ViewDefinition DefineView(const SchemaChange& change, const ast::Query& query,
                           const BoundStatement& statement) {
-  std::vector<Oid> named_objects;
+  std::set<Oid> named_objects;
   ViewDefinition view{NormalizeQuery(change, query, named_objects)};
   for (const BoundRelation& relation : statement.relations) {
+    if (named_objects.erase(relation.table->oid) == 0) continue;  // Only another view reads it.
     ViewDependency dependency{relation.table->oid, static_cast<int>(relation.table->columns.size())};
     for (ColumnId id = 0; id < statement.columns.size(); ++id) {
       const BoundColumn& column = statement.columns[id];
@@ -133,7 +136,6 @@ ViewDefinition DefineView(const SchemaChange& change, const ast::Query& query,
     }
     dependency.needs_primary_key = NeedsPrimaryKey(change, query, *relation.table);
     view.dependencies.push_back(std::move(dependency));
-    std::erase(named_objects, relation.table->oid);
   }
   for (const Oid oid : named_objects) {
     if (statement.catalog->FindEnum(oid) != nullptr) {
@@ -165,7 +167,8 @@ void EditViewItems(const SchemaChange& change, const Table& table, int column_in
   }
 }
 
-void CheckReplacement(const SchemaChange& change, const Table& old_view, const Table& new_view) {
+void CheckReplacement(const SchemaChange& change, const Table& old_view, const Table& new_view,
+                      const BoundStatement& query) {
   if (new_view.columns.size() < old_view.columns.size()) {
     ThrowError(sqlstate::kInvalidTableDefinition, "cannot drop columns from view");
   }
@@ -184,7 +187,8 @@ void CheckReplacement(const SchemaChange& change, const Table& old_view, const T
                  FormatTypeName(new_column.GetType(), context));
     }
   }
-  if (new_view.view->FindDependency(old_view.oid) != nullptr) {
+  for (const BoundRelation& relation : query.relations) {
+    if (relation.table->oid != old_view.oid) continue;
     ThrowError(sqlstate::kInvalidObjectDefinition, "infinite recursion detected in rules for relation \"{}\"",
                old_view.name);
   }
@@ -275,7 +279,7 @@ void CreateView(SchemaChange& change, const ast::CreateViewStatement& statement)
     const std::string schema_name = change.GetCatalog()->FindSchema(view.schema_oid)->name;
     const TablePointer old_view = change.OpenTable({.schema = schema_name, .name = view.name},
                                                    TableLockMode::kAccessExclusive, TableKind::kView);
-    CheckReplacement(change, *old_view, view);
+    CheckReplacement(change, *old_view, view, *query);
     view.oid = old_view->oid;
     view.comment = old_view->comment;
     std::copy(old_view->columns.begin(), old_view->columns.end(), view.columns.begin());

@@ -206,3 +206,8 @@ CREATE TABLE parameterized AS SELECT jsonb_extract_path('{"a": 1}', VARIADIC ARR
 SELECT * FROM parameterized;
 CREATE TABLE bound_value AS SELECT $1::int + 1 AS a /* bind: 4 */;
 SELECT * FROM bound_value;
+CREATE VIEW inner_view AS SELECT a FROM bound_value;
+CREATE VIEW outer_view AS SELECT a FROM inner_view;
+CREATE OR REPLACE VIEW inner_view AS SELECT 1 AS a;
+DROP TABLE bound_value;
+SELECT * FROM outer_view;
