@@ -157,10 +157,16 @@ PlanNode* PlanLeafItem(PlanningContext& context, const BoundFrom& from, ColumnSe
   if (from.kind != FromKind::kFunctions) return PlanCteScan(context, from, outer_columns);
   SetCallNode* node = MakeSetCalls(context, nullptr, from.calls);
   if (from.has_ordinality) node->ordinality_column = from.first_column + from.column_count - 1;
+  bool is_volatile = false;
   for (const SetCall& call : node->calls) {
-    for (const PlanExpression& argument : call.arguments) outer_columns.AddColumnsOf(*argument.bound);
+    is_volatile |= call.call->function != nullptr && call.call->function->volatility == Volatility::kVolatile;
+    for (const PlanExpression& argument : call.arguments) {
+      outer_columns.AddColumnsOf(*argument.bound);
+      is_volatile |= IsVolatile(*argument.bound);
+    }
   }
-  return node;
+  // How often the functions run must not depend on the join order.
+  return is_volatile && outer_columns.IsEmpty() ? AddMaterialize(context, node) : node;
 }
 
 PlanNode* PlanSubqueryItem(PlanningContext& context, const BoundFrom& from) {

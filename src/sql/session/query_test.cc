@@ -90,6 +90,14 @@ TEST_F(QueryTest, LateralReferenceInsideAFullJoin) {
             "5");
 }
 
+TEST_F(QueryTest, VolatileFunctionInFromRunsOnce) {
+  Execute("CREATE SEQUENCE s");
+  EXPECT_EQ(Query("SELECT max(n) FROM (VALUES (1), (2)) v LEFT JOIN nextval('s') n ON true"), "1");
+  EXPECT_EQ(Query("SELECT max(n) FROM (VALUES (1), (2)) v(k), LATERAL (SELECT n + k AS n FROM nextval('s') n "
+                  "LIMIT 1) l"),
+            "4");
+}
+
 TEST_F(QueryTest, RecursiveCtes) {
   EXPECT_EQ(Query("WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LIMIT 3"),
             "1\n2\n3");
