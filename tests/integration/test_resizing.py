@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import select
 import signal
 import time
@@ -49,6 +50,12 @@ class Database:
         self.connection.execute(
             "INSERT INTO item SELECT n, 0, md5(n::text) || repeat('x', 160) "
             f"FROM generate_series(1, {ROW_COUNT}) n")
+
+    def request_shrink(self):
+        """Returns the status once the shrink to 2 units is done or delayed."""
+        self.fix_size(2, wait=False)
+        return wait_until(lambda: (status := self.get_status()).target_units == 2
+                          and status.resize_state in ("stable", "delayed") and status)
 
     def monitor_cap(self):
         return CapMonitor(self.cluster, self.name, self.url)
@@ -130,18 +137,22 @@ def test_shrink_under_old_snapshot(loaded):
 def test_shrink_while_sessions_wait_for_one_lock(loaded):
     session_count = int(os.environ.get("TUSKER_WAITER_COUNT", 900))
     with contextlib.ExitStack() as stack:
-        waiters = [stack.enter_context(loaded.connect()).pgconn for _ in range(session_count)]
+        # These come first, because psycopg waits with select(), which takes only low descriptors.
         stack.enter_context(loaded.monitor_cap())
-        with loaded.connect() as holder, holder.transaction():
+        holder = stack.enter_context(loaded.connect())
+        waiters = [stack.enter_context(loaded.connect()).pgconn for _ in range(session_count)]
+        with holder.transaction():
             holder.execute("UPDATE item SET amount = 1 WHERE id = 1")
             for waiter in waiters:
                 waiter.send_query(b"UPDATE item SET amount = amount + 1 WHERE id = 1")
             count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted"
             wait_until(lambda: loaded.query_value(count_waiters) == session_count)
-            loaded.fix_size(2)
+            status = loaded.request_shrink()
+            assert status.units == 2 or re.search("sessions|stacks", status.resize_reason)
         for waiter in waiters:
             assert waiter.get_result().command_tuples == 1
             assert waiter.get_result() is None
+        wait_until(lambda: loaded.get_status().units == 2)
     assert loaded.query_value("SELECT amount FROM item WHERE id = 1") == session_count + 1
 
 
@@ -149,9 +160,7 @@ def test_shrink_while_client_does_not_read(loaded):
     with loaded.monitor_cap(), loaded.connect() as client:
         client.pgconn.send_query(b"SELECT * FROM item ORDER BY padding")
         assert select.select([client.fileno()], [], [], 60)[0]
-        loaded.fix_size(2, wait=False)
-        status = wait_until(lambda: (status := loaded.get_status()).target_units == 2
-                            and status.resize_state in ("stable", "delayed") and status)
+        status = loaded.request_shrink()
         assert status.units == 2 or "operators" in status.resize_reason
         assert client.pgconn.get_result().ntuples == ROW_COUNT
         assert client.pgconn.get_result() is None
