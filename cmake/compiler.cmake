@@ -19,6 +19,9 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these inside libstdc++ for correct code.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow
                       -Wno-stringop-overread)
+else()
+  # Clang builds only the fuzzers, whose sources GCC also compiles with warnings as errors.
+  add_compile_options(-Wno-error -Wno-delete-non-abstract-non-virtual-dtor)
 endif()
 add_link_options(-fuse-ld=mold -Wl,--gc-sections -Wl,--as-needed)
 

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxNameBytes = 63;
 constexpr int kMaxUnits = 1024;
 constexpr size_t kWriteQuorum = 4;
+constexpr int kMaxCreateAttemptCount = 4;
 constexpr size_t kMaxScheduleCount = 100;
 constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd value is at most 1.5 MiB.
 constexpr size_t kSecretBytes = 16;
@@ -108,7 +109,12 @@ absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
   io::ForEachConcurrently(request.members.size(), request.members.size(), [&](size_t index) {
     const storage::Member& member = request.members[index];
     const int64_t timeout_ns = nodes_.IsUp(member.name) ? kStorageCallTimeoutNs : kSecond;
-    const absl::Status status = nodes_.GetChannels().Call(member.address, request, timeout_ns).status();
+    absl::Status status;
+    // A node whose disk is slow answers kUnavailable.
+    for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+      status = nodes_.GetChannels().Call(member.address, request, timeout_ns).status();
+      if (!absl::IsUnavailable(status)) break;
+    }
     created_count += status.ok();
     if (!status.ok()) failures += fmt::format("; {}: {}", member.name, GetStatusMessage(status));
   });

@@ -1,0 +1,37 @@
+# Example alert rules for Prometheus. docs/operations.md describes the metrics endpoints.
+groups:
+  - name: tusker
+    rules:
+      - alert: TuskerNoController
+        expr: max(tusker_controller_is_leader) == 0 or absent(tusker_controller_is_leader)
+        for: 1m
+        annotations:
+          summary: No controller leads, so databases cannot be created or fail over.
+      - alert: TuskerNodeDown
+        expr: tusker_node_up == 0
+        for: 1m
+        annotations:
+          summary: "Node {{ $labels.node }} in zone {{ $labels.zone }} does not answer."
+      - alert: TuskerDatabaseDown
+        expr: tusker_compute_up == 0
+        for: 30s
+        annotations:
+          summary: "Database {{ $labels.database }} does not serve; `tusker db status` says why."
+      - alert: TuskerComputeCrashing
+        expr: increase(tusker_compute_exits_total[10m]) > 2
+        annotations:
+          summary: "The compute of {{ $labels.database }} keeps exiting."
+      - alert: TuskerResizeDelayed
+        expr: tusker_compute_resize_delayed == 1
+        for: 2m
+        annotations:
+          summary: "A resize of {{ $labels.database }} is delayed; `tusker db status` says why."
+      - alert: TuskerHostFull
+        expr: tusker_host_committed_units / tusker_host_budget_units > 0.9
+        for: 5m
+        annotations:
+          summary: "Host {{ $labels.instance }} has granted over 90% of its budget."
+      - alert: TuskerGatewayFull
+        expr: tusker_gateway_connections / tusker_gateway_max_connections > 0.8
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is near its connection limit."
