@@ -56,3 +56,6 @@ Text has to keep its meaning, and each of these was found by comparing with Post
   the new index added an entry, and an older writer that did not then changed the row without erasing it. PostgreSQL
   tolerates such entries because it checks the heap; here an entry is trusted. The first test of builds under load
   missed it, and one with longer transactions found it. Writers now learn to erase before any of them adds.
+- `ALTER TABLE` resolved its table's name twice, and crashed if the name had come to mean another table in between.
+  The test of concurrent schema changes hit it in one of about 15 runs under sanitizers. A review for the same pattern
+  found that a cascading drop could reach an object that had moved away while its lock was awaited.
