@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <set>
 
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/runner.h"
@@ -55,10 +56,15 @@ int main(int argument_count, char** arguments) {
   app.add_option("--jobs", options.job_count, "The number of seeds that run at once")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
-  app.add_option("--mutation", options.mutation, "A known-wrong shortcut to enable");
+
   std::map<std::string, simulation::RunBody> bodies{{"random", simulation::RunRandomFaults}};
-  for (const simulation::Scenario& scenario : simulation::ListScenarios())
+  std::set<std::string> mutations;
+  for (const simulation::Scenario& scenario : simulation::ListScenarios()) {
     bodies[scenario.name] = scenario.body;
+    if (!scenario.mutation.empty()) mutations.insert(scenario.mutation);
+  }
+  app.add_option("--mutation", options.mutation, "A known-wrong shortcut to enable")
+      ->check(CLI::IsMember(mutations));
   std::string scenario_name = "random";
   app.add_option("--scenario", scenario_name, "The schedule of faults")
       ->capture_default_str()

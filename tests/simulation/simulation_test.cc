@@ -8,14 +8,19 @@
 namespace tusker::simulation {
 namespace {
 
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#if defined(__SANITIZE_THREAD__)
 constexpr bool kIsSanitized = true;
+constexpr uint64_t kRandomSeedCount = 6;  // A run has one thread, and this sanitizer makes fibers slow.
+#elif defined(__SANITIZE_ADDRESS__)
+constexpr bool kIsSanitized = true;
+constexpr uint64_t kRandomSeedCount = 60;
 #else
 constexpr bool kIsSanitized = false;
+constexpr uint64_t kRandomSeedCount = 1500;
 #endif
 
 constexpr size_t kJobCount = 4;
-constexpr uint64_t kRandomSeedCount = kIsSanitized ? 60 : 1500;
+
 constexpr uint64_t kReplaySeedCount = kIsSanitized ? 3 : 60;
 constexpr uint64_t kScenarioSeedCount = kIsSanitized ? 1 : 5;
 
