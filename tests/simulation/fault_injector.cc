@@ -28,6 +28,7 @@ FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> contro
       {"fault.crash_writer", &FaultInjector::CrashWriter},
       {"fault.start_competing_writer", &FaultInjector::StartCompetingWriter},
       {"fault.leave_divergent_tails", &FaultInjector::LeaveDivergentTails},
+      {"fault.return_nodes_to_old_writer", &FaultInjector::ReturnNodesToOldWriter},
       {"fault.partition_hosts", &FaultInjector::PartitionHosts},
       {"fault.block_links", &FaultInjector::BlockLinks},
       {"fault.delay_host", &FaultInjector::DelayHost},
@@ -53,8 +54,7 @@ FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> contro
 void FaultInjector::InjectFault() {
   target_ = control_planes_[generator_.DrawIndex(control_planes_.size())];
   UpdateDamage();
-  if (Node& node = DrawNode(); !GetDamage(node).IsDamaged())
-    GetDamage(node).snapshot = node.disk.TakeSnapshot();
+  TakeSnapshot(DrawNode());
   const auto& [name, fault] = faults_[generator_.DrawIndex(faults_.size())];
   CountRarePath(name);
   (this->*fault)();
@@ -189,6 +189,39 @@ void FaultInjector::Block(const std::vector<std::pair<HostId, HostId>>& links) {
   });
 }
 
+void FaultInjector::RestrictWriter(const Writer& writer, const std::vector<Node*>& reachable_nodes) {
+  std::string names;
+  for (const Node* node : reachable_nodes) names += node->member.name;
+  Trace("writer {} reaches \"{}\"", writer.index, names);
+  for (const Node& node : cluster_.GetNodes())
+    cluster_.GetNetwork().SetBlocked(writer.host, node.host,
+                                     names.find(node.member.name) == std::string::npos);
+}
+
+void FaultInjector::ScheduleUnblocking(std::vector<HostId> hosts) {
+  ScheduleEnd(GetStepTimeoutNs(), [this, hosts = std::move(hosts)] {
+    for (const HostId host : hosts) {
+      for (const Node& node : cluster_.GetNodes()) cluster_.GetNetwork().SetBlocked(host, node.host, false);
+    }
+  });
+}
+
+// Long enough for an opening.
+int64_t FaultInjector::GetStepTimeoutNs() const {
+  return 2 * cluster_.GetOptions().writer.lease_ns + 20 * kMillisecond;
+}
+
+void FaultInjector::WaitForAcknowledgement() {
+  const CommitHistory& history = target_->GetWorkload().GetHistory();
+  const CommitId first_new_commit = history.GetNextId();
+  cluster_.GetScheduler().RunUntil([&] { return history.GetAcknowledged() >= first_new_commit; },
+                                   GetStepTimeoutNs());
+}
+
+void FaultInjector::TakeSnapshot(Node& node) {
+  if (!GetDamage(node).IsDamaged()) GetDamage(node).snapshot = node.disk.TakeSnapshot();
+}
+
 void FaultInjector::CrashNodes() {
   const CrashKind kind = generator_.DrawOneIn(3) ? CrashKind::kProcess : CrashKind::kPowerLoss;
   for (Node* node : DrawNodes()) CrashAndRestart(*node, kind, DrawDurationNs());
@@ -238,34 +271,21 @@ void FaultInjector::StartCompetingWriter() {
 void FaultInjector::LeaveDivergentTails() {
   SimulatedNetwork& network = cluster_.GetNetwork();
   const CommitHistory& history = target_->GetWorkload().GetHistory();
-  const int64_t step_timeout_ns = 2 * cluster_.GetOptions().writer.lease_ns + 20 * kMillisecond;
-  const auto restrict_writer = [&](const Writer& writer, size_t reachable_count) {
-    const std::vector<Node*> reachable_nodes = DrawNodes(reachable_count);
-    for (const Node& node : cluster_.GetNodes()) {
-      const bool is_blocked =
-          std::find(reachable_nodes.begin(), reachable_nodes.end(), &node) == reachable_nodes.end();
-      if (!is_blocked) Trace("writer {} reaches node {}", writer.index, node.member.name);
-      network.SetBlocked(writer.host, node.host, is_blocked);
-    }
-  };
+
   std::vector<HostId> hosts;
   for (int64_t count = generator_.DrawUniform(1, 4); count > 0; --count) {
     Writer& writer = target_->GetWriter();
     hosts.push_back(writer.host);
     UpdateDamage();
     const std::vector<Node*> rolled_back_nodes = DrawNodes(generator_.DrawFrom({0, 0, 1, 2}));
-    for (Node* node : rolled_back_nodes) {
-      if (!GetDamage(*node).IsDamaged()) GetDamage(*node).snapshot = node->disk.TakeSnapshot();
-    }
+    for (Node* node : rolled_back_nodes) TakeSnapshot(*node);
     if (!history.HasOpened(writer)) {
-      restrict_writer(writer, generator_.DrawFrom({3, 4, 4, 4}));
-      cluster_.GetScheduler().RunUntil([&] { return history.HasOpened(writer); }, step_timeout_ns);
+      RestrictWriter(writer, DrawNodes(generator_.DrawFrom({3, 4, 4, 4})));
+      cluster_.GetScheduler().RunUntil([&] { return history.HasOpened(writer); }, GetStepTimeoutNs());
     }
     if (!generator_.DrawOneIn(4)) {
-      restrict_writer(writer, generator_.DrawFrom({1, 2, 3, 4, 4}));
-      const CommitId first_new_commit = history.GetNextId();
-      cluster_.GetScheduler().RunUntil([&] { return history.GetAcknowledged() >= first_new_commit; },
-                                       step_timeout_ns / 2);
+      RestrictWriter(writer, DrawNodes(generator_.DrawFrom({1, 2, 3, 4, 4})));
+      WaitForAcknowledgement();
     }
     if (!generator_.DrawOneIn(3)) cluster_.CrashWriter(writer);
     for (const Node& node : cluster_.GetNodes()) network.ResetConnections(writer.host, node.host);
@@ -274,12 +294,40 @@ void FaultInjector::LeaveDivergentTails() {
     for (Node* node : rolled_back_nodes) cluster_.StartNode(*node);
   }
   hosts.push_back(target_->GetWriter().host);
-  restrict_writer(target_->GetWriter(), storage::kWriteQuorum);
-  ScheduleEnd(step_timeout_ns, [this, &network, hosts] {
-    for (const HostId host : hosts) {
-      for (const Node& node : cluster_.GetNodes()) network.SetBlocked(host, node.host, false);
-    }
-  });
+  RestrictWriter(target_->GetWriter(), DrawNodes(storage::kWriteQuorum));
+  ScheduleUnblocking(std::move(hosts));
+}
+
+// A successor fences some nodes. One or two of those forget their promises and go back to the old writer.
+void FaultInjector::ReturnNodesToOldWriter() {
+  Scheduler& scheduler = cluster_.GetScheduler();
+  Writer& old_writer = target_->GetWriter();
+  const std::vector<Node*> nodes = DrawNodes(storage::kMemberCount);
+  const auto new_side_end = nodes.begin() + generator_.DrawUniform(3, 4);
+  const std::vector<Node*> returning_nodes(nodes.begin(),
+                                           nodes.begin() + generator_.DrawUniform(1, kMaxRollbackCount));
+  std::vector<Node*> old_side(new_side_end, nodes.end());
+  RestrictWriter(old_writer, old_side);
+  for (Node* node : returning_nodes) TakeSnapshot(*node);
+  // Otherwise the fenced nodes would tell the old writer.
+  for (auto node = nodes.begin(); node != new_side_end; ++node)
+    cluster_.GetNetwork().ResetConnections(old_writer.host, (*node)->host);
+  target_->FailOver();
+  Writer& new_writer = target_->GetWriter();
+  RestrictWriter(new_writer, {nodes.begin(), new_side_end});
+  scheduler.RunFor(generator_.DrawLogarithmic(2 * kMillisecond, GetStepTimeoutNs()));
+
+  RestrictWriter(new_writer, {});
+  for (Node* node : returning_nodes) {
+    RestoreSnapshot(*node);
+    cluster_.StartNode(*node);
+    old_side.push_back(node);
+  }
+  RestrictWriter(old_writer, old_side);
+  WaitForAcknowledgement();
+  if (generator_.DrawOneIn(2)) cluster_.CrashWriter(old_writer);
+  RestrictWriter(new_writer, DrawNodes());
+  ScheduleUnblocking({old_writer.host, new_writer.host});
 }
 
 void FaultInjector::PartitionHosts() {

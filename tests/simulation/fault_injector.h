@@ -52,6 +52,12 @@ class FaultInjector {
   void CrashAndRestart(Node& node, CrashKind kind, int64_t delay_ns);
   void Block(const std::vector<std::pair<HostId, HostId>>& links);
 
+  // Holds what the writer sends to any other node.
+  void RestrictWriter(const Writer& writer, const std::vector<Node*>& reachable_nodes);
+  void ScheduleUnblocking(std::vector<HostId> hosts);
+  int64_t GetStepTimeoutNs() const;
+  void WaitForAcknowledgement();
+  void TakeSnapshot(Node& node);
   void RestoreSnapshot(Node& node);
 
   void CrashNodes();
@@ -60,6 +66,7 @@ class FaultInjector {
   void CrashWriter();
   void StartCompetingWriter();
   void LeaveDivergentTails();
+  void ReturnNodesToOldWriter();
   void PartitionHosts();
   void BlockLinks();
   void DelayHost();
