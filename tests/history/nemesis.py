@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -31,7 +32,7 @@ FAULT_WEIGHTS = {
     "kill_host": 2, "pause_host": 3, "kill_all_storage": 2, "wipe_zone_and_node": 2,
     "roll_back_storage_and_crash": 2, "kill_everything": 2, "stop_random_nodes": 4,
     "change_membership": 2, "change_membership_and_crash": 3,
-    "rebuild_index": 1, "rebuild_index_and_crash": 2,
+    "rebuild_index": 1, "rebuild_index_and_crash": 2, "move_database": 3, "move_database_and_crash": 3,
 }
 
 
@@ -210,6 +211,15 @@ class Nemesis:
         self._set_impact("none")
         self._change_membership(lambda: None)
 
+    def _get_move_arguments(self) -> list[str]:
+        status = self._control.database_status
+        [host] = set(self._control.get_names("agent")) - {status["host"]}
+        return ["db", "move", status["name"], "--host", host]
+
+    def move_database(self) -> None:
+        self._set_impact("none")
+        self._control.run(*self._get_move_arguments())
+
     def rebuild_index(self) -> None:
         self._set_impact("none")
         self._rebuild_index(self._random.choice(list(INDEX_DEFINITIONS)))
@@ -314,6 +324,22 @@ class Nemesis:
 
         self._change_membership(crash)
 
+    def move_database_and_crash(self) -> None:
+        control = self._control
+        arguments = self._get_move_arguments()
+        with ThreadPoolExecutor() as executor:
+            move = executor.submit(control.run, *arguments)  # It may fail.
+            futures.wait([move], self._random.uniform(0, 2))
+            candidates = control.get_names(COMPUTE, "agent", "gateway", "controller")
+            self._kill_or_pause(self._random.sample(candidates, self._random.randint(1, 2)))
+            self._hold(0, 7)
+            control.resume_all()
+            control.run("up")
+        # A move that is still pending would change the compute's pid during the next fault.
+        self._wait_for_recovery()
+        if control.database_status["host"] != arguments[-1]:
+            control.run(*arguments)
+
     def rebuild_index_and_crash(self) -> None:
         with ThreadPoolExecutor() as executor:
             executor.submit(self._rebuild_index, self._random.choice(list(INDEX_DEFINITIONS)))  # It may fail.
@@ -336,6 +362,19 @@ class Nemesis:
             control.resume_all()
             control.run("up")
             control.try_refresh()
+
+    def roll_back_all_storage(self) -> None:
+        """Loses commits by breaking the assumptions. It tests the checker, and is not in FAULT_WEIGHTS."""
+        control = self._control
+        names = control.get_names("storage")
+        control.kill(names)
+        for name in names:
+            control.back_up(name)
+        control.run("up")
+        self._wait_for_recovery()
+        control.kill([COMPUTE, *names])
+        for name in names:
+            control.restore(name)
 
 
 class Resizer:

@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Barrier, Event
 from pathlib import Path
 
+import psycopg
+
 from history import schema
 from history.records import Round, get_history_path, read_transactions, write_round
 from history.session import run_with_retries
@@ -73,7 +75,7 @@ class Recorder:
                 options.urls, lambda session: schema.read_state(session, number, xids),
                 self._recovery_timeout_seconds)
             self._balances, self._digests = record.final_state.balances, record.final_state.digests
-        except TimeoutError as error:
+        except (TimeoutError, psycopg.Error) as error:
             print(f"round {number}: cannot read the final state: {error}", flush=True)
         finally:
             write_round(round_directory, record)

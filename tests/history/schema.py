@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import psycopg
+
 from history.records import ACCOUNTS_PER_BRANCH, DatabaseState
 from history.session import Session
 from support.cluster import wait_until
@@ -107,6 +109,9 @@ def read_state(session: Session, round_number: int, xids: list[int]) -> Database
             if number > round_number - RETAINED_ROUND_COUNT - 1:
                 state.digests[f"{table} {number}"] = f"{row_count} rows, hash {hash_sum}"
     session.execute("commit")
-    state.xact_statuses = session.execute(
-        "select xid, pg_xact_status(xid::text::xid8) from unnest(%s::bigint[]) xid", [xids])
+    try:
+        state.xact_statuses = session.execute(
+            "select xid, pg_xact_status(xid::text::xid8) from unnest(%s::bigint[]) xid", [xids])
+    except psycopg.DataError as error:  # The database considers one of the xids not yet issued.
+        state.xact_statuses = [(max(xids), str(error))]
     return state

@@ -13,7 +13,7 @@ from history.workload import WorkloadOptions
 SCHEDULES = {
     "storage": ["pause_storage_minority", "replace_storage", "roll_back_storage", "lose_quorum_past_timeout"],
     "crashes": ["kill_compute", "kill_compute_without_quorum", "wipe_zone_and_node", "kill_everything"],
-    "control_plane": ["pause_host", "stop_gateways", "kill_compute_without_control_plane"],
+    "control_plane": ["move_database", "pause_host", "kill_compute_without_control_plane"],
 }
 
 
@@ -35,6 +35,11 @@ def test_resizes_under_load(tmp_path):
     assert not report.violation_counts, report.examples
     assert report.counts["size changes"] > 0
     assert report.counts["page misses"] > 0
+
+
+def test_lost_commits_are_detected(tmp_path):
+    report = run_campaign(make_workload_options(), CampaignOptions(tmp_path, None, ["roll_back_all_storage"]))
+    assert report.violation_counts["lost-commit"] > 0, report.examples
 
 
 def test_recorded_history_is_rejected_at_a_stronger_level(database_url, tmp_path):

@@ -84,6 +84,8 @@ class Client:
                     rate = self._options.transactions_per_second / self._options.client_count
                     next_start = self._transaction.start + self._random.expovariate(rate)
                     time.sleep(max(0, next_start - time.monotonic()))
+                    if self._index == LONG_TRANSACTION_CLIENT_INDEX and self._random.random() < 0.5:
+                        time.sleep(self._random.uniform(0, 2))  # A move needs all transactions to end.
 
     def _start_record(self, workload: str) -> None:
         self._transaction_count += 1
