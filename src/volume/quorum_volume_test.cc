@@ -378,7 +378,12 @@ TEST_F(QuorumVolumeTest, AnIdleVolumeDoesNotPinTheJournal) {
 }
 
 TEST_F(QuorumVolumeTest, ANodeWithThreeThousandVolumesReadmitsTheBusyOneQuickly) {
-  nodes_.CreateVolume(kVolumeId + 1, 3000);
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  constexpr size_t kIdleVolumeCount = 200;  // A sanitizer takes milliseconds to start the fiber of each call.
+#else
+  constexpr size_t kIdleVolumeCount = 3000;
+#endif
+  nodes_.CreateVolume(kVolumeId + 1, kIdleVolumeCount);
   StopNodes({0, 1});
   ASSERT_TRUE(Commit(1000));
   nodes_.StopNode(2);
@@ -388,7 +393,7 @@ TEST_F(QuorumVolumeTest, ANodeWithThreeThousandVolumesReadmitsTheBusyOneQuickly)
   const int64_t elapsed_ns = io::GetMonotonicNs() - start_ns;
   RecordProperty("first_commit_ms", static_cast<int>(elapsed_ns / kMillisecond));
   EXPECT_LT(elapsed_ns, options_.commit_timeout_ns);
-  EXPECT_EQ(nodes_.Call(2, storage::NodeStatusRequest{})->volume_count, 3001);
+  EXPECT_EQ(nodes_.Call(2, storage::NodeStatusRequest{})->volume_count, kIdleVolumeCount + 1);
 }
 
 TEST_F(QuorumVolumeTest, AWriterWithAnotherClusterKeyGetsNothing) {
