@@ -104,6 +104,7 @@ void Cluster::CrashNode(Node& node, CrashKind kind) {
     scheduler_.Crash(*node.process);
     network_.RemoveProcess(*node.process, kind == CrashKind::kPowerLoss);
   }
+  node.writer_count_at_crash = writers_.size();
   node.process = nullptr;
   node.server = nullptr;
   node.has_failed = false;
@@ -155,6 +156,25 @@ void Cluster::RunAsAdministrator(absl::FunctionRef<void(const io::Environment&, 
     rpc::ChannelPool channels(environment, kClusterKey);
     body(environment, channels);
   });
+}
+
+void Cluster::VerifyWriteQuorum(const Writer& writer) const {
+  // A successor or a crash may have changed a node while its acknowledgement was under way.
+  for (const Writer& other : writers_) {
+    const bool is_successor =
+        other.index > writer.index || other.options.generation > writer.options.generation;
+    if (is_successor && other.options.volume_id == writer.options.volume_id) return;
+  }
+  const page::Lsn lsn = writer.volume->GetCommitPoint();
+  size_t copy_count = 0;
+  for (const Node& node : nodes_) {
+    const std::optional<storage::VolumeStatus> status = GetStatus(node, writer.options.volume_id);
+    const bool has_crashed = node.has_failed || node.writer_count_at_crash > writer.index;
+    if ((has_crashed || (status.has_value() && status->flushed_lsn >= lsn)) &&
+        ++copy_count == storage::kWriteQuorum)
+      return;
+  }
+  ReportViolation("too few copies: LSN {} is committed, but only {} nodes have flushed it", lsn, copy_count);
 }
 
 void Cluster::VerifyCopies(Writer& writer, const std::vector<storage::Member>& members) {

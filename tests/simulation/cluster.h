@@ -44,6 +44,7 @@ struct Node {
   storage::StorageNode* server = nullptr;  // Null until it has recovered. A crash leaks it.
   bool has_failed = false;                 // It stopped after a disk error, and waits for CrashNode.
   int boot_count = 0;
+  size_t writer_count_at_crash = 0;  // How many writers had been started when it last crashed.
 };
 
 struct Writer {
@@ -101,6 +102,8 @@ class Cluster {
 
   // Runs `body` to its end on a fiber of an administrator's process, which no fault affects.
   void RunAsAdministrator(absl::FunctionRef<void(const io::Environment&, rpc::ChannelPool&)> body);
+  // Requires that four nodes have flushed the writer's log through its commit point. May run in any process.
+  void VerifyWriteQuorum(const Writer& writer) const;
   // Waits until each of `members` is trusted and has the writer's log, and requires that their pages are
   // equal.
   void VerifyCopies(Writer& writer, const std::vector<storage::Member>& members);

@@ -20,6 +20,7 @@ uint64_t HashPage(const std::string& image) { return HashBytes(image); }
 }  // namespace
 
 void PageWorkload::WriterState::OnCommitPoint(page::Lsn commit_point) {
+  cluster.VerifyWriteQuorum(writer);
   while (!unacknowledged_commits.empty() && history.GetLsn(unacknowledged_commits.front()) <= commit_point) {
     history.RecordAcknowledgement(writer, unacknowledged_commits.front());
     unacknowledged_commits.pop_front();
@@ -54,7 +55,7 @@ void PageWorkload::VerifyPage(const WriterState& state, size_t page_index, const
 }
 
 bool PageWorkload::Recover(Writer& writer, CommitId required) {
-  WriterState& state = states_.try_emplace(writer.index, history_, writer).first->second;
+  WriterState& state = states_.try_emplace(writer.index, *this, writer).first->second;
   const page::Lsn opening_lsn = writer.volume->GetOpeningLsn();
   if (options_.is_memory_short)
     writer.accountant.SetCap(memory::Accountant::kFixedReserveBytes, memory::Accountant::kFixedReserveBytes);

@@ -34,9 +34,11 @@ class PageWorkload final : public Workload {
   using PageVersions = std::map<page::Lsn, uint64_t>;
 
   struct WriterState final : volume::VolumeListener {
-    WriterState(CommitHistory& commit_history, Writer& owner) : history(commit_history), writer(owner) {}
+    WriterState(PageWorkload& workload, Writer& owner)
+        : cluster(workload.cluster_), history(workload.history_), writer(owner) {}
     void OnCommitPoint(page::Lsn commit_point) override;
 
+    const Cluster& cluster;
     CommitHistory& history;
     Writer& writer;
     std::vector<std::string> pages;
