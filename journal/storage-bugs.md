@@ -1,0 +1,11 @@
+# Bugs in the storage tier
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Simulator, 12 of the first 1,700 seeds | A damaged map block marks every page id under it as lost: 512 for a leaf, 262,144 for a directory. They were repaired at one id for each round trip, and only as reads met them. | A repair lists all lost ids, and fetches ranges. A peer's reply also says which ids were never written. |
+| Reading that code | A repair asked for an image as of the node's fold limit. But an earlier image from a peer can be ahead of that limit, and the index has then dropped the records in between. Repairing such a page again could have left it stale without any error. | The request covers the highest LSN that any base has had. |
+| Simulator | A node learned its peers only when the writer attached. After the membership had changed completely, it kept asking retired nodes, and never repaired a page. | The writer repeats the attach whenever its set of nodes changes. |
+| Simulator, 1 of 8,000 seeds | A node that still followed a replaced writer learned a commit point from a peer of the new epoch, and served the old writer a page beyond that writer's own commit point. The redo was committed and the old writer had no lease, so no client could see it. | A node takes a commit point only from its own epoch. |
+| Reading the code | An empty copy started with the writer's current configuration at LSN 0. If that was a JOINT entry which was later cut, the copy would have kept it. | A volume's identity holds its first members. |
+| Reading the code | A check that a frame's predecessor matches could fail on a correct log whose epoch had been pruned from the writer's history. | The check applies only where that history reaches. |
+| A test with 3,000 volumes and a journal of 2 MiB | The limit that keeps copying forward from causing itself counted frames but not volume records. | It counts both. |
