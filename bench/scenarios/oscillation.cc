@@ -14,7 +14,6 @@ constexpr int kHitRateWindowSeconds = 3;
 
 // Ten minutes at full scale.
 LoadPlan MakePlan(const BenchOptions& options) {
-  // The bursts need more units for CPU than the hot set does for cache.
   const double rate = options.rate > 0 ? options.rate : options.is_full_scale ? 20000 : 10000;
   const int session_count = options.session_count > 0 ? options.session_count : 256;
   const auto scale = [&](int seconds) {
