@@ -21,6 +21,7 @@
 
 #if defined(__SANITIZE_ADDRESS__) || TUSKER_HAS_FEATURE(address_sanitizer)
 #include <sanitizer/asan_interface.h>
+#include <sanitizer/lsan_interface.h>
 #define TUSKER_IF_ASAN(...) __VA_ARGS__
 #else
 #define TUSKER_IF_ASAN(...)
@@ -41,6 +42,8 @@ using boost::context::detail::make_fcontext;
 using boost::context::detail::transfer_t;
 
 constexpr size_t kGuardBytes = 64 * kKiB;
+// The top of a stack, where a parked fiber has its frames.
+[[maybe_unused]] constexpr size_t kSanitizedBytes = 256 * kKiB;
 constexpr size_t kMinFreeStackBytes = 512 * kKiB;
 // A cached stack that was used more deeply than this gives the excess back.
 constexpr size_t kRetainedStackBytes = 32 * kKiB;
@@ -70,13 +73,19 @@ Fiber::Fiber(EventLoop& loop, FiberSet& owner)
       lowest_frame_(stack_bottom_ + kFiberStackBytes),
       context_(make_fcontext(stack_bottom_ + kFiberStackBytes, kFiberStackBytes, &RunBodies)) {
   TUSKER_IF_TSAN(sanitizer_fiber_ = __tsan_create_fiber(0));
+  // LeakSanitizer scans only the stacks of threads, so it would report what only a fiber points to.
+  TUSKER_IF_ASAN(
+      __lsan_register_root_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
   ++stack_count;
 }
 
 Fiber::~Fiber() {
   body_ = nullptr;
   TUSKER_IF_TSAN(__tsan_destroy_fiber(sanitizer_fiber_));
-  TUSKER_IF_ASAN(__asan_unpoison_memory_region(stack_bottom_ + kFiberStackBytes - 256 * kKiB, 256 * kKiB));
+  TUSKER_IF_ASAN(
+      __lsan_unregister_root_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
+  TUSKER_IF_ASAN(
+      __asan_unpoison_memory_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
   munmap(stack_bottom_, kFiberStackBytes);
   --stack_count;
 }
