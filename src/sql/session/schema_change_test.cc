@@ -225,8 +225,8 @@ TEST_P(SchemaChangeTest, RandomWritesLeaveNoOrphan) {
       "UPDATE parent SET code = {1} WHERE id = {0}",
       "INSERT INTO cascaded VALUES ({0}, {1}) ON CONFLICT (id) DO UPDATE SET parent_id = {1}",
       "UPDATE cascaded SET id = {1} WHERE id = {0}",
-      "BEGIN; INSERT INTO deferred VALUES ({0}, {1}); INSERT INTO parent VALUES ({0}, {1}) ON CONFLICT DO "
-      "NOTHING; COMMIT",
+      ("BEGIN; INSERT INTO deferred VALUES ({0}, {1}); INSERT INTO parent VALUES ({0}, {1}) ON CONFLICT DO "
+       "NOTHING; COMMIT"),
       "UPDATE deferred SET id = {1} WHERE id = {0}",
       "DELETE FROM deferred WHERE id IN ({0}, {1})",
   };
