@@ -8,4 +8,4 @@
 | Simulator, 1 of 8,000 seeds | A node that still followed a replaced writer learned a commit point from a peer of the new epoch, and served the old writer a page beyond that writer's own commit point. The redo was committed and the old writer had no lease, so no client could see it. | A node takes a commit point only from its own epoch. |
 | Reading the code | An empty copy started with the writer's current configuration at LSN 0. If that was a JOINT entry which was later cut, the copy would have kept it. | A volume's identity holds its first members. |
 | Reading the code | A check that a frame's predecessor matches could fail on a correct log whose epoch had been pruned from the writer's history. | The check applies only where that history reaches. |
-| A test with 3,000 volumes and a journal of 2 MiB | The limit that keeps copying forward from causing itself counted frames but not volume records. | It counts both. |
+| Reading the code, after a test with 3,000 volumes and a journal of 2 MiB was slow | The limit that keeps copying forward from causing itself counted frames but not volume records. | It counts both. |
