@@ -100,6 +100,11 @@ paths:
           application/json:
             schema: {type: object, required: [max_rollback_nodes], properties: {max_rollback_nodes: {type: integer}}}
       responses: *responses
+  /v1/databases/{name}/comparison:
+    parameters: *name
+    get:
+      summary: Compare the hashes of every page across the six copies
+      responses: *responses
   /v1/databases/{name}/history:
     parameters: *name
     get:

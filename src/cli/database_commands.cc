@@ -43,6 +43,7 @@ class DatabaseCommands {
     add_command("history", "Show the recent changes of size", &DatabaseCommands::PrintHistory);
     add_command("drop", "Stop a database, and delete its data after a day", &DatabaseCommands::Drop)
         ->add_flag("--purge", self->purges_, "Delete the data now");
+    add_command("verify", "Compare the page hashes of a database's six copies", &DatabaseCommands::Verify);
     add_command("undrop", "Bring a dropped database back", &DatabaseCommands::Undrop);
     add_command("move", "Move a database to another host; its sessions stay open", &DatabaseCommands::Move)
         ->add_option("--host", self->host_, "The name of the host's agent")
@@ -106,6 +107,13 @@ class DatabaseCommands {
   void Undrop() {
     GetApi().UndropDatabase(name_);
     WaitUntilServing();
+  }
+
+  void Verify() {
+    GetApi().Call("GET", GetPath());  // Fails quickly if no controller answers.
+    const json comparison = GetApi().Call("GET", GetPath() + "/comparison", nullptr, 3600 * kSecond);
+    context_.PrintFields(comparison);
+    if (comparison.at("differing_page_count") != 0) throw std::runtime_error("the copies differ");
   }
 
   void Move() {

@@ -10,6 +10,7 @@
 #include "common/crypto.h"
 #include "common/status.h"
 #include "io/parallel.h"
+#include "storage_protocol/copy_comparison.h"
 
 namespace tusker::controller {
 
@@ -151,6 +152,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
       {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
       {"POST", "/v1/databases/*/password", &Api::RotatePassword},
+      {"GET", "/v1/databases/*/comparison", &Api::CompareCopies},
       {"GET", "/v1/databases/*/history", &Api::GetHistory},
       {"GET", "/v1/databases/*/schedules", &Api::ListSchedules},
       {"POST", "/v1/databases/*/schedules", &Api::AddSchedule},
@@ -349,6 +351,18 @@ Api::Result Api::RecoverDatabase(const Call& call) {
 
 Api::Result Api::RotatePassword(const Call& call) {
   return MakeUrlReply(call.arguments[0], fleet_.RotatePassword(call.arguments[0]));
+}
+
+Api::Result Api::CompareCopies(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  const auto comparison =
+      storage::CompareCopies(nodes_.GetChannels(), record.assignment.members, record.assignment.database_id);
+  if (!comparison.ok())
+    return absl::FailedPreconditionError("the copies cannot be compared: " +
+                                         GetStatusMessage(comparison.status()));
+  return json{{"page_count", comparison->page_count},
+              {"differing_page_count", comparison->differing_page_count},
+              {"first_difference", comparison->first_difference}};
 }
 
 Api::Result Api::GetHistory(const Call& call) {

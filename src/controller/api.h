@@ -41,6 +41,7 @@ class Api {
   Result MoveDatabase(const Call& call);
   Result RecoverDatabase(const Call& call);
   Result RotatePassword(const Call& call);
+  Result CompareCopies(const Call& call);
   Result GetHistory(const Call& call);
   Result ListSchedules(const Call& call);
   Result AddSchedule(const Call& call);

@@ -186,6 +186,8 @@ def test_replaced_storage_node_is_rebuilt(start_cluster):
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "a")
     cluster.run("node", "replace", "storage-1")
+    comparison = cluster.run_json("db", "verify", "a")
+    assert comparison["page_count"] > 0 and comparison["differing_page_count"] == 0
     for name in ("storage-2", "storage-3"):
         cluster.run("node", "stop", name)
     assert query_value(url, "INSERT INTO t VALUES (2) RETURNING id") == 2
