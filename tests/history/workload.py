@@ -18,8 +18,9 @@ PRIVATE_CLIENT_INDEX = 0
 READ_ONLY_CLIENT_INDEX = 1
 LONG_TRANSACTION_CLIENT_INDEX = 2
 
-CLIENT_STRIDE = 10**7  # Of transaction ids and private keys.
+CLIENT_STRIDE = 10**7  # Of transaction ids.
 FIRST_PRIVATE_KEY = ROUND_STRIDE // 2
+TRANSACTIONS_PER_PRIVATE_KEY = 8
 MAX_STATEMENT_COUNT = 16  # An element is its transaction's id times this, plus its statement's index.
 HOT_KEY_COUNT = 24
 HOT_BRANCH_COUNT = 4
@@ -126,6 +127,8 @@ class Client:
             if transaction.commit_request_time is not None and error.sqlstate not in REFUSAL_SQLSTATES:
                 transaction.outcome = "unknown"
                 self._unresolved_xid = transaction.xid
+                # It may still commit, and would then conflict with the next writer of its private key.
+                self._transaction_count += TRANSACTIONS_PER_PRIVATE_KEY
         transaction.end = time.monotonic()
         transaction.last_request_time = session.last_request_time
         try:
@@ -250,7 +253,8 @@ class Client:
                             for key, element in self._transaction.get_appends()])
 
     def _run_private_transaction(self) -> None:
-        key = self._round_number * ROUND_STRIDE + FIRST_PRIVATE_KEY + self._transaction_count // 8
+        key = (self._round_number * ROUND_STRIDE + FIRST_PRIVATE_KEY
+               + self._transaction_count // TRANSACTIONS_PER_PRIVATE_KEY)
         self._begin("repeatable read")
         self._read(key)
         self._append(key)
