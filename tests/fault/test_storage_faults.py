@@ -1,0 +1,125 @@
+"""Storage nodes that are wiped, damaged, paused or rolled back under load end up with identical pages."""
+
+import os
+import shutil
+import signal
+import threading
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.cluster import wait_until
+
+DATABASE_NAME = "counters"
+ROW_COUNT = 50_000
+PAGE_BYTES = 8192
+
+
+class UpdateLoad:
+    """One client that adds to random rows. No statement may fail."""
+
+    def __init__(self, url):
+        self.url = url
+        self.commit_count = 0
+        self.error = None
+        self._is_stopping = threading.Event()
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("create table counters (id int primary key, value int, padding text)")
+            connection.execute("insert into counters select n, 0, repeat(md5(n::text), 8) "
+                               f"from generate_series(1, {ROW_COUNT}) n")
+        self._thread = threading.Thread(target=self._run)
+        self._thread.start()
+
+    def _run(self):
+        try:
+            with psycopg.connect(self.url, autocommit=True) as connection:
+                while not self._is_stopping.is_set():
+                    row_id = 1 + self.commit_count * 7919 % ROW_COUNT
+                    connection.execute("update counters set value = value + 1 where id = %s", [row_id])
+                    self.commit_count += 1
+        except psycopg.Error as error:
+            self.error = error
+
+    def wait_for_commits(self, count=100):
+        expected_count = self.commit_count + count
+        wait_until(lambda: self.error or self.commit_count >= expected_count, 120)
+        assert self.error is None
+
+    def stop(self):
+        self._is_stopping.set()
+        self._thread.join()
+
+
+@pytest.fixture
+def private_cluster(start_cluster):
+    # With little redo memory the table is checkpointed, so a rebuild copies pages and not only log.
+    return start_cluster("--gateways", "1", "--node-flag", "storage:--redo-memory-mib=8")
+
+
+@pytest.fixture
+def load(private_cluster):
+    update_load = UpdateLoad(private_cluster.create_database(DATABASE_NAME))
+    update_load.wait_for_commits()
+    yield update_load
+    update_load.stop()
+
+
+def verify(cluster, load):
+    """Compares the copies under load, then reads the table through a compute with a cold cache."""
+    wait_until(lambda: all(node.get("trusted_volume_count") for node in cluster.get_nodes("storage")), 120)
+    comparison = cluster.run_json("db", "verify", DATABASE_NAME)
+    assert comparison["differing_page_count"] == 0
+    assert comparison["page_count"] > ROW_COUNT * 256 // PAGE_BYTES
+    load.wait_for_commits()
+    load.stop()
+    old_pid = cluster.signal_compute(DATABASE_NAME)
+    wait_until(lambda: cluster.get_database_status(DATABASE_NAME)["pid"] not in (None, 0, old_pid))
+    with psycopg.connect(load.url) as connection:
+        row = connection.execute("select count(*), sum(value) from counters").fetchone()
+    assert row == (ROW_COUNT, load.commit_count)
+
+
+def test_replaced_nodes_are_rebuilt(private_cluster, load):
+    for name in ("storage-1", "storage-4"):
+        private_cluster.run("node", "replace", name)
+        load.wait_for_commits()
+    verify(private_cluster, load)
+
+
+def test_commits_go_on_while_two_nodes_are_paused(private_cluster, load):
+    pids = [private_cluster.get_node(name)["pid"] for name in ("storage-2", "storage-5")]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        load.wait_for_commits(500)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    verify(private_cluster, load)
+
+
+def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_path):
+    directories = {name: private_cluster.get_node(name)["data_dir"] for name in ("storage-3", "storage-4")}
+    for restores_snapshot in (False, True):
+        for name, directory in directories.items():
+            private_cluster.run("node", "stop", name)
+            if restores_snapshot:
+                shutil.rmtree(directory)
+                shutil.copytree(tmp_path / name, directory)
+            else:
+                shutil.copytree(directory, tmp_path / name)
+            private_cluster.run("node", "start", name)
+        load.wait_for_commits(500)
+    verify(private_cluster, load)
+
+
+def test_damaged_pages_are_repaired(private_cluster, load):
+    private_cluster.run("node", "stop", "storage-6")
+    (path,) = Path(private_cluster.get_node("storage-6")["data_dir"]).glob("pages/*.pages")
+    with path.open("r+b") as file:
+        for offset in range(PAGE_BYTES + 100, path.stat().st_size, 50 * PAGE_BYTES):
+            file.seek(offset)
+            file.write(b"damage")
+    private_cluster.run("node", "start", "storage-6")
+    verify(private_cluster, load)
