@@ -141,7 +141,8 @@ void Agent::StartCompute(control::ComputeConfig config) {
   const std::string directory = compute.config.directory;
   const auto prepare_start = [this, &compute] {
     if (io::GetMonotonicNs() < compute.earliest_start_ns) return false;
-    start_limiter_.Acquire(compute.config.assignment.database_id);
+    // A restart after a crash has clients waiting, so it does not queue.
+    if (compute.process->GetExitCount() == 0) start_limiter_.Acquire(compute.config.assignment.database_id);
     control::ComputeConfig start_config = compute.config;
     compute.config.handover = {};
     const control::Assignment& assignment = start_config.assignment;

@@ -6,7 +6,7 @@ namespace tusker::agent {
 namespace {
 
 constexpr size_t kSlotCount = 64;
-constexpr int64_t kSlotTimeoutNs = 3 * kSecond;
+constexpr int64_t kSlotTimeoutNs = 15 * kSecond;
 constexpr int64_t kExpiryCheckIntervalNs = 100 * kMillisecond;
 
 }  // namespace
