@@ -155,20 +155,24 @@ void LoadTables(const std::string& url, const DatasetShape& shape, int64_t last_
   for (const char* statement : kConstraints) connection.Execute(statement);
   connection.Execute("VACUUM ANALYZE");
   // Created last: it marks a finished load.
-  connection.Execute(fmt::format(
-      "CREATE TABLE onsale_dataset (customer_count bigint); INSERT INTO onsale_dataset VALUES ({})",
-      shape.customer_count));
+  connection.Execute(
+      fmt::format("CREATE TABLE onsale_dataset (customer_count bigint, past_section_count bigint); "
+                  "INSERT INTO onsale_dataset VALUES ({}, {})",
+                  shape.customer_count, shape.past_section_count));
 }
 
 bool IsLoaded(Connection& connection, const DatasetShape& shape) {
   try {
-    if (connection.Execute("SELECT customer_count FROM onsale_dataset").GetInteger() == shape.customer_count)
+    const QueryResult loaded = connection.Execute("SELECT * FROM onsale_dataset");
+    if (PQnfields(loaded.Get()) == 2 && loaded.GetInteger(0, 0) == shape.customer_count &&
+        loaded.GetInteger(0, 1) == shape.past_section_count) {
       return true;
+    }
   } catch (const SqlError& error) {
     if (error.sqlstate == "42P01") return false;
     throw;
   }
-  throw std::runtime_error("the database was loaded at another --scale");
+  throw std::runtime_error("the database was loaded at another --scale, or by another version");
 }
 
 }  // namespace

@@ -15,9 +15,10 @@ namespace {
 
 constexpr int64_t kMaintenanceIntervalNs = 100 * kMillisecond;
 // Residents are spread so that each worker runs jobs for at most this part of its time. The rest goes to
-// reading and writing links, which adapts: a busier worker gets larger batches. Spreading by total CPU use
-// instead feeds on itself, because more workers mean smaller batches (journal/scheduler.md).
+// reading and writing links, which adapts: a busier worker gets larger batches (journal/scheduler.md).
 constexpr double kJobShareOfResidentWorker = 0.55;
+// A worker that is saturated by reading and writing delays all of its links, however short the jobs are.
+constexpr double kMaxCoresPerResidentWorker = 0.9;
 constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
 constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
@@ -151,10 +152,14 @@ void Scheduler::RunMaintenance(int64_t now_ns) {
   const std::lock_guard lock(mutex_);
   int64_t job_time_ns = 0;
   for (const auto& worker : workers_) job_time_ns += worker != nullptr ? worker->job_time_ns_.exchange(0) : 0;
-  const double job_cores = static_cast<double>(job_time_ns) /
-                           static_cast<double>(now_ns - std::exchange(last_maintenance_ns_, now_ns));
+  const auto elapsed_ns = static_cast<double>(now_ns - std::exchange(last_maintenance_ns_, now_ns));
+  const int64_t cpu_time_ns = GetProcessCpuTimeNs();
+  const double used_cores =
+      static_cast<double>(cpu_time_ns - std::exchange(last_cpu_time_ns_, cpu_time_ns)) / elapsed_ns;
+  const double job_cores = static_cast<double>(job_time_ns) / elapsed_ns;
   const int max_worker_count = max_worker_count_;
-  const int needed_count = std::max(1, static_cast<int>(std::ceil(job_cores / kJobShareOfResidentWorker)));
+  const int needed_count = static_cast<int>(std::ceil(
+      std::max({1.0, job_cores / kJobShareOfResidentWorker, used_cores / kMaxCoresPerResidentWorker})));
   int resident_worker_count = resident_worker_count_;
   if (needed_count >= resident_worker_count || now_ns - last_high_load_ns_ > kConsolidationDelayNs) {
     resident_worker_count = needed_count;

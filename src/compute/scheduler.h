@@ -70,6 +70,7 @@ class Scheduler {
 
   // Used only on the first worker.
   int64_t last_maintenance_ns_ = 0;
+  int64_t last_cpu_time_ns_ = 0;
   int64_t last_high_load_ns_ = 0;
   bool is_maintenance_timer_set_ = false;
 

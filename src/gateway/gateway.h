@@ -26,7 +26,7 @@ struct GatewayOptions {
   std::string certificate_path;
   std::string key_path;
   bool allows_remote_plaintext = false;
-  size_t links_per_database = 2;
+  size_t links_per_database = 1;  // More links mean smaller batches (journal/scheduler.md).
   size_t max_connection_count = 16000;
   int64_t max_buffered_bytes = 256 * kMiB;
 };
