@@ -27,6 +27,20 @@ that below 55% of each worker. Reading and writing take the rest, and shrink by 
 I have no clean measurement of this change by itself. The one comparison (60,000 point reads a second, 0.50 cores
 before and 0.59 after) ran under a load average of 27 to 42, and both versions kept most of the work on one worker.
 
+The rule then looked wrong for short statements. With 64 clients of point reads on a quiet machine, Tusker did 107,000 a
+second and PostgreSQL 268,000. Jobs of 2 us never reach 55%, so one worker served all twelve links, and each request
+waited for the system calls of the others. Two changes followed:
+
+- Links also spread when the process uses more than 0.9 cores for each worker that holds them.
+- A gateway opens one link to a database, not two. Work reaches further workers by offloading anyway.
+
+One 3 s run of each, on a machine with a load average of 35, where the first change had no chance to apply:
+
+| Point reads a second | Two links | One link |
+| --- | --- | --- |
+| Without the 0.9 rule | 58,011 | 74,083 |
+| With it | 57,877 | 72,222 |
+
 ## Stacks
 
 The limit on parked jobs follows the size (128 for each core, at least 48), which bounds a storm of page misses. A fixed
