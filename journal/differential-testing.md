@@ -25,6 +25,18 @@ process crashed. Six statements differed, so the goal of none was missed:
 | 4 | A binary array slice without NULLs, cut from an array with one. PostgreSQL leaves its has-nulls flag set. The elements are the same. |
 | 1 | Seed 10569: an UPDATE in a transaction block failed with 40001, although no other session used its schema. The seed passed alone and failed beside any unrelated commits: a rollback to a savepoint stamped the locks that it released, and the transaction's next lock of the same row honored its own stamp (`lock-stamps.md`). Fixed. |
 
+Floats now print as PostgreSQL prints them, and the comparison ignores the has-nulls flag.
+
+## After the planner's rewrites
+
+A third of the queries now come from a generator of integer equalities. Its first long run found a wrong answer within
+60,000 statements (seed 30010, in `query-execution.md`).
+
+With that fixed, commit a2749de ran seeds 30000 to 30419: 420,043 generated statements, no crash and no different
+rows. One invalid statement got another error: it had an ambiguous column and a missing one, and each server reported a
+different one. The run was meant to reach a million. It ended in the next batch, when the machine's disk filled and
+PostgreSQL failed with 53100. So a million statements without a difference has not been shown.
+
 ## What earlier runs found
 
 375,000 statements against an in-memory database, the scripts, and about 80,000 random edits of the scripts' tokens:
