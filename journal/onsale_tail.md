@@ -25,17 +25,18 @@ The rate is sustained, with 7.2 cores in the clients, 5.1 in the gateways, 6.6 i
 about 45,000 transactions/s in that ramp, reads stall for 30 to 170 ms. The cause is not known. To find it I added the
 clients' own dispatch delay to the report, and `TUSKER_STALL_LOG_MS`.
 
-The first run with both was useless: the virtual machine's CPUs waited 400 s in all for their host during a 40 s run.
-It did show how the system behaves when threads are preempted. Throughput fell from 95,000 to 60,000 a second as queues
-grew, and the compute's threads yielded 4.4 million times in spin locks. `SpinLock` never sleeps, so a preempted holder
-turns every waiter into CPU load, which the autoscaler then counts as demand. Sleeping after a few yields is the next thing
-to try. A short scheduler slice (200 us, by `sched_setattr`) was tried in the same run, so its result says nothing.
+The first three runs with both were useless as timings: the virtual machine's CPUs waited 400 to 600 s in all for their host
+during each. They did show how the system behaves when threads are preempted. They completed 95,000, 60,000 and 79,000
+transactions a second, and in the last, with 13,000 sessions, the workers were switched out 4.4 million times during stalls,
+which suggests `sched_yield` in spin locks. `SpinLock` never sleeps, so a preempted holder turns every waiter into CPU load,
+which the autoscaler counts as demand. Sleeping after a few yields is the next thing to try. The second run had a short
+scheduler slice (200 us, by `sched_setattr`); in that noise its result says nothing.
 
 ## Where the compute's time goes
 
 A profile at 40,000 transactions/s is flat. The kernel has a third, mostly in waking threads. No function of ours has more
-than 4%; the top ones (`TryDescend`, `FindPage`, `memmove`, the first touch of a connection) are cache misses. The same
-statements cost about a fifth of that in `compute_benchmark`, with warm caches.
+than 4%; the top ones (`TryDescend`, `FindPage`, `memmove`, the first touch of a connection) are cache misses. The profile
+is from the busy development machine, with a smaller data set.
 
 ## Hot rows at small scale
 
