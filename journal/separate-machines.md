@@ -12,6 +12,7 @@ machine saturates a core at about 20,000 transactions/s. Latencies here therefor
 | On-sale on 3.8 GB at 8,000 transactions/s and 3,000 sessions, with zone c cut off for 35 s at the peak | `66c7c46` | No error or closed connection; all 100,548 acknowledged orders stored. The worst window's p99, 106 ms, came before the fault. |
 | One storage node wiped under 4,000 transactions/s | `66c7c46` | 3.9 GB rebuilt in 82 s, with no visible change in p99. |
 | The same, with 16 page requests in flight instead of one | `1e74088` | 4.0 GB rebuilt in 16 s. |
+| The same on a new cluster with 2-core storage nodes, then `tusker db verify` under the load | `9ebf99d` | Rebuilt in 22 s. All 485,486 pages agree on the six copies. |
 | The history checker for 8 minutes, with a random size every second (below) | `1e74088` | No violation in 147,279 transactions: 102,102 acknowledged writers, 6,704 refused, 31 unknown. |
 
 The faults of that last run, in order: zone c cut off for 12 s; zones b and c unable to reach the compute for 14 s, one way; zone a cut
