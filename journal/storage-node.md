@@ -37,9 +37,9 @@ lost write before any redo is applied.
 | Change | Evidence | Result |
 | --- | --- | --- |
 | A hash table instead of a B-tree for the redo index | The lookup took 26% of a node's CPU at 160,000 records/s. | Not timed by itself. |
-| Page copies with 16 requests in flight instead of one | A rebuild across zones with 4 ms of round trip ran at 47 MB/s. | See `docs/storage.md` for one machine. |
+| Page copies with 16 requests in flight instead of one | A rebuild across zones with 4 ms of round trip ran at 47 MB/s. | One run on one busy machine rebuilt 4 GiB under 10,000 commits/s in 24 s. Not timed again across zones. |
 | Checkpoints paced by free memory | A fixed 96 MiB/s that became unlimited at half of the memory. With fio, 190 MB/s of background writes raised the p99 of six fsync streams from 0.8 to 1.8-2.9 ms. | Not timed by itself. |
-| Prewriting paced at 32 MiB/s | A new cluster had a higher commit p99 at 10,000 commits/s (4.5-7.4 ms) than an old one at 40,000 (3.4-4.3 ms). | See `commit-batching.md`. |
+| Prewriting paced at 32 MiB/s | A new cluster had a higher commit p99 at 10,000 commits/s (4.5-7.4 ms) than an old one at 40,000 (3.4-4.3 ms). | Not timed again. |
 | A segmented cache | A storm of reads evicted the pages that the next checkpoint had to read again. | Not timed by itself. |
 | At most 8% of a page file free, instead of 20% | A 4.3 GB database took 5.2 GB. | Not timed. |
 
