@@ -30,6 +30,9 @@ void ReadPages(buffer::BufferPool& pool, page::PageId first_page_id, page::PageI
 
 class ResizerTest : public testing::Test, public ResizeHost {
  protected:
+  // The resizer calls this object, so it must stop before destruction begins.
+  void TearDown() override { resizer_.reset(); }
+
   void StartAt(int units) {
     config_.initial_units = units;
     pool_.emplace(volume_, accountant_, MakePoolOptions(config_, loop_thread_.GetLoop()));
