@@ -78,6 +78,8 @@ Two reports were errors of the simulator's own checks:
 | Just before 588f127 | 3,001 to 33,000 | All | `923c4ad8d90ca6b6` |
 | Just before e38c938 | 3,001 to 33,000 | All | `e4f8816876ee91bf` |
 | ce8fa80 | 1 to 100,000 | All | `8fd6e1fe33c59453` |
+| e739b57 | 100,001 to 200,000, in ten runs | All | `65cbf7db6240ff45` for the first 10,000 |
+| 3e224b9, under ASan and UBSan | 200,001 to 201,500 | All | `8555db93b3adbec1` |
 
 The run at ce8fa80 took 8 min 38 s with 10 jobs, and 70 minutes of CPU. It verified 488,822 openings and 1,020,881
 acknowledged transactions. Each of the 21 kinds of fault was drawn in more than 30,000 seeds. It reached 74 of the 79 rare
