@@ -47,3 +47,15 @@ half of the pool, and a shrink stops at four thirds of the count.
 
 The first version took half of the memory allocated so far. In a pool that was still filling, it blocked a writer at 32,000 pages
 although the limit had room for 131,000. It is now half of the limit, leaving reads an eighth of what is allocated.
+
+## A pool eight times larger
+
+`autoscaler_benchmark --benchmark_filter=Pause` shrinks to an eighth beside one reader, on an idle machine:
+
+| Pool | Duration (ms) | The reader's slowest access (ms) |
+| --- | --- | --- |
+| 1 GiB | 41 / 41 / 44 | 0.57 / 0.52 / 0.85 |
+| 8 GiB | 364 / 286 (a third run timed out) | 3.0 / 2.6 |
+
+No lock is held for longer in the larger pool, yet the slowest access is four to five times slower. The cause was not found. The
+maximum is taken over a run eight times as long, and the shrinker retakes an unfair spin lock in a tight loop.
