@@ -32,6 +32,20 @@ which suggests `sched_yield` in spin locks. `SpinLock` never sleeps, so a preemp
 which the autoscaler counts as demand. Sleeping after a few yields is the next thing to try. The second run had a short
 scheduler slice (200 us, by `sched_setattr`); in that noise its result says nothing.
 
+A later run with 2,000 sessions and little waiting for the host (29 s in all) had a worst p99 of 72 ms. No gateway or compute
+thread had an iteration above 12 ms. Two other things did:
+
+- Storage nodes: 26 stalls of up to 175 ms, nearly all CPU time, with about 4,400 page faults each. They occur at 40,000
+  transactions/s too. A page read that goes to such a node waits until it is hedged. What the node is doing was not traced.
+- Clients: 154 stalls of up to 32 ms, half of it off the CPU. Their dispatch delay alone had a p99 of 5 to 10 ms, so on this
+  machine they cannot show 10 ms at this rate, and need a second one.
+
+Writes passed 100 ms from about 70,000 transactions/s while reads were still near 10, which suggests queues on the hottest
+sections' counters. That is not confirmed.
+
+The same commit at 40,000 transactions/s and 20,000 sessions had a worst window of 11.0 ms, early in the peak, with no stall in
+any loop. Each second of its ramp was below 10 ms.
+
 ## Where the compute's time goes
 
 A profile at 40,000 transactions/s is flat. The kernel has a third, mostly in waking threads. No function of ours has more
