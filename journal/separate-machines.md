@@ -14,11 +14,13 @@ machine saturates a core at about 20,000 transactions/s. Latencies here therefor
 | The same, with 16 page requests in flight instead of one | `1e74088` | 4.0 GB rebuilt in 16 s. |
 | The same on a new cluster with 2-core storage nodes, then `tusker db verify` under the load | `9ebf99d` | Rebuilt in 22 s. All 485,486 pages agree on the six copies. |
 | The history checker for 8 minutes, with a random size every second (below) | `1e74088` | No violation in 147,279 transactions: 102,102 acknowledged writers, 6,704 refused, 31 unknown. |
+| The same on the final code | `13c655e` | No violation in 176,403 transactions: 122,774 acknowledged writers, 8,376 refused, 41 unknown. Afterwards the six copies agree. |
 
-The faults of that last run, in order: zone c cut off for 12 s; zones b and c unable to reach the compute for 14 s, one way; zone a cut
+The faults of those two runs, in order: zone c cut off for 12 s; zones b and c unable to reach the compute for 14 s, one way; zone a cut
 off from the others for 15 s; zone b paused for 10 s; the compute's host paused for 6 s; its clock 6 hours ahead; zone b's clocks 20
-minutes behind; power loss on every server within 1.3 s; zone c and one node of zone b destroyed, and replaced by empty machines under the
-same names; then zone a's storage nodes and the compute killed, so that the rebuilt copies had to carry the quorum. With external faults the
+minutes behind; power loss on every server, one tier after another within about a second; zone c and one node of zone b destroyed, and replaced by empty machines under the
+same names. A last step, killing zone a's storage nodes and the compute so that the rebuilt copies carry the quorum, ran late both times, and the
+records show no trace of it. With external faults the
 checker verifies safety and SQLSTATEs, not timing.
 
 The second rebuild's on-sale reported 22,855 wrong answers, all lookups of past orders. They were the client's: it reused a database that an

@@ -26,7 +26,18 @@ run_tests() {
   TUSKER_BIN_DIR=build/$variant/bin "$python" -m pytest -q -n "$worker_count" --durations 5 "$@"
 }
 
+# Debian's node-pg conflicts with a Node.js from elsewhere, which comes with npm.
+install_node_driver() {
+  export NODE_PATH=$PWD/build/node/node_modules
+  if ! command -v npm >/dev/null; then
+    install_packages node
+  elif [[ ! -d $NODE_PATH/pg ]]; then
+    npm install --silent --no-audit --no-fund --ignore-scripts --prefix build/node pg@8.11.3
+  fi
+}
+
 run_release() {
+  install_node_driver
   build_variant release all -DTUSKER_BUILD_TESTS=ON
   run_tests release tests
 }
