@@ -105,3 +105,16 @@ paths that the product counts, among them:
 It did not reach `buffer_wait_for_frame`, `redo_does_not_apply`, `transaction.stamp_evicted`,
 `transaction.status_page_expired` or `transaction.table_lock_transferred`. The workload takes no table locks, and a run is too
 short and too small to expire a status page or evict a stamp.
+
+## A review of changes to the tests
+
+A reader who had not written them went through every edit to the fault tests, and found three that had weakened these:
+
+- The test with 3,000 volumes had been cut to 200 under sanitizers. It is restored, and passed in 54 s under ASan and 147 s under TSan on a busy
+  machine, with the first commit after 2.0 and 5.7 s.
+- The random seeds under TSan had been cut from 60 to 6. They are restored, and take 50 s.
+- The exception for a deleted key under READ COMMITTED also skipped the checks that a transaction reads its own writes and that a delete is
+  durable before it is seen. Both apply again. The 1,500 seeds of `simulation_test` pass with them; the long campaigns ran before this change.
+
+Two remarks stand. The test helper that creates volumes retries for longer than the controller does. The comparison of copies accepts a damaged
+page that is repaired while it runs.

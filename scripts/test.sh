@@ -63,14 +63,15 @@ run_tsan() {
   run_tests tsan "${sanitized_tests[@]}"
 }
 
-# Seeded and bounded by count. TUSKER_FUZZ_RUNS makes it longer.
+# Seeded and bounded by count. TUSKER_FUZZ_RUNS makes it longer. Leaks are checked at exit: a check after each
+# input would stop background threads in the middle of their work, and report the pointers that they hold.
 run_fuzz() {
   build_variant fuzz fuzzers -DCMAKE_C_COMPILER=clang-16 -DCMAKE_CXX_COMPILER=clang++-16 \
     -DTUSKER_SANITIZER=fuzzer-no-link,address,undefined
   export TUSKER_FUZZ_RUNS=${TUSKER_FUZZ_RUNS:-20000}
   find build/fuzz/bin -name '*_fuzzer' | xargs -P "$(get_job_count)" -I FUZZER bash -c '
     FUZZER -seed=1 -runs="$TUSKER_FUZZ_RUNS" -rss_limit_mb=2048 -malloc_limit_mb=512 -timeout=60 \
-      -artifact_prefix=FUZZER- >FUZZER.log 2>&1 || { tail -n 60 FUZZER.log; exit 1; }
+      -detect_leaks=0 -artifact_prefix=FUZZER- >FUZZER.log 2>&1 || { tail -n 60 FUZZER.log; exit 1; }
     echo "FUZZER: $(tail -n 1 FUZZER.log)"'
 }
 

@@ -378,11 +378,7 @@ TEST_F(QuorumVolumeTest, AnIdleVolumeDoesNotPinTheJournal) {
 }
 
 TEST_F(QuorumVolumeTest, ANodeWithThreeThousandVolumesReadmitsTheBusyOneQuickly) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  constexpr size_t kIdleVolumeCount = 200;  // A sanitizer takes milliseconds to start the fiber of each call.
-#else
   constexpr size_t kIdleVolumeCount = 3000;
-#endif
   nodes_.CreateVolume(kVolumeId + 1, kIdleVolumeCount);
   StopNodes({0, 1});
   ASSERT_TRUE(Commit(1000));

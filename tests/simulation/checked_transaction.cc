@@ -53,10 +53,12 @@ void CheckedTransaction::TraceStep(std::string_view description) const {
 
 void CheckedTransaction::Execute(const std::string& description, absl::FunctionRef<void()> body) {
   const Effects earlier_effects = effects_;
+  const size_t earlier_delete_depth = seen_delete_depth_;
   const size_t earlier_group_count = read_groups_.size();
   const size_t earlier_read_count = read_groups_[0].reads.size();
   const auto discard_results = [&] {
     effects_ = earlier_effects;
+    seen_delete_depth_ = earlier_delete_depth;
     read_groups_.resize(earlier_group_count);
     read_groups_[0].reads.resize(earlier_read_count);
   };
@@ -136,7 +138,14 @@ ValueId CheckedTransaction::LockAndRead(size_t row_number, RowLockMode mode) {
   const ValueId value = status != RowStatus::kNotFound ? database_.ParseRow(row.GetRow()) : kNoRow;
   const bool is_read_committed = transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted;
   // As in PostgreSQL, READ COMMITTED does not follow a deleted row to a new one with the same key.
-  if (is_read_committed && value == kNoRow && database_.delete_depths[row_number] > min_depth_) return kNoRow;
+  if (is_read_committed && value == kNoRow && !effects_.writes.contains(row_number)) {
+    const std::vector<size_t>& depths = database_.delete_depths[row_number];
+    if (const auto depth = std::upper_bound(depths.begin(), depths.end(), min_depth_);
+        depth != depths.end()) {
+      seen_delete_depth_ = std::max(seen_delete_depth_, *depth);
+      return kNoRow;
+    }
+  }
   RecordRead(row_number, value, is_read_committed);
   return value;
 }
@@ -281,7 +290,7 @@ void CheckedTransaction::Commit() {
   TraceStep(fmt::format("commit at depth {}", database_.model.GetDepth() + 1));
   commit_ = database_.RecordCommit(ledger_number, lsn, {effects_.writes, id});
   for (const size_t row_number : effects_.deleted_rows)
-    database_.delete_depths[row_number] = database_.model.GetDepth();
+    database_.delete_depths[row_number].push_back(database_.model.GetDepth());
   for (const uint64_t key : effects_.advisory_locks)
     database_.advisory_lock_depths[key] = database_.model.GetDepth();
 }
@@ -300,6 +309,8 @@ void CheckedTransaction::VerifyOutput() {
   database_.history.RecordRead(database_.writer, required_commit_);
   const RowModel& model = database_.model;
   const size_t durable_depth = database_.GetDurableDepth();
+  if (seen_delete_depth_ > durable_depth)
+    ReportViolation("read before durable: the delete at depth {}", seen_delete_depth_);
   for (const ReadGroup& group : read_groups_) {
     if (group.reads.empty() || model.HasSnapshot(group.reads, group.min_depth, durable_depth)) continue;
     const char* kind = model.HasSnapshot(group.reads, group.min_depth, model.GetDepth())

@@ -86,8 +86,8 @@ class Database final : private volume::VolumeListener {
   std::vector<CommitId> path;  // This writer's branch, by depth.
   // For each advisory lock, the depth of the last commit that held it.
   std::map<uint64_t, size_t> advisory_lock_depths;
-  // For each row, the depth of the last commit that deleted it, even if it then inserted the key again.
-  std::map<size_t, size_t> delete_depths;
+  // For each row, the depths of the commits that deleted it, even if they then inserted the key again.
+  std::map<size_t, std::vector<size_t>> delete_depths;
 
  private:
   void OnCommitPoint(page::Lsn /*commit_point*/) override { volume_changed_.NotifyAll(); }

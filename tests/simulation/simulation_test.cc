@@ -8,10 +8,7 @@
 namespace tusker::simulation {
 namespace {
 
-#if defined(__SANITIZE_THREAD__)
-constexpr bool kIsSanitized = true;
-constexpr uint64_t kRandomSeedCount = 6;  // A run has one thread, and this sanitizer makes fibers slow.
-#elif defined(__SANITIZE_ADDRESS__)
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
 constexpr bool kIsSanitized = true;
 constexpr uint64_t kRandomSeedCount = 60;
 #else
