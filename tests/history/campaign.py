@@ -42,8 +42,9 @@ class Campaign:
         self._cluster = cluster
         self._options = options
         self._nemesis = Nemesis(cluster, DATABASE_NAME, url, options.max_hold_seconds)
-        self._recorder = Recorder(dataclasses.replace(workload, urls=[url]), options.output_directory,
-                                  RECOVERY_TIMEOUT_SECONDS)
+        has_moves = any(name.startswith("move_database") for name in options.fault_names)
+        workload = dataclasses.replace(workload, urls=[url], has_idle_intervals=has_moves)
+        self._recorder = Recorder(workload, options.output_directory, RECOVERY_TIMEOUT_SECONDS)
         self._log_offsets: dict[Path, int] = {}
         self._deadline = time.monotonic() + (options.seconds or 0)
 

@@ -13,7 +13,7 @@ from history.workload import WorkloadOptions
 SCHEDULES = {
     "storage": ["pause_storage_minority", "replace_storage", "roll_back_storage", "lose_quorum_past_timeout"],
     "crashes": ["kill_compute", "kill_compute_without_quorum", "wipe_zone_and_node", "kill_everything"],
-    "control_plane": ["move_database", "pause_host", "kill_compute_without_control_plane"],
+    "control_plane": ["move_database", "pause_host", "stop_gateways", "kill_compute_without_control_plane"],
 }
 
 

@@ -50,6 +50,8 @@ class WorkloadOptions:
     process_count: int = 3
     client_count: int = 15
     transactions_per_second: float = 1000  # An upper bound for all clients together.
+    # Makes the long-transaction client idle at times, because a move needs all transactions to end.
+    has_idle_intervals: bool = False
 
 
 class Client:
@@ -85,8 +87,9 @@ class Client:
                     rate = self._options.transactions_per_second / self._options.client_count
                     next_start = self._transaction.start + self._random.expovariate(rate)
                     time.sleep(max(0, next_start - time.monotonic()))
-                    if self._index == LONG_TRANSACTION_CLIENT_INDEX and self._random.random() < 0.5:
-                        time.sleep(self._random.uniform(0, 2))  # A move needs all transactions to end.
+                    if (self._options.has_idle_intervals and self._index == LONG_TRANSACTION_CLIENT_INDEX
+                            and self._random.random() < 0.5):
+                        time.sleep(self._random.uniform(0, 2))
 
     def _start_record(self, workload: str) -> None:
         self._transaction_count += 1

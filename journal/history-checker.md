@@ -1,0 +1,71 @@
+# The history checker
+
+## Problem
+
+The simulator and the unit tests share their authors' view of the system. Something had to judge real processes by the
+promises alone. `tests/history` was written from the promises and the user documentation, without reading `src/`.
+
+## Design
+
+| Choice | Alternative, considered but not built | Reason |
+| --- | --- | --- |
+| A graph of snapshot and commit events, which must have no cycle | A search for each of Adya's cycles among transactions | One linear pass decides all of them, G-nonadjacent included. A snapshot for each statement gives `READ COMMITTED` on the same keys, and is stricter than Adya's definition. |
+| Real time as a chain of clock nodes | An edge for each ordered pair | Linear, not quadratic. |
+| The final lists give the version order | The longest list that was read | Every append is ordered, and every unknown outcome is resolved. |
+| Rounds of a minute with their own keys | One history | Memory and checking time do not grow with the run. The cost is a few seconds without load between rounds. |
+| Reads of failed transactions are checked | Only committed ones | With early lock release, a read of a commit that is later lost is the main risk, and the reader then usually fails. |
+| One fault at a time, each with a declared impact | Independent faults | Any error outside a fault that allows it is a violation. Overlaps are compound faults, such as `stop_random_nodes`. |
+
+Two tests show that it sees real anomalies, beside the constructed ones. Restoring all six disks gave 347 lost commits,
+219 reused identifiers and 270 wrong statuses in 1,206 transactions. A real history fails once its `READ COMMITTED`
+transactions are relabelled `REPEATABLE READ`.
+
+## Runs
+
+All ran on one 32-core machine that builds and other tests shared (load 25 to 160), with a resize request every second.
+Durations include the pauses between rounds. The clients are throttled, so the counts say nothing about speed.
+
+| Run | Commit | Seed | Duration | Faults | Transactions | Writers acknowledged / unknown | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The first 22 kinds of fault | `752cf07` | 1 | 37 min | 291 | 770,656 | 513,130 / 861 | One false alarm (below). Planned for an hour, but cut short. |
+| Only resizes: 478 size changes | `4f8f13a` | 2 | 10 min | 0 | 288,575 | 204,936 / 0 | No violation, and no error but conflicts. |
+| Membership changes, index rebuilds and rollbacks, with crashes | `6bbf434` | 3 | 8 min | 94 | 218,513 | 155,010 / 337 | No violation. |
+| Moves, with and without crashes | `9ced096` | 4 | 8 min | 63 | 213,282 | 152,627 / 15 | No violation. |
+| ASan and UBSan, 45 clients | A build before `db move` | 5 | 5 min | 36 | 112,515 | 77,454 / 201 | No sanitizer report. |
+| TSan, 45 clients | The same | 6 | 5 min | 29 | 44,522 | 31,071 / 264 | No sanitizer report. |
+| 90 contending clients, without moves | `13c655e` | 7 | 5 min | 46 | 121,014 | 73,912 / 789 | No violation. |
+| All 28 kinds of fault, of which 27 were drawn | `13c655e` | 1 | 9 min | 77 | 220,341 | 153,600 / 234 | No violation. Stopped after 8 rounds to free the machine; the ninth was not checked. |
+
+The sanitizer runs reported `memory-above-cap` throughout, because the sanitizers' own memory counts, and the first of them
+two failed `db move` commands, which that build lacked. They reported nothing else. In the other runs, the longest interval
+without a commit during a fault that must be tolerated was 0.6 s.
+
+The hour-long run ended in its 32nd round, when all client processes failed to finish their files. The files end at
+multiples of 4 KiB and no traceback was written, so the shared disk was probably full. That round was not checked.
+**No uninterrupted hour is recorded here yet.**
+
+## Findings in Tusker
+
+No run found a lost commit, a wrong answer, a crash or a hang. Three behaviors are within the promises but worth knowing:
+
+- **A move can starve.** With 90 contending clients, whose transactions lasted up to 0.8 s, `db move` did not finish in
+  120 s (`13c655e`, seed 7, `--clients 90 --rate 1500`). The compute waits only 100 ms for open transactions, and clients were
+  served throughout. That run was stopped unchecked, and repeated without moves. With 15 clients every move finished.
+- **A paused compute blames storage.** After an 11 s pause with healthy storage, it failed a page read with 58000 and a commit
+  with 08007, and logged a lost quorum for 0.3 ms (seed 1, round 24). Its timeouts count the pause.
+- **A paused gateway keeps its share of the port.** New connections that the kernel gives it wait for the client's timeout.
+
+## Mistakes in the checker
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| No session got 57P02 after a compute was killed. | The gateway sends it, but psycopg 3.1 drops a FATAL result when it then reads the end of the stream. | The nemesis reads one session's error through libpq. |
+| No failover within 30 s of pausing a host. | The history showed commits after 2.6 s. All six probe connections had gone to the paused gateway. | The probe reconnects after 2 s, not 5 s. The limit is still 30 s. |
+| 40001 for the client that shares no rows. | Its gateway died during a commit without a quorum. It reconnected, and conflicted with that commit, which was still in progress. The error was right. | It moves to a new key after an unknown outcome. Any 40001 is still a violation. |
+
+The first two ended an earlier attempt at the hour after three rounds.
+
+An audit of the changes to the tests found that `6e88b9d`, which added moves, had weakened two things. It dropped
+`stop_gateways` from a seeded schedule, and it made the long-transaction client idle at times in every run, although only a
+move needs that. The schedule is restored, and the client now idles only in runs whose faults include moves. The runs with
+seeds 4 to 7, and the last one with seed 1, had the idle intervals.
