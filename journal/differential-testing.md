@@ -35,7 +35,12 @@ A third of the queries now come from a generator of integer equalities. Its firs
 With that fixed, commit a2749de ran seeds 30000 to 30419: 420,043 generated statements, no crash and no different
 rows. One invalid statement got another error: it had an ambiguous column and a missing one, and each server reported a
 different one. The run was meant to reach a million. It ended in the next batch, when the machine's disk filled and
-PostgreSQL failed with 53100. So a million statements without a difference has not been shown.
+PostgreSQL failed with 53100.
+
+Commit da9f80e, whose product code is the final one for SQL, ran seeds 30000 to 30999 in 4 minutes on 32 connections: 1,000,100 generated
+statements, no crash and no different rows. The only difference was that same invalid statement (seed 30275). It names a column that does not
+exist, which Tusker reports (42703). PostgreSQL reports that the name is ambiguous (42702), apparently while it searches the other operand of the
+EXCEPT for a hint.
 
 ## What earlier runs found
 

@@ -9,7 +9,7 @@ namespace tusker::io {
 // Logs the iterations of a loop that take longer than TUSKER_STALL_LOG_MS milliseconds, with their CPU time
 // and context switches, which tell work from blocking and from preemption. It is off without that variable,
 // because it costs a system call in every iteration. Turn it on to attribute tail latency
-// (journal/onsale_tail.md).
+// (journal/onsale-tail.md).
 class StallLog {
  public:
   StallLog();

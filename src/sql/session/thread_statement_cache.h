@@ -1,5 +1,5 @@
 // A cache for each thread in front of the plan cache. Its shared_ptrs have reference counts of their own, so
-// running a hot statement writes no cache line that another worker uses (journal/statement_path.md).
+// running a hot statement writes no cache line that another worker uses (journal/statement-path.md).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -37,7 +37,7 @@ that those six atomic operations would cost 0.3 us under contention. They cost 3
 the same three cache lines. `ThreadStatementCache` gives each thread its own control blocks for the same objects.
 
 These figures are with warm caches. Under the on-sale the same code takes several times longer, since every session,
-and most pages, are cache misses (see `onsale_tail.md`).
+and most pages, are cache misses (see `onsale-tail.md`).
 
 ## Smaller decisions
 
