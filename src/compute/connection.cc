@@ -228,6 +228,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   is_scheduled_ = false;
   is_lock_holder_ = is_lock_holder;
   is_between_transactions_ = is_between_transactions;
+  if (is_between_transactions) is_transaction_marked_ = false;
   status_ = result.status;
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();

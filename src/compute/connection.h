@@ -50,6 +50,9 @@ class Connection final : public ProtocolSession, public Job {
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
   // Between transactions, with all output sent.
   bool IsIdleLocked() const { return is_between_transactions_ && !is_scheduled_ && !is_held_; }
+  // The mark stays until the open transaction ends.
+  void MarkOpenTransactionLocked() { is_transaction_marked_ = !is_between_transactions_; }
+  bool IsTransactionMarkedLocked() const { return is_transaction_marked_; }
   bool HasExpiredLocked() const { return has_hold_expired_; }
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
@@ -86,6 +89,7 @@ class Connection final : public ProtocolSession, public Job {
   bool is_peer_closed_ : 1 = false;
   bool is_lock_holder_ : 1 = false;
   bool is_between_transactions_ : 1 = false;
+  bool is_transaction_marked_ : 1 = false;
   bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
   uint32_t input_credit_bytes_ = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.

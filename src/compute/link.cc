@@ -141,6 +141,17 @@ bool Link::AreSessionsIdle() {
                      [](const auto& entry) { return entry.second->IsIdleLocked(); });
 }
 
+void Link::MarkOpenTransactions() {
+  const std::lock_guard lock(lock_);
+  for (const auto& [id, connection] : connections_) connection->MarkOpenTransactionLocked();
+}
+
+bool Link::HasMarkedTransaction() {
+  const std::lock_guard lock(lock_);
+  return std::any_of(connections_.begin(), connections_.end(),
+                     [](const auto& entry) { return entry.second->IsTransactionMarkedLocked(); });
+}
+
 void Link::StartHandover() {
   const std::lock_guard lock(lock_);
   SendLocked({pgwire::RecordKind::kPause});

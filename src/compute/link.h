@@ -38,6 +38,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // While paused, no session starts a transaction.
   void SetPaused(bool is_paused);
   bool AreSessionsIdle();
+  void MarkOpenTransactions();
+  bool HasMarkedTransaction();
   // The link must be paused. The gateway closes it once it has the sessions.
   void StartHandover();
 

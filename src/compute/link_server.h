@@ -92,6 +92,7 @@ class LinkServer final : private volume::VolumeListener {
   std::mutex mutex_;
   io::ConditionVariable link_removed_;
   std::vector<std::shared_ptr<Link>> links_;  // Guarded by mutex_.
+  int failed_pause_count_ = 0;                // Guarded by mutex_.
   bool is_paused_ = false;                    // Guarded by mutex_.
   int awaited_lock_holder_count_ = 0;         // Guarded by mutex_.
 };

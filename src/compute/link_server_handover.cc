@@ -8,8 +8,10 @@
 namespace tusker::compute {
 namespace {
 
-// How long new transactions wait for the open ones to end.
+// How long new transactions wait for the open ones to end. It doubles with each attempt that was too short.
 constexpr int64_t kPauseTimeoutNs = 100 * kMillisecond;
+constexpr int kMaxDoublingCount = 4;
+constexpr char kBusyMessage[] = "a session has a transaction or a cursor open";
 constexpr int64_t kPollIntervalNs = kMillisecond;
 constexpr int64_t kGatewayTimeoutNs = 3 * kSecond;
 
@@ -18,14 +20,22 @@ constexpr int64_t kGatewayTimeoutNs = 3 * kSecond;
 absl::StatusOr<int> LinkServer::HandOverSessions() {
   std::unique_lock lock(mutex_);
   if (is_paused_) return absl::AbortedError("the previous move has not finished");
+  // A transaction that has stayed open since the last attempt would only make another pause fail.
+  if (std::any_of(links_.begin(), links_.end(),
+                  [](const auto& link) { return link->HasMarkedTransaction(); })) {
+    return absl::AbortedError(kBusyMessage);
+  }
   SetPausedLocked(true);
-  const int64_t deadline_ns = io::GetMonotonicNs() + kPauseTimeoutNs;
+  const int64_t deadline_ns =
+      io::GetMonotonicNs() + (kPauseTimeoutNs << std::min(failed_pause_count_, kMaxDoublingCount));
   // A session that is idle on a paused link stays idle.
   while (
       !std::all_of(links_.begin(), links_.end(), [](const auto& link) { return link->AreSessionsIdle(); })) {
     if (io::GetMonotonicNs() > deadline_ns) {
+      ++failed_pause_count_;
+      for (const auto& link : links_) link->MarkOpenTransactions();
       SetPausedLocked(false);
-      return absl::AbortedError("a session has a transaction or a cursor open");
+      return absl::AbortedError(kBusyMessage);
     }
     link_removed_.WaitUntil(lock, io::GetMonotonicNs() + kPollIntervalNs);
   }

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.cluster import wait_until
+
 
 @pytest.fixture
 def two_hosts(start_cluster):
@@ -98,3 +100,24 @@ def test_drained_host_ends_up_empty(two_hosts):
     for connection in connections:
         assert connection.execute("SELECT 1").fetchone() == (1,)
         connection.close()
+
+
+def test_move_finishes_although_slow_transactions_always_overlap(two_hosts):
+    url = two_hosts.create_database("a")
+    is_stopping = threading.Event()
+
+    def run_slow_transactions(duration_seconds):
+        with psycopg.connect(url) as connection:
+            while not is_stopping.is_set():
+                connection.execute("SELECT pg_sleep(%s)", [duration_seconds])
+                connection.commit()
+
+    with ThreadPoolExecutor(12) as pool:
+        futures = [pool.submit(run_slow_transactions, 0.4 + index / 37) for index in range(12)]
+        try:
+            wait_until(lambda: two_hosts.get_database_status("a")["session_count"] == len(futures))
+            move_database(two_hosts, "a")
+        finally:
+            is_stopping.set()
+        for future in futures:
+            future.result()
