@@ -47,3 +47,13 @@ autoscaler double the size from 21 to 42 units, and it stayed near that for the 
 
 An earlier run never finished its final check. Statistics predated the 900,000 new orders, so the planner estimated one row on each side
 of a join and rescanned a materialized input for every outer row. Ranges are now measured in the live tree, and such an input is hashed.
+
+## The same run on commit `da9f80e`
+
+One run on the same machine, with no other load until late in the decay; `docs/performance.md` has its figures. Against the baseline, the
+stall of the ramp did not recur (p99 of the ramp from 410 to 20 ms), unit-seconds fell from 13,051 to 10,185, and the shrink came after 73 s
+instead of 130. The peak was not better: its p99 went from 13.1 to 15.1 ms, and the median of its seconds from about 0.5 to about 1.2 ms at p50.
+
+That last change is not explained. Single seconds ranged from 0.41 to 2.05 ms at the same load, and the machine showed stolen CPU time, so the
+host may be the cause. But the data set is larger, and `da9f80e` itself went from two links for each gateway to one. The two commits have not
+been run alternately, which is the first thing to do.
