@@ -54,6 +54,17 @@ One run on the same machine, with no other load until late in the decay; `docs/p
 stall of the ramp did not recur (p99 of the ramp from 410 to 20 ms), unit-seconds fell from 13,051 to 10,185, and the shrink came after 73 s
 instead of 130. The peak was not better: its p99 went from 13.1 to 15.1 ms, and the median of its seconds from about 0.5 to about 1.2 ms at p50.
 
-That last change is not explained. Single seconds ranged from 0.41 to 2.05 ms at the same load, and the machine showed stolen CPU time, so the
-host may be the cause. But the data set is larger, and `da9f80e` itself went from two links for each gateway to one. The two commits have not
-been run alternately, which is the first thing to do.
+The first guess was the change from two links for each gateway to one. So the two commits ran alternately, with `onsale --variant peak-only --rate
+30000 --sessions 1000 --processes 8` at small scale, recording the CPU time that the host stole during each run:
+
+| Commit | Stolen CPU seconds | Read p50, ms | Write p50, ms | p99 of the peak, ms |
+| --- | --- | --- | --- | --- |
+| `baseline` | 34 | 0.54 | 3.8 | 10.2 |
+| `88941fa` | 70 | 0.96 | 6.1 | 17.9 |
+| `baseline` | 38 | 0.56 | 3.9 | 10.5 |
+| `88941fa` | 58 | 0.72 | 4.9 | 14.1 |
+| `baseline` | 77 | 0.93 | 6.1 | 15.1 |
+| `88941fa` | 66 | 0.86 | 5.6 | 16.4 |
+
+Latency follows the stolen time on both commits, so this machine cannot tell them apart. The later commit was slower in two pairs of three, and
+more wake-ups would also raise the stolen time, so a regression is not excluded. It takes a machine with steady CPUs.

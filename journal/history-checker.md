@@ -35,6 +35,7 @@ Durations include the pauses between rounds. The clients are throttled, so the c
 | TSan, 45 clients | The same | 6 | 5 min | 29 | 44,522 | 31,071 / 264 | No sanitizer report. |
 | 90 contending clients, without moves | `13c655e` | 7 | 5 min | 46 | 121,014 | 73,912 / 789 | No violation. |
 | All 28 kinds of fault, of which 27 were drawn | `13c655e` | 1 | 9 min | 77 | 220,341 | 153,600 / 234 | No violation. Stopped after 8 rounds to free the machine; the ninth was not checked. |
+| 90 contending clients, with moves | `88941fa` | 7 | 5 min | 48 | 88,545 | 61,437 / 755 | No violation. Both moves finished. |
 
 The sanitizer runs reported `memory-above-cap` throughout, because the sanitizers' own memory counts, and the first of them
 two failed `db move` commands, which that build lacked. They reported nothing else. In the other runs, the longest interval
@@ -51,6 +52,7 @@ No run found a lost commit, a wrong answer, a crash or a hang. Three behaviors a
 - **A move can starve.** With 90 contending clients, whose transactions lasted up to 0.8 s, `db move` did not finish in
   120 s (`13c655e`, seed 7, `--clients 90 --rate 1500`). The compute waits only 100 ms for open transactions, and clients were
   served throughout. That run was stopped unchecked, and repeated without moves. With 15 clients every move finished.
+  Since `88941fa` the wait doubles with each attempt, up to 1.6 s, and that seed passes with moves.
 - **A paused compute blames storage.** After an 11 s pause with healthy storage, it failed a page read with 58000 and a commit
   with 08007, and logged a lost quorum for 0.3 ms (seed 1, round 24). Its timeouts count the pause.
 - **A paused gateway keeps its share of the port.** New connections that the kernel gives it wait for the client's timeout.
