@@ -18,7 +18,6 @@ set(TUSKER_DIRECTORIES
     src/pgwire src/control src/autoscaler src/resizing src/compute src/gateway src/agent src/controller
     src/admin bench src/cli tests/simulation tests/fuzz)
 foreach(directory IN LISTS TUSKER_DIRECTORIES)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
+add_subdirectory(packaging)

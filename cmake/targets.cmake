@@ -28,7 +28,7 @@ function(tusker_library name)
   target_include_directories(${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} ${scope} ${argument_DEPENDS})
 
-  if(argument_PROGRAM AND EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
+  if(argument_PROGRAM)
     add_executable(${argument_PROGRAM} main.cc)
     target_link_libraries(${argument_PROGRAM} PRIVATE ${name})
     if(argument_PROGRAM MATCHES "^tusker")

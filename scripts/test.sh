@@ -46,7 +46,7 @@ run_lint() {
   cmake -S . -B build/release -G Ninja --log-level=WARNING -DTUSKER_BUILD_TESTS=ON
   list_files '*.h' '*.cc' '*.c' | xargs clang-format-16 --dry-run --Werror
   "$python" -m flake8
-  MYPYPATH=tests "$python" -m mypy --explicit-package-bases --exclude '/test_' tests/support tests/history
+  MYPYPATH=tests "$python" -m mypy --explicit-package-bases --exclude '/test_' tests/support tests/history tests/formats
   "$python" scripts/check_layers.py
   "$python" -m mypy scripts
   list_files '*.cc' | xargs -P "$(get_job_count)" -n 1 clang-tidy-16 -p build/release --quiet \
@@ -77,7 +77,7 @@ run_fuzz() {
 
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
-install_packages build test
+install_packages build package test
 for stage in "${stages[@]}"; do
   declare -F "run_$stage" >/dev/null || { echo "unknown stage: $stage" >&2; exit 2; }
   echo "== $stage, at $SECONDS s"

@@ -10,6 +10,7 @@ int main(int argument_count, char** arguments) {
   service::InitializeProcess("tusker");
   CLI::App app("Manages a Tusker cluster and its databases.", "tusker");
   app.fallthrough()->require_subcommand(1);
+  service::AddVersionFlag(app);
   cli::Context context;
   context.AddFlags(app);
   cli::AddClusterCommands(app, context);

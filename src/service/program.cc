@@ -54,7 +54,10 @@ class TomlConfig final : public CLI::ConfigTOML {
 
 }  // namespace
 
+void AddVersionFlag(CLI::App& app) { app.set_version_flag("--version", "Tusker " TUSKER_VERSION); }
+
 void ParseFlags(CLI::App& app, int argument_count, char** arguments) {
+  AddVersionFlag(app);
   app.set_config("--config", "", "A TOML file whose keys are the names of these flags");
   app.config_formatter(std::make_shared<TomlConfig>());
   app.allow_config_extras(CLI::config_extras_mode::error);

@@ -15,6 +15,8 @@ namespace tusker::service {
 // No process opens more files than this, whatever the hard limit allows.
 inline constexpr int kMaxOpenFileCount = 20000;
 
+void AddVersionFlag(CLI::App& app);
+
 // Parses the flags, and the TOML file named by --config, whose keys are the flags' names. Flags take
 // precedence. Prints the error or the help, and exits, if the program should not run.
 void ParseFlags(CLI::App& app, int argument_count, char** arguments);

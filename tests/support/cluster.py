@@ -45,14 +45,19 @@ def read_memory_bytes(pid: int) -> int:
 class Cluster:
     """Starts with `tusker up *up_arguments`. `close` stops it, and fails if a process crashed."""
 
-    def __init__(self, *up_arguments: str) -> None:
-        self._ports = PortBlock()
+    def __init__(
+        self, *up_arguments: str, ports: PortBlock | None = None, archive: Path | None = None
+    ) -> None:
+        """`archive` is a tar file with the initial contents of the data directory."""
+        self._ports = ports or PortBlock()
         self._database_numbers = itertools.count(1)
         self.port = self._ports.first_port
         self.data_directory = Path(tempfile.mkdtemp(prefix="tusker-test-"))
         self.crash_reports: list[str] = []
         budget = [] if "--host-units" in up_arguments else ["--host-units", "1024"]
         try:
+            if archive:
+                subprocess.run(["tar", "-xof", archive, "-C", self.data_directory], check=True)
             self.run("up", "--port", self.port, *budget, *up_arguments)
         except BaseException:
             self.close()

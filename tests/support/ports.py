@@ -21,8 +21,8 @@ def is_port_free(port: int) -> bool:
 class PortBlock:
     """BLOCK_SIZE free ports from `first_port`, reserved by listening on the one before them."""
 
-    def __init__(self) -> None:
-        for guard_port in range(FIRST_PORT, LAST_PORT, BLOCK_SIZE + 1):
+    def __init__(self, min_guard_port: int = FIRST_PORT, max_guard_port: int = LAST_PORT) -> None:
+        for guard_port in range(min_guard_port, max_guard_port + 1, BLOCK_SIZE + 1):
             self.first_port = guard_port + 1
             try:
                 self._guard = socket.create_server(("127.0.0.1", guard_port))
@@ -31,7 +31,7 @@ class PortBlock:
             if all(map(is_port_free, range(self.first_port, self.first_port + BLOCK_SIZE))):
                 return
             self._guard.close()
-        raise RuntimeError(f"no {BLOCK_SIZE} consecutive ports are free from {FIRST_PORT} to {LAST_PORT}")
+        raise RuntimeError(f"no {BLOCK_SIZE} consecutive ports are free above {min_guard_port}")
 
     def release(self) -> None:
         self._guard.close()

@@ -1,0 +1,50 @@
+"""Writes the archive of a storage format with the programs in TUSKER_BIN_DIR.
+
+Run it once for each new format, from tests/: python3 -m formats.make_archive VERSION
+"""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import psycopg
+
+from support.clients import run_psql
+from support.cluster import Cluster
+from support.ports import PortBlock
+
+DIRECTORY = Path(__file__).resolve().parent
+# A cluster's addresses are part of its stored state. These ports are above those of the other tests.
+GUARD_PORT = 32200
+DATABASE_NAME = "stored"
+# `tusker up` writes these again, or they describe processes that have ended.
+EXCLUDED_FILES = ["log", "pid", "config.toml", "*.tmp", "etcd.crt", "etcd.key", "gateway.crt", "gateway.key"]
+
+
+def reserve_ports() -> PortBlock:
+    return PortBlock(GUARD_PORT, GUARD_PORT)
+
+
+def make_archive(version: int) -> None:
+    # The small redo memory forces checkpoints, so that the data is partly in pages and partly in the journal.
+    flags = ["--gateways", "1", "--node-flag", "storage:--redo-memory-mib=8"]
+    with Cluster(*flags, ports=reserve_ports()) as cluster:
+        url = cluster.create_database(DATABASE_NAME, min_units=2, max_units=9)
+        run_psql(url, (DIRECTORY / f"format_{version}.sql").read_text())
+        run_psql(url, f"ALTER DATABASE {DATABASE_NAME} SET lock_timeout = '7s'")
+        cluster.run("db", "schedule", DATABASE_NAME, "--at", "2100-01-01T00:00:00Z", "--units=8", "--for=1h")
+        # The crash leaves this transaction for the next opening to roll back. The commit flushes its log.
+        unfinished = psycopg.connect(url)
+        unfinished.execute("UPDATE all_types SET f = 'uncommitted' WHERE id < 100")
+        unfinished.execute("DELETE FROM documents")
+        run_psql(url, "UPDATE sales.orders SET total = total WHERE id = 1")
+        cluster.run("down")
+        unfinished.close()
+        command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9"]
+        command += [f"--exclude={pattern}" for pattern in EXCLUDED_FILES]
+        command += ["-cf", str(DIRECTORY / f"format_{version}.tar.xz"), "."]
+        subprocess.run(command, cwd=cluster.data_directory, check=True)
+
+
+if __name__ == "__main__":
+    make_archive(int(sys.argv[1]))
