@@ -22,7 +22,8 @@ struct BenchOptions {
   int process_count = 0;
   double time_scale = 1;  // Multiplies the duration of each phase.
   int peak_seconds = 0;
-  std::string variant;  // Each scenario names its own.
+  int64_t data_bytes = 0;  // Replaces the 4 GB of the full scale. The hot set stays the same.
+  std::string variant;     // Each scenario names its own.
 
   admin::ApiClient* api = nullptr;                   // Null with --url.
   std::optional<admin::LocalCluster> local_cluster;  // Set if the cluster is on this machine.

@@ -177,8 +177,11 @@ bool IsLoaded(Connection& connection, const DatasetShape& shape) {
 
 }  // namespace
 
-DatasetShape DatasetShape::ForScale(bool is_full_scale) {
-  if (is_full_scale) return {5'000'000, 26'000, 14'000, 2'000, 450'000, 280'000};
+DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
+  const auto scale = [&](int64_t count) {
+    return data_bytes == 0 ? count : count * data_bytes / (4 * kGiB) / kSectionsPerEvent * kSectionsPerEvent;
+  };
+  if (is_full_scale) return {scale(5'000'000), scale(26'000), scale(14'000), 2'000, 450'000, 280'000};
   return {200'000, 600, 600, 400, 90'000, 56'000};
 }
 

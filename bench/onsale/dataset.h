@@ -21,8 +21,8 @@ struct DatasetShape {
   int64_t hot_customer_count = 0;
   int64_t hot_order_count = 0;
 
-  // Full scale is 4 GB with a hot set of 300 MB.
-  static DatasetShape ForScale(bool is_full_scale);
+  // Full scale is 4 GB with a hot set of 300 MB. A nonzero `data_bytes` scales its cold rows.
+  static DatasetShape ForScale(bool is_full_scale, int64_t data_bytes = 0);
   int64_t GetPastOrderCount() const { return past_section_count * kOrdersPerPastSection; }
 };
 

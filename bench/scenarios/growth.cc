@@ -67,8 +67,9 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   const double rate = options.rate > 0 ? options.rate : options.is_full_scale ? 40000 : 4000;
   const LoadPlan plan = MakeStepPlan(options, 1 + (is_scheduled ? kPrewarmAllowanceSeconds : 1), rate,
                                      options.is_full_scale ? 20000 : 1000);
-  const Dataset dataset = PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale),
-                                         plan.GetExpectedTransactionCount());
+  const Dataset dataset =
+      PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+                     plan.GetExpectedTransactionCount());
   std::vector<ScopedResizeOptions::Option> resize_options;
   if (options.variant == "step-naive") resize_options.push_back({"prewarm", "off", "on"});
   const ScopedResizeOptions scoped_options(target, resize_options);
@@ -144,7 +145,7 @@ Report RunMissStorm(const BenchOptions& options, const Target& target) {
   plan.phases[0] = {"writes", plan.phases[1].duration_seconds, write_rate, write_rate,
                     plan.phases[1].end_session_count};
   const int storm_second = plan.GetStartSecond("peak");
-  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale ? 4 * kGiB : 768 * kMiB);
+  const int64_t page_count = PrepareAccounts(target.GetUrl(), GetTableBytes(options, 768 * kMiB));
   AccountWorkload workload(target.GetUrl(), page_count, [&](double time_seconds) {
     // The cold writes leave redo pending for the pages that the reads miss.
     return AccessPattern{

@@ -68,8 +68,9 @@ Report RunOnSale(const BenchOptions& options) {
   const Target target(options);
   if (options.variant.starts_with("kill-")) target.GetLocalCluster();
   if (target.IsManaged()) target.SetBounds(1, 64, /*waits=*/false);
-  const Dataset dataset = PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale),
-                                         plan.GetExpectedTransactionCount());
+  const Dataset dataset =
+      PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+                     plan.GetExpectedTransactionCount());
   Report report("onsale");
   report.AddFigure(
       "database_mib",

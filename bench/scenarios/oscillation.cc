@@ -1,4 +1,6 @@
 // Noise, bursts, a moving hot set and a full scan, none of which should make the size swing.
+#include "bench/scenarios/oscillation.h"
+
 #include <future>
 #include <random>
 
@@ -13,30 +15,29 @@ namespace {
 constexpr int kHitRateWindowSeconds = 3;
 
 // Ten minutes at full scale.
-LoadPlan MakePlan(const BenchOptions& options) {
-  const double rate = options.rate > 0 ? options.rate : options.is_full_scale ? 20000 : 10000;
-  const int session_count = options.session_count > 0 ? options.session_count : 256;
+LoadPlan MakePlan(const BenchOptions& options, const OscillationLoad& load) {
   const auto scale = [&](int seconds) {
     return std::max(4, static_cast<int>(seconds * (options.is_full_scale ? 1 : 0.2) * options.time_scale));
   };
-  LoadPlan plan{{}, ChooseProcessCount(options, session_count, 4 * rate)};
-  const auto add_phase = [&](const char* name, int seconds, double factor) {
-    plan.phases.push_back({name, seconds, rate * factor, rate * factor, session_count});
+  LoadPlan plan{{}, ChooseProcessCount(options, load.session_count, load.GetBurstRate())};
+  const auto add_phase = [&](const char* name, int seconds, double rate) {
+    plan.phases.push_back({name, seconds, rate, rate, load.session_count});
   };
   std::mt19937_64 random(1);
   for (int second = 0; second < scale(80); ++second) {
-    add_phase("noise", 1, std::uniform_real_distribution<double>(0.5, 1.5)(random));
+    add_phase("noise", 1, load.base_rate * std::uniform_real_distribution<double>(0.5, 1.5)(random));
   }
   for (const auto& [period_seconds, total_seconds] :
        {std::pair{5, 30}, {10, 30}, {20, 60}, {40, 80}, {60, 180}}) {
     const int burst_seconds = std::max(period_seconds / 6, 2);
     for (int second = 0; second < scale(total_seconds); ++second) {
-      add_phase("bursts", 1, second % period_seconds < burst_seconds ? 4 : 0.5);
+      add_phase("bursts", 1,
+                second % period_seconds < burst_seconds ? load.GetBurstRate() : load.base_rate / 2);
     }
   }
-  add_phase("moving", scale(60), 1);
-  add_phase("settle", scale(30), 1);
-  add_phase("scan", scale(50), 1);
+  add_phase("moving", scale(60), load.base_rate);
+  add_phase("settle", scale(30), load.base_rate);
+  add_phase("scan", scale(50), load.base_rate);
   return plan;
 }
 
@@ -48,22 +49,23 @@ int CountDirectionChanges(const std::vector<Resize>& resizes) {
   return change_count;
 }
 
-double GetMeanWorkingSetMib(const LoadResult& result, int first_second, int end_second) {
-  double total_bytes = 0;
-  for (int index = first_second; index < end_second; ++index) {
-    total_bytes += static_cast<double>(result.seconds[index].server.working_set_bytes);
-  }
-  return total_bytes / (end_second - first_second) / kMiB;
-}
-
 }  // namespace
 
+OscillationLoad OscillationLoad::ForOptions(const BenchOptions& options) {
+  const double default_rate = options.is_full_scale ? 20000 : 10000;
+  return {.base_rate = options.rate > 0 ? options.rate : default_rate,
+          .session_count = options.session_count > 0 ? options.session_count : 256,
+          .table_bytes = GetTableBytes(options, 256 * kMiB),
+          .pattern = {.hot_bytes = (options.is_full_scale ? 160 : 64) * kMiB, .write_share = 0.2}};
+}
+
 Report RunOscillation(const BenchOptions& options) {
-  const LoadPlan plan = MakePlan(options);
+  const OscillationLoad load = OscillationLoad::ForOptions(options);
+  const LoadPlan plan = MakePlan(options, load);
   const Target target(options);
   target.SetBounds(1, 64, /*waits=*/false);
-  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale ? 4 * kGiB : 256 * kMiB);
-  const int64_t hot_bytes = (options.is_full_scale ? 160 : 64) * kMiB;
+  const int64_t page_count = PrepareAccounts(target.GetUrl(), load.table_bytes);
+  const int64_t hot_bytes = load.pattern.hot_bytes;
   const int moving_second = plan.GetStartSecond("moving");
   const int settle_second = plan.GetStartSecond("settle");
   const int scan_second = plan.GetStartSecond("scan");
@@ -71,9 +73,9 @@ Report RunOscillation(const BenchOptions& options) {
     // Four jumps, each by a quarter of the hot set, and each of which also changes the ranks.
     const double progress =
         std::clamp((time_seconds - moving_second) / (settle_second - moving_second), 0.0, 1.0);
-    return AccessPattern{.hot_bytes = hot_bytes,
-                         .hot_offset_bytes = static_cast<int64_t>(std::ceil(4 * progress)) * hot_bytes / 4,
-                         .write_share = 0.2};
+    AccessPattern pattern = load.pattern;
+    pattern.hot_offset_bytes = static_cast<int64_t>(std::ceil(4 * progress)) * hot_bytes / 4;
+    return pattern;
   });
 
   std::vector<ScopedResizeOptions::Option> resize_options;

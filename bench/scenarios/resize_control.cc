@@ -65,6 +65,19 @@ void CoolDown(const Target& target, int min_units, int max_units) {
   target.SetBounds(min_units, max_units, /*waits=*/true);
 }
 
+int64_t GetTableBytes(const BenchOptions& options, int64_t small_scale_bytes) {
+  if (!options.is_full_scale) return small_scale_bytes;
+  return options.data_bytes > 0 ? options.data_bytes : 4 * kGiB;
+}
+
+double GetMeanWorkingSetMib(const LoadResult& result, int first_second, int end_second) {
+  double total_bytes = 0;
+  for (int index = first_second; index < end_second; ++index) {
+    total_bytes += static_cast<double>(result.seconds[index].server.working_set_bytes);
+  }
+  return total_bytes / (end_second - first_second) / kMiB;
+}
+
 int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms) {
   int last_slow_second = first_second - 1;
   for (int second = first_second; second < static_cast<int>(result.seconds.size()); ++second) {

@@ -54,6 +54,10 @@ void RequireUnits(const Target& target, int units);
 // Leaves the database at 1 unit, as after a long idle time, with these bounds.
 void CoolDown(const Target& target, int min_units, int max_units);
 
+// The size of the accounts table for --scale and --data-mib.
+int64_t GetTableBytes(const BenchOptions& options, int64_t small_scale_bytes);
+
+double GetMeanWorkingSetMib(const LoadResult& result, int first_second, int end_second);
 // For how many seconds from `first_second` on the p99 of a second was last above `limit_ms`.
 int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms);
 

@@ -25,6 +25,10 @@ std::vector<Scenario> ListScenarios() {
        "Noise, bursts, a moving hot set and a full scan",
        RunOscillation,
        {"plain", "naive", "no-hold", "distinct-pages"}},
+      {"sizes",
+       "The peak of onsale, or the base or burst load of oscillation, at descending fixed sizes",
+       RunSizes,
+       {"onsale", "base", "bursts"}},
   };
 }
 

@@ -108,7 +108,7 @@ Report RunShrink(const BenchOptions& options) {
     resize_options.push_back({"shrink_victims", "address", "frequency"});
   const ScopedResizeOptions scoped_options(target, resize_options);
   target.SetBounds(kLargeUnits, kLargeUnits, /*waits=*/true);
-  const int64_t page_count = PrepareAccounts(target.GetUrl(), options.is_full_scale ? 4 * kGiB : 768 * kMiB);
+  const int64_t page_count = PrepareAccounts(target.GetUrl(), GetTableBytes(options, 768 * kMiB));
   const AccessPattern pattern{.hot_bytes = (options.variant.starts_with("exceeds") ? 300 : 96) * kMiB,
                               .write_share = 0.8};
   AccountWorkload workload(target.GetUrl(), page_count, [&](double) { return pattern; });

@@ -3,6 +3,7 @@
 
 #include "bench/scenarios/scenarios.h"
 #include "cli/context.h"
+#include "common/units.h"
 
 namespace tusker::cli {
 namespace {
@@ -35,6 +36,11 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
       ->check(CLI::Range(0.01, 100.0));
   command->add_option("--peak-seconds", options->peak_seconds, "The length of the peak of onsale")
       ->check(CLI::Range(3, 86400));
+  command
+      ->add_option_function<int64_t>(
+          "--data-mib", [=](int64_t data_mib) { options->data_bytes = data_mib * kMiB; },
+          "The size of the data at full scale (4096), for a machine with less disk")
+      ->check(CLI::Range(768, 1 << 15));
   if (!scenario.variants.empty()) {
     options->variant = scenario.variants[0];
     command->add_option("--variant", options->variant)
