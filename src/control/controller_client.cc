@@ -9,7 +9,9 @@ ControllerClient::ControllerClient(const io::Environment& environment, std::vect
     : handlers_(std::move(handlers)),
       connection_(environment, std::move(addresses), std::move(cluster_key),
                   {.on_message = handlers_.on_message,
-                   .on_ready = [this, &loop = environment.loop, registration](rpc::Channel& channel) {
+                   .on_ready = [this, &loop = environment.loop, registration](rpc::Channel& channel) mutable {
+                     if (handlers_.list_storage_nodes)
+                       registration.storage_nodes = handlers_.list_storage_nodes();
                      channel.Send(registration);
                      loop.StartFiber([this, shared = channel.shared_from_this()] { SendHeartbeats(shared); });
                    }}) {}

@@ -21,7 +21,9 @@ struct RegisterNode {
   std::string zone;
   std::string address;
   int budget_units = 0;  // Of an agent.
-  TUSKER_FIELDS(name, role, zone, address, budget_units)
+  // The members of an agent's assignments, where the controller looks for databases that etcd lacks.
+  std::vector<storage::Member> storage_nodes;
+  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes)
 };
 
 struct ComputeSummary {
@@ -37,7 +39,35 @@ struct Heartbeat {
   using Reply = Acknowledgement;
 
   std::vector<ComputeSummary> changed_computes;  // Since the last heartbeat on this connection.
-  TUSKER_FIELDS(changed_computes)
+  // What the host cannot grant although neighbors were asked to shrink. It is short if either is positive.
+  int short_units = 0;
+  int64_t short_bytes = 0;
+  // What is neither granted nor reserved.
+  int free_units = 0;
+  int64_t free_bytes = 0;
+  // While the host is short: idle databases whose departure would help, the best first.
+  std::vector<DatabaseId> movable_ids;
+  TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids)
+};
+
+// What one database has used in one hour, as one meter has counted it so far.
+struct UsageReport {
+  DatabaseId database_id = 0;
+  std::string database_name;
+  int64_t hour = 0;       // Unix time in seconds, divided by 3600.
+  uint64_t meter_id = 0;  // Random and nonzero. A meter's count never decreases.
+  double unit_seconds = 0;
+  TUSKER_FIELDS(database_id, database_name, hour, meter_id, unit_seconds)
+};
+
+// Agent to controller. Succeeds once etcd has the reports. Repeating one is harmless, since the controller
+// keeps the maximum for each database, hour and meter.
+struct ReportUsage {
+  static constexpr uint16_t kType = 175;
+  using Reply = Acknowledgement;
+
+  std::vector<UsageReport> reports;
+  TUSKER_FIELDS(reports)
 };
 
 // Controller to agent.

@@ -39,7 +39,8 @@ struct VolumeRecord {
   bool is_empty = false;
   LogSummary checkpoint;  // The pages under `root` include all redo through here.
   StoreRoot root;
-  TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root)
+  CatalogEntry catalog_entry;
+  TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry)
 };
 
 struct FrameRecord {

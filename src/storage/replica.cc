@@ -55,7 +55,8 @@ VolumeStatus Replica::GetStatus() const {
           .is_membership_committed =
               !log.configuration.IsJoint() && log.configuration_lsn <= stored_.GetCommitPoint(),
           .damaged_page_count = stored_.GetPages().GetDamagedPages().size(),
-          .is_scrubbing = is_scrubbing_};
+          .is_scrubbing = is_scrubbing_,
+          .catalog_entry = {stored_.GetRecord().catalog_entry.version}};
 }
 
 std::shared_ptr<rpc::Channel> Replica::GetWriterChannel() const {

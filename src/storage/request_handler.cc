@@ -41,6 +41,8 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<CreateVolumeRequest>(channel, message);
     case DeleteVolumeRequest::kType:
       return StartCall<DeleteVolumeRequest>(channel, message);
+    case SaveCatalogEntryRequest::kType:
+      return StartCall<SaveCatalogEntryRequest>(channel, message);
     case NodeStatusRequest::kType:
       return StartCall<NodeStatusRequest>(channel, message);
     case ChangeMembersRequest::kType:
@@ -224,6 +226,15 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const DeleteVolumeRequest& requ
   return EmptyReply{};
 }
 
+absl::StatusOr<EmptyReply> RequestHandler::Serve(const SaveCatalogEntryRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  const auto replica = FindReplica(request.volume_id);
+  if (!replica.ok()) return replica.status();
+  (*replica)->GetStored().SaveCatalogEntry(request.entry);
+  if (const auto state = GetDurableState(*replica); !state.ok()) return state.status();
+  return EmptyReply{};
+}
+
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const ChangeMembersRequest& request,
                                                  rpc::Channel& /*channel*/) {
   if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
@@ -271,7 +282,9 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
   }
   for (const VolumeId volume_id : request.volume_ids) {
     const auto replica = volumes_.Find(volume_id);
-    if (replica != nullptr && !request.includes_all_volumes) status.volumes.push_back(replica->GetStatus());
+    if (replica == nullptr || request.includes_all_volumes) continue;
+    status.volumes.push_back(replica->GetStatus());
+    status.volumes.back().catalog_entry = replica->GetStored().GetRecord().catalog_entry;
   }
   const NodeCounters& counters = context_.counters;
   status.counters = {{"appended_log_bytes_total", counters.appended_log_bytes},

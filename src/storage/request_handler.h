@@ -32,6 +32,7 @@ class RequestHandler {
 
   absl::StatusOr<EmptyReply> Serve(const CreateVolumeRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const DeleteVolumeRequest& request, rpc::Channel& channel);
+  absl::StatusOr<EmptyReply> Serve(const SaveCatalogEntryRequest& request, rpc::Channel& channel);
   absl::StatusOr<NodeStatus> Serve(const NodeStatusRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ChangeMembersRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ScrubRequest& request, rpc::Channel& channel);

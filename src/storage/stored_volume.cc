@@ -52,6 +52,12 @@ void StoredVolume::SetEmpty(bool is_empty) {
   if (std::exchange(record_.is_empty, is_empty) != is_empty) SaveRecord();
 }
 
+void StoredVolume::SaveCatalogEntry(const CatalogEntry& entry) {
+  if (entry.version <= record_.catalog_entry.version) return;
+  record_.catalog_entry = entry;
+  SaveRecord();
+}
+
 void StoredVolume::Truncate(Lsn end_lsn) {
   TUSKER_CHECK(end_lsn >= GetCommitPoint());
   CountRarePath("log_truncated");

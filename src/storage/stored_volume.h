@@ -36,6 +36,7 @@ class StoredVolume {
   void SaveRecord();
   void Promise(const Epoch& epoch);
   void SetEmpty(bool is_empty);
+  void SaveCatalogEntry(const CatalogEntry& entry);
   void Truncate(Lsn end_lsn);
   // `frame` must be well formed, and continue the log.
   void AppendFrame(SharedBytes frame);

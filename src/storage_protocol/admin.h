@@ -36,6 +36,24 @@ struct DeleteVolumeRequest {
   TUSKER_FIELDS(volume_id)
 };
 
+// The controller's record of the volume's database, which is opaque to the node. It lets the controller
+// rebuild its state after etcd was lost or restored from a backup.
+struct CatalogEntry {
+  uint64_t version = 0;  // Zero if the node has no entry.
+  std::string contents;
+  TUSKER_FIELDS(version, contents)
+};
+
+// Stores `entry` durably, unless the node has that version or a higher one.
+struct SaveCatalogEntryRequest {
+  static constexpr uint16_t kType = 7;
+  using Reply = EmptyReply;
+
+  VolumeId volume_id = 0;
+  CatalogEntry entry;
+  TUSKER_FIELDS(volume_id, entry)
+};
+
 struct VolumeStatus {
   VolumeId volume_id = 0;
   std::string database_name;
@@ -49,8 +67,10 @@ struct VolumeStatus {
   bool is_membership_committed = false;  // `members` is final: no change is in progress in this node's log.
   uint64_t damaged_page_count = 0;       // Found and not yet repaired.
   bool is_scrubbing = false;
+  CatalogEntry catalog_entry;  // Only its version, if the request has `includes_all_volumes`.
   TUSKER_FIELDS(volume_id, database_name, trust, promised_epoch, flushed_lsn, commit_point, stored_bytes,
-                is_catching_up, members, is_membership_committed, damaged_page_count, is_scrubbing)
+                is_catching_up, members, is_membership_committed, damaged_page_count, is_scrubbing,
+                catalog_entry)
 };
 
 struct NodeStatus {
