@@ -57,6 +57,16 @@ TEST_F(ParserTest, ReportsErrorsWithByteOffsets) {
   EXPECT_EQ(CatchError(std::string_view("SELECT 1\0", 9)).sqlstate, sqlstate::kCharacterNotInRepertoire);
 }
 
+// The scanner decodes Unicode escapes with an error callback installed.
+TEST_F(ParserTest, ReportsErrorsAfterAnInvalidUnicodeEscape) {
+  for (const char* text : {R"(SELECT U&'\')", R"(SELECT U&"\+110000")", R"(SELECT E'\u0000')"}) {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      EXPECT_EQ(CatchError(text).sqlstate, sqlstate::kSyntaxError) << text;
+    }
+    EXPECT_EQ(CatchError("SELECT FROM FROM").query_offset, 12) << text;
+  }
+}
+
 TEST_F(ParserTest, DecodesEscapesAndTruncatesIdentifiers) {
   EXPECT_EQ(ParseExpression("E'\\u00e9\\n\\303\\251'", arena_)->text, "é\né");
   EXPECT_EQ(ParseExpression("U&'\\00e9'", arena_)->text, "é");

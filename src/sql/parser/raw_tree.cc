@@ -10,6 +10,7 @@
 
 extern "C" {
 extern __thread sigjmp_buf* PG_exception_stack;
+extern __thread ErrorContextCallback* error_context_stack;
 extern __thread MemoryContext CurrentMemoryContext;
 void pg_query_init();
 
@@ -56,6 +57,8 @@ ErrorData* RunGrammar(std::string_view text, RawParseMode mode, MemoryContext co
     EraseCommentsBeforeLookahead({terminated, text.size()});
     *nodes = raw_parser(terminated, mode);
   } else {
+    // The jump skipped the removal of any callback, which is in a stack frame that has ended.
+    error_context_stack = nullptr;
     CurrentMemoryContext = context;
     error = CopyErrorData();
     FlushErrorState();

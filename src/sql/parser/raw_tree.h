@@ -9,6 +9,7 @@
 
 // The library's copies of these variables are thread-local, unlike the server's declarations.
 #define PG_exception_stack server_exception_stack
+#define error_context_stack server_error_context_stack
 #define CurrentMemoryContext server_memory_context
 extern "C" {
 #include <postgres.h>
@@ -18,6 +19,7 @@ extern "C" {
 #include <utils/memutils.h>
 }
 #undef PG_exception_stack
+#undef error_context_stack
 #undef CurrentMemoryContext
 
 namespace tusker::sql {
