@@ -5,21 +5,12 @@
 
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/types/compare.h"
 
 namespace tusker::sql {
 namespace {
 
 // Stricter than SQL's equality: 1.0 and 1.00 differ.
-bool IsSameValue(Oid type, Value left, Value right) {
-  if (left.IsNull() || right.IsNull()) return left.IsNull() == right.IsNull();
-  const Representation representation = GetRepresentation(type);
-  const bool is_inline = representation == Representation::kInteger ||
-                         representation == Representation::kFloat ||
-                         (representation == Representation::kNumeric && left.GetExternalSize() == 0);
-  if (left.GetScale() != right.GetScale() || left.GetExternalSize() != right.GetExternalSize()) return false;
-  return is_inline ? left.GetInteger() == right.GetInteger() : left.GetBytes() == right.GetBytes();
-}
-
 class ExpressionComparison {
  public:
   using Equivalence = absl::FunctionRef<bool(const BoundExpression&, const BoundExpression&)>;
@@ -44,12 +35,12 @@ class ExpressionComparison {
     const std::pair variables(left.index, right.index);
     switch (left.kind) {
       case ExpressionKind::kConstant:
-        return IsSameValue(left.type.oid, left.value, right.value) &&
+        return AreValuesIdentical(left.type.oid, left.value, right.value) &&
                (!(left.is_literal || right.is_literal) || is_equivalent_(left, right));
       case ExpressionKind::kParameter:
         return left.index == right.index ||
-               (left.is_literal && right.is_literal && IsSameValue(left.type.oid, left.value, right.value) &&
-                is_equivalent_(left, right));
+               (left.is_literal && right.is_literal &&
+                AreValuesIdentical(left.type.oid, left.value, right.value) && is_equivalent_(left, right));
       case ExpressionKind::kColumn:
         return left.index == right.index;
       case ExpressionKind::kCast:  // Explicitness matters only for how a typmod is applied.

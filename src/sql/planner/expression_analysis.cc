@@ -44,13 +44,6 @@ bool PropagatesNull(const BoundExpression& expression, const ColumnSet& columns)
   }
 }
 
-bool IsSameValue(Oid type, Value left, Value right) {
-  if (left.IsNull() || right.IsNull()) return left.IsNull() == right.IsNull();
-  if (left.GetExternalSize() > 0) return right.GetExternalSize() > 0 && left.GetBytes() == right.GetBytes();
-  const Representation representation = GetRepresentation(type);
-  return left.GetScale() == right.GetScale() && CompareValues(representation, left, right) == 0;
-}
-
 // Compares everything but the values of constants and literals, which it appends to `pairs`.
 bool HasSameShape(BoundExpression* expression, BoundExpression* pattern,
                   std::vector<std::pair<BoundExpression*, BoundExpression*>>& pairs) {
@@ -195,7 +188,7 @@ bool MatchesIndexExpression(PlanningContext& context, BoundExpression* expressio
   // Also if the values differ: another literal could match, and must then get a plan of its own.
   for (const auto& [literal, constant] : pairs) PinLiterals(context, *literal);
   return std::all_of(pairs.begin(), pairs.end(), [](const auto& pair) {
-    return IsSameValue(pair.second->type.oid, pair.first->value, pair.second->value);
+    return AreValuesIdentical(pair.second->type.oid, pair.first->value, pair.second->value);
   });
 }
 

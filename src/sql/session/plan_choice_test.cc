@@ -147,6 +147,13 @@ TEST_F(PlanChoiceTest, DrivesAnUpdateFromItsSubquery) {
       testing::AllOf(Not(HasSubstr("Seq Scan")), Not(HasSubstr("Sort")), Not(HasSubstr("Semi"))));
 }
 
+TEST_F(PlanChoiceTest, ExpressionIndexRequiresIdenticalConstants) {
+  Execute("CREATE INDEX angles ON sections (atan2('0', id - 2)); ANALYZE sections");
+  EXPECT_THAT(Explain("SELECT * FROM sections WHERE atan2('0', id - 2) = pi()"), HasSubstr("angles"));
+  EXPECT_EQ(Query("SELECT count(*) FROM sections WHERE atan2('0', id - 2) = pi()"), "1");
+  EXPECT_EQ(Query("SELECT count(*) FROM sections WHERE atan2('-0', id - 2) = pi()"), "0");
+}
+
 TEST_F(PlanChoiceTest, PlansAgainAfterGrowth) {
   Execute(
       "CREATE TABLE orders (section_id int); PREPARE q AS SELECT count(*) FROM orders JOIN seats ON "

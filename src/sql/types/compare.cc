@@ -43,6 +43,16 @@ int CompareNonIntegerValues(Representation representation, Value left, Value rig
   }
 }
 
+bool AreValuesIdentical(Oid type, Value left, Value right) {
+  if (left.IsNull() || right.IsNull()) return left.IsNull() == right.IsNull();
+  if (left.GetScale() != right.GetScale() || left.GetExternalSize() != right.GetExternalSize()) return false;
+  const Representation representation = GetRepresentation(type);
+  const bool is_inline = representation == Representation::kInteger ||
+                         representation == Representation::kFloat ||
+                         (representation == Representation::kNumeric && left.GetExternalSize() == 0);
+  return is_inline ? left.GetInteger() == right.GetInteger() : left.GetBytes() == right.GetBytes();
+}
+
 uint64_t HashNonIntegerValue(Representation representation, Value value) {
   switch (representation) {
     case Representation::kText:

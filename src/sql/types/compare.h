@@ -1,4 +1,4 @@
-// Order and hash of values, in the C collation. No argument may be NULL.
+// Order and hash of values, in the C collation. Only AreValuesIdentical accepts NULL.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,9 @@ inline int CompareValues(Representation representation, Value left, Value right)
   if (representation != Representation::kInteger) return CompareNonIntegerValues(representation, left, right);
   return (left.GetInteger() > right.GetInteger()) - (left.GetInteger() < right.GetInteger());
 }
+
+// Stricter than equality: no function can tell the values apart, as one can 0 from -0, or 1.0 from 1.00.
+bool AreValuesIdentical(Oid type, Value left, Value right);
 
 // Equal for values that compare equal.
 inline uint64_t HashValue(Representation representation, Value value) {
