@@ -63,15 +63,20 @@ run_tsan() {
   run_tests tsan "${sanitized_tests[@]}"
 }
 
-# Seeded and bounded by count. TUSKER_FUZZ_RUNS makes it longer. Leaks are checked at exit: a check after each
-# input would stop background threads in the middle of their work, and report the pointers that they hold.
+# Seeded and bounded by count. TUSKER_FUZZ_RUNS makes it longer. -detect_leaks=0 leaves only the leak check at
+# exit. LeakSanitizer does not scan the stack of a thread that is on a fiber, so earlier checks report false leaks.
 run_fuzz() {
   build_variant fuzz fuzzers -DCMAKE_C_COMPILER=clang-16 -DCMAKE_CXX_COMPILER=clang++-16 \
     -DTUSKER_SANITIZER=fuzzer-no-link,address,undefined
   export TUSKER_FUZZ_RUNS=${TUSKER_FUZZ_RUNS:-20000}
+  # Random bytes are almost never valid SQL, so that fuzzer starts from the lines of the test scripts.
+  rm -rf build/fuzz/bin/*.corpus
+  mkdir build/fuzz/bin/sql_fuzzer.corpus
+  cat tests/differential/scripts/*.sql | split --lines=1 - build/fuzz/bin/sql_fuzzer.corpus/
   find build/fuzz/bin -name '*_fuzzer' | xargs -P "$(get_job_count)" -I FUZZER bash -c '
+    mkdir -p FUZZER.corpus
     FUZZER -seed=1 -runs="$TUSKER_FUZZ_RUNS" -rss_limit_mb=2048 -malloc_limit_mb=512 -timeout=60 \
-      -detect_leaks=0 -artifact_prefix=FUZZER- >FUZZER.log 2>&1 || { tail -n 60 FUZZER.log; exit 1; }
+      -detect_leaks=0 -artifact_prefix=FUZZER- FUZZER.corpus >FUZZER.log 2>&1 || { tail -n 60 FUZZER.log; exit 1; }
     echo "FUZZER: $(tail -n 1 FUZZER.log)"'
 }
 

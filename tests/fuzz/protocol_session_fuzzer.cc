@@ -2,6 +2,7 @@
 // Feeds client messages to a session of a database in memory. Whatever the input, the output must be well
 // framed.
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "common/check.h"
@@ -24,15 +25,29 @@ std::string FrameInput(std::string_view input) {
   return framed;
 }
 
-void RunInput(std::string_view input) {
-  static sql::TestDatabase* const database = new sql::TestDatabase();
-  DirectSession session(database->GetDatabase());
-  session.Exchange(
-      MakeQuery("SET statement_timeout = 200; BEGIN; CREATE TABLE t (a int PRIMARY KEY, b text)") +
+// Returns null if the database rejects the setup.
+std::unique_ptr<DirectSession> OpenSession(sql::TestDatabase& database) {
+  auto session = std::make_unique<DirectSession>(database.GetDatabase());
+  const std::string& output = session->Exchange(
+      MakeQuery("BEGIN; CREATE TABLE t (a int PRIMARY KEY, b text)") +
       MakeParse("s", "SELECT $1::int, $2::text, $3::numeric, $4::int[] FROM generate_series(1, 3)") +
       MakeParse("c", "COPY t FROM STDIN") + MakeParse("i", "INSERT INTO t VALUES ($1, $2) RETURNING *") +
-      MakeBind("p", "s", {"1", "a", "2.5", "{1}"}));
-  std::string_view output = session.Exchange(FrameInput(input));
+      MakeBind("p", "s", {"1", "a", "2.5", "{1}"}) + MakeQuery("SET statement_timeout = 200"));
+  if (SummarizeMessages(output) != "C(BEGIN) C(CREATE TABLE) Z(T) 1 1 1 2 C(SET) Z(T)") return nullptr;
+  return session;
+}
+
+void RunInput(std::string_view input) {
+  // Destroyed before the leak check at exit, which must not find a background thread on a fiber.
+  static auto database = std::make_unique<sql::TestDatabase>();
+  std::unique_ptr<DirectSession> session = OpenSession(*database);
+  if (session == nullptr) {
+    // An earlier input has committed. In a failed transaction, no later input would reach a statement.
+    database = std::make_unique<sql::TestDatabase>();
+    session = OpenSession(*database);
+    TUSKER_CHECK(session != nullptr);
+  }
+  std::string_view output = session->Exchange(FrameInput(input));
   while (!output.empty()) {
     const size_t size_bytes = pgwire::GetMessageSize(output, SIZE_MAX);
     TUSKER_CHECK(size_bytes > 0 && size_bytes <= output.size());
