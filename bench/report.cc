@@ -38,6 +38,7 @@ ordered_json DescribeSecond(const Second& second) {
           {"sessions", second.session_count},
           {"transactions", second.completed_count},
           {"errors", second.error_count},
+          {"p50_ms", second.GetAllLatencies().GetQuantileMs(0.5)},
           {"p99_ms", second.GetAllLatencies().GetQuantileMs(0.99)},
           {"read_p99_ms", second.reads.GetQuantileMs(0.99)},
           {"write_p99_ms", second.writes.GetQuantileMs(0.99)},
@@ -83,6 +84,10 @@ void Report::AddFigure(const std::string& name, ordered_json value) {
   document_["figures"][name] = value.is_number_float() ? ordered_json(Round(value)) : std::move(value);
 }
 
+void Report::AddLatencies(const std::string& name, const Histogram& latencies) {
+  AddFigure(name, DescribeLatencies(latencies));
+}
+
 void Report::AddCheck(const std::string& name, bool has_passed, const std::string& detail) {
   document_["checks"].push_back({{"name", name}, {"passed", has_passed}, {"detail", detail}});
 }
@@ -92,9 +97,10 @@ void Report::AddLoad(const LoadResult& result) {
   const auto [worst_p99_ms, worst_second] = result.FindWorstWindow(kWindowSeconds);
   AddFigure("worst_window_p99_ms", worst_p99_ms);
   AddFigure("worst_window_start_second", worst_second);
-  AddFigure("reads", DescribeLatencies(total.reads));
-  AddFigure("writes", DescribeLatencies(total.writes));
-  AddFigure("client_delays", DescribeLatencies(total.dispatch_delays));
+  AddLatencies("reads", total.reads);
+  AddLatencies("writes", total.writes);
+  AddLatencies("client_delays", total.dispatch_delays);
+  AddLatencies("connects", result.connect_latencies);
   ordered_json errors = ordered_json::object();
   for (const auto& [code, error] : result.errors)
     errors[code] = {{"count", error.count}, {"example", error.first_message}};
@@ -124,6 +130,7 @@ void Report::AddLoad(const LoadResult& result) {
     document_["figures"]["phases"].push_back(
         {{"name", name},
          {"transactions_per_second", phase.completed_count / (end - first)},
+         {"p50_ms", phase.GetAllLatencies().GetQuantileMs(0.5)},
          {"p99_ms", phase.GetAllLatencies().GetQuantileMs(0.99)},
          {"mean_units", Round(phase.server.unit_seconds / (end - first))},
          {"hit_percent", Round(GetHitPercent(phase.server))},

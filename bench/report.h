@@ -14,6 +14,7 @@ class Report {
 
   // A number is rounded to three decimals.
   void AddFigure(const std::string& name, nlohmann::ordered_json value);
+  void AddLatencies(const std::string& name, const Histogram& latencies);
   // A failed check fails the run. Checks are about answers and promises; a missed speed target is only a
   // figure.
   void AddCheck(const std::string& name, bool has_passed, const std::string& detail);

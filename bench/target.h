@@ -21,9 +21,11 @@ struct BenchOptions {
   int session_count = 0;
   int process_count = 0;
   double time_scale = 1;  // Multiplies the duration of each phase.
+  int ramp_seconds = 0;
   int peak_seconds = 0;
   int64_t data_bytes = 0;  // Replaces the 4 GB of the full scale. The hot set stays the same.
-  std::string variant;     // Each scenario names its own.
+  bool uses_pipelines = false;  // See OnSaleWorkload.
+  std::string variant;          // Each scenario names its own.
 
   admin::ApiClient* api = nullptr;                   // Null with --url.
   std::optional<admin::LocalCluster> local_cluster;  // Set if the cluster is on this machine.

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <deque>
@@ -15,9 +16,20 @@ namespace {
 
 constexpr int kConnectorThreadCount = 2;
 constexpr int64_t kOverdueDelayNs = 3 * kSecond;
+constexpr int64_t kConnectorPollIntervalNs = 20 * kMillisecond;
 constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
-// A transaction that has waited this long for a session is given up, and counts with this latency.
-constexpr int64_t kMaxQueueDelayNs = 30 * kSecond;
+
+// Linux often wakes two client processes on one CPU while others are idle. So if the user has set aside CPUs
+// for the clients, the calling thread takes the one with this index, counted from the last.
+void PinToOwnCpu(int process_index, int process_count) {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  if (CPU_COUNT(&cpus) < process_count || CPU_COUNT(&cpus) == sysconf(_SC_NPROCESSORS_ONLN)) return;
+  for (int cpu = CPU_SETSIZE - 1, index = 0; cpu >= 0; --cpu) {
+    if (CPU_ISSET(cpu, &cpus) && index++ != process_index) CPU_CLR(cpu, &cpus);
+  }
+  sched_setaffinity(0, sizeof cpus, &cpus);
+}
 
 class ClientProcess {
  public:
@@ -32,6 +44,7 @@ class ClientProcess {
       std::thread([this] { OpenSessions(/*is_fallback=*/false); }).detach();
     }
     std::thread([this] { OpenSessions(/*is_fallback=*/true); }).detach();
+    PinToOwnCpu(assignment_.process_index, assignment_.plan.process_count);
     loop_.SpawnFiber([this] { GenerateArrivals(); });
     loop_.Run();
     std::_Exit(0);
@@ -64,20 +77,25 @@ class ClientProcess {
   // gives way at once, but it starves on a busy machine. So a fallback thread opens the sessions that are
   // overdue.
   void OpenSessions(bool is_fallback) {
+    pthread_setname_np(pthread_self(), "connector");
     const sched_param no_priority{};
     sched_setscheduler(0, is_fallback ? SCHED_BATCH : SCHED_IDLE, &no_priority);
     while (true) {
       int count = claimed_session_count_;
       if (count >= GetTargetSessionCount(is_fallback ? kOverdueDelayNs : 0) ||
           !claimed_session_count_.compare_exchange_strong(count, count + 1)) {
-        io::SleepFor(is_fallback ? 25 * kPollIntervalNs : kPollIntervalNs);
+        io::SleepFor(kConnectorPollIntervalNs);
         continue;
       }
       try {
+        const int64_t start_ns = io::GetMonotonicNs();
         auto connection = std::make_unique<Connection>(assignment_.url);
         for (const auto& [name, sql] : assignment_.workload.ListStatements()) connection->Prepare(name, sql);
-        loop_.Post(
-            [this, connection = std::move(connection)]() mutable { AddSession(std::move(connection)); });
+        loop_.Post([this, connection = std::move(connection),
+                    latency_ns = io::GetMonotonicNs() - start_ns]() mutable {
+          assignment_.report.connect_latencies.Add(latency_ns);
+          AddSession(std::move(connection));
+        });
       } catch (const SqlError& error) {
         loop_.Post([this, error] { CountError(error.sqlstate, error.what()); });
         --claimed_session_count_;
@@ -144,9 +162,10 @@ class ClientProcess {
   }
 
   void ExpireArrivals() {
-    for (; !arrivals_.empty() && io::GetMonotonicNs() - arrivals_.front() > kMaxQueueDelayNs;
+    const int64_t max_delay_ns = assignment_.plan.max_queue_delay_ns;
+    for (; !arrivals_.empty() && io::GetMonotonicNs() - arrivals_.front() > max_delay_ns;
          arrivals_.pop_front()) {
-      GetSecond(arrivals_.front()).reads.Add(kMaxQueueDelayNs);
+      GetSecond(arrivals_.front()).reads.Add(max_delay_ns);
       ++GetSecond(arrivals_.front()).error_count;
       CountError("not_started", "no session became free in time");
     }
@@ -159,7 +178,8 @@ class ClientProcess {
       const int64_t arrival_ns = arrivals_.front();
       arrivals_.pop_front();
       assignment_.report.used_session_count += !std::exchange(sessions_[index].is_used, true);
-      RunTransaction({connection, random_, index, GetTimeSeconds(arrival_ns)}, arrival_ns);
+      RunTransaction({connection, random_, index, GetTimeSeconds(arrival_ns), assignment_.process_index},
+                     arrival_ns);
     }
     --running_count_;
     if (!connection.IsOpen()) return DropSession(index);

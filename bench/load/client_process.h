@@ -30,6 +30,7 @@ struct ClientReport {
   std::atomic<int> open_session_count;
   uint64_t used_session_count;
   uint64_t disconnect_count;
+  Histogram connect_latencies;  // Until the session's statements are prepared.
   ErrorCount errors[32];
 };
 

@@ -52,6 +52,14 @@ QueryResult Connection::ReceiveResult(int send_status) {
     while (loop_ != nullptr && IsOpen() && PQisBusy(connection_.get())) input_received_.Wait();
     is_waiting_ = false;
     QueryResult result(PQgetResult(connection_.get()));
+    if (PQpipelineStatus(connection_.get()) != PQ_PIPELINE_OFF && IsOpen()) {
+      // A null result ends each statement of a pipeline.
+      if (result.Get() == nullptr) continue;
+      if (PQresultStatus(result.Get()) == PGRES_PIPELINE_SYNC) {
+        PQexitPipelineMode(connection_.get());
+        break;
+      }
+    }
     if (result.Get() == nullptr) break;
     if (last_result.Get() == nullptr || PQresultStatus(last_result.Get()) != PGRES_FATAL_ERROR)
       last_result = std::move(result);
@@ -62,6 +70,8 @@ QueryResult Connection::ReceiveResult(int send_status) {
     const char* const sqlstate = PQresultErrorField(last_result.Get(), PG_DIAG_SQLSTATE);
     throw SqlError(sqlstate != nullptr ? sqlstate : "08006", PQresultErrorMessage(last_result.Get()));
   }
+  // `last_result` may belong to an earlier statement of the pipeline that was interrupted.
+  if (PQpipelineStatus(connection_.get()) != PQ_PIPELINE_OFF) ThrowConnectionError();
   return last_result;
 }
 
@@ -73,11 +83,22 @@ void Connection::Prepare(const std::string& name, const std::string& sql) {
   ReceiveResult(PQsendPrepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr));
 }
 
-QueryResult Connection::ExecutePrepared(const char* name, std::initializer_list<std::string> parameters) {
+int Connection::SendPrepared(const char* name, std::initializer_list<std::string> parameters) {
   absl::InlinedVector<const char*, 8> values;
   for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
-  return ReceiveResult(PQsendQueryPrepared(connection_.get(), name, static_cast<int>(values.size()),
-                                           values.data(), nullptr, nullptr, 0));
+  return PQsendQueryPrepared(connection_.get(), name, static_cast<int>(values.size()), values.data(), nullptr,
+                             nullptr, 0);
+}
+
+QueryResult Connection::ExecutePrepared(const char* name, std::initializer_list<std::string> parameters) {
+  const int send_status = SendPrepared(name, parameters);
+  const bool needs_sync = send_status == 1 && PQpipelineStatus(connection_.get()) != PQ_PIPELINE_OFF;
+  return ReceiveResult(needs_sync ? PQpipelineSync(connection_.get()) : send_status);
+}
+
+void Connection::QueuePrepared(const char* name, std::initializer_list<std::string> parameters) {
+  if (PQenterPipelineMode(connection_.get()) != 1 || SendPrepared(name, parameters) != 1)
+    ThrowConnectionError();
 }
 
 void Connection::CopyRows(const std::string& sql, int64_t first_index, int64_t last_index,

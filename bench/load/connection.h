@@ -57,12 +57,16 @@ class Connection final : private io::SystemLoop::Watcher {
   // Returns the result of the last statement.
   QueryResult Execute(const std::string& sql);
   void Prepare(const std::string& name, const std::string& sql);
+  // Sends any queued statements first, and throws the first error among them.
   QueryResult ExecutePrepared(const char* name, std::initializer_list<std::string> parameters = {});
+  // Sends the statement in one pipeline with the next ExecutePrepared, and discards its result.
+  void QueuePrepared(const char* name, std::initializer_list<std::string> parameters = {});
   // Runs COPY ... FROM STDIN, calling `append_row` for each index from `first_index` to `last_index`.
   void CopyRows(const std::string& sql, int64_t first_index, int64_t last_index,
                 const std::function<void(int64_t index, std::string& output)>& append_row);
 
  private:
+  int SendPrepared(const char* name, std::initializer_list<std::string> parameters);
   QueryResult ReceiveResult(int send_status);
   void OnReady(uint32_t epoll_events) override;
   [[noreturn]] void ThrowConnectionError() const;

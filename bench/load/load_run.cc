@@ -106,6 +106,7 @@ class Clients {
   void ReadTotals(LoadResult& result) const {
     for (size_t index = 0; index < reports_.size(); ++index) {
       result.disconnect_count += reports_[index].disconnect_count;
+      result.connect_latencies.Merge(reports_[index].connect_latencies);
       result.used_session_count += reports_[index].used_session_count;
       for (const ClientReport::ErrorCount& error : reports_[index].errors) {
         if (error.count == 0) continue;

@@ -38,6 +38,7 @@ struct LoadResult {
   std::map<std::string, ErrorSummary> errors;  // By SQLSTATE, "wrong_answer" or "not_started".
   uint64_t disconnect_count = 0;
   uint64_t used_session_count = 0;
+  Histogram connect_latencies;
 
   // Ranges of seconds exclude `end_second`, and are cut to the run.
   Second Merge(int first_second, int end_second) const;

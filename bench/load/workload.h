@@ -7,8 +7,11 @@
 #include <vector>
 
 #include "bench/load/connection.h"
+#include "common/units.h"
 
 namespace tusker::bench {
+
+inline constexpr int kMaxProcessCount = 256;
 
 // The rate and the number of sessions change linearly within a phase. Sessions never close.
 struct Phase {
@@ -22,6 +25,8 @@ struct Phase {
 struct LoadPlan {
   std::vector<Phase> phases;
   int process_count = 1;
+  // A transaction that has waited this long for a session is given up, and counts with this latency.
+  int64_t max_queue_delay_ns = 30 * kSecond;
 
   int GetDurationSeconds() const;
   // The second at which the first phase of this name starts.
@@ -44,6 +49,7 @@ struct TransactionContext {
   std::mt19937_64& random;
   size_t session_index;  // Within this client process.
   double time_seconds;   // The intended start, since the load began.
+  int process_index = 0;
   bool is_write = false;
 
   int64_t DrawUniform(int64_t minimum, int64_t maximum) {

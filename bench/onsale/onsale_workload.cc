@@ -31,20 +31,7 @@ std::string FormatFirstColumnAsArray(const QueryResult& result) {
   return array + "}";
 }
 
-}  // namespace
-
-OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count)
-    : dataset_(dataset),
-      on_sale_section_ids_(dataset.shape.on_sale_section_count),
-      orders_(static_cast<size_t>(transaction_count) + 10000),
-      popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)) {
-  counters_->next_section_id = dataset.first_new_section_id;
-  counters_->last_cart_id = dataset.last_cart_id;
-  for (size_t rank = 0; rank < on_sale_section_ids_.size(); ++rank)
-    on_sale_section_ids_[rank] = counters_->next_section_id++;
-}
-
-std::vector<std::pair<std::string, std::string>> OnSaleWorkload::ListStatements() const {
+std::vector<std::pair<std::string, std::string>> MakeStatements() {
   const std::string expiry = fmt::format("now() + interval '{} seconds'", kHoldSeconds);
   return {
       {"begin", "BEGIN"},
@@ -79,6 +66,46 @@ std::vector<std::pair<std::string, std::string>> OnSaleWorkload::ListStatements(
       {"count_sale", "UPDATE sections SET sold = sold + $2 WHERE id = $1"}};
 }
 
+}  // namespace
+
+OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count, bool uses_pipelines)
+    : dataset_(dataset),
+      uses_pipelines_(uses_pipelines),
+      statements_(MakeStatements()),
+      statement_latencies_(kMaxProcessCount),
+      on_sale_section_ids_(dataset.shape.on_sale_section_count),
+      orders_(static_cast<size_t>(transaction_count) + 10000),
+      popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)) {
+  counters_->next_section_id = dataset.first_new_section_id;
+  counters_->last_cart_id = dataset.last_cart_id;
+  for (size_t rank = 0; rank < on_sale_section_ids_.size(); ++rank)
+    on_sale_section_ids_[rank] = counters_->next_section_id++;
+}
+
+QueryResult OnSaleWorkload::Execute(TransactionContext& context, Statement statement,
+                                    std::initializer_list<std::string> parameters) {
+  const int64_t start_ns = io::GetMonotonicNs();
+  QueryResult result = context.connection.ExecutePrepared(statements_[statement].first.c_str(), parameters);
+  statement_latencies_[context.process_index][statement].Add(io::GetMonotonicNs() - start_ns);
+  return result;
+}
+
+void OnSaleWorkload::ExecuteOrQueue(TransactionContext& context, Statement statement,
+                                    std::initializer_list<std::string> parameters) {
+  if (uses_pipelines_)
+    return context.connection.QueuePrepared(statements_[statement].first.c_str(), parameters);
+  Execute(context, statement, parameters);
+}
+
+void OnSaleWorkload::AddStatementLatencies(Report& report) const {
+  for (size_t statement = 0; statement < kStatementCount; ++statement) {
+    Histogram latencies;
+    for (size_t process = 0; process < statement_latencies_.size(); ++process)
+      latencies.Merge(statement_latencies_[process][statement]);
+    if (latencies.GetCount() > 0) report.AddLatencies(statements_[statement].first, latencies);
+  }
+}
+
 void OnSaleWorkload::RunTransaction(TransactionContext& context) {
   const int64_t percentile = context.DrawUniform(0, 99);
   context.is_write = percentile >= 75;
@@ -95,8 +122,8 @@ void OnSaleWorkload::ShowSeatMap(TransactionContext& context) {
   const int64_t first_seat =
       context.DrawUniform(0, kSeatsPerSection / kSeatMapRowCount - 1) * kSeatMapRowCount + 1;
   const int64_t last_seat = first_seat + kSeatMapRowCount - 1;
-  const QueryResult seats = context.connection.ExecutePrepared(
-      "seat_map", {to_string(section_id), to_string(first_seat), to_string(last_seat)});
+  const QueryResult seats =
+      Execute(context, kSeatMap, {to_string(section_id), to_string(first_seat), to_string(last_seat)});
   if (seats.GetRowCount() != kSeatMapRowCount || seats.GetInteger(0) != first_seat ||
       seats.GetInteger(kSeatMapRowCount - 1) != last_seat) {
     throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat,
@@ -112,7 +139,7 @@ void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
           ? own_order.mapped()
           : Order{DrawId(context, dataset_.shape.GetPastOrderCount(), dataset_.shape.hot_order_count),
                   kTicketsPerPastOrder};
-  const QueryResult tickets = context.connection.ExecutePrepared("order_lookup", {to_string(order.id)});
+  const QueryResult tickets = Execute(context, kOrderLookup, {to_string(order.id)});
   if (tickets.GetRowCount() != order.ticket_count || tickets.GetInteger() != order.ticket_count) {
     throw WrongAnswer(fmt::format("{} order {} has {} tickets instead of {}",
                                   own_order.empty() ? "past" : "the session's own", order.id,
@@ -121,7 +148,6 @@ void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
 }
 
 void OnSaleWorkload::HoldSeats(TransactionContext& context) {
-  Connection& connection = context.connection;
   std::atomic<int64_t>& on_sale_id = on_sale_section_ids_[popularity_(context.random)];
   Cart cart{.id = ++counters_->last_cart_id,
             .customer_id = DrawId(context, dataset_.shape.customer_count, dataset_.shape.hot_customer_count),
@@ -130,9 +156,9 @@ void OnSaleWorkload::HoldSeats(TransactionContext& context) {
   const int64_t requested_count = context.DrawUniform(1, kMaxSeatsPerHold);
   ++counters_->hold_count;
 
-  connection.ExecutePrepared("begin");
-  const QueryResult seats = connection.ExecutePrepared(
-      "claim_seats", {to_string(cart.section_id), to_string(requested_count), to_string(cart.id)});
+  ExecuteOrQueue(context, kBegin);
+  const QueryResult seats = Execute(
+      context, kClaimSeats, {to_string(cart.section_id), to_string(requested_count), to_string(cart.id)});
   cart.seat_count = seats.GetRowCount();
   cart.seat_numbers = FormatFirstColumnAsArray(seats);
   if (cart.seat_count > requested_count) {
@@ -145,10 +171,11 @@ void OnSaleWorkload::HoldSeats(TransactionContext& context) {
     if (new_id <= dataset_.last_section_id) on_sale_id.compare_exchange_strong(expected_id, new_id);
   }
   if (cart.seat_count > 0) {
-    connection.ExecutePrepared("insert_cart", {to_string(cart.id), to_string(cart.customer_id),
-                                               to_string(cart.section_id), to_string(cart.seat_count)});
+    ExecuteOrQueue(context, kInsertCart,
+                   {to_string(cart.id), to_string(cart.customer_id), to_string(cart.section_id),
+                    to_string(cart.seat_count)});
   }
-  connection.ExecutePrepared("commit");
+  Execute(context, kCommit);
   if (cart.seat_count == 0) return;
   ++counters_->successful_hold_count;
   carts_.push_back(std::move(cart));
@@ -164,14 +191,12 @@ OnSaleWorkload::Cart OnSaleWorkload::TakeCart() {
 }
 
 void OnSaleWorkload::CheckOut(TransactionContext& context) {
-  Connection& connection = context.connection;
   const Cart cart = TakeCart();
   const std::string section_id = to_string(cart.section_id);
   ++counters_->checkout_count;
 
-  connection.ExecutePrepared("begin");
-  const QueryResult seats =
-      connection.ExecutePrepared("sell_seats", {section_id, cart.seat_numbers, to_string(cart.id)});
+  ExecuteOrQueue(context, kBegin);
+  const QueryResult seats = Execute(context, kSellSeats, {section_id, cart.seat_numbers, to_string(cart.id)});
   const int ticket_count = seats.GetRowCount();
   if (ticket_count != cart.seat_count &&
       io::GetMonotonicNs() - cart.hold_start_ns < (kHoldSeconds - 1) * kSecond) {
@@ -179,23 +204,22 @@ void OnSaleWorkload::CheckOut(TransactionContext& context) {
         fmt::format("cart {} holds {} seats instead of {}", cart.id, ticket_count, cart.seat_count));
   }
   if (ticket_count == 0) {
-    connection.ExecutePrepared("commit");
+    Execute(context, kCommit);
     return;
   }
   const std::string reference = fmt::format("{:016x}{:012x}", context.random(), cart.id);
-  const int64_t order_id =
-      connection
-          .ExecutePrepared("insert_order", {to_string(cart.customer_id), section_id, to_string(ticket_count),
-                                            to_string(ticket_count * seats.GetInteger(0, 1)), reference})
-          .GetInteger();
-  connection.ExecutePrepared("insert_tickets",
-                             {to_string(order_id), section_id, reference, FormatFirstColumnAsArray(seats)});
-  connection.ExecutePrepared("count_sale", {section_id, to_string(ticket_count)});
+  const int64_t order_id = Execute(context, kInsertOrder,
+                                   {to_string(cart.customer_id), section_id, to_string(ticket_count),
+                                    to_string(ticket_count * seats.GetInteger(0, 1)), reference})
+                               .GetInteger();
+  ExecuteOrQueue(context, kInsertTickets,
+                 {to_string(order_id), section_id, reference, FormatFirstColumnAsArray(seats)});
+  ExecuteOrQueue(context, kCountSale, {section_id, to_string(ticket_count)});
 
   Order& order = orders_[counters_->order_count++];
   order = {order_id, ticket_count, Outcome::kUnknown};
   try {
-    connection.ExecutePrepared("commit");
+    Execute(context, kCommit);
   } catch (const SqlError& error) {
     if (!error.sqlstate.starts_with("08") && !error.sqlstate.starts_with("57P"))
       order.outcome = Outcome::kRefused;

@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
-#include <csignal>
 #include <future>
 
+#include "bench/onsale/disturbances.h"
 #include "bench/onsale/onsale_workload.h"
 #include "bench/scenarios/scenarios.h"
 
@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kIdleUnits = 2;
 constexpr int kWindowSeconds = 5;
+constexpr int64_t kOverloadQueueDelayNs = 100 * kMillisecond;
 
 LoadPlan MakePlan(const BenchOptions& options) {
   const bool is_full = options.is_full_scale;
@@ -27,20 +28,49 @@ LoadPlan MakePlan(const BenchOptions& options) {
                  {"after", is_full ? 150 : 120, 0, 0, session_count}},
                 ChooseProcessCount(options, session_count, rate)};
   if (options.peak_seconds > 0) plan.phases[2].duration_seconds = options.peak_seconds;
+  if (options.ramp_seconds > 0) plan.phases[1].duration_seconds = options.ramp_seconds;
   if (options.variant != "plain") {
     plan.phases[0].duration_seconds = 1;
     plan.phases.resize(3);
   }
+  if (options.variant == "overload") {
+    // --rate is the capacity. The clients give up quickly, so that recovery is not that of their own queues.
+    const int step_seconds = options.peak_seconds > 0 ? options.peak_seconds : scale(15, 3);
+    plan.phases[1].end_rate = rate / 2;
+    plan.phases.resize(2);
+    for (const auto& [name, factor] : {std::pair("half", 0.5),
+                                       {"0.8x", 0.8},
+                                       {"peak", 1},
+                                       {"1.2x", 1.2},
+                                       {"double", 2},
+                                       {"recovery", 0.5}}) {
+      plan.phases.push_back({name, step_seconds, factor * rate, factor * rate, session_count});
+    }
+    plan.process_count = ChooseProcessCount(options, session_count, 2 * rate);
+    plan.max_queue_delay_ns = kOverloadQueueDelayNs;
+  }
   return plan;
 }
 
-// Stops the nodes of a zone other than the compute's, or starts them again.
-void SetZoneRunning(admin::LocalCluster cluster, bool is_running) {
-  for (const admin::LocalNode& node : cluster.GetNodes()) {
-    if (node.zone != "c" || (node.role != "storage" && node.role != "etcd")) continue;
-    is_running ? cluster.StartNode(node) : cluster.StopNode(node);
+// Runs a disturbance on a thread of its own. The destructor undoes it.
+class DisturbanceThread {
+ public:
+  DisturbanceThread(Disturbance disturbance, const Target& target, Report& report)
+      : result_(std::async(std::launch::async, disturbance, std::cref(target), std::cref(is_stopping_),
+                           std::ref(report))) {}
+  ~DisturbanceThread() { RequestStop(); }
+
+  void RequestStop() { is_stopping_ = true; }
+  // Throws what the disturbance threw.
+  void Join() {
+    RequestStop();
+    result_.get();
   }
-}
+
+ private:
+  std::atomic<bool> is_stopping_{false};
+  std::future<void> result_;
+};
 
 void AddSizeFigures(const LoadPlan& plan, const LoadResult& result, Report& report) {
   const int load_end_second = plan.GetStartSecond("after");
@@ -61,12 +91,51 @@ int MeasureRecoverySeconds(const LoadResult& result, int fault_second) {
   return last_slow_second + 1 - fault_second;
 }
 
+// Offers each size more than it can serve, from a number of sessions that grows with the size.
+Report MeasureThroughputBySize(const BenchOptions& options) {
+  constexpr int kOfferedRatePerUnit = 6000;
+  constexpr int kSessionsPerUnit = 32;
+  const int step_seconds = options.peak_seconds > 0 ? options.peak_seconds : options.is_full_scale ? 6 : 2;
+  const Target target(options);
+  const int max_units = options.fixed_units > 0 ? options.fixed_units : target.GetAvailableUnits();
+  Report report("onsale");
+  nlohmann::ordered_json rows;
+  for (int units = max_units; units >= 1; units /= 2) {
+    const double rate =
+        std::min<double>(kOfferedRatePerUnit * units, options.rate > 0 ? options.rate : 250000);
+    const int session_count = kSessionsPerUnit * units;
+    const LoadPlan plan{{{"warm-up", step_seconds, rate, rate, session_count},
+                         {"peak", step_seconds, rate, rate, session_count}},
+                        ChooseProcessCount(options, session_count, rate),
+                        kOverloadQueueDelayNs};
+    target.SetBounds(max_units, max_units, /*waits=*/true);
+    const Dataset dataset = PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale),
+                                           plan.GetExpectedTransactionCount());
+    target.SetBounds(units, units, /*waits=*/true);
+    OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
+    LoadResult result = RunLoad(target, plan, workload);
+    Second peak = result.Merge(step_seconds, INT32_MAX);
+    rows.push_back({{"units", units},
+                    {"offered_per_second", rate},
+                    {"transactions_per_second", peak.completed_count / step_seconds},
+                    {"hit_percent", GetHitPercent(peak.server)},
+                    {"compute_cores", peak.server.cpu_cores["compute"]},
+                    {"gateway_cores", peak.server.cpu_cores["gateway"]},
+                    {"client_cores", peak.server.cpu_cores["client"]}});
+    result.errors.erase("not_started");
+    report.CheckNoFailures(result);
+  }
+  report.AddFigure("sizes", rows);
+  return report;
+}
+
 }  // namespace
 
 Report RunOnSale(const BenchOptions& options) {
+  if (options.variant == "sizes") return MeasureThroughputBySize(options);
   const LoadPlan plan = MakePlan(options);
   const Target target(options);
-  if (options.variant.starts_with("kill-")) target.GetLocalCluster();
+  if (options.variant.starts_with("kill-") || options.variant == "slow-node") target.GetLocalCluster();
   if (target.IsManaged()) target.SetBounds(1, 64, /*waits=*/false);
   const Dataset dataset =
       PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
@@ -84,28 +153,23 @@ Report RunOnSale(const BenchOptions& options) {
 
   const int peak_seconds = plan.phases[2].duration_seconds;
   const int fault_second = plan.GetStartSecond("peak") + peak_seconds / 3;
-  std::future<void> fault;
+  const Disturbance disturbance = FindDisturbance(options.variant);
+  std::optional<DisturbanceThread> fault;
   const auto observe_second = [&](int index, const Second& second) {
-    if (options.variant == "kill-compute" && index + 1 == fault_second) {
-      if (const int pid = target.GetComputePid(); pid != 0) kill(pid, SIGKILL);
-    }
-    if (options.variant == "kill-zone" &&
-        (index + 1 == fault_second || index + 1 == fault_second + peak_seconds / 3)) {
-      if (fault.valid()) fault.get();
-      fault =
-          std::async(std::launch::async, SetZoneRunning, target.GetLocalCluster(), index + 1 > fault_second);
-    }
+    if (disturbance != nullptr && index + 1 == fault_second) fault.emplace(disturbance, target, report);
+    if (fault && index + 1 == fault_second + peak_seconds / 3) fault->RequestStop();
     // The small run ends as soon as there is nothing left to watch.
     const bool is_settled = second.server.units <= std::max(kIdleUnits, options.fixed_units);
     return options.is_full_scale || index < plan.GetStartSecond("after") + 2 || !is_settled;
   };
-  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount());
-  const LoadResult result = RunLoad(target, plan, workload, observe_second);
-  if (fault.valid()) fault.get();
+  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
+  LoadResult result = RunLoad(target, plan, workload, observe_second);
+  if (fault) fault->Join();
 
   report.AddLoad(result);
+  workload.AddStatementLatencies(report);
   AddSizeFigures(plan, result, report);
-  if (options.variant.starts_with("kill-")) {
+  if (disturbance != nullptr) {
     report.AddFigure("worst_window_p99_ms_before_fault",
                      result.FindWorstWindow(kWindowSeconds, 0, fault_second).first);
     report.AddFigure("worst_window_p99_ms_after_fault",
@@ -116,6 +180,16 @@ Report RunOnSale(const BenchOptions& options) {
   const int opened_count = result.Merge(0, INT32_MAX).session_count;
   report.AddCheck("every session opened", opened_count >= session_count,
                   fmt::format("{} of {}", opened_count, session_count));
+  const auto first_full_second =
+      std::find_if(result.seconds.begin(), result.seconds.end(),
+                   [&](const Second& second) { return second.session_count >= session_count; });
+  report.AddFigure("seconds_to_open_all_sessions",
+                   first_full_second - result.seconds.begin() + 1 - plan.GetStartSecond("ramp"));
+  if (options.variant == "overload") {
+    report.AddFigure("seconds_until_p99_stays_under_10_ms",
+                     MeasureRecoverySeconds(result, plan.GetStartSecond("recovery")));
+    result.errors.erase("not_started");
+  }
   if (options.variant != "kill-compute") report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
   return report;

@@ -11,7 +11,7 @@ std::vector<Scenario> ListScenarios() {
       {"onsale",
        "A ticket on-sale: idle, ramp, peak, decay, idle",
        RunOnSale,
-       {"plain", "peak-only", "kill-zone", "kill-compute"}},
+       {"plain", "peak-only", "kill-zone", "kill-compute", "slow-node", "long-report", "overload", "sizes"}},
       {"fleet", "Many idle databases beside an on-sale", RunFleet, {"plain", "idle", "cold-start"}},
       {"shrink",
        "From 64 to 8 units under writes, with a hot set that fits in 8 units or exceeds them",

@@ -31,7 +31,8 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
       ->check(CLI::Range(1.0, 1e7));
   command->add_option("--sessions", options->session_count, "Sessions at the peak")
       ->check(CLI::Range(2, 200000));
-  command->add_option("--processes", options->process_count, "Client processes")->check(CLI::Range(1, 256));
+  command->add_option("--processes", options->process_count, "Client processes")
+      ->check(CLI::Range(1, bench::kMaxProcessCount));
   command->add_option("--time-scale", options->time_scale, "Multiplies the length of the phases")
       ->check(CLI::Range(0.01, 100.0));
   command->add_option("--peak-seconds", options->peak_seconds, "The length of the peak of onsale")
@@ -41,6 +42,10 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
           "--data-mib", [=](int64_t data_mib) { options->data_bytes = data_mib * kMiB; },
           "The size of the data at full scale (4096), for a machine with less disk")
       ->check(CLI::Range(768, 1 << 15));
+  command->add_option("--ramp-seconds", options->ramp_seconds, "The length of the ramp of onsale")
+      ->check(CLI::Range(1, 86400));
+  command->add_flag("--pipeline", options->uses_pipelines,
+                    "In the on-sale, send a statement whose result is not needed together with the next one");
   if (!scenario.variants.empty()) {
     options->variant = scenario.variants[0];
     command->add_option("--variant", options->variant)

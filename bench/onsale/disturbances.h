@@ -1,0 +1,19 @@
+// What the variants of the on-sale do to the system during the peak.
+#pragma once
+
+#include <atomic>
+#include <string>
+
+#include "bench/report.h"
+#include "bench/target.h"
+
+namespace tusker::bench {
+
+// Starts the disturbance, keeps it up until `is_stopping`, undoes it, and adds its figures to `report`.
+// Blocks.
+using Disturbance = void (*)(const Target& target, const std::atomic<bool>& is_stopping, Report& report);
+
+// Null if the variant has none.
+Disturbance FindDisturbance(const std::string& variant);
+
+}  // namespace tusker::bench
