@@ -23,7 +23,7 @@ struct BenchOptions {
   double time_scale = 1;  // Multiplies the duration of each phase.
   int ramp_seconds = 0;
   int peak_seconds = 0;
-  int64_t data_bytes = 0;  // Replaces the 4 GB of the full scale. The hot set stays the same.
+  int64_t data_bytes = 0;       // Replaces the 4 GB of the full scale. The hot set stays the same.
   bool uses_pipelines = false;  // See OnSaleWorkload.
   std::string variant;          // Each scenario names its own.
 
