@@ -54,6 +54,12 @@ def test_round_trip_preserves_schema_and_data(postgresql, reference_url, databas
     assert dump_database(restored_url, "--schema-only") == dump_database(reference_url, "--schema-only")
 
 
+def test_dump_without_flags_restores_without_an_error(database_url, second_database_url):
+    run_psql(database_url, SCHEMA)
+    run_psql(second_database_url, run_client("pg_dump", database_url))
+    assert read_contents(second_database_url) == read_contents(database_url)
+
+
 def test_archive_restores_in_parallel_and_over_itself(database_url, second_database_url, tmp_path):
     run_psql(database_url, SCHEMA)
     dump_database(database_url, "--format=custom", f"--file={tmp_path}/archive")

@@ -1,6 +1,7 @@
 // The tables of pg_catalog that describe the database, its owner, schemas and types.
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
+#include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
@@ -63,8 +64,15 @@ void ProduceCollations(SystemScan& scan) {
 }
 
 void ProduceSchemas(SystemScan& scan) {
+  // pg_dump expects these privileges on the schema "public", and dumps any difference as GRANT or REVOKE.
+  const std::string owner = QuoteIdentifier(scan.owner_name);
+  const std::string public_privileges[] = {owner + "=UC/" + owner, "=U/" + owner};
   for (const auto& [oid, schema] : scan.catalog.GetSchemas()) {
-    scan.AddRow({{"oid", oid}, {"nspname", schema->name}, {"nspowner", schema->owner_oid}});
+    scan.AddRow({{"oid", oid},
+                 {"nspname", schema->name},
+                 {"nspowner", schema->owner_oid},
+                 {"nspacl", schema->name == "public" ? scan.MakeTextArray(public_privileges, oid::kAclitem)
+                                                     : Value()}});
   }
 }
 

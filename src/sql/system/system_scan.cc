@@ -37,10 +37,10 @@ void SystemScan::AddRow(std::initializer_list<SystemField> fields) {
   context.functions.CheckInterrupts();
 }
 
-Value SystemScan::MakeTextArray(std::span<const std::string> elements) {
+Value SystemScan::MakeTextArray(std::span<const std::string> elements, Oid element_type) {
   std::vector<Value> values;
   for (const std::string& element : elements) values.push_back(Value::FromBytes(element));
-  return values.empty() ? Value() : MakeArray(oid::kText, values, arena_);
+  return values.empty() ? Value() : MakeArray(element_type, values, arena_);
 }
 
 Value SystemScan::MakeColumnNumberArray(std::span<const int> column_indexes) {

@@ -40,7 +40,7 @@ class SystemScan {
   Value MakeText(std::string_view text) { return CopyBytes(arena_, text); }
   Value MakeTextOrNull(std::string_view text) { return text.empty() ? Value() : MakeText(text); }
   // NULL without elements.
-  Value MakeTextArray(std::span<const std::string> elements);
+  Value MakeTextArray(std::span<const std::string> elements, Oid element_type = oid::kText);
   Value MakeColumnNumberArray(std::span<const int> column_indexes);
   Value MakeIntegerVector(Oid element_type, std::span<const int64_t> elements);
 
