@@ -110,7 +110,8 @@ void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
 
 resizing::CpuCounters ComputeNode::GetCpuCounters() {
   const CpuLimiter& limiter = scheduler_.GetCpuLimiter();
-  return {GetProcessCpuTimeNs(), scheduler_.GetBacklogNs(), limiter.GetThrottledNs(), limiter.IsDraining()};
+  return {scheduler_.GetCpuDemandNs(), scheduler_.GetBacklogNs(), limiter.GetThrottledNs(),
+          limiter.IsDraining()};
 }
 
 void ComputeNode::ReleaseIdleMemory() {

@@ -77,6 +77,7 @@ int64_t CpuLimiter::Sample(int64_t now_ns) {
   const int64_t pause_ns = std::min(bucket_.GetPauseNs(), kMaxPauseSliceNs);
   const bool is_draining = bucket_.IsDraining();
   is_draining_.store(is_draining, std::memory_order_relaxed);
+  has_spare_cpu_.store(bucket_.IsNearlyFull(), std::memory_order_relaxed);
   const int64_t interval_ns = is_draining ? kFastSampleIntervalNs : kSlowSampleIntervalNs;
   next_sample_ns_.store(pause_ns > 0 ? 0 : now_ns + interval_ns, std::memory_order_relaxed);
   if (pause_ns > 0 && now_ns + pause_ns > paused_until_ns_) {

@@ -26,6 +26,8 @@ class TokenBucket {
   int64_t GetPauseNs() const;
   // True once half of the burst is spent: without growth, a pause will follow.
   bool IsDraining() const { return tokens_ns_ < GetCapacityNs() / 2; }
+  // True while nearly all of the burst is left, so that optional work cannot cause a pause.
+  bool IsNearlyFull() const { return tokens_ns_ > GetCapacityNs() * 0.9; }
 
  private:
   double GetCapacityNs() const { return cores_ * kBurstSeconds * 1e9; }
@@ -55,6 +57,7 @@ class CpuLimiter {
   // Cumulative wall time during which the process was in debt.
   int64_t GetThrottledNs() const { return throttled_ns_.load(std::memory_order_relaxed); }
   bool IsDraining() const { return is_draining_.load(std::memory_order_relaxed); }
+  bool HasSpareCpu() const { return has_spare_cpu_.load(std::memory_order_relaxed); }
 
  private:
   void SampleAndPause(int64_t now_ns);
@@ -64,6 +67,7 @@ class CpuLimiter {
   std::atomic<int64_t> next_sample_ns_{0};
   std::atomic<int64_t> throttled_ns_{0};
   std::atomic<bool> is_draining_{false};
+  std::atomic<bool> has_spare_cpu_{true};
 
   SpinLock lock_;
   TokenBucket bucket_;           // Guarded by lock_.

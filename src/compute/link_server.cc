@@ -30,14 +30,15 @@ LinkServer::~LinkServer() {
 absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {
   absl::StatusOr<std::string> result;
   io::RunOnFiber(scheduler_.GetFirstLoop(), [&] {
-    auto listener = io::GetSystemNetwork().Listen(scheduler_.GetFirstLoop(), address, {},
-                                                  [this](std::unique_ptr<io::Stream> stream) {
-                                                    const auto link = std::make_shared<Link>(*this);
-                                                    link->Start(std::move(stream));
-                                                    const std::lock_guard lock(mutex_);
-                                                    link->SetPaused(is_paused_);
-                                                    links_.push_back(link);
-                                                  });
+    auto listener =
+        io::GetSystemNetwork().Listen(scheduler_.GetFirstLoop(), address, {.adds_local_socket = true},
+                                      [this](std::unique_ptr<io::Stream> stream) {
+                                        const auto link = std::make_shared<Link>(*this);
+                                        link->Start(std::move(stream));
+                                        const std::lock_guard lock(mutex_);
+                                        link->SetPaused(is_paused_);
+                                        links_.push_back(link);
+                                      });
     if (!listener.ok()) {
       result = listener.status();
       return;

@@ -19,6 +19,9 @@ constexpr int64_t kMaintenanceIntervalNs = 100 * kMillisecond;
 constexpr double kJobShareOfResidentWorker = 0.55;
 // A worker that is saturated by reading and writing delays all of its links, however short the jobs are.
 constexpr double kMaxCoresPerResidentWorker = 0.9;
+// See io::PollPolicy and journal/wake-ups.md.
+constexpr int64_t kMaxMeanIdleNs = 100 * kMicrosecond;
+constexpr int64_t kPollingReportNs = 200 * kMicrosecond;
 constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
 constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
@@ -140,6 +143,7 @@ Worker& Scheduler::AcquireWorkerLocked(int index) {
 
 void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   cpu_limiter_.Throttle(now_ns);
+  UpdatePolling(worker);
   if (worker.GetIndex() != 0) return;
   if (now_ns - last_maintenance_ns_ >= kMaintenanceIntervalNs) RunMaintenance(now_ns);
   // With one worker, maintenance runs only when work wakes it.
@@ -148,12 +152,22 @@ void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   }
 }
 
+void Scheduler::UpdatePolling(Worker& worker) {
+  io::SystemLoop& loop = worker.GetLoop();
+  loop.SetPolling(cpu_limiter_.HasSpareCpu() ? kMaxMeanIdleNs : 0);
+  if (const int64_t unreported_ns = loop.GetPollingNs() - worker.reported_polling_ns_;
+      unreported_ns >= kPollingReportNs) {
+    polling_ns_.fetch_add(unreported_ns, std::memory_order_relaxed);
+    worker.reported_polling_ns_ += unreported_ns;
+  }
+}
+
 void Scheduler::RunMaintenance(int64_t now_ns) {
   const std::lock_guard lock(mutex_);
   int64_t job_time_ns = 0;
   for (const auto& worker : workers_) job_time_ns += worker != nullptr ? worker->job_time_ns_.exchange(0) : 0;
   const auto elapsed_ns = static_cast<double>(now_ns - std::exchange(last_maintenance_ns_, now_ns));
-  const int64_t cpu_time_ns = GetProcessCpuTimeNs();
+  const int64_t cpu_time_ns = GetCpuDemandNs();
   const double used_cores =
       static_cast<double>(cpu_time_ns - std::exchange(last_cpu_time_ns_, cpu_time_ns)) / elapsed_ns;
   const double job_cores = static_cast<double>(job_time_ns) / elapsed_ns;

@@ -43,6 +43,11 @@ class Scheduler {
   int GetWorkerCount() const { return worker_count_.load(std::memory_order_relaxed); }
   // Cumulative time, summed over the workers, during which jobs waited behind more than a time slice of work.
   int64_t GetBacklogNs() const { return backlog_ns_.load(std::memory_order_relaxed); }
+  // The process's cumulative CPU time without the workers' polling, which only uses what the size leaves
+  // over.
+  int64_t GetCpuDemandNs() const {
+    return GetProcessCpuTimeNs() - polling_ns_.load(std::memory_order_relaxed);
+  }
   // Asks every worker to return its cached fiber stacks to the operating system.
   void ReleaseCachedStacks();
 
@@ -56,6 +61,7 @@ class Scheduler {
   void AddBacklogTime(int64_t duration_ns) { backlog_ns_.fetch_add(duration_ns, std::memory_order_relaxed); }
 
   void FinishIteration(Worker& worker, int64_t now_ns);
+  void UpdatePolling(Worker& worker);
   void RunMaintenance(int64_t now_ns);
   void MoveResidents(Worker& worker);
   void StopWorkerIfIdle(Worker& worker);
@@ -67,6 +73,7 @@ class Scheduler {
   std::atomic<int> resident_worker_count_{1};  // Residents are spread over the first this many workers.
   std::atomic<int> worker_count_{1};
   std::atomic<int64_t> backlog_ns_{0};
+  std::atomic<int64_t> polling_ns_{0};
 
   // Used only on the first worker.
   int64_t last_maintenance_ns_ = 0;

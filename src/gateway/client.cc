@@ -12,6 +12,13 @@ constexpr int64_t kHandshakeTimeoutNs = 60 * kSecond;
 constexpr int64_t kLingerTimeoutNs = 10 * kSecond;
 // Input without credit waits in the kernel, except for this much.
 constexpr size_t kMinReadBytes = 4 * kKiB;
+// A client that sends this much at once is loading data, and is read after the others.
+constexpr size_t kMinBulkInputBytes = 16 * kKiB;
+
+// True if `output` ends with a ReadyForQuery message that reports an open transaction.
+bool EndsInTransaction(std::string_view output) {
+  return output.ends_with(std::string_view("Z\0\0\0\5T", 6));
+}
 
 }  // namespace
 
@@ -23,6 +30,8 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
       id_(id) {
   stream_->LimitReadSize(kMinReadBytes);
   stream_->SetHandler(this);
+  // The cryptography of a burst of new connections must not delay the open sessions.
+  stream_->SetLowPriority(true);
   timer_ = gateway_.GetLoop().RunAfter(kHandshakeTimeoutNs, [this] {
     Fail(Error(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));
   });
@@ -30,6 +39,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
 
 Client::~Client() {
   gateway_.GetLoop().CancelTimer(timer_);
+  gateway_.AddQueuedBytes(-std::ssize(queued_output_));
   gateway_.AddBufferedBytes(-static_cast<int64_t>(buffered_bytes_));
   CloseSession();
 }
@@ -80,6 +90,7 @@ void Client::AttachToLink(Link& link) {
     link_->Send(
         {.kind = pgwire::RecordKind::kOpen, .session_id = id_, .payload = Encode(handshake_->GetSession())});
     handshake_.reset();
+    stream_->SetLowPriority(false);
 
     cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
     std::string key_data;
@@ -96,6 +107,7 @@ size_t Client::ForwardInput(std::string_view input) {
   const std::string_view payload = input.substr(0, input_credit_bytes_);
   if (!payload.empty()) {
     input_credit_bytes_ -= payload.size();
+    stream_->SetLowPriority(payload.size() >= kMinBulkInputBytes);
     const size_t credit_bytes = buffered_bytes_ == 0 ? std::exchange(due_output_credit_bytes_, 0) : 0;
     link_->Send({pgwire::RecordKind::kData, id_, static_cast<uint32_t>(credit_bytes), payload});
   }
@@ -109,6 +121,7 @@ void Client::PauseInput() {
 }
 
 void Client::ContinueOnNextCompute() {
+  SendQueuedOutput();
   const control::DatabaseId database_id = link_->GetDatabaseId();
   std::exchange(link_, nullptr)->RemoveClient(*this);
   try {
@@ -139,8 +152,22 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   }
   if (record.payload.empty()) return;
   is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
-  due_output_credit_bytes_ += record.payload.size();
-  stream_->Write(record.payload);
+  QueueOutput(record.payload);
+}
+
+void Client::QueueOutput(std::string_view output) {
+  const bool is_queued = !queued_output_.empty();
+  queued_output_.append(output);
+  if (!gateway_.AddQueuedBytes(std::ssize(output))) return SendQueuedOutput();
+  if (!is_queued) gateway_.GetSendQueue().AddSession(link_->GetDatabaseId(), id_, EndsInTransaction(output));
+}
+
+void Client::SendQueuedOutput() {
+  if (queued_output_.empty()) return;
+  gateway_.AddQueuedBytes(-std::ssize(queued_output_));
+  due_output_credit_bytes_ += queued_output_.size();
+  stream_->Write(queued_output_);
+  std::string().swap(queued_output_);
   stream_->Flush();
   UpdateOutputCredit();
 }
@@ -168,6 +195,7 @@ void Client::Cancel(uint32_t secret) {
 }
 
 void Client::Fail(const Error& error) {
+  SendQueuedOutput();
   if (!is_inside_message_ && !is_closing_) {
     std::string message;
     pgwire::AppendErrorMessage(message, pgwire::Severity::kFatal, error);
@@ -184,6 +212,7 @@ void Client::CloseSession() {
 }
 
 void Client::CloseWhenSent() {
+  SendQueuedOutput();
   stream_->Flush();
   if (stream_->GetUnsentBytes() == 0) return gateway_.RemoveClient(id_);
   is_closing_ = true;

@@ -31,6 +31,7 @@ class Client final : private io::StreamHandler {
   void PauseInput();
   // May end the client.
   void HandleRecord(const pgwire::LinkRecord& record);
+  void SendQueuedOutput();
   // Does nothing if `secret` is wrong.
   void Cancel(uint32_t secret);
   // Sends a FATAL error and ends the client.
@@ -43,6 +44,7 @@ class Client final : private io::StreamHandler {
 
   size_t ContinueHandshake(std::string_view input);
   size_t ForwardInput(std::string_view input);
+  void QueueOutput(std::string_view output);
   void ContinueOnNextCompute();
   void UpdateReading();
   void UpdateOutputCredit();
@@ -53,6 +55,7 @@ class Client final : private io::StreamHandler {
   std::unique_ptr<io::Stream> stream_;
   std::unique_ptr<Handshake> handshake_;  // Until the session is open.
   std::string handover_;                  // The session, while it is between two computes.
+  std::string queued_output_;             // Waits for the session's turn in the SendQueue.
   Link* link_ = nullptr;
   io::TimerId timer_;
   const pgwire::SessionId id_;

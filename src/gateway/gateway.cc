@@ -16,6 +16,8 @@ static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= uint6
 
 // Connections beyond the limit that are kept long enough to be told why they are refused.
 constexpr size_t kRefusalSlotCount = 256;
+// Past this, output is sent as it arrives, so that the links are read no faster than the gateway can send.
+constexpr int64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
 constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 
@@ -26,7 +28,10 @@ Gateway::Gateway(const io::Environment& environment, GatewayOptions options)
       options_(std::move(options)),
       peers_(environment, options_.cluster_key),
       // Random, because a compute may still hold sessions of the previous run.
-      last_session_number_(static_cast<uint32_t>(environment.random.GenerateUint64())) {}
+      last_session_number_(static_cast<uint32_t>(environment.random.GenerateUint64())),
+      send_queue_(environment.loop, [this](pgwire::SessionId id) {
+        if (Client* client = FindClient(id)) client->SendQueuedOutput();
+      }) {}
 
 absl::Status Gateway::Start() {
   TUSKER_RETURN_IF_ERROR(LoadCertificate());
@@ -143,6 +148,11 @@ void Gateway::AddBufferedBytes(int64_t byte_count) {
   if (buffered_bytes_ > options_.max_buffered_bytes && !std::exchange(is_eviction_scheduled_, true)) {
     GetLoop().Defer([this] { EvictStalledClients(); });
   }
+}
+
+bool Gateway::AddQueuedBytes(int64_t byte_count) {
+  queued_bytes_ += byte_count;
+  return queued_bytes_ <= kMaxQueuedBytes;
 }
 
 void Gateway::EvictStalledClients() {

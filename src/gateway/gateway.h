@@ -9,6 +9,7 @@
 
 #include "control/controller_client.h"
 #include "gateway/database.h"
+#include "gateway/send_queue.h"
 #include "io/tls.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
@@ -54,6 +55,7 @@ class Gateway {
   const io::Environment& GetEnvironment() const { return environment_; }
   io::EventLoop& GetLoop() const { return environment_.loop; }
   rpc::ChannelPool& GetPeers() { return peers_; }
+  SendQueue& GetSendQueue() { return send_queue_; }
   Counters& GetCounters() { return counters_; }
 
   Handshake::Policy GetHandshakePolicy(bool is_loopback);
@@ -66,7 +68,10 @@ class Gateway {
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
   // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
   void CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id);
+  // Output that clients have not read.
   void AddBufferedBytes(int64_t byte_count);
+  // Output that waits for the send queue. Returns false if there is too much of it.
+  bool AddQueuedBytes(int64_t byte_count);
 
  private:
   void AcceptClient(std::unique_ptr<io::Stream> stream);
@@ -95,6 +100,8 @@ class Gateway {
 
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<Client>> clients_;
   uint32_t last_session_number_;
+  SendQueue send_queue_;
+  int64_t queued_bytes_ = 0;
   int64_t buffered_bytes_ = 0;
   bool is_eviction_scheduled_ = false;
   bool is_draining_ = false;

@@ -24,7 +24,7 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const st
   Link* const self = link.get();
   link->database_id_ = database_id;
   link->channel_ = rpc::Channel::Connect(
-      environment, address, cluster_key,
+      environment, environment.network.ConnectPreferringLocal(environment.loop, address), cluster_key,
       {.on_message = [self](rpc::Channel&,
                             const rpc::Message& message) { self->HandleBatch(message.payload); },
        .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
@@ -65,6 +65,7 @@ void Link::Send(const pgwire::LinkRecord& record) {
 void Link::FlushBatch() {
   if (batch_.empty()) return;
   channel_->Send(pgwire::kLinkBatch, batch_);
+  channel_->Flush();
   batch_.clear();
   if (batch_.capacity() > kRetainedBatchBytes) batch_.shrink_to_fit();
 }

@@ -13,6 +13,7 @@ int main(int argument_count, char** arguments) {
   std::string cluster_key_path;
   std::string metrics_address;
   int64_t buffer_mib = options.max_buffered_bytes / kMiB;
+  int64_t poll_us = 100;  // See journal/wake-ups.md.
   CLI::App app(
       "Accepts PostgreSQL connections for every database. SIGHUP reloads the certificate, and SIGUSR1 "
       "drains.");
@@ -34,6 +35,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--max-connections", options.max_connection_count)->check(CLI::Range(1, 19000));
   app.add_option("--buffer-mib", buffer_mib, "Limit of the output that clients have not read")
       ->check(CLI::Range(1, 1 << 20));
+  app.add_option("--poll-us", poll_us,
+                 "Poll instead of sleeping while the mean idle period is shorter; 0 never polls")
+      ->check(CLI::Range(0, 1000));
   app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
   service::ParseFlags(app, argument_count, arguments);
 
@@ -46,6 +50,7 @@ int main(int argument_count, char** arguments) {
   service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
 
   io::SystemLoop loop;
+  loop.SetPolling(poll_us * kMicrosecond);
   const io::Environment environment = io::MakeSystemEnvironment(loop);
   gateway::Gateway gateway(environment, options);
   const service::SignalWatcher signals(loop, {SIGHUP, SIGUSR1}, [&](int signal) {

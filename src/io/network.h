@@ -40,6 +40,9 @@ class Stream {
 
   // Bounds how much one read takes from the socket, and with it the unconsumed input. Advisory.
   virtual void LimitReadSize(size_t /*max_bytes*/) {}
+  // Handles this stream's input after that of the loop's other streams, in a bounded share of the loop's
+  // time. Advisory. Call it after SetHandler. It does not survive DetachFromLoop.
+  virtual void SetLowPriority(bool /*is_low_priority*/) {}
 
   // Never blocks. The writes of one loop iteration leave in one system call. The caller bounds the buffer.
   virtual void Write(std::string_view bytes) = 0;
@@ -65,6 +68,8 @@ class Listener {
 
 struct ListenOptions {
   bool share_port = false;  // Lets several processes listen on one port.
+  // Also listens on a Unix socket that is named after the address, for Network::ConnectPreferringLocal.
+  bool adds_local_socket = false;
 };
 
 // Addresses are "host:port".
@@ -79,6 +84,10 @@ class Network {
                                                            AcceptHandler on_accept) = 0;
   // Returns at once. The stream buffers writes until it is connected, and reports a failure through OnClose.
   virtual std::unique_ptr<Stream> Connect(EventLoop& loop, const std::string& address) = 0;
+  // Like Connect, but through the listener's Unix socket if it has one, on this machine and under this user.
+  virtual std::unique_ptr<Stream> ConnectPreferringLocal(EventLoop& loop, const std::string& address) {
+    return Connect(loop, address);
+  }
 };
 
 // TCP. Its loops must be SystemLoops.

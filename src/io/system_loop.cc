@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -16,6 +17,10 @@ namespace tusker::io {
 namespace {
 
 constexpr int kMaxEventCount = 256;
+// One round of polling takes about a microsecond, and an interrupt up to a few dozen.
+constexpr int64_t kMaxPollRoundNs = 2 * kMicrosecond;
+constexpr int64_t kMinPreemptionNs = 200 * kMicrosecond;
+constexpr int64_t kMaxLowPriorityNs = 1 * kMillisecond;
 
 // A negative `timeout_ns` waits without limit.
 int WaitForEvents(int epoll_descriptor, epoll_event* events, int64_t timeout_ns) {
@@ -49,6 +54,7 @@ SystemLoop::~SystemLoop() {
     std::exchange(remote_tasks_, {});
   }
   disk_ring_.reset();
+  if (low_priority_epoll_descriptor_ >= 0) close(low_priority_epoll_descriptor_);
   close(wake_descriptor_);
   close(epoll_descriptor_);
 }
@@ -101,17 +107,39 @@ void SystemLoop::CancelTimer(TimerId timer) {
 }
 
 void SystemLoop::Watch(int descriptor, uint32_t epoll_events, Watcher* watcher) {
-  if (static_cast<size_t>(descriptor) >= watchers_.size()) watchers_.resize(descriptor + 1);
-  const int operation =
-      std::exchange(watchers_[descriptor], watcher) == nullptr ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  if (static_cast<size_t>(descriptor) >= registrations_.size()) registrations_.resize(descriptor + 1);
+  const bool is_new = std::exchange(registrations_[descriptor].watcher, watcher) == nullptr;
+  ControlEpoll(is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, descriptor, epoll_events);
+}
+
+void SystemLoop::SetLowPriority(int descriptor, uint32_t epoll_events, bool is_low_priority) {
+  if (registrations_[descriptor].is_low_priority == is_low_priority) return;
+  if (low_priority_epoll_descriptor_ < 0) {
+    low_priority_epoll_descriptor_ = epoll_create1(EPOLL_CLOEXEC);
+    if (low_priority_epoll_descriptor_ < 0) return;  // Out of descriptors.
+    epoll_event event{.events = EPOLLIN, .data = {.fd = low_priority_epoll_descriptor_}};
+    TUSKER_CHECK(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, low_priority_epoll_descriptor_, &event) == 0);
+  }
+  ControlEpoll(EPOLL_CTL_DEL, descriptor, 0);
+  registrations_[descriptor].is_low_priority = is_low_priority;
+  ControlEpoll(EPOLL_CTL_ADD, descriptor, epoll_events);
+}
+
+void SystemLoop::ControlEpoll(int operation, int descriptor, uint32_t epoll_events) {
   epoll_event event{.events = epoll_events, .data = {.fd = descriptor}};
-  TUSKER_CHECK(epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0);
+  const int result = epoll_ctl(
+      registrations_[descriptor].is_low_priority ? low_priority_epoll_descriptor_ : epoll_descriptor_,
+      operation, descriptor, &event);
+  // A library that owns a descriptor may have closed it before Unwatch.
+  TUSKER_CHECK(result == 0 || operation == EPOLL_CTL_DEL);
 }
 
 void SystemLoop::Unwatch(int descriptor) {
-  if (static_cast<size_t>(descriptor) >= watchers_.size() || watchers_[descriptor] == nullptr) return;
-  watchers_[descriptor] = nullptr;
-  epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
+  if (static_cast<size_t>(descriptor) >= registrations_.size() ||
+      registrations_[descriptor].watcher == nullptr)
+    return;
+  ControlEpoll(EPOLL_CTL_DEL, descriptor, 0);
+  registrations_[descriptor] = {};
   // The number may be reused before the events that were already fetched are dispatched.
   for (epoll_event& event : undispatched_events_) {
     if (event.data.fd == descriptor) event.data.fd = wake_descriptor_;
@@ -130,15 +158,37 @@ bool SystemLoop::HasReadyTasks() const {
 
 int SystemLoop::WaitForWork(epoll_event* events) {
   const int64_t timer_deadline_ns = timers_.empty() ? INT64_MAX : timers_.begin()->first.deadline_ns;
-  if (spin_ns_ > 0) {
-    const int64_t spin_deadline_ns = std::min(timer_deadline_ns, GetClock().GetMonotonicNs() + spin_ns_);
-    do {
-      const int event_count = WaitForEvents(epoll_descriptor_, events, 0);
-      if (event_count != 0 || HasReadyTasks()) return event_count;
-    } while (GetClock().GetMonotonicNs() < spin_deadline_ns);
+  if (!poll_policy_.IsEnabled() && high_priority_since_ns_ == 0) return SleepUntil(timer_deadline_ns, events);
+  // If work is ready at once, no idle period starts.
+  int event_count = WaitForEvents(epoll_descriptor_, events, 0);
+  if (event_count != 0) return event_count;
+  high_priority_since_ns_ = 0;
+  const int64_t start_ns = GetClock().GetMonotonicNs();
+  if (const int64_t duration_ns = poll_policy_.GetPollDurationNs(start_ns); duration_ns > 0) {
+    event_count = PollUntil(std::min(timer_deadline_ns, start_ns + duration_ns), events);
   }
+  if (event_count == 0 && !HasReadyTasks()) event_count = SleepUntil(timer_deadline_ns, events);
+  poll_policy_.RecordIdlePeriod(GetClock().GetMonotonicNs() - start_ns);
+  return event_count;
+}
+
+int SystemLoop::PollUntil(int64_t deadline_ns, epoll_event* events) {
+  int event_count = 0;
+  for (int64_t now_ns = GetClock().GetMonotonicNs();
+       now_ns < deadline_ns && event_count == 0 && !HasReadyTasks();) {
+    // The thread that will produce the work may be waiting for this CPU.
+    sched_yield();
+    event_count = WaitForEvents(epoll_descriptor_, events, 0);
+    const int64_t previous_ns = std::exchange(now_ns, GetClock().GetMonotonicNs());
+    polling_ns_ += std::min(now_ns - previous_ns, kMaxPollRoundNs);
+    if (now_ns - previous_ns >= kMinPreemptionNs) poll_policy_.RecordPreemption(now_ns, now_ns - previous_ns);
+  }
+  return event_count;
+}
+
+int SystemLoop::SleepUntil(int64_t deadline_ns, epoll_event* events) {
   int64_t timeout_ns =
-      timers_.empty() ? -1 : std::max<int64_t>(0, timer_deadline_ns - GetClock().GetMonotonicNs());
+      deadline_ns == INT64_MAX ? -1 : std::max<int64_t>(0, deadline_ns - GetClock().GetMonotonicNs());
   {
     const std::lock_guard lock(remote_lock_);
     if (!remote_tasks_.empty()) timeout_ns = 0;
@@ -161,12 +211,39 @@ void SystemLoop::Poll() {
     is_idle_.store(false, std::memory_order_relaxed);
   }
   stall_log_.StartIteration();
+  bool has_low_priority_events = false;
   for (int index = 0; index < event_count; ++index) {
     undispatched_events_ = {events + index + 1, events + event_count};
-    if (events[index].data.fd != wake_descriptor_)
-      watchers_[events[index].data.fd]->OnReady(events[index].events);
+    const int descriptor = events[index].data.fd;
+    if (descriptor == low_priority_epoll_descriptor_) {
+      has_low_priority_events = true;
+    } else if (descriptor != wake_descriptor_) {
+      registrations_[descriptor].watcher->OnReady(events[index].events);
+    }
   }
   undispatched_events_ = {};
+  if (has_low_priority_events) {
+    // Last in this iteration, after the flushes that its tasks defer.
+    Post([this] { Defer([this] { DispatchLowPriorityEvents(); }); });
+  } else if (event_count < kMaxEventCount) {
+    high_priority_since_ns_ = 0;
+  }
+}
+
+void SystemLoop::DispatchLowPriorityEvents() {
+  int64_t now_ns = GetClock().GetMonotonicNs();
+  const int64_t deadline_ns =
+      high_priority_since_ns_ == 0
+          ? now_ns
+          : now_ns + std::min((now_ns - high_priority_since_ns_) / 2, kMaxLowPriorityNs);
+  // epoll moves a descriptor that stays ready to the end of its list, so the descriptors take turns.
+  epoll_event event;
+  while (epoll_wait(low_priority_epoll_descriptor_, &event, 1, 0) == 1) {
+    registrations_[event.data.fd].watcher->OnReady(event.events);
+    now_ns = GetClock().GetMonotonicNs();
+    if (now_ns >= deadline_ns) break;
+  }
+  high_priority_since_ns_ = now_ns;
 }
 
 void SystemLoop::RunTimers() {

@@ -13,6 +13,7 @@
 
 #include "common/spin_lock.h"
 #include "io/event_loop.h"
+#include "io/poll_policy.h"
 #include "io/stall_log.h"
 
 namespace tusker::io {
@@ -47,21 +48,36 @@ class SystemLoop final : public EventLoop {
   // Loop thread only, or before Run. `hook` runs at the end of each iteration, and may sleep to limit CPU
   // use. Its argument is true if tasks are waiting, so that the loop will not sleep.
   void SetIterationHook(std::function<void(bool has_ready_tasks)> hook) { iteration_hook_ = std::move(hook); }
-  // Loop thread only, or before Run. Polls for this long after the last work before it sleeps.
-  void SetSpinDuration(int64_t spin_ns) { spin_ns_ = spin_ns; }
+  // Loop thread only, or before Run. Makes the loop poll before it sleeps, while its mean idle period is
+  // shorter than `max_mean_idle_ns` (see PollPolicy). Zero, the default, disables polling.
+  void SetPolling(int64_t max_mean_idle_ns) { poll_policy_.SetMaxMeanIdleNs(max_mean_idle_ns); }
+  // Loop thread only. The CPU time spent on polling, cumulative.
+  int64_t GetPollingNs() const { return polling_ns_; }
   // Thread-safe. True while the loop waits for work.
   bool IsIdle() const { return is_idle_.load(std::memory_order_relaxed); }
 
   // Loop thread only. Adds the descriptor to epoll or changes its events.
   void Watch(int descriptor, uint32_t epoll_events, Watcher* watcher);
   void Unwatch(int descriptor);
+  // Loop thread only. The descriptor must be watched for `epoll_events`. Each iteration handles one ready
+  // descriptor of low priority, and more only within half of the time that the rest of the iteration took.
+  void SetLowPriority(int descriptor, uint32_t epoll_events, bool is_low_priority);
 
   // The loop's io_uring, created on first use. Null where the kernel refuses it.
   DiskRing* GetDiskRing();
 
  private:
+  struct Registration {
+    Watcher* watcher = nullptr;
+    bool is_low_priority = false;
+  };
+
   void Poll();
   int WaitForWork(epoll_event* events);
+  int PollUntil(int64_t deadline_ns, epoll_event* events);
+  int SleepUntil(int64_t deadline_ns, epoll_event* events);
+  void DispatchLowPriorityEvents();
+  void ControlEpoll(int operation, int descriptor, uint32_t epoll_events);
   void RunBatch();
   void RunTimers();
   void RunPostedTasks();
@@ -71,8 +87,11 @@ class SystemLoop final : public EventLoop {
   const int epoll_descriptor_;
   const int wake_descriptor_;
   bool is_stopped_ = false;
-  int64_t spin_ns_ = 0;
-  std::vector<Watcher*> watchers_;  // Indexed by descriptor.
+  int low_priority_epoll_descriptor_ = -1;  // Nested in the other one. Created on first use.
+  int64_t high_priority_since_ns_ = 0;      // The end of the last low-priority dispatch, or zero.
+  PollPolicy poll_policy_;
+  int64_t polling_ns_ = 0;
+  std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::span<epoll_event> undispatched_events_;
   std::vector<Task> local_tasks_;
   std::vector<Task> deferred_tasks_;

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -20,6 +21,8 @@ constexpr size_t kReadBufferBytes = 128 * kKiB;
 // A write of this size goes to the socket at once instead of being copied.
 constexpr size_t kDirectWriteBytes = 64 * kKiB;
 constexpr int kMaxAcceptsPerEvent = 32;
+// A Unix socket does not tune its buffer as TCP does. The kernel limits this to net.core.wmem_max.
+constexpr int kLocalSendBufferBytes = 1 * kMiB;
 constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
 
 struct SocketAddress {
@@ -29,6 +32,7 @@ struct SocketAddress {
   sockaddr* GetPointer() { return reinterpret_cast<sockaddr*>(&storage); }
 
   bool IsLoopback() const {
+    if (storage.ss_family == AF_UNIX) return true;
     if (storage.ss_family == AF_INET6) {
       return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr);
     }
@@ -55,6 +59,25 @@ absl::StatusOr<SocketAddress> ResolveAddress(const std::string& address) {
   return resolved;
 }
 
+// The name is in the abstract namespace, so that it ends with its process and is private to the network
+// namespace, as a port is.
+SocketAddress MakeLocalAddress(const std::string& address) {
+  SocketAddress local;
+  auto& unix_address = reinterpret_cast<sockaddr_un&>(local.storage);
+  unix_address.sun_family = AF_UNIX;
+  const size_t name_bytes =
+      ("tusker/" + address).copy(unix_address.sun_path + 1, sizeof unix_address.sun_path - 1);
+  local.length = offsetof(sockaddr_un, sun_path) + 1 + name_bytes;
+  return local;
+}
+
+// Any user can bind an abstract name, and could then relay a handshake that TLS does not protect.
+bool IsPeerSameUser(int descriptor) {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  return getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0 && peer.uid == geteuid();
+}
+
 void SetOption(int descriptor, int level, int option, int value) {
   setsockopt(descriptor, level, option, &value, sizeof value);
 }
@@ -62,7 +85,7 @@ void SetOption(int descriptor, int level, int option, int value) {
 // Accepted sockets inherit these options from their listener.
 int CreateSocket(const SocketAddress& address) {
   const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return descriptor;
+  if (descriptor < 0 || address.storage.ss_family == AF_UNIX) return descriptor;
   SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   if (!address.IsLoopback()) {
     // Detects a peer that vanished within 30 s, without waking the process.
@@ -74,16 +97,16 @@ int CreateSocket(const SocketAddress& address) {
   return descriptor;
 }
 
-class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
+class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
  public:
-  TcpStream(EventLoop& loop, int descriptor, bool is_loopback, bool is_connecting)
+  SocketStream(EventLoop& loop, int descriptor, bool is_loopback, bool is_connecting)
       : BufferedStream(loop),
         descriptor_(descriptor),
         is_loopback_(is_loopback),
         is_blocked_(is_connecting) {}
-  TcpStream(EventLoop& loop, absl::Status error) : BufferedStream(loop) { MarkClosed(std::move(error)); }
+  SocketStream(EventLoop& loop, absl::Status error) : BufferedStream(loop) { MarkClosed(std::move(error)); }
 
-  ~TcpStream() override {
+  ~SocketStream() override {
     if (descriptor_ < 0) return;
     if (GetUnsentBytes() > 0) send(descriptor_, output_.data() + sent_bytes_, GetUnsentBytes(), MSG_NOSIGNAL);
     CloseSocket();
@@ -97,6 +120,11 @@ class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
   }
 
   void LimitReadSize(size_t max_bytes) override { max_read_bytes_ = std::min(max_bytes, kReadBufferBytes); }
+
+  void SetLowPriority(bool is_low_priority) override {
+    if (watched_events_ != kNotWatched)
+      GetSystemLoop().SetLowPriority(descriptor_, watched_events_, is_low_priority);
+  }
 
   void Flush() override {
     if (!is_blocked_ && GetUnsentBytes() > 0) SendOutput({});
@@ -195,20 +223,33 @@ class TcpStream final : public BufferedStream, private SystemLoop::Watcher {
   size_t max_read_bytes_ = kReadBufferBytes;
 };
 
-class TcpListener final : public Listener, private SystemLoop::Watcher {
+class SocketListener final : public Listener, private SystemLoop::Watcher {
  public:
-  TcpListener(SystemLoop& loop, int descriptor, std::string address, Network::AcceptHandler on_accept)
+  SocketListener(SystemLoop& loop, int descriptor, std::string address, Network::AcceptHandler on_accept)
       : loop_(loop), descriptor_(descriptor), address_(std::move(address)), on_accept_(std::move(on_accept)) {
     loop_.Watch(descriptor_, EPOLLIN, this);
   }
 
-  ~TcpListener() override {
+  ~SocketListener() override {
     loop_.CancelTimer(retry_timer_);
     loop_.Unwatch(descriptor_);
     close(descriptor_);
   }
 
   std::string GetAddress() const override { return address_; }
+
+  // If the name is taken, clients use the port.
+  void AddLocalSocket() {
+    SocketAddress local = MakeLocalAddress(address_);
+    const int descriptor = CreateSocket(local);
+    if (descriptor >= 0 && bind(descriptor, local.GetPointer(), local.length) == 0 &&
+        listen(descriptor, UINT16_MAX) == 0) {
+      local_listener_ = std::make_unique<SocketListener>(loop_, descriptor, address_, on_accept_);
+      return;
+    }
+    LogWarning("listen on the Unix socket for {}: {}", address_, std::strerror(errno));
+    if (descriptor >= 0) close(descriptor);
+  }
 
  private:
   void OnReady(uint32_t /*epoll_events*/) override {
@@ -220,7 +261,14 @@ class TcpListener final : public Listener, private SystemLoop::Watcher {
         if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) PauseAccepting();
         return;
       }
-      on_accept_(std::make_unique<TcpStream>(loop_, descriptor, peer.IsLoopback(), false));
+      if (peer.storage.ss_family == AF_UNIX) {
+        if (!IsPeerSameUser(descriptor)) {
+          close(descriptor);
+          continue;
+        }
+        SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
+      }
+      on_accept_(std::make_unique<SocketStream>(loop_, descriptor, peer.IsLoopback(), false));
     }
   }
 
@@ -235,6 +283,7 @@ class TcpListener final : public Listener, private SystemLoop::Watcher {
   const std::string address_;
   const Network::AcceptHandler on_accept_;
   TimerId retry_timer_;
+  std::unique_ptr<SocketListener> local_listener_;
 };
 
 class SystemNetwork final : public Network {
@@ -254,23 +303,38 @@ class SystemNetwork final : public Network {
     }
     // sin_port and sin6_port have the same offset.
     const uint16_t port = ntohs(reinterpret_cast<const sockaddr_in&>(local.storage).sin_port);
-    return std::make_unique<TcpListener>(static_cast<SystemLoop&>(loop), descriptor,
-                                         fmt::format("{}:{}", address.substr(0, address.rfind(':')), port),
-                                         std::move(on_accept));
+    auto listener = std::make_unique<SocketListener>(
+        static_cast<SystemLoop&>(loop), descriptor,
+        fmt::format("{}:{}", address.substr(0, address.rfind(':')), port), std::move(on_accept));
+    if (options.adds_local_socket) listener->AddLocalSocket();
+    return listener;
+  }
+
+  std::unique_ptr<Stream> ConnectPreferringLocal(EventLoop& loop, const std::string& address) override {
+    SocketAddress peer = MakeLocalAddress(address);
+    const int descriptor = CreateSocket(peer);
+    // A Unix socket connects or fails at once.
+    if (descriptor >= 0 && connect(descriptor, peer.GetPointer(), peer.length) == 0 &&
+        IsPeerSameUser(descriptor)) {
+      SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
+      return std::make_unique<SocketStream>(loop, descriptor, /*is_loopback=*/true, /*is_connecting=*/false);
+    }
+    if (descriptor >= 0) close(descriptor);
+    return Connect(loop, address);
   }
 
   std::unique_ptr<Stream> Connect(EventLoop& loop, const std::string& address) override {
     absl::StatusOr<SocketAddress> peer = ResolveAddress(address);
-    if (!peer.ok()) return std::make_unique<TcpStream>(loop, peer.status());
+    if (!peer.ok()) return std::make_unique<SocketStream>(loop, peer.status());
     const int descriptor = CreateSocket(*peer);
     if (descriptor < 0 ||
         (connect(descriptor, peer->GetPointer(), peer->length) != 0 && errno != EINPROGRESS)) {
       absl::Status error =
           absl::UnavailableError(fmt::format("connect to {}: {}", address, std::strerror(errno)));
       if (descriptor >= 0) close(descriptor);
-      return std::make_unique<TcpStream>(loop, std::move(error));
+      return std::make_unique<SocketStream>(loop, std::move(error));
     }
-    return std::make_unique<TcpStream>(loop, descriptor, peer->IsLoopback(), true);
+    return std::make_unique<SocketStream>(loop, descriptor, peer->IsLoopback(), true);
   }
 };
 

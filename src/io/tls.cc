@@ -63,6 +63,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     ScheduleFlush();
   }
   void LimitReadSize(size_t max_bytes) override { inner_->LimitReadSize(max_bytes); }
+  void SetLowPriority(bool is_low_priority) override { inner_->SetLowPriority(is_low_priority); }
   void Flush() override {
     EncryptOutput();
     inner_->Flush();

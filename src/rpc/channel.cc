@@ -25,9 +25,15 @@ constexpr MessageType kErrorReplyType = 0xfffe;
 
 std::shared_ptr<Channel> Channel::Connect(const io::Environment& environment, const std::string& address,
                                           std::string cluster_key, Handlers handlers) {
-  return std::shared_ptr<Channel>(new Channel(environment,
-                                              environment.network.Connect(environment.loop, address),
-                                              std::move(cluster_key), std::move(handlers), false));
+  return Connect(environment, environment.network.Connect(environment.loop, address), std::move(cluster_key),
+                 std::move(handlers));
+}
+
+std::shared_ptr<Channel> Channel::Connect(const io::Environment& environment,
+                                          std::unique_ptr<io::Stream> stream, std::string cluster_key,
+                                          Handlers handlers) {
+  return std::shared_ptr<Channel>(
+      new Channel(environment, std::move(stream), std::move(cluster_key), std::move(handlers), false));
 }
 
 std::shared_ptr<Channel> Channel::Accept(const io::Environment& environment,

@@ -42,6 +42,10 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
 
   static std::shared_ptr<Channel> Connect(const io::Environment& environment, const std::string& address,
                                           std::string cluster_key, Handlers handlers);
+  // The client's end of a stream that the caller has opened.
+  static std::shared_ptr<Channel> Connect(const io::Environment& environment,
+                                          std::unique_ptr<io::Stream> stream, std::string cluster_key,
+                                          Handlers handlers);
   static std::shared_ptr<Channel> Accept(const io::Environment& environment,
                                          std::unique_ptr<io::Stream> stream, std::string cluster_key,
                                          Handlers handlers);
