@@ -25,10 +25,16 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr int kCurrentRank = 128;
 constexpr size_t kPagesPerYield = 256;
 
-Root ReadRoot(buffer::BufferPool& pool) {
+Root ReadStoredRoot(buffer::BufferPool& pool) {
   Root root;
   pool.ReadBytes(buffer::kHotPageListRootPage, page::kPageHeaderBytes,
                  {reinterpret_cast<char*>(&root), sizeof root});
+  return root;
+}
+
+// A list in another format reads as empty.
+Root ReadRoot(buffer::BufferPool& pool) {
+  const Root root = ReadStoredRoot(pool);
   return root.format_version == kFormatVersion ? root : Root{};
 }
 
@@ -82,6 +88,8 @@ std::vector<RankedPage> LoadHotPages(buffer::BufferPool& pool) {
 }
 
 void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count) {
+  // Replacing the list of a later release would leak its overflow pages.
+  if (ReadStoredRoot(pool).format_version > kFormatVersion) return;
   std::vector<RankedPage> pages = pool.ListHotPages(max_page_count);
   if (pages.empty()) return;
   for (RankedPage& page : pages) page.frequency = static_cast<uint8_t>(kCurrentRank + page.frequency / 2);
