@@ -1,9 +1,11 @@
 """Storage nodes that are wiped, damaged, paused or rolled back under load end up with identical pages."""
 
 import os
+import re
 import shutil
 import signal
 import threading
+import urllib.request
 from pathlib import Path
 
 import psycopg
@@ -123,3 +125,6 @@ def test_damaged_pages_are_repaired(private_cluster, load):
             file.write(b"damage")
     private_cluster.run("node", "start", "storage-6")
     verify(private_cluster, load)
+    metrics_address = private_cluster.get_node("storage-6")["metrics_address"]
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+        assert re.search(r"^\w*repaired_pages_total [1-9]", response.read().decode(), re.MULTILINE)
