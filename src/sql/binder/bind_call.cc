@@ -1,10 +1,10 @@
 // Calls of scalar functions, aggregates and set-returning functions.
 #include "sql/binder/statement_binder.h"
+#include "sql/functions/resolve.h"
 
 namespace tusker::sql {
 namespace {
 
-constexpr size_t kMaxArgumentCount = 100;
 constexpr int kMaxNonScalarCallCount = 5000;  // Each is compared with those before it.
 
 // The only function whose arguments are commonly named or omitted.

@@ -1,6 +1,5 @@
 #include "sql/copy/record_reader.h"
 
-#include <absl/strings/ascii.h>
 #include <immintrin.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include "common/error.h"
 #include "sql/copy/byte_search.h"
 #include "sql/types/format.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
@@ -28,15 +28,15 @@ bool IsAsciiWithoutNul(std::string_view text) {
   return other_bytes == 0;
 }
 
-int GetDigitValue(char character) {
-  if (absl::ascii_isdigit(character)) return character - '0';
-  return absl::ascii_isxdigit(character) ? absl::ascii_tolower(character) - 'a' + 10 : 16;
+bool IsDigitInBase(char character, int base) {
+  const int value = GetHexDigitValue(character);
+  return value >= 0 && value < base;
 }
 
 char ReadNumericEscape(const char*& position, const char* end, int base, int max_digit_count) {
   int code = 0;
-  for (int count = 0; count < max_digit_count && position < end && GetDigitValue(*position) < base; ++count) {
-    code = code * base + GetDigitValue(*position++);
+  for (int count = 0; count < max_digit_count && position < end && IsDigitInBase(*position, base); ++count) {
+    code = code * base + GetHexDigitValue(*position++);
   }
   return static_cast<char>(code);
 }
@@ -44,9 +44,9 @@ char ReadNumericEscape(const char*& position, const char* end, int base, int max
 // `position` follows a backslash and precedes `end`.
 char ReadEscape(const char*& position, const char* end) {
   constexpr std::string_view kLetters = "bfnrtv";
-  if (GetDigitValue(*position) < 8) return ReadNumericEscape(position, end, 8, 3);
+  if (IsDigitInBase(*position, 8)) return ReadNumericEscape(position, end, 8, 3);
   const char character = *position++;
-  if (character == 'x' && position < end && absl::ascii_isxdigit(*position)) {
+  if (character == 'x' && position < end && IsDigitInBase(*position, 16)) {
     return ReadNumericEscape(position, end, 16, 2);
   }
   if (character == '.') ThrowError(sqlstate::kBadCopyFileFormat, "end-of-copy marker corrupt");

@@ -14,6 +14,7 @@
 #include "sql/parser/parser.h"
 #include "sql/table/query_locks.h"
 #include "sql/table/write_program.h"
+#include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
@@ -233,7 +234,7 @@ void ApplyViewColumnNames(Table& view, std::span<const Column> output_columns) {
   bool is_renamed = false;
   for (size_t index = 0; index < view.columns.size(); ++index) {
     const std::string& name = view.columns[index].name;
-    names.push_back(QuoteSqlIdentifier(name));
+    names.push_back(QuoteIdentifier(name));
     if (output_columns[index].name == name) continue;
     is_renamed = true;
     if (can_rename) query.targets[index].alias = name;

@@ -11,8 +11,6 @@ namespace {
 
 using Candidates = std::vector<const Function*>;
 
-constexpr size_t kMaxArgumentCount = 100;
-
 // Functions of PostgreSQL that applications use and Tusker lacks. They get 0A000 instead of 42883.
 constexpr std::string_view kUnsupportedFunctions =
     "percentile_cont percentile_disc mode corr covar_pop covar_samp regr_slope regr_intercept setseed "

@@ -9,6 +9,8 @@
 
 namespace tusker::sql {
 
+inline constexpr size_t kMaxArgumentCount = 100;
+
 struct ResolvedFunction {
   const Function* function = nullptr;
   // Cast each argument implicitly to its type here. None is polymorphic. Only an argument declared as "any"

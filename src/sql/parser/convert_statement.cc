@@ -1,6 +1,8 @@
 #include <cctype>
 
 #include "sql/parser/lexer.h"
+#include "sql/types/format.h"
+#include "sql/types/text.h"
 // PostgreSQL's headers come last.
 #include "sql/parser/converter.h"
 
@@ -159,7 +161,7 @@ ast::Statement* Converter::ConvertTransaction(const TransactionStmt& raw) {
 
 std::string_view Converter::ConvertSettingName(const char* name) {
   std::string folded = name == nullptr ? "" : name;
-  for (char& character : folded) character = ToLowerAscii(character);
+  for (char& character : folded) character = ToLower(character);
   return arena_.Copy(folded);
 }
 
@@ -195,7 +197,7 @@ ast::Statement* Converter::ConvertSet(const VariableSetStmt& raw) {
   for (size_t index = 0; index < statement->values.size(); ++index) {
     if (index > 0) joined += ", ";
     const std::string_view value = statement->values[index];
-    joined += statement->name == "search_path" ? QuoteSqlIdentifier(value) : std::string(value);
+    joined += statement->name == "search_path" ? QuoteIdentifier(value) : std::string(value);
   }
   statement->value = arena_.Copy(joined);
   return statement;

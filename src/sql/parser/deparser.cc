@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "io/fiber.h"
+#include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
@@ -74,7 +75,7 @@ class Deparser {
     if (expression != nullptr) Write(prefix, expression, suffix);
   }
 
-  void Write(Identifier identifier) { text_ += QuoteSqlIdentifier(identifier.name); }
+  void Write(Identifier identifier) { text_ += QuoteIdentifier(identifier.name); }
   void Write(int64_t number) { text_ += std::to_string(number); }
   void Write(ast::ExpressionList row) { WriteClause("(", row, ")"); }
   void Write(const ast::QualifiedName& name);

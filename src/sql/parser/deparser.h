@@ -16,9 +16,6 @@ std::string DeparseExpression(const ast::Expression& expression);
 std::string DeparseQuery(const ast::Query& query);
 std::string DeparseTypeName(const ast::TypeName& type);
 
-// Quotes only where needed, as quote_ident does.
-std::string QuoteSqlIdentifier(std::string_view name);
-
 // Calls `visit` for `expression` and each descendant, parents first. Does not enter subqueries. `visit` may
 // change the node, for example to rename a column.
 void VisitExpression(ast::Expression& expression, absl::FunctionRef<void(ast::Expression&)> visit);

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "sql/types/text.h"
+
 namespace tusker::sql {
 namespace {
 
@@ -58,7 +60,7 @@ bool Lexer::SkipQuoted(char quote, bool has_backslash_escapes) {
 }
 
 TokenKind Lexer::ReadWord() {
-  const char first = ToLowerAscii(*position_++);
+  const char first = ToLower(*position_++);
   if (first == 'u' && Peek() == '&' && Peek(1) == '\'') ++position_;
   if (Peek() == '\'' &&
       (position_[-1] == '&' || std::string_view("ebxn").find(first) != std::string_view::npos)) {
@@ -80,7 +82,7 @@ TokenKind Lexer::ReadNumber() {
     skip_digits();
   }
   const int sign_length = Peek(1) == '+' || Peek(1) == '-' ? 1 : 0;
-  if (ToLowerAscii(Peek()) == 'e' && HasClass(Peek(1 + sign_length), kDigit)) {
+  if (ToLower(Peek()) == 'e' && HasClass(Peek(1 + sign_length), kDigit)) {
     kind = TokenKind::kDecimal;
     position_ += 1 + sign_length;
     skip_digits();

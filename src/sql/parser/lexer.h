@@ -44,16 +44,4 @@ class Lexer {
   const char* end_;
 };
 
-constexpr char ToLowerAscii(char character) {
-  return character >= 'A' && character <= 'Z' ? static_cast<char>(character + ('a' - 'A')) : character;
-}
-
-constexpr bool EqualsIgnoringCase(std::string_view text, std::string_view lower_case) {
-  if (text.size() != lower_case.size()) return false;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (ToLowerAscii(text[index]) != lower_case[index]) return false;
-  }
-  return true;
-}
-
 }  // namespace tusker::sql

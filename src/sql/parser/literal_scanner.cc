@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "sql/parser/lexer.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "sql/parser/lexer.h"
+#include "sql/types/text.h"
 // PostgreSQL's headers come last.
 #include "sql/parser/raw_tree.h"
 

@@ -1,6 +1,5 @@
-// libpg_query's raw tree, which is not a public interface. Only the adapter (raw_tree.cc, keywords.cc,
-// convert_*.cc and parser.cc) includes this file, and after all other headers, because of PostgreSQL's
-// macros.
+// libpg_query's raw tree, which is not a public interface. Only the adapter (raw_tree.cc, convert_*.cc and
+// parser.cc) includes this file, and after all other headers, because of PostgreSQL's macros.
 #pragma once
 
 #include <cstddef>

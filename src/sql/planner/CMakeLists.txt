@@ -1,1 +1,1 @@
-tusker_library(sql_planner DEPENDS sql_expression)
+tusker_library(sql_planner DEPENDS sql_expression sql_table)

@@ -12,7 +12,6 @@ namespace {
 
 using Match = KeyCondition::Match;
 
-constexpr double kDefaultArrayLength = 10;
 // A scan of at least this many rows reads ahead, and leaves the cache alone.
 constexpr double kMinBulkRowCount = 50'000;
 // From here on, enough rows share pages for sorting their keys to pay.
@@ -334,7 +333,7 @@ class AccessPlanner {
     double range_count = 1;
     for (const AccessPath::Condition& condition : path.conditions) {
       if (condition.match == Match::kInList) range_count *= static_cast<double>(condition.values.size());
-      if (condition.match == Match::kInArray) range_count *= kDefaultArrayLength;
+      if (condition.match == Match::kInArray) range_count *= cost::kDefaultArrayLength;
     }
     double scanned_count = table_.row_count *
                            EstimateSelectivity(context_, path.index_conjuncts, table_.columns) *

@@ -24,6 +24,8 @@ inline constexpr double kHashProbe = 40;
 inline constexpr double kMinTableRowCount = 100;
 // Assumed for a LIMIT whose value is unknown.
 inline constexpr double kDefaultLimit = 10;
+// Assumed for an array whose value is unknown.
+inline constexpr double kDefaultArrayLength = 10;
 inline constexpr double kNoRowLimit = std::numeric_limits<double>::infinity();
 
 inline double GetSortCost(double row_count, double row_limit = kNoRowLimit) {

@@ -17,7 +17,6 @@ constexpr double kDefaultDistinctCount = 200;
 constexpr double kDefaultRowsPerIndexedValue = 20;
 constexpr double kDefaultSelectivity = 0.25;
 constexpr double kDefaultNullFraction = 0.02;
-constexpr double kDefaultArrayLength = 10;
 constexpr double kPatternSelectivity = 0.02;
 constexpr double kOpenRangeSelectivity = 1.0 / 3;
 // Low enough for the index to win: a needless index scan is several times slower than a table scan, but a
@@ -319,9 +318,9 @@ class Estimator {
         return EstimateMembership(arguments[0], static_cast<double>(arguments.size() - 1));
       case ExpressionKind::kAnyArray: {
         const Value array = FindKnownValue(arguments[1]).value_or(Value());
-        return EstimateMembership(
-            arguments[0],
-            array.IsNull() ? kDefaultArrayLength : static_cast<double>(ArrayView(array).GetElementCount()));
+        return EstimateMembership(arguments[0],
+                                  array.IsNull() ? cost::kDefaultArrayLength
+                                                 : static_cast<double>(ArrayView(array).GetElementCount()));
       }
       case ExpressionKind::kFunction:
         return condition->function->name == "~~" ? kPatternSelectivity : kDefaultSelectivity;

@@ -10,7 +10,7 @@
 
 #include "common/spin_lock.h"
 #include "memory/accountant.h"
-#include "sql/session/thread_shard.h"
+#include "transaction/thread_shard.h"
 
 namespace tusker::sql {
 
@@ -69,10 +69,10 @@ class ObjectPool {
     std::array<std::unique_ptr<Entry>, kShardCapacity> entries;
   };
 
-  Shard& GetShard() { return shards_[GetThreadShardIndex()]; }
+  Shard& GetShard() { return shards_[transaction::GetThreadShardIndex()]; }
 
   memory::Accountant& accountant_;
-  std::array<Shard, kThreadShardCount> shards_;
+  std::array<Shard, transaction::kShardCount> shards_;
 };
 
 }  // namespace tusker::sql

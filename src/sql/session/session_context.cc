@@ -8,6 +8,7 @@
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/setting_definition.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
@@ -49,7 +50,7 @@ CatalogTransaction& SessionContext::GetCatalogTransaction() { return session_.bl
 std::string_view SessionContext::GetSearchPathSetting() { return session_.data.settings->search_path; }
 
 std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
-  const std::string lower_name = ToLowerAscii(name);
+  const std::string lower_name = ToLowerCase(name);
   if (lower_name == "transaction_read_only") return session_.block.IsReadOnly() ? "on" : "off";
   if (lower_name == "transaction_isolation") {
     return std::string(GetIsolationLevelName(session_.block.GetIsolationLevel()));
@@ -59,7 +60,7 @@ std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
 }
 
 void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
-  const std::string lower_name = ToLowerAscii(name);
+  const std::string lower_name = ToLowerCase(name);
   // The owner is the only role, so switching to it changes nothing.
   if ((lower_name == "role" || lower_name == "session_authorization") && value == GetUserName())
     value.reset();

@@ -11,6 +11,8 @@
 #include <optional>
 
 #include "common/error.h"
+#include "sql/types/scalar_format.h"
+#include "sql/types/text.h"
 #include "sql/types/time_zone.h"
 
 namespace tusker::sql {
@@ -151,20 +153,8 @@ std::span<const Unit> GetUnits(SettingType type) {
              value);
 }
 
-std::optional<bool> ParseBool(const std::string& lower_value) {
-  const auto is_prefix_of = [&](std::string_view word) {
-    return !lower_value.empty() && word.starts_with(lower_value);
-  };
-  if (is_prefix_of("true") || is_prefix_of("yes") || lower_value == "on" || lower_value == "1") return true;
-  if (is_prefix_of("false") || is_prefix_of("no") || lower_value == "off" || lower_value == "of" ||
-      lower_value == "0") {
-    return false;
-  }
-  return std::nullopt;
-}
-
 std::string CanonicalizeEnum(const SettingDefinition& definition, std::string_view value) {
-  std::string lower_value = ToLowerAscii(value);
+  std::string lower_value = ToLowerCase(value);
   if (definition.choices.ends_with("on,off")) {
     if (const std::optional<bool> flag = ParseBool(lower_value)) return *flag ? "on" : "off";
   }
@@ -200,7 +190,7 @@ std::string CanonicalizeString(const SettingDefinition& definition, std::string_
         name.begin(), name.end(), [](char character) { return !absl::ascii_isprint(character); }, '?');
     return name;
   }
-  std::string letters = ToLowerAscii(value);
+  std::string letters = ToLowerCase(value);
   std::erase_if(letters, [](char character) { return !absl::ascii_isalnum(character); });
   // With SQL_ASCII, PostgreSQL converts nothing either.
   if (definition.name == "client_encoding" &&
@@ -217,7 +207,7 @@ std::string CanonicalizeString(const SettingDefinition& definition, std::string_
 std::string CanonicalizeByType(const SettingDefinition& definition, std::string_view value) {
   switch (definition.type) {
     case kBool:
-      if (const std::optional<bool> flag = ParseBool(ToLowerAscii(value))) return *flag ? "on" : "off";
+      if (const std::optional<bool> flag = ParseBool(value)) return *flag ? "on" : "off";
       ThrowError(sqlstate::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value",
                  definition.name);
     case kReal:
@@ -275,12 +265,6 @@ int64_t GetSettingInteger(const SettingDefinition& definition, std::string_view 
   }
   if (!(std::abs(number) <= INT32_MAX)) ThrowInvalidValue(definition, text);
   return std::llrint(number);
-}
-
-std::string ToLowerAscii(std::string_view text) {
-  std::string lower_text(text);
-  absl::AsciiStrToLower(&lower_text);
-  return lower_text;
 }
 
 }  // namespace tusker::sql

@@ -39,6 +39,4 @@ std::string CanonicalizeSettingValue(const SettingDefinition& definition, std::s
 // Converts a canonical value of an integer type to its base unit.
 int64_t GetSettingInteger(const SettingDefinition& definition, std::string_view canonical_value);
 
-std::string ToLowerAscii(std::string_view text);
-
 }  // namespace tusker::sql

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "common/units.h"
 #include "sql/session/setting_definition.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
@@ -75,7 +76,7 @@ void Settings::Assign(SettingValues& values, std::string_view name, std::string_
   }
   std::string canonical_value =
       definition != nullptr ? CanonicalizeSettingValue(*definition, value) : std::string(value);
-  std::string lower_name = ToLowerAscii(name);
+  std::string lower_name = ToLowerCase(name);
   auto position = FindPosition(values, lower_name);
   if (position == values.end() || position->first != lower_name) {
     position = values.emplace(position, std::move(lower_name), "");
@@ -92,20 +93,20 @@ SettingsPointer Settings::With(std::string_view name, std::optional<std::string_
     Assign(values, name, FindResetValue(name).value_or(""));
   } else {
     std::erase_if(values,
-                  [lower_name = ToLowerAscii(name)](const auto& entry) { return entry.first == lower_name; });
+                  [lower_name = ToLowerCase(name)](const auto& entry) { return entry.first == lower_name; });
   }
   return std::make_shared<Settings>(reset_values_, std::move(values));
 }
 
 std::optional<std::string_view> Settings::Find(std::string_view name) const {
   if (!values_.empty()) {
-    if (const auto value = FindValue(values_, ToLowerAscii(name))) return value;
+    if (const auto value = FindValue(values_, ToLowerCase(name))) return value;
   }
   return FindResetValue(name);
 }
 
 std::optional<std::string_view> Settings::FindResetValue(std::string_view name) const {
-  if (const auto value = FindValue(reset_values_, ToLowerAscii(name))) return value;
+  if (const auto value = FindValue(reset_values_, ToLowerCase(name))) return value;
   if (const SettingDefinition* definition = FindSettingDefinition(name)) return definition->default_value;
   return std::nullopt;
 }

@@ -18,7 +18,7 @@ bool IsEligible(const PreparedStatement& statement) {
 
 template <typename Map, typename Key>
 typename Map::mapped_type ThreadStatementCache::Find(Map Maps::*map, const Key& key) {
-  Shard& shard = shards_[GetThreadShardIndex()];
+  Shard& shard = shards_[transaction::GetThreadShardIndex()];
   const std::lock_guard lock(shard.lock);
   const auto position = (shard.maps.*map).find(key);
   return position != (shard.maps.*map).end() ? position->second : nullptr;
@@ -33,7 +33,7 @@ typename Map::mapped_type ThreadStatementCache::Store(Map Maps::*map, const Key&
   const auto owner = std::make_shared<Owner>(std::move(shared));
   typename Map::mapped_type local(owner, owner->pointer.get());
   Map discarded;
-  Shard& shard = shards_[GetThreadShardIndex()];
+  Shard& shard = shards_[transaction::GetThreadShardIndex()];
   const std::lock_guard lock(shard.lock);
   if ((shard.maps.*map).size() >= kMaxEntryCount) discarded.swap(shard.maps.*map);
   (shard.maps.*map)[key] = local;

@@ -10,7 +10,7 @@
 
 #include "common/spin_lock.h"
 #include "sql/session/prepared_statement.h"
-#include "sql/session/thread_shard.h"
+#include "transaction/thread_shard.h"
 
 namespace tusker::sql {
 
@@ -48,7 +48,7 @@ class ThreadStatementCache {
   template <typename Map, typename Key>
   typename Map::mapped_type Store(Map Maps::*map, const Key& key, typename Map::mapped_type shared);
 
-  std::array<Shard, kThreadShardCount> shards_;
+  std::array<Shard, transaction::kShardCount> shards_;
 };
 
 }  // namespace tusker::sql

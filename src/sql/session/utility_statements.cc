@@ -8,6 +8,7 @@
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/setting_definition.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
@@ -209,7 +210,7 @@ ExplainOptions ParseExplainOptions(const ast::ExplainStatement& statement) {
     } else if (option.name == "summary") {
       options.shows_summary = ast::GetBooleanOption(option);
     } else if (option.name == "format") {
-      const std::string format = ToLowerAscii(option.value);
+      const std::string format = ToLowerCase(option.value);
       if (format != "text" && format != "json")
         ThrowNotSupported(fmt::format("EXPLAIN (FORMAT {})", option.value));
       options.is_json = format == "json";

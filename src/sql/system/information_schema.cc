@@ -5,8 +5,6 @@
 namespace tusker::sql {
 namespace {
 
-constexpr int32_t kTypmodOffset = 4;  // PostgreSQL adds this to the modifiers of strings and numerics.
-
 std::string_view FormatYesOrNo(bool value) { return value ? "YES" : "NO"; }
 
 struct TypeDescription {

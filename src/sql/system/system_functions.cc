@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/error.h"
+#include "page/page.h"
 #include "sql/catalog/object_names.h"
 #include "sql/system/definitions.h"
 #include "sql/types/array.h"
@@ -12,7 +13,7 @@
 namespace tusker::sql {
 namespace {
 
-constexpr int64_t kPageBytes = 8192;
+constexpr int64_t kPageBytes = page::kPageBytes;
 
 CatalogFunctionContext& GetContext(const FunctionCall& call) {
   return static_cast<CatalogFunctionContext&>(call.context);

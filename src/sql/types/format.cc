@@ -70,7 +70,7 @@ Value ApplyStringTypmod(Type type, Value value, bool is_explicit, memory::Arena&
 Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& context, memory::Arena& arena) {
   switch (type.oid) {
     case oid::kBool:
-      if (const std::optional<bool> value = ParseBool(text)) return Value::FromBool(*value);
+      if (const std::optional<bool> value = ParseBool(TrimSpace(text))) return Value::FromBool(*value);
       ThrowInvalidSyntax("boolean", text);
     case oid::kInt2:
     case oid::kInt4:

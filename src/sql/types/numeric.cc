@@ -13,8 +13,6 @@
 namespace tusker::sql {
 namespace {
 
-constexpr int kMaxMagnitude = 131'072;
-constexpr int kMaxScale = 16'383;
 constexpr int kMaxInlineScale = 127;
 constexpr size_t kHeaderBytes = 3;
 
@@ -76,7 +74,8 @@ Value MakeSpecialNumeric(NumericKind kind) {
 
 Value MakeNumeric(bool is_negative, std::string_view digits, int64_t scale, memory::Arena& arena) {
   digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
-  if (scale > kMaxScale || (!digits.empty() && static_cast<int64_t>(digits.size()) - scale > kMaxMagnitude)) {
+  if (scale > kMaxNumericScale ||
+      (!digits.empty() && static_cast<int64_t>(digits.size()) - scale > kMaxNumericMagnitude)) {
     ThrowError(sqlstate::kNumericValueOutOfRange, "value overflows numeric format");
   }
   const size_t zero_count = scale < 0 && !digits.empty() ? -scale : 0;
@@ -192,7 +191,8 @@ Value ParseNumericBinary(std::string_view bytes, memory::Arena& arena) {
   if (sign == kWireNan) return MakeSpecialNumeric(NumericKind::kNan);
   if (sign == kWireInfinity) return MakeSpecialNumeric(NumericKind::kInfinity);
   if (sign == kWireNegativeInfinity) return MakeSpecialNumeric(NumericKind::kNegativeInfinity);
-  if ((sign != kWirePositive && sign != kWireNegative) || scale > kMaxScale) ThrowInvalidBinary("numeric");
+  if ((sign != kWirePositive && sign != kWireNegative) || scale > kMaxNumericScale)
+    ThrowInvalidBinary("numeric");
   digits.resize(std::max((weight + 1) * 4 + scale, 0), '0');
   return MakeNumeric(sign == kWireNegative, digits, scale, arena);
 }

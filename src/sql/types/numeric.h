@@ -15,6 +15,10 @@
 
 namespace tusker::sql {
 
+// The most digits before and after the decimal point.
+inline constexpr int kMaxNumericMagnitude = 131'072;
+inline constexpr int kMaxNumericScale = 16'383;
+
 using Int128 = __int128;
 
 // In ascending order.

@@ -14,8 +14,6 @@ namespace {
 
 constexpr int kMinSignificantDigits = 16;
 constexpr int kMaxComputedScale = 1000;
-constexpr int kMaxScale = 16'383;
-constexpr int kMaxMagnitude = 131'072;
 constexpr double kMaxExponentialArgument = 6000;
 constexpr Value kZero = Value::FromDecimal(0, 0);
 constexpr Value kOne = Value::FromDecimal(1, 0);
@@ -206,10 +204,10 @@ Value ComputeIntegerPower(Value base, int64_t exponent, memory::Arena& arena) {
   if (exponent == 0 || IsZeroNumeric(base))
     return RoundNumeric(exponent == 0 ? kOne : kZero, scale, Rounding::kTowardZero, arena);
   const double magnitude = EstimateDecimalLogarithm(base) * static_cast<double>(exponent);
-  if (magnitude > kMaxMagnitude + 1) ThrowOverflow();
+  if (magnitude > kMaxNumericMagnitude + 1) ThrowOverflow();
   if (magnitude < -scale - 2) return sql::MakeNumeric(false, "", scale, arena);
   const int64_t count = std::abs(exponent);
-  if (count * static_cast<int64_t>(NumericDigits(base).digits.size() + GetScale(base)) < kMaxScale) {
+  if (count * static_cast<int64_t>(NumericDigits(base).digits.size() + GetScale(base)) < kMaxNumericScale) {
     mpz_class numerator;
     mpz_pow_ui(numerator.get_mpz_t(), GetCoefficient(base).get_mpz_t(), count);
     mpz_class denominator = ComputePowerOfTen(GetScale(base) * count);
@@ -240,7 +238,8 @@ void ThrowDivisionByZero() { ThrowError(sqlstate::kDivisionByZero, "division by 
 
 Value RoundNumeric(Value value, int scale, Rounding rounding, memory::Arena& arena) {
   if (!IsFiniteNumeric(value) || GetScale(value) == scale) return value;
-  return DivideNumerics(value, kOne, std::clamp(scale, -kMaxMagnitude - 1, kMaxScale), rounding, arena);
+  return DivideNumerics(value, kOne, std::clamp(scale, -kMaxNumericMagnitude - 1, kMaxNumericScale), rounding,
+                        arena);
 }
 
 Value NegateNumeric(Value value, memory::Arena& arena) { return SubtractNumerics(kZero, value, arena); }
@@ -288,9 +287,10 @@ Value MultiplyNumerics(Value left, Value right, memory::Arena& arena) {
     return IsNan(left) || IsNan(right) || sign == 0 ? MakeNan() : MakeInfinity(sign);
   }
   mpz_class product = GetCoefficient(left) * GetCoefficient(right);
-  if (scale > kMaxScale)
-    product = DivideRounded(product, ComputePowerOfTen(scale - kMaxScale), Rounding::kHalfAwayFromZero);
-  return MakeNumeric(product, std::min(scale, kMaxScale), arena);
+  if (scale > kMaxNumericScale)
+    product =
+        DivideRounded(product, ComputePowerOfTen(scale - kMaxNumericScale), Rounding::kHalfAwayFromZero);
+  return MakeNumeric(product, std::min(scale, kMaxNumericScale), arena);
 }
 
 int GetQuotientScale(Value left, Value right) {
@@ -402,8 +402,8 @@ Value ComputeNumericPower(Value base, Value exponent, memory::Arena& arena) {
   if (IsZeroNumeric(base)) return Value::FromDecimal(0, kMinSignificantDigits);
 
   const auto compute_logarithm = [&](int digit_count) {
-    const mp_bitcnt_t bits =
-        GetPrecisionBits(digit_count + std::clamp(NumericDigits(exponent).GetMagnitude(), 0, kMaxScale));
+    const mp_bitcnt_t bits = GetPrecisionBits(
+        digit_count + std::clamp(NumericDigits(exponent).GetMagnitude(), 0, kMaxNumericScale));
     return mpf_class(ComputeLogarithm(ConvertToReal(absolute, bits)) * ConvertToReal(exponent, bits), bits);
   };
   const mpf_class estimate = compute_logarithm(0);

@@ -84,7 +84,6 @@ std::optional<Oid> FindTypeBySqlName(std::string_view text, TypeContext& context
 }  // namespace
 
 std::optional<bool> ParseBool(std::string_view text) {
-  text = TrimSpace(text);
   const auto is_prefix_of = [text](std::string_view word, size_t min_size = 1) {
     return text.size() >= min_size && EqualsIgnoringCase(text, word.substr(0, text.size()));
   };

@@ -10,25 +10,6 @@
 namespace tusker::sql {
 namespace {
 
-// The keywords that cannot be an unquoted name in every position.
-constexpr std::string_view kKeywords =
-    "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean "
-    "both "
-    "case cast char character check coalesce collate collation column concurrently constraint create cross "
-    "current_catalog current_date current_role current_schema current_time current_timestamp current_user "
-    "dec "
-    "decimal default deferrable desc distinct do else end except exists extract false fetch float for "
-    "foreign "
-    "freeze from full grant greatest group grouping having ilike in initially inner inout int integer "
-    "intersect interval into is isnull join lateral leading least left like limit localtime localtimestamp "
-    "national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer "
-    "overlaps overlay placing position precision primary real references returning right row select "
-    "session_user setof similar smallint some substring symmetric table tablesample then time timestamp to "
-    "trailing treat trim true union unique user using values varchar variadic verbose when where window with "
-    "xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot "
-    "xmlserialize "
-    "xmltable";
-
 bool IsValidCharacter(std::string_view bytes) {
   const auto first = static_cast<uint8_t>(bytes[0]);
   if (first < 0x80) return first != 0;
@@ -151,25 +132,6 @@ void ValidateUtf8(std::string_view text) {
     }
     text.remove_prefix(character.size());
   }
-}
-
-std::string QuoteIdentifier(std::string_view name) {
-  const auto is_plain = [](char byte) {
-    return (byte >= 'a' && byte <= 'z') || IsDigit(byte) || byte == '_';
-  };
-  if (!name.empty() && !IsDigit(name[0]) && std::all_of(name.begin(), name.end(), is_plain) &&
-      !ContainsWord(kKeywords, name)) {
-    return std::string(name);
-  }
-  std::string result = "\"";
-  for (const char byte : name) result.append(byte == '"' ? 2 : 1, byte);
-  return result + '"';
-}
-
-std::string QuoteLiteral(std::string_view text) {
-  std::string result = text.find('\\') == std::string_view::npos ? "'" : "E'";
-  for (const char byte : text) result.append(byte == '\'' || byte == '\\' ? 2 : 1, byte);
-  return result + '\'';
 }
 
 }  // namespace tusker::sql
