@@ -325,7 +325,7 @@ class ModelTest : public testing::TestWithParam<int> {
     client.savepoint.reset();
   }
 
-  // Lock waits keep no stack, and an interruption takes the place of deadlock detection.
+  // Lock waits keep no stack, and an interruption replaces deadlock detection.
   TestEngine test_engine_{{.max_parked_lock_waiters = 0,
                            .max_memory_row_locks = 1 + GetParam() % 3 * 4,
                            .recent_transaction_count = 2 << GetParam() % 4 * 2,

@@ -54,7 +54,7 @@ LockGrant Transaction::Acquire(LockArguments arguments) {
   return TryAcquire(arguments);
 }
 
-// The request stays unclaimed until the operation that wanted it succeeds.
+// The request stays unclaimed until the operation that made it succeeds.
 void Transaction::AdoptRequest(LockRequest* request) {
   if (request->is_session_level) {
     request->owner_next = std::exchange(session_.session_locks_, request);

@@ -67,7 +67,7 @@ def load(private_cluster):
     update_load.stop()
 
 
-def verify(cluster, load):
+def verify_copies_and_rows(cluster, load):
     """Compares the copies under load, then reads the table through a compute with a cold cache."""
     wait_until(lambda: all(node.get("trusted_volume_count") for node in cluster.get_nodes("storage")), 120)
     comparison = cluster.run_json("db", "verify", DATABASE_NAME)
@@ -86,7 +86,7 @@ def test_replaced_nodes_are_rebuilt(private_cluster, load):
     for name in ("storage-1", "storage-4"):
         private_cluster.run("node", "replace", name)
         load.wait_for_commits()
-    verify(private_cluster, load)
+    verify_copies_and_rows(private_cluster, load)
 
 
 def test_commits_go_on_while_two_nodes_are_paused(private_cluster, load):
@@ -98,7 +98,7 @@ def test_commits_go_on_while_two_nodes_are_paused(private_cluster, load):
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-    verify(private_cluster, load)
+    verify_copies_and_rows(private_cluster, load)
 
 
 def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_path):
@@ -113,7 +113,7 @@ def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_pat
                 shutil.copytree(directory, tmp_path / name)
             private_cluster.run("node", "start", name)
         load.wait_for_commits(500)
-    verify(private_cluster, load)
+    verify_copies_and_rows(private_cluster, load)
 
 
 def test_damaged_pages_are_repaired(private_cluster, load):
@@ -124,7 +124,7 @@ def test_damaged_pages_are_repaired(private_cluster, load):
             file.seek(offset)
             file.write(b"damage")
     private_cluster.run("node", "start", "storage-6")
-    verify(private_cluster, load)
+    verify_copies_and_rows(private_cluster, load)
     metrics_address = private_cluster.get_node("storage-6")["metrics_address"]
     with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
         assert re.search(r"^\w*repaired_pages_total [1-9]", response.read().decode(), re.MULTILINE)

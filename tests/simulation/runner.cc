@@ -88,13 +88,4 @@ void RunSeeds(const RunOptions& options, const RunBody& body,
   }
 }
 
-RunResult RunSeed(uint64_t seed, const RunBody& body, const std::string& mutation) {
-  RunResult only_result;
-  RunSeeds({.first_seed = seed, .mutation = mutation}, body, [&](const RunResult& result) {
-    only_result = result;
-    return true;
-  });
-  return only_result;
-}
-
 }  // namespace tusker::simulation

@@ -36,6 +36,5 @@ using RunBody = std::function<void(uint64_t seed)>;
 // Passes the results to `on_result` as the runs end. No further run starts once it has returned false.
 void RunSeeds(const RunOptions& options, const RunBody& body,
               const std::function<bool(const RunResult&)>& on_result);
-RunResult RunSeed(uint64_t seed, const RunBody& body, const std::string& mutation = {});
 
 }  // namespace tusker::simulation

@@ -187,7 +187,7 @@ BoundExpression* StatementBinder::ResolveUnknown(BoundExpression* expression) {
   return expression->type.oid == oid::kUnknown ? ConvertUnknown(*expression, oid::kText) : expression;
 }
 
-// For a place that takes any type, and so says nothing about the type of a parameter.
+// For a context that takes any type, and so says nothing about the type of a parameter.
 BoundExpression* StatementBinder::AcceptAnyType(BoundExpression* expression) {
   if (expression->type.oid != oid::kUnknown || expression->kind != Kind::kParameter)
     return ResolveUnknown(expression);

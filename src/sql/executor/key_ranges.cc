@@ -10,7 +10,7 @@ namespace {
 
 using Match = KeyCondition::Match;
 
-// No stored key is this long, so cutting a longer bound here keeps its place among the stored keys.
+// No stored key is this long, so cutting a longer bound here keeps its order among the stored keys.
 constexpr size_t kMaxBoundBytes = 2 * kMaxKeyBytes + 16;
 
 // The text with which every match of a LIKE pattern starts.

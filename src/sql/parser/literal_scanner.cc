@@ -33,7 +33,7 @@ bool ClassifyInteger(Literal& literal) {
 }  // namespace
 
 bool ScanLiterals(std::string_view text, ScannedStatement& result) {
-  // A zero byte could imitate a literal's place in the key.
+  // A zero byte could be mistaken for a literal's placeholder in the key.
   if (text.size() > kMaxScannedBytes || text.find('\0') != std::string_view::npos) return false;
   result.key.clear();
   result.literals.clear();
