@@ -39,7 +39,7 @@ int main(int argument_count, char** arguments) {
   agent::AgentOptions options{.compute_program = service::GetSiblingProgram("tusker-compute"),
                               .budget_units = agent::GetDefaultBudgetUnits()};
   std::string cluster_key_path;
-  std::string metrics_address;
+  service::MetricsOptions metrics_options;
   std::vector<int> compute_ports;
   std::vector<std::string> gateway_directories;
   CLI::App app("Runs the computes of one host, and grants them units from its budget.");
@@ -58,7 +58,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 65535));
   app.add_option("--gateway-dir", gateway_directories,
                  "Keeps a gateway running from DIR/config.toml, unless DIR/stopped exists");
-  app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
+  service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 
   service::InitializeProcess(options.name);
@@ -78,7 +78,7 @@ int main(int argument_count, char** arguments) {
   std::unique_ptr<io::Listener> metrics;
   loop.SpawnFiber([&] {
     service::ExitOnError(agent.Start());
-    metrics = service::ExitOnError(service::ServeMetrics(io::MakeSystemEnvironment(loop), metrics_address,
+    metrics = service::ExitOnError(service::ServeMetrics(io::MakeSystemEnvironment(loop), metrics_options,
                                                          [&] { return agent.CollectMetrics(); }));
   });
   loop.Run();

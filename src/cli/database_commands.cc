@@ -55,6 +55,10 @@ class DatabaseCommands {
                      "How many restarted nodes may hold old copies (normally 2)")
         ->required();
     recover->add_flag("--accept-data-loss", self->accepts_data_loss_);
+    add_command("rebuild", "Rebuild a database's volume from its three surviving copies",
+                &DatabaseCommands::Rebuild)
+        ->add_flag("--nodes-are-destroyed", self->are_nodes_destroyed_,
+                   "The storage nodes that are down will not return");
     add_bounds(add_command("resize", "Change the bounds of the size; equal bounds fix it",
                            &DatabaseCommands::Resize))
         ->add_flag("--wait", self->waits_, "Return when the size is within the bounds");
@@ -138,6 +142,16 @@ class DatabaseCommands {
     WaitUntilServing();
   }
 
+  void Rebuild() {
+    if (!are_nodes_destroyed_) {
+      throw std::runtime_error(
+          "if the storage nodes that are down are only cut off, a writer on their side can go on answering "
+          "with old data. Start them instead, or confirm with --nodes-are-destroyed");
+    }
+    GetApi().Call("POST", GetPath() + "/rebuild");
+    WaitUntilServing();
+  }
+
   void List() {
     context_.PrintRows(GetApi().Call("GET", "/v1/databases?status=true"), "databases",
                        {"name", "state", "host", "units", "min_units", "max_units", "session_count"});
@@ -190,6 +204,7 @@ class DatabaseCommands {
   bool purges_ = false;
   bool waits_ = false;
   bool accepts_data_loss_ = false;
+  bool are_nodes_destroyed_ = false;
   int max_rollback_nodes_ = 0;
   int units_ = 0;
   uint64_t schedule_id_ = 0;

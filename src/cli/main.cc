@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
   context.AddFlags(app);
   cli::AddClusterCommands(app, context);
   cli::AddDatabaseCommands(app, context);
+  cli::AddUsageCommand(app, context);
   cli::AddTopCommand(app, context);
   cli::AddBenchCommand(app, context);
   try {

@@ -1,1 +1,1 @@
-tusker_library(controller DEPENDS control service PROGRAM tusker-controller)
+tusker_library(controller DEPENDS control service volume PROGRAM tusker-controller)

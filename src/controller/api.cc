@@ -19,7 +19,7 @@ using nlohmann::json;
 
 struct Api::Call {
   std::vector<std::string> arguments;  // The path's segments that match "*".
-  std::string query;
+  json query;                          // An object of strings.
   json body;
 };
 
@@ -53,7 +53,7 @@ bool MatchPath(const std::string& pattern, const std::string& path, std::vector<
   arguments.clear();
   return std::equal(expected.begin(), expected.end(), actual.begin(), actual.end(),
                     [&](const auto& left, const auto& right) {
-                      if (left == "*") arguments.push_back(right);
+                      if (left == "*") arguments.push_back(service::DecodePercentEscapes(right));
                       return left == "*" || left == right;
                     });
 }
@@ -79,6 +79,23 @@ int64_t ParseTimeUs(const json& object, const char* name) {
     throw std::invalid_argument(fmt::format("{} must be an RFC 3339 time after 1970", name));
   }
   return absl::ToUnixMicros(time);
+}
+
+// The hours that overlap the query's period, which is the last 24 hours by default.
+std::pair<int64_t, int64_t> ParseHours(const json& query) {
+  const int64_t end_time_us =
+      query.contains("end_time") ? ParseTimeUs(query, "end_time") : io::GetSystemClock().GetWallTimeUs();
+  const int64_t start_time_us = query.contains("start_time") ? ParseTimeUs(query, "start_time")
+                                                             : end_time_us - 24 * kMicrosecondsPerHour;
+  if (start_time_us >= end_time_us) throw std::invalid_argument("start_time must be before end_time");
+  return {start_time_us / kMicrosecondsPerHour, (end_time_us - 1) / kMicrosecondsPerHour + 1};
+}
+
+json DescribeUsage(const UsageEntry& entry) {
+  return {{"name", entry.database_name},
+          {"id", fmt::format("{:016x}", entry.database_id)},
+          {"unit_seconds", static_cast<double>(entry.unit_milliseconds) / 1000},
+          {"stored_bytes", entry.stored_bytes}};
 }
 
 json DescribeSchedule(const control::Schedule& schedule) {
@@ -151,6 +168,9 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
       {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
+      {"POST", "/v1/databases/*/rebuild", &Api::RebuildDatabase},
+      {"GET", "/v1/databases/*/usage", &Api::GetHourlyUsage},
+      {"GET", "/v1/usage", &Api::GetTotalUsage},
       {"POST", "/v1/databases/*/password", &Api::RotatePassword},
       {"GET", "/v1/databases/*/comparison", &Api::CompareCopies},
       {"GET", "/v1/databases/*/history", &Api::GetHistory},
@@ -158,12 +178,18 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/schedules", &Api::AddSchedule},
       {"DELETE", "/v1/databases/*/schedules/*", &Api::RemoveSchedule},
   };
-  if (!AreSecretsEqual(request.bearer_token, options_.token)) {
+  if (!AreSecretsEqual(request.bearer_token, token_)) {
     return absl::UnauthenticatedError("the bearer token is missing or wrong");
   }
+  auditor_.WaitForInventory();
   if (!store_.IsLeader()) return MakeNotLeaderError();
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
-  Call call{.query = target.second};
+  Call call;
+  call.query = json::object();
+  for (const auto parameter : absl::StrSplit(target.second, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    call.query[parts.first] = service::DecodePercentEscapes(parts.second);
+  }
   call.body =
       json::parse(request.body.empty() ? "{}" : request.body, [](int depth, json::parse_event_t, json&) {
         if (depth > kMaxJsonDepth) throw std::invalid_argument("the body is nested too deeply");
@@ -279,7 +305,10 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
   if (!includes_status || record.state != DatabaseState::kReady) return description;
   const control::ComputeDescription compute = fleet_.DescribeCompute(record, false);
   description["pid"] = compute.pid != 0 ? json(compute.pid) : json();
-  if (compute.waiting_for.empty()) {
+  if (record.is_rebuilding) {
+    description.update(
+        {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
+  } else if (compute.waiting_for.empty()) {
     description.update(DescribeStatus(compute.status));
   } else {
     description.update({{"state", "starting"}, {"waiting_for", compute.waiting_for}});
@@ -297,7 +326,7 @@ Api::Result Api::ListDatabases(const Call& call) {
   });
   std::vector<json> databases(records.size());
   io::ForEachConcurrently(records.size(), kMaxFiberCount, [&](size_t index) {
-    databases[index] = DescribeDatabase(records[index], call.query == "status=true");
+    databases[index] = DescribeDatabase(records[index], call.query.value("status", "") == "true");
   });
   return json{{"databases", databases}};
 }
@@ -306,7 +335,7 @@ Api::Result Api::MakeUrlReply(const std::string& name, const absl::StatusOr<std:
   TUSKER_RETURN_IF_ERROR(password.status());
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
   return json{{"url", fmt::format("postgresql://{}:{}@{}/{}", record.assignment.owner_name, *password,
-                                  options_.client_address, name)}};
+                                  client_address_, name)}};
 }
 
 Api::Result Api::CreateDatabase(const Call& call) {
@@ -331,7 +360,7 @@ Api::Result Api::ResizeDatabase(const Call& call) {
 }
 
 Api::Result Api::DropDatabase(const Call& call) {
-  return MakeEmptyReply(fleet_.DropDatabase(call.arguments[0], call.query == "purge=true"));
+  return MakeEmptyReply(fleet_.DropDatabase(call.arguments[0], call.query.value("purge", "") == "true"));
 }
 
 Api::Result Api::UndropDatabase(const Call& call) {
@@ -339,7 +368,7 @@ Api::Result Api::UndropDatabase(const Call& call) {
 }
 
 Api::Result Api::MoveDatabase(const Call& call) {
-  const absl::Status status = failover_.MoveDatabase(call.arguments[0], call.body.at("host"));
+  const absl::Status status = fleet_.MoveDatabase(call.arguments[0], call.body.at("host"));
   if (absl::IsAborted(status)) return json{{"waiting_for", GetStatusMessage(status)}};
   return MakeEmptyReply(status);
 }
@@ -347,6 +376,10 @@ Api::Result Api::MoveDatabase(const Call& call) {
 Api::Result Api::RecoverDatabase(const Call& call) {
   return MakeEmptyReply(fleet_.StartRecovery(
       call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1)));
+}
+
+Api::Result Api::RebuildDatabase(const Call& call) {
+  return MakeEmptyReply(membership_.StartRebuild(call.arguments[0]));
 }
 
 Api::Result Api::RotatePassword(const Call& call) {
@@ -378,6 +411,39 @@ Api::Result Api::GetHistory(const Call& call) {
                       {"reason", event.reason}});
   }
   return json{{"history", events}};
+}
+
+Api::Result Api::GetHourlyUsage(const Call& call) {
+  if (call.arguments[0].empty()) return absl::InvalidArgumentError("the database name is empty");
+  const auto [first_hour, end_hour] = ParseHours(call.query);
+  json hours = json::array();
+  TUSKER_RETURN_IF_ERROR(
+      usage_.ReadUsage(call.arguments[0], first_hour, end_hour, [&](int64_t hour, const UsageEntry& entry) {
+        hours.emplace_back(DescribeUsage(entry))["hour"] = FormatTime(hour * kMicrosecondsPerHour);
+      }));
+  // A purged database keeps its usage.
+  if (hours.empty()) TUSKER_RETURN_IF_ERROR(fleet_.GetReadyDatabase(call.arguments[0]).status());
+  return json{{"usage", hours}};
+}
+
+Api::Result Api::GetTotalUsage(const Call& call) {
+  const auto [first_hour, end_hour] = ParseHours(call.query);
+  struct Total {
+    UsageEntry usage;
+    uint64_t stored_byte_hours = 0;
+  };
+  std::map<std::pair<std::string, control::DatabaseId>, Total> totals;
+  TUSKER_RETURN_IF_ERROR(usage_.ReadUsage("", first_hour, end_hour, [&](int64_t, const UsageEntry& entry) {
+    Total& total = totals[{entry.database_name, entry.database_id}];
+    total.usage = {entry.database_id, entry.database_name,
+                   std::max(total.usage.stored_bytes, entry.stored_bytes),
+                   total.usage.unit_milliseconds + entry.unit_milliseconds};
+    total.stored_byte_hours += entry.stored_bytes;
+  }));
+  json databases = json::array();
+  for (const auto& [key, total] : totals)
+    databases.emplace_back(DescribeUsage(total.usage))["stored_byte_hours"] = total.stored_byte_hours;
+  return json{{"usage", databases}};
 }
 
 Api::Result Api::ListSchedules(const Call& call) {

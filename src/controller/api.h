@@ -5,21 +5,35 @@
 #include <string>
 #include <vector>
 
-#include "controller/failover.h"
+#include "controller/auditor.h"
+#include "controller/membership.h"
 #include "service/http.h"
 
 namespace tusker::controller {
 
-struct ApiOptions {
-  std::string token;
-  std::string client_address;  // host:port in the URLs of databases.
-};
-
 class Api {
  public:
-  Api(StateStore& store, NodeRegistry& nodes, Fleet& fleet, Failover& failover, ApiOptions options)
-      : store_(store), nodes_(nodes), fleet_(fleet), failover_(failover), options_(std::move(options)) {}
+  struct Components {
+    StateStore& store;
+    NodeRegistry& nodes;
+    Fleet& fleet;
+    Auditor& auditor;
+    Membership& membership;
+    UsageLedger& usage;
+  };
 
+  // `client_address` is the host:port in the URLs of databases.
+  Api(const Components& components, std::string token, std::string client_address)
+      : store_(components.store),
+        nodes_(components.nodes),
+        fleet_(components.fleet),
+        auditor_(components.auditor),
+        membership_(components.membership),
+        usage_(components.usage),
+        token_(std::move(token)),
+        client_address_(std::move(client_address)) {}
+
+  void SetToken(std::string token) { token_ = std::move(token); }
   service::HttpResponse HandleRequest(const service::HttpRequest& request);
 
  private:
@@ -40,9 +54,12 @@ class Api {
   Result UndropDatabase(const Call& call);
   Result MoveDatabase(const Call& call);
   Result RecoverDatabase(const Call& call);
+  Result RebuildDatabase(const Call& call);
   Result RotatePassword(const Call& call);
   Result CompareCopies(const Call& call);
   Result GetHistory(const Call& call);
+  Result GetHourlyUsage(const Call& call);
+  Result GetTotalUsage(const Call& call);
   Result ListSchedules(const Call& call);
   Result AddSchedule(const Call& call);
   Result RemoveSchedule(const Call& call);
@@ -53,8 +70,11 @@ class Api {
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
-  Failover& failover_;
-  const ApiOptions options_;
+  Auditor& auditor_;
+  Membership& membership_;
+  UsageLedger& usage_;
+  std::string token_;
+  const std::string client_address_;
 };
 
 }  // namespace tusker::controller

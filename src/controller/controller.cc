@@ -6,44 +6,66 @@
 
 namespace tusker::controller {
 
-Controller::Controller(const io::Environment& environment, ControllerOptions options)
+Controller::Controller(const io::Environment& environment, ControllerOptions options, Credentials credentials)
     : environment_(environment),
       options_(std::move(options)),
-      etcd_(environment, options_.etcd_urls, options_.etcd_tls),
+      credentials_(std::move(credentials)),
+      etcd_(environment, options_.etcd_urls, credentials_.etcd_tls),
+      usage_(etcd_, environment.GetClock(), options_.usage_retention_days),
       store_(etcd_, options_.name),
       nodes_(environment, store_, options_.cluster_key),
       fleet_(environment, store_, nodes_, options_.fleet),
+      auditor_(store_, nodes_, fleet_, usage_, options_.inventory_interval_ns),
       failover_(store_, nodes_, fleet_),
-      membership_(store_, nodes_, fleet_, options_.replace_delay_ns),
-      api_(store_, nodes_, fleet_, failover_, options_.api) {}
+      rebalancer_(store_, nodes_, fleet_),
+      membership_(environment, store_, nodes_, fleet_, options_.cluster_key, options_.replace_delay_ns),
+      api_({store_, nodes_, fleet_, auditor_, membership_, usage_}, credentials_.api_token,
+           options_.client_address) {}
 
 absl::Status Controller::Start() {
-  TUSKER_RETURN_IF_ERROR(
-      nodes_.Listen(options_.address, [this](rpc::Channel& channel, const rpc::Message& message) {
-        rpc::AnswerCall<control::ConfirmGeneration>(
-            channel, message, [this](const auto& request) -> absl::StatusOr<control::Acknowledgement> {
-              TUSKER_RETURN_IF_ERROR(failover_.ConfirmGeneration(request));
-              return control::Acknowledgement();
-            });
-      }));
+  TUSKER_RETURN_IF_ERROR(nodes_.Listen(
+      options_.address,
+      {.on_registration = [this](const auto& request) { auditor_.WaitForInventory(request.storage_nodes); },
+       .on_message = std::bind_front(&Controller::HandleMessage, this)}));
   TUSKER_ASSIGN_OR_RETURN(api_listener_, service::ServeHttp(environment_, options_.api_address,
                                                             std::bind_front(&Api::HandleRequest, &api_),
-                                                            options_.api_certificate));
+                                                            [this] { return credentials_.api_certificate; }));
   environment_.loop.SpawnFiber([this] {
     store_.MaintainLeadership([this] {
       nodes_.HandleLeadershipChange();
-      failover_.HandleLeadershipChange();
-      if (store_.IsLeader()) environment_.loop.SpawnFiber([this] { nodes_.PollStorageNodes(); });
+      if (!store_.IsLeader()) return;
+      environment_.loop.SpawnFiber([this] { nodes_.PollStorageNodes(); });
+      environment_.loop.SpawnFiber([this] { auditor_.WaitForInventory(); });
     });
   });
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
-  RunWhileLeading(100 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
-  RunWhileLeading(1 * kSecond, [this] { failover_.AuditAllGenerations(); });
+  RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
+  RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
   RunWhileLeading(200 * kMillisecond, [this] { membership_.ReplaceMembers(); });
-  RunWhileLeading(2 * kSecond, [this] { failover_.MoveDatabasesOffDrainingHosts(); });
+  RunWhileLeading(1 * kSecond, [this] { membership_.RebuildVolumes(); });
+  RunWhileLeading(2 * kSecond, [this] { rebalancer_.MoveDatabasesOffDrainingHosts(); });
+  RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.EndFinishedRecoveries(); });
   return absl::OkStatus();
+}
+
+void Controller::SetCredentials(Credentials credentials) {
+  credentials_ = std::move(credentials);
+  etcd_.SetTls(credentials_.etcd_tls);
+  api_.SetToken(credentials_.api_token);
+}
+
+void Controller::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
+  using Acknowledged = absl::StatusOr<control::Acknowledgement>;
+  rpc::AnswerCall<control::ConfirmGeneration>(channel, message, [this](const auto& request) -> Acknowledged {
+    TUSKER_RETURN_IF_ERROR(failover_.ConfirmGeneration(request));
+    return control::Acknowledgement();
+  });
+  rpc::AnswerCall<control::ReportUsage>(channel, message, [this](const auto& request) -> Acknowledged {
+    TUSKER_RETURN_IF_ERROR(usage_.RecordUnitSeconds(request.reports));
+    return control::Acknowledgement();
+  });
 }
 
 void Controller::RunWhileLeading(int64_t interval_ns, std::function<void()> work) {
@@ -71,6 +93,19 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
       {"tusker_controller_is_leader", static_cast<double>(store_.IsLeader())}};
   if (!store_.IsLeader()) return samples;
   samples.push_back({"tusker_controller_databases", static_cast<double>(store_.GetDatabases().size())});
+  double changing_count = 0;
+  double degraded_count = 0;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state != DatabaseState::kReady) continue;
+    const std::vector<storage::Member>& members = record.assignment.members;
+    changing_count += record.next_members.empty() ? 0 : 1;
+    const size_t up_count = std::count_if(members.begin(), members.end(),
+                                          [&](const auto& member) { return nodes_.IsUp(member.name); });
+    degraded_count += up_count <= storage::kWriteQuorum ? 1 : 0;
+  }
+  samples.push_back({"tusker_controller_membership_changes", changing_count});
+  samples.push_back({"tusker_controller_databases_without_spare_copy", degraded_count});
+  samples.push_back({"tusker_controller_failovers_total", static_cast<double>(failover_.GetFailoverCount())});
   for (const auto& [name, node] : store_.GetNodes()) {
     samples.push_back(
         {"tusker_node_up", static_cast<double>(nodes_.IsUp(name)), {{"node", name}, {"zone", node.zone}}});

@@ -7,44 +7,58 @@
 
 #include "controller/api.h"
 #include "controller/failover.h"
-#include "controller/membership.h"
+#include "controller/rebalancer.h"
 #include "service/metrics.h"
 
 namespace tusker::controller {
 
+// What SIGHUP reloads.
+struct Credentials {
+  std::string api_token;
+  std::optional<io::TlsCertificate> api_certificate;
+  io::TlsClient etcd_tls;
+};
+
 struct ControllerOptions {
   std::string name;
-  std::string address;      // For agents and gateways.
-  std::string api_address;  // For HTTP.
-  std::optional<io::TlsCertificate> api_certificate;
+  std::string address;         // For agents and gateways.
+  std::string api_address;     // For HTTP.
+  std::string client_address;  // host:port in the URLs of databases.
   std::vector<std::string> etcd_urls;
-  io::TlsClient etcd_tls;
   std::string cluster_key;
-  ApiOptions api;
   FleetOptions fleet;
   int64_t replace_delay_ns = 600 * kSecond;
+  int64_t inventory_interval_ns = 60 * kSecond;
+  int usage_retention_days = 35;
 };
 
 // Puts the controller's parts together, and runs their periodic work while it leads. Lives as long as its
 // loop.
 class Controller {
  public:
-  Controller(const io::Environment& environment, ControllerOptions options);
+  Controller(const io::Environment& environment, ControllerOptions options, Credentials credentials);
 
   absl::Status Start();
+  // Open connections keep their certificates.
+  void SetCredentials(Credentials credentials);
   std::vector<service::Sample> CollectMetrics() const;
 
  private:
   void RunWhileLeading(int64_t interval_ns, std::function<void()> work);
+  void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void PurgeDatabases();
 
   const io::Environment environment_;
   const ControllerOptions options_;
+  Credentials credentials_;
   EtcdClient etcd_;
+  UsageLedger usage_;
   StateStore store_;
   NodeRegistry nodes_;
   Fleet fleet_;
+  Auditor auditor_;
   Failover failover_;
+  Rebalancer rebalancer_;
   Membership membership_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;

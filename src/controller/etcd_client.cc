@@ -44,6 +44,10 @@ EtcdClient::EtcdClient(const io::Environment& environment, const std::vector<std
   for (const std::string& url : urls) members_.emplace_back(environment, url, tls);
 }
 
+void EtcdClient::SetTls(const io::TlsClient& tls) {
+  for (service::HttpClient& member : members_) member.SetTls(tls);
+}
+
 absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std::string& body) {
   const int64_t deadline_ns = io::GetMonotonicNs() + kRetryTimeoutNs;
   while (true) {
@@ -51,7 +55,7 @@ absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std:
     absl::StatusOr<service::HttpResponse> response =
         members_[index].Send({"POST", path, body}, kRequestTimeoutNs);
     if (response.ok() && response->status == 200) return std::move(response->body);
-    member_index_ = (index + 1) % members_.size();
+    if (member_index_ == index) member_index_ = (index + 1) % members_.size();
     if (io::GetMonotonicNs() > deadline_ns) {
       return absl::UnavailableError("etcd: " +
                                     (response.ok() ? response->body : GetStatusMessage(response.status())));
@@ -63,7 +67,17 @@ absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std:
 absl::StatusOr<std::vector<EtcdClient::Entry>> EtcdClient::ReadPrefix(const std::string& prefix) {
   std::string range_end = prefix;
   ++range_end.back();
-  const json request = {{"key", EncodeBase64(prefix)}, {"range_end", EncodeBase64(range_end)}};
+  return ReadRange(prefix, range_end);
+}
+
+absl::Status EtcdClient::DeleteRange(const std::string& first_key, const std::string& end_key) {
+  const json request = {{"key", EncodeBase64(first_key)}, {"range_end", EncodeBase64(end_key)}};
+  return ParseReply(Post("/v3/kv/deleterange", request.dump())).status();
+}
+
+absl::StatusOr<std::vector<EtcdClient::Entry>> EtcdClient::ReadRange(const std::string& first_key,
+                                                                     const std::string& end_key) {
+  const json request = {{"key", EncodeBase64(first_key)}, {"range_end", EncodeBase64(end_key)}};
   TUSKER_ASSIGN_OR_RETURN(const json reply, ParseReply(Post("/v3/kv/range", request.dump())));
   std::vector<Entry> entries;
   for (const json& entry : reply.value("kvs", json::array())) {

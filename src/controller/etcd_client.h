@@ -30,11 +30,16 @@ class EtcdClient {
   EtcdClient(const io::Environment& environment, const std::vector<std::string>& urls,
              const io::TlsClient& tls);
 
-  // Linearizable.
+  // For new connections.
+  void SetTls(const io::TlsClient& tls);
+
+  // Linearizable. A range excludes `end_key`.
+  absl::StatusOr<std::vector<Entry>> ReadRange(const std::string& first_key, const std::string& end_key);
   absl::StatusOr<std::vector<Entry>> ReadPrefix(const std::string& prefix);
   // Applies the change if every guard holds, and returns the new revision. Fails with kAborted otherwise.
   // After any other error the outcome is unknown.
   absl::StatusOr<int64_t> ApplyIfUnchanged(const std::vector<Guard>& guards, const Change& change);
+  absl::Status DeleteRange(const std::string& first_key, const std::string& end_key);
   absl::StatusOr<int64_t> GrantLease(int ttl_seconds);
   // Fails with kAborted if the lease has expired.
   absl::Status RenewLease(int64_t lease_id);

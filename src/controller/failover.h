@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <map>
+#include <span>
 
 #include "controller/fleet.h"
 
@@ -13,30 +14,23 @@ class Failover {
   Failover(StateStore& store, NodeRegistry& nodes, Fleet& fleet)
       : store_(store), nodes_(nodes), fleet_(fleet) {}
 
-  void HandleLeadershipChange() { audited_ids_.clear(); }
-
-  // These park. The first three are called periodically.
-  void AuditAllGenerations();
+  // Both park. The first is called periodically.
   void MoveDatabasesOffDeadHosts();
-  void MoveDatabasesOffDrainingHosts();
-  // See Fleet::MoveDatabase.
-  absl::Status MoveDatabase(const std::string& name, const std::string& host);
   absl::Status ConfirmGeneration(const control::ConfirmGeneration& request);
 
-  // Raises the generation above every promise that the volume's nodes report. etcd may have been restored
-  // from a backup, so a generation is confirmed or assigned only after this has succeeded under the current
-  // leader.
-  absl::Status AuditGeneration(control::DatabaseId id);
+  uint64_t GetFailoverCount() const { return failover_count_; }
 
  private:
-  bool IsComputeAlive(control::DatabaseId id);
-  absl::Status MoveOffDeadHost(control::DatabaseId id);
-  bool IsHostDead(const std::string& host) const;
+  // Moves nothing before `timeout_time_ns`, when the heartbeat timeout of their hosts ends.
+  void ProbeAndMove(std::span<const control::ComputeSummary> computes, int64_t timeout_time_ns);
+  absl::Status MoveOffDeadHost(const control::ComputeSummary& compute);
 
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
-  std::set<control::DatabaseId> audited_ids_;
+  // Of the computes that answered although their agent does not.
+  std::map<control::DatabaseId, int64_t> next_probe_times_ns_;
+  uint64_t failover_count_ = 0;
 };
 
 }  // namespace tusker::controller

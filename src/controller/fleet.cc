@@ -13,7 +13,6 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 63;
 constexpr int kMaxUnits = 1024;
-constexpr size_t kWriteQuorum = 4;
 constexpr int kMaxCreateAttemptCount = 4;
 constexpr size_t kMaxScheduleCount = 100;
 constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd value is at most 1.5 MiB.
@@ -66,12 +65,8 @@ absl::StatusOr<std::string> Fleet::CreateDatabase(const std::string& name, int m
   TUSKER_RETURN_IF_ERROR(ValidateName(name));
   TUSKER_RETURN_IF_ERROR(ValidateBounds(min_units, max_units));
   const NameLock lock(*this, name);
-  if (const DatabaseRecord* existing = store_.FindLiveDatabase(name)) {
-    if (existing->state == DatabaseState::kReady) {
-      return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
-    }
-    TUSKER_RETURN_IF_ERROR(PurgeLocked(existing->assignment.database_id));
-  }
+  if (store_.FindLiveDatabase(name) != nullptr)
+    return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
 
   DatabaseRecord record{.assignment = options_.defaults, .create_time_us = GetWallTimeUs()};
   std::string password = SetNewPassword(record);
@@ -84,14 +79,8 @@ absl::StatusOr<std::string> Fleet::CreateDatabase(const std::string& name, int m
   TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseMembers(ListCandidates(control::NodeRole::kStorage)));
   TUSKER_ASSIGN_OR_RETURN(record.host, ChooseHost(assignment));
 
-  const auto add_pending_load = [&](int change) {
-    pending_loads_[record.host] += change;
-    for (const storage::Member& member : assignment.members) pending_loads_[member.name] += change;
-  };
-  add_pending_load(1);
-  const absl::Status stored = store_.PutDatabase(record);
-  add_pending_load(-1);
-  TUSKER_RETURN_IF_ERROR(stored);
+  TUSKER_RETURN_IF_ERROR(StoreAndPublish(record));
+  store_.MarkAudited(assignment.database_id);
   TUSKER_RETURN_IF_ERROR(CreateVolume(assignment));
   TUSKER_RETURN_IF_ERROR(UpdateLocked(assignment.database_id, [](DatabaseRecord& created) {
     created.state = DatabaseState::kReady;
@@ -118,9 +107,10 @@ absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
     created_count += status.ok();
     if (!status.ok()) failures += fmt::format("; {}: {}", member.name, GetStatusMessage(status));
   });
-  if (created_count >= kWriteQuorum) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "{} storage nodes created the volume, and {} are required{}", created_count, kWriteQuorum, failures));
+  if (created_count >= storage::kWriteQuorum) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} storage nodes created the volume, and {} are required{}", created_count,
+                  storage::kWriteQuorum, failures));
 }
 
 absl::StatusOr<std::string> Fleet::RotatePassword(const std::string& name) {
@@ -139,7 +129,7 @@ absl::Status Fleet::DropDatabase(const std::string& name, bool purges) {
   if (record == nullptr) return MakeNotFoundError(name);
   const control::DatabaseId id = record->assignment.database_id;
   LogInfo("{} database {}", purges ? "purging" : "dropping", name);
-  if (purges || record->state == DatabaseState::kCreating) return PurgeLocked(id);
+  if (purges) return PurgeLocked(id);
   return UpdateLocked(id, [&](DatabaseRecord& dropped) {
     dropped.state = DatabaseState::kDropped;
     dropped.drop_time_us = GetWallTimeUs();
@@ -165,7 +155,7 @@ absl::Status Fleet::UndropDatabase(const std::string& name) {
   if (record == nullptr) return absl::NotFoundError(fmt::format("no dropped database is named \"{}\"", name));
   return UpdateLocked(record->assignment.database_id, [&](DatabaseRecord& restored) -> absl::Status {
     restored.state = DatabaseState::kReady;
-    ++restored.assignment.generation;
+    restored.assignment.generation = MakeGeneration(restored);
     TUSKER_ASSIGN_OR_RETURN(restored.host, ChooseHost(restored.assignment));
     return absl::OkStatus();
   });
@@ -178,6 +168,8 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id) {
       record->state == DatabaseState::kDropped &&
       GetWallTimeUs() - record->drop_time_us < options_.drop_grace_period_ns / kMicrosecond;
   if (record->state == DatabaseState::kReady || is_in_grace_period) return absl::OkStatus();
+  // The record may predate the end of the creation, or an undrop.
+  if (record->state != DatabaseState::kPurging && !store_.IsAudited(id)) return absl::OkStatus();
   const NameLock lock(*this, record->assignment.database_name);
   return PurgeLocked(id);
 }
@@ -190,8 +182,7 @@ absl::Status Fleet::PurgeLocked(control::DatabaseId id) {
       return absl::OkStatus();
     }));
   }
-  std::vector<storage::Member> members = record.assignment.members;
-  members.insert(members.end(), record.next_members.begin(), record.next_members.end());
+  const std::vector<storage::Member> members = record.ListAllMembers();
   bool is_deleted = true;
   io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
     const storage::Member& member = members[index];
@@ -278,13 +269,14 @@ absl::Status Fleet::MoveDatabase(const std::string& name, const std::string& hos
   TUSKER_RETURN_IF_ERROR(CheckHostHasRoom(new_host, current.assignment));
 
   const control::DatabaseId id = current.assignment.database_id;
+  if (!store_.IsAudited(id)) return MakeUnauditedError();
   control::Handover handover;
   const auto hand_over = [&](DatabaseRecord& record) -> absl::Status {
     TUSKER_ASSIGN_OR_RETURN(handover,
                             nodes_.GetChannels().Call(store_.FindNode(record.host)->address,
                                                       control::HandOverSessions{id}, kStorageCallTimeoutNs));
     LogInfo("database {} moves from {} to {}", name, record.host, new_host);
-    handover.exited_generation = record.assignment.generation++;
+    handover.exited_generation = std::exchange(record.assignment.generation, MakeGeneration(record));
     record.host = new_host;
     return absl::OkStatus();
   };
@@ -322,7 +314,7 @@ void Fleet::EndFinishedRecoveries() {
 
 absl::StatusOr<DatabaseRecord> Fleet::GetReadyDatabase(const std::string& name) const {
   const DatabaseRecord* const record = store_.FindLiveDatabase(name);
-  if (record == nullptr || record->state != DatabaseState::kReady) return MakeNotFoundError(name);
+  if (record == nullptr) return MakeNotFoundError(name);
   return *record;
 }
 
@@ -344,11 +336,42 @@ absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Mutation&
   return UpdateLocked(record.assignment.database_id, mutate);
 }
 
-absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutate) {
+absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
+                                   const control::Handover& handover) {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   if (record == nullptr) return absl::NotFoundError("the database was purged");
   const NameLock lock(*this, record->assignment.database_name);
-  return UpdateLocked(id, mutate);
+  return UpdateLocked(id, mutate, handover);
+}
+
+absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  const std::string name = record.assignment.database_name;
+  const NameLock lock(*this, name);
+  if (const DatabaseRecord* stored = store_.FindDatabase(id); stored && stored->version >= record.version)
+    return absl::OkStatus();
+  const auto append_id_to_name = [&](DatabaseRecord& renamed) {
+    const std::string suffix = fmt::format("-{:016x}", renamed.assignment.database_id);
+    renamed.assignment.database_name = name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
+    renamed.assignment.generation = MakeGeneration(renamed);
+    LogWarning("two databases are named {}; the older is now {}", name, renamed.assignment.database_name);
+    return absl::OkStatus();
+  };
+  const DatabaseRecord* const other = store_.FindLiveDatabase(name);
+  if (record.state == DatabaseState::kReady && other != nullptr && other->assignment.database_id != id) {
+    if (other->version < record.version) {
+      TUSKER_RETURN_IF_ERROR(UpdateLocked(other->assignment.database_id, append_id_to_name));
+    } else {
+      TUSKER_RETURN_IF_ERROR(append_id_to_name(record));
+      ++record.version;
+    }
+  }
+  LogWarning("restoring the record of database {} from its storage nodes", record.assignment.database_name);
+  return StoreAndPublish(record);
+}
+
+uint64_t Fleet::MakeGeneration(const DatabaseRecord& record) const {
+  return std::max<uint64_t>(record.GetMaxGeneration() + 1, std::max<int64_t>(GetWallTimeUs() / 1000, 0));
 }
 
 absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate,
@@ -357,23 +380,40 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate,
   if (stored == nullptr) return absl::NotFoundError("the database was purged");
   const int64_t term = store_.GetTerm();
   DatabaseRecord record = *stored;
-  const std::string previous_host = record.host;
   TUSKER_RETURN_IF_ERROR(mutate(record));
   // Another controller may have changed the record while `mutate` was parked.
   if (term != store_.GetTerm()) return MakeNotLeaderError();
-  const std::string host = record.host;
-  pending_loads_[host] += host != previous_host;
-  absl::Status status = store_.PutDatabase(std::move(record));
-  pending_loads_[host] -= host != previous_host;
-  if (status.ok()) nodes_.PublishDatabase(id, previous_host, handover);
-  return status;
+  // A change to what may be an old backup must not outrank the changes that followed the backup.
+  record.version = std::max<uint64_t>(record.version + 1, store_.IsAudited(id) ? GetWallTimeUs() : 0);
+  return StoreAndPublish(record, handover);
+}
+
+absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const control::Handover& handover) {
+  const control::DatabaseId id = record.assignment.database_id;
+  const DatabaseRecord* const stored = store_.FindDatabase(id);
+  const std::string previous_host = stored != nullptr ? stored->host : record.host;
+  std::vector<std::string> newly_used_nodes;
+  if (stored == nullptr || stored->host != record.host) newly_used_nodes.push_back(record.host);
+  for (const storage::Member& member : record.ListAllMembers()) {
+    if (stored == nullptr || FindMember(stored->ListAllMembers(), member.name) == nullptr)
+      newly_used_nodes.push_back(member.name);
+  }
+  for (const std::string& name : newly_used_nodes) ++pending_loads_[name];
+  const absl::Status status = store_.PutDatabase(record);
+  for (const std::string& name : newly_used_nodes) --pending_loads_[name];
+  if (!status.ok() || record.state == DatabaseState::kCreating) return status;
+  nodes_.PublishDatabase(id, previous_host, handover);
+  nodes_.SaveCatalogEntry(record);
+  return absl::OkStatus();
 }
 
 std::vector<Candidate> Fleet::ListCandidates(control::NodeRole role) const {
   std::map<std::string, int64_t> loads = pending_loads_;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (role == control::NodeRole::kStorage) {
-      for (const storage::Member& member : record.assignment.members) ++loads[member.name];
+      for (const storage::Member& member :
+           record.next_members.empty() ? record.assignment.members : record.next_members)
+        ++loads[member.name];
     } else if (record.state <= DatabaseState::kReady) {
       loads[record.host] += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
     }

@@ -38,7 +38,7 @@ class Fleet {
   absl::Status RemoveSchedule(const std::string& name, uint64_t schedule_id);
 
   // Moves the database with its sessions, to `host` or, if that is empty, the best other one. Fails with
-  // kAborted, having changed nothing, while a transaction stays open. The generation must have been audited.
+  // kAborted, having changed nothing, while a transaction stays open.
   absl::Status MoveDatabase(const std::string& name, const std::string& host);
 
   // Lets a database that does not serve open once while assuming fewer nodes with old copies.
@@ -49,7 +49,14 @@ class Fleet {
   control::ComputeDescription DescribeCompute(const DatabaseRecord& record, bool includes_history);
 
   // Applies `mutate` to a copy of the current record, stores it and publishes it.
-  absl::Status UpdateDatabase(control::DatabaseId id, const Mutation& mutate);
+  absl::Status UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
+                              const control::Handover& handover = {});
+  // Stores and publishes `record`, unless etcd has that version or a higher one. If two ready databases then
+  // have one name, the one with the lower version gets its id appended.
+  absl::Status AdoptRecord(DatabaseRecord record);
+  // The next generation of the database. It is at least the wall-clock time in milliseconds, so one that
+  // was assigned after a backup of etcd, even if no writer used it, is not assigned again after a restore.
+  uint64_t MakeGeneration(const DatabaseRecord& record) const;
   // Purges the database if its creation was interrupted, its grace period is over, or a purge is unfinished.
   absl::Status PurgeIfDue(control::DatabaseId id);
 
@@ -76,6 +83,7 @@ class Fleet {
   // `mutate` may fill in `handover`, which is read afterwards.
   absl::Status UpdateLocked(control::DatabaseId id, const Mutation& mutate,
                             const control::Handover& handover = {});
+  absl::Status StoreAndPublish(const DatabaseRecord& record, const control::Handover& handover = {});
   absl::Status CreateVolume(const control::Assignment& assignment);
   absl::Status PurgeLocked(control::DatabaseId id);
   // The most recently dropped database of this name, or null.

@@ -1,34 +1,56 @@
 #include <CLI/CLI.hpp>
+#include <csignal>
 
+#include "common/log.h"
+#include "common/status.h"
 #include "controller/controller.h"
 #include "io/system_loop.h"
 #include "service/program.h"
+#include "service/signals.h"
+
+namespace {
+
+bool IsLoopback(std::string_view address) {
+  return address.starts_with("127.") || address.starts_with("localhost:") || address.starts_with("[::1]:");
+}
+
+std::string CheckEtcdUrl(const std::string& url) {
+  constexpr std::string_view kPlaintextScheme = "http://";
+  const bool is_valid = url.starts_with("https://") || (url.starts_with(kPlaintextScheme) &&
+                                                        IsLoopback(url.substr(kPlaintextScheme.size())));
+  return is_valid ? "" : url + " must start with https://, or with http:// if it is on loopback";
+}
+
+}  // namespace
 
 int main(int argument_count, char** arguments) {
   using namespace tusker;
   controller::ControllerOptions options;
   control::Assignment& defaults = options.fleet.defaults;
   defaults.owner_name = "tusker";
-  std::string cluster_key_path, token_path, certificate_path, key_path, metrics_address;
+  std::string cluster_key_path, token_path, certificate_path, key_path;
+  service::MetricsOptions metrics_options;
   std::string etcd_authority_path, etcd_certificate_path, etcd_key_path;
   int64_t pool_mib_per_unit = defaults.pool_bytes_per_unit / kMiB;
   int64_t commit_timeout_ms = defaults.commit_timeout_ns / kMillisecond;
   int64_t drop_grace_seconds = options.fleet.drop_grace_period_ns / kSecond;
   int64_t replace_delay_seconds = options.replace_delay_ns / kSecond;
-  CLI::App app("Serves the HTTP API, places databases, and repairs the fleet. Its state is in etcd.");
+  int64_t inventory_seconds = options.inventory_interval_ns / kSecond;
+  CLI::App app(
+      "Serves the HTTP API, places databases, and repairs the fleet. Its state is in etcd. SIGHUP reloads "
+      "the token and the certificates.");
   app.option_defaults()->always_capture_default();
   app.add_option("--name", options.name, "Unique in the cluster")->required();
   app.add_option("--listen", options.address, "host:port for agents and gateways")->required();
   app.add_option("--api-listen", options.api_address, "host:port of the HTTP API")->required();
-  app.add_option("--client-address", options.api.client_address,
-                 "host:port of the gateways, for database URLs")
+  app.add_option("--client-address", options.client_address, "host:port of the gateways, for database URLs")
       ->required();
   app.add_option("--cluster-key-file", cluster_key_path)->required();
   app.add_option("--token-file", token_path, "The bearer token of the HTTP API")->required();
   app.add_option("--tls-certificate", certificate_path,
                  "PEM file of the HTTP API; required unless it is on loopback");
   app.add_option("--tls-key", key_path, "PEM file");
-  app.add_option("--etcd", options.etcd_urls, "URL of each etcd member")->required();
+  app.add_option("--etcd", options.etcd_urls, "URL of each etcd member")->required()->check(CheckEtcdUrl);
   app.add_option("--etcd-ca", etcd_authority_path,
                  "PEM file of the authority that signed etcd's certificates");
   app.add_option("--etcd-certificate", etcd_certificate_path,
@@ -43,7 +65,13 @@ int main(int argument_count, char** arguments) {
   app.add_option("--replace-after-seconds", replace_delay_seconds,
                  "How long a storage node is down before its copies move to others of its zone")
       ->check(CLI::Range(1, 1 << 30));
-  app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
+  app.add_option(
+         "--inventory-seconds", inventory_seconds,
+         "How often the volumes are listed, to sample their sizes and repair their copies of the records")
+      ->check(CLI::Range(1, 1800));
+  app.add_option("--usage-retention-days", options.usage_retention_days, "How long the hourly usage is kept")
+      ->check(CLI::Range(1, 400));
+  service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 
   service::InitializeProcess(options.name);
@@ -52,21 +80,33 @@ int main(int argument_count, char** arguments) {
   options.fleet.drop_grace_period_ns = drop_grace_seconds * kSecond;
   options.replace_delay_ns = replace_delay_seconds * kSecond;
   options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
-  options.api.token = service::ExitOnError(service::ReadSecretFile(token_path));
-  options.etcd_tls =
-      service::ExitOnError(io::TlsClient::Load(etcd_authority_path, etcd_certificate_path, etcd_key_path));
-  if (!certificate_path.empty()) {
-    options.api_certificate = service::ExitOnError(io::TlsCertificate::Load(certificate_path, key_path));
-  } else if (!options.api_address.starts_with("127.") && !options.api_address.starts_with("localhost:")) {
-    service::ExitOnError(
-        absl::InvalidArgumentError("--api-listen is not on loopback, so --tls-certificate is required"));
-  }
+  options.inventory_interval_ns = inventory_seconds * kSecond;
+  const auto load_credentials = [&]() -> absl::StatusOr<controller::Credentials> {
+    controller::Credentials credentials;
+    TUSKER_ASSIGN_OR_RETURN(credentials.api_token, service::ReadSecretFile(token_path));
+    TUSKER_ASSIGN_OR_RETURN(credentials.etcd_tls,
+                            io::TlsClient::Load(etcd_authority_path, etcd_certificate_path, etcd_key_path));
+    if (!certificate_path.empty()) {
+      TUSKER_ASSIGN_OR_RETURN(credentials.api_certificate,
+                              io::TlsCertificate::Load(certificate_path, key_path));
+    } else if (!IsLoopback(options.api_address)) {
+      return absl::InvalidArgumentError("--api-listen is not on loopback, so --tls-certificate is required");
+    }
+    return credentials;
+  };
 
   io::SystemLoop loop;
   const io::Environment environment = io::MakeSystemEnvironment(loop);
-  controller::Controller controller(environment, options);
+  controller::Controller controller(environment, options, service::ExitOnError(load_credentials()));
+  const service::SignalWatcher signals(loop, {SIGHUP}, [&](int) {
+    absl::StatusOr<controller::Credentials> credentials = load_credentials();
+    if (!credentials.ok())
+      return LogError("keeping the old credentials: {}", GetStatusMessage(credentials.status()));
+    controller.SetCredentials(*std::move(credentials));
+    LogInfo("reloaded the token and the certificates");
+  });
   service::ExitOnError(controller.Start());
   const auto metrics = service::ExitOnError(
-      service::ServeMetrics(environment, metrics_address, [&] { return controller.CollectMetrics(); }));
+      service::ServeMetrics(environment, metrics_options, [&] { return controller.CollectMetrics(); }));
   loop.Run();
 }

@@ -2,25 +2,30 @@
 
 #include "common/log.h"
 #include "common/status.h"
+#include "io/fiber.h"
 #include "io/parallel.h"
+#include "volume/quorum_volume.h"
 
 namespace tusker::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentChangeCount = 32;
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
+// The nodes go on copying between attempts.
+constexpr int64_t kRebuildAttemptTimeoutNs = 15 * kSecond;
 
 }  // namespace
 
 bool Membership::MustLeave(const std::string& node_name) const {
   const NodeRecord* const node = store_.FindNode(node_name);
-  return node == nullptr || node->is_draining || nodes_.GetDowntimeNs(node_name) > replace_delay_ns_;
+  return node == nullptr || node->is_draining ||
+         (!nodes_.IsUp(node_name) && nodes_.GetSilenceNs(node_name) > replace_delay_ns_);
 }
 
 std::optional<std::vector<storage::Member>> Membership::PlanReplacement(
-    const std::vector<storage::Member>& members) const {
+    const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const {
   for (size_t index = 0; index < members.size(); ++index) {
-    if (!MustLeave(members[index].name)) continue;
+    if (!MustLeave(members[index].name) || FindMember(kept_members, members[index].name) != nullptr) continue;
     if (auto newcomer =
             ChooseReplacement(fleet_.ListCandidates(control::NodeRole::kStorage), members, index)) {
       std::vector<storage::Member> next_members = members;
@@ -45,18 +50,25 @@ void Membership::ReplaceMembers() {
 
   std::vector<control::DatabaseId> ids;
   std::vector<control::DatabaseId> waiting_ids;
+  size_t active_count = 0;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kReady) continue;
+    if (record.state != DatabaseState::kReady || record.is_rebuilding) continue;
     const std::vector<storage::Member>& members = record.assignment.members;
     if (!record.next_members.empty()) {
       ids.push_back(id);
-    } else if (!leaving_names.empty() && std::any_of(members.begin(), members.end(), [&](const auto& member) {
-                 return leaving_names.contains(member.name);
-               })) {
+      // A change whose newcomer is down does not keep others from starting.
+      active_count +=
+          std::all_of(record.next_members.begin(), record.next_members.end(), [&](const auto& member) {
+            return nodes_.IsUp(member.name) || FindMember(members, member.name) != nullptr;
+          });
+    } else if (!leaving_names.empty() && store_.IsAudited(id) &&
+               std::any_of(members.begin(), members.end(),
+                           [&](const auto& member) { return leaving_names.contains(member.name); })) {
       waiting_ids.push_back(id);
     }
   }
-  for (size_t index = 0; index < waiting_ids.size() && ids.size() < kMaxConcurrentChangeCount; ++index)
+  for (size_t index = 0; index < waiting_ids.size() && active_count + index < kMaxConcurrentChangeCount;
+       ++index)
     ids.push_back(waiting_ids[index]);
   io::ForEachConcurrently(ids.size(), kMaxConcurrentChangeCount, [&](size_t index) {
     const absl::Status status = AdvanceChange(ids[index]);
@@ -79,21 +91,27 @@ bool Membership::IsCommitted(control::DatabaseId id, const std::vector<storage::
 absl::Status Membership::AdvanceChange(control::DatabaseId id) {
   const DatabaseRecord* const stored = store_.FindDatabase(id);
   if (stored == nullptr) return absl::OkStatus();
-  if (stored->next_members.empty()) {
+  const std::vector<storage::Member> members = stored->assignment.members;
+  const storage::ChangeMembersRequest request{id, stored->next_members};
+  const auto update_if_unchanged = [&](const Fleet::Mutation& mutate) {
     return fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
-      auto next_members = PlanReplacement(record.assignment.members);
-      if (!next_members) return absl::UnavailableError("no storage node can take the copy");
-      record.next_members = *std::move(next_members);
+      const bool is_unchanged =
+          record.assignment.members == members && record.next_members == request.members;
+      return is_unchanged ? mutate(record) : absl::AbortedError("the membership has changed");
+    });
+  };
+  if (!request.members.empty() && IsCommitted(id, request.members)) {
+    return update_if_unchanged([&](DatabaseRecord& record) {
+      LogInfo("database {} has its new storage node", record.assignment.database_name);
+      record.assignment.members = std::exchange(record.next_members, {});
       return absl::OkStatus();
     });
   }
-
-  const storage::ChangeMembersRequest request{id, stored->next_members};
-  if (IsCommitted(id, request.members)) {
-    return fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
-      LogInfo("database {} has its new storage node", record.assignment.database_name);
-      record.assignment.members = request.members;
-      record.next_members.clear();
+  // A newcomer that must leave before it has joined is replaced too.
+  if (const auto next_members = request.members.empty() ? PlanReplacement(members, {})
+                                                        : PlanReplacement(request.members, members)) {
+    return update_if_unchanged([&](DatabaseRecord& record) {
+      record.next_members = *next_members;
       return absl::OkStatus();
     });
   }
@@ -101,7 +119,61 @@ absl::Status Membership::AdvanceChange(control::DatabaseId id) {
     if (nodes_.IsUp(member.name) && nodes_.GetChannels().Call(member.address, request, kCallTimeoutNs).ok())
       return absl::OkStatus();
   }
-  return absl::UnavailableError("no writer is attached to the volume");
+  return absl::UnavailableError("no storage node can take the copy, or no writer is attached to the volume");
+}
+
+absl::Status Membership::StartRebuild(const std::string& name) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  return fleet_.UpdateDatabase(current.assignment.database_id, [&](DatabaseRecord& record) -> absl::Status {
+    const std::vector<storage::Member>& members = record.assignment.members;
+    const size_t survivor_count = std::count_if(members.begin(), members.end(),
+                                                [&](const auto& member) { return nodes_.IsUp(member.name); });
+    if (survivor_count != storage::kReadQuorum) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} of the 6 storage nodes of database \"{}\" are up, and a rebuild needs exactly {}: with more, "
+          "\"tusker node drain\" replaces the others; with fewer, acknowledged commits may be missing",
+          survivor_count, name, storage::kReadQuorum));
+    }
+    TUSKER_ASSIGN_OR_RETURN(record.next_members,
+                            ReplaceDownMembers(fleet_.ListCandidates(control::NodeRole::kStorage), members));
+    record.is_rebuilding = true;
+    LogWarning("rebuilding database {} from {} copies", name, survivor_count);
+    return absl::OkStatus();
+  });
+}
+
+void Membership::RebuildVolumes() {
+  std::vector<control::DatabaseId> ids;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state == DatabaseState::kReady && record.is_rebuilding) ids.push_back(id);
+  }
+  io::ForEachConcurrently(ids.size(), kMaxConcurrentChangeCount, [&](size_t index) {
+    const absl::Status status = RebuildVolume(ids[index]);
+    if (!status.ok()) LogWarning("the rebuild of {:016x} goes on: {}", ids[index], GetStatusMessage(status));
+  });
+}
+
+absl::Status Membership::RebuildVolume(control::DatabaseId id) {
+  volume::QuorumVolumeOptions options{.volume_id = id, .cluster_key = cluster_key_};
+  TUSKER_RETURN_IF_ERROR(fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
+    if (record.state != DatabaseState::kReady || !record.is_rebuilding)
+      return absl::AbortedError("it has ended");
+    options.generation = record.rebuild_generation = fleet_.MakeGeneration(record);
+    options.members = record.next_members;
+    options.max_rollback_nodes = record.assignment.max_rollback_nodes;
+    options.opening_max_rollback_nodes = record.assignment.opening_max_rollback_nodes;
+    return absl::OkStatus();
+  }));
+  TUSKER_RETURN_IF_ERROR(
+      volume::RebuildVolume(environment_, options, io::GetMonotonicNs() + kRebuildAttemptTimeoutNs));
+  return fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
+    if (record.next_members != options.members) return absl::AbortedError("other members were chosen");
+    LogInfo("database {} is rebuilt", record.assignment.database_name);
+    record.assignment.members = std::exchange(record.next_members, {});
+    record.assignment.generation = fleet_.MakeGeneration(record);
+    record.is_rebuilding = false;
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace tusker::controller

@@ -5,26 +5,41 @@
 namespace tusker::controller {
 
 // Moves the copies of volumes off storage nodes that are draining or have long been down. The volume's writer
-// does the change; the controller stores the goal, repeats the request, and records the result.
+// does the change; the controller stores the goal, repeats the request, and records the result. A volume that
+// has lost its write quorum has no writer, so the controller rebuilds it itself.
 class Membership {
  public:
-  Membership(StateStore& store, NodeRegistry& nodes, Fleet& fleet, int64_t replace_delay_ns)
-      : store_(store), nodes_(nodes), fleet_(fleet), replace_delay_ns_(replace_delay_ns) {}
+  Membership(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, Fleet& fleet,
+             std::string cluster_key, int64_t replace_delay_ns)
+      : environment_(environment),
+        store_(store),
+        nodes_(nodes),
+        fleet_(fleet),
+        cluster_key_(std::move(cluster_key)),
+        replace_delay_ns_(replace_delay_ns) {}
 
-  // Parks. Called periodically.
+  // Both park, and are called periodically.
   void ReplaceMembers();
+  void RebuildVolumes();
+
+  // Stores the goal of replacing the three members that are down. The operator has confirmed that they are
+  // destroyed.
+  absl::Status StartRebuild(const std::string& name);
 
  private:
   bool MustLeave(const std::string& node_name) const;
-  // `members` with one that must leave replaced, or nothing if none must or can.
+  // `members` with one replaced that must leave and is not in `kept_members`, or nothing if none must or can.
   std::optional<std::vector<storage::Member>> PlanReplacement(
-      const std::vector<storage::Member>& members) const;
+      const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const;
   absl::Status AdvanceChange(control::DatabaseId id);
   bool IsCommitted(control::DatabaseId id, const std::vector<storage::Member>& members);
+  absl::Status RebuildVolume(control::DatabaseId id);
 
+  const io::Environment environment_;
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
+  const std::string cluster_key_;
   const int64_t replace_delay_ns_;
 };
 

@@ -1,9 +1,8 @@
 #include "controller/node_registry.h"
 
-#include <set>
-
 #include "common/log.h"
 #include "common/status.h"
+#include "control/state_file.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 #include "storage_protocol/messages.h"
@@ -16,6 +15,8 @@ using control::NodeRole;
 constexpr int64_t kPublishTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollTimeoutNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 64;
+// A storage node rewrites the entry with each checkpoint of the volume.
+constexpr size_t kMaxCatalogEntryBytes = 4 * kKiB;
 
 template <typename Update>
 void SendWithoutWaiting(rpc::Channel& channel, const Update& update) {
@@ -32,8 +33,8 @@ NodeRegistry::NodeRegistry(const io::Environment& environment, StateStore& store
       cluster_key_(cluster_key),
       channels_(environment, cluster_key) {}
 
-absl::Status NodeRegistry::Listen(const std::string& address, MessageHandler on_message) {
-  on_message_ = std::move(on_message);
+absl::Status NodeRegistry::Listen(const std::string& address, Handlers handlers) {
+  handlers_ = std::move(handlers);
   const auto on_close = [this](rpc::Channel& channel, const absl::Status&) {
     if (NodeState* state = FindState(channel)) state->is_answering = false;
   };
@@ -50,6 +51,15 @@ void NodeRegistry::HandleLeadershipChange() {
   for (const auto& [name, state] : std::exchange(states_, {})) {
     if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   }
+  are_routes_complete_ = false;
+  if (!store_.IsLeader()) return;
+  environment_.loop.SpawnFiber([this, term = store_.GetTerm()] {
+    do io::SleepFor(control::kHeartbeatTimeoutNs);
+    while (!registering_names_.empty());
+    if (term != store_.GetTerm()) return;
+    are_routes_complete_ = true;
+    SendToGateways(MakeRouteUpdate(true));
+  });
 }
 
 bool NodeRegistry::IsUp(const std::string& name) const {
@@ -59,8 +69,8 @@ bool NodeRegistry::IsUp(const std::string& name) const {
          io::GetMonotonicNs() - entry->second.last_answer_ns < control::kHeartbeatTimeoutNs;
 }
 
-int64_t NodeRegistry::GetDowntimeNs(const std::string& name) const {
-  if (IsUp(name)) return 0;
+int64_t NodeRegistry::GetSilenceNs(const std::string& name) const {
+  if (registering_names_.contains(name)) return 0;
   const auto entry = states_.find(name);
   return io::GetMonotonicNs() -
          std::max(leadership_start_ns_, entry == states_.end() ? 0 : entry->second.last_answer_ns);
@@ -74,6 +84,11 @@ const storage::NodeStatus* NodeRegistry::FindStorageStatus(const std::string& na
 control::ComputeSummary NodeRegistry::GetComputeSummary(control::DatabaseId id) const {
   const auto entry = computes_.find(id);
   return entry == computes_.end() ? control::ComputeSummary() : entry->second;
+}
+
+control::Heartbeat NodeRegistry::GetLastHeartbeat(const std::string& name) const {
+  const auto entry = states_.find(name);
+  return entry == states_.end() ? control::Heartbeat() : entry->second.heartbeat;
 }
 
 NodeRegistry::NodeState* NodeRegistry::FindState(const rpc::Channel& channel) {
@@ -91,7 +106,11 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
     // Heartbeats wait until the node is registered.
     channel.SetReading(false);
     environment_.loop.StartFiber([this, shared = channel.shared_from_this(), request = *request] {
-      const absl::Status status = Register(shared, request);
+      const auto position = registering_names_.insert(request.name);
+      const int64_t term = store_.GetTerm();
+      handlers_.on_registration(request);
+      const absl::Status status = term == store_.GetTerm() ? Register(shared, request) : MakeNotLeaderError();
+      registering_names_.erase(position);
       if (status.ok()) return shared->SetReading(true);
       LogWarning("cannot register {}: {}", request.name, GetStatusMessage(status));
       server_->CloseChannel(*shared);
@@ -99,12 +118,16 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
     return;
   }
   rpc::AnswerCall<control::Heartbeat>(channel, message, [&](const control::Heartbeat& heartbeat) {
-    if (NodeState* state = FindState(channel)) state->last_answer_ns = io::GetMonotonicNs();
+    if (NodeState* state = FindState(channel)) {
+      state->last_answer_ns = io::GetMonotonicNs();
+      state->heartbeat = heartbeat;
+      state->heartbeat.changed_computes = {};
+    }
     for (const control::ComputeSummary& summary : heartbeat.changed_computes)
       computes_[summary.database_id] = summary;
     return control::Acknowledgement();
   });
-  on_message_(channel, message);
+  handlers_.on_message(channel, message);
 }
 
 absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel,
@@ -127,10 +150,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   if (stored == nullptr || *stored != record) {
     TUSKER_RETURN_IF_ERROR(store_.PutNode(record));
     // Routes name the agents, and every gateway knows the others.
-    const control::RouteUpdate update = MakeRouteUpdate(request.role == NodeRole::kAgent);
-    for (const control::GatewayPeer& peer : update.gateways) {
-      if (const auto& gateway = states_[peer.name].channel) SendWithoutWaiting(*gateway, update);
-    }
+    SendToGateways(MakeRouteUpdate(request.role == NodeRole::kAgent));
   }
   if (!store_.IsLeader()) return MakeNotLeaderError();
 
@@ -141,13 +161,30 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
     SendWithoutWaiting(*channel, MakeRouteUpdate(true));
     return absl::OkStatus();
   }
-  control::HostUpdate update{.is_complete = true};
+  // An etcd without storage nodes has lost its state, and none of the agent's storage nodes has answered.
+  control::HostUpdate update{.is_complete = HasStorageNodes()};
   for (const auto& [id, database] : store_.GetDatabases()) {
     if (database.state == DatabaseState::kReady && database.host == request.name)
       update.assignments.push_back(database.assignment);
   }
   SendWithoutWaiting(*channel, update);
   return absl::OkStatus();
+}
+
+absl::Status NodeRegistry::AddHostIfUnknown(const std::string& name) {
+  const std::lock_guard lock(registration_mutex_);
+  return store_.FindNode(name) == nullptr ? store_.PutNode({name, NodeRole::kAgent}) : absl::OkStatus();
+}
+
+bool NodeRegistry::HasStorageNodes() const {
+  return std::any_of(store_.GetNodes().begin(), store_.GetNodes().end(),
+                     [](const auto& entry) { return entry.second.role == NodeRole::kStorage; });
+}
+
+void NodeRegistry::SendToGateways(const control::RouteUpdate& update) {
+  for (const control::GatewayPeer& peer : update.gateways) {
+    if (const auto& gateway = states_[peer.name].channel) SendWithoutWaiting(*gateway, update);
+  }
 }
 
 control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
@@ -161,14 +198,19 @@ control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
           assignment.generation};
 }
 
-control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool is_complete) const {
-  control::RouteUpdate update{.is_complete = is_complete};
+control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) const {
+  control::RouteUpdate update{.is_complete =
+                                  includes_all_routes && are_routes_complete_ && HasStorageNodes()};
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role == NodeRole::kGateway) update.gateways.push_back({name, node.gateway_index, node.address});
   }
-  if (!is_complete) return update;
+  if (!includes_all_routes) return update;
   for (const auto& [id, database] : store_.GetDatabases()) {
-    if (database.state == DatabaseState::kReady) update.routes.push_back(MakeRoute(database));
+    if (database.state == DatabaseState::kReady) {
+      update.routes.push_back(MakeRoute(database));
+    } else if (store_.IsAudited(id)) {
+      update.removed_database_ids.push_back(id);
+    }
   }
   return update;
 }
@@ -212,6 +254,36 @@ void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& pr
     send_update(previous_host, control::HostUpdate{.removed_database_ids = {id}});
   }
   if (pending_count > 0) answered.Wait();
+}
+
+void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
+  storage::SaveCatalogEntryRequest request{record.assignment.database_id,
+                                           {record.version, control::EncodeState(record)}};
+  if (request.entry.contents.size() > kMaxCatalogEntryBytes) {
+    DatabaseRecord shortened = record;
+    for (control::Schedule& schedule : shortened.assignment.schedules) schedule.prewarm_sql.clear();
+    request.entry.contents = control::EncodeState(shortened);
+  }
+  struct Progress {
+    size_t pending_count = 0;
+    size_t saved_count = 0;
+    io::Event finished;
+  };
+  const auto progress = std::make_shared<Progress>();
+  const std::string payload = Encode(request);
+  // The auditor sends it again to the nodes that miss it.
+  for (const storage::Member& member : record.assignment.members) {
+    if (!IsUp(member.name)) continue;
+    ++progress->pending_count;
+    channels_.GetChannel(member.address)
+        ->StartCall(request.kType, payload, kPollTimeoutNs,
+                    [progress](absl::StatusOr<std::string_view> reply) {
+                      progress->saved_count += reply.ok();
+                      if (--progress->pending_count == 0 || progress->saved_count == storage::kWriteQuorum)
+                        progress->finished.Set();
+                    });
+  }
+  if (progress->pending_count > 0) progress->finished.Wait();
 }
 
 bool NodeRegistry::Probe(const std::string& address, int64_t timeout_ns) {

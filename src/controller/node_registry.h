@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "controller/state_store.h"
@@ -15,27 +16,37 @@ namespace tusker::controller {
 // them.
 class NodeRegistry {
  public:
-  using MessageHandler = std::function<void(rpc::Channel&, const rpc::Message&)>;
+  struct Handlers {
+    // Runs on a fiber before the node is sent the state.
+    std::function<void(const control::RegisterNode&)> on_registration;
+    // Receives the messages that are not about registration.
+    std::function<void(rpc::Channel&, const rpc::Message&)> on_message;
+  };
 
   NodeRegistry(const io::Environment& environment, StateStore& store, const std::string& cluster_key);
 
-  // `on_message` receives the messages that are not about registration.
-  absl::Status Listen(const std::string& address, MessageHandler on_message);
+  absl::Status Listen(const std::string& address, Handlers handlers);
   // Drops all connections, so that the nodes register with the new leader.
   void HandleLeadershipChange();
 
-  // For how long the node has not answered this leader. Zero if it answers.
-  int64_t GetDowntimeNs(const std::string& name) const;
+  // The time since the node last answered, or since this controller began to lead.
+  int64_t GetSilenceNs(const std::string& name) const;
   bool IsUp(const std::string& name) const;
   // Null if the node has never answered.
   const storage::NodeStatus* FindStorageStatus(const std::string& name) const;
   // The last report of the database's agent, or an empty one.
   control::ComputeSummary GetComputeSummary(control::DatabaseId id) const;
+  // Without `changed_computes`.
+  control::Heartbeat GetLastHeartbeat(const std::string& name) const;
 
+  // Stores a record for a host that has not registered with this etcd.
+  absl::Status AddHostIfUnknown(const std::string& name);
   // Sends the stored record to its agent and the gateways, and parks until those that are up have applied it.
   // The others get it when they register. `previous_host` stops its compute if the database has moved.
   void PublishDatabase(control::DatabaseId id, const std::string& previous_host,
                        control::Handover handover = {});
+  // Copies the record to its storage nodes, and parks until a write quorum has it or a timeout has passed.
+  void SaveCatalogEntry(const DatabaseRecord& record);
   // Asks one storage node, or all of them, for its status.
   void PollStorageNode(const std::string& name);
   void PollStorageNodes();
@@ -51,22 +62,28 @@ class NodeRegistry {
     int64_t last_answer_ns = 0;
     bool is_answering = false;
     std::optional<storage::NodeStatus> storage_status;
+    control::Heartbeat heartbeat;
   };
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
   NodeState* FindState(const rpc::Channel& channel);
   control::Route MakeRoute(const DatabaseRecord& record) const;
-  control::RouteUpdate MakeRouteUpdate(bool is_complete) const;
+  control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;
+  bool HasStorageNodes() const;
+  void SendToGateways(const control::RouteUpdate& update);
 
   const io::Environment environment_;
   StateStore& store_;
   const std::string cluster_key_;
-  MessageHandler on_message_;
+  Handlers handlers_;
   std::unique_ptr<rpc::Server> server_;
   rpc::ChannelPool channels_;
   io::FiberMutex registration_mutex_;
+  std::multiset<std::string> registering_names_;
   int64_t leadership_start_ns_ = 0;
+  // Every live agent has had time to register, and so to reveal the databases that etcd lacks.
+  bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
 };

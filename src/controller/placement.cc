@@ -47,6 +47,33 @@ std::optional<storage::Member> ChooseReplacement(std::vector<Candidate> storage_
   return std::nullopt;
 }
 
+absl::StatusOr<std::vector<storage::Member>> ReplaceDownMembers(std::vector<Candidate> storage_nodes,
+                                                                const std::vector<storage::Member>& members) {
+  std::vector<storage::Member> result;
+  std::map<std::string, size_t> zone_counts;
+  const auto add_member = [&](const Candidate& candidate) {
+    if (!candidate.is_up || result.size() == members.size() ||
+        FindMember(result, candidate.node.name) != nullptr) {
+      return;
+    }
+    if (++zone_counts[candidate.node.zone] <= kCopiesPerZone) result.push_back(MakeMember(candidate.node));
+  };
+  for (const Candidate& candidate : storage_nodes) {
+    if (FindMember(members, candidate.node.name) != nullptr) add_member(candidate);
+  }
+  SortByPreference(storage_nodes);
+  std::stable_partition(storage_nodes.begin(), storage_nodes.end(), [&](const Candidate& candidate) {
+    return std::any_of(members.begin(), members.end(),
+                       [&](const storage::Member& member) { return member.zone == candidate.node.zone; });
+  });
+  for (const Candidate& candidate : storage_nodes) add_member(candidate);
+  if (result.size() == members.size()) return result;
+  return absl::FailedPreconditionError(fmt::format(
+      "a volume needs {} storage nodes that are up, with at most {} in one zone, and there are {}; "
+      "add nodes first",
+      members.size(), kCopiesPerZone, result.size()));
+}
+
 int GetPeakReservedUnits(const std::vector<const control::Assignment*>& assignments, int64_t now_us) {
   // The sum rises only when a reservation begins.
   std::vector<int64_t> times_us = {now_us};

@@ -25,6 +25,11 @@ absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate
 std::optional<storage::Member> ChooseReplacement(std::vector<Candidate> storage_nodes,
                                                  const std::vector<storage::Member>& members, size_t index);
 
+// Replaces every member that is down: within its zone if possible, and otherwise from a zone with fewer than
+// two members.
+absl::StatusOr<std::vector<storage::Member>> ReplaceDownMembers(std::vector<Candidate> storage_nodes,
+                                                                const std::vector<storage::Member>& members);
+
 // The most units, above the first of each database, that the assignments reserve together from `now_us` on.
 int GetPeakReservedUnits(const std::vector<const control::Assignment*>& assignments, int64_t now_us);
 

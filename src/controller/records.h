@@ -1,6 +1,8 @@
 // What the controller stores in etcd.
 #pragma once
 
+#include <algorithm>
+
 #include "control/controller_messages.h"
 
 namespace tusker::controller {
@@ -22,8 +24,23 @@ struct DatabaseRecord {
   uint64_t last_schedule_id = 0;
   // While the membership changes: the members that it changes to.
   std::vector<storage::Member> next_members;
+  // Rises with each change. It decides between this record and its copies on the storage nodes.
+  uint64_t version = 1;
+  // The controller, and not a writer, changes to `next_members`, under `rebuild_generation`.
+  bool is_rebuilding = false;
+  uint64_t rebuild_generation = 0;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
-                next_members)
+                next_members, version, is_rebuilding, rebuild_generation)
+
+  uint64_t GetMaxGeneration() const { return std::max(assignment.generation, rebuild_generation); }
+  // The members and the newcomers.
+  std::vector<storage::Member> ListAllMembers() const {
+    std::vector<storage::Member> members = assignment.members;
+    for (const storage::Member& member : next_members) {
+      if (FindMember(members, member.name) == nullptr) members.push_back(member);
+    }
+    return members;
+  }
 };
 
 struct NodeRecord {

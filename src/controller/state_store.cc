@@ -16,6 +16,13 @@ constexpr int64_t kCampaignIntervalNs = 100 * kMillisecond;
 
 std::string GetDatabaseKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kDatabasePrefix, id); }
 
+template <typename Record>
+absl::StatusOr<Record> DecodeEntry(const EtcdClient::Entry& entry) {
+  absl::StatusOr<Record> record = control::DecodeState<Record>(entry.value);
+  if (record.ok()) return record;
+  return absl::DataLossError(fmt::format("etcd key {}: {}", entry.key, GetStatusMessage(record.status())));
+}
+
 template <typename Map>
 const typename Map::mapped_type* FindValue(const Map& map, const typename Map::key_type& key) {
   const auto entry = map.find(key);
@@ -26,6 +33,10 @@ const typename Map::mapped_type* FindValue(const Map& map, const typename Map::k
 
 absl::Status MakeNotLeaderError() {
   return absl::UnavailableError("this controller does not lead: another one does, or etcd has no quorum");
+}
+
+absl::Status MakeUnauditedError() {
+  return absl::UnavailableError("too few of the database's storage nodes have answered this controller");
 }
 
 void StateStore::MaintainLeadership(const std::function<void()>& on_change) {
@@ -57,7 +68,12 @@ absl::Status StateStore::TryToLead() {
   TUSKER_ASSIGN_OR_RETURN(const int64_t revision,
                           etcd_.ApplyIfUnchanged({{kLeaderKey, leaders.empty() ? 0 : leaders[0].revision}},
                                                  {kLeaderKey, controller_name_, lease_id_}));
-  TUSKER_RETURN_IF_ERROR(LoadRecords());
+  if (absl::Status status = LoadRecords(); !status.ok()) {
+    LogError("cannot load the fleet's state: {}", GetStatusMessage(status));
+    // The lease expires meanwhile, so that a controller that can read the records gets to lead.
+    io::SleepFor(kSecond * 2 * kLeaseTtlSeconds);
+    return status;
+  }
   leader_revision_ = revision;
   LogInfo("leading, with {} databases and {} nodes", databases_.size(), nodes_.size());
   on_change_();
@@ -69,17 +85,18 @@ absl::Status StateStore::LoadRecords() {
   TUSKER_ASSIGN_OR_RETURN(const auto node_entries, etcd_.ReadPrefix(kNodePrefix));
   databases_.clear();
   live_database_ids_.clear();
+  audited_ids_.clear();
   nodes_.clear();
   key_revisions_.clear();
   for (const auto* entries : {&database_entries, &node_entries}) {
     for (const EtcdClient::Entry& entry : *entries) key_revisions_[entry.key] = entry.revision;
   }
   for (const EtcdClient::Entry& entry : database_entries) {
-    TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, control::DecodeState<DatabaseRecord>(entry.value));
+    TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, DecodeEntry<DatabaseRecord>(entry));
     CacheDatabase(std::move(record));
   }
   for (const EtcdClient::Entry& entry : node_entries) {
-    TUSKER_ASSIGN_OR_RETURN(const NodeRecord record, control::DecodeState<NodeRecord>(entry.value));
+    TUSKER_ASSIGN_OR_RETURN(const NodeRecord record, DecodeEntry<NodeRecord>(entry));
     nodes_[record.name] = record;
   }
   return absl::OkStatus();
@@ -121,15 +138,16 @@ const DatabaseRecord* StateStore::FindDatabase(control::DatabaseId id) const {
 
 const DatabaseRecord* StateStore::FindLiveDatabase(const std::string& name) const {
   const control::DatabaseId* id = FindValue(live_database_ids_, name);
-  const DatabaseRecord* record = id != nullptr ? FindDatabase(*id) : nullptr;
-  return record != nullptr && record->state <= DatabaseState::kReady ? record : nullptr;
+  return id != nullptr ? FindDatabase(*id) : nullptr;
 }
 
 const NodeRecord* StateStore::FindNode(const std::string& name) const { return FindValue(nodes_, name); }
 
 void StateStore::CacheDatabase(DatabaseRecord record) {
   const control::DatabaseId id = record.assignment.database_id;
-  if (record.state <= DatabaseState::kReady) live_database_ids_[record.assignment.database_name] = id;
+  if (const DatabaseRecord* old = FindDatabase(id); old != nullptr && old->state == DatabaseState::kReady)
+    live_database_ids_.erase(old->assignment.database_name);
+  if (record.state == DatabaseState::kReady) live_database_ids_[record.assignment.database_name] = id;
   databases_[id] = std::move(record);
 }
 
@@ -143,7 +161,7 @@ absl::Status StateStore::PutDatabase(DatabaseRecord record) {
 absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
   TUSKER_RETURN_IF_ERROR(Write({GetDatabaseKey(id)}));
   databases_.erase(id);
-  std::erase_if(live_database_ids_, [&](const auto& entry) { return entry.second == id; });
+  audited_ids_.erase(id);
   return absl::OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "controller/etcd_client.h"
@@ -28,9 +29,14 @@ class StateStore {
   const std::map<control::DatabaseId, DatabaseRecord>& GetDatabases() const { return databases_; }
   const std::map<std::string, NodeRecord>& GetNodes() const { return nodes_; }
   const DatabaseRecord* FindDatabase(control::DatabaseId id) const;
-  // The database of this name that is being created or ready, or null.
+  // The database of this name that is ready, or null.
   const DatabaseRecord* FindLiveDatabase(const std::string& name) const;
   const NodeRecord* FindNode(const std::string& name) const;
+
+  // Whether this leader knows that the record is not that of an old backup. Until then it confirms no
+  // generation, and neither moves nor purges the database by itself.
+  bool IsAudited(control::DatabaseId id) const { return audited_ids_.contains(id); }
+  void MarkAudited(control::DatabaseId id) { audited_ids_.insert(id); }
 
   absl::Status PutDatabase(DatabaseRecord record);
   absl::Status DeleteDatabase(control::DatabaseId id);
@@ -51,11 +57,13 @@ class StateStore {
   int64_t lease_id_ = 0;
   std::map<control::DatabaseId, DatabaseRecord> databases_;
   std::map<std::string, control::DatabaseId> live_database_ids_;
+  std::set<control::DatabaseId> audited_ids_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, int64_t> key_revisions_;
 };
 
 // The error of an operation that another controller, or this one later, can perform.
 absl::Status MakeNotLeaderError();
+absl::Status MakeUnauditedError();
 
 }  // namespace tusker::controller

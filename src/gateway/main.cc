@@ -11,7 +11,7 @@ int main(int argument_count, char** arguments) {
   using namespace tusker;
   gateway::GatewayOptions options;
   std::string cluster_key_path;
-  std::string metrics_address;
+  service::MetricsOptions metrics_options;
   int64_t buffer_mib = options.max_buffered_bytes / kMiB;
   int64_t poll_us = 100;  // See journal/wake-ups.md.
   CLI::App app(
@@ -38,7 +38,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--poll-us", poll_us,
                  "Poll instead of sleeping while the mean idle period is shorter; 0 never polls")
       ->check(CLI::Range(0, 1000));
-  app.add_option("--metrics-listen", metrics_address, "host:port of /metrics and /health");
+  service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 
   const size_t open_file_limit = service::InitializeProcess(options.name);
@@ -62,7 +62,7 @@ int main(int argument_count, char** arguments) {
   loop.SpawnFiber([&] {
     service::ExitOnError(gateway.Start());
     metrics = service::ExitOnError(
-        service::ServeMetrics(environment, metrics_address, [&] { return gateway.CollectMetrics(); }));
+        service::ServeMetrics(environment, metrics_options, [&] { return gateway.CollectMetrics(); }));
   });
   loop.Run();
 }

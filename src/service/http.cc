@@ -1,5 +1,8 @@
 #include "service/http.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
 #include <boost/beast/http.hpp>
 #include <sstream>
 
@@ -111,18 +114,18 @@ void ServeConnection(HttpConnection& connection, const HttpHandler& handler) {
 
 absl::StatusOr<std::unique_ptr<io::Listener>> ServeHttp(const io::Environment& environment,
                                                         const std::string& address, HttpHandler handler,
-                                                        std::optional<io::TlsCertificate> certificate) {
+                                                        CertificateSource get_certificate) {
   struct Server {
     HttpHandler handler;
-    std::optional<io::TlsCertificate> certificate;
+    CertificateSource get_certificate;
     int connection_count = 0;
   };
-  const auto server = std::make_shared<Server>(Server{std::move(handler), std::move(certificate)});
+  const auto server = std::make_shared<Server>(Server{std::move(handler), std::move(get_certificate)});
   return environment.network.Listen(environment.loop, address, {},
                                     [&loop = environment.loop, server](std::unique_ptr<io::Stream> stream) {
                                       if (server->connection_count == kMaxConnectionCount) return;
-                                      if (server->certificate)
-                                        stream = server->certificate->Accept(loop, std::move(stream));
+                                      if (const auto certificate = server->get_certificate())
+                                        stream = certificate->Accept(loop, std::move(stream));
                                       loop.StartFiber([server, stream = std::move(stream)]() mutable {
                                         ++server->connection_count;
                                         HttpConnection connection(std::move(stream));
@@ -132,12 +135,28 @@ absl::StatusOr<std::unique_ptr<io::Listener>> ServeHttp(const io::Environment& e
                                     });
 }
 
+std::string DecodePercentEscapes(std::string_view text) {
+  std::string decoded;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const bool is_escape = text[index] == '%' && index + 2 < text.size() &&
+                           absl::ascii_isxdigit(text[index + 1]) && absl::ascii_isxdigit(text[index + 2]);
+    decoded += is_escape ? absl::HexStringToBytes({&text[index + 1], 2}) : std::string(1, text[index]);
+    index += is_escape ? 2 : 0;
+  }
+  return decoded;
+}
+
 HttpClient::HttpClient(const io::Environment& environment, std::string url, io::TlsClient tls)
     : environment_(environment), url_(std::move(url)), tls_(std::move(tls)) {
   while (url_.ends_with('/')) url_.pop_back();
 }
 HttpClient::HttpClient(HttpClient&&) noexcept = default;
 HttpClient::~HttpClient() = default;
+
+void HttpClient::SetTls(io::TlsClient tls) {
+  tls_ = std::move(tls);
+  idle_connections_.clear();
+}
 
 absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_t timeout_ns) {
   const bool uses_tls = url_.starts_with("https://");

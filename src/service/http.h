@@ -28,10 +28,15 @@ struct HttpResponse {
 // Runs on a fiber of its own for each connection.
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
 
-// Serves HTTPS if `certificate` is given.
+// Called for each new connection, which uses TLS if it returns a certificate.
+using CertificateSource = std::function<std::optional<io::TlsCertificate>()>;
+
 absl::StatusOr<std::unique_ptr<io::Listener>> ServeHttp(const io::Environment& environment,
                                                         const std::string& address, HttpHandler handler,
-                                                        std::optional<io::TlsCertificate> certificate = {});
+                                                        CertificateSource get_certificate);
+
+// Replaces each %XX of a URL's path segment or query value by its byte.
+std::string DecodePercentEscapes(std::string_view text);
 
 class HttpConnection;
 
@@ -44,6 +49,8 @@ class HttpClient {
   ~HttpClient();
 
   const std::string& GetUrl() const { return url_; }
+  // Closes the idle connections, so that later requests use `tls`.
+  void SetTls(io::TlsClient tls);
 
   // Parks the calling fiber. After an error, the server may or may not have received the request.
   absl::StatusOr<HttpResponse> Send(const HttpRequest& request, int64_t timeout_ns);

@@ -3,8 +3,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <CLI/CLI.hpp>
+#include <filesystem>
 #include <map>
 
+#include "common/log.h"
+#include "common/status.h"
 #include "service/http.h"
 
 namespace tusker::service {
@@ -27,19 +31,48 @@ std::string FormatSamples(const std::vector<Sample>& samples) {
   return prometheus::TextSerializer().Serialize(families);
 }
 
+absl::StatusOr<CertificateSource> LoadCertificate(const MetricsOptions& options) {
+  if (options.certificate_path.empty()) return CertificateSource([] { return std::nullopt; });
+  TUSKER_ASSIGN_OR_RETURN(io::TlsCertificate certificate,
+                          io::TlsCertificate::Load(options.certificate_path, options.key_path));
+  return CertificateSource([options, certificate, loaded_time = std::filesystem::file_time_type()]() mutable {
+    std::error_code error;
+    const auto modified_time = std::filesystem::last_write_time(options.certificate_path, error);
+    if (error || modified_time == loaded_time) return certificate;
+    if (const auto loaded = io::TlsCertificate::Load(options.certificate_path, options.key_path);
+        loaded.ok()) {
+      certificate = *loaded;
+      loaded_time = modified_time;
+    } else {
+      LogError("keeping the old certificate of the metrics: {}", GetStatusMessage(loaded.status()));
+    }
+    return certificate;
+  });
+}
+
 }  // namespace
 
+void AddMetricsFlags(CLI::App& app, MetricsOptions& options) {
+  app.add_option("--metrics-listen", options.address, "host:port of /metrics and /health");
+  CLI::Option* const key = app.add_option("--metrics-tls-key", options.key_path, "PEM file");
+  key->needs(app.add_option("--metrics-tls-certificate", options.certificate_path,
+                            "PEM file, to serve /metrics and /health over TLS")
+                 ->needs(key));
+}
+
 absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment& environment,
-                                                           const std::string& address,
+                                                           const MetricsOptions& options,
                                                            std::function<std::vector<Sample>()> collect) {
-  if (address.empty()) return nullptr;
-  return ServeHttp(environment, address,
-                   [collect = std::move(collect)](const HttpRequest& request) -> HttpResponse {
-                     if (request.target == "/health") return {200, "ok\n", "text/plain"};
-                     if (request.target == "/metrics")
-                       return {200, FormatSamples(collect()), "text/plain; version=0.0.4"};
-                     return {404, "the paths are /health and /metrics\n", "text/plain"};
-                   });
+  if (options.address.empty()) return nullptr;
+  TUSKER_ASSIGN_OR_RETURN(CertificateSource get_certificate, LoadCertificate(options));
+  return ServeHttp(
+      environment, options.address,
+      [collect = std::move(collect)](const HttpRequest& request) -> HttpResponse {
+        if (request.target == "/health") return {200, "ok\n", "text/plain"};
+        if (request.target == "/metrics") return {200, FormatSamples(collect()), "text/plain; version=0.0.4"};
+        return {404, "the paths are /health and /metrics\n", "text/plain"};
+      },
+      std::move(get_certificate));
 }
 
 }  // namespace tusker::service

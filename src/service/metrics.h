@@ -9,7 +9,20 @@
 
 #include "io/environment.h"
 
+namespace CLI {
+class App;
+}
+
 namespace tusker::service {
+
+struct MetricsOptions {
+  std::string address;
+  // If set, the endpoints use TLS. New connections use a certificate file that was replaced.
+  std::string certificate_path;
+  std::string key_path;
+};
+
+void AddMetricsFlags(CLI::App& app, MetricsOptions& options);
 
 // A name that ends in _total is a counter, and any other a gauge.
 struct Sample {
@@ -18,9 +31,9 @@ struct Sample {
   std::vector<std::pair<std::string, std::string>> labels;
 };
 
-// `collect` runs on a fiber for each scrape. Returns null if `address` is empty.
+// `collect` runs on a fiber for each scrape. Returns null if `options.address` is empty.
 absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment& environment,
-                                                           const std::string& address,
+                                                           const MetricsOptions& options,
                                                            std::function<std::vector<Sample>()> collect);
 
 }  // namespace tusker::service

@@ -20,7 +20,7 @@ namespace {
 struct Flags {
   StorageNodeOptions node;
   std::string cluster_key_path;
-  std::string metrics_address;
+  service::MetricsOptions metrics_options;
 };
 
 void AddMebibytesFlag(CLI::App& app, const std::string& name, int64_t& bytes, int64_t min_mib,
@@ -40,7 +40,7 @@ Flags ParseFlags(int argument_count, char** arguments) {
       ->required();
   app.add_option("--data-dir", node.data_directory, "The directory of the journal and the pages")->required();
   app.add_option("--cluster-key-file", flags.cluster_key_path, "The file with the cluster key")->required();
-  app.add_option("--metrics-listen", flags.metrics_address, "host:port for /metrics and /health");
+  service::AddMetricsFlags(app, flags.metrics_options);
   AddMebibytesFlag(app, "--redo-memory-mib", node.redo_memory_bytes, 8,
                    "Memory for redo that awaits a checkpoint");
   AddMebibytesFlag(app, "--page-cache-mib", node.page_cache_bytes, 1, "Memory for stored pages");
@@ -110,7 +110,7 @@ void Run(int argument_count, char** arguments) {
   loop.SpawnFiber([&] {
     node = service::ExitOnError(StorageNode::Start(environment, flags.node));
     metrics_listener = service::ExitOnError(
-        service::ServeMetrics(environment, flags.metrics_address, [&] { return CollectSamples(*node); }));
+        service::ServeMetrics(environment, flags.metrics_options, [&] { return CollectSamples(*node); }));
     LogInfo("serving {} volumes on {}", node->GetStatus({}).volume_count, node->GetAddress());
   });
   loop.Run();

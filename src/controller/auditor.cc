@@ -1,0 +1,245 @@
+#include "controller/auditor.h"
+
+#include "common/log.h"
+#include "common/status.h"
+#include "control/state_file.h"
+#include "io/fiber.h"
+#include "io/parallel.h"
+#include "storage_protocol/quorum.h"
+
+namespace tusker::controller {
+namespace {
+
+constexpr int64_t kCallTimeoutNs = 1500 * kMillisecond;
+constexpr size_t kMaxFiberCount = 64;
+
+}  // namespace
+
+void Auditor::WaitForInventory(const std::vector<storage::Member>& storage_nodes) {
+  const auto is_needed = [&] {
+    return store_.IsLeader() &&
+           (inventory_term_ != store_.GetTerm() ||
+            std::any_of(storage_nodes.begin(), storage_nodes.end(),
+                        [&](const storage::Member& node) { return store_.FindNode(node.name) == nullptr; }));
+  };
+  if (!is_needed()) return;
+  const std::lock_guard lock(audit_mutex_);
+  if (is_needed()) Audit({.includes_all_volumes = true}, storage_nodes);
+}
+
+void Auditor::AuditIfDue() {
+  WaitForInventory();
+  const std::lock_guard lock(audit_mutex_);
+  const std::set<uint64_t> boot_ids = ListBootIds();
+  const bool has_new_node = !std::includes(inventory_boot_ids_.begin(), inventory_boot_ids_.end(),
+                                           boot_ids.begin(), boot_ids.end());
+  if (has_new_node || io::GetMonotonicNs() - inventory_time_ns_ >= inventory_interval_ns_)
+    return Audit({.includes_all_volumes = true}, {});
+  storage::NodeStatusRequest request;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (!store_.IsAudited(id)) request.volume_ids.push_back(id);
+  }
+  if (!request.volume_ids.empty()) Audit(request, {});
+}
+
+std::set<uint64_t> Auditor::ListBootIds() const {
+  std::set<uint64_t> boot_ids;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (const auto* status = nodes_.FindStorageStatus(name); status != nullptr && nodes_.IsUp(name))
+      boot_ids.insert(status->boot_id);
+  }
+  return boot_ids;
+}
+
+void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<storage::Member> extra_nodes) {
+  const int64_t term = store_.GetTerm();
+  const std::set<uint64_t> boot_ids = ListBootIds();
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == control::NodeRole::kStorage && (term != inventory_term_ || nodes_.IsUp(name)))
+      extra_nodes.push_back({name, node.address, node.zone});
+  }
+  Inventory inventory = TakeInventory(request, std::move(extra_nodes));
+  if (term != store_.GetTerm()) return;
+  AdoptNewerRecords(inventory);
+
+  std::vector<control::DatabaseId> ids = request.volume_ids;
+  if (request.includes_all_volumes) {
+    for (const auto& [id, record] : store_.GetDatabases()) ids.push_back(id);
+  }
+  io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
+    if (term != store_.GetTerm()) return;
+    // A database that fails stays unaudited, and the next round tries it again.
+    AuditDatabase(ids[index], inventory.volumes[ids[index]], inventory.answering_names).IgnoreError();
+  });
+  if (term != store_.GetTerm() || !request.includes_all_volumes) return;
+  inventory_term_ = term;
+  inventory_time_ns_ = io::GetMonotonicNs();
+  inventory_boot_ids_ = boot_ids;
+
+  // Registrations and API calls wait for the audit, and need none of this.
+  io::EventLoop::GetCurrent()->SpawnFiber([this, ids, volumes = std::move(inventory.volumes)] {
+    std::vector<UsageEntry> entries;
+    io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
+      const DatabaseRecord* const record = store_.FindDatabase(ids[index]);
+      if (record == nullptr || !store_.IsLeader()) return;
+      UsageEntry entry{ids[index], record->assignment.database_name};
+      for (const Copy& copy : volumes.at(ids[index]))
+        entry.stored_bytes = std::max(entry.stored_bytes, copy.status.stored_bytes);
+      entries.push_back(std::move(entry));
+      RepairCopies(ids[index], volumes.at(ids[index]));
+    });
+    const absl::Status status = usage_.RecordStoredBytes(entries);
+    if (!status.ok()) LogWarning("cannot record the stored bytes: {}", GetStatusMessage(status));
+  });
+}
+
+Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& request,
+                                          std::vector<storage::Member> nodes) {
+  Inventory inventory;
+  while (!nodes.empty()) {
+    // A record that is newer than etcd's may have members that etcd does not know.
+    std::vector<storage::Member> discovered_nodes;
+    io::ForEachConcurrently(nodes.size(), kMaxFiberCount, [&](size_t index) {
+      const storage::Member& node = nodes[index];
+      if (!inventory.polled_names.insert(node.name).second) return;
+      absl::StatusOr<storage::NodeStatus> status =
+          nodes_.GetChannels().Call(node.address, request, kCallTimeoutNs);
+      if (!status.ok() || status->name != node.name) return;
+      inventory.answering_names.insert(node.name);
+      for (storage::VolumeStatus& volume : status->volumes) {
+        if (volume.catalog_entry.version > GetStoredVersion(volume.volume_id))
+          discovered_nodes.insert(discovered_nodes.end(), volume.members.begin(), volume.members.end());
+        inventory.volumes[volume.volume_id].push_back({node, std::move(volume)});
+      }
+    });
+    nodes = std::move(discovered_nodes);
+  }
+  return inventory;
+}
+
+uint64_t Auditor::GetStoredVersion(control::DatabaseId id) const {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  return record != nullptr ? record->version : 0;
+}
+
+void Auditor::AdoptNewerRecords(const Inventory& inventory) {
+  std::vector<const Copy*> sources;
+  for (const auto& [id, copies] : inventory.volumes) {
+    const Copy& newest =
+        *std::max_element(copies.begin(), copies.end(), [](const Copy& left, const Copy& right) {
+          return left.status.catalog_entry.version < right.status.catalog_entry.version;
+        });
+    // Fewer copies could not be opened. They are those of nodes that were replaced before a purge.
+    const bool is_known_or_openable =
+        store_.FindDatabase(id) != nullptr || copies.size() >= storage::kReadQuorum;
+    if (is_known_or_openable && newest.status.catalog_entry.version > GetStoredVersion(id))
+      sources.push_back(&newest);
+  }
+
+  // The entries are read again, so a volume that this leader has purged since the inventory stays purged.
+  std::vector<DatabaseRecord> records;
+  io::ForEachConcurrently(sources.size(), kMaxFiberCount, [&](size_t index) {
+    const Copy& source = *sources[index];
+    const auto status = nodes_.GetChannels().Call(
+        source.node.address, storage::NodeStatusRequest{.volume_ids = {source.status.volume_id}},
+        kCallTimeoutNs);
+    if (!status.ok() || status->volumes.empty()) return;
+    auto record = control::DecodeState<DatabaseRecord>(status->volumes[0].catalog_entry.contents);
+    if (record.ok()) return records.push_back(*std::move(record));
+    LogError("cannot read the record of volume {:016x} on {}: {}", source.status.volume_id, source.node.name,
+             GetStatusMessage(record.status()));
+  });
+
+  // Dropped databases come first, because they free their names.
+  for (const bool adopts_ready : {false, true}) {
+    io::ForEachConcurrently(records.size(), kMaxFiberCount, [&](size_t index) {
+      const DatabaseRecord& record = records[index];
+      if ((record.state == DatabaseState::kReady) != adopts_ready) return;
+      absl::Status status = RegisterNodesOf(record);
+      if (status.ok()) status = fleet_.AdoptRecord(record);
+      if (!status.ok())
+        LogWarning("cannot restore database {}: {}", record.assignment.database_name,
+                   GetStatusMessage(status));
+    });
+  }
+}
+
+absl::Status Auditor::RegisterNodesOf(const DatabaseRecord& record) {
+  const std::lock_guard lock(node_mutex_);
+  for (const storage::Member& member : record.ListAllMembers()) {
+    if (store_.FindNode(member.name) != nullptr) continue;
+    TUSKER_RETURN_IF_ERROR(
+        store_.PutNode({member.name, control::NodeRole::kStorage, member.zone, member.address}));
+  }
+  // If the host never registers, its databases fail over.
+  return record.state == DatabaseState::kReady ? nodes_.AddHostIfUnknown(record.host) : absl::OkStatus();
+}
+
+absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Copy>& copies,
+                                    const std::set<std::string>& answering_names) {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  if (record == nullptr || record->state == DatabaseState::kPurging) return absl::OkStatus();
+  const std::vector<storage::Member>& members = record->assignment.members;
+  storage::Votes votes;
+  uint64_t promised_generation = 0;
+  for (const Copy& copy : copies) {
+    if (copy.status.catalog_entry.version > record->version) return absl::AbortedError("the record is old");
+    promised_generation = std::max(promised_generation, copy.status.promised_epoch.generation);
+    if (storage::FindMember(members, copy.node.name) != nullptr) votes.push_back({1, copy.status.trust, 1});
+  }
+  // An interrupted creation may have left too few copies to be sufficient.
+  const bool is_unused = record->state == DatabaseState::kCreating &&
+                         std::all_of(members.begin(), members.end(), [&](const storage::Member& member) {
+                           return answering_names.contains(member.name) || !store_.FindNode(member.name);
+                         });
+  if (!is_unused &&
+      storage::FindSufficientValue({members}, votes, record->assignment.max_rollback_nodes) == 0)
+    return absl::UnavailableError("too few storage nodes report their promises");
+
+  // A writer has opened the volume under a change that reached neither this etcd nor these storage nodes.
+  const int64_t term = store_.GetTerm();
+  if (promised_generation > (record->state == DatabaseState::kCreating ? 0 : record->GetMaxGeneration())) {
+    LogWarning("database {} has generation {} in etcd and {} on storage", record->assignment.database_name,
+               record->assignment.generation, promised_generation);
+    DatabaseRecord corrected = *record;
+    corrected.state = DatabaseState::kReady;
+    corrected.assignment.generation = std::max(fleet_.MakeGeneration(corrected), promised_generation + 1);
+    ++corrected.version;
+    TUSKER_RETURN_IF_ERROR(fleet_.AdoptRecord(std::move(corrected)));
+    return absl::AbortedError("the next round checks the corrected record");
+  }
+  if (term == store_.GetTerm()) store_.MarkAudited(id);
+  return absl::OkStatus();
+}
+
+void Auditor::RepairCopies(control::DatabaseId id, const std::vector<Copy>& copies) {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  if (record->state == DatabaseState::kCreating || !store_.IsAudited(id)) return;
+  const std::vector<storage::Member>& members = record->assignment.members;
+  size_t settled_count = 0;
+  bool has_old_entry = false;
+  std::vector<storage::Member> former_members;
+  for (const auto& [node, status] : copies) {
+    if (storage::FindMember(members, node.name) == nullptr) {
+      former_members.push_back(node);
+      continue;
+    }
+    has_old_entry |= status.catalog_entry.version < record->version;
+    settled_count +=
+        status.trust == storage::Trust::kTrusted && status.is_membership_committed &&
+        std::is_permutation(members.begin(), members.end(), status.members.begin(), status.members.end());
+  }
+  const bool can_delete = settled_count == members.size() && record->next_members.empty() && !has_old_entry;
+  if (has_old_entry) nodes_.SaveCatalogEntry(*record);
+  if (!can_delete) return;
+  // A node that was replaced while it was down missed the writer's request to delete its copy.
+  for (const storage::Member& node : former_members) {
+    LogInfo("deleting the replaced copy of database {} on {}", record->assignment.database_name, node.name);
+    nodes_.GetChannels()
+        .GetChannel(node.address)
+        ->StartCall(storage::DeleteVolumeRequest::kType, Encode(storage::DeleteVolumeRequest{id}),
+                    kCallTimeoutNs, [](absl::StatusOr<std::string_view>) {});
+  }
+}
+
+}  // namespace tusker::controller

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "controller/fleet.h"
+#include "controller/usage_ledger.h"
+
+namespace tusker::controller {
+
+// Compares the records in etcd, which may be a restored backup or empty, with the volumes on the storage
+// nodes. Whichever side has the newer record of a database updates the other.
+class Auditor {
+ public:
+  Auditor(StateStore& store, NodeRegistry& nodes, Fleet& fleet, UsageLedger& usage,
+          int64_t inventory_interval_ns)
+      : store_(store),
+        nodes_(nodes),
+        fleet_(fleet),
+        usage_(usage),
+        inventory_interval_ns_(inventory_interval_ns) {}
+
+  // Parks until this leader has taken an inventory that includes `storage_nodes`, which etcd need not know.
+  // Nodes that do not answer are skipped.
+  void WaitForInventory(const std::vector<storage::Member>& storage_nodes = {});
+  // Parks. Called periodically.
+  void AuditIfDue();
+
+ private:
+  struct Copy {
+    storage::Member node;
+    storage::VolumeStatus status;
+  };
+  struct Inventory {
+    std::set<std::string> polled_names;
+    std::set<std::string> answering_names;
+    std::map<control::DatabaseId, std::vector<Copy>> volumes;
+  };
+
+  // `extra_nodes` are polled even if they are unknown or believed to be down.
+  void Audit(const storage::NodeStatusRequest& request, std::vector<storage::Member> extra_nodes);
+  Inventory TakeInventory(const storage::NodeStatusRequest& request, std::vector<storage::Member> nodes);
+  uint64_t GetStoredVersion(control::DatabaseId id) const;
+  void AdoptNewerRecords(const Inventory& inventory);
+  absl::Status RegisterNodesOf(const DatabaseRecord& record);
+  absl::Status AuditDatabase(control::DatabaseId id, const std::vector<Copy>& copies,
+                             const std::set<std::string>& answering_names);
+  void RepairCopies(control::DatabaseId id, const std::vector<Copy>& copies);
+  std::set<uint64_t> ListBootIds() const;
+
+  StateStore& store_;
+  NodeRegistry& nodes_;
+  Fleet& fleet_;
+  UsageLedger& usage_;
+  const int64_t inventory_interval_ns_;
+  io::FiberMutex audit_mutex_;
+  io::FiberMutex node_mutex_;
+  // Of the last complete inventory.
+  int64_t inventory_term_ = 0;
+  int64_t inventory_time_ns_ = 0;
+  std::set<uint64_t> inventory_boot_ids_;
+};
+
+}  // namespace tusker::controller

@@ -1,0 +1,64 @@
+#include "controller/rebalancer.h"
+
+#include "common/log.h"
+#include "io/parallel.h"
+
+namespace tusker::controller {
+namespace {
+
+// Few, because the sessions of each wait for it.
+constexpr size_t kMaxConcurrentMoveCount = 4;
+
+bool IsShort(const control::Heartbeat& report) { return report.short_units > 0 || report.short_bytes > 0; }
+
+}  // namespace
+
+void Rebalancer::MoveDatabasesOffDrainingHosts() {
+  std::vector<std::string> names;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    const NodeRecord* const host = store_.FindNode(record.host);
+    if (record.state == DatabaseState::kReady && host != nullptr && host->is_draining)
+      names.push_back(record.assignment.database_name);
+  }
+  io::ForEachConcurrently(names.size(), kMaxConcurrentMoveCount,
+                          [&](size_t index) { fleet_.MoveDatabase(names[index], "").IgnoreError(); });
+}
+
+void Rebalancer::MoveIdleNeighbors() {
+  std::map<std::string, control::Heartbeat> reports;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == control::NodeRole::kAgent && !node.is_draining && nodes_.IsUp(name))
+      reports[name] = nodes_.GetLastHeartbeat(name);
+  }
+  for (const auto& [name, report] : reports) RelieveHost(name, reports);
+}
+
+void Rebalancer::RelieveHost(const std::string& host, std::map<std::string, control::Heartbeat>& reports) {
+  control::Heartbeat& source = reports[host];
+  for (const control::DatabaseId id : source.movable_ids) {
+    if (!IsShort(source)) return;
+    const DatabaseRecord* const record = store_.FindDatabase(id);
+    if (record == nullptr || record->state != DatabaseState::kReady || record->host != host) continue;
+    const int units = std::max(record->assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
+    // The first unit is outside the budget of units, and an idle compute uses a fraction of its memory cap.
+    const int needed_units = units - 1;
+    const int64_t needed_bytes = UnitScale{record->assignment.pool_bytes_per_unit}.GetMemoryCapBytes(units);
+
+    const std::string* destination = nullptr;
+    for (const auto& [name, report] : reports) {
+      const bool has_room = !IsShort(report) && report.free_units >= needed_units &&
+                            report.free_bytes >= needed_bytes &&
+                            fleet_.CheckHostHasRoom(name, record->assignment).ok();
+      if (has_room && (destination == nullptr || report.free_units > reports.at(*destination).free_units))
+        destination = &name;
+    }
+    const std::string name = record->assignment.database_name;
+    if (destination == nullptr || !fleet_.MoveDatabase(name, *destination).ok()) continue;
+    LogInfo("moved idle database {} because host {} is short", name, host);
+    source.short_units -= needed_units;
+    reports.at(*destination).free_units -= needed_units;
+    reports.at(*destination).free_bytes -= needed_bytes;
+  }
+}
+
+}  // namespace tusker::controller

@@ -1,0 +1,133 @@
+#include "controller/usage_ledger.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "common/checksum.h"
+#include "control/state_file.h"
+#include "io/parallel.h"
+
+namespace tusker::controller {
+namespace {
+
+// An etcd value is at most 1.5 MiB, which is about 17,000 entries with the longest names.
+constexpr uint32_t kShardCount = 16;
+constexpr uint64_t kStorageMeterId = 0;
+constexpr int64_t kHoursPerRead = 24;
+
+struct UsageRecord {
+  int64_t hour = 0;
+  std::vector<UsageEntry> entries;
+  TUSKER_FIELDS(hour, entries)
+};
+
+uint32_t GetShard(const std::string& database_name) { return ComputeChecksum(database_name) % kShardCount; }
+
+std::string GetKey(uint32_t shard, int64_t hour, uint64_t meter_id = 0) {
+  return fmt::format("/tusker/usage/{:02}/{:010}/{:016x}", shard, hour, meter_id);
+}
+
+}  // namespace
+
+absl::Status UsageLedger::RecordUnitSeconds(const std::vector<control::UsageReport>& reports) {
+  EntriesByKey entries_by_key;
+  for (const control::UsageReport& report : reports) {
+    entries_by_key[{GetShard(report.database_name), report.hour, report.meter_id}].push_back(
+        {.database_id = report.database_id,
+         .database_name = report.database_name,
+         .unit_milliseconds = static_cast<uint64_t>(std::llround(report.unit_seconds * 1000))});
+  }
+  return MergeEntries(entries_by_key);
+}
+
+absl::Status UsageLedger::RecordStoredBytes(const std::vector<UsageEntry>& entries) {
+  const int64_t hour = GetCurrentHour();
+  EntriesByKey entries_by_key;
+  for (const UsageEntry& entry : entries)
+    entries_by_key[{GetShard(entry.database_name), hour, kStorageMeterId}].push_back(entry);
+  TUSKER_RETURN_IF_ERROR(MergeEntries(entries_by_key));
+
+  // Only when the hour advances by one, so that a brief jump of the clock does not erase the ledger.
+  if (std::exchange(last_cleanup_hour_, hour) != hour - 1) return absl::OkStatus();
+  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
+    TUSKER_RETURN_IF_ERROR(
+        etcd_.DeleteRange(GetKey(shard, 0), GetKey(shard, std::max<int64_t>(hour - retention_hours_, 0))));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status UsageLedger::MergeEntries(const EntriesByKey& entries_by_key) {
+  absl::Status status;
+  auto next = entries_by_key.begin();
+  io::ForEachConcurrently(entries_by_key.size(), kShardCount, [&](size_t) {
+    const auto& [key, entries] = *next++;
+    absl::Status merged;
+    do merged = MergeIntoKey(key, entries);
+    while (absl::IsAborted(merged));
+    status.Update(merged);
+  });
+  return status;
+}
+
+absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEntry>& entries) {
+  const auto [shard, hour, meter_id] = key;
+  const std::string etcd_key = GetKey(shard, hour, meter_id);
+  TUSKER_ASSIGN_OR_RETURN(const auto stored, etcd_.ReadPrefix(etcd_key));
+  UsageRecord record{hour};
+  if (!stored.empty()) {
+    TUSKER_ASSIGN_OR_RETURN(record, control::DecodeState<UsageRecord>(stored[0].value));
+  }
+  std::map<control::DatabaseId, size_t> indexes;
+  for (size_t index = 0; index < record.entries.size(); ++index)
+    indexes[record.entries[index].database_id] = index;
+  for (const UsageEntry& entry : entries) {
+    const auto [position, is_new] = indexes.emplace(entry.database_id, record.entries.size());
+    if (is_new) record.entries.push_back(entry);
+    UsageEntry& merged = record.entries[position->second];
+    merged.stored_bytes = std::max(merged.stored_bytes, entry.stored_bytes);
+    merged.unit_milliseconds = std::max(merged.unit_milliseconds, entry.unit_milliseconds);
+  }
+  const std::string value = control::EncodeState(record);
+  if (!stored.empty() && stored[0].value == value) return absl::OkStatus();
+  return etcd_.ApplyIfUnchanged({{etcd_key, stored.empty() ? 0 : stored[0].revision}}, {etcd_key, value})
+      .status();
+}
+
+absl::Status UsageLedger::ReadUsage(const std::string& database_name, int64_t first_hour, int64_t end_hour,
+                                    const Visitor& visit) {
+  first_hour = std::max(first_hour, GetCurrentHour() - retention_hours_);
+  // An agent's clock may be ahead.
+  end_hour = std::min(end_hour, GetCurrentHour() + kHoursPerRead);
+  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
+    if (!database_name.empty() && shard != GetShard(database_name)) continue;
+    for (int64_t hour = first_hour; hour < end_hour; hour += kHoursPerRead) {
+      TUSKER_RETURN_IF_ERROR(ReadHours(shard, hour, std::min(hour + kHoursPerRead, end_hour),
+                                       [&](int64_t entry_hour, const UsageEntry& entry) {
+                                         if (database_name.empty() || entry.database_name == database_name)
+                                           visit(entry_hour, entry);
+                                       }));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status UsageLedger::ReadHours(uint32_t shard, int64_t first_hour, int64_t end_hour,
+                                    const Visitor& visit) {
+  TUSKER_ASSIGN_OR_RETURN(const auto values,
+                          etcd_.ReadRange(GetKey(shard, first_hour), GetKey(shard, end_hour)));
+  std::map<std::pair<int64_t, control::DatabaseId>, UsageEntry> sums;
+  for (const EtcdClient::Entry& value : values) {
+    TUSKER_ASSIGN_OR_RETURN(const UsageRecord record, control::DecodeState<UsageRecord>(value.value));
+    for (const UsageEntry& entry : record.entries) {
+      const auto [position, is_new] = sums.emplace(std::pair(record.hour, entry.database_id), entry);
+      if (is_new) continue;
+      position->second.stored_bytes += entry.stored_bytes;
+      position->second.unit_milliseconds += entry.unit_milliseconds;
+    }
+  }
+  for (const auto& [hour_and_id, entry] : sums) visit(hour_and_id.first, entry);
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::controller
