@@ -14,7 +14,8 @@ namespace {
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 32;
 constexpr int64_t kHandoverTimeoutNs = 5 * kSecond;
-constexpr int64_t kReviewIntervalNs = 1 * kSecond;
+constexpr size_t kStartSlotCount = 64;
+constexpr int64_t kStartSlotTimeoutNs = 15 * kSecond;
 // Longer than a compute's longest delay between attempts to reconnect.
 constexpr int64_t kReconnectWindowNs = 700 * kMillisecond;
 
@@ -28,10 +29,13 @@ Agent::Agent(io::SystemLoop& loop, AgentOptions options)
     : loop_(loop),
       environment_(io::MakeSystemEnvironment(loop)),
       options_(std::move(options)),
-      budget_(options_.budget_units) {}
+      start_limiter_(loop, kStartSlotCount, kStartSlotTimeoutNs),
+      budget_({options_.budget_units, options_.budget_memory_mib * kMiB}) {}
 
 absl::Status Agent::Start() {
   TUSKER_RETURN_IF_ERROR(environment_.disk.CreateDirectories(GetComputesDirectory()));
+  usage_.emplace(environment_, options_.data_directory + "/usage", options_.usage_report_seconds * kSecond,
+                 [this] { return controller_->GetChannel(); });
   TUSKER_ASSIGN_OR_RETURN(const auto names, environment_.disk.ListDirectory(GetComputesDirectory()));
   for (const std::string& name : names) {
     const std::string directory = GetComputesDirectory() + "/" + name;
@@ -57,9 +61,12 @@ absl::Status Agent::Start() {
       environment_, options_.controller_addresses, options_.cluster_key,
       control::RegisterNode{options_.name, control::NodeRole::kAgent, options_.zone, options_.address,
                             options_.budget_units},
-      control::ControllerClient::Handlers{on_message, std::bind_front(&Agent::MakeHeartbeat, this)});
+      control::ControllerClient::Handlers{on_message, std::bind_front(&Agent::MakeHeartbeat, this),
+                                          [this] { return ListStorageNodes(); }});
   loop_.SpawnFiber([this] { ReviewBudgetPeriodically(); });
-  LogInfo("running {} computes with a budget of {} units", computes_.size(), options_.budget_units);
+  loop_.SpawnFiber([this] { usage_->ReportPeriodically(); });
+  LogInfo("running {} computes with a budget of {} units and {} MiB", computes_.size(), options_.budget_units,
+          options_.budget_memory_mib);
   return absl::OkStatus();
 }
 
@@ -69,21 +76,42 @@ Agent::Compute* Agent::FindCompute(control::DatabaseId id) {
 }
 
 absl::Status Agent::ApplyUpdate(const control::HostUpdate& update) {
-  const std::lock_guard lock(update_mutex_);
-  std::set<control::DatabaseId> removed_ids(update.removed_database_ids.begin(),
-                                            update.removed_database_ids.end());
+  // Recorded without parking, so that the order of the controller's updates is kept.
+  std::map<control::DatabaseId, const control::Assignment*> changes;
   if (update.is_complete) {
-    for (const auto& [id, compute] : computes_) removed_ids.insert(id);
-    for (const control::Assignment& assignment : update.assignments)
-      removed_ids.erase(assignment.database_id);
+    for (const auto& [id, compute] : computes_) changes[id] = nullptr;
+    for (const auto& [id, pending] : pending_updates_) changes[id] = nullptr;
   }
-  for (const control::DatabaseId id : removed_ids) TUSKER_RETURN_IF_ERROR(RemoveCompute(id));
+  for (const control::DatabaseId id : update.removed_database_ids) changes[id] = nullptr;
+  for (const control::Assignment& assignment : update.assignments)
+    changes[assignment.database_id] = &assignment;
+  std::vector<control::DatabaseId> ids;
+  for (const auto& [id, assignment] : changes) {
+    PendingUpdate& pending = pending_updates_[id];
+    pending.assignment = assignment != nullptr ? std::optional(*assignment) : std::nullopt;
+    if (assignment == nullptr) pending.handover = {};
+    if (update.handover.database_id == id) pending.handover = update.handover;
+    ++pending.call_count;
+    ids.push_back(id);
+  }
 
   absl::Status status;
-  io::ForEachConcurrently(update.assignments.size(), kMaxFiberCount, [&](size_t index) {
-    status.Update(ApplyAssignment(update.assignments[index], update.handover));
-  });
+  io::ForEachConcurrently(ids.size(), kMaxFiberCount,
+                          [&](size_t index) { status.Update(ApplyPendingUpdate(ids[index])); });
   if (!status.ok()) LogError("cannot apply an assignment: {}", GetStatusMessage(status));
+  return status;
+}
+
+absl::Status Agent::ApplyPendingUpdate(control::DatabaseId id) {
+  PendingUpdate& pending = pending_updates_.at(id);
+  absl::Status status;
+  {
+    const std::lock_guard lock(pending.mutex);
+    const std::optional<control::Assignment> assignment = pending.assignment;
+    status =
+        assignment ? ApplyAssignment(*assignment, std::exchange(pending.handover, {})) : RemoveCompute(id);
+  }
+  if (--pending.call_count == 0) pending_updates_.erase(id);
   return status;
 }
 
@@ -139,52 +167,64 @@ void Agent::StartCompute(control::ComputeConfig config) {
   compute.config = std::move(config);
   UpdateReservation(compute.config.assignment);
   const std::string directory = compute.config.directory;
-  const auto prepare_start = [this, &compute] {
-    if (io::GetMonotonicNs() < compute.earliest_start_ns) return false;
-    // A restart after a crash has clients waiting, so it does not queue.
-    if (compute.process->GetExitCount() == 0) start_limiter_.Acquire(compute.config.assignment.database_id);
-    control::ComputeConfig start_config = compute.config;
-    compute.config.handover = {};
-    const control::Assignment& assignment = start_config.assignment;
-    const int held_units = std::min(budget_.GetGrantedUnits(assignment.database_id), assignment.max_units);
-    budget_.SetRequest(assignment.database_id, held_units,
-                       std::clamp(start_config.handover.units, assignment.min_units, assignment.max_units));
-    DistributeUnits(0);
-    const absl::StatusOr<std::string> listen_address = ChooseListenAddress();
-    if (!listen_address.ok()) {
-      LogError("{}", GetStatusMessage(listen_address.status()));
-      return false;
-    }
-    start_config.initial_units = budget_.GetGrantedUnits(assignment.database_id);
-    start_config.cluster_key = options_.cluster_key;
-    start_config.agent_address = options_.address;
-    start_config.listen_address = *listen_address;
-    start_config.zone = options_.zone;
-    const std::string record = control::EncodeState(start_config);
-    auto file = environment_.disk.Open(GetStartConfigPath(start_config.directory), {.create = true});
-    absl::Status status = file.status();
-    if (status.ok()) status = (*file)->Write(0, record);
-    if (status.ok()) status = (*file)->Truncate(record.size());
-    if (!status.ok()) LogError("{}", GetStatusMessage(status));
-    return status.ok();
-  };
   compute.process = std::make_unique<SupervisedProcess>(
       loop_, SupervisedProcess::Options{
                  .arguments = {options_.compute_program, GetStartConfigPath(directory)},
                  .log_path = directory + "/log",
                  .find_lock_holder = [directory] { return control::FindAssignmentHolder(directory); },
-                 .prepare_start = prepare_start});
+                 .prepare_start = [this, &compute] { return PrepareStart(compute); }});
+}
+
+bool Agent::PrepareStart(Compute& compute) {
+  const control::Assignment& assignment = compute.config.assignment;
+  const control::DatabaseId id = assignment.database_id;
+  if (io::GetMonotonicNs() < compute.earliest_start_ns) return false;
+  // Clients are waiting after a crash, and for a database that was large on its last host.
+  const bool is_urgent = compute.process->GetExitCount() > 0 || compute.config.handover.units > 1;
+  if (!is_urgent && !start_limiter_.Acquire(id)) return false;
+  const absl::StatusOr<std::string> listen_address = ChooseListenAddress();
+  if (!listen_address.ok()) {
+    LogError("{}", GetStatusMessage(listen_address.status()));
+    return false;
+  }
+
+  control::ComputeConfig start_config = compute.config;
+  compute.config.handover = {};
+  const HostBudget::Share& share = budget_.GetShare(id);
+  const HostBudget::Request request{
+      .held_units = std::min(share.held_units, assignment.max_units),
+      .requested_units = std::clamp(start_config.handover.units, assignment.min_units, assignment.max_units),
+      .held_memory_bytes = share.held_memory_bytes == control::kWholeCap
+                               ? control::kWholeCap
+                               : std::max(share.held_memory_bytes, kInitialMemoryBytes)};
+  budget_.SetRequest(id, request, io::GetMonotonicNs());
+  if (share.HasUnmetRequest()) DistributeGrants();
+  start_config.initial_units = share.held_units;
+  start_config.initial_memory_bytes = share.held_memory_bytes;
+  start_config.cluster_key = options_.cluster_key;
+  start_config.agent_address = options_.address;
+  start_config.listen_address = *listen_address;
+  start_config.zone = options_.zone;
+  const std::string record = control::EncodeState(start_config);
+  auto file = environment_.disk.Open(GetStartConfigPath(start_config.directory), {.create = true});
+  absl::Status status = file.status();
+  if (status.ok()) status = (*file)->Write(0, record);
+  if (status.ok()) status = (*file)->Truncate(record.size());
+  if (!status.ok()) LogError("{}", GetStatusMessage(status));
+  return status.ok();
 }
 
 absl::Status Agent::RemoveCompute(control::DatabaseId id) {
   Compute* const compute = FindCompute(id);
   if (compute == nullptr) return absl::OkStatus();
+  start_limiter_.Release(id);
   compute->process->Stop();
   const std::string directory = compute->config.directory;
   computes_.erase(id);
   start_limiter_.Release(id);
   budget_.Remove(id);
-  DistributeUnits(0);
+  usage_->GetMeter().Remove(id, usage_->GetTime());
+  ScheduleDistribution();
   std::error_code error;
   io::RunBlocking([&] { std::filesystem::remove_all(directory, error); });
   if (error) return MakeErrnoStatus(error.value(), "remove " + directory);
@@ -213,6 +253,7 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
         const Compute* const compute = FindCompute(request.database_id);
         if (compute != nullptr && !compute->report.address.empty())
           return control::ComputeLocation{compute->report.address};
+        start_limiter_.Prioritize(request.database_id);
         const bool has_reason = compute != nullptr && !compute->report.waiting_for.empty();
         return absl::FailedPreconditionError(has_reason ? compute->report.waiting_for
                                                         : "its compute is starting");
@@ -223,27 +264,32 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
   Compute* const compute = FindCompute(report.database_id);
   if (compute == nullptr) return;
   if (report.generation != compute->config.assignment.generation) return compute->process->Restart();
-  if (!report.address.empty()) start_limiter_.Release(report.database_id);
-  if (compute->channel.get() != &channel) {
+  const control::DatabaseId id = report.database_id;
+  if (!report.address.empty() || report.waiting_for == control::kWaitingForLease) start_limiter_.Release(id);
+  usage_->GetMeter().Record(compute->config.assignment.database_name, report, usage_->GetTime());
+  const bool is_new_channel = compute->channel.get() != &channel;
+  if (is_new_channel) {
     compute->channel = channel.shared_from_this();
-    channel_owners_[&channel] = report.database_id;
+    channel_owners_[&channel] = id;
     channel.Send(control::AssignmentUpdate{compute->config.assignment});
-  } else if (report.request_sequence == compute->report.request_sequence) {
-    // The units in this report may predate a grant that is on its way.
-    compute->report = report;
-    unreported_ids_.insert(report.database_id);
-    return;
   }
-  compute->report = report;
-  unreported_ids_.insert(report.database_id);
-  budget_.SetRequest(report.database_id, report.held_units, report.requested_units);
-  DistributeUnits(report.requested_units > report.held_units ? report.database_id : 0);
+  const uint64_t old_sequence = std::exchange(compute->report, report).request_sequence;
+  unreported_ids_.insert(id);
+  // Without a new request, what the report holds may predate a grant that is on its way.
+  if (!is_new_channel && report.request_sequence == old_sequence) return;
+  budget_.SetRequest(
+      id, {report.held_units, report.requested_units, report.held_memory_bytes, report.needs_memory},
+      io::GetMonotonicNs());
+  const bool is_request = budget_.GetShare(id).HasUnmetRequest();
+  if (is_request) unanswered_ids_.insert(id);
+  if (is_request || shortage_start_ns_ != 0) ScheduleDistribution();
 }
 
 void Agent::HandleClose(rpc::Channel& channel) {
   const auto owner = channel_owners_.extract(&channel);
   Compute* const compute = owner.empty() ? nullptr : FindCompute(owner.mapped());
   if (compute == nullptr || compute->channel.get() != &channel) return;
+  usage_->GetMeter().Suspend(owner.mapped(), usage_->GetTime());
   compute->channel.reset();
   compute->report = {};
 }
@@ -281,77 +327,22 @@ control::Heartbeat Agent::MakeHeartbeat(bool is_first) {
   control::Heartbeat heartbeat;
   for (const control::DatabaseId id : std::exchange(unreported_ids_, {})) {
     if (const Compute* compute = FindCompute(id)) {
-      heartbeat.changed_computes.push_back({id, compute->report.address, budget_.GetGrantedUnits(id)});
+      heartbeat.changed_computes.push_back({id, compute->report.address, budget_.GetShare(id).held_units});
     }
   }
+  DescribeBudget(heartbeat);
   return heartbeat;
 }
 
-void Agent::UpdateReservation(const control::Assignment& assignment) {
-  const int64_t now_us = environment_.GetClock().GetWallTimeUs();
-  budget_.SetReservation(assignment.database_id, control::GetReservedUnits(assignment, now_us, now_us));
-}
-
-void Agent::DistributeUnits(control::DatabaseId requester_id) {
-  std::set<control::DatabaseId> ids;
-  if (io::GetMonotonicNs() >= first_grant_ns_) ids = budget_.Distribute();
-  ids.insert(requester_id);
-  for (const control::DatabaseId id : ids) {
-    const Compute* const compute = FindCompute(id);
-    if (compute == nullptr || compute->channel == nullptr) continue;
-    control::UnitGrant grant{compute->report.request_sequence, budget_.GetGrantedUnits(id)};
-    if (grant.units < compute->report.requested_units) {
-      grant.shortage =
-          fmt::format("host {} has no free units in its budget of {}", options_.name, options_.budget_units);
-    }
-    compute->channel->Send(grant);
-    unreported_ids_.insert(id);
+std::vector<storage::Member> Agent::ListStorageNodes() const {
+  std::map<std::string, storage::Member> members_by_name;
+  for (const auto& [id, compute] : computes_) {
+    for (const storage::Member& member : compute.config.assignment.members)
+      members_by_name[member.name] = member;
   }
-}
-
-void Agent::ReviewBudgetPeriodically() {
-  while (true) {
-    io::SleepFor(kReviewIntervalNs);
-    for (const auto& [id, compute] : computes_) {
-      if (!compute.config.assignment.schedules.empty()) UpdateReservation(compute.config.assignment);
-    }
-    DistributeUnits(0);
-    if (!budget_.HasUnmetRequest() && budget_.GetCommittedUnits() <= budget_.GetBudgetUnits()) continue;
-    for (const control::DatabaseId id : budget_.ListShrinkCandidates()) {
-      const Compute* const compute = FindCompute(id);
-      if (compute != nullptr && compute->channel != nullptr) compute->channel->Send(control::ShrinkRequest());
-    }
-  }
-}
-
-std::vector<service::Sample> Agent::CollectMetrics() {
-  std::vector<service::Sample> samples = {
-      {"tusker_host_budget_units", static_cast<double>(budget_.GetBudgetUnits())},
-      {"tusker_host_committed_units", static_cast<double>(budget_.GetCommittedUnits())},
-      {"tusker_host_computes", static_cast<double>(computes_.size())}};
-  std::vector<control::DatabaseId> ids;
-  for (const auto& [id, compute] : computes_) ids.push_back(id);
-  io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
-    const control::DatabaseId id = ids[index];
-    const control::ComputeDescription description = *DescribeCompute({id});
-    const Compute* const compute = FindCompute(id);
-    if (compute == nullptr) return;
-    const auto add_sample = [&](const char* name, double value) {
-      samples.push_back({name, value, {{"database", compute->config.assignment.database_name}}});
-    };
-    add_sample("tusker_compute_up", description.waiting_for.empty());
-    add_sample("tusker_compute_exits_total", static_cast<double>(compute->process->GetExitCount()));
-    if (!description.waiting_for.empty()) return;
-    const control::ComputeStatus& status = description.status;
-    add_sample("tusker_compute_units", status.units);
-    add_sample("tusker_compute_resize_delayed", status.resize_state == "delayed");
-    add_sample("tusker_compute_memory_used_bytes", static_cast<double>(status.memory_used_bytes));
-    add_sample("tusker_compute_sessions", static_cast<double>(status.session_count));
-    add_sample("tusker_compute_page_hits_total", static_cast<double>(status.page_hits));
-    add_sample("tusker_compute_page_misses_total", static_cast<double>(status.page_misses));
-    add_sample("tusker_compute_unit_seconds_total", status.unit_seconds);
-  });
-  return samples;
+  std::vector<storage::Member> members;
+  for (const auto& [name, member] : members_by_name) members.push_back(member);
+  return members;
 }
 
 }  // namespace tusker::agent

@@ -2,13 +2,15 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "agent/host_budget.h"
 #include "agent/start_limiter.h"
 #include "agent/supervised_process.h"
-#include "agent/unit_budget.h"
+#include "agent/usage_reporter.h"
 #include "control/controller_client.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
@@ -24,6 +26,8 @@ struct AgentOptions {
   std::string data_directory;
   std::string compute_program;
   int budget_units = 0;
+  int64_t budget_memory_mib = 0;
+  int usage_report_seconds = 60;
   // Zero: computes listen on ports that the system assigns.
   int first_compute_port = 0;
   int last_compute_port = 0;
@@ -46,16 +50,27 @@ class Agent {
     std::shared_ptr<rpc::Channel> channel;
     control::ComputeReport report;
     int64_t earliest_start_ns = 0;
+    int64_t shrink_request_ns = 0;
+  };
+
+  // The controller's latest word on a database, while calls that carry it are in progress.
+  struct PendingUpdate {
+    std::optional<control::Assignment> assignment;  // Nothing: remove the database.
+    control::Handover handover;
+    int call_count = 0;
+    io::FiberMutex mutex;  // Serializes changes to the database's compute and files.
   };
 
   std::string GetComputesDirectory() const { return options_.data_directory + "/computes"; }
   Compute* FindCompute(control::DatabaseId id);
 
   absl::Status ApplyUpdate(const control::HostUpdate& update);
+  absl::Status ApplyPendingUpdate(control::DatabaseId id);
   absl::Status ApplyAssignment(const control::Assignment& assignment, const control::Handover& handover);
   absl::StatusOr<std::string> ChooseListenAddress() const;
   absl::Status SaveConfig(const control::ComputeConfig& config);
   void StartCompute(control::ComputeConfig config);
+  bool PrepareStart(Compute& compute);
   // After it succeeds, no compute of that assignment runs again.
   absl::Status RemoveCompute(control::DatabaseId id);
 
@@ -65,24 +80,40 @@ class Agent {
   absl::StatusOr<control::ComputeDescription> DescribeCompute(const control::DescribeCompute& request);
   absl::StatusOr<control::Handover> HandOverSessions(const control::HandOverSessions& request);
   control::Heartbeat MakeHeartbeat(bool is_first);
+  std::vector<storage::Member> ListStorageNodes() const;
 
+  // In agent_budget.cc.
   void UpdateReservation(const control::Assignment& assignment);
-  void DistributeUnits(control::DatabaseId requester_id);
+  void ScheduleDistribution();
+  void DistributeGrants();
+  std::string DescribeShortage(const HostBudget::Share& share) const;
   void ReviewBudgetPeriodically();
+  void RequestShrinks(Resources shortage);
+  void SurveyNeighbors();
+  void DescribeBudget(control::Heartbeat& heartbeat);
 
   io::SystemLoop& loop_;
   const io::Environment environment_;
   const AgentOptions options_;
   std::unique_ptr<rpc::Server> server_;
   std::unique_ptr<control::ControllerClient> controller_;
-  io::FiberMutex update_mutex_;  // Serializes changes to `computes_` and to the files.
+  std::optional<UsageReporter> usage_;
+  std::map<control::DatabaseId, PendingUpdate> pending_updates_;
   std::map<control::DatabaseId, Compute> computes_;
   std::map<const rpc::Channel*, control::DatabaseId> channel_owners_;
   std::set<control::DatabaseId> unreported_ids_;
-  UnitBudget budget_;
   StartLimiter start_limiter_;
+
+  HostBudget budget_;  // Has a share for each of `computes_`.
   // Nothing is granted before this time, while running computes report what they hold.
   int64_t first_grant_ns_ = 0;
+  std::set<control::DatabaseId> unanswered_ids_;
+  bool is_distribution_scheduled_ = false;
+  int64_t shortage_start_ns_ = 0;  // Zero while the host is not short.
+  io::ConditionVariable shortage_began_;
+  bool is_surveying_ = false;
+  std::set<control::DatabaseId> busy_ids_;
+  std::vector<control::DatabaseId> movable_ids_;
 };
 
 }  // namespace tusker::agent

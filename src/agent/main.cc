@@ -11,13 +11,15 @@
 namespace tusker::agent {
 namespace {
 
+int64_t GetDefaultBudgetMemoryMib() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) * 3 / 4 / kMiB; }
+
 // As many units as the CPUs that this process may use, and three quarters of the memory, can back.
 int GetDefaultBudgetUnits() {
   cpu_set_t cpus;
   sched_getaffinity(0, sizeof cpus, &cpus);
   const UnitScale scale;
   const int64_t bytes_per_unit = scale.GetMemoryCapBytes(3) - scale.GetMemoryCapBytes(2);
-  const int64_t memory_units = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) * 3 / 4 / bytes_per_unit;
+  const int64_t memory_units = GetDefaultBudgetMemoryMib() * kMiB / bytes_per_unit;
   return static_cast<int>(std::min<double>(CPU_COUNT(&cpus) / UnitScale::GetCpuCores(1), memory_units));
 }
 
@@ -37,12 +39,13 @@ std::unique_ptr<SupervisedProcess> SuperviseGateway(io::SystemLoop& loop, const 
 int main(int argument_count, char** arguments) {
   using namespace tusker;
   agent::AgentOptions options{.compute_program = service::GetSiblingProgram("tusker-compute"),
-                              .budget_units = agent::GetDefaultBudgetUnits()};
+                              .budget_units = agent::GetDefaultBudgetUnits(),
+                              .budget_memory_mib = agent::GetDefaultBudgetMemoryMib()};
   std::string cluster_key_path;
   service::MetricsOptions metrics_options;
   std::vector<int> compute_ports;
   std::vector<std::string> gateway_directories;
-  CLI::App app("Runs the computes of one host, and grants them units from its budget.");
+  CLI::App app("Runs the computes of one host, and grants them units and memory from its budget.");
   app.option_defaults()->always_capture_default();
   app.add_option("--name", options.name, "The host's name, unique in the cluster")->required();
   app.add_option("--zone", options.zone);
@@ -53,6 +56,11 @@ int main(int argument_count, char** arguments) {
   app.add_option("--budget-units", options.budget_units,
                  "Units for all computes, not counting the first of each")
       ->check(CLI::Range(1, 1 << 20));
+  app.add_option("--budget-memory-mib", options.budget_memory_mib, "Memory for all computes")
+      ->check(CLI::Range(64, 1 << 30));
+  app.add_option("--usage-report-seconds", options.usage_report_seconds,
+                 "How often unit-seconds are saved and sent to the controller")
+      ->check(CLI::Range(1, 3600));
   app.add_option("--compute-ports", compute_ports, "The first and last port for computes")
       ->expected(2)
       ->check(CLI::Range(1, 65535));

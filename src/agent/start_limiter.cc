@@ -1,29 +1,42 @@
 #include "agent/start_limiter.h"
 
-#include "io/fiber.h"
-
 namespace tusker::agent {
-namespace {
 
-constexpr size_t kSlotCount = 64;
-constexpr int64_t kSlotTimeoutNs = 15 * kSecond;
-constexpr int64_t kExpiryCheckIntervalNs = 100 * kMillisecond;
+bool StartLimiter::Acquire(control::DatabaseId id) {
+  if (slot_timers_.contains(id)) return true;
+  Waiter waiter{.position = {true, ++arrival_count_}};
+  waiters_[id] = &waiter;
+  queue_[waiter.position] = id;
+  AssignSlots();
+  waiter.answered.Wait();
+  return waiter.has_slot;
+}
 
-}  // namespace
-
-void StartLimiter::Acquire(control::DatabaseId id) {
-  const std::lock_guard lock(queue_);
-  while (true) {
-    const int64_t now_ns = io::GetMonotonicNs();
-    std::erase_if(expiry_times_ns_, [&](const auto& slot) { return slot.second <= now_ns; });
-    if (expiry_times_ns_.size() < kSlotCount) break;
-    slot_released_.WaitUntil(now_ns + kExpiryCheckIntervalNs);
-  }
-  expiry_times_ns_[id] = io::GetMonotonicNs() + kSlotTimeoutNs;
+void StartLimiter::Prioritize(control::DatabaseId id) {
+  const auto entry = waiters_.find(id);
+  if (entry == waiters_.end() || !entry->second->position.first) return;
+  queue_.erase(std::exchange(entry->second->position, {false, ++arrival_count_}));
+  queue_[entry->second->position] = id;
 }
 
 void StartLimiter::Release(control::DatabaseId id) {
-  if (expiry_times_ns_.erase(id) > 0) slot_released_.NotifyOne();
+  if (const auto waiter = waiters_.extract(id)) {
+    queue_.erase(waiter.mapped()->position);
+    waiter.mapped()->answered.Set();
+  } else if (const auto slot = slot_timers_.extract(id)) {
+    loop_.CancelTimer(slot.mapped());
+    AssignSlots();
+  }
+}
+
+void StartLimiter::AssignSlots() {
+  while (slot_timers_.size() < slot_count_ && !queue_.empty()) {
+    const control::DatabaseId id = queue_.extract(queue_.begin()).mapped();
+    Waiter& waiter = *waiters_.extract(id).mapped();
+    slot_timers_[id] = loop_.RunAfter(slot_timeout_ns_, [this, id] { Release(id); });
+    waiter.has_slot = true;
+    waiter.answered.Set();
+  }
 }
 
 }  // namespace tusker::agent

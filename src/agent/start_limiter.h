@@ -3,24 +3,45 @@
 #include <map>
 
 #include "control/assignment.h"
+#include "io/event_loop.h"
 #include "io/sync.h"
 
 namespace tusker::agent {
 
 // Bounds how many computes open their volumes at once. Thousands that start together overload the storage
-// nodes until every attempt times out (journal/fleet.md). Belongs to one loop.
+// nodes until every attempt times out (journal/fleet.md). Belongs to one loop, and lives as long.
 class StartLimiter {
  public:
-  // Parks until a slot is free. Slots are given in order of arrival.
-  void Acquire(control::DatabaseId id);
-  // The compute serves. A slot also expires by itself, so that volumes which cannot open do not block the
-  // others.
+  StartLimiter(io::EventLoop& loop, size_t slot_count, int64_t slot_timeout_ns)
+      : loop_(loop), slot_count_(slot_count), slot_timeout_ns_(slot_timeout_ns) {}
+
+  // Parks until a slot is free. Returns false, without a slot, if Release is called meanwhile.
+  bool Acquire(control::DatabaseId id);
+  // A client waits for this database, so it goes before those for which none does.
+  void Prioritize(control::DatabaseId id);
+  // The compute no longer loads the storage nodes. A slot also expires by itself, so that volumes which
+  // cannot open do not block the others.
   void Release(control::DatabaseId id);
 
+  size_t GetWaitingCount() const { return waiters_.size(); }
+
  private:
-  io::FiberMutex queue_;  // Only its holder waits for a slot.
-  io::ConditionVariable slot_released_;
-  std::map<control::DatabaseId, int64_t> expiry_times_ns_;
+  using Position = std::pair<bool, uint64_t>;  // Whether no client waits, and the order of arrival.
+  struct Waiter {
+    Position position;
+    bool has_slot = false;
+    io::Event answered;
+  };
+
+  void AssignSlots();
+
+  io::EventLoop& loop_;
+  const size_t slot_count_;
+  const int64_t slot_timeout_ns_;
+  uint64_t arrival_count_ = 0;
+  std::map<control::DatabaseId, Waiter*> waiters_;
+  std::map<Position, control::DatabaseId> queue_;
+  std::map<control::DatabaseId, io::TimerId> slot_timers_;
 };
 
 }  // namespace tusker::agent

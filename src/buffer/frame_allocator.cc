@@ -56,6 +56,7 @@ size_t FrameAllocator::GetMaxUncommittedCount() const {
 bool FrameAllocator::CanAddChunk() const {
   const int64_t chunk_count = chunk_count_.load(std::memory_order_relaxed);
   if (chunk_count >= limit_chunk_count_.load(std::memory_order_relaxed)) return false;
+  if (chunk_count > 0 && !accountant_.CheckGrant(GetChargedChunkBytes())) return false;
   // Half a chunk stays free, so that a small reservation does not take this chunk back at once.
   return chunk_count < kMinChunkCount ||
          (accountant_.GetWaitingBytes() == 0 && accountant_.GetFreeBytes() >= GetChargedChunkBytes() * 3 / 2);
@@ -148,8 +149,11 @@ int64_t FrameAllocator::Reclaim(int64_t bytes) {
   const std::unique_lock lock(resize_mutex_, std::try_to_lock);
   if (!lock) return 0;
   const int64_t old_bytes = reservation_.GetBytes();
+  // A host cannot keep the usual minimum for each of thousands of idle databases.
+  const int64_t min_chunk_count =
+      accountant_.GetGrantBytes() == memory::Accountant::kUnlimited ? kMinChunkCount : 1;
   const int64_t target_chunk_count =
-      std::max(chunk_count_ - (bytes + GetChargedChunkBytes() - 1) / GetChargedChunkBytes(), kMinChunkCount);
+      std::max(chunk_count_ - (bytes + GetChargedChunkBytes() - 1) / GetChargedChunkBytes(), min_chunk_count);
   PoolShrinker(pool_, ShrinkPolicy::kByFrequency, /*may_park=*/false).Shrink([&] {
     return target_chunk_count;
   });

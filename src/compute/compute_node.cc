@@ -66,8 +66,14 @@ void ComputeNode::ConnectToAgent() {
     if (ready_resizer_ != nullptr) return ready_resizer_->SetGrant(units, shortage);
     pending_grant_units_ = units;
   };
-  handlers.on_shrink_request = [this] {
-    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink();
+  handlers.on_memory_grant = [this](int64_t bytes) {
+    accountant_.SetGrant(bytes == control::kWholeCap ? memory::Accountant::kUnlimited : bytes);
+  };
+  handlers.on_memory_shortage = [this](const std::string& shortage) {
+    if (ready_resizer_ != nullptr) ready_resizer_->SetMemoryShortage(shortage);
+  };
+  handlers.on_shrink_request = [this](int max_units) {
+    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(max_units);
   };
   handlers.hand_over = [this]() -> absl::StatusOr<control::Handover> {
     TUSKER_ASSIGN_OR_RETURN(const int lock_holder_count, link_server_->HandOverSessions());
@@ -80,6 +86,8 @@ void ComputeNode::ConnectToAgent() {
   handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
+  accountant_.SetGrantHandler([this] { agent_->RequestMemory(); });
+  if (config_.initial_memory_bytes != control::kWholeCap) accountant_.SetGrant(config_.initial_memory_bytes);
 }
 
 absl::Status ComputeNode::OpenVolume() {
@@ -94,6 +102,7 @@ absl::Status ComputeNode::OpenVolume() {
   options.exited_generation = config_.handover.exited_generation;
   options.confirm_generation = [this] { return agent_->ConfirmGeneration(); };
   options.on_opening_status = [this](const std::string& waiting_for) { agent_->ReportWaiting(waiting_for); };
+  options.on_lease_wait = [this] { agent_->ReportWaiting(control::kWaitingForLease); };
   options.max_rollback_nodes = assignment.max_rollback_nodes;
   options.opening_max_rollback_nodes = assignment.opening_max_rollback_nodes;
   options.commit_timeout_ns = assignment.commit_timeout_ns;

@@ -43,6 +43,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void RequestUnits(int held_units, int requested_units) override {
     agent_->SetUnits(held_units, requested_units);
   }
+  void ReturnMemory(int units, int64_t held_bytes) override { agent_->ReturnMemory(units, held_bytes); }
   void RunPrewarmSql(const std::string& sql) override;
 
   void OnQuorumState(volume::QuorumState state) override;

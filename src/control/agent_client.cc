@@ -10,6 +10,8 @@ namespace tusker::control {
 namespace {
 
 constexpr int64_t kConfirmTimeoutNs = 2 * kSecond;
+// An agent always answers at once, if only to name its shortage.
+constexpr int kMaxUnansweredSeconds = 10;
 
 }  // namespace
 
@@ -20,10 +22,13 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
               .generation = config.assignment.generation,
               .waiting_for = "starting",
               .held_units = config.initial_units,
-              .requested_units = config.initial_units},
+              .requested_units = config.initial_units,
+              .held_memory_bytes = config.initial_memory_bytes},
       connection_(environment, {config.agent_address}, config.cluster_key,
                   {.on_message = std::bind_front(&AgentClient::OnMessage, this),
                    .on_ready = [this](rpc::Channel&) { SendReport(); }}) {}
+
+AgentClient::~AgentClient() { loop_.CancelTimer(memory_request_timer_); }
 
 void AgentClient::ReportWaiting(std::string waiting_for) {
   loop_.Post([this, waiting_for = std::move(waiting_for)] {
@@ -36,20 +41,75 @@ void AgentClient::ReportServing(std::string address) {
   loop_.Post([this, address = std::move(address)] {
     report_.address = address;
     report_.waiting_for.clear();
+    report_.start_time_us = loop_.GetClock().GetWallTimeUs();
+    accumulated_through_ns_ = loop_.GetClock().GetMonotonicNs();
     SendReport();
   });
 }
 
 void AgentClient::SetUnits(int held_units, int requested_units) {
   const auto update = [=, this] {
+    AccumulateUnitSeconds();
     report_.held_units = held_units;
     report_.requested_units = std::max(held_units, requested_units);
-    ++report_.request_sequence;
-    SendReport();
+    SendRequest();
   };
   // At once if possible, so that no grant for the previous request is delivered after this call.
   if (io::EventLoop::GetCurrent() == &loop_) return update();
   loop_.Post(update);
+}
+
+void AgentClient::RequestMemory() {
+  loop_.Post([this] {
+    if (report_.held_memory_bytes == kWholeCap) return SetMemoryGrant(kWholeCap);
+    if (std::exchange(report_.needs_memory, true)) return;
+    is_memory_request_answered_ = false;
+    WatchMemoryRequest(0);
+    SendRequest();
+  });
+}
+
+void AgentClient::WatchMemoryRequest(int unanswered_seconds) {
+  memory_request_timer_ = loop_.RunAfter(kSecond, [=, this] {
+    if (connection_.GetChannel() != nullptr && unanswered_seconds < kMaxUnansweredSeconds)
+      return WatchMemoryRequest(is_memory_request_answered_ ? 0 : unanswered_seconds + 1);
+    SetMemoryGrant(kWholeCap);
+    SendRequest();
+  });
+}
+
+void AgentClient::ReturnMemory(int units, int64_t held_bytes) {
+  loop_.Post([=, this] {
+    const bool is_lower = report_.held_memory_bytes == kWholeCap || held_bytes < report_.held_memory_bytes;
+    if (!is_lower || report_.needs_memory || report_.requested_units != units) return;
+    SetMemoryGrant(held_bytes);
+    SendRequest();
+  });
+}
+
+void AgentClient::SetMemoryGrant(int64_t bytes) {
+  loop_.CancelTimer(memory_request_timer_);
+  report_.held_memory_bytes = bytes;
+  if (handlers_.on_memory_grant) handlers_.on_memory_grant(bytes);
+  if (std::exchange(report_.needs_memory, false) && handlers_.on_memory_shortage)
+    handlers_.on_memory_shortage("");
+}
+
+void AgentClient::ApplyGrant(const UnitGrant& grant) {
+  is_memory_request_answered_ = true;
+  if (grant.memory_bytes != report_.held_memory_bytes) SetMemoryGrant(grant.memory_bytes);
+  if (report_.needs_memory && handlers_.on_memory_shortage) handlers_.on_memory_shortage(grant.shortage);
+  AccumulateUnitSeconds();
+  const bool has_grown = std::exchange(report_.held_units, grant.units) != grant.units;
+  if (handlers_.on_grant) handlers_.on_grant(grant.units, grant.shortage);
+  if (has_grown) SendReport();  // The agent meters the units in reports.
+}
+
+void AgentClient::AccumulateUnitSeconds() {
+  if (report_.start_time_us == 0) return;
+  const int64_t now_ns = loop_.GetClock().GetMonotonicNs();
+  const int64_t elapsed_ns = now_ns - std::exchange(accumulated_through_ns_, now_ns);
+  report_.unit_seconds += report_.held_units * static_cast<double>(elapsed_ns) / kSecond;
 }
 
 bool AgentClient::ConfirmGeneration() {
@@ -62,21 +122,26 @@ bool AgentClient::ConfirmGeneration() {
   return is_confirmed;
 }
 
+void AgentClient::SendRequest() {
+  ++report_.request_sequence;
+  SendReport();
+}
+
 void AgentClient::SendReport() {
+  AccumulateUnitSeconds();
   if (const auto channel = connection_.GetChannel()) channel->Send(report_);
 }
 
 void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) {
   if (message.type == UnitGrant::kType) {
     const auto grant = Decode<UnitGrant>(message.payload);
-    if (!grant || grant->request_sequence != report_.request_sequence) return;
-    report_.held_units = grant->units;
-    if (handlers_.on_grant) handlers_.on_grant(grant->units, grant->shortage);
+    if (grant && grant->request_sequence == report_.request_sequence) ApplyGrant(*grant);
   } else if (message.type == AssignmentUpdate::kType) {
     const auto update = Decode<AssignmentUpdate>(message.payload);
     if (update && handlers_.on_assignment) handlers_.on_assignment(update->assignment);
   } else if (message.type == ShrinkRequest::kType) {
-    if (handlers_.on_shrink_request) handlers_.on_shrink_request();
+    const auto request = Decode<ShrinkRequest>(message.payload);
+    if (request && handlers_.on_shrink_request) handlers_.on_shrink_request(request->max_units);
   } else if (message.type == HandOverSessions::kType) {
     rpc::AnswerCall<HandOverSessions>(channel, message,
                                       [this](const HandOverSessions&) -> absl::StatusOr<Handover> {

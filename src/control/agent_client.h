@@ -10,7 +10,8 @@
 namespace tusker::control {
 
 // Construct and destroy it on the environment's loop, where the handlers also run. The other methods are
-// thread-safe. It reconnects by itself; while the agent is down, the compute keeps its grant.
+// thread-safe. It reconnects by itself; while the agent is down, the compute keeps its size, and may use the
+// whole cap of that size.
 class AgentClient {
  public:
   // Each is optional.
@@ -18,7 +19,11 @@ class AgentClient {
     std::function<void(const Assignment&)> on_assignment;
     // The compute may now use `units`. `shortage` says why that is less than it requested.
     std::function<void(int units, const std::string& shortage)> on_grant;
-    std::function<void()> on_shrink_request;
+    // The memory grant is now `bytes`, or kWholeCap.
+    std::function<void(int64_t bytes)> on_memory_grant;
+    // Why RequestMemory is not granted yet, or nothing once it is.
+    std::function<void(const std::string& shortage)> on_memory_shortage;
+    std::function<void(int max_units)> on_shrink_request;
     // These are called only after ReportServing, the first on a fiber.
     std::function<absl::StatusOr<Handover>()> hand_over;
     std::function<ComputeStatus()> get_status;
@@ -27,6 +32,7 @@ class AgentClient {
 
   // Create it before opening the volume, so that status output can say what the compute waits for.
   AgentClient(const io::Environment& environment, const ComputeConfig& config, Handlers handlers);
+  ~AgentClient();
 
   void ReportWaiting(std::string waiting_for);
   // `address` is that of the listener for gateway links.
@@ -37,16 +43,29 @@ class AgentClient {
   // steps.
   void SetUnits(int held_units, int requested_units);
 
+  // Asks for a larger memory grant. on_memory_grant answers.
+  void RequestMemory();
+  // Lowers the memory grant to `held_bytes`, unless the size has left `units` or more memory is requested.
+  void ReturnMemory(int units, int64_t held_bytes);
+
   // Parks the calling fiber, which may be on any loop. See QuorumVolumeOptions::confirm_generation.
   bool ConfirmGeneration();
 
  private:
   void OnMessage(rpc::Channel& channel, const rpc::Message& message);
+  void ApplyGrant(const UnitGrant& grant);
+  void SetMemoryGrant(int64_t bytes);
+  void WatchMemoryRequest(int unanswered_seconds);
+  void AccumulateUnitSeconds();
+  void SendRequest();
   void SendReport();
 
   io::EventLoop& loop_;
   const Handlers handlers_;
   ComputeReport report_;
+  int64_t accumulated_through_ns_ = 0;
+  bool is_memory_request_answered_ = false;
+  io::TimerId memory_request_timer_;
   ReconnectingChannel connection_;
 };
 

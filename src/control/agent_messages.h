@@ -10,6 +10,9 @@ struct Acknowledgement {
   TUSKER_FIELDS(unused)
 };
 
+// The value of ComputeReport::waiting_for while a starting compute does no work.
+inline constexpr const char* kWaitingForLease = "waiting for the previous writer's read lease to expire";
+
 // Compute to agent, after connecting and whenever a field changes.
 struct ComputeReport {
   static constexpr uint16_t kType = 150;
@@ -21,7 +24,12 @@ struct ComputeReport {
   int held_units = 0;       // The grant that it keeps.
   int requested_units = 0;  // At least held_units.
   uint64_t request_sequence = 0;
-  TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence)
+  int64_t held_memory_bytes = kWholeCap;
+  bool needs_memory = false;  // More than held_memory_bytes.
+  int64_t start_time_us = 0;  // When it began to serve. Identifies the process.
+  double unit_seconds = 0;    // Since then.
+  TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence,
+                held_memory_bytes, needs_memory, start_time_us, unit_seconds)
 };
 
 // Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.
@@ -30,8 +38,9 @@ struct UnitGrant {
 
   uint64_t request_sequence = 0;
   int units = 0;
-  std::string shortage;  // Why fewer units than requested were granted.
-  TUSKER_FIELDS(request_sequence, units, shortage)
+  std::string shortage;  // Why fewer units or less memory than requested were granted.
+  int64_t memory_bytes = kWholeCap;
+  TUSKER_FIELDS(request_sequence, units, shortage, memory_bytes)
 };
 
 // Agent to compute.
@@ -46,8 +55,8 @@ struct AssignmentUpdate {
 struct ShrinkRequest {
   static constexpr uint16_t kType = 153;
 
-  uint32_t unused = 0;
-  TUSKER_FIELDS(unused)
+  int max_units = 0;  // If not zero, its share of the host, to which it shrinks even below its demand.
+  TUSKER_FIELDS(max_units)
 };
 
 struct ComputeDescription {

@@ -9,8 +9,8 @@ std::string GetLockPath(const std::string& directory) { return directory + "/ass
 
 }  // namespace
 
-int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us) {
-  int units = assignment.min_units;
+int GetScheduledUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us) {
+  int units = 0;
   for (const Schedule& schedule : assignment.schedules) {
     if (schedule.start_time_us - kScheduleReservationLeadUs <= last_time_us &&
         first_time_us < schedule.end_time_us) {
@@ -18,6 +18,11 @@ int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_
     }
   }
   return std::min(units, assignment.max_units);
+}
+
+int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us) {
+  return std::max(std::min(assignment.min_units, assignment.max_units),
+                  GetScheduledUnits(assignment, first_time_us, last_time_us));
 }
 
 absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path) {

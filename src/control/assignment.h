@@ -54,6 +54,8 @@ struct Assignment {
 // shrink.
 inline constexpr int64_t kScheduleReservationLeadUs = 120 * kSecond / kMicrosecond;
 
+// The most units that its schedules reserve at any moment of the interval, or zero.
+int GetScheduledUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us);
 // The most units that the database's host has to keep for it at any moment of the interval.
 int GetReservedUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us);
 
@@ -67,6 +69,9 @@ struct Handover {
   TUSKER_FIELDS(database_id, units, lock_holder_count, exited_generation)
 };
 
+// A memory grant that covers the cap of whatever size is granted.
+inline constexpr int64_t kWholeCap = 0;
+
 // The agent writes this file and runs `tusker-compute FILE`.
 struct ComputeConfig {
   Assignment assignment;
@@ -77,8 +82,9 @@ struct ComputeConfig {
   std::string zone;
   std::string directory;  // Local and private to this database: the lock file and spill files.
   Handover handover;
+  int64_t initial_memory_bytes = kWholeCap;  // Already granted.
   TUSKER_FIELDS(assignment, initial_units, cluster_key, agent_address, listen_address, zone, directory,
-                handover)
+                handover, initial_memory_bytes)
 };
 
 absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path);

@@ -16,6 +16,9 @@ constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
 // may wait more.
 constexpr int64_t kHolderTimeoutNs = 10 * kSecond;
 constexpr int64_t kNewWorkTimeoutNs = 60 * kSecond;
+constexpr int64_t kGrantAnswerTimeoutNs = 100 * kMillisecond;
+// Thousands of computes may wait for a grant at once, so they retry rarely.
+constexpr int64_t kGrantRetryIntervalNs = kSecond;
 
 }  // namespace
 
@@ -53,6 +56,7 @@ void Reservation::Grow(int64_t bytes) {
 void Reservation::ForceGrow(int64_t bytes) {
   accountant_->ForceCharge(consumer_, bytes);
   bytes_ += bytes;
+  accountant_->CheckGrant(0);
   if (accountant_->GetFreeBytes() < 0 && accountant_->shortage_handler_) accountant_->shortage_handler_();
 }
 
@@ -69,6 +73,34 @@ void Accountant::SetCap(int64_t cap_bytes, int64_t max_cap_bytes) {
   max_cap_bytes_ = max_cap_bytes;
   const std::lock_guard lock(wait_mutex_);
   memory_released_.NotifyAll();
+}
+
+void Accountant::SetGrant(int64_t bytes) {
+  grant_bytes_ = bytes;
+  grant_request_ns_ = 0;
+  CheckGrant(0);
+  const std::lock_guard lock(wait_mutex_);
+  memory_released_.NotifyAll();
+}
+
+void Accountant::RequestGrant() {
+  int64_t no_request_ns = 0;
+  if (grant_request_ns_.load(std::memory_order_relaxed) == 0 &&
+      grant_request_ns_.compare_exchange_strong(no_request_ns, io::GetMonotonicNs())) {
+    grant_handler_();
+  }
+}
+
+bool Accountant::WaitForGrant(int64_t bytes) {
+  while (!CheckGrant(bytes)) {
+    std::unique_lock lock(wait_mutex_);
+    const int64_t request_ns = grant_request_ns_;
+    if (request_ns == 0) continue;
+    const int64_t deadline_ns = request_ns + kGrantAnswerTimeoutNs;
+    if (io::GetMonotonicNs() >= deadline_ns) return false;
+    memory_released_.WaitUntil(lock, deadline_ns);
+  }
+  return true;
 }
 
 int64_t Accountant::GetUsedBytes(Consumer consumer) const {
@@ -106,8 +138,10 @@ bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
     measure_handler_();
     unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
   }
-  if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes > GetCapBytes() - kFixedReserveBytes) {
+  if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes >
+      std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes())) {
     used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+    CheckGrant(bytes);
     return false;
   }
   consumer_bytes_[static_cast<size_t>(consumer)].fetch_add(bytes, std::memory_order_relaxed);
@@ -116,9 +150,10 @@ bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
 
 bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes) {
   if (TryCharge(consumer, bytes)) return true;
+  WaitForGrant(bytes);
   // Caches are not emptied for a request that they cannot make room for.
-  const int64_t missing_bytes = bytes - GetFreeBytes();
-  if (bytes + GetUsedBytes(Consumer::kRuntime) <= GetCapBytes() - kFixedReserveBytes) Reclaim(missing_bytes);
+  const int64_t limit_bytes = std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes());
+  if (bytes + GetUsedBytes(Consumer::kRuntime) <= limit_bytes) Reclaim(GetUsedBytes() + bytes - limit_bytes);
   return TryCharge(consumer, bytes);
 }
 
@@ -132,7 +167,8 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     const int64_t max_cap_bytes = max_cap_bytes_.load();
     const int64_t fixed_bytes = kFixedReserveBytes + GetUsedBytes(Consumer::kRuntime) +
                                 std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
-    if (GetCapBytes() < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB) {
+    const bool is_granted = CheckGrant(bytes);
+    if (!is_granted || GetCapBytes() < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB) {
       progress_ns = io::GetMonotonicNs();
       max_free_bytes = std::max(max_free_bytes, GetFreeBytes());
     }
@@ -143,9 +179,11 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
                  "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
                  held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);
     }
-    if (shortage_handler_) shortage_handler_();
+    if (is_granted && shortage_handler_) shortage_handler_();
     std::unique_lock lock(wait_mutex_);
-    memory_released_.WaitUntil(lock, io::GetMonotonicNs() + kRetryIntervalNs);
+    const bool awaits_grant = grant_request_ns_ != 0;
+    memory_released_.WaitUntil(
+        lock, io::GetMonotonicNs() + (awaits_grant ? kGrantRetryIntervalNs : kRetryIntervalNs));
   }
   waiting_bytes_ -= bytes;
 }

@@ -99,6 +99,22 @@ class Accountant {
   // The sum of the requests that are parked in Grow.
   int64_t GetWaitingBytes() const { return waiting_bytes_.load(std::memory_order_relaxed); }
 
+  // The host may grant less than the cap. Charges then stay within `bytes`, which is kUnlimited at first.
+  // Each call also answers the pending request, if there is one.
+  void SetGrant(int64_t bytes);
+  int64_t GetGrantBytes() const { return grant_bytes_.load(std::memory_order_relaxed); }
+  // Called, on any thread, when a charge needs more than the grant, and not again before the next SetGrant.
+  // It must not park. Set it before the first SetGrant.
+  void SetGrantHandler(std::function<void()> handler) { grant_handler_ = std::move(handler); }
+  // Returns whether the grant covers `bytes` more, and requests a larger one if not. Never parks.
+  bool CheckGrant(int64_t bytes) {
+    if (GetGrantBytes() == kUnlimited || GetUsedBytes() + bytes <= GetGrantBytes()) return true;
+    RequestGrant();
+    return false;
+  }
+  // As CheckGrant, but parks for about as long as a host with free memory needs to answer.
+  bool WaitForGrant(int64_t bytes);
+
   // How much one sort or hash table should hold before it spills. It falls as soon as a shrink is wanted, so
   // long-running operators read it again as they go.
   int64_t GetOperatorBudgetBytes() const;
@@ -127,6 +143,7 @@ class Accountant {
  private:
   friend class Reservation;
 
+  void RequestGrant();
   bool TryCharge(Consumer consumer, int64_t bytes);
   bool TryChargeOrReclaim(Consumer consumer, int64_t bytes);
   void WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes);
@@ -137,6 +154,9 @@ class Accountant {
   std::atomic<int64_t> max_cap_bytes_;
   std::atomic<int64_t> waiting_bytes_{0};
   std::atomic<int64_t> target_cap_bytes_{kUnlimited};
+  std::atomic<int64_t> grant_bytes_{kUnlimited};
+  std::atomic<int64_t> grant_request_ns_{0};  // When the pending request was made, or zero.
+  std::function<void()> grant_handler_;
   std::function<void()> shortage_handler_;
   std::function<void()> measure_handler_;
 

@@ -87,7 +87,8 @@ void MemoryMonitor::UpdateResidual() {
   }
   purged_residual_bytes_ = std::min(purged_residual_bytes_, residual_.GetBytes());
   accountant_.SetMeasureInterval(
-      std::max((accountant_.GetCapBytes() - process_bytes) / 2, kMinMeasureIntervalBytes));
+      std::max((std::min(accountant_.GetCapBytes(), accountant_.GetGrantBytes()) - process_bytes) / 2,
+               kMinMeasureIntervalBytes));
 }
 
 void MemoryMonitor::Measure() {

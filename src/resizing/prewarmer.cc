@@ -14,6 +14,8 @@ namespace {
 // Misses count toward this limit, and slow storage keeps reads in flight for longer. Both slow prewarming.
 constexpr int64_t kMaxReadsInFlight = 64;
 constexpr int64_t kPollIntervalNs = 200 * kMicrosecond;
+// More than a chunk of the pool, which otherwise stops growing until the host has answered.
+constexpr int64_t kMinGrantedBytes = 3 * kMiB;
 constexpr int64_t kSaveIntervalNs = 10 * kSecond;
 // A pool that has changed by less is quick to refill on demand.
 constexpr int64_t kMinChangedPageCount = 1024;
@@ -69,6 +71,7 @@ void Prewarmer::Prewarm() {
         allowed_count = kMaxReadsInFlight - pool_.GetStatistics().reads_in_flight;
         if (allowed_count <= 0) io::SleepFor(kPollIntervalNs);
       }
+      accountant_.WaitForGrant(kMinGrantedBytes);
       if (!is_prewarm_requested_ || !pool_.PrewarmPage(page.page_id)) break;
       --allowed_count;
     }

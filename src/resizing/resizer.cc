@@ -44,8 +44,15 @@ void Resizer::SetGrant(int units, const std::string& shortage) {
   });
 }
 
-void Resizer::RequestShrink() {
-  controller_->UpdateMailbox([](SizeController::Mailbox& mailbox) { mailbox.is_host_short = true; });
+void Resizer::SetMemoryShortage(const std::string& shortage) {
+  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.memory_shortage = shortage; });
+}
+
+void Resizer::RequestShrink(int max_units) {
+  controller_->UpdateMailbox([=](SizeController::Mailbox& mailbox) {
+    mailbox.is_host_short = true;
+    mailbox.host_max_units = max_units;
+  });
 }
 
 control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }

@@ -35,6 +35,8 @@ class ResizeHost {
   virtual void ReleaseIdleMemory() = 0;
   // As control::AgentClient::SetUnits. The answer comes through Resizer::SetGrant.
   virtual void RequestUnits(int held_units, int requested_units) = 0;
+  // As control::AgentClient::ReturnMemory.
+  virtual void ReturnMemory(int units, int64_t held_bytes) = 0;
   // Runs read-only statements in a session of their own and discards the rows. Throws Error.
   virtual void RunPrewarmSql(const std::string& sql) = 0;
 
@@ -64,7 +66,9 @@ class Resizer {
   // The handlers of control::AgentClient.
   void SetAssignment(const control::Assignment& assignment);
   void SetGrant(int units, const std::string& shortage);
-  void RequestShrink();
+  // Call it after each Accountant::SetGrant, and when the host says why it grants no more memory.
+  void SetMemoryShortage(const std::string& shortage);
+  void RequestShrink(int max_units);
   control::ComputeStatus GetStatus();
   std::vector<control::ResizeEvent> GetHistory();
 

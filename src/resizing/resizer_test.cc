@@ -66,6 +66,7 @@ class ResizerTest : public testing::Test, public ResizeHost {
     const int units = std::max(held_units, std::min(requested_units, host_units_.load()));
     resizer_->SetGrant(units, units < requested_units ? "the host is full" : "");
   }
+  void ReturnMemory(int /*units*/, int64_t /*held_bytes*/) override {}
   void RunPrewarmSql(const std::string& /*sql*/) override { ++prewarm_count_; }
 
   std::atomic<double> cpu_cores_ = 0;

@@ -21,6 +21,7 @@ constexpr int64_t kIdleIntervalNs = kSecond;
 constexpr int64_t kMaxScheduleSleepNs = 60 * kSecond;
 constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
+constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
 constexpr int64_t kMinLogBufferBytes = 2 * kMiB;
 
 // Three sixteenths of the memory that each unit adds beside the pool.
@@ -39,6 +40,7 @@ SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Ac
       scale_{config.assignment.pool_bytes_per_unit},
       assignment_(config.assignment),
       memory_monitor_(accountant),
+      grant_trimmer_(accountant, memory_monitor_, host),
       sampler_(pool, accountant, host, scale_),
       prewarmer_(loop, fibers_, pool, accountant),
       units_(config.initial_units),
@@ -96,6 +98,10 @@ void SizeController::RunDecisions() {
       RunAutoscaler(now_ns, schedules);
     }
     MoveTowardTarget();
+    grant_trimmer_.Review(
+        now_ns, policy_.last_busy_ns,
+        std::max(units_, next_units_) <= assignment_.min_units && schedules.active_schedules.empty() ? units_
+                                                                                                     : 0);
     if (accountant_.GetFreeBytes() < 0) accountant_.Reclaim(-accountant_.GetFreeBytes());
     StartScheduledPrewarms(schedules);
     PublishStatus();
@@ -115,7 +121,13 @@ void SizeController::ReadMailbox() {
         std::clamp(*std::exchange(mailbox_.granted_units, std::nullopt), units_, requested_units_);
     grant_shortage_ = mailbox_.shortage;
   }
-  is_host_short_ |= std::exchange(mailbox_.is_host_short, false);
+  memory_shortage_ = mailbox_.memory_shortage;
+  if (std::exchange(mailbox_.is_host_short, false)) {
+    is_host_short_ = true;
+    grant_trimmer_.NoteShortage(GetNowNs());
+    host_max_units_ = mailbox_.host_max_units;
+    host_max_expiry_ns_ = host_max_units_ > 0 ? GetNowNs() + kHostMaxLifetimeNs : 0;
+  }
   is_stopping_ = mailbox_.is_stopping;
   options_ = mailbox_.options;
 }
@@ -157,9 +169,12 @@ void SizeController::MoveTowardTarget() {
   // The allocator's free pages are no reason for a delay.
   if (target_units_ < units_ && sampler_.GetMemoryUnits(/*pool_bytes=*/0) > target_units_)
     memory_monitor_.Purge();
+  if (units_ <= host_max_units_) host_max_expiry_ns_ = 0;
+  const int allowed_units =
+      GetNowNs() < host_max_expiry_ns_ ? std::min(target_units_, host_max_units_) : target_units_;
   const int old_next_units = std::exchange(
       next_units_,
-      std::max(target_units_, std::min(sampler_.GetMemoryUnits(/*pool_bytes=*/0), ceiling_units_)));
+      std::max(allowed_units, std::min(sampler_.GetMemoryUnits(/*pool_bytes=*/0), ceiling_units_)));
   memory_delay_ = next_units_ > target_units_ ? DescribeMemoryShortage(target_units_) : "";
   if (next_units_ != old_next_units) shrink_retry_.NotifyAll();
 
@@ -168,7 +183,8 @@ void SizeController::MoveTowardTarget() {
     if (options_.prewarms) prewarmer_.StartPrewarm();
   }
   ApplyLimits();
-  if (const int requested_units = std::max(units_, next_units_); requested_units != requested_units_) {
+  if (const int requested_units = std::max({units_, next_units_, target_units_});
+      requested_units != requested_units_) {
     requested_units_ = requested_units;
     granted_units_ = units_;
     host_.RequestUnits(units_, requested_units);
@@ -203,7 +219,8 @@ void SizeController::WaitForNextDecision(const ScheduleState& schedules) {
     const int64_t delay_us = *schedules.next_change_us - loop_.GetClock().GetWallTimeUs();
     schedule_deadline_ns = now_ns + std::min(delay_us, kMaxScheduleSleepNs / kMicrosecond) * kMicrosecond;
   }
-  const bool may_sleep = is_settled_ && units_ == target_units_ && last_release_ns_ > policy_.last_busy_ns;
+  const bool may_sleep = is_settled_ && units_ == target_units_ && last_release_ns_ > policy_.last_busy_ns &&
+                         grant_trimmer_.IsSettled();
   const int64_t interval_ns =
       last_sample_.inputs.is_idle && units_ <= target_units_ ? kIdleIntervalNs : kBusyIntervalNs;
 
@@ -290,7 +307,9 @@ std::string SizeController::DescribeMemoryShortage(int units) const {
 }
 
 void SizeController::ApplySize(int units) {
-  const std::string reason = units > target_units_ ? reason_ + "; " + memory_delay_ : reason_;
+  std::string reason = units > target_units_ ? reason_ + "; " + memory_delay_ : reason_;
+  if (units < std::min(units_, target_units_))
+    reason = fmt::format("the host is short, and this database's share is {} units", host_max_units_);
   LogDebug("resized from {} to {} units: {}", units_, units, reason);
   status_board_.AddEvent({loop_.GetClock().GetWallTimeUs(), units_, units, reason});
   const bool is_growth = units > std::exchange(units_, units);
@@ -327,6 +346,7 @@ void SizeController::PublishStatus() {
     status.resize_state = "shrinking";
     delay = next_units_ < units_ ? shrink_delay_ : memory_delay_;
   }
+  if (!memory_shortage_.empty()) delay = memory_shortage_;
   if (!delay.empty()) {
     status.resize_state = "delayed";
     status.resize_reason = std::move(delay);

@@ -10,6 +10,7 @@
 
 #include "autoscaler/policy.h"
 #include "io/sync.h"
+#include "resizing/grant_trimmer.h"
 #include "resizing/load_sampler.h"
 #include "resizing/memory_monitor.h"
 #include "resizing/prewarmer.h"
@@ -29,7 +30,9 @@ class SizeController {
     std::optional<control::Assignment> assignment;
     std::optional<int> granted_units;
     std::string shortage;
+    std::string memory_shortage;
     bool is_host_short = false;
+    int host_max_units = 0;
     bool is_stopping = false;
     ResizeOptions options;
   };
@@ -97,6 +100,7 @@ class SizeController {
   alignas(64) control::Assignment assignment_;
   ResizeOptions options_;
   MemoryMonitor memory_monitor_;
+  GrantTrimmer grant_trimmer_;
   LoadSampler sampler_;
   Prewarmer prewarmer_;
   autoscaler::State policy_;
@@ -116,8 +120,12 @@ class SizeController {
   int granted_units_;
   int min_units_;  // With schedules.
   std::string reason_ = "initial size";
+  // The share of a host that is short. It lapses unless the agent repeats it.
+  int host_max_units_ = 0;
+  int64_t host_max_expiry_ns_ = 0;
   std::string grant_shortage_;
-  std::string memory_delay_;  // Why next_units_ is above the target.
+  std::string memory_shortage_;  // Why the host grants less memory than the cap, while more is needed.
+  std::string memory_delay_;     // Why next_units_ is above the target.
   std::string shrink_delay_;
   bool is_shrink_running_ = false;
   io::ConditionVariable shrink_retry_;

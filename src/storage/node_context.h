@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "storage/checkpoint_queue.h"
 #include "storage/data_directory.h"
 #include "storage/journal.h"
 #include "storage/page_store.h"
@@ -46,7 +47,7 @@ struct NodeContext {
   PeerPool peers{environment, options.cluster_key, options.peer_timeout_ns};
   std::unique_ptr<Journal> journal;
 
-  Semaphore checkpoint_slots{options.max_concurrent_checkpoints};
+  CheckpointQueue checkpoint_slots{options.max_concurrent_checkpoints};
   Semaphore fetch_slots{options.max_concurrent_fetches};
   RateLimiter checkpoint_rate{fibers, options.checkpoint_bytes_per_second};
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};

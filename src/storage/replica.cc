@@ -265,8 +265,10 @@ void Replica::RunCheckpoint() {
   absl::Status status;
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
-    std::lock_guard slot_lock(context_.checkpoint_slots);
+    context_.checkpoint_slots.Acquire(
+        [this] { return IsWaitingForMemory() || stored_.GetRedoBytes() >= checkpoint_threshold_bytes_; });
     status = stored_.Checkpoint();
+    context_.checkpoint_slots.Release();
   }
   if (IsShuttingDown()) return;
   if (!status.ok()) {

@@ -323,6 +323,7 @@ absl::StatusOr<Opening> FenceAndChooseLog(const io::Environment& environment,
   if (const int64_t wait_ns = GetLeaseWaitNs(options, *opening, opener.GetHighestEarlierPromise());
       wait_ns > 0) {
     CountRarePath("opening_waited_for_lease");
+    if (options.on_lease_wait) options.on_lease_wait();
     io::SleepFor(wait_ns);
   }
   return opening;

@@ -28,6 +28,8 @@ struct QuorumVolumeOptions {
   std::function<bool()> confirm_generation;
   // Optional. Receives what the opening is waiting for, whenever that changes.
   std::function<void(const std::string&)> on_opening_status;
+  // Optional. Called when the opening begins to wait out its predecessor's read lease.
+  std::function<void()> on_lease_wait;
 
   // This many restarted nodes may hold old copies without a loss of data.
   int max_rollback_nodes = 2;

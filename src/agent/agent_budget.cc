@@ -1,0 +1,161 @@
+// The agent's grants, and what it does while the host is short.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "agent/agent.h"
+#include "io/fiber.h"
+#include "io/parallel.h"
+
+namespace tusker::agent {
+namespace {
+
+constexpr int64_t kReviewIntervalNs = kSecond;
+// While computes wait for memory, this is about how long a finished one keeps its grant.
+constexpr int64_t kMemoryReviewIntervalNs = 100 * kMillisecond;
+constexpr int64_t kIdleShrinkIntervalNs = 5 * kSecond;
+// Bounds the work that a shortage causes in thousands of idle computes.
+constexpr int kMaxIdleShrinksPerReview = 64;
+// Neighbors have this long to shrink before the controller is told.
+constexpr int64_t kShortageReportDelayNs = 2 * kSecond;
+constexpr size_t kMaxSurveyedCount = 32;
+constexpr size_t kMaxMovableCount = 8;
+
+bool IsPositive(Resources resources) { return resources.units > 0 || resources.bytes > 0; }
+
+}  // namespace
+
+void Agent::UpdateReservation(const control::Assignment& assignment) {
+  budget_.SetReservation(assignment, environment_.GetClock().GetWallTimeUs());
+}
+
+// It visits every database, so the reports of one iteration of the loop share a call.
+void Agent::ScheduleDistribution() {
+  if (std::exchange(is_distribution_scheduled_, true)) return;
+  loop_.Defer([this] {
+    is_distribution_scheduled_ = false;
+    DistributeGrants();
+  });
+}
+
+void Agent::DistributeGrants() {
+  std::set<control::DatabaseId> ids = std::exchange(unanswered_ids_, {});
+  if (io::GetMonotonicNs() >= first_grant_ns_) ids.merge(budget_.Distribute());
+  for (const control::DatabaseId id : ids) {
+    const Compute* const compute = FindCompute(id);
+    if (compute == nullptr || compute->channel == nullptr) continue;
+    const HostBudget::Share& share = budget_.GetShare(id);
+    compute->channel->Send(control::UnitGrant{compute->report.request_sequence, share.held_units,
+                                              DescribeShortage(share), share.held_memory_bytes});
+    unreported_ids_.insert(id);
+    if (share.HasUnmetRequest() && shortage_start_ns_ == 0) shortage_began_.NotifyAll();
+  }
+}
+
+std::string Agent::DescribeShortage(const HostBudget::Share& share) const {
+  if (!share.HasUnmetRequest()) return {};
+  if (!share.needs_memory && budget_.GetUncommitted().units <= 0)
+    return fmt::format("host {} has no free units in its budget of {}", options_.name, options_.budget_units);
+  return fmt::format("host {} has no free memory in its budget of {} MiB", options_.name,
+                     options_.budget_memory_mib);
+}
+
+void Agent::ReviewBudgetPeriodically() {
+  while (true) {
+    const Resources shortage = budget_.GetShortage();
+    const int64_t now_ns = io::GetMonotonicNs();
+    if (!IsPositive(shortage)) {
+      shortage_start_ns_ = 0;
+      movable_ids_.clear();
+    } else if (now_ns >= first_grant_ns_) {
+      if (shortage_start_ns_ == 0) shortage_start_ns_ = now_ns;
+      RequestShrinks(shortage);
+      if (!std::exchange(is_surveying_, true)) loop_.SpawnFiber([this] { SurveyNeighbors(); });
+    }
+    shortage_began_.WaitUntil(now_ns + (shortage.bytes > 0 ? kMemoryReviewIntervalNs : kReviewIntervalNs));
+    for (const auto& [id, compute] : computes_) {
+      if (!compute.config.assignment.schedules.empty() || budget_.GetShare(id).scheduled_units > 0)
+        UpdateReservation(compute.config.assignment);
+    }
+    DistributeGrants();
+  }
+}
+
+void Agent::RequestShrinks(Resources shortage) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  const std::map<control::DatabaseId, int> sizes = budget_.PlanShrinks();
+  int idle_count = 0;
+  for (auto& [id, compute] : computes_) {
+    const HostBudget::Share& share = budget_.GetShare(id);
+    const int64_t elapsed_ns = now_ns - compute.shrink_request_ns;
+    const auto size = sizes.find(id);
+    bool is_due = false;
+    if (share.held_units > share.GetReservedUnits()) {
+      // Those that want more are at their demand, unless they must give way.
+      is_due = elapsed_ns >= kReviewIntervalNs && (size != sizes.end() || !share.HasUnmetRequest());
+    } else if (shortage.bytes > 0 && share.scheduled_units == 0 && !share.needs_memory) {
+      is_due = share.has_fresh_memory || share.held_memory_bytes == control::kWholeCap
+                   ? elapsed_ns >= kMemoryReviewIntervalNs
+                   : share.GetBytes() > kInitialMemoryBytes && elapsed_ns >= kIdleShrinkIntervalNs &&
+                         ++idle_count <= kMaxIdleShrinksPerReview;
+    }
+    if (!is_due || compute.channel == nullptr) continue;
+    compute.shrink_request_ns = now_ns;
+    compute.channel->Send(control::ShrinkRequest{size != sizes.end() ? size->second : 0});
+  }
+}
+
+// A database counts as idle if it touches no page between two inspections.
+void Agent::SurveyNeighbors() {
+  io::SleepFor(kReviewIntervalNs);
+  const Resources shortage = budget_.GetShortage();
+  // Those that were busy in the last survey come last, so that they do not hide the idle ones.
+  std::vector<std::tuple<bool, int, int64_t, control::DatabaseId>> candidates;
+  for (const auto& [id, share] : budget_.GetShares()) {
+    const int freed_units = shortage.units > 0 ? share.held_units - 1 : 0;
+    const int64_t freed_bytes = shortage.bytes > 0 ? share.GetBytes() : 0;
+    if (IsPositive({freed_units, freed_bytes}) && share.scheduled_units == 0 && !share.HasUnmetRequest() &&
+        !share.has_fresh_memory) {
+      candidates.emplace_back(!busy_ids_.contains(id), freed_units, freed_bytes, id);
+    }
+  }
+  std::sort(candidates.rbegin(), candidates.rend());
+  candidates.resize(std::min(candidates.size(), kMaxSurveyedCount));
+
+  const auto count_page_accesses = [this](control::DatabaseId id) -> std::optional<int64_t> {
+    const control::ComputeDescription description = *DescribeCompute({id});
+    if (!description.waiting_for.empty()) return std::nullopt;
+    return description.status.page_hits + description.status.page_misses;
+  };
+  std::vector<bool> is_idle(candidates.size());
+  io::ForEachConcurrently(candidates.size(), candidates.size(), [&](size_t index) {
+    const control::DatabaseId id = std::get<control::DatabaseId>(candidates[index]);
+    const std::optional<int64_t> access_count = count_page_accesses(id);
+    io::SleepFor(kReviewIntervalNs);
+    is_idle[index] = access_count.has_value() && access_count == count_page_accesses(id);
+  });
+  movable_ids_.clear();
+  busy_ids_.clear();
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const control::DatabaseId id = std::get<control::DatabaseId>(candidates[index]);
+    if (!is_idle[index]) busy_ids_.insert(id);
+    if (is_idle[index] && movable_ids_.size() < kMaxMovableCount) movable_ids_.push_back(id);
+  }
+  is_surveying_ = false;
+}
+
+void Agent::DescribeBudget(control::Heartbeat& heartbeat) {
+  const Resources uncommitted = budget_.GetUncommitted();
+  heartbeat.free_units = std::max(uncommitted.units, 0);
+  heartbeat.free_bytes = std::max<int64_t>(uncommitted.bytes, 0);
+  if (shortage_start_ns_ == 0 || io::GetMonotonicNs() - shortage_start_ns_ < kShortageReportDelayNs) return;
+  const Resources shortage = budget_.GetShortage();
+  heartbeat.short_units = shortage.units;
+  heartbeat.short_bytes = shortage.bytes;
+  std::erase_if(movable_ids_, [&](control::DatabaseId id) {
+    return FindCompute(id) == nullptr || budget_.GetShare(id).HasUnmetRequest();
+  });
+  if (IsPositive(shortage)) heartbeat.movable_ids = movable_ids_;
+}
+
+}  // namespace tusker::agent

@@ -1,0 +1,64 @@
+// The metrics of a host and of its computes.
+#include "agent/agent.h"
+#include "io/parallel.h"
+
+namespace tusker::agent {
+namespace {
+
+constexpr size_t kMaxFiberCount = 32;
+
+}  // namespace
+
+std::vector<service::Sample> Agent::CollectMetrics() {
+  std::vector<service::Sample> samples;
+  const auto add_host_sample = [&](const char* name, auto value) {
+    samples.push_back({name, static_cast<double>(value)});
+  };
+  const Resources budget = budget_.GetBudget();
+  const Resources granted = budget_.GetGranted();
+  const Resources uncommitted = budget_.GetUncommitted();
+  const Resources shortage = budget_.GetShortage();
+  add_host_sample("tusker_host_budget_units", budget.units);
+  add_host_sample("tusker_host_granted_units", granted.units);
+  add_host_sample("tusker_host_committed_units", budget.units - uncommitted.units);
+  add_host_sample("tusker_host_short_units", shortage.units);
+  add_host_sample("tusker_host_budget_memory_bytes", budget.bytes);
+  add_host_sample("tusker_host_granted_memory_bytes", granted.bytes);
+  add_host_sample("tusker_host_committed_memory_bytes", budget.bytes - uncommitted.bytes);
+  add_host_sample("tusker_host_short_memory_bytes", shortage.bytes);
+  add_host_sample("tusker_host_computes", computes_.size());
+  add_host_sample("tusker_host_queued_starts", start_limiter_.GetWaitingCount());
+  add_host_sample("tusker_host_unreported_usage_seconds", usage_->GetUnreportedNs() / kSecond);
+
+  std::vector<control::DatabaseId> ids;
+  for (const auto& [id, compute] : computes_) ids.push_back(id);
+  io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
+    const control::DatabaseId id = ids[index];
+    const control::ComputeDescription description = *DescribeCompute({id});
+    const Compute* const compute = FindCompute(id);
+    if (compute == nullptr) return;
+    const auto add_sample = [&](const char* name, auto value) {
+      samples.push_back(
+          {name, static_cast<double>(value), {{"database", compute->config.assignment.database_name}}});
+    };
+    add_sample("tusker_compute_up", description.waiting_for.empty());
+    add_sample("tusker_compute_exits_total", compute->process->GetExitCount());
+    add_sample("tusker_compute_granted_memory_bytes", budget_.GetShare(id).GetBytes());
+    if (!description.waiting_for.empty()) return;
+    const control::ComputeStatus& status = description.status;
+    add_sample("tusker_compute_units", status.units);
+    add_sample("tusker_compute_target_units", status.target_units);
+    add_sample("tusker_compute_resize_delayed", status.resize_state == "delayed");
+    add_sample("tusker_compute_memory_used_bytes", status.memory_used_bytes);
+    add_sample("tusker_compute_memory_cap_bytes", status.memory_cap_bytes);
+    add_sample("tusker_compute_buffer_pool_bytes", status.buffer_pool_bytes);
+    add_sample("tusker_compute_working_set_bytes", status.working_set_bytes);
+    add_sample("tusker_compute_sessions", status.session_count);
+    add_sample("tusker_compute_page_hits_total", status.page_hits);
+    add_sample("tusker_compute_page_misses_total", status.page_misses);
+    add_sample("tusker_compute_unit_seconds_total", status.unit_seconds);
+  });
+  return samples;
+}
+
+}  // namespace tusker::agent

@@ -1,0 +1,221 @@
+#include "agent/host_budget.h"
+
+#include <algorithm>
+
+namespace tusker::agent {
+namespace {
+
+using control::DatabaseId;
+using control::kWholeCap;
+using Share = HostBudget::Share;
+
+// Less than a request's whole cap is granted only if it is at least this much, which fits a database of one
+// unit. If no other compute is about to return memory, the smaller amount is enough.
+constexpr int64_t kUsualGrantBytes = 48 * kMiB;
+constexpr int64_t kMinGrantBytes = kMiB;
+// A compute that asks again this soon after a return had not finished its work, and keeps its position.
+constexpr int64_t kPositionLifetimeNs = 2 * kSecond;
+
+int GetUnitsAtLevel(const Share& share, int level_units) {
+  return std::max(share.GetReservedUnits(), std::min(share.requested_units, level_units));
+}
+
+int64_t GetMissingBytes(const Share& share) {
+  return share.scale.GetMemoryCapBytes(share.held_units) - share.GetBytes();
+}
+
+}  // namespace
+
+int64_t Share::GetBytes() const {
+  const int64_t cap_bytes = scale.GetMemoryCapBytes(held_units);
+  return held_memory_bytes == kWholeCap ? cap_bytes : std::min(held_memory_bytes, cap_bytes);
+}
+
+int64_t Share::GetBytesAt(int units) const {
+  const int64_t cap_bytes = scale.GetMemoryCapBytes(units);
+  return units > min_units || units <= scheduled_units ? cap_bytes : std::min(GetBytes(), cap_bytes);
+}
+
+int64_t Share::GetCommittedBytes() const {
+  return std::max(GetBytes(), scheduled_units > 0 ? scale.GetMemoryCapBytes(scheduled_units) : 0);
+}
+
+void HostBudget::SetRequest(DatabaseId id, const Request& request, int64_t now_ns) {
+  Share& share = shares_[id];
+  const int64_t old_bytes = share.GetBytes();
+  if (request.needs_memory && !share.needs_memory &&
+      (share.queue_time_ns == 0 || now_ns - share.return_time_ns > kPositionLifetimeNs)) {
+    share.queue_time_ns = now_ns;
+  }
+  static_cast<Request&>(share) = request;
+  share.held_units = std::max(share.held_units, 1);
+  share.requested_units = std::max(share.held_units, share.requested_units);
+  share.needs_memory = share.needs_memory && share.held_memory_bytes != kWholeCap;
+  if (share.GetBytes() < old_bytes || share.needs_memory) {
+    share.has_fresh_memory = false;
+    share.return_time_ns = now_ns;
+  }
+}
+
+void HostBudget::SetReservation(const control::Assignment& assignment, int64_t now_us) {
+  Share& share = shares_[assignment.database_id];
+  share.scale = {assignment.pool_bytes_per_unit};
+  share.min_units = assignment.min_units;
+  share.scheduled_units = control::GetScheduledUnits(assignment, now_us, now_us);
+}
+
+std::set<DatabaseId> HostBudget::Distribute() {
+  const Resources granted = GetGranted();
+  Remainder remainder{{budget_.units - granted.units, budget_.bytes - granted.bytes}, GetUncommitted()};
+  std::set<DatabaseId> raised_ids;
+  DistributeUnits(remainder, raised_ids);
+  DistributeMemory(remainder, raised_ids);
+  return raised_ids;
+}
+
+void HostBudget::DistributeUnits(Remainder& remainder, std::set<DatabaseId>& raised_ids) {
+  const auto get_rank = [](DatabaseId id, const Share& share) {
+    return std::tuple(share.held_units >= share.GetReservedUnits(), share.held_units, id);
+  };
+  std::set<std::tuple<bool, int, DatabaseId>> requesters;
+  for (const auto& [id, share] : shares_) {
+    if (share.held_units < share.requested_units) requesters.insert(get_rank(id, share));
+  }
+  while (!requesters.empty() && remainder.ungranted.units > 0) {
+    const auto [is_unreserved, units, id] = requesters.extract(requesters.begin()).value();
+    Share& share = shares_.at(id);
+    Share grown = share;
+    ++grown.held_units;
+    if (grown.held_units > std::max(share.min_units, 1) || share.scheduled_units > 0) {
+      grown.held_memory_bytes = kWholeCap;
+      grown.needs_memory = false;
+    } else {
+      grown.held_memory_bytes = share.GetBytes();
+    }
+    const int64_t added_bytes = grown.GetBytes() - share.GetBytes();
+    const int64_t committed_bytes = grown.GetCommittedBytes() - share.GetCommittedBytes();
+    if ((is_unreserved && remainder.uncommitted.units <= 0) ||
+        added_bytes > std::max<int64_t>(remainder.ungranted.bytes, 0) ||
+        committed_bytes > std::max<int64_t>(remainder.uncommitted.bytes, 0)) {
+      continue;
+    }
+    share = grown;
+    --remainder.ungranted.units;
+    remainder.uncommitted.units -= is_unreserved ? 1 : 0;
+    remainder.ungranted.bytes -= added_bytes;
+    remainder.uncommitted.bytes -= committed_bytes;
+    raised_ids.insert(id);
+    if (share.held_units < share.requested_units) requesters.insert(get_rank(id, share));
+  }
+}
+
+void HostBudget::DistributeMemory(Remainder& remainder, std::set<DatabaseId>& raised_ids) {
+  std::vector<std::tuple<bool, int64_t, DatabaseId>> queue;
+  bool expects_return = false;
+  for (const auto& [id, share] : shares_) {
+    if (share.needs_memory) queue.emplace_back(share.scheduled_units == 0, share.queue_time_ns, id);
+    expects_return |=
+        share.has_fresh_memory && share.held_units <= share.min_units && share.scheduled_units == 0;
+  }
+  std::sort(queue.begin(), queue.end());
+  for (const auto& [is_unscheduled, queue_time_ns, id] : queue) {
+    Share& share = shares_.at(id);
+    const int64_t old_committed_bytes = share.GetCommittedBytes();
+    const int64_t available_bytes =
+        std::min(remainder.ungranted.bytes,
+                 std::max<int64_t>(remainder.uncommitted.bytes, 0) + old_committed_bytes - share.GetBytes());
+    const int64_t missing_bytes = GetMissingBytes(share);
+    const int64_t added_bytes = std::clamp<int64_t>(available_bytes, 0, missing_bytes);
+    if (added_bytes < std::min(missing_bytes, expects_return ? kUsualGrantBytes : kMinGrantBytes)) return;
+    share.held_memory_bytes = added_bytes == missing_bytes ? kWholeCap : share.GetBytes() + added_bytes;
+    share.needs_memory = false;
+    share.has_fresh_memory = true;
+    expects_return |= is_unscheduled;
+    remainder.ungranted.bytes -= added_bytes;
+    remainder.uncommitted.bytes -= share.GetCommittedBytes() - old_committed_bytes;
+    raised_ids.insert(id);
+  }
+}
+
+Resources HostBudget::GetDemandAtLevel(int level_units) const {
+  Resources demand;
+  for (const auto& [id, share] : shares_) {
+    const int units = GetUnitsAtLevel(share, level_units);
+    demand.units += units - 1;
+    demand.bytes += share.GetBytesAt(units);
+  }
+  return demand;
+}
+
+std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
+  int max_level_units = 1;
+  bool has_memory_request = false;
+  for (const auto& [id, share] : shares_) {
+    max_level_units = std::max(max_level_units, share.requested_units);
+    has_memory_request |= share.needs_memory;
+  }
+  // Large databases leave room for at least one of those that wait for memory.
+  const int64_t budget_bytes = budget_.bytes - (has_memory_request ? kUsualGrantBytes : 0);
+  int level_units = 1;
+  while (level_units < max_level_units) {
+    const int middle_units = (level_units + max_level_units + 1) / 2;
+    const Resources demand = GetDemandAtLevel(middle_units);
+    if (demand.units <= budget_.units && demand.bytes <= budget_bytes) {
+      level_units = middle_units;
+    } else {
+      max_level_units = middle_units - 1;
+    }
+  }
+
+  // The level is rounded down, so only as much is taken from the largest as the others lack.
+  Resources excess{-budget_.units, -budget_bytes};
+  std::set<std::pair<int, DatabaseId>, std::greater<>> holders;
+  for (const auto& [id, share] : shares_) {
+    const int fair_units = GetUnitsAtLevel(share, level_units);
+    excess.units += std::max(share.held_units, fair_units) - 1;
+    excess.bytes += share.GetBytesAt(std::max(share.held_units, fair_units));
+    if (share.held_units > fair_units) holders.emplace(share.held_units, id);
+  }
+  std::map<DatabaseId, int> sizes;
+  while ((excess.units > 0 || excess.bytes > 0) && !holders.empty()) {
+    const auto [units, id] = holders.extract(holders.begin()).value();
+    const Share& share = shares_.at(id);
+    sizes[id] = units - 1;
+    --excess.units;
+    excess.bytes -= share.GetBytesAt(units) - share.GetBytesAt(units - 1);
+    if (units - 1 > GetUnitsAtLevel(share, level_units)) holders.emplace(units - 1, id);
+  }
+  return sizes;
+}
+
+Resources HostBudget::GetGranted() const {
+  Resources granted;
+  for (const auto& [id, share] : shares_) {
+    granted.units += share.held_units - 1;
+    granted.bytes += share.GetBytes();
+  }
+  return granted;
+}
+
+Resources HostBudget::GetUncommitted() const {
+  Resources uncommitted = budget_;
+  for (const auto& [id, share] : shares_) {
+    uncommitted.units -= std::max(share.held_units, share.GetReservedUnits()) - 1;
+    uncommitted.bytes -= share.GetCommittedBytes();
+  }
+  return uncommitted;
+}
+
+Resources HostBudget::GetShortage() const {
+  Resources demand;
+  for (const auto& [id, share] : shares_) {
+    demand.units += std::max(share.requested_units, share.GetReservedUnits()) - 1;
+    const int64_t requested_bytes = share.needs_memory ? share.scale.GetMemoryCapBytes(share.held_units) : 0;
+    const int64_t growth_bytes =
+        share.requested_units > share.held_units ? share.GetBytesAt(share.requested_units) : 0;
+    demand.bytes += std::max({share.GetCommittedBytes(), requested_bytes, growth_bytes});
+  }
+  return {std::max(demand.units - budget_.units, 0), std::max<int64_t>(demand.bytes - budget_.bytes, 0)};
+}
+
+}  // namespace tusker::agent

@@ -1,0 +1,87 @@
+// Divides a host's units and memory among its computes. Does no I/O.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "control/assignment.h"
+
+namespace tusker::agent {
+
+struct Resources {
+  int units = 0;  // Not counting the first unit of each database.
+  int64_t bytes = 0;
+};
+
+// A compute starts with this memory grant, and an idle one needs no more.
+inline constexpr int64_t kInitialMemoryBytes = 6 * kMiB;
+
+// Reserved units (a minimum size, or a schedule that is near) are kept for their database, and so is the
+// memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
+// with its whole memory cap. At the minimum size memory is granted in order of request, and at once up to the
+// cap, so that work which has begun does not wait for other work which has begun.
+class HostBudget {
+ public:
+  struct Request {
+    int held_units = 1;
+    int requested_units = 1;
+    int64_t held_memory_bytes = kInitialMemoryBytes;
+    bool needs_memory = false;
+  };
+
+  struct Share : Request {
+    UnitScale scale;
+    int min_units = 1;
+    int scheduled_units = 0;
+    // It got memory on request, and has not returned any since.
+    bool has_fresh_memory = false;
+    int64_t queue_time_ns = 0;  // Its position among those that need memory.
+    int64_t return_time_ns = 0;
+
+    int GetReservedUnits() const { return std::max(min_units, scheduled_units); }
+    int64_t GetBytes() const;
+    // The memory that it would hold at a size of `units`.
+    int64_t GetBytesAt(int units) const;
+    int64_t GetCommittedBytes() const;
+    bool HasUnmetRequest() const { return needs_memory || held_units < requested_units; }
+  };
+
+  explicit HostBudget(Resources budget) : budget_(budget) {}
+
+  // Records what the compute holds and asks for. After an agent restart that may exceed the budget.
+  void SetRequest(control::DatabaseId id, const Request& request, int64_t now_ns);
+  void SetReservation(const control::Assignment& assignment, int64_t now_us);
+  void Remove(control::DatabaseId id) { shares_.erase(id); }
+
+  // Grants what it can, and returns the databases whose grant rose.
+  std::set<control::DatabaseId> Distribute();
+  // The lower sizes that would let reservations be met, and each requester have an equal share.
+  std::map<control::DatabaseId, int> PlanShrinks() const;
+
+  const Share& GetShare(control::DatabaseId id) const { return shares_.at(id); }
+  const std::map<control::DatabaseId, Share>& GetShares() const { return shares_; }
+  Resources GetBudget() const { return budget_; }
+  Resources GetGranted() const;
+  // The budget minus what is granted or reserved. It may be negative.
+  Resources GetUncommitted() const;
+  // What all requests and reservations need beyond the budget.
+  Resources GetShortage() const;
+
+ private:
+  // What is left of the budget while Distribute runs.
+  struct Remainder {
+    Resources ungranted;
+    Resources uncommitted;
+  };
+
+  void DistributeUnits(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);
+  void DistributeMemory(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);
+  // What the databases would hold if none that asks for more had more than `level_units` unreserved.
+  Resources GetDemandAtLevel(int level_units) const;
+
+  const Resources budget_;
+  std::map<control::DatabaseId, Share> shares_;
+};
+
+}  // namespace tusker::agent

@@ -1,0 +1,64 @@
+#include "agent/usage_reporter.h"
+
+#include "common/log.h"
+#include "control/state_file.h"
+#include "io/fiber.h"
+
+namespace tusker::agent {
+namespace {
+
+constexpr size_t kMaxReportsPerCall = 4096;
+constexpr int64_t kCallTimeoutNs = 20 * kSecond;
+
+}  // namespace
+
+UsageReporter::UsageReporter(const io::Environment& environment, std::string path, int64_t interval_ns,
+                             std::function<std::shared_ptr<rpc::Channel>()> get_controller)
+    : environment_(environment),
+      path_(std::move(path)),
+      interval_ns_(interval_ns),
+      get_controller_(std::move(get_controller)),
+      meter_(LoadState()),
+      last_report_ns_(GetTime().monotonic_ns) {}
+
+UsageMeter::Time UsageReporter::GetTime() const {
+  return {environment_.GetClock().GetWallTimeUs(), environment_.GetClock().GetMonotonicNs()};
+}
+
+UsageMeter::State UsageReporter::LoadState() const {
+  absl::StatusOr<UsageMeter::State> state = control::LoadState<UsageMeter::State>(path_);
+  if (state.ok()) return *std::move(state);
+  if (!absl::IsNotFound(state.status()))
+    LogError("usage that was not yet reported is lost: {}", GetStatusMessage(state.status()));
+  UsageMeter::State fresh{.meter_id = environment_.random.GenerateUint64() | 1, .time_us = GetTime().wall_us};
+  // If this fails, so will the next save, which is logged.
+  io::ReplaceFile(environment_.disk, path_, control::EncodeState(fresh)).IgnoreError();
+  return fresh;
+}
+
+void UsageReporter::ReportPeriodically() {
+  for (bool has_failed = false;;) {
+    io::SleepFor(interval_ns_);
+    const absl::Status status = SaveAndReport();
+    if (!std::exchange(has_failed, !status.ok()) && has_failed)
+      LogWarning("cannot report usage yet: {}", GetStatusMessage(status));
+  }
+}
+
+absl::Status UsageReporter::SaveAndReport() {
+  const UsageMeter::Time now = GetTime();
+  const UsageMeter::State state = meter_.TakeSnapshot(now);
+  TUSKER_RETURN_IF_ERROR(io::ReplaceFile(environment_.disk, path_, control::EncodeState(state)));
+  for (auto first = state.totals.begin(); first != state.totals.end();) {
+    const auto end = first + std::min<ptrdiff_t>(kMaxReportsPerCall, state.totals.end() - first);
+    const std::shared_ptr<rpc::Channel> controller = get_controller_();
+    if (controller == nullptr) return absl::UnavailableError("no controller is reachable");
+    const control::ReportUsage request{{std::exchange(first, end), end}};
+    TUSKER_RETURN_IF_ERROR(controller->Call(request, kCallTimeoutNs).status());
+  }
+  meter_.ForgetClosedHours(state);
+  last_report_ns_ = now.monotonic_ns;
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::agent

@@ -1,0 +1,40 @@
+// Saves a host's usage totals, and delivers them to the controller.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "agent/usage_meter.h"
+#include "io/environment.h"
+#include "rpc/channel.h"
+
+namespace tusker::agent {
+
+// Belongs to the environment's loop, and lives as long. Construct it on a fiber.
+class UsageReporter {
+ public:
+  // `get_controller` returns null while no controller is reachable.
+  UsageReporter(const io::Environment& environment, std::string path, int64_t interval_ns,
+                std::function<std::shared_ptr<rpc::Channel>()> get_controller);
+
+  UsageMeter& GetMeter() { return meter_; }
+  UsageMeter::Time GetTime() const;
+  // Of totals that the controller has not acknowledged.
+  int64_t GetUnreportedNs() const { return GetTime().monotonic_ns - last_report_ns_; }
+
+  [[noreturn]] void ReportPeriodically();
+
+ private:
+  UsageMeter::State LoadState() const;
+  absl::Status SaveAndReport();
+
+  const io::Environment environment_;
+  const std::string path_;
+  const int64_t interval_ns_;
+  const std::function<std::shared_ptr<rpc::Channel>()> get_controller_;
+  UsageMeter meter_;
+  int64_t last_report_ns_;
+};
+
+}  // namespace tusker::agent
