@@ -137,8 +137,10 @@ ValueId CheckedTransaction::LockAndRead(size_t row_number, RowLockMode mode) {
       transaction_.LockRow(database_.table_tree, database_.MakeRowKey(row_number), {mode}, &row);
   const ValueId value = status != RowStatus::kNotFound ? database_.ParseRow(row.GetRow()) : kNoRow;
   const bool is_read_committed = transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted;
-  // As in PostgreSQL, READ COMMITTED does not follow a deleted row to a new one with the same key.
-  if (is_read_committed && value == kNoRow && !effects_.writes.contains(row_number)) {
+  // As in PostgreSQL, READ COMMITTED does not follow a deleted row to a new one with the same key. A row that
+  // was already absent needs no later delete to explain it.
+  if (is_read_committed && value == kNoRow && !effects_.writes.contains(row_number) &&
+      database_.model.GetValue(row_number, min_depth_) != kNoRow) {
     const std::vector<size_t>& depths = database_.delete_depths[row_number];
     if (const auto depth = std::upper_bound(depths.begin(), depths.end(), min_depth_);
         depth != depths.end()) {
