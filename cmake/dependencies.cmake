@@ -13,6 +13,14 @@ file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
 add_library(abseil INTERFACE)
 target_link_libraries(abseil INTERFACE ${abseil_archives})
 
+# The sanitizers bring their own allocator. The archive, unlike the shared object, needs no relocations.
+add_library(jemalloc INTERFACE)
+if(NOT TUSKER_SANITIZER)
+  find_library(JEMALLOC_ARCHIVE libjemalloc.a REQUIRED)
+  target_link_libraries(jemalloc INTERFACE ${JEMALLOC_ARCHIVE})
+  target_compile_definitions(jemalloc INTERFACE TUSKER_HAS_JEMALLOC)
+endif()
+
 if(TUSKER_BUILD_TESTS)
   find_package(GTest REQUIRED)
   find_package(benchmark REQUIRED)

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "common/fault_injection.h"
+#include "common/units.h"
 #include "io/fiber.h"
 #include "volume/volume.h"
 
@@ -17,7 +18,7 @@ class OutputGate {
  public:
   enum class Decision : uint8_t {
     kRelease,
-    kHold,     // Ask again after VolumeListener::OnCommitPoint or OnReadLease, and at the deadline.
+    kHold,     // Ask again after VolumeListener::OnCommitPoint or OnReadLease, and periodically.
     kDiscard,  // Send MakeTimeoutError instead.
   };
 
@@ -43,7 +44,13 @@ class OutputGate {
         volume.GetCommitPoint() >= dependency_lsn_ || IsMutationEnabled("reply_before_durable");
     if (is_durable && (!needs_read_lease_ || volume.HasReadLease())) return Decision::kRelease;
     const int64_t now_ns = io::GetMonotonicNs();
-    if (deadline_ns_ == 0) deadline_ns_ = now_ns + commit_timeout_ns;
+    if (deadline_ns_ == 0) {
+      deadline_ns_ = now_ns + commit_timeout_ns;
+    } else if (now_ns - last_decision_ns_ > kMaxRetryIntervalNs) {
+      // The process was paused, so the storage nodes have had no chance to answer.
+      deadline_ns_ += now_ns - last_decision_ns_ - kMaxRetryIntervalNs;
+    }
+    last_decision_ns_ = now_ns;
     const bool is_hopeless = !is_durable && volume.GetQuorumState() == volume::QuorumState::kLost;
     return now_ns >= deadline_ns_ || is_hopeless ? Decision::kDiscard : Decision::kHold;
   }
@@ -63,8 +70,11 @@ class OutputGate {
   }
 
  private:
+  static constexpr int64_t kMaxRetryIntervalNs = 500 * kMillisecond;
+
   page::Lsn dependency_lsn_ = 0;
   int64_t deadline_ns_ = 0;
+  int64_t last_decision_ns_ = 0;
   bool needs_read_lease_ = false;
   bool has_commit_ = false;
 };

@@ -5,7 +5,8 @@
 namespace tusker::storage {
 
 std::shared_ptr<Block> CopyBlock(const char* source) {
-  auto block = std::make_shared_for_overwrite<Block>();
+  // With its reference counts in the same allocation, a block would take the allocator's 10 KiB size class.
+  std::shared_ptr<Block> block = std::make_unique_for_overwrite<Block>();
   std::memcpy(block->bytes, source, sizeof(Block));
   return block;
 }
@@ -16,24 +17,24 @@ const BlockPointer& GetZeroBlock() {
 }
 
 BlockPointer BlockCache::Find(const Key& key) {
-  const auto position = positions_.find(key);
-  if (position == positions_.end()) return nullptr;
-  MoveToFront(position->second, kProtected);
-  return position->second->block;
+  const Entries::iterator* const entry = positions_.Find(key);
+  if (entry == nullptr) return nullptr;
+  MoveToFront(*entry, kProtected);
+  return (*entry)->block;
 }
 
 void BlockCache::Insert(const Key& key, BlockPointer block, Segment segment) {
   Erase(key);
   segments_[segment].push_front({key, std::move(block), segment});
-  positions_.emplace(key, segments_[segment].begin());
+  *positions_.FindOrAdd(key).first = segments_[segment].begin();
   EnforceLimits();
 }
 
 void BlockCache::Erase(const Key& key) {
-  const auto position = positions_.find(key);
-  if (position == positions_.end()) return;
-  segments_[position->second->segment].erase(position->second);
-  positions_.erase(position);
+  const Entries::iterator* const entry = positions_.Find(key);
+  if (entry == nullptr) return;
+  segments_[(*entry)->segment].erase(*entry);
+  positions_.Erase(key);
 }
 
 void BlockCache::MoveToFront(Entries::iterator entry, Segment segment) {
@@ -43,7 +44,7 @@ void BlockCache::MoveToFront(Entries::iterator entry, Segment segment) {
 
 // Protected blocks take at most three quarters of a full cache.
 void BlockCache::EnforceLimits() {
-  if (positions_.size() <= capacity_) return;
+  if (segments_[kProbationary].size() + segments_[kProtected].size() <= capacity_) return;
   if (segments_[kProtected].size() > capacity_ * 3 / 4)
     MoveToFront(std::prev(segments_[kProtected].end()), kProbationary);
   Erase(Key(segments_[kProbationary].back().key));

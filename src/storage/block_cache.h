@@ -1,14 +1,13 @@
 // Blocks of 8 KiB, and the node's cache of those that are stored. Loop thread only.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <cstdint>
 #include <list>
 #include <memory>
 
 #include "page/page.h"
+#include "storage/sharded_map.h"
 
 namespace tusker::storage {
 
@@ -62,7 +61,7 @@ class BlockCache {
   const size_t capacity_;
   uint64_t last_store_id_ = 0;
   std::array<Entries, 2> segments_;  // Most recently used first.
-  absl::flat_hash_map<Key, Entries::iterator> positions_;
+  ShardedMap<Key, Entries::iterator> positions_;
 };
 
 }  // namespace tusker::storage

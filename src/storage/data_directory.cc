@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "common/checksum.h"
-#include "storage/journal_format.h"
+#include "common/status.h"
+#include "io/parallel.h"
+#include "storage/disk_format.h"
 
 namespace tusker::storage {
 namespace {
@@ -12,6 +14,7 @@ namespace {
 constexpr size_t kCopyBytes = 512;
 constexpr size_t kCopyCount = 3;
 constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kConcurrentCheckCount = 16;
 
 struct NodeIdentity {
   uint32_t format_version = 0;
@@ -57,6 +60,27 @@ absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, co
   return NodeIdentity{kFormatVersion, node_name, environment.random.GenerateUint64()};
 }
 
+// A header that is unreadable or damaged says nothing. The next scrub rewrites it.
+absl::Status CheckPageFile(io::Disk& disk, const std::string& path) {
+  const auto file = disk.Open(path, {.direct = true});
+  const io::AlignedBuffer buffer(io::kDirectIoAlignment);
+  if (!file.ok() || (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) < sizeof(PageFileHeader)) {
+    return absl::OkStatus();
+  }
+  const auto header = Load<PageFileHeader>(buffer.data());
+  if (header.checksum != header.ComputeChecksum()) return absl::OkStatus();
+  return CheckFileFormat(path, {.version = header.format_version, .key_id = header.key_id});
+}
+
+absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
+  const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
+  absl::Status status;
+  io::ForEachConcurrently(names.size(), kConcurrentCheckCount, [&](size_t index) {
+    if (names[index].ends_with(".pages")) status.Update(CheckPageFile(disk, directory + "/" + names[index]));
+  });
+  return status;
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
@@ -66,15 +90,13 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
   }
   const auto identity = ReadIdentity(environment, path, node_name);
   if (!identity.ok()) return identity.status();
-  if (identity->format_version != kFormatVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has storage format {}, but this release reads format {}", path,
-                    identity->format_version, kFormatVersion));
-  }
+  TUSKER_RETURN_IF_ERROR(CheckFileFormat(path + "/identity", {identity->format_version}));
   if (identity->node_name != node_name) {
     return absl::FailedPreconditionError(
         fmt::format("{} belongs to node \"{}\", not to \"{}\"", path, identity->node_name, node_name));
   }
+
+  TUSKER_RETURN_IF_ERROR(CheckPageFiles(environment.disk, GetPagesDirectory(path)));
 
   io::Disk& disk = environment.disk;
   absl::Status status = disk.CreateDirectories(GetJournalDirectory(path));

@@ -1,10 +1,20 @@
 #include "storage/fiber_scope.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "common/units.h"
+#include "io/fiber.h"
 
 namespace tusker::storage {
+namespace {
+
+constexpr int64_t kMinTimeSliceNs = 30 * kMicrosecond;
+constexpr int64_t kMaxTimeSliceNs = 250 * kMicrosecond;
+// Also ends a time slice on a simulated clock, which stands still while a fiber runs.
+constexpr int kMaxStepsPerTimeSlice = 16;
+
+}  // namespace
 
 void FiberScope::Start(io::Task body) {
   ++fiber_count_;
@@ -35,6 +45,17 @@ void FiberScope::RunInParallel(size_t count, size_t concurrency, absl::FunctionR
     });
   }
   while (running_count > 0) finished.Wait();
+}
+
+void FiberScope::YieldToForeground() {
+  if (--remaining_step_count_ > 0 && GetNowNs() < time_slice_end_ns_) return;
+  const std::lock_guard lock(time_slice_mutex_);
+  const int64_t start_ns = GetNowNs();
+  io::Yield();
+  // A slice as long as the foreground's lets checkpoints keep up with a bulk load.
+  const int64_t now_ns = GetNowNs();
+  time_slice_end_ns_ = now_ns + std::clamp(now_ns - start_ns, kMinTimeSliceNs, kMaxTimeSliceNs);
+  remaining_step_count_ = kMaxStepsPerTimeSlice;
 }
 
 bool FiberScope::Sleep(int64_t duration_ns) {

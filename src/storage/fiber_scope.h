@@ -10,6 +10,23 @@
 
 namespace tusker::storage {
 
+// Grants permits in order of arrival. Satisfies BasicLockable, for std::lock_guard.
+class Semaphore {
+ public:
+  explicit Semaphore(int64_t permit_count) : permit_count_(permit_count) {}
+
+  void lock() {
+    if (--permit_count_ < 0) released_.Wait();
+  }
+  void unlock() {
+    if (++permit_count_ <= 0) released_.NotifyOne();
+  }
+
+ private:
+  int64_t permit_count_;  // Minus the number of waiters.
+  io::ConditionVariable released_;
+};
+
 class FiberScope {
  public:
   explicit FiberScope(io::EventLoop& loop) : loop_(loop) {}
@@ -20,6 +37,10 @@ class FiberScope {
   void StartDeferred(io::Task body);
   // Calls `body` for each index below `count`, on up to `concurrency` fibers, and waits for all of them.
   void RunInParallel(size_t count, size_t concurrency, absl::FunctionRef<void(size_t)> body);
+
+  // Background work calls this before each step of a few microseconds. All of it together runs for one short
+  // time slice in an iteration of the loop, so that it hardly delays appends and reads.
+  void YieldToForeground();
 
   // Returns early, with false, once the scope is stopping.
   bool Sleep(int64_t duration_ns);
@@ -38,25 +59,10 @@ class FiberScope {
   bool is_stopping_ = false;
   io::ConditionVariable stop_requested_;
   io::ConditionVariable all_finished_;
-};
 
-// Satisfies BasicLockable, for std::lock_guard.
-class Semaphore {
- public:
-  explicit Semaphore(int64_t permit_count) : permit_count_(permit_count) {}
-
-  void lock() {
-    while (permit_count_ == 0) released_.Wait();
-    --permit_count_;
-  }
-  void unlock() {
-    ++permit_count_;
-    released_.NotifyOne();
-  }
-
- private:
-  int64_t permit_count_;
-  io::ConditionVariable released_;
+  Semaphore time_slice_mutex_{1};
+  int64_t time_slice_end_ns_ = 0;
+  int64_t remaining_step_count_ = 0;
 };
 
 // Paces background I/O that several fibers share.

@@ -26,7 +26,6 @@ char* StoreRecordHeader(char* destination, RecordType type, VolumeId volume_id, 
 void SealBatch(char* batch, BatchHeader& header, uint64_t salt) {
   char* payload = batch + sizeof(BatchHeader);
   header.magic = kBatchMagic;
-  header.format_version = kFormatVersion;
   header.payload_checksum = ComputeChecksum({payload, header.payload_bytes}, salt ^ header.number);
   header.header_checksum = ComputeHeaderChecksum(header, salt);
   Store<BatchHeader>(batch, header);
@@ -37,8 +36,7 @@ void SealBatch(char* batch, BatchHeader& header, uint64_t salt) {
 std::optional<BatchHeader> ParseBatchHeader(std::string_view bytes, uint64_t salt) {
   if (bytes.size() < sizeof(BatchHeader)) return std::nullopt;
   const auto header = Load<BatchHeader>(bytes.data());
-  if (header.magic != kBatchMagic || header.format_version != kFormatVersion ||
-      header.header_checksum != ComputeHeaderChecksum(header, salt)) {
+  if (header.magic != kBatchMagic || header.header_checksum != ComputeHeaderChecksum(header, salt)) {
     return std::nullopt;
   }
   return header;

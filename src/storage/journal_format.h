@@ -12,18 +12,17 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/disk_format.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
 
-// Of everything in a node's data directory.
-inline constexpr uint16_t kFormatVersion = 1;
 inline constexpr size_t kBatchAlignment = 4096;
 inline constexpr size_t kRecordHeaderBytes = 13;
 
 struct BatchHeader {
   uint32_t magic = 0;
-  uint16_t format_version = 0;
+  uint16_t format_version = kFormatVersion;
   uint16_t flags = 0;
   uint32_t key_id = 0;  // Zero: not encrypted.
   uint32_t payload_bytes = 0;
@@ -67,6 +66,7 @@ char* StoreRecordHeader(char* destination, RecordType type, VolumeId volume_id, 
 // secret and fixed for the journal, so that a user's data in a recycled segment cannot pass for a batch.
 void SealBatch(char* batch, BatchHeader& header, uint64_t salt);
 
+// Accepts an intact header of any format version.
 std::optional<BatchHeader> ParseBatchHeader(std::string_view bytes, uint64_t salt);
 
 // Every intact batch of `segment`, in file order, stale ones included. They point into `segment`.

@@ -17,7 +17,7 @@ constexpr size_t kReadChunkBytes = kMiB;
 
 struct Candidate {
   SegmentFile segment;
-
+  std::string path;
   // Of the first batch written since the file was last recycled. Lower numbers in the file are stale.
   uint64_t first_number = 0;
 };
@@ -40,6 +40,9 @@ class SegmentReader {
     return batches.empty() ? 0 : batches.front().header.number;
   }
 
+  // Not OK if any header that has been read was of an unknown format.
+  const absl::Status& GetFormatStatus() const { return format_status_; }
+
  private:
   // Unreadable ranges come back as zeros, which the checksums then expose.
   std::string_view Read(Candidate& candidate, size_t byte_count) {
@@ -50,11 +53,19 @@ class SegmentReader {
       const size_t read_bytes = candidate.segment.file->Read(offset, chunk).value_or(0);
       std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
     }
-    return {buffer_.data(), byte_count};
+    const std::string_view bytes(buffer_.data(), byte_count);
+    for (size_t offset = 0; offset < byte_count && format_status_.ok(); offset += kBatchAlignment) {
+      if (const auto header = ParseBatchHeader(bytes.substr(offset), salt_)) {
+        format_status_ =
+            CheckFileFormat(candidate.path, {header->format_version, header->flags, header->key_id});
+      }
+    }
+    return bytes;
   }
 
   const uint64_t salt_;
   io::AlignedBuffer buffer_;
+  absl::Status format_status_;
 };
 
 // Sorted by first batch number.
@@ -68,7 +79,8 @@ absl::StatusOr<std::vector<Candidate>> OpenSegments(io::Disk& disk, const std::s
     const char* suffix =
         std::from_chars(name.data(), name.data() + name.size(), candidate.segment.file_number).ptr;
     if (suffix != kSegmentSuffix) continue;
-    auto file = disk.Open(directory + "/" + name, {.direct = true});
+    candidate.path = directory + "/" + name;
+    auto file = disk.Open(candidate.path, {.direct = true});
     if (!file.ok()) return file.status();
     candidate.segment.file = *std::move(file);
     const auto size_bytes = candidate.segment.file->GetSize();
@@ -137,6 +149,8 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
     const bool is_live = candidate.segment.last_batch_number != 0;
     (is_live ? journal.live_segments : journal.free_segments).push_back(candidate.segment);
   }
+
+  if (!reader.GetFormatStatus().ok()) return reader.GetFormatStatus();
 
   // After a process crash, the last batch and the newest file's name can be readable and yet not durable.
   if (last_file != nullptr) {

@@ -22,7 +22,7 @@ struct SegmentFile {
 struct RecoveredJournal {
   std::vector<SegmentFile> live_segments;  // Oldest first.
   std::vector<SegmentFile> free_segments;
-  BatchHeader last_header;  // All zeros if there is no batch.
+  BatchHeader last_header;  // Its number is zero if there is no batch.
   uint64_t end_offset = 0;  // In the last live segment.
   // A batch that was once durable is unreadable. A torn final batch is not damage.
   bool is_damaged = false;
@@ -32,7 +32,8 @@ using BatchVisitor = absl::FunctionRef<void(const Batch&)>;
 
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number);
 
-// Visits the readable live batches in order, and makes them durable. Parks.
+// Visits the readable live batches in order, and makes them durable. Refuses a journal of an unknown format.
+// Parks.
 absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
                                                 BatchVisitor visit);
 

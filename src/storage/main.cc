@@ -1,6 +1,5 @@
 // tusker-storage: one storage node.
 #include <fcntl.h>
-#include <malloc.h>
 #include <sys/file.h>
 
 #include <CLI/CLI.hpp>
@@ -13,6 +12,8 @@
 #include "service/program.h"
 #include "service/signals.h"
 #include "storage/storage_node.h"
+
+const char* malloc_conf = tusker::storage::kAllocatorConfiguration;
 
 namespace tusker::storage {
 namespace {
@@ -94,12 +95,6 @@ void Run(int argument_count, char** arguments) {
   flags.node.cluster_key = service::ExitOnError(service::ReadSecretFile(flags.cluster_key_path));
   flags.node.on_failure = [](const absl::Status&) { std::_Exit(1); };
   service::ExitOnError(LockDataDirectory(flags.node.data_directory));
-  // Each checkpoint frees the frames that the next seconds allocate again. Returning that memory to the
-  // kernel would put its page faults on the commit path.
-  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min(flags.node.redo_memory_bytes, kGiB)));
-
-  flags.node.on_idle = [] { malloc_trim(0); };
 
   io::SystemLoop loop;
   // Everything that was acknowledged is durable, so there is nothing to save.

@@ -29,7 +29,6 @@ void Maintenance::NoteActivity() {
     while (context_.fibers.Sleep(context_.options.idle_timeout_ns) && SweepIdleVolumes()) {
     }
     is_sweeping_ = false;
-    if (context_.options.on_idle) context_.options.on_idle();
   });
 }
 

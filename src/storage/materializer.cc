@@ -5,7 +5,6 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
-#include "io/fiber.h"
 
 namespace tusker::storage {
 namespace {
@@ -13,8 +12,6 @@ namespace {
 constexpr size_t kReadConcurrency = 8;
 constexpr size_t kHashesPerTransfer = 8;
 constexpr size_t kLostPagesPerRepair = 4096;
-// Folding yields to appends and reads after this many pages.
-constexpr int kPagesPerYield = 16;
 
 absl::Status MakeCancelledError() {
   return absl::CancelledError("the volume was deleted or the node is stopping");
@@ -63,8 +60,8 @@ std::vector<absl::StatusOr<BlockPointer>> Materializer::BuildPages(const std::ve
                                                                    Lsn lsn, CachePolicy policy) {
   std::vector<absl::StatusOr<BlockPointer>> images(page_ids.size());
   context_.fibers.RunInParallel(page_ids.size(), kReadConcurrency, [&](size_t index) {
+    context_.fibers.YieldToForeground();
     images[index] = BuildPage(page_ids[index], lsn, policy);
-    if (index % kPagesPerYield == kPagesPerYield - 1) io::Yield();
   });
   return images;
 }
@@ -84,12 +81,12 @@ absl::StatusOr<std::vector<page::PageId>> Materializer::ListPagesAfter(Lsn lsn, 
 }
 
 void Materializer::FoldPages() {
-  for (int folded_count = 1; !IsCancelled(); ++folded_count) {
+  while (!IsCancelled()) {
+    context_.fibers.YieldToForeground();
     const std::optional<page::PageId> page_id = index_.TakePageToFold(fold_limit_);
     if (!page_id.has_value()) return;
     auto image = BuildPage(*page_id, fold_limit_, CachePolicy::kNoFill);
     if (image.ok()) SetFoldedImage({*page_id, *std::move(image)});
-    if (folded_count % kPagesPerYield == 0) io::Yield();
   }
 }
 
@@ -110,7 +107,7 @@ absl::Status Materializer::ScrubPages() {
     next_page_id = uint64_t{page_ids->back()} + 1;
     context_.counters.scrubbed_page_count += page_ids->size();
     context_.scrub_rate.Pace(read_count * page::kPageBytes);
-    io::Yield();
+    context_.fibers.YieldToForeground();
   }
   return MakeCancelledError();
 }
@@ -135,9 +132,13 @@ absl::StatusOr<PageHashes> Materializer::HashPages(page::PageId first_page_id) {
 absl::Status Materializer::WritePagesThrough(Lsn lsn) {
   absl::Status first_error;
   for (uint64_t next_page_id = 0; !IsCancelled();) {
-    const auto page_ids = index_.ListPagesThrough(lsn, next_page_id, context_.options.pages_per_transfer);
+    std::vector<page::PageId> page_ids;
+    while (next_page_id < kPageIdLimit && std::ssize(page_ids) < context_.options.pages_per_transfer) {
+      context_.fibers.YieldToForeground();
+      next_page_id =
+          index_.CollectPagesThrough(lsn, next_page_id, context_.options.pages_per_transfer, page_ids);
+    }
     if (page_ids.empty()) return first_error;
-    next_page_id = uint64_t{page_ids.back()} + 1;
     // Newer committed redo is folded too, which spares the next checkpoint a write if the page then cools.
     auto blocks = BuildPages(page_ids, fold_limit_, CachePolicy::kNoFill);
     std::vector<PageImage> images;

@@ -10,6 +10,12 @@
 
 namespace tusker::storage {
 
+// For jemalloc's `malloc_conf`. Each checkpoint frees what the next seconds allocate again, so free memory
+// goes back to the kernel only after a minute, and on another thread. See journal/storage-stalls.md.
+inline constexpr char kAllocatorConfiguration[] =
+    "narenas:1,dirty_decay_ms:60000,muzzy_decay_ms:0,background_thread:true,max_background_threads:1,"
+    "cache_oblivious:false,thp:never";
+
 struct JournalOptions {
   int64_t segment_bytes = 16 * kMiB;  // A multiple of 4 KiB.
   // Volumes that pin old segments are checkpointed or copied forward to stay below this size.
@@ -28,8 +34,6 @@ struct StorageNodeOptions {
   std::string cluster_key;
   // Called once, after a failed fsync or write. The node has then stopped answering. The default aborts.
   std::function<void(const absl::Status&)> on_failure;
-  // Optional. Called whenever the last volume has become idle and released its memory.
-  std::function<void()> on_idle;
 
   JournalOptions journal;
 
@@ -63,7 +67,8 @@ struct StorageNodeOptions {
   // After this long without appends or reads, a volume is checkpointed and then unloaded.
   int64_t idle_timeout_ns = 15 * kSecond;
 
-  int max_concurrent_reads = 256;
+  int max_concurrent_reads = 96;
+  int max_concurrent_reads_per_volume = 16;
   int max_concurrent_checkpoints = 4;
   int max_concurrent_fetches = 32;
   int page_fetches_per_volume = 16;

@@ -17,18 +17,11 @@ using page::kPageBytes;
 
 constexpr Location kLostLocation{.lsn = ~Lsn{0}, .slot = Location::kLostSlot};
 constexpr size_t kWriteConcurrency = 8;
+constexpr uint64_t kPreallocationStepBytes = 16 * kMiB;
+constexpr uint64_t kMinPreallocatedFileBytes = 4 * kPreallocationStepBytes;
 constexpr uint64_t kDeletionStepBytes = 16 * kMiB;
 constexpr int64_t kDeletionPauseNs = 2 * kMillisecond;
 static_assert(sizeof(Location) == 16);
-
-struct FileHeader {
-  uint32_t magic = 0x504b5354;  // "TSKP"
-  uint32_t format_version = kFormatVersion;
-  uint64_t volume_id = 0;
-  uint64_t lineage_id = 0;
-  uint32_t key_id = 0;  // Zero: not encrypted.
-  uint32_t checksum = 0;
-};
 
 Location GetEntry(const Block& map_block, size_t index) {
   return Load<Location>(map_block.bytes + index * sizeof(Location));
@@ -242,11 +235,11 @@ absl::Status PageStore::PrepareForWriting() {
 }
 
 absl::Status PageStore::WriteFileHeader() {
-  FileHeader header{.volume_id = volume_id_, .lineage_id = lineage_id_};
-  header.checksum = ComputeChecksum({reinterpret_cast<const char*>(&header), offsetof(FileHeader, checksum)});
+  PageFileHeader header{.volume_id = volume_id_, .lineage_id = lineage_id_};
+  header.checksum = header.ComputeChecksum();
   const io::AlignedBuffer buffer(kPageBytes);
   std::memset(buffer.data(), 0, kPageBytes);
-  Store<FileHeader>(buffer.data(), header);
+  Store<PageFileHeader>(buffer.data(), header);
   const absl::Status status = file_->Write(0, {buffer.data(), kPageBytes});
   return status.ok() ? resources_.disk.SyncDirectory(resources_.directory) : status;
 }
@@ -292,6 +285,7 @@ absl::StatusOr<std::vector<uint32_t>> PageStore::WriteBlocks(std::span<const Blo
     for (uint32_t index = 0; index < run.slot_count; ++index) slots.push_back(run.first_slot + index);
   }
 
+  Preallocate();
   absl::Status status;
   is_sync_needed_ = true;
   resources_.fibers.RunInParallel(runs.size(), kWriteConcurrency, [&](size_t run_index) {
@@ -307,6 +301,16 @@ absl::StatusOr<std::vector<uint32_t>> PageStore::WriteBlocks(std::span<const Blo
   }
   resources_.written_block_count += blocks.size();
   return slots;
+}
+
+// A direct write that extends a file locks out its reads for as long as it takes. It is only an optimization,
+// so a failure is left for the write to report.
+void PageStore::Preallocate() {
+  const uint64_t needed_bytes = allocator_->GetSlotLimit() * kPageBytes;
+  if (needed_bytes < kMinPreallocatedFileBytes) return;
+  const uint64_t file_bytes = file_->GetSize().value_or(needed_bytes);
+  if (file_bytes >= needed_bytes) return;
+  file_->Allocate(file_bytes, needed_bytes - file_bytes + kPreallocationStepBytes).IgnoreError();
 }
 
 // The pages under a damaged map block count as damaged, and are fetched from a peer.

@@ -103,6 +103,7 @@ class PageStore {
   std::shared_ptr<Block> ReadBlock(Level level, uint32_t index, Location location);
   // Returns the slot of each block.
   absl::StatusOr<std::vector<uint32_t>> WriteBlocks(std::span<const Block* const> blocks);
+  void Preallocate();
   std::shared_ptr<Block> MakeLostMapBlock(Level level, uint32_t index) const;
 
   Location GetLeafLocation(uint32_t leaf_index) const;

@@ -1,11 +1,13 @@
 #include "storage/records.h"
 
+#include "page/redo.h"
+
 namespace tusker::storage {
 namespace {
 
 bool ReplayVolumeRecord(std::string_view payload, uint64_t batch_number, ReplayedVolume& volume) {
   std::optional<VolumeRecord> record = Decode<VolumeRecord>(payload);
-  if (!record.has_value()) return false;
+  if (!record.has_value() || FindRedoVersion(record->checkpoint.history) > page::kRedoVersion) return false;
   volume.frames.erase(volume.frames.begin(), volume.frames.lower_bound(record->checkpoint.end_lsn));
   volume.record = std::move(record);
   volume.record_batch_number = batch_number;

@@ -64,7 +64,8 @@ struct ReplayedVolume {
 
 using ReplayedVolumes = absl::btree_map<VolumeId, ReplayedVolume>;
 
-// Applies the records of `batch` to `volumes`. Returns false if one is malformed.
+// Applies the records of `batch` to `volumes`. Returns false if one is malformed or of an
+// unknown format.
 bool ReplayBatch(const Batch& batch, ReplayedVolumes& volumes);
 
 }  // namespace tusker::storage

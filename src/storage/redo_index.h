@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <optional>
@@ -12,6 +11,7 @@
 #include "storage/block_cache.h"
 #include "storage/fiber_scope.h"
 #include "storage/options.h"
+#include "storage/sharded_map.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
@@ -28,6 +28,8 @@ class RedoIndex {
   void DropRecordsAfter(Lsn lsn);
   // Drops records, but not folded images.
   void DropAllRecords() { DropRecordsAfter(0); }
+  // For a deleted volume. Drops up to `max_count` pages, and returns false if more remain.
+  bool DropPages(size_t max_count);
 
   // The image to pass to ApplyRecords, or null if that is the stored one.
   BlockPointer FindBase(page::PageId page_id, Lsn lsn) const;
@@ -43,9 +45,11 @@ class RedoIndex {
   bool HasPageToFold(Lsn lsn) const { return !fold_queue_.empty() && fold_queue_.front().first <= lsn; }
   std::optional<page::PageId> TakePageToFold(Lsn lsn);
 
-  // Each returns up to `max_count` ids from `first_page_id` on, ascending. The first selects the pages that a
-  // checkpoint at `lsn` must write, and the second those with changes after `lsn`.
-  std::vector<page::PageId> ListPagesThrough(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
+  // Examines a bounded number of pages from `first_page_id` on, and appends those that a checkpoint at `lsn`
+  // must write to `page_ids`, until it has `max_count`. Returns the id to continue from, or kPageIdLimit.
+  uint64_t CollectPagesThrough(Lsn lsn, uint64_t first_page_id, size_t max_count,
+                               std::vector<page::PageId>& page_ids) const;
+  // Up to `max_count` ids from `first_page_id` on, ascending, of pages with changes after `lsn`.
   std::vector<page::PageId> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
 
   bool HasFoldedImage(page::PageId page_id) const;
@@ -76,13 +80,12 @@ class RedoIndex {
   // remains.
   template <typename Change>
   void UpdatePage(page::PageId page_id, Change change);
-  template <typename Predicate>
-  std::vector<page::PageId> ListPages(uint64_t first_page_id, size_t max_count, Predicate is_selected) const;
+  void AddRecord(page::PageId page_id, const Record& record);
   void QueueIfFoldable(page::PageId page_id, PendingPage& page);
 
   const StorageNodeOptions& options_;
   MemoryCharge charge_;
-  absl::flat_hash_map<page::PageId, PendingPage> pages_;
+  ShardedMap<page::PageId, PendingPage> pages_;
   absl::btree_set<page::PageId> page_ids_;  // The keys of pages_, for iterating in order.
   int64_t folded_count_ = 0;
   std::deque<std::pair<Lsn, page::PageId>> fold_queue_;

@@ -91,17 +91,22 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
 bool RequestHandler::QueueRead(rpc::Channel& channel, const rpc::Message& message) {
   const auto request = Decode<GetPageRequest>(message.payload);
   if (!request.has_value() || message.call_id == 0) return false;
-  queued_reads_.push_back({*request, channel.weak_from_this(), message.call_id});
-  if (reader_count_ < context_.options.max_concurrent_reads)
-    context_.fibers.Start([this] { ServeQueuedReads(); });
+  ReadQueue& queue = read_queues_[request->volume_id];
+  queue.reads.push_back({*request, channel.weak_from_this(), message.call_id});
+  if (queue.reader_count < context_.options.max_concurrent_reads_per_volume) {
+    context_.fibers.Start(
+        [this, volume_id = request->volume_id, &queue] { ServeQueuedReads(volume_id, queue); });
+  }
   return true;
 }
 
-void RequestHandler::ServeQueuedReads() {
-  ++reader_count_;
-  while (!queued_reads_.empty()) {
-    const QueuedRead read = std::move(queued_reads_.front());
-    queued_reads_.pop_front();
+// A volume's backlog waits in its own queue, and not in front of the other volumes' reads.
+void RequestHandler::ServeQueuedReads(VolumeId volume_id, ReadQueue& queue) {
+  ++queue.reader_count;
+  while (!queue.reads.empty()) {
+    const QueuedRead read = std::move(queue.reads.front());
+    queue.reads.pop_front();
+    const std::lock_guard lock(read_slots_);
     const auto replica = FindReplica(read.request.volume_id);
     const auto image = replica.ok() ? (*replica)->GetPage(read.request) : replica.status();
     const std::shared_ptr<rpc::Channel> channel = read.channel.lock();
@@ -113,7 +118,7 @@ void RequestHandler::ServeQueuedReads() {
                      page::GetPageLsn((*image)->bytes) == 0 ? std::string_view() : (*image)->GetView());
     }
   }
-  --reader_count_;
+  if (--queue.reader_count == 0) read_queues_.erase(volume_id);
 }
 
 void RequestHandler::Handle(const AdmitMessage& message) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "storage/volume_table.h"
@@ -22,6 +23,11 @@ class RequestHandler {
     GetPageRequest request;
     std::weak_ptr<rpc::Channel> channel;
     uint32_t call_id = 0;
+  };
+
+  struct ReadQueue {
+    std::deque<QueuedRead> reads;  // Each writer bounds its own reads in flight.
+    int reader_count = 0;
   };
 
   // Runs the overload of Serve on a fiber, and sends its reply.
@@ -48,7 +54,7 @@ class RequestHandler {
 
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
   bool QueueRead(rpc::Channel& channel, const rpc::Message& message);
-  void ServeQueuedReads();
+  void ServeQueuedReads(VolumeId volume_id, ReadQueue& queue);
 
   absl::StatusOr<std::shared_ptr<Replica>> FindReplica(VolumeId volume_id) const;
   absl::StatusOr<std::shared_ptr<Replica>> FindReplicaToFence(const FenceRequest& request);
@@ -57,8 +63,8 @@ class RequestHandler {
 
   NodeContext& context_;
   VolumeTable& volumes_;
-  std::deque<QueuedRead> queued_reads_;  // Each writer bounds its own reads in flight.
-  int reader_count_ = 0;
+  std::map<VolumeId, ReadQueue> read_queues_;  // Of the volumes that have readers.
+  Semaphore read_slots_{context_.options.max_concurrent_reads};
 };
 
 }  // namespace tusker::storage

@@ -36,7 +36,7 @@ class RunningNode final : public StorageNode {
     if (absl::Status status = volumes_.Recover(); !status.ok()) return status;
     if (context_.fibers.IsStopping()) return absl::InternalError("the node failed during recovery");
     auto listener = context_.environment.network.Listen(
-        context_.environment.loop, context_.options.listen_address, {},
+        context_.environment.loop, context_.options.listen_address, {.adds_local_socket = true},
         [this](std::unique_ptr<io::Stream> stream) { Accept(std::move(stream)); });
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);

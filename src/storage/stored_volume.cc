@@ -2,13 +2,12 @@
 
 #include "common/check.h"
 #include "common/fault_injection.h"
-#include "io/fiber.h"
 
 namespace tusker::storage {
 namespace {
 
-// Releasing frames yields to appends and reads after this many.
-constexpr size_t kFramesPerYield = 256;
+// Frames or pages that one step of background work releases.
+constexpr size_t kReleasesPerStep = 32;
 
 }  // namespace
 
@@ -171,14 +170,17 @@ absl::Status StoredVolume::Checkpoint() {
   if (status.ok()) status = Publish(log_.Summarize(lsn));
   if (!status.ok()) return status;
 
-  while (!log_.AdvanceCheckpoint(record_.checkpoint, kFramesPerYield)) io::Yield();
-  for (size_t dropped_count = 1;
-       context_.retained_log_bytes > context_.options.retained_log_bytes && log_.DropOldestRetainedFrame();
-       ++dropped_count) {
-    if (dropped_count % kFramesPerYield == 0) io::Yield();
-  }
+  ReleaseFrames(record_.checkpoint, context_.options.retained_log_bytes);
   ++context_.counters.checkpoint_count;
   return absl::OkStatus();
+}
+
+void StoredVolume::ReleaseFrames(const LogSummary& checkpoint, int64_t max_retained_bytes) {
+  while (!log_.AdvanceCheckpoint(checkpoint, kReleasesPerStep)) context_.fibers.YieldToForeground();
+  for (size_t dropped_count = 1;
+       context_.retained_log_bytes > max_retained_bytes && log_.DropOldestRetainedFrame(); ++dropped_count) {
+    if (dropped_count % kReleasesPerStep == 0) context_.fibers.YieldToForeground();
+  }
 }
 
 absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
@@ -215,6 +217,10 @@ void StoredVolume::Delete() {
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);
   pages_.GetStore().DeleteFile();
+  if (context_.fibers.IsStopping()) return;
+  // No read is in progress any more. The destructor would free all of this in one iteration of the loop.
+  while (!pages_.GetIndex().DropPages(kReleasesPerStep)) context_.fibers.YieldToForeground();
+  ReleaseFrames({.end_lsn = log_.GetFlushedLsn()}, 0);
 }
 
 }  // namespace tusker::storage

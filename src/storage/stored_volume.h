@@ -76,6 +76,8 @@ class StoredVolume {
   void JournalFrame(const Frame& frame, Journal::DurableCallback on_durable);
   void JournalMetadata(RecordType type, std::string payload);
   absl::Status Publish(LogSummary checkpoint);
+  // Parks. Keeps frames before `checkpoint` only while the node retains at most `max_retained_bytes`.
+  void ReleaseFrames(const LogSummary& checkpoint, int64_t max_retained_bytes);
   void UpdateFoldLimit();
 
   NodeContext& context_;

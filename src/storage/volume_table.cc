@@ -14,12 +14,18 @@ absl::Status VolumeTable::Recover() {
 
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
-  bool are_records_valid = true;
+  uint64_t unknown_batch_number = 0;
   auto recovered = RecoverJournal(context_.environment.disk, directory, *salt, [&](const Batch& batch) {
-    if (!ReplayBatch(batch, volumes)) are_records_valid = false;
+    if (!ReplayBatch(batch, volumes)) unknown_batch_number = batch.header.number;
   });
   if (!recovered.ok()) return recovered.status();
-  const bool is_damaged = recovered->is_damaged || !are_records_valid;
+  // Its checksum was valid, so this is no damage.
+  if (unknown_batch_number != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "batch {} in {} has a record type, log entry or redo version that this release cannot read",
+        unknown_batch_number, directory));
+  }
+  const bool is_damaged = recovered->is_damaged;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
   context_.journal = std::make_unique<Journal>(
       context_.environment.disk, context_.fibers, options.journal, directory, *salt, *std::move(recovered),

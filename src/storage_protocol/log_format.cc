@@ -17,7 +17,8 @@ bool IsWellFormedEntry(const LogEntry& entry) {
     }
     case EntryKind::kMarker: {
       const auto marker = Decode<EpochStart>(entry.body);
-      return marker.has_value() && marker->start_lsn == entry.start_lsn;
+      return marker.has_value() && marker->start_lsn == entry.start_lsn &&
+             marker->redo_version <= page::kRedoVersion;
     }
     case EntryKind::kConfiguration:
       return Decode<Configuration>(entry.body).has_value();
@@ -45,6 +46,12 @@ bool IsWellFormedFrame(Lsn start_lsn, std::string_view frame) {
     if (!IsWellFormedEntry(entry)) return false;
   }
   return reader.IsValid();
+}
+
+uint32_t FindRedoVersion(const History& history) {
+  uint32_t redo_version = 0;
+  for (const EpochStart& start : history) redo_version = std::max(redo_version, start.redo_version);
+  return redo_version;
 }
 
 Epoch GetEpochAt(const History& history, Lsn lsn) {

@@ -46,7 +46,7 @@ class FrameReader {
   Lsn lsn_;
 };
 
-// True if `frame` consists of whole entries whose bodies parse.
+// True if `frame` consists of whole entries whose bodies parse, and no marker has an unknown redo version.
 bool IsWellFormedFrame(Lsn start_lsn, std::string_view frame);
 
 struct EpochStart {
@@ -59,6 +59,9 @@ struct EpochStart {
 
 // In log order. An entry may be pruned from the front once its successor's marker has committed.
 using History = std::vector<EpochStart>;
+
+// The highest that a writer in `history` may have emitted.
+uint32_t FindRedoVersion(const History& history);
 
 // The epoch of the log entry that ends at `lsn`, or the zero epoch if `history` starts later.
 Epoch GetEpochAt(const History& history, Lsn lsn);

@@ -15,8 +15,10 @@ void NodeLink::Connect() {
   if (channel_ != nullptr || lifetime_.HasEnded()) return;
   stream_.environment.loop.CancelTimer(std::exchange(reconnect_timer_, {}));
   connect_time_ns_ = stream_.GetNowNs();
+  const io::Environment& environment = stream_.environment;
   channel_ = rpc::Channel::Connect(
-      stream_.environment, member_.address, stream_.options.cluster_key,
+      environment, environment.network.ConnectPreferringLocal(environment.loop, member_.address),
+      stream_.options.cluster_key,
       {.on_message = [this](rpc::Channel&, const rpc::Message& message) { OnMessage(message); },
        .on_drain = [this](rpc::Channel&) { SendLog(); },
        .on_close = [this](rpc::Channel&, const absl::Status&) { Disconnect(); }});

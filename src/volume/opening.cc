@@ -6,6 +6,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "io/fiber.h"
+#include "page/redo.h"
 #include "rpc/channel.h"
 #include "storage_protocol/quorum.h"
 #include "volume/lifetime.h"
@@ -320,6 +321,11 @@ absl::StatusOr<Opening> FenceAndChooseLog(const io::Environment& environment,
   Opener opener(environment, options, mode);
   absl::StatusOr<Opening> opening = opener.Run(deadline_ns);
   if (!opening.ok()) return opening;
+  if (const uint32_t version = storage::FindRedoVersion(opening->log.history); version > page::kRedoVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} has pages of redo version {}, but this release reads version {}",
+                    options.volume_id, version, page::kRedoVersion));
+  }
   if (const int64_t wait_ns = GetLeaseWaitNs(options, *opening, opener.GetHighestEarlierPromise());
       wait_ns > 0) {
     CountRarePath("opening_waited_for_lease");

@@ -44,6 +44,8 @@ struct QuorumVolumeOptions {
   // batch, and while this many are uncommitted, so batches grow with the load. See
   // journal/commit-batching.md.
   int64_t batch_interval_ns = 500 * kMicrosecond;
+  int immediate_copy_count = 6;
+  int64_t delayed_copy_interval_ns = kMillisecond;
   int max_batches_in_flight = 8;
   int64_t log_chunk_bytes = 64 * kKiB;       // Also the usual limit of a frame.
   int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.

@@ -156,14 +156,17 @@ void PageReader::UpdateTimer() {
 }
 
 void PageReader::OnTimer() {
-  timer_ = {};
   const int64_t now_ns = stream_.GetNowNs();
+  // An overdue timer shows that this process was paused, and the timeouts start again.
+  if (now_ns - std::exchange(timer_, {}).deadline_ns >= stream_.options.stall_threshold_ns)
+    resume_time_ns_ = now_ns;
   const int64_t timeout_ns = stream_.options.commit_timeout_ns;
   for (auto position = active_reads_.begin(); position != active_reads_.end();) {
     const std::shared_ptr<Read> read = *position++;
     // Time in the queue counts only while no read succeeds.
-    if (now_ns - std::min(read->start_time_ns, std::max(read->request_time_ns, last_success_ns_)) >=
-        timeout_ns) {
+    const int64_t wait_start_ns =
+        std::min(read->start_time_ns, std::max(read->request_time_ns, last_success_ns_));
+    if (now_ns - std::max(wait_start_ns, resume_time_ns_) >= timeout_ns) {
       Finish(*read, absl::UnavailableError(fmt::format("no storage node has served page {}", read->page_id)));
     } else if (now_ns >= read->next_attempt_ns) {
       if (read->in_flight_count > 0) CountRarePath("page_read_hedged");

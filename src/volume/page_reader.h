@@ -62,6 +62,7 @@ class PageReader {
   std::list<std::shared_ptr<Read>> active_reads_;
   int64_t mean_latency_ns_ = 0;
   int64_t last_success_ns_ = 0;
+  int64_t resume_time_ns_ = 0;
   io::TimerId timer_;
   Lifetime lifetime_;
 };

@@ -169,6 +169,36 @@ TEST_F(QuorumVolumeTest, RefusesWritesWithThreeNodesDownAndResumesWhenOneReturns
   ExpectIdenticalCopies({1, 2, 3, 5});
 }
 
+TEST_F(QuorumVolumeTest, APauseOfTheWriterDoesNotCountTowardTheCommitTimeout) {
+  struct StateRecorder final : VolumeListener {
+    void OnQuorumState(QuorumState state) override { was_lost = was_lost || state == QuorumState::kLost; }
+    std::atomic<bool> was_lost{false};
+  } recorder;
+  options_.commit_timeout_ns = 2 * kSecond;
+  ASSERT_TRUE(Commit(10));
+  Reopen();
+  GetVolume().AddListener(&recorder);
+  // The paused nodes keep a commit and a read outstanding until the writer's own pause has ended.
+  for (const size_t index : kFirstSix) nodes_.PauseNode(index);
+  std::string redo;
+  page::AppendWriteRecord(redo, 1000, 0, page::kPageHeaderBytes, "value", true);
+  const Lsn lsn = GetVolume().Append(redo);
+  GetVolume().RequestFlush(lsn);
+  std::promise<absl::Status> read_status;
+  GetVolume().ReadPage(
+      1, 0, [&](const absl::StatusOr<std::string_view>& image) { read_status.set_value(image.status()); });
+  io::RunOnFiber(writer_.GetLoop(), [&] {
+    io::SleepFor(kMillisecond);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(options_.commit_timeout_ns));
+    io::SleepFor(2 * options_.monitor_interval_ns);
+  });
+  for (const size_t index : kFirstSix) nodes_.ResumeNode(index);
+  EXPECT_EQ(read_status.get_future().get(), absl::OkStatus());
+  EXPECT_TRUE(GetVolume().WaitForCommitPoint(lsn, io::GetMonotonicNs() + kTimeoutNs));
+  GetVolume().RemoveListener(&recorder);
+  EXPECT_FALSE(recorder.was_lost);
+}
+
 TEST_F(QuorumVolumeTest, NeedsFiveNodesAfterAColdStart) {
   ASSERT_TRUE(Commit(5000));
   writer_.Close();

@@ -62,8 +62,36 @@ void Replicator::Release(Lsn lsn) {
   if (lsn <= stream_.released_lsn) return;
   if (stream_.released_lsn == stream_.commit_point) progress_time_ns_ = stream_.GetNowNs();
   stream_.released_lsn = lsn;
-  for (const auto& link : links_) link->SendLog();
+  SendReleasedLog();
   DiscardSentLog();
+}
+
+// A commit needs only four copies, so the nodes that lag get the log in fewer, longer frames. One of them
+// overtakes a node that has slowed down, and so replaces it, within delayed_copy_interval_ns.
+void Replicator::SendReleasedLog() {
+  if (stream_.GetNowNs() >= next_full_send_ns_ || IsMembershipChanging()) return SendToAllLinks();
+  const auto get_flushed_lsn = [](const NodeLink* link) {
+    return link->IsTrusted() ? link->GetSession().flushed_lsn : 0;
+  };
+  // An insertion sort, which is stable and allocates nothing.
+  for (auto position = ranked_links_.begin(); position != ranked_links_.end(); ++position) {
+    const auto is_ahead = [&](const NodeLink* left, const NodeLink* right) {
+      return get_flushed_lsn(left) > get_flushed_lsn(right);
+    };
+    std::rotate(std::upper_bound(ranked_links_.begin(), position, *position, is_ahead), position,
+                position + 1);
+  }
+  const size_t immediate_count = std::min<size_t>(options_.immediate_copy_count, ranked_links_.size());
+  for (size_t index = 0; index < immediate_count; ++index) ranked_links_[index]->SendLog();
+  if (immediate_count == ranked_links_.size() || full_send_timer_.sequence != 0) return;
+  full_send_timer_ =
+      stream_.environment.loop.RunAt(next_full_send_ns_, lifetime_.Guard([this] { SendToAllLinks(); }));
+}
+
+void Replicator::SendToAllLinks() {
+  stream_.environment.loop.CancelTimer(std::exchange(full_send_timer_, {}));
+  next_full_send_ns_ = stream_.GetNowNs() + options_.delayed_copy_interval_ns;
+  for (NodeLink* link : ranked_links_) link->SendLog();
 }
 
 storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool creates_copy) {
@@ -256,6 +284,7 @@ void Replicator::UpdateLinks() {
   for (const Member& member : members) {
     if (FindLink(member.name) != nullptr) continue;
     links_.push_back(std::make_shared<NodeLink>(stream_, static_cast<NodeLink::Owner&>(*this), member));
+    ranked_links_.push_back(links_.back().get());
     links_.back()->Connect();
   }
   if (links_.size() != old_link_count) SendPeers();
@@ -275,6 +304,7 @@ void Replicator::RetireLinks() {
       link->GetChannel().Send(storage::RetireMessage{options_.volume_id, stream_.epoch});
     }
     link->Close();
+    std::erase(ranked_links_, link.get());
     return true;
   });
   if (retired_count > 0) SendPeers();
@@ -317,10 +347,23 @@ void Replicator::AdvanceMembership() {
 void Replicator::NoteActivity() {
   was_active_ = true;
   if (lifetime_.HasEnded() || std::exchange(is_monitoring_, true)) return;
-  stream_.environment.loop.RunAfter(options_.monitor_interval_ns, lifetime_.Guard([this] { RunMonitor(); }));
+  monitor_time_ns_ = stream_.GetNowNs() + options_.monitor_interval_ns;
+  stream_.environment.loop.RunAt(monitor_time_ns_, lifetime_.Guard([this] { RunMonitor(); }));
+}
+
+// An overdue monitor shows that this process was paused. That time says nothing about the storage nodes.
+void Replicator::DiscountPause() {
+  const int64_t now_ns = stream_.GetNowNs();
+  const int64_t pause_ns = now_ns - monitor_time_ns_;
+  if (!is_monitoring_ || pause_ns < options_.stall_threshold_ns) return;
+  CountRarePath("writer_pause_discounted");
+  monitor_time_ns_ = now_ns;
+  progress_time_ns_ = std::min(now_ns, progress_time_ns_ + pause_ns);
+  if (stall_start_ns_.has_value()) stall_start_ns_ = std::min(now_ns, *stall_start_ns_ + pause_ns);
 }
 
 void Replicator::RunMonitor() {
+  DiscountPause();
   RetireLinks();
   for (size_t index = 0; index < links_.size(); ++index) links_[index]->CheckProgress();
   const int64_t now_ns = stream_.GetNowNs();
@@ -350,6 +393,7 @@ void Replicator::RunMonitor() {
 
 void Replicator::UpdateQuorumState() {
   if (state_ == QuorumState::kFenced || stream_.commit_point == 0) return;
+  DiscountPause();
   const int64_t now_ns = stream_.GetNowNs();
   const bool is_stuck = stream_.commit_point < stream_.released_lsn &&
                         now_ns - progress_time_ns_ >= options_.stall_threshold_ns;

@@ -63,6 +63,8 @@ class Replicator final : private NodeLink::Owner {
   NodeLink* FindLink(std::string_view name) const;
   void CloseLinks();
 
+  void SendReleasedLog();
+  void SendToAllLinks();
   void UpdateCommitPoint();
   void DiscardSentLog();
   void RequestFreshReplies();
@@ -78,6 +80,7 @@ class Replicator final : private NodeLink::Owner {
   bool IsMembershipChanging() const;
   void AdvanceMembership();
 
+  void DiscountPause();
   void RunMonitor();
   void UpdateQuorumState();
   void SetQuorumState(QuorumState state);
@@ -88,6 +91,9 @@ class Replicator final : private NodeLink::Owner {
   const Opening opening_;
   storage::History history_;  // Ends with this writer's epoch.
   NodeLinks links_;
+  std::vector<NodeLink*> ranked_links_;  // The same links, those with the highest flushed LSN first.
+  int64_t next_full_send_ns_ = 0;
+  io::TimerId full_send_timer_;
   int64_t buffer_limit_bytes_;
   Lsn serving_lsn_ = 0;  // No lower LSN is a commit point.
 
@@ -107,6 +113,7 @@ class Replicator final : private NodeLink::Owner {
   int64_t progress_time_ns_ = 0;  // When the commit point last moved, or log last became outstanding.
   std::optional<int64_t> stall_start_ns_;
   bool is_monitoring_ = false;
+  int64_t monitor_time_ns_ = 0;  // When it is due.
   bool was_active_ = false;
   Lifetime lifetime_;
 };

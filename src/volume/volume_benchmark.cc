@@ -1,7 +1,6 @@
 // The storage tier without SQL: one writer and six nodes in this process, on the disk of TMPDIR. The Load
 // benchmark with 4,096 MiB needs about 30 GB. docs/storage.md has the results.
 #include <benchmark/benchmark.h>
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -14,6 +13,8 @@
 #include "service/program.h"
 #include "storage/testing/local_nodes.h"
 #include "volume/testing/local_writer.h"
+
+const char* malloc_conf = tusker::storage::kAllocatorConfiguration;
 
 namespace tusker::volume {
 namespace {
@@ -72,16 +73,18 @@ class Latencies {
 class Cluster final : public VolumeListener {
  public:
   explicit Cluster(QuorumVolumeOptions options = {}, const storage::StorageNodeOptions& node_options = {})
-      : nodes(storage::kMemberCount, node_options), options_(std::move(options)) {
-    options_.volume_id = kVolumeId;
+      : Cluster(std::make_shared<storage::LocalNodes>(storage::kMemberCount, node_options), kVolumeId,
+                std::move(options)) {}
+
+  Cluster(std::shared_ptr<storage::LocalNodes> shared_nodes, storage::VolumeId volume_id,
+          QuorumVolumeOptions options)
+      : nodes(std::move(shared_nodes)), options_(std::move(options)) {
+    options_.volume_id = volume_id;
     options_.generation = 1;
-    options_.members = nodes.GetMembers();
+    options_.members = nodes->GetMembers();
     options_.cluster_key = storage::LocalNodes::kClusterKey;
     options_.holds_assignment_lock = true;
-    // As in tusker-storage.
-    mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
-    mallopt(M_TRIM_THRESHOLD, 384 * kMiB);
-    nodes.CreateVolume(kVolumeId);
+    nodes->CreateVolume(volume_id);
     Open();
   }
 
@@ -151,6 +154,16 @@ class Cluster final : public VolumeListener {
     while (finished_read_count_ < started_read_count_) io::SleepFor(kMillisecond);
   }
 
+  // Closed loop: keeps the writer's limit of reads in flight for as long as `is_running` is true.
+  void RunReadStorm(const std::atomic<bool>& is_running) {
+    constexpr int64_t kQueuedReadCount = 1024;
+    for (; is_running; io::SleepFor(200 * kMicrosecond)) {
+      while (started_read_count_ - finished_read_count_ < kQueuedReadCount) StartRead(io::GetMonotonicNs());
+    }
+    while (finished_read_count_ < started_read_count_) io::SleepFor(kMillisecond);
+  }
+  int64_t GetFinishedReadCount() const { return finished_read_count_; }
+
   void Report(benchmark::State& state) {
     const std::lock_guard lock(mutex_);
     commit_latencies_.Report(state, "commit");
@@ -163,13 +176,13 @@ class Cluster final : public VolumeListener {
   }
 
   void WaitUntilTrusted(size_t index) {
-    while (nodes.GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus()).trust !=
+    while (nodes->GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus()).trust !=
            storage::Trust::kTrusted) {
       io::SleepFor(20 * kMillisecond);
     }
   }
 
-  storage::LocalNodes nodes;
+  const std::shared_ptr<storage::LocalNodes> nodes;
 
  private:
   // Half of the reads are of hot pages, which have redo pending.
@@ -310,13 +323,13 @@ void Load(benchmark::State& state) {
     state.counters["load_mib_per_s"] = static_cast<double>(state.range(0)) / GetElapsedSeconds(start_ns);
     uint64_t fetched_page_count = 0;
     for (size_t index = 0; index < storage::kMemberCount; ++index) {
-      fetched_page_count += cluster.nodes.GetCounter(index, "fetched_pages_total");
+      fetched_page_count += cluster.nodes->GetCounter(index, "fetched_pages_total");
     }
     state.counters["pages_fetched_by_laggards"] = static_cast<double>(fetched_page_count);
 
-    cluster.nodes.StopNode(0);
-    cluster.nodes.WipeNode(0);
-    cluster.nodes.StartNode(0);
+    cluster.nodes->StopNode(0);
+    cluster.nodes->WipeNode(0);
+    cluster.nodes->StartNode(0);
     start_ns = io::GetMonotonicNs();
     std::atomic<bool> is_rebuilt{false};
     const std::jthread observer([&] {
@@ -325,13 +338,52 @@ void Load(benchmark::State& state) {
       is_rebuilt = true;
     });
     while (!is_rebuilt) cluster.RunTraffic(10000, 0, kSecond);
-    const auto comparison = cluster.nodes.CompareCopies({0, 1, 2, 3, 4, 5}, kVolumeId);
+    const auto comparison = cluster.nodes->CompareCopies({0, 1, 2, 3, 4, 5}, kVolumeId);
     TUSKER_CHECK(comparison.ok() && comparison->differing_page_count == 0);
     state.counters["identical_pages"] = static_cast<double>(comparison->page_count);
   }
   cluster.Report(state);
 }
 BENCHMARK(Load)->ArgName("mib")->Arg(1024)->Arg(4096)->Iterations(1)->Unit(benchmark::kSecond);
+
+enum Disturbance : int64_t { kNoDisturbance, kBulkLoad, kReadStorm, kDeletion };
+
+// The latencies of a volume with 1,000 commits/s and 1,000 reads/s, while another on the same nodes is busy.
+void Neighbor(benchmark::State& state) {
+  constexpr int64_t kDurationNs = 8 * kSecond;
+  constexpr size_t kBusyPageCount = 1024 * kPagesPerMiB;
+  constexpr size_t kLoadStepPageCount = 256 * kPagesPerMiB;
+  const int64_t disturbance = state.range(0);
+  Cluster neighbor({}, {.page_cache_bytes = 16 * kMiB});
+  neighbor.Load(256 * kPagesPerMiB);
+  Cluster busy(neighbor.nodes, kVolumeId + 1, {});
+  if (disturbance == kReadStorm || disturbance == kDeletion) busy.Load(kBusyPageCount);
+  io::SleepFor(5 * kSecond);
+  for (auto _ : state) {
+    std::atomic<bool> is_running{true};
+    const std::jthread disturber([&] {
+      const int64_t start_ns = io::GetMonotonicNs();
+      const Lsn start_lsn = busy.GetVolume().GetAppendedLsn();
+      while (disturbance == kBulkLoad && is_running) busy.Load(kLoadStepPageCount);
+      if (disturbance == kReadStorm) busy.RunReadStorm(is_running);
+      for (size_t index = 0; disturbance == kDeletion && index < storage::kMemberCount; ++index) {
+        TUSKER_CHECK(busy.nodes->Call(index, storage::DeleteVolumeRequest{kVolumeId + 1}).ok());
+      }
+      const double seconds = GetElapsedSeconds(start_ns);
+      state.counters["busy_mib_per_s"] =
+          static_cast<double>(busy.GetVolume().GetAppendedLsn() - start_lsn) / kMiB / seconds;
+      state.counters["busy_reads_per_s"] = static_cast<double>(busy.GetFinishedReadCount()) / seconds;
+    });
+    neighbor.RunTraffic(1000, 1000, kDurationNs);
+    is_running = false;
+  }
+  neighbor.Report(state);
+}
+BENCHMARK(Neighbor)
+    ->ArgName("disturbance")
+    ->DenseRange(kNoDisturbance, kDeletion)
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
 
 enum Fault : int64_t { kNoFault, kZoneRestart, kPausedNode };
 
@@ -343,11 +395,11 @@ void Traffic(benchmark::State& state) {
   for (auto _ : state) {
     const std::jthread injector([&, fault = state.range(2)] {
       io::SleepFor(kTrafficNs / 8);
-      if (fault == kPausedNode) cluster.nodes.PauseNode(0);
-      for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes.StopNode(index);
+      if (fault == kPausedNode) cluster.nodes->PauseNode(0);
+      for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes->StopNode(index);
       io::SleepFor(kTrafficNs / 2);
-      if (fault == kPausedNode) cluster.nodes.ResumeNode(0);
-      for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes.StartNode(index);
+      if (fault == kPausedNode) cluster.nodes->ResumeNode(0);
+      for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes->StartNode(index);
       const int64_t return_ns = io::GetMonotonicNs();
       cluster.WaitUntilTrusted(0);
       if (fault == kZoneRestart) state.counters["catch_up_s"] = GetElapsedSeconds(return_ns);
