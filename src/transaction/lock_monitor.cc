@@ -18,7 +18,7 @@ namespace {
 class WaitGraph {
  public:
   WaitGraph(LockTable& locks, uint64_t wait_id_limit) : locks_(locks), wait_id_limit_(wait_id_limit) {
-    locks.ForEachHead([this](const LockHead& head) { AddHead(head); });
+    locks.ForEachAwaitedHead([this](const LockHead& head) { AddHead(head); });
     for (size_t index = 0; index < nodes_.size(); ++index) node_indexes_[nodes_[index].session] = index;
   }
 
@@ -65,7 +65,6 @@ class WaitGraph {
 
   void AddHead(const LockHead& head) {
     ++visit_count_;
-    if (head.waiters.first == nullptr && head.barriers.first == nullptr) return;
     Lock lock{head.name};
     LockModeSet awaited_modes = head.waiters.modes;
     for (const LockRequest* barrier = head.barriers.first; barrier != nullptr; barrier = barrier->next) {

@@ -113,7 +113,7 @@ struct CountedRequestList : LockRequestList {
 struct LockHead {
   static constexpr int64_t kNoHoldTime = -1;
   LockName name;
-  LockHead* next = nullptr;
+  LockHead* next = nullptr;  // In its chain of a LockHeadSet.
   uint16_t bucket_index = 0;
   // The rest of this group is about holds in an exclusive mode. They are timed only after a wait.
   bool is_hold_short = false;  // The last one took less time than waking a waiter does.

@@ -14,6 +14,7 @@ namespace tusker::transaction {
 namespace {
 
 constexpr int64_t kMaxShortHoldNs = 100 * kMicrosecond;
+constexpr int64_t kHeadBytes = sizeof(LockHead) + LockHeadSet::kMaxBytesPerHead;
 
 bool IsExclusive(LockKind kind, uint8_t mode) {
   return kind != LockKind::kTable && DoModesConflict(kind, mode, mode);
@@ -117,14 +118,13 @@ LockTable::LockTable(ShardedReservation& memory)
 LockTable::~LockTable() {
   // Sessions may outlive the engine with session-level locks held.
   for (size_t index = 0; index < kBucketCount; ++index) {
-    while (LockHead* head = buckets_[index].heads) {
-      buckets_[index].heads = head->next;
-      while (LockRequest* holder = head->holders.first) {
-        head->holders.Remove(holder);
+    buckets_[index].heads.ForEach([](LockHead& head) {
+      while (LockRequest* holder = head.holders.first) {
+        head.holders.Remove(holder);
         delete holder;
       }
-      delete head;
-    }
+      delete &head;
+    });
   }
 }
 
@@ -164,27 +164,20 @@ void LockTable::SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn) {
   *oldest = {name_hash, lsn, mode};
 }
 
-LockHead* LockTable::FindHead(const Bucket& bucket, LockName name) {
-  LockHead* head = bucket.heads;
-  while (head != nullptr && head->name != name) head = head->next;
-  return head;
-}
-
 LockHead* LockTable::FindOrAddHead(size_t bucket_index, LockName name) {
-  Bucket& bucket = buckets_[bucket_index];
-  if (LockHead* head = FindHead(bucket, name)) return head;
-  memory_.Add(sizeof(LockHead));
-  return bucket.heads = new LockHead{
-             .name = name, .next = bucket.heads, .bucket_index = static_cast<uint16_t>(bucket_index)};
+  LockHeadSet& heads = buckets_[bucket_index].heads;
+  if (LockHead* head = heads.Find(name)) return head;
+  memory_.Add(kHeadBytes);
+  auto* head = new LockHead{.name = name, .bucket_index = static_cast<uint16_t>(bucket_index)};
+  heads.Insert(head);
+  return head;
 }
 
 void LockTable::RemoveHeadIfUnused(Bucket& bucket, LockHead* head) {
   if (head->holders.first != nullptr) return;  // Without holders, every waiter has been granted.
-  LockHead** link = &bucket.heads;
-  while (*link != head) link = &(*link)->next;
-  *link = head->next;
+  bucket.heads.Remove(head);
   delete head;
-  memory_.Add(-int64_t{sizeof(LockHead)});
+  memory_.Add(-kHeadBytes);
 }
 
 LockRequest* LockTable::NewRequest(const LockArguments& arguments, LockHead* head) {
@@ -263,7 +256,7 @@ LockRequest* LockTable::AddHolder(const LockArguments& arguments) {
 
 bool LockTable::StartBarrier(const LockArguments& arguments, LockWait& wait) {
   BucketGuard guard(buckets_[HashName(arguments.name) % kBucketCount]);
-  LockHead* head = FindHead(guard.bucket, arguments.name);
+  LockHead* head = guard.bucket.heads.Find(arguments.name);
   if (head == nullptr || !HasConflictingHolder(*head, &arguments.session, arguments.mode)) return false;
   LockRequest* request = NewRequest(arguments, head);
   request->serial = ++guard.bucket.last_serial;
@@ -291,6 +284,7 @@ void LockTable::RegisterWait(LockWait& wait, BucketGuard& guard) {
   LockRequest* request = wait.request;
   SessionState& session = *request->session;
   request->wait = &wait;
+  wait_counts_[wait.bucket_index].fetch_add(1);  // Before the monitor can learn of the wait.
   wait.wait_id = next_wait_id_.fetch_add(1);
   session.waiting_request_ = request;
   // InterruptWait runs after the interruption is stored, so one of the two sides sees the other.
@@ -313,6 +307,7 @@ void LockTable::LowerNextDeadline(int64_t deadline_ns) {
 
 void LockTable::EndWait(LockRequest* request, WaitResult result, BucketGuard& guard) {
   LockWait& wait = *std::exchange(request->wait, nullptr);
+  wait_counts_[wait.bucket_index].fetch_sub(1);
   request->session->waiting_request_ = nullptr;
   request->session->waiting_bucket_.store(SessionState::kNoBucket);
   wait.is_barrier ? request->head->barriers.Remove(request) : request->head->waiters.Remove(request);
@@ -420,8 +415,22 @@ void LockTable::InterruptWait(SessionState& session) {
 void LockTable::ForEachHead(absl::FunctionRef<void(const LockHead&)> visit) {
   for (size_t index = 0; index < kBucketCount; ++index) {
     const std::lock_guard lock(buckets_[index].lock);
-    for (const LockHead* head = buckets_[index].heads; head != nullptr; head = head->next) visit(*head);
+    buckets_[index].heads.ForEach(visit);
   }
+}
+
+void LockTable::VisitAwaitedHeads(absl::FunctionRef<void(LockHead&, BucketGuard&)> visit) {
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    if (wait_counts_[index].load() == 0) continue;
+    BucketGuard guard(buckets_[index]);
+    guard.bucket.heads.ForEach([&](LockHead& head) {
+      if (head.waiters.first != nullptr || head.barriers.first != nullptr) visit(head, guard);
+    });
+  }
+}
+
+void LockTable::ForEachAwaitedHead(absl::FunctionRef<void(const LockHead&)> visit) {
+  VisitAwaitedHeads([&](LockHead& head, BucketGuard& /*guard*/) { visit(head); });
 }
 
 void LockTable::ListLocks(std::vector<LockDescription>& descriptions) {
@@ -443,7 +452,7 @@ void LockTable::ListLocks(std::vector<LockDescription>& descriptions) {
 
 std::vector<uint32_t> LockTable::GetBlockingSessionIds(uint32_t session_id) {
   std::vector<uint32_t> session_ids;
-  ForEachHead([&](const LockHead& head) {
+  ForEachAwaitedHead([&](const LockHead& head) {
     for (const LockRequest* first : {head.waiters.first, head.barriers.first}) {
       const LockRequest* waiter = first;
       while (waiter != nullptr && waiter->session->GetSessionId() != session_id) waiter = waiter->next;
@@ -473,28 +482,25 @@ uint64_t LockTable::ClearNewWaits() {
 void LockTable::FailExpiredWaits(int64_t now_ns) {
   next_deadline_ns_.store(io::kNoDeadline);
   int64_t next_deadline_ns = io::kNoDeadline;
-  for (size_t index = 0; index < kBucketCount; ++index) {
-    BucketGuard guard(buckets_[index]);
-    for (LockHead* head = guard.bucket.heads; head != nullptr; head = head->next) {
-      for (LockRequest* request : {head->waiters.first, head->barriers.first}) {
-        while (request != nullptr) {
-          LockRequest* next_request = request->next;
-          if (request->wait->deadline_ns <= now_ns) {
-            EndWait(request, WaitResult::kTimeout, guard);
-          } else {
-            next_deadline_ns = std::min(next_deadline_ns, request->wait->deadline_ns);
-          }
-          request = next_request;
+  VisitAwaitedHeads([&](LockHead& head, BucketGuard& guard) {
+    for (LockRequest* request : {head.waiters.first, head.barriers.first}) {
+      while (request != nullptr) {
+        LockRequest* next_request = request->next;
+        if (request->wait->deadline_ns <= now_ns) {
+          EndWait(request, WaitResult::kTimeout, guard);
+        } else {
+          next_deadline_ns = std::min(next_deadline_ns, request->wait->deadline_ns);
         }
+        request = next_request;
       }
-      GrantWaiters(*head, guard);
     }
-  }
+    GrantWaiters(head, guard);
+  });
   LowerNextDeadline(next_deadline_ns);
 }
 
 LockRequest* LockTable::FindWait(const Bucket& bucket, LockName name, uint64_t wait_id) {
-  const LockHead* head = FindHead(bucket, name);
+  const LockHead* head = bucket.heads.Find(name);
   if (head == nullptr) return nullptr;
   for (LockRequest* request : {head->waiters.first, head->barriers.first}) {
     for (; request != nullptr; request = request->next) {

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/spin_lock.h"
+#include "transaction/lock_head_set.h"
 #include "transaction/lock_request.h"
 #include "transaction/sharded_reservation.h"
 #include "transaction/wake_signal.h"
@@ -82,6 +83,8 @@ class LockTable {
   void FailExpiredWaits(int64_t now_ns);
   // Calls `visit` under the bucket's lock.
   void ForEachHead(absl::FunctionRef<void(const LockHead&)> visit);
+  // The same for the locks that have a waiter or a barrier. It does not touch the others' buckets.
+  void ForEachAwaitedHead(absl::FunctionRef<void(const LockHead&)> visit);
   bool IsWaiting(LockName name, uint64_t wait_id);
   void FailAsDeadlock(LockName name, uint64_t wait_id, uint32_t blocking_session_id);
   void MoveToFront(LockName name, uint64_t wait_id);
@@ -99,7 +102,7 @@ class LockTable {
   struct alignas(64) Bucket {
     SpinLock lock;
     uint64_t last_serial : 56 = 0;
-    LockHead* heads = nullptr;
+    LockHeadSet heads;
     std::array<Lsn, 4> evicted_stamps{};  // For each mode, the maximum of the stamps that `stamps` has lost.
     std::array<Stamp, 5> stamps;
   };
@@ -107,7 +110,7 @@ class LockTable {
 
   Lsn GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const;
   void SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn);
-  static LockHead* FindHead(const Bucket& bucket, LockName name);
+  void VisitAwaitedHeads(absl::FunctionRef<void(LockHead&, BucketGuard&)> visit);
   static LockRequest* FindWait(const Bucket& bucket, LockName name, uint64_t wait_id);
   static void Grant(Bucket& bucket, LockRequest* request);
 
@@ -127,6 +130,8 @@ class LockTable {
   const std::unique_ptr<Bucket[]> buckets_;
   // Like Bucket::evicted_stamps, by the high bits of the name's hash. The lower of the two bounds applies.
   std::array<std::array<std::atomic<Lsn>, 4>, 1 << kStampGroupBits> evicted_group_stamps_{};
+  // For each bucket, the number of its pending waits. Changed under the bucket's lock.
+  std::array<std::atomic<uint32_t>, kBucketCount> wait_counts_{};
   std::atomic<Lsn> horizon_lsn_{0};
   WakeSignal monitor_signal_;
   alignas(64) std::atomic<uint64_t> next_wait_id_{1};

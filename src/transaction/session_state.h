@@ -22,7 +22,8 @@ class SessionState {
   uint32_t GetSessionId() const { return session_id_; }
 
   // All output that the session has produced so far, errors included, must be held until the volume's commit
-  // point reaches this LSN. Its flush has been requested, or will be by the transaction that appended it.
+  // point reaches this LSN. Its flush has been requested, or will be by the transaction that appended it. For
+  // the one exception see Transaction::GetOutputLsn.
   Lsn GetDependencyLsn() const { return dependency_lsn_; }
   void RaiseDependencyLsn(Lsn lsn) { dependency_lsn_ = std::max(dependency_lsn_, lsn); }
 

@@ -69,6 +69,8 @@ void Transaction::BeginStatement(Statement& statement, const StatementOptions& o
   statement.next_open_ = std::exchange(open_statements_, &statement);
   statement.options_ = options;
   statement.start_ = {command_, next_lock_sequence_};
+  statement.initial_output_lsn_ = GetOutputLsn();
+  early_reply_ = {};
   statement.command_limit_ = command_;
   statement.attempt_number_ = 1;
   statement.attempt_ = {};
@@ -87,6 +89,8 @@ void Transaction::ResumeStatement(Statement& statement) {
   LeaveStatement();
   StartCommand();
   statement.start_ = {command_, next_lock_sequence_};
+  statement.initial_output_lsn_ = GetOutputLsn();
+  early_reply_ = {};
   statement_ = &statement;
 }
 
@@ -332,6 +336,7 @@ void Transaction::Abort() {
 
 void Transaction::Finish() {
   is_finished_ = true;
+  early_reply_ = {};
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
   if (lock_tree_ != 0) core_.spilled_locks.Release(id_);
   ReleaseLocks(/*first_sequence=*/0, /*should_stamp=*/true);

@@ -16,7 +16,7 @@
 //   transaction.EndStatement(statement);
 //
 // After a tusker::Error from any of these: destroy the execution, call EndStatement, and then Abort or
-// RollbackToSavepoint. Hold all output until SessionState::GetDependencyLsn() is durable.
+// RollbackToSavepoint. Hold all output until GetOutputLsn() is durable.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -55,6 +55,8 @@ struct StatementOptions {
   bool allows_stackless_wait = true;
   // False for LOCK TABLE, SET and SHOW, which do not fix the transaction's snapshot.
   bool needs_snapshot = true;
+  // True if the transaction may stay open, holding its locks, while the client waits for the reply.
+  bool is_in_transaction_block = false;
 };
 
 // A point to which a transaction can roll back. Releasing a savepoint needs no call: drop the value.
@@ -98,6 +100,7 @@ class Statement {
   RegisteredSnapshot private_snapshot_;
   StatementOptions options_;
   Savepoint start_;
+  Lsn initial_output_lsn_ = 0;
   uint32_t command_limit_ = 0;  // For ReadView::kStatement.
   uint32_t attempt_number_ = 1;
   Attempt attempt_;
@@ -180,6 +183,8 @@ class Transaction {
   // Reads. See cursor.h for ranges.
 
   bool Get(TreeId tree, std::string_view key, RowBuffer& row, const ReadOptions& options = {});
+  // The current statement's snapshot includes the commits up to this LSN.
+  Lsn GetSnapshotLsn() const { return GetStatement().snapshot_->lsn; }
   // True if the current statement's snapshot includes the commit of `writer`, or if that is this transaction.
   // Read through an index only if its builder is visible.
   bool IsVisible(TransactionId writer);
@@ -189,6 +194,23 @@ class Transaction {
   // Moves the snapshot to the newest appended commit if that needs no rerun and changes nothing that has been
   // read. Always succeeds under READ COMMITTED, where the statement must have no open cursor.
   bool TryAdvanceSnapshot();
+
+  // Early replies. The holder of a hot row would otherwise keep its lock through the flush of the previous
+  // holder's commit.
+
+  // For a row that LockRow has locked. Returns true if the reply to the current statement would wait for a
+  // flush, and then stores in `row` the version that the row has without the commits that it would wait for.
+  // Returns false if there is no such version, or if it is expensive to find.
+  bool FindDurableVersion(TreeId tree, std::string_view key, RowBuffer& row);
+  // Declares that the statement's reply so far is the one that this version gives, so that it tells nothing
+  // about those commits, except for the ones up to `required_lsn`. The output of anything later waits as
+  // usual.
+  void ReplyEarly(Lsn required_lsn);
+  // What the session's output so far must wait for: its dependency LSN, or less after ReplyEarly.
+  Lsn GetOutputLsn() const {
+    return early_reply_.dependency_lsn == session_.GetDependencyLsn() ? early_reply_.output_lsn
+                                                                      : session_.GetDependencyLsn();
+  }
 
   // Writes.
 
@@ -236,6 +258,12 @@ class Transaction {
   friend class Cursor;
 
   enum class MoveResult : uint8_t { kRefused, kMoved, kMovedWithSameReads };
+
+  // Applies until the session's dependency LSN rises, the next statement begins or the transaction ends.
+  struct EarlyReply {
+    Lsn dependency_lsn = 0;
+    Lsn output_lsn = 0;
+  };
 
   // transaction.cc
   Statement& GetStatement() const;
@@ -299,6 +327,7 @@ class Transaction {
   Statement* open_statements_ = nullptr;
   RegisteredSnapshot snapshot_;  // Under snapshot isolation.
   ReadSet read_set_;
+  EarlyReply early_reply_;
   uint32_t charged_bytes_ = 0;
 
   uint32_t status_page_ = 0;

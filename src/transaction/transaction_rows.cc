@@ -54,8 +54,10 @@ bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibilit
 Visibility Transaction::GetLockVisibility(const RowLockOptions& options,
                                           RegisteredSnapshot& latest_snapshot) {
   Visibility visibility = GetVisibility(options.view, latest_snapshot);
-  visibility.may_stop_at_conflict = options.mode != RowLockMode::kKeyShare &&
-                                    (statement_->snapshot_ == &snapshot_ || !statement_->attempt_.has_read);
+  if (options.mode != RowLockMode::kKeyShare &&
+      (statement_->snapshot_ == &snapshot_ || !statement_->attempt_.has_read)) {
+    visibility.max_passed_count = 2;
+  }
   return visibility;
 }
 
@@ -86,6 +88,29 @@ bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const R
     RecordKeyRead(tree, key, options.columns);
   }
   return is_found;
+}
+
+bool Transaction::FindDurableVersion(TreeId tree, std::string_view key, RowBuffer& row) {
+  // Pipelined transactions have hundreds of commits in flight, and gain nothing from an early reply.
+  constexpr uint32_t kMaxPassedCount = 16;
+  const Statement& statement = GetStatement();
+  if (!statement.options_.is_in_transaction_block ||
+      GetOutputLsn() <= std::max(statement.initial_output_lsn_, core_.volume.GetCommitPoint())) {
+    return false;
+  }
+  ScopedSnapshot snapshot(core_.snapshots);
+  core_.snapshots.Take(snapshot, statement.initial_output_lsn_);
+  VersionTrail trail;
+  // An active writer is this transaction, whose version may be derived from commits that are not durable.
+  return FindVersion(tree, key, {.snapshot = &snapshot, .max_passed_count = kMaxPassedCount}, kAllColumns,
+                     row, trail) &&
+         !trail.is_truncated && trail.active_writer == 0;
+}
+
+void Transaction::ReplyEarly(Lsn required_lsn) {
+  CountRarePath("transaction.early_reply");
+  session_.RaiseDependencyLsn(required_lsn);
+  early_reply_ = {session_.GetDependencyLsn(), std::max(GetStatement().initial_output_lsn_, required_lsn)};
 }
 
 RowStatus Transaction::ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options) {

@@ -95,11 +95,10 @@ uint64_t TransactionTable::LoadState(TransactionId id) const {
 
 Outcome TransactionTable::LookUp(TransactionId id) const {
   if (id < first_id_) return GetRecoveredOutcome(id);
-  for (int attempt = 0;; ++attempt) {
+  for (SpinBackoff backoff;; backoff.Pause()) {
     const Outcome outcome = DecodeState(LoadState(id));
     // The committer is on another thread, and does not park in this state.
     if (outcome.kind != Kind::kCommitting) return outcome;
-    attempt < 256 ? _mm_pause() : void(sched_yield());
   }
 }
 

@@ -54,9 +54,9 @@ struct Visibility {
   const Snapshot* snapshot = nullptr;  // Must stay registered during the read.
   TransactionId own_id = 0;
   CommandId command_limit = kAllCommands;  // The reader's own versions from this command on are hidden.
-  // Lets a read stop after a few committed versions that it does not see, and report the entry as live. For a
-  // caller that then advances its snapshot anyway: a hot row has one such version for each commit in flight.
-  bool may_stop_at_conflict = false;
+  // After passing this many versions, a read may stop at a committed one that it does not see, and report the
+  // entry as live and its trail as truncated. A hot row has one such version for each commit in flight.
+  uint32_t max_passed_count = UINT32_MAX;
 };
 
 }  // namespace tusker::transaction

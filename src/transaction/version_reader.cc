@@ -26,8 +26,9 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
         trail.has_newer_commit = true;
         trail.newer_commit_lsn = std::max(trail.newer_commit_lsn, outcome.lsn);
         trail.newer_flags |= header.flags;
-        if (visibility.may_stop_at_conflict && step_count > 2 && header.Has(VersionHeader::kHasPrevious))
-          return true;
+        trail.is_truncated =
+            step_count > visibility.max_passed_count && header.Has(VersionHeader::kHasPrevious);
+        if (trail.is_truncated) return true;
       } else if (outcome.kind == Outcome::Kind::kActive) {
         trail.active_writer = header.writer;
         trail.active_flags |= header.flags;

@@ -18,8 +18,9 @@ struct VersionTrail {
   uint8_t active_flags = 0;
   bool has_hidden_own_version = false;
   bool has_newer_commit = false;
-  Lsn newer_commit_lsn = 0;  // Zero if it is known to be durable.
-  uint8_t newer_flags = 0;   // The union over the committed versions that the snapshot does not see.
+  bool is_truncated = false;  // See Visibility::max_passed_count.
+  Lsn newer_commit_lsn = 0;   // Zero if it is known to be durable.
+  uint8_t newer_flags = 0;    // The union over the committed versions that the snapshot does not see.
 };
 
 // Thread-safe. Takes no latch, and may park and throw like the buffer pool.

@@ -10,7 +10,7 @@
 namespace tusker::sql {
 
 const CatalogSnapshot& CatalogFunctionContext::GetCatalogSnapshot() {
-  const std::shared_ptr<const CatalogSnapshot>& current = GetCatalogTransaction().GetSnapshot();
+  const std::shared_ptr<const CatalogSnapshot>& current = GetCatalogTransaction().GetListedSnapshot();
   if (snapshots_.empty() || snapshots_.back() != current) snapshots_.push_back(current);
   return *current;
 }

@@ -16,7 +16,7 @@ constexpr transaction::SequenceId kRowIdCounter = 2;
 }  // namespace
 
 void CatalogTransaction::DependOnLatestVersion() {
-  transaction_.GetSession().RaiseDependencyLsn(catalog_.commit_lsn_.load(std::memory_order_relaxed));
+  transaction_.GetSession().RaiseDependencyLsn(GetLatestVersionLsn());
 }
 
 uint64_t CatalogTransaction::GetVersion() {
@@ -38,6 +38,38 @@ const std::shared_ptr<const CatalogSnapshot>& CatalogTransaction::GetSnapshot() 
     applied_count_ = changes_.size();
   }
   return snapshot_;
+}
+
+void CatalogTransaction::PinListedSnapshot() {
+  while (pinned_ == nullptr && changes_.empty()) {
+    std::shared_ptr<const CatalogSnapshot> latest = GetSnapshot();
+    if (GetLatestVersionLsn() > transaction_.GetSnapshotLsn()) {
+      if (!transaction_.TryAdvanceSnapshot()) return;
+    } else if (latest->GetVersion() == GetVersion()) {
+      pinned_ = std::move(latest);
+      pinned_snapshot_lsn_ = transaction_.GetSnapshotLsn();
+      // A transaction that has read something advances its snapshot only where it must.
+      transaction::RowBuffer row;
+      transaction_.Get(transaction_.GetEngine().GetCatalogTree(), "", row);
+    }
+  }
+}
+
+void CatalogTransaction::CompareWithPinned(const Table& table) {
+  if (pinned_->GetVersion() == GetVersion()) return;
+  const Table* listed = pinned_->FindTable(table.oid);
+  const auto is_same_column = [](const Column& left, const Column& right) {
+    return left.name == right.name && left.type_oid == right.type_oid && left.is_dropped == right.is_dropped;
+  };
+  if (transaction_.GetSnapshotLsn() == pinned_snapshot_lsn_ && listed != nullptr &&
+      listed->name == table.name && listed->schema_oid == table.schema_oid &&
+      listed->columns.size() <= table.columns.size() &&
+      std::equal(listed->columns.begin(), listed->columns.end(), table.columns.begin(), is_same_column)) {
+    return;
+  }
+  throw Error(sqlstate::kSerializationFailure, "could not serialize access due to a concurrent schema change")
+      .WithDetail(fmt::format(
+          "Relation \"{}\" may not match the system catalogs that the transaction has read.", table.name));
 }
 
 void CatalogTransaction::RollbackTo(size_t mark) {
@@ -132,6 +164,7 @@ void CatalogTransaction::PutDatabaseSetting(std::string name, std::optional<std:
 
 void CatalogTransaction::Record(CatalogChange change) {
   StoreCatalogChange(transaction_, change);
+  pinned_ = nullptr;  // A rollback to a savepoint has made the transaction writable again.
   changes_.push_back(std::move(change));
 }
 

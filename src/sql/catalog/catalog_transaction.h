@@ -45,10 +45,24 @@ class CatalogTransaction {
   Catalog& GetCatalog() const { return catalog_; }
   transaction::Transaction& GetTransaction() const { return transaction_; }
 
+  uint64_t GetLatestVersionLsn() const { return catalog_.commit_lsn_.load(std::memory_order_relaxed); }
   // Both make the session's output wait until the version is durable.
   uint64_t GetVersion();
   // The current version. Copy the pointer to use descriptors after the next call on this object.
   const std::shared_ptr<const CatalogSnapshot>& GetSnapshot();
+
+  // For a read-only transaction under snapshot isolation that lists the schema and then reads the rows, as
+  // pg_dump does. Fixes the version that GetListedSnapshot returns at the one of the row snapshot. Does
+  // nothing if that would need an advance that is refused. Call it in a statement that has read nothing yet.
+  void PinListedSnapshot();
+  // The version that the system tables and the catalog functions show.
+  const std::shared_ptr<const CatalogSnapshot>& GetListedSnapshot() {
+    return pinned_ != nullptr ? pinned_ : GetSnapshot();
+  }
+  // Throws 40001 if the rows of `table` would not match the pinned version.
+  void RequireAsListed(const Table& table) {
+    if (pinned_ != nullptr && table.kind != TableKind::kVirtual) CompareWithPinned(table);
+  }
 
   // Take a mark with each savepoint and before each statement, and roll back to it together with the
   // transaction, also before a statement is rerun.
@@ -87,6 +101,7 @@ class CatalogTransaction {
 
  private:
   void DependOnLatestVersion();
+  void CompareWithPinned(const Table& table);
   void Record(CatalogChange change);
 
   Catalog& catalog_;
@@ -94,6 +109,8 @@ class CatalogTransaction {
   memory::Reservation reservation_;  // For the tables in changes_.
   std::vector<CatalogChange> changes_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;
+  std::shared_ptr<const CatalogSnapshot> pinned_;
+  uint64_t pinned_snapshot_lsn_ = 0;
   uint64_t base_version_ = 0;        // The committed version under snapshot_.
   mutable size_t marked_count_ = 0;  // No rollback stops between later changes, so they can be merged.
   size_t applied_count_ = 0;         // How many of changes_ snapshot_ includes.

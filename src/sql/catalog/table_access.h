@@ -1,6 +1,7 @@
 // The rules for using a table whose descriptor is newer than the transaction's snapshot.
 #pragma once
 
+#include "sql/catalog/catalog_transaction.h"
 #include "sql/catalog/descriptors.h"
 #include "transaction/transaction.h"
 
@@ -8,8 +9,10 @@ namespace tusker::sql {
 
 // Call it after locking a table. If the table was rewritten after the snapshot, advances the snapshot or
 // throws 40001.
-inline void RequireReadable(transaction::Transaction& transaction, const Table& table) {
-  if (table.rewriter_transaction_id != 0) transaction.RequireVisible(table.rewriter_transaction_id);
+inline void RequireReadable(CatalogTransaction& catalog, const Table& table) {
+  if (table.rewriter_transaction_id != 0)
+    catalog.GetTransaction().RequireVisible(table.rewriter_transaction_id);
+  catalog.RequireAsListed(table);
 }
 
 // An index holds no versions from before it was built, so an older snapshot must use another access path.

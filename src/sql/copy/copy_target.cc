@@ -36,7 +36,7 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
                                                         statement.is_from ? "to" : "from", table.name))
         .WithHint(statement.is_from ? "" : "Try the COPY (SELECT ...) TO variant.");
   }
-  RequireReadable(context.transaction, table);
+  RequireReadable(context.catalog, table);
 
   for (const std::string_view name : statement.columns) {
     const int index = ResolveColumn(table, name);

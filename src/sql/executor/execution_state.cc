@@ -112,7 +112,7 @@ ExecutionState::ExecutionState(const Plan& plan, ExecutionContext& context, std:
 
 void ExecutionState::Start() {
   for (const BoundRelation& relation : plan_.GetStatement().relations)
-    RequireReadable(GetTransaction(), *relation.table);
+    RequireReadable(context_.catalog, *relation.table);
   slots_ = NewArray<Value>(tree_.slot_count + tree_.outputs.size());
   row_ = slots_ + tree_.slot_count;
   evaluation_.columns = slots_;

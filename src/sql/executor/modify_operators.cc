@@ -87,8 +87,13 @@ class ModifyOperator : public Operator {
     return *writer_;
   }
 
-  // Every expression sees the old row.
   void Update(std::string_view key, transaction::RowView old_row, const Assignments& assignments) {
+    Assign(assignments);
+    GetWriter().Update(key, old_row, row_, assignments.column_indexes);
+  }
+
+  // Every expression sees the old row.
+  void Assign(const Assignments& assignments) {
     if (new_values_ == nullptr) new_values_ = state_.NewArray<Value>(assignments.values.size());
     for (size_t index = 0; index < assignments.values.size(); ++index) {
       new_values_[index] = state_.Evaluate(assignments.values[index], arena_);
@@ -96,7 +101,6 @@ class ModifyOperator : public Operator {
     for (size_t index = 0; index < assignments.values.size(); ++index) {
       row_[assignments.column_indexes[index]] = new_values_[index];
     }
-    GetWriter().Update(key, old_row, row_, assignments.column_indexes);
   }
 
   void CountRow() {
@@ -176,7 +180,10 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
     if (!input_.Next()) return false;
     arena_.Reset();
     if (node_.modification->kind == ModificationKind::kUpdate) {
+      const bool replies_early = node_.can_reply_early && CanUpdateDurableVersion();
       Update(input_.GetKey(0), input_.GetRow(0), node_.assignments);
+      if (replies_early)
+        state_.GetTransaction().ReplyEarly(state_.GetContext().catalog.GetLatestVersionLsn());
     } else {
       GetWriter().Delete(input_.GetKey(0), input_.GetRow(0));
     }
@@ -185,6 +192,29 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
   }
 
  private:
+  // Whether the statement would also update the row, without an error, if the commits that its reply has to
+  // wait for were lost.
+  bool CanUpdateDurableVersion() {
+    const LockTarget& target = node_.locks.targets[0];
+    transaction::RowBuffer version;
+    if (!state_.GetTransaction().FindDurableVersion(target.from->table->tree_id, input_.GetKey(0), version)) {
+      return false;
+    }
+    bool is_updated = false;
+    try {
+      LoadFields(target.loads, version.GetRow(), slots_);
+      if (state_.Test(node_.locks.recheck, arena_)) {
+        Assign(node_.assignments);
+        is_updated =
+            GetWriter().CheckIsolatedUpdate(version.GetRow(), row_, node_.assignments.column_indexes);
+      }
+    } catch (const Error&) {
+      is_updated = false;  // The update of the locked version decides whether the statement fails.
+    }
+    LoadFields(target.loads, input_.GetRow(0), slots_);
+    return is_updated;
+  }
+
   LockRowsOperator input_;
 };
 

@@ -376,13 +376,29 @@ class PlanCompiler {
     return footprint;
   }
 
+  bool CanReplyEarly(const ModifyNode& node) const {
+    if (!node.is_outermost || !node.locks.is_single_lookup || node.modification->has_returning ||
+        node.modification->kind != ModificationKind::kUpdate) {
+      return false;
+    }
+    const std::span<KeyCondition> conditions = node.inputs[0]->As<ScanNode>().conditions;
+    BoundQuery& query = *context_.statement.query;
+    return query.ctes.empty() && !IsVolatile(query) &&
+           std::all_of(conditions.begin(), conditions.end(), [](const KeyCondition& condition) {
+             return condition.match == KeyCondition::Match::kEqual;
+           });
+  }
+
   Footprint VisitModify(ModifyNode& node, const ColumnSet& needed, ColumnSet& used) {
     const BoundModification& modification = *node.modification;
     const BoundFrom& target = *modification.target;
     const bool is_repeated = node.inputs[0]->estimate.row_count > 1;
     CompileExpressions(node.assignments.values, used, is_repeated);
-    if (modification.kind != ModificationKind::kInsert)
-      return VisitLockedInput(node, node.locks, needed, used);
+    if (modification.kind != ModificationKind::kInsert) {
+      const Footprint footprint = VisitLockedInput(node, node.locks, needed, used);
+      node.can_reply_early = CanReplyEarly(node);
+      return footprint;
+    }
     CompileExpressions(node.conflict_assignments.values, used, is_repeated);
     CompileExpression(node.conflict_condition, used, is_repeated);
     Footprint footprint = VisitInput(node, needed, used);

@@ -356,6 +356,9 @@ struct Assignments {
 struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   const BoundModification* modification = nullptr;
   bool is_outermost = false;  // Its row count is the statement's.
+  // Compiled. The whole statement is an UPDATE of one key without RETURNING, and its reply is a function of
+  // that row alone. See Transaction::ReplyEarly.
+  bool can_reply_early = false;
   Assignments assignments;
   RowLocks locks;  // UPDATE and DELETE.
   Assignments conflict_assignments;

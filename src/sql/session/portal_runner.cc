@@ -127,6 +127,17 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal) {
   return Progress::kDone;
 }
 
+void PinCatalogIfListed(ActiveSession& session, const CachedPlan& plan) {
+  const std::vector<BoundRelation>& relations = plan.plan.GetStatement().relations;
+  if (session.block.IsExplicit() &&
+      session.block.GetIsolationLevel() == ast::IsolationLevel::kRepeatableRead &&
+      std::any_of(relations.begin(), relations.end(), [](const BoundRelation& relation) {
+        return relation.table->kind == TableKind::kVirtual;
+      })) {
+    session.block.GetScope().catalog.PinListedSnapshot();
+  }
+}
+
 void ResetForRerun(ActiveSession& session, Portal& portal) {
   portal.ReleaseExecution();
   portal.stored_rows.reset();
@@ -163,6 +174,7 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
   if (portal.statement.IsOpen()) return;
   TransactionScope& scope = session.block.GetScope();
   options.lock_timeout_ns = session.data.settings->lock_timeout_ns;
+  options.is_in_transaction_block = session.block.IsExplicit();
   portal.transaction = &scope.transaction;
   portal.catalog_mark = scope.catalog.GetMark();
   scope.transaction.BeginStatement(portal.statement, options);
@@ -180,6 +192,7 @@ void RequirePlanAllowed(ActiveSession& session, const CachedPlan& plan) {
 void StartExecution(ActiveSession& session, Portal& portal, std::shared_ptr<const CachedPlan> plan,
                     std::span<const Value> parameters) {
   RequirePlanAllowed(session, *plan);
+  if (session.block.IsReadOnly()) PinCatalogIfListed(session, *plan);
   portal.plan = std::move(plan);
   portal.source = Portal::Source::kRows;
   portal.columns = portal.plan->columns;

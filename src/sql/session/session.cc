@@ -428,8 +428,9 @@ char Session::BecomeReady() {
 }
 
 OutputRequirements Session::TakeOutputRequirements() {
-  return {data_.engine_state.GetDependencyLsn(), std::exchange(data_.has_read_data, false),
-          std::exchange(data_.has_committed, false)};
+  const TransactionScope* scope = data_.active != nullptr ? data_.active->block.FindScope() : nullptr;
+  return {scope != nullptr ? scope->transaction.GetOutputLsn() : data_.engine_state.GetDependencyLsn(),
+          std::exchange(data_.has_read_data, false), std::exchange(data_.has_committed, false)};
 }
 
 void Session::AbandonDependency(uint64_t commit_point) {

@@ -45,6 +45,8 @@ class TransactionBlock {
   // True once a statement of this transaction has completed, so that it may hold locks.
   bool HasRunStatement() const { return has_run_statement_; }
   void CountStatement() { has_run_statement_ = state_ != State::kNone; }
+  // Null until the transaction uses the engine.
+  const TransactionScope* FindScope() const { return scope_ ? &*scope_ : nullptr; }
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
 
   // These begin an implicit transaction if there is none.

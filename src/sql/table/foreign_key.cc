@@ -105,7 +105,7 @@ const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transact
   context.transaction.LockTable(table_oid, mode);
   snapshot = context.catalog.GetSnapshot();
   const Table* table = snapshot->FindTable(table_oid);
-  if (table != nullptr) RequireReadable(context.transaction, *table);
+  if (table != nullptr) RequireReadable(context.catalog, *table);
   return table;
 }
 

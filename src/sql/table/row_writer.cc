@@ -253,10 +253,9 @@ bool RowWriter::IsAnyChanged(std::span<const int> columns) const {
   return std::any_of(columns.begin(), columns.end(), [&](int column) { return is_changed_[column] != 0; });
 }
 
-void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> new_row,
-                       std::span<const int> assigned_columns) {
-  transaction::Transaction& transaction = context_->transaction;
-  const transaction::TreeId tree = program_->table.tree_id;
+// Sets the rest of `new_row`, old_values_ and is_changed_, and checks the constraints that need no other row.
+void RowWriter::CompleteUpdatedRow(RowView old_row, std::span<Value> new_row,
+                                   std::span<const int> assigned_columns) {
   program_->DecodeRow(old_row, old_values_);
   is_changed_.assign(old_values_.size(), 0);
   for (const int column : assigned_columns) {
@@ -270,7 +269,22 @@ void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
     const int column = generated.column_index;
     is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);
   }
+}
 
+bool RowWriter::CheckIsolatedUpdate(RowView old_row, std::span<Value> new_row,
+                                    std::span<const int> assigned_columns) {
+  CompleteUpdatedRow(old_row, new_row, assigned_columns);
+  return std::none_of(program_->indexes.begin(), program_->indexes.end(),
+                      [&](const IndexProgram& index) { return IsAnyChanged(index.input_columns); }) &&
+         std::none_of(program_->foreign_keys.begin(), program_->foreign_keys.end(),
+                      [&](const Constraint* key) { return IsAnyChanged(key->columns); });
+}
+
+void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> new_row,
+                       std::span<const int> assigned_columns) {
+  transaction::Transaction& transaction = context_->transaction;
+  const transaction::TreeId tree = program_->table.tree_id;
+  CompleteUpdatedRow(old_row, new_row, assigned_columns);
   // A column that stays missing does not look changed to a transaction that wants to advance its snapshot.
   size_t column_count = new_row.size();
   while (column_count > old_row.GetColumnCount() && is_changed_[column_count - 1] == 0) --column_count;

@@ -30,12 +30,16 @@ class RowWriter {
   std::optional<transaction::Entry> LockConflictingRow();
   void Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
               std::span<const int> assigned_columns);
+  bool CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
+                           std::span<const int> assigned_columns);
   void Delete(std::string_view key, transaction::RowView old_row);
   void Finish();
 
  private:
   EvaluationState MakeState(std::span<const Value> row);
   void CompleteRow(std::span<Value> row);
+  void CompleteUpdatedRow(transaction::RowView old_row, std::span<Value> new_row,
+                          std::span<const int> assigned_columns);
   void EncodeRow(std::span<const Value> row);
   void PrepareKey(std::span<const Value> row);
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);

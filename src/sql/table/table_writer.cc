@@ -53,6 +53,11 @@ void TableWriter::Update(std::string_view key, transaction::RowView old_row, std
   writer_->Update(key, old_row, new_row, assigned_columns);
 }
 
+bool TableWriter::CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
+                                      std::span<const int> assigned_columns) {
+  return writer_->CheckIsolatedUpdate(old_row, new_row, assigned_columns);
+}
+
 void TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
   writer_->Delete(key, old_row);
 }

@@ -47,6 +47,10 @@ class TableWriter {
   // generated ones, and may set others to their old values.
   void Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
               std::span<const int> assigned_columns);
+  // Changes nothing. Returns false if the outcome of that Update could depend on another row, through an
+  // index or a foreign key. Otherwise throws what it would throw.
+  bool CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
+                           std::span<const int> assigned_columns);
   // `old_row` is what Transaction::LockRow returned, with kUpdate.
   void Delete(std::string_view key, transaction::RowView old_row);
 
