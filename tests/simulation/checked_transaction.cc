@@ -53,12 +53,10 @@ void CheckedTransaction::TraceStep(std::string_view description) const {
 
 void CheckedTransaction::Execute(const std::string& description, absl::FunctionRef<void()> body) {
   const Effects earlier_effects = effects_;
-  const size_t earlier_delete_depth = seen_delete_depth_;
   const size_t earlier_group_count = read_groups_.size();
   const size_t earlier_read_count = read_groups_[0].reads.size();
   const auto discard_results = [&] {
     effects_ = earlier_effects;
-    seen_delete_depth_ = earlier_delete_depth;
     read_groups_.resize(earlier_group_count);
     read_groups_[0].reads.resize(earlier_read_count);
   };
@@ -144,7 +142,7 @@ ValueId CheckedTransaction::LockAndRead(size_t row_number, RowLockMode mode) {
     const std::vector<size_t>& depths = database_.delete_depths[row_number];
     if (const auto depth = std::upper_bound(depths.begin(), depths.end(), min_depth_);
         depth != depths.end()) {
-      seen_delete_depth_ = std::max(seen_delete_depth_, *depth);
+      read_groups_.push_back({min_depth_, {{row_number, kNoRow}}, *depth});
       return kNoRow;
     }
   }
@@ -311,10 +309,11 @@ void CheckedTransaction::VerifyOutput() {
   database_.history.RecordRead(database_.writer, required_commit_);
   const RowModel& model = database_.model;
   const size_t durable_depth = database_.GetDurableDepth();
-  if (seen_delete_depth_ > durable_depth)
-    ReportViolation("read before durable: the delete at depth {}", seen_delete_depth_);
   for (const ReadGroup& group : read_groups_) {
     if (group.reads.empty() || model.HasSnapshot(group.reads, group.min_depth, durable_depth)) continue;
+    if (group.delete_depth > durable_depth)
+      ReportViolation("read before durable: the delete at depth {}", group.delete_depth);
+    if (group.delete_depth != 0) continue;
     const char* kind = model.HasSnapshot(group.reads, group.min_depth, model.GetDepth())
                            ? "read before durable"
                        : model.HasSnapshot(group.reads, 0, model.GetDepth()) ? "old snapshot"

@@ -55,6 +55,7 @@ class CheckedTransaction {
   struct ReadGroup {
     size_t min_depth;
     std::vector<RowRead> reads;
+    size_t delete_depth = 0;  // If nonzero, the delete at this depth also explains them, once it is durable.
   };
 
   void TraceStep(std::string_view description) const;
@@ -69,7 +70,6 @@ class CheckedTransaction {
   const transaction::StatementOptions statement_options_;
   const CommitId required_commit_;
   size_t min_depth_;
-  size_t seen_delete_depth_ = 0;  // Must be durable before output leaves.
   Effects effects_;
   std::optional<std::pair<transaction::Savepoint, Effects>> savepoint_;
   std::vector<ReadGroup> read_groups_;  // The first is the transaction's snapshot.
