@@ -71,3 +71,10 @@ An audit of the changes to the tests found that `6e88b9d`, which added moves, ha
 `stop_gateways` from a seeded schedule, and it made the long-transaction client idle at times in every run, although only a
 move needs that. The schedule is restored, and the client now idles only in runs whose faults include moves. The runs with
 seeds 4 to 7, and the last one with seed 1, had the idle intervals.
+
+## The hour, on a machine with other ephemeral ports
+
+An attempt at `99ec2c4` ended after two rounds with `no-recovery`. That machine's ephemeral ports begin at 16384, and the tests had assumed
+32768. While `storage-1` was down, an outgoing connection took its metrics port, and the node could not start again. No answer was wrong.
+The tests now read the range from the kernel. The run also showed a bug in `tusker up`: it took a node for started as soon as its first
+port listened, and then waited two minutes for a node that had exited. It now waits for the node's last port, and reports the node's error.

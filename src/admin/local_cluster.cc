@@ -192,8 +192,8 @@ void LocalCluster::SpawnNode(const LocalNode& node) const {
 
 void LocalCluster::WaitUntilListening(const LocalNode& node) const {
   const int64_t deadline_ns = io::GetMonotonicNs() + kStartTimeoutNs;
-  // A gateway serves its metrics only once it accepts clients.
-  const std::string& address = node.role == "gateway" ? node.metrics_address : node.address;
+  // Serving its metrics is the last step of a node's start.
+  const std::string& address = node.metrics_address.empty() ? node.address : node.metrics_address;
   for (int attempt_count = 1; GetPid(node) == 0 || !IsListening(address);) {
     io::SleepFor(kPollIntervalNs);
     if (GetPid(node) == 0) io::SleepFor(kRestartDelayNs);

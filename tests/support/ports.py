@@ -1,11 +1,13 @@
 """Blocks of ports that concurrent test processes do not share."""
 
 import socket
+from pathlib import Path
 
 BLOCK_SIZE = 201
-# Below the kernel's range of ephemeral ports.
-FIRST_PORT = 20000
-LAST_PORT = 32000
+# An outgoing connection can take an ephemeral port while the node that listens on it is down.
+FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+FIRST_PORT = max(1024, FIRST_EPHEMERAL_PORT - 12768)
+LAST_PORT = FIRST_EPHEMERAL_PORT - 768
 
 
 def is_port_free(port: int) -> bool:
