@@ -13,7 +13,7 @@ paths:
       summary: List storage nodes, agents and gateways
       responses: &responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
-        default:
+        default: &error
           description: 400 for bad input, 401, 404, 409 for a conflict with the current state, 500 or 503.
           content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
     post:
@@ -100,6 +100,35 @@ paths:
           application/json:
             schema: {type: object, required: [max_rollback_nodes], properties: {max_rollback_nodes: {type: integer}}}
       responses: *responses
+  /v1/databases/{name}/rebuild:
+    parameters: *name
+    post:
+      summary: Start rebuilding a volume from its three surviving copies. The other three nodes must be destroyed.
+      responses: *responses
+  /v1/databases/{name}/usage:
+    parameters: *name
+    get:
+      summary: List the usage by hour. It includes dropped and purged databases of this name, under their ids.
+      parameters: &period
+        - name: start_time
+          in: query
+          description: Every UTC hour that overlaps the period counts in full. By default, 24 hours before end_time.
+          schema: {type: string, format: date-time}
+        - {name: end_time, in: query, description: Exclusive. Now by default., schema: {type: string, format: date-time}}
+      responses: &usage_responses
+        default: *error
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {usage: {type: array, items: {$ref: "#/components/schemas/Usage"}}}
+  /v1/usage:
+    get:
+      summary: Sum the usage of each database over a period
+      parameters: *period
+      responses: *usage_responses
   /v1/databases/{name}/comparison:
     parameters: *name
     get:
@@ -137,5 +166,16 @@ paths:
       summary: Cancel a schedule
       responses: *responses
 components:
+  schemas:
+    Usage:
+      type: object
+      required: [name, id, unit_seconds, stored_bytes]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        hour: {type: string, format: date-time, description: The start of the hour. Only in the usage by hour.}
+        unit_seconds: {type: number}
+        stored_bytes: {type: integer, description: The largest sampled size of one copy.}
+        stored_byte_hours: {type: integer, description: The sum of the hours' stored_bytes. Only in the sums.}
   securitySchemes:
     token: {type: http, scheme: bearer}

@@ -2,6 +2,11 @@
 groups:
   - name: tusker
     rules:
+      - alert: TuskerServiceDown
+        expr: up{job=~"tusker.*"} == 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} does not serve its metrics."
       - alert: TuskerNoController
         expr: max(tusker_controller_is_leader) == 0 or absent(tusker_controller_is_leader)
         for: 1m
@@ -12,6 +17,24 @@ groups:
         for: 1m
         annotations:
           summary: "Node {{ $labels.node }} in zone {{ $labels.zone }} does not answer."
+      - alert: TuskerNoSpareCopy
+        expr: tusker_controller_databases_without_spare_copy > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} databases have at most four storage nodes up, and need four to commit."
+      - alert: TuskerStorageDiskFull
+        expr: tusker_storage_disk_full == 1
+        annotations:
+          summary: "The disk of storage node {{ $labels.instance }} is full, so it acknowledges no commit."
+      - alert: TuskerStorageRebuildSlow
+        expr: tusker_storage_empty_volumes > 0
+        for: 1h
+        annotations:
+          summary: "Storage node {{ $labels.instance }} has been rebuilding copies for an hour."
+      - alert: TuskerFailover
+        expr: increase(tusker_controller_failovers_total[10m]) > 0
+        annotations:
+          summary: Databases have failed over from a dead host.
       - alert: TuskerDatabaseDown
         expr: tusker_compute_up == 0
         for: 30s

@@ -9,20 +9,9 @@ import urllib.request
 
 import psycopg
 import pytest
+from control_plane_support import create_with_row, query_value
 
 from support.cluster import BIN_DIRECTORY, wait_until
-
-
-def query_value(url, sql):
-    with psycopg.connect(url, autocommit=True) as connection:
-        return connection.execute(sql).fetchone()[0]
-
-
-def create_with_row(cluster, name):
-    url = cluster.create_database(name)
-    with psycopg.connect(url) as connection:
-        connection.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-    return url
 
 
 def test_status_lists_every_node(cluster):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from control_plane_support import get_other_host, list_databases, move_database
 
 from support.cluster import wait_until
 
@@ -13,16 +14,6 @@ from support.cluster import wait_until
 @pytest.fixture
 def two_hosts(start_cluster):
     return start_cluster("--gateways", "2", "--compute-hosts", "2")
-
-
-def get_other_host(cluster, name):
-    return {"agent-1": "agent-2", "agent-2": "agent-1"}[cluster.get_database_status(name)["host"]]
-
-
-def move_database(cluster, name):
-    host = get_other_host(cluster, name)
-    cluster.run("db", "move", name, "--host", host)
-    assert cluster.get_database_status(name)["host"] == host
 
 
 def test_session_state_survives(two_hosts):
@@ -121,3 +112,35 @@ def test_move_finishes_although_slow_transactions_always_overlap(two_hosts):
             is_stopping.set()
         for future in futures:
             future.result()
+
+
+def test_new_compute_is_prewarmed(two_hosts):
+    with psycopg.connect(two_hosts.create_database("a", 8, 8), autocommit=True) as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY, padding text)")
+        connection.execute("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 14000) n")
+        lookups = "SELECT sum(length((SELECT padding FROM t WHERE id = n))) FROM generate_series(1, 14000, 7) n"
+        for _ in range(3):
+            connection.execute(lookups)
+
+        def read_status(column):
+            return connection.execute(f"SELECT {column} FROM tusker_status").fetchone()[0]
+
+        move_database(two_hosts, "a")
+        wait_until(lambda: read_status("buffer_pool_bytes") > 14_000_000)
+        miss_count = read_status("page_misses")
+        assert connection.execute(lookups).fetchone() == (2_000_000,)
+        assert read_status("page_misses") - miss_count < 500
+
+
+def test_idle_neighbor_moves_off_a_short_host(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--host-units", "16")
+    busy_url = cluster.create_database("busy")
+    with psycopg.connect(cluster.create_database("idle", 10, 10), autocommit=True) as idle:
+        idle.execute("SELECT pg_advisory_lock(7)")
+        cluster.run("up", "--compute-hosts", 2)
+        with psycopg.connect(busy_url, autocommit=True) as busy:
+            cluster.resize_database("busy", 16, 16)
+            assert busy.execute("SELECT units FROM tusker_status").fetchone() == (16,)
+        assert idle.execute("SELECT pg_advisory_unlock(7), units FROM tusker_status").fetchone() == (True, 10)
+    hosts = {name: database["host"] for name, database in list_databases(cluster).items()}
+    assert hosts == {"busy": "agent-1", "idle": "agent-2"}

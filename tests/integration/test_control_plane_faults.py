@@ -1,0 +1,189 @@
+"""Failover, and faults of controllers and etcd members in the middle of operations."""
+
+import contextlib
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from control_plane_support import (
+    ETCD_NAMES,
+    create_with_row,
+    find_leader,
+    get_other_host,
+    list_databases,
+    list_page_files,
+    query_value,
+    read_metric,
+    signal_all,
+    start_nodes,
+    stop_nodes,
+)
+
+from support.cluster import wait_until
+
+
+@contextlib.contextmanager
+def keep_committing(url):
+    """Inserts rows from one open session and from new ones, and fails on any error or lost row."""
+    is_stopping = threading.Event()
+
+    def insert_until_stopped():
+        row_count = 1
+        with psycopg.connect(url, autocommit=True) as connection:
+            while not is_stopping.wait(0.02):
+                connection.execute("INSERT INTO t VALUES (%s)", [row_count + 1])
+                row_count += 1
+                assert query_value(url, "SELECT count(*) FROM t") == row_count
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(insert_until_stopped)
+        try:
+            yield
+        finally:
+            is_stopping.set()
+        future.result()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_losing_one_controller_or_etcd_member_is_not_noticed(start_cluster, signal_number):
+    cluster = start_cluster("--gateways", "1", "--controllers", "2", "--compute-hosts", "2")
+    url = create_with_row(cluster, "a")
+    generation = cluster.get_database_status("a")["generation"]
+    with keep_committing(url):
+        for index, name in enumerate((find_leader(cluster)["name"], *ETCD_NAMES)):
+            pid = cluster.get_node(name)["pid"]
+            signal_all([pid], signal_number)
+            assert query_value(cluster.create_database(f"d{index}"), "SELECT 1") == 1
+            if signal_number == signal.SIGSTOP:
+                signal_all([pid], signal.SIGCONT)
+            cluster.run("up")
+    assert cluster.get_database_status("a")["generation"] == generation
+
+
+def test_database_resizes_while_the_control_plane_is_down(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "a")
+    cluster.run("db", "schedule", "a", "--at", "+19s", "--units", 8, "--for", "1h")
+    with keep_committing(url):
+        stop_nodes(cluster, "controller-1", *ETCD_NAMES)
+        wait_until(lambda: query_value(url, "SELECT units FROM tusker_status") >= 8)
+
+
+def test_interrupted_creation_is_purged_and_frees_its_name(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    storage_nodes = cluster.get_nodes("storage")
+    paused_pids = [node["pid"] for node in storage_nodes[:3]]
+    signal_all(paused_pids, signal.SIGSTOP)
+    with subprocess.Popen(cluster.make_command("db", "create", "a")) as create:
+        wait_until(lambda: list_databases(cluster, "creating"))
+        create.kill()
+    stop_nodes(cluster, "controller-1")
+    signal_all(paused_pids, signal.SIGCONT)
+    cluster.run("up")
+    url = create_with_row(cluster, "a")
+    wait_until(lambda: all(read_metric(node, "tusker_storage_volumes") == 1 for node in storage_nodes))
+    assert query_value(url, "SELECT count(*) FROM t") == 1
+
+
+def test_sessions_survive_a_controller_that_dies_during_a_move(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    with psycopg.connect(create_with_row(cluster, "a"), autocommit=True) as connection:
+        connection.execute("SET application_name = 'kept'; SELECT pg_advisory_lock(7)")
+        status = cluster.get_database_status("a")
+        move_command = cluster.make_command("db", "move", "a", "--host", get_other_host(cluster, "a"))
+        log_path = cluster.data_directory / "nodes/controller-1/log"
+        # Without etcd, the controller stops between the handover and storing the new host.
+        etcd_pids = [node["pid"] for node in cluster.get_nodes("etcd")]
+        signal_all(etcd_pids)
+        with subprocess.Popen(move_command) as move:
+            wait_until(lambda: "moves from" in log_path.read_text())
+            stop_nodes(cluster, "controller-1")
+            move.kill()
+        assert connection.execute("SHOW application_name").fetchone() == ("kept",)
+        assert connection.execute("SELECT pg_advisory_unlock(7)").fetchone() == (True,)
+        cluster.run("up")
+        assert cluster.get_database_status("a")["host"] == status["host"]
+        connection.execute("INSERT INTO t VALUES (2)")
+
+
+def test_purge_and_drain_resume_under_another_controller(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--controllers", "2")
+    urls = [create_with_row(cluster, name) for name in "abc"]
+    stop_nodes(cluster, "storage-6")
+    cluster.drop_database("c")
+    stop_nodes(cluster, find_leader(cluster)["name"])
+    cluster.run("up", "--storage-nodes", 7)
+    wait_until(lambda: read_metric(cluster.get_node("storage-6"), "tusker_storage_volumes") == 2)
+
+    leader = find_leader(cluster)
+    with keep_committing(urls[0]):
+        with subprocess.Popen(cluster.make_command("node", "drain", "storage-1")) as drain:
+            wait_until(lambda: cluster.get_node("storage-1").get("is_draining"))
+            stop_nodes(cluster, leader["name"])
+            assert drain.wait() == 0
+    cluster.run("node", "remove", "storage-1")
+    assert cluster.run_json("db", "verify", "a")["differing_page_count"] == 0
+
+
+def test_replacement_survives_a_dead_newcomer_and_frees_the_old_copy(start_cluster):
+    flags = ("controller:--replace-after-seconds=2", "controller:--inventory-seconds=1")
+    cluster = start_cluster("--gateways", "1", "--node-flag", *flags)
+    url = create_with_row(cluster, "a")
+    cluster.run("up", "--storage-nodes", 10)
+    controller = cluster.get_node("controller-1")
+    # While the writer is paused, the change to storage-10, the first spare by name, cannot finish.
+    compute_pid = cluster.signal_compute("a", signal.SIGSTOP)
+    stop_nodes(cluster, "storage-1")
+    wait_until(lambda: read_metric(controller, "tusker_controller_membership_changes") == 1)
+    stop_nodes(cluster, "storage-10")
+    signal_all([compute_pid], signal.SIGCONT)
+    wait_until(lambda: "storage-7" in cluster.get_database_status("a")["storage_nodes"])
+
+    start_nodes(cluster, "storage-1")
+    wait_until(lambda: read_metric(cluster.get_node("storage-1"), "tusker_storage_volumes") == 0)
+    assert not list_page_files(cluster, "storage-1")
+    assert query_value(url, "INSERT INTO t VALUES (2) RETURNING id") == 2
+
+
+def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "3")
+    urls = {f"d{index}": create_with_row(cluster, f"d{index}") for index in range(12)}
+    old = {name: status for name, status in list_databases(cluster).items() if status["host"] == "agent-2"}
+    connections = {name: psycopg.connect(urls[name], autocommit=True) for name in old}
+    old_pids = [status["pid"] for status in old.values()]
+    agent_pid = cluster.get_node("agent-2")["pid"]
+    signal_all([agent_pid, *old_pids], signal.SIGSTOP)
+    for name in old:
+        with pytest.raises(psycopg.errors.CrashShutdown):
+            connections[name].execute("INSERT INTO t VALUES (100)")
+        assert query_value(urls[name], "INSERT INTO t VALUES (2) RETURNING id") == 2
+    assert {status["host"] for status in list_databases(cluster).values()} == {"agent-1", "agent-3"}
+
+    # The host comes back while no controller can tell it that its assignments are old.
+    stop_nodes(cluster, "controller-1")
+    connections = {name: psycopg.connect(urls[name], autocommit=True) for name in old}
+    signal_all([agent_pid, *old_pids], signal.SIGCONT)
+    logs = list(cluster.data_directory.glob("nodes/agent-2/data/computes/*/log"))
+    assert len(logs) == len(old) > 0
+    wait_until(lambda: all("supersedes" in log.read_text() for log in logs))
+    for connection in connections.values():
+        connection.execute("INSERT INTO t VALUES (3)")
+        assert connection.execute("SELECT id FROM t ORDER BY id").fetchall() == [(1,), (2,), (3,)]
+        connection.close()
+
+
+def test_computes_stay_while_only_their_agent_is_dead(start_cluster):
+    cluster = start_cluster("--gateways", "2", "--compute-hosts", "2")
+    url = create_with_row(cluster, "a")
+    status = cluster.get_database_status("a")
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("SELECT pg_sleep(1)")  # A heartbeat reports the compute's address.
+        cluster.signal_node(status["host"])
+        connection.execute("SELECT pg_sleep(4)")
+        assert cluster.get_database_status("a")["generation"] == status["generation"]
+    signal_all([status["pid"]])
+    assert query_value(url, "SELECT count(*) FROM t") == 1
+    assert cluster.get_database_status("a")["host"] != status["host"]
