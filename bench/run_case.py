@@ -34,8 +34,9 @@ def parse_arguments() -> argparse.Namespace:
                         help="the directory of the servers; the load generator is always this checkout's")
     parser.add_argument("--client", type=Path, default=DEFAULT_PROGRAM_DIRECTORY / "tusker")
     parser.add_argument("--compute-cpus", default="0-15")
-    parser.add_argument("--storage-cpus", default="16-21")
-    parser.add_argument("--client-cpus", default="22-31")
+    # The disk's interrupts and completion workers run on the last CPU of the measured machines.
+    parser.add_argument("--storage-cpus", default="16-20,31")
+    parser.add_argument("--client-cpus", default="21-30")
     parser.add_argument("--up-flag", action="append", default=[], help="a flag for `tusker up`")
     parser.add_argument("--stall-ms", type=int, help="summarize event loop iterations longer than this")
     parser.add_argument("--profile", type=int, metavar="SECOND",
@@ -175,7 +176,7 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
                     ["perf", "record", "-q", "-a", "-e", "cpu-clock", "-F", "1000", "-o", perf_path,
                      "sleep", str(PROFILE_SECONDS)])
         status = client.wait()
-    print(f"== {' '.join(arguments.case)}: {time.monotonic() - start_time:.0f} s, "
+    print(f"{time.monotonic() - start_time:.0f} s, "
           f"{read_stolen_seconds() - start_stolen_seconds:.1f} CPU seconds stolen")
     if report_path.stat().st_size == 0:
         print(*client_lines[-5:], sep="")
@@ -200,6 +201,7 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
 
 def main() -> int:
     arguments = parse_arguments()
+    arguments.data_dir = arguments.data_dir.resolve()
     environment = dict(os.environ)
     if arguments.stall_ms:
         environment["TUSKER_STALL_LOG_MS"] = str(arguments.stall_ms)

@@ -14,7 +14,7 @@ using enum SystemKind;
 
 constexpr int kGroupCount = 1000;
 constexpr double kMaxP99Ms = 10;
-constexpr int kPeerSessionCount = 256;
+constexpr int kPeerStartRate = 5000;
 
 Work TimeRows(int64_t row_count, const std::function<void()>& run) {
   const int64_t start_ns = io::GetMonotonicNs();
@@ -29,21 +29,19 @@ void AppendBulkRow(int64_t id, std::string& output) {
 }
 
 // Returns the worst 5-second p99 after a warm-up, or infinity if a transaction failed.
-double RunOnSaleAtRate(const Comparison& comparison, const System& system, double rate) {
+double RunOnSaleAtRate(const Comparison& comparison, const System& system, double rate, int session_count) {
   BenchOptions options = comparison.GetOptions();
   options.url = system.url;
   options.api = nullptr;
   options.local_cluster.reset();
-  const int session_count = system.kind != kTusker      ? kPeerSessionCount
-                            : options.session_count > 0 ? options.session_count
-                                                        : 2000;
   const int warm_up_seconds = std::max(1, comparison.GetRunSeconds() / 3);
   const LoadPlan plan{{{"warm-up", warm_up_seconds, rate / 4, rate, session_count},
                        {"peak", comparison.GetRunSeconds(), rate, rate, session_count}},
                       ChooseProcessCount(options, session_count, rate)};
-  const Dataset dataset = PrepareDataset(system.url, DatasetShape::ForScale(options.is_full_scale),
-                                         plan.GetExpectedTransactionCount());
-  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount());
+  const Dataset dataset =
+      PrepareDataset(system.url, DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+                     plan.GetExpectedTransactionCount());
+  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
   const LoadResult result = RunLoad(Target(options), plan, workload);
   return result.errors.empty() ? result.FindWorstWindow(5, warm_up_seconds).first : INFINITY;
 }
@@ -81,18 +79,26 @@ void CompareBulkWork(Comparison& comparison) {
   comparison.Prepare([](const System& system) { Connection(system.url).Execute("DROP TABLE bulk"); });
 }
 
-// Raises the rate in steps of a quarter until two steps in a row miss the p99.
+// Raises the rate in steps of a fifth until two steps in a row miss the p99. At each rate, the peer may try
+// several numbers of sessions.
 void CompareOnSale(Comparison& comparison) {
   const BenchOptions& options = comparison.GetOptions();
   comparison.Prepare([&](const System& system) {
-    PrepareDataset(system.url, DatasetShape::ForScale(options.is_full_scale), 1);
+    PrepareDataset(system.url, DatasetShape::ForScale(options.is_full_scale, options.data_bytes), 1);
   });
   for (const SystemKind kind : {kTusker, kPeer}) {
     const System system = comparison.Select(kind);
     nlohmann::ordered_json figure = {{"highest_rate", 0}};
-    int rate = kind == kTusker && options.rate > 0 ? static_cast<int>(options.rate) : 4000;
-    for (int miss_count = 0; miss_count < 2; rate += rate / 4) {
-      const double p99_ms = RunOnSaleAtRate(comparison, system, rate);
+    int rate = kind == kTusker && options.rate > 0 ? static_cast<int>(options.rate) : kPeerStartRate;
+    const std::vector<int> session_counts =
+        kind == kPeer ? std::vector{256, 96}
+                      : std::vector{options.session_count > 0 ? options.session_count : 2000};
+    for (int miss_count = 0; miss_count < 2; rate += rate / 5) {
+      double p99_ms = INFINITY;
+      for (const int session_count : session_counts) {
+        if (p99_ms > kMaxP99Ms)
+          p99_ms = std::min(p99_ms, RunOnSaleAtRate(comparison, system, rate, session_count));
+      }
       figure["p99_ms_by_rate"][std::to_string(rate)] = p99_ms;
       miss_count = p99_ms <= kMaxP99Ms ? 0 : miss_count + 1;
       if (miss_count == 0) figure["highest_rate"] = rate;

@@ -15,6 +15,7 @@ using enum SystemKind;
 
 constexpr int kReadClientCount = 64;
 constexpr int kHotRowClientCount = 32;
+constexpr char kBuiltInScript[] = "";  // pgbench's TPC-B, uniform over all accounts.
 
 double FindNumberAfter(const std::string& output, const std::string& label) {
   const size_t position = output.find(label);
@@ -55,8 +56,9 @@ Work RunPgbench(const System& system, const std::string& script, const std::stri
                 int client_count, int duration_seconds) {
   const std::string output =
       ChildProcess({"sh", "-c", R"(printf %s "$0" | exec "$@")", script,
-                    FindPostgreSqlBinDirectory() + "/pgbench", "--no-vacuum", "--file=-",
-                    "--protocol=" + protocol, fmt::format("--client={}", client_count),
+                    FindPostgreSqlBinDirectory() + "/pgbench", "--no-vacuum",
+                    script == kBuiltInScript ? "--builtin=tpcb-like" : "--file=-", "--protocol=" + protocol,
+                    fmt::format("--client={}", client_count),
                     fmt::format("--jobs={}", std::min(client_count, CountCpus())),
                     fmt::format("--time={}", duration_seconds), system.url + "?sslmode=disable"})
           .Wait();
@@ -74,7 +76,7 @@ void MeasureAtBestClientCount(Comparison& comparison, const std::string& name,
     double best_rate = -1;
     for (const int client_count : client_counts) {
       const double rate =
-          run(system, client_count, std::max(3, comparison.GetRunSeconds() / 3)).count_per_second;
+          run(system, client_count, std::max(2, comparison.GetRunSeconds() / 3)).count_per_second;
       if (rate > best_rate) best_counts[system.name] = client_count;
       best_rate = std::max(best_rate, rate);
     }
@@ -140,6 +142,12 @@ COMMIT;
   comparison.Measure("write_one_client", {kTusker, kPeer}, [&](const System& system) {
     return run(system, 1, std::max(1, comparison.GetRunSeconds() / 4));
   });
+  MeasureAtBestClientCount(comparison, "pgbench_tpcb", {kTusker, kPeer}, {64, 256},
+                           [&](const System& system, int client_count, int seconds) {
+                             return check.Run(system, [&] {
+                               return RunPgbench(system, kBuiltInScript, "prepared", client_count, seconds);
+                             });
+                           });
   check.AddTo(comparison.GetReport(), "every write transaction left one history row");
 }
 
@@ -155,6 +163,10 @@ void CompareReads(Comparison& comparison) {
   for (const char* protocol : {"prepared", "extended", "simple"}) {
     measure(fmt::format("point_read_{}", protocol), choice + select, protocol);
   }
+  MeasureAtBestClientCount(comparison, "point_read_simple_best", {kTusker, kPeer}, {32, 128, 512},
+                           [&](const System& system, int client_count, int seconds) {
+                             return RunPgbench(system, choice + select, "simple", client_count, seconds);
+                           });
   std::string pipeline = "\\startpipeline\n";
   for (int index = 0; index < 10; ++index) pipeline += choice + select;
   measure("ten_pipelined_reads", pipeline + "\\endpipeline\n", "prepared");
@@ -183,6 +195,13 @@ void CompareHotRows(Comparison& comparison) {
       });
     });
   }
+  MeasureAtBestClientCount(comparison, "hot_row_autocommit_best", {kTusker, kPeer}, {4, 32, 256},
+                           [&](const System& system, int client_count, int seconds) {
+                             return check.Run(system, [&] {
+                               return RunPgbench(system, update, "prepared", client_count,
+                                                 std::max(1, seconds / 2));
+                             });
+                           });
   check.AddTo(comparison.GetReport(), "no update of the hot row was lost");
 }
 

@@ -15,26 +15,40 @@ namespace tusker::bench {
 namespace {
 
 constexpr int kConnectorThreadCount = 2;
+constexpr int kMinConnectorCpuCount = 4;
+constexpr int64_t kPollDurationNs = 200 * kMicrosecond;
 constexpr int64_t kOverdueDelayNs = 3 * kSecond;
 constexpr int64_t kConnectorPollIntervalNs = 20 * kMillisecond;
 constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
 
-// Linux often wakes two client processes on one CPU while others are idle. So if the user has set aside CPUs
-// for the clients, the calling thread takes the one with this index, counted from the last.
-void PinToOwnCpu(int process_index, int process_count) {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof cpus, &cpus);
-  if (CPU_COUNT(&cpus) < process_count || CPU_COUNT(&cpus) == sysconf(_SC_NPROCESSORS_ONLN)) return;
-  for (int cpu = CPU_SETSIZE - 1, index = 0; cpu >= 0; --cpu) {
-    if (CPU_ISSET(cpu, &cpus) && index++ != process_index) CPU_CLR(cpu, &cpus);
+// Of the CPUs that the user has set aside for the clients, each process takes one for its transactions. Linux
+// would otherwise often wake two on the same CPU. If enough CPUs are left over, sessions are opened there.
+struct CpuPlan {
+  CpuPlan(int process_index, int process_count) {
+    sched_getaffinity(0, sizeof all_cpus, &all_cpus);
+    transaction_cpus = connector_cpus = all_cpus;
+    const int cpu_count = CPU_COUNT(&all_cpus);
+    has_own_cpu = cpu_count >= process_count && cpu_count < sysconf(_SC_NPROCESSORS_ONLN);
+    for (int cpu = 0, index = 0; has_own_cpu && cpu < CPU_SETSIZE; ++cpu) {
+      if (!CPU_ISSET(cpu, &all_cpus)) continue;
+      if (index != process_index) CPU_CLR(cpu, &transaction_cpus);
+      if (index++ < process_count && cpu_count >= process_count + kMinConnectorCpuCount)
+        CPU_CLR(cpu, &connector_cpus);
+    }
   }
-  sched_setaffinity(0, sizeof cpus, &cpus);
-}
+
+  bool has_own_cpu;
+  cpu_set_t all_cpus;
+  cpu_set_t transaction_cpus;
+  cpu_set_t connector_cpus;
+};
 
 class ClientProcess {
  public:
   explicit ClientProcess(const ClientAssignment& assignment)
-      : assignment_(assignment), random_(assignment.process_index + 1) {}
+      : assignment_(assignment),
+        cpus_(assignment.process_index, assignment.plan.process_count),
+        random_(assignment.process_index + 1) {}
 
   [[noreturn]] void Run() {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -44,7 +58,9 @@ class ClientProcess {
       std::thread([this] { OpenSessions(/*is_fallback=*/false); }).detach();
     }
     std::thread([this] { OpenSessions(/*is_fallback=*/true); }).detach();
-    PinToOwnCpu(assignment_.process_index, assignment_.plan.process_count);
+    sched_setaffinity(0, sizeof(cpu_set_t), &cpus_.transaction_cpus);
+    // Waking a sleeping virtual CPU takes about 40 us, which would count as the server's latency.
+    if (cpus_.has_own_cpu) loop_.SetPolling(kPollDurationNs);
     loop_.SpawnFiber([this] { GenerateArrivals(); });
     loop_.Run();
     std::_Exit(0);
@@ -73,11 +89,12 @@ class ClientProcess {
            assignment_.plan.process_count;
   }
 
-  // SCRAM costs libpq 10 ms of CPU, which must not delay the transactions of other sessions. Only SCHED_IDLE
-  // gives way at once, but it starves on a busy machine. So a fallback thread opens the sessions that are
-  // overdue.
+  // SCRAM costs libpq 4 to 7 ms of CPU, which must not delay the transactions of other sessions. Only
+  // SCHED_IDLE gives way at once, but it starves on a busy machine. So a fallback thread opens the sessions
+  // that are overdue.
   void OpenSessions(bool is_fallback) {
     pthread_setname_np(pthread_self(), "connector");
+    if (!is_fallback) sched_setaffinity(0, sizeof(cpu_set_t), &cpus_.connector_cpus);
     const sched_param no_priority{};
     sched_setscheduler(0, is_fallback ? SCHED_BATCH : SCHED_IDLE, &no_priority);
     while (true) {
@@ -221,6 +238,7 @@ class ClientProcess {
   }
 
   const ClientAssignment& assignment_;
+  const CpuPlan cpus_;
   io::SystemLoop loop_;
   std::mt19937_64 random_;
   std::atomic<int> claimed_session_count_{0};  // Open, or being opened.

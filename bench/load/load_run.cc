@@ -226,7 +226,8 @@ int ChooseProcessCount(const BenchOptions& options, int session_count, double ra
   if (options.process_count > 0) return options.process_count;
   cpu_set_t cpus;
   sched_getaffinity(0, sizeof cpus, &cpus);
-  const int desired_count = std::max({2, (session_count + 2499) / 2500, static_cast<int>(rate / 5000)});
+  const int desired_count =
+      std::max({2, (session_count + 3499) / 3500, static_cast<int>(std::ceil(rate / 7000))});
   // Whatever the CPUs, a process stays well under the limit of open files.
   return std::max({2, std::min(desired_count, CPU_COUNT(&cpus)), (session_count + 14999) / 15000});
 }

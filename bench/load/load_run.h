@@ -58,7 +58,7 @@ using SecondObserver = std::function<bool(int second_index, const Second& second
 LoadResult RunLoad(const Target& target, const LoadPlan& plan, Workload& workload,
                    const SecondObserver& observer = {});
 
-// --processes, or else one for each 2,500 sessions or 5,000 transactions/s, within the CPUs of this process.
+// --processes, or else one for each 3,500 sessions or 7,000 transactions/s, within the CPUs of this process.
 int ChooseProcessCount(const BenchOptions& options, int session_count, double rate);
 
 }  // namespace tusker::bench

@@ -109,8 +109,9 @@ Report MeasureThroughputBySize(const BenchOptions& options) {
                         ChooseProcessCount(options, session_count, rate),
                         kOverloadQueueDelayNs};
     target.SetBounds(max_units, max_units, /*waits=*/true);
-    const Dataset dataset = PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale),
-                                           plan.GetExpectedTransactionCount());
+    const Dataset dataset =
+        PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+                       plan.GetExpectedTransactionCount());
     target.SetBounds(units, units, /*waits=*/true);
     OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
     LoadResult result = RunLoad(target, plan, workload);
