@@ -43,6 +43,13 @@ int64_t TokenBucket::GetPauseNs() const {
   return tokens_ns_ < 0 ? static_cast<int64_t>(-tokens_ns_ / cores_) : 0;
 }
 
+BurstLevel TokenBucket::GetLevel() const {
+  const double fraction = tokens_ns_ / GetCapacityNs();
+  if (fraction < 0.25) return BurstLevel::kReserve;
+  if (fraction < 0.5) return BurstLevel::kDraining;
+  return fraction < 0.9 ? BurstLevel::kNormal : BurstLevel::kFull;
+}
+
 int64_t GetProcessCpuTimeNs() {
   timespec time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
@@ -55,7 +62,7 @@ CpuLimiter::CpuLimiter(double cores)
 void CpuLimiter::SetCores(double cores) {
   const std::lock_guard lock(lock_);
   bucket_.SetCores(cores);
-  is_draining_.store(bucket_.IsDraining(), std::memory_order_relaxed);
+  level_.store(bucket_.GetLevel(), std::memory_order_relaxed);
 }
 
 void CpuLimiter::SampleAndPause(int64_t now_ns) {
@@ -76,8 +83,7 @@ int64_t CpuLimiter::Sample(int64_t now_ns) {
   bucket_.Update(now_ns, cpu_time_ns);
   const int64_t pause_ns = std::min(bucket_.GetPauseNs(), kMaxPauseSliceNs);
   const bool is_draining = bucket_.IsDraining();
-  is_draining_.store(is_draining, std::memory_order_relaxed);
-  has_spare_cpu_.store(bucket_.IsNearlyFull(), std::memory_order_relaxed);
+  level_.store(bucket_.GetLevel(), std::memory_order_relaxed);
   const int64_t interval_ns = is_draining ? kFastSampleIntervalNs : kSlowSampleIntervalNs;
   next_sample_ns_.store(pause_ns > 0 ? 0 : now_ns + interval_ns, std::memory_order_relaxed);
   if (pause_ns > 0 && now_ns + pause_ns > paused_until_ns_) {

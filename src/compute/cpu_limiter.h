@@ -9,6 +9,14 @@
 
 namespace tusker::compute {
 
+// How much of the burst is left.
+enum class BurstLevel : uint8_t {
+  kReserve,   // Under a quarter. Long statements slow down, so that short ones need not pause.
+  kDraining,  // Under half. Without growth, a pause will follow.
+  kNormal,
+  kFull,  // Over 90%. Optional work, such as polling, cannot cause a pause.
+};
+
 // The arithmetic of the limit, without clocks. Not thread-safe.
 class TokenBucket {
  public:
@@ -24,10 +32,8 @@ class TokenBucket {
 
   // How long all threads must pause to repay the debt. Zero if there is none.
   int64_t GetPauseNs() const;
-  // True once half of the burst is spent: without growth, a pause will follow.
-  bool IsDraining() const { return tokens_ns_ < GetCapacityNs() / 2; }
-  // True while nearly all of the burst is left, so that optional work cannot cause a pause.
-  bool IsNearlyFull() const { return tokens_ns_ > GetCapacityNs() * 0.9; }
+  BurstLevel GetLevel() const;
+  bool IsDraining() const { return GetLevel() <= BurstLevel::kDraining; }
 
  private:
   double GetCapacityNs() const { return cores_ * kBurstSeconds * 1e9; }
@@ -56,8 +62,8 @@ class CpuLimiter {
 
   // Cumulative wall time during which the process was in debt.
   int64_t GetThrottledNs() const { return throttled_ns_.load(std::memory_order_relaxed); }
-  bool IsDraining() const { return is_draining_.load(std::memory_order_relaxed); }
-  bool HasSpareCpu() const { return has_spare_cpu_.load(std::memory_order_relaxed); }
+  BurstLevel GetLevel() const { return level_.load(std::memory_order_relaxed); }
+  bool IsDraining() const { return GetLevel() <= BurstLevel::kDraining; }
 
  private:
   void SampleAndPause(int64_t now_ns);
@@ -66,8 +72,7 @@ class CpuLimiter {
   std::function<void()> pressure_handler_;
   std::atomic<int64_t> next_sample_ns_{0};
   std::atomic<int64_t> throttled_ns_{0};
-  std::atomic<bool> is_draining_{false};
-  std::atomic<bool> has_spare_cpu_{true};
+  std::atomic<BurstLevel> level_{BurstLevel::kFull};
 
   SpinLock lock_;
   TokenBucket bucket_;           // Guarded by lock_.

@@ -184,6 +184,7 @@ void Link::AttachToLoop(io::EventLoop& loop) {
   channel_->AttachToLoop(loop);
   const std::lock_guard lock(lock_);
   loop_ = &loop;
+  should_retry_held_outputs_ = true;
   is_service_scheduled_ = false;
   ScheduleServiceLocked();
 }
@@ -220,6 +221,7 @@ void Link::HoldOutputLocked(Connection& connection) {
 void Link::NotifyCommitPoint(page::Lsn commit_point) {
   if (lowest_held_lsn_.fetch_add(0) > commit_point) return;
   const std::lock_guard lock(lock_);
+  should_retry_held_outputs_ = true;
   ScheduleServiceLocked();
 }
 
@@ -242,7 +244,10 @@ void Link::Service() {
   }
   volume::Volume& volume = server_.GetVolume();
   const page::Lsn commit_point = volume.GetCommitPoint();
-  if (!held_connections_.empty()) RetryHeldOutputsLocked();
+  // Most calls only write output. Under overload, visiting thousands of held connections would dominate them.
+  const bool should_retry =
+      std::exchange(should_retry_held_outputs_, false) || lowest_held_lsn_.load() <= commit_point;
+  if (should_retry && !held_connections_.empty()) RetryHeldOutputsLocked();
   is_service_scheduled_ = false;
   const page::Lsn lowest_lsn = lowest_held_lsn_.load();
   const bool needs_read_lease = lowest_lsn <= commit_point;
@@ -252,6 +257,7 @@ void Link::Service() {
     hold_timer_ = loop_->RunAfter(kHoldCheckIntervalNs, [this] {
       const std::lock_guard timer_lock(lock_);
       is_hold_timer_set_ = false;
+      should_retry_held_outputs_ = true;
       ScheduleServiceLocked();
     });
   }

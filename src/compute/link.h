@@ -100,7 +100,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_handing_over_ = false;  // The gateway has stopped sending input.
   bool is_service_scheduled_ = false;
   bool is_hold_timer_set_ = false;
-  bool is_congested_ = false;  // The gateway is not reading, so sessions must not produce more.
+  bool should_retry_held_outputs_ = false;  // Even if the commit point has not reached any of them.
+  bool is_congested_ = false;               // The gateway is not reading, so sessions must not produce more.
   absl::flat_hash_map<pgwire::SessionId, Connection*> connections_;
   std::vector<Connection*> held_connections_;
   std::string batch_;

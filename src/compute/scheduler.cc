@@ -22,6 +22,8 @@ constexpr double kMaxCoresPerResidentWorker = 0.9;
 // See io::PollPolicy and journal/wake-ups.md.
 constexpr int64_t kMaxMeanIdleNs = 100 * kMicrosecond;
 constexpr int64_t kPollingReportNs = 200 * kMicrosecond;
+// Leaves long statements a sixth of each worker, which is less than the smallest size.
+constexpr int64_t kTimeSliceDelayNs = 1 * kMillisecond;
 constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
 constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
@@ -143,7 +145,7 @@ Worker& Scheduler::AcquireWorkerLocked(int index) {
 
 void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   cpu_limiter_.Throttle(now_ns);
-  UpdatePolling(worker);
+  ApplyBurstLevel(worker);
   if (worker.GetIndex() != 0) return;
   if (now_ns - last_maintenance_ns_ >= kMaintenanceIntervalNs) RunMaintenance(now_ns);
   // With one worker, maintenance runs only when work wakes it.
@@ -152,9 +154,11 @@ void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   }
 }
 
-void Scheduler::UpdatePolling(Worker& worker) {
+void Scheduler::ApplyBurstLevel(Worker& worker) {
   io::SystemLoop& loop = worker.GetLoop();
-  loop.SetPolling(cpu_limiter_.HasSpareCpu() ? kMaxMeanIdleNs : 0);
+  const BurstLevel level = cpu_limiter_.GetLevel();
+  loop.SetTimeSliceDelay(level == BurstLevel::kReserve ? kTimeSliceDelayNs : 0);
+  loop.SetPolling(level == BurstLevel::kFull ? kMaxMeanIdleNs : 0);
   if (const int64_t unreported_ns = loop.GetPollingNs() - worker.reported_polling_ns_;
       unreported_ns >= kPollingReportNs) {
     polling_ns_.fetch_add(unreported_ns, std::memory_order_relaxed);

@@ -61,7 +61,7 @@ class Scheduler {
   void AddBacklogTime(int64_t duration_ns) { backlog_ns_.fetch_add(duration_ns, std::memory_order_relaxed); }
 
   void FinishIteration(Worker& worker, int64_t now_ns);
-  void UpdatePolling(Worker& worker);
+  void ApplyBurstLevel(Worker& worker);
   void RunMaintenance(int64_t now_ns);
   void MoveResidents(Worker& worker);
   void StopWorkerIfIdle(Worker& worker);

@@ -50,9 +50,10 @@ absl::Status Gateway::Start() {
                             peer_server_->GetAddress()},
       control::ControllerClient::Handlers{.on_message = on_message});
   routes_received_.Wait();
-  TUSKER_ASSIGN_OR_RETURN(
-      listener_, environment_.network.Listen(GetLoop(), options_.client_address, {.share_port = true},
-                                             std::bind_front(&Gateway::AcceptClient, this)));
+  TUSKER_ASSIGN_OR_RETURN(listener_,
+                          environment_.network.Listen(GetLoop(), options_.client_address,
+                                                      {.share_port = true, .allows_stalled_peers = true},
+                                                      std::bind_front(&Gateway::AcceptClient, this)));
   LogInfo("serving {} databases on {}", databases_.size(), options_.client_address);
   return absl::OkStatus();
 }

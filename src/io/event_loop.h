@@ -41,6 +41,10 @@ class EventLoop {
   // flush a batch.
   virtual void Defer(Task task) = 0;
 
+  // Loop thread only. Queues the next time slice of a long computation. The slices of all computations take
+  // turns, so that other work waits for one slice at most, however many of them there are.
+  virtual void PostTimeSlice(Task task) { Post(std::move(task)); }
+
   // Loop thread only. Cancelling a timer that has fired, or a default TimerId, does nothing.
   virtual TimerId RunAt(int64_t deadline_ns, Task task) = 0;
   virtual void CancelTimer(TimerId timer) = 0;

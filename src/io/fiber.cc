@@ -49,6 +49,8 @@ constexpr size_t kMinFreeStackBytes = 512 * kKiB;
 constexpr size_t kRetainedStackBytes = 32 * kKiB;
 constexpr size_t kMaxCachedFiberCount = 128;
 constexpr int64_t kTimeSliceNs = 200 * kMicrosecond;
+// A body that needs more time slices than this is a long computation, which gives way to other work.
+constexpr int kShortBodySliceCount = 4;
 constexpr int kCallsPerClockRead = 32;
 
 constinit thread_local Fiber* current_fiber = nullptr;
@@ -111,6 +113,7 @@ void Fiber::RunBodies(transfer_t transfer) noexcept {
 
 void Fiber::Start(Task body) {
   body_ = std::move(body);
+  used_slice_count_ = 0;
   Resume();
 }
 
@@ -163,10 +166,17 @@ size_t Fiber::MeasureFreeStackBytes() {
   return frame - stack_bottom_;
 }
 
-bool Fiber::IsTimeSliceOver() {
+void Fiber::YieldIfTimeSliceIsOver() {
   const int64_t now_ns = loop_.GetClock().GetMonotonicNs();
   if (slice_start_ns_ == 0) slice_start_ns_ = now_ns;
-  return now_ns - slice_start_ns_ > kTimeSliceNs;
+  if (now_ns - slice_start_ns_ <= kTimeSliceNs) return;
+  if (used_slice_count_ < kShortBodySliceCount) {
+    ++used_slice_count_;
+    PostResume();
+  } else {
+    loop_.PostTimeSlice([this] { Resume(); });
+  }
+  Park();
 }
 
 FiberSet::~FiberSet() {
@@ -228,7 +238,7 @@ void Yield() {
 void YieldIfNeeded() {
   if (--calls_until_clock_read > 0) return;
   calls_until_clock_read = kCallsPerClockRead;
-  if (current_fiber != nullptr && current_fiber->IsTimeSliceOver()) Yield();
+  if (current_fiber != nullptr) current_fiber->YieldIfTimeSliceIsOver();
 }
 
 void CheckStackDepth() {

@@ -34,8 +34,8 @@ class Fiber {
 
   // Returns the unused bytes below the caller's frame.
   size_t MeasureFreeStackBytes();
-  // Returns true if the fiber has used up its time slice.
-  bool IsTimeSliceOver();
+  // The fiber must be the current one.
+  void YieldIfTimeSliceIsOver();
 
  private:
   // The C++ runtime's list of exceptions in flight (__cxa_eh_globals), which is per thread.
@@ -57,6 +57,7 @@ class Fiber {
   Task body_;
   ExceptionState exception_state_;
   int64_t slice_start_ns_ = 0;
+  int used_slice_count_ = 0;  // By the current body, up to kShortBodySliceCount.
 
   // Used only in sanitizer builds.
   [[maybe_unused]] void* sanitizer_fiber_ = nullptr;

@@ -68,6 +68,10 @@ class Listener {
 
 struct ListenOptions {
   bool share_port = false;  // Lets several processes listen on one port.
+  // A connection between machines normally fails once its peer has taken no data for 30 s. With this, a peer
+  // may stop reading for any time, and one that vanishes with data in flight is detected only by TCP's own
+  // limit.
+  bool allows_stalled_peers = false;
   // Also listens on a Unix socket that is named after the address, for Network::ConnectPreferringLocal.
   bool adds_local_socket = false;
 };

@@ -47,7 +47,9 @@ SystemLoop::SystemLoop()
 SystemLoop::~SystemLoop() {
   while (waking_thread_count_.load() > 0) std::this_thread::yield();
   // The destructor of a task that never ran may use the loop.
-  while (!timers_.empty() || !local_tasks_.empty() || !deferred_tasks_.empty() || !remote_tasks_.empty()) {
+  while (!timers_.empty() || !local_tasks_.empty() || !deferred_tasks_.empty() || !remote_tasks_.empty() ||
+         !time_slices_.empty()) {
+    std::exchange(time_slices_, {});
     std::exchange(timers_, {});
     std::exchange(local_tasks_, {});
     std::exchange(deferred_tasks_, {});
@@ -66,7 +68,8 @@ void SystemLoop::Run() {
     RunTimers();
     RunPostedTasks();
     RunDeferredTasks();
-    if (iteration_hook_) iteration_hook_(HasReadyTasks());
+    RunTimeSlice();
+    if (iteration_hook_) iteration_hook_(HasReadyTasks() || !time_slices_.empty());
     stall_log_.FinishIteration();
   }
   SetCurrent(nullptr);
@@ -153,6 +156,7 @@ DiskRing* SystemLoop::GetDiskRing() {
 
 bool SystemLoop::HasReadyTasks() const {
   return !local_tasks_.empty() || !deferred_tasks_.empty() ||
+         (!time_slices_.empty() && !is_time_slice_delayed_) ||
          has_remote_tasks_.load(std::memory_order_relaxed);
 }
 
@@ -277,6 +281,17 @@ void SystemLoop::RunDeferredTasks() {
     running_tasks_.swap(deferred_tasks_);
     RunBatch();
   }
+}
+
+void SystemLoop::RunTimeSlice() {
+  if (time_slices_.empty() || is_time_slice_delayed_) return;
+  Task task = std::move(time_slices_.front());
+  time_slices_.pop_front();
+  task();
+  RunDeferredTasks();
+  if (time_slice_delay_ns_ == 0) return;
+  is_time_slice_delayed_ = true;
+  RunAfter(time_slice_delay_ns_, [this] { is_time_slice_delayed_ = false; });
 }
 
 void SystemLoop::RunBatch() {

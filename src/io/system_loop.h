@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <span>
 #include <string>
@@ -42,15 +43,18 @@ class SystemLoop final : public EventLoop {
   Clock& GetClock() override { return GetSystemClock(); }
   void Post(Task task) override;
   void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  void PostTimeSlice(Task task) override { time_slices_.push_back(std::move(task)); }
   TimerId RunAt(int64_t deadline_ns, Task task) override;
   void CancelTimer(TimerId timer) override;
 
   // Loop thread only, or before Run. `hook` runs at the end of each iteration, and may sleep to limit CPU
-  // use. Its argument is true if tasks are waiting, so that the loop will not sleep.
+  // use. Its argument is true if tasks or time slices are waiting.
   void SetIterationHook(std::function<void(bool has_ready_tasks)> hook) { iteration_hook_ = std::move(hook); }
   // Loop thread only, or before Run. Makes the loop poll before it sleeps, while its mean idle period is
   // shorter than `max_mean_idle_ns` (see PollPolicy). Zero, the default, disables polling.
   void SetPolling(int64_t max_mean_idle_ns) { poll_policy_.SetMaxMeanIdleNs(max_mean_idle_ns); }
+  // Loop thread only. The pause after each time slice, during which the loop runs only its other work.
+  void SetTimeSliceDelay(int64_t delay_ns) { time_slice_delay_ns_ = delay_ns; }
   // Loop thread only. The CPU time spent on polling, cumulative.
   int64_t GetPollingNs() const { return polling_ns_; }
   // Thread-safe. True while the loop waits for work.
@@ -82,6 +86,7 @@ class SystemLoop final : public EventLoop {
   void RunTimers();
   void RunPostedTasks();
   void RunDeferredTasks();
+  void RunTimeSlice();
   bool HasReadyTasks() const;
 
   const int epoll_descriptor_;
@@ -96,6 +101,9 @@ class SystemLoop final : public EventLoop {
   std::vector<Task> local_tasks_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> running_tasks_;
+  std::list<Task> time_slices_;
+  int64_t time_slice_delay_ns_ = 0;
+  bool is_time_slice_delayed_ = false;
   absl::btree_map<TimerId, Task> timers_;
   uint64_t last_timer_sequence_ = 0;
   std::function<void(bool)> iteration_hook_;

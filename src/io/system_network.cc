@@ -93,6 +93,8 @@ int CreateSocket(const SocketAddress& address) {
     SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 15);
     SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3);
     SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 5);
+    // Keepalive does not run while data is unacknowledged.
+    SetOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
   }
   return descriptor;
 }
@@ -294,6 +296,7 @@ class SystemNetwork final : public Network {
     const int descriptor = CreateSocket(local);
     if (descriptor < 0) return MakeErrnoStatus(errno, "create a socket");
     SetOption(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (options.allows_stalled_peers) SetOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
     if (options.share_port) SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
     if (bind(descriptor, local.GetPointer(), local.length) != 0 || listen(descriptor, UINT16_MAX) != 0 ||
         getsockname(descriptor, local.GetPointer(), &local.length) != 0) {
