@@ -43,6 +43,11 @@ void RunInput(std::string_view input) {
   std::unique_ptr<DirectSession> session = OpenSession(*database);
   if (session == nullptr) {
     // An earlier input has committed. In a failed transaction, no later input would reach a statement.
+    DirectSession(database->GetDatabase()).Exchange(MakeQuery("DROP TABLE t CASCADE"));
+    session = OpenSession(*database);
+  }
+  if (session == nullptr) {
+    // The last resort, because AddressSanitizer keeps the fake stacks of the old database's fibers.
     database = std::make_unique<sql::TestDatabase>();
     session = OpenSession(*database);
     TUSKER_CHECK(session != nullptr);
