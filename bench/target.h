@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "admin/api_client.h"
 #include "admin/local_cluster.h"
@@ -26,6 +27,7 @@ struct BenchOptions {
   int64_t data_bytes = 0;       // Replaces the 4 GB of the full scale. The hot set stays the same.
   bool uses_pipelines = false;  // See OnSaleWorkload.
   std::string variant;          // Each scenario names its own.
+  std::vector<std::string> resize_options;  // NAME=VALUE, for tusker_set_resize_option.
 
   admin::ApiClient* api = nullptr;                   // Null with --url.
   std::optional<admin::LocalCluster> local_cluster;  // Set if the cluster is on this machine.

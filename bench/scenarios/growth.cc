@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kMaxUnits = 64;
 constexpr double kLatencyLimitMs = 10;
+constexpr int kRecoveryTargetSeconds = 3;
 // Counted from when the schedule takes effect.
 constexpr int kPrewarmAllowanceSeconds = 10;
 
@@ -62,6 +63,18 @@ int MeasurePrewarmSeconds(const LoadResult& result, int first_second, int end_se
   return index + 1 - first_second;
 }
 
+void AddStepFigures(const LoadResult& result, int peak_second, Report& report) {
+  report.AddFigure("units_before_load", result.seconds[peak_second - 1].server.units);
+  report.AddFigure("first_second_hit_percent", GetHitPercent(result.seconds[peak_second].server));
+  report.AddFigure("first_second_p99_ms", result.seconds[peak_second].GetAllLatencies().GetQuantileMs(0.99));
+  report.AddFigure("seconds_until_p99_under_10_ms",
+                   MeasureRecoverySeconds(result, peak_second, kLatencyLimitMs));
+  const Second start = result.Merge(peak_second, peak_second + kRecoveryTargetSeconds);
+  report.AddFigure("first_3_seconds_misses", start.server.page_miss_count);
+  report.AddFigure("first_3_seconds_p90_ms", start.GetAllLatencies().GetQuantileMs(0.9));
+  report.AddFigure("first_3_seconds_p99_ms", start.GetAllLatencies().GetQuantileMs(0.99));
+}
+
 Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   const bool is_scheduled = options.variant == "scheduled";
   const double rate = options.rate > 0 ? options.rate : options.is_full_scale ? 40000 : 4000;
@@ -70,9 +83,6 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   const Dataset dataset =
       PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
                      plan.GetExpectedTransactionCount());
-  std::vector<ScopedResizeOptions::Option> resize_options;
-  if (options.variant == "step-naive") resize_options.push_back({"prewarm", "off", "on"});
-  const ScopedResizeOptions scoped_options(target, resize_options);
   // The size stays low while the sessions connect, and is released just before the step.
   CoolDown(target, 1, 2);
 
@@ -90,11 +100,34 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   const int peak_second = plan.GetStartSecond("peak");
   if (is_scheduled)
     report.AddFigure("seconds_to_grow_and_prewarm", MeasurePrewarmSeconds(result, 1, peak_second));
-  report.AddFigure("units_before_load", result.seconds[peak_second - 1].server.units);
-  report.AddFigure("first_second_hit_percent", GetHitPercent(result.seconds[peak_second].server));
-  report.AddFigure("first_second_p99_ms", result.seconds[peak_second].GetAllLatencies().GetQuantileMs(0.99));
-  report.AddFigure("seconds_until_p99_under_10_ms",
-                   MeasureRecoverySeconds(result, peak_second, kLatencyLimitMs));
+  AddStepFigures(result, peak_second, report);
+  report.CheckNoFailures(result);
+  workload.CheckResults(target.GetUrl(), report);
+  return report;
+}
+
+// The same hot set as in an earlier peak, which is what the hot page list can help with.
+Report RunReturningLoad(const BenchOptions& options, const Target& target) {
+  // Long enough for the list to be saved twice.
+  constexpr int kEarlierPeakSeconds = 22;
+  const double rate = options.rate > 0 ? options.rate : options.is_full_scale ? 40000 : 10000;
+  const LoadPlan plan = MakeStepPlan(options, 2, rate, 1000);
+  const int64_t page_count = PrepareAccounts(target.GetUrl(), GetTableBytes(options, 768 * kMiB));
+  const AccessPattern pattern{.hot_bytes = (options.is_full_scale ? 300 : 96) * kMiB, .write_share = 0.2};
+  AccountWorkload workload(target.GetUrl(), page_count, [&](double) { return pattern; });
+  LoadPlan earlier_plan{{plan.phases[1]}, plan.process_count};
+  earlier_plan.phases[0].name = "earlier";
+  earlier_plan.phases[0].duration_seconds = kEarlierPeakSeconds;
+  RunLoad(target, earlier_plan, workload);
+  CoolDown(target, 1, 2);
+  const LoadResult result = RunLoad(target, plan, workload, [&](int index, const Second&) {
+    if (index == 0) target.SetBounds(1, kMaxUnits, /*waits=*/false);
+    return true;
+  });
+
+  Report report("growth");
+  report.AddLoad(result);
+  AddStepFigures(result, plan.GetStartSecond("peak"), report);
   report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
   return report;
@@ -178,6 +211,11 @@ Report RunGrowth(const BenchOptions& options) {
   const Target target(options);
   if (options.variant == "scheduled" || options.variant == "cpu") RequireUnits(target, kMaxUnits);
   target.SetBounds(1, kMaxUnits, /*waits=*/false);
+  std::vector<std::string> resize_options;
+  if (options.variant.ends_with("-naive"))
+    resize_options = {"prewarm=off", "merge_misses=off", "read_ahead=off", "prefault=off"};
+  const ScopedResizeOptions scoped_options(target, options, resize_options);
+  if (options.variant.starts_with("return")) return RunReturningLoad(options, target);
   if (options.variant == "cpu") return RunCpuStep(options, target);
   if (options.variant == "misses") return RunMissStorm(options, target);
   return RunOnSaleStep(options, target);

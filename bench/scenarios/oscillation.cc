@@ -78,14 +78,14 @@ Report RunOscillation(const BenchOptions& options) {
     return pattern;
   });
 
-  std::vector<ScopedResizeOptions::Option> resize_options;
+  std::vector<std::string> resize_options;
   if (options.variant == "naive" || options.variant == "no-hold") {
-    resize_options.push_back({"scaling", "follow_demand", "hold"});
+    resize_options.emplace_back("scaling=follow_demand");
   }
   if (options.variant == "naive" || options.variant == "distinct-pages") {
-    resize_options.push_back({"estimator", "distinct_pages", "curve"});
+    resize_options.emplace_back("estimator=distinct_pages");
   }
-  const ScopedResizeOptions scoped_options(target, resize_options);
+  const ScopedResizeOptions scoped_options(target, options, resize_options);
   CoolDown(target, std::max(1, options.fixed_units), options.fixed_units > 0 ? options.fixed_units : 64);
 
   ResizeLog resize_log(target);

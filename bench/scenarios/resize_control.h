@@ -1,9 +1,7 @@
 // What the resizing scenarios share.
 #pragma once
 
-#include <initializer_list>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "bench/load/load_run.h"
@@ -13,18 +11,13 @@ namespace tusker::bench {
 // Sets resize options of the compute, and restores their defaults when it is destroyed.
 class ScopedResizeOptions {
  public:
-  struct Option {
-    const char* name;
-    const char* value;
-    const char* default_value;
-  };
-
-  ScopedResizeOptions(const Target& target, std::vector<Option> options);
+  // Sets `scenario_options`, and then those of --resize-option. Each is NAME=VALUE.
+  ScopedResizeOptions(const Target& target, const BenchOptions& options,
+                      std::vector<std::string> scenario_options = {});
   ~ScopedResizeOptions();
 
  private:
   const Target& target_;
-  const std::vector<Option> options_;
 };
 
 struct Resize {

@@ -20,7 +20,7 @@ std::vector<Scenario> ListScenarios() {
       {"growth",
        "A step from an idle, cold database to the peak",
        RunGrowth,
-       {"step", "step-naive", "scheduled", "cpu", "misses"}},
+       {"step", "step-naive", "return", "return-naive", "scheduled", "cpu", "misses"}},
       {"oscillation",
        "Noise, bursts, a moving hot set and a full scan",
        RunOscillation,

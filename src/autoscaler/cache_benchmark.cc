@@ -5,7 +5,9 @@
 #include <atomic>
 #include <cmath>
 #include <random>
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "autoscaler/demand.h"
 #include "buffer/buffer_pool.h"
@@ -88,28 +90,64 @@ BENCHMARK(BenchmarkHitRateAfterShrink)
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
-// Shrinks a pool of the argument's GiB to an eighth beside a reader, and reports the reader's slowest access.
+// Runs `work` beside a reader, and adds the durations of the reader's slow accesses to `slow_access_ns`.
+template <typename Work>
+void RecordSlowAccesses(buffer::BufferPool& pool, Workload& workload, std::vector<int64_t>& slow_access_ns,
+                        Work work) {
+  constexpr int64_t kSlowAccessNs = 20 * kMicrosecond;
+  std::atomic<bool> is_started = false;
+  std::atomic<bool> is_done = false;
+  std::thread reader([&] {
+    is_started = true;
+    while (!is_done) {
+      const page::PageId page_id = workload.GeneratePage();
+      const int64_t start_ns = io::GetMonotonicNs();
+      pool.FindPage(page_id);
+      const int64_t duration_ns = io::GetMonotonicNs() - start_ns;
+      if (duration_ns > kSlowAccessNs) slow_access_ns.push_back(duration_ns);
+    }
+  });
+  while (!is_started) std::this_thread::yield();
+  work();
+  is_done = true;
+  reader.join();
+}
+
+void ReportSlowAccesses(benchmark::State& state, const std::string& prefix,
+                        std::vector<int64_t> durations_ns) {
+  std::sort(durations_ns.rbegin(), durations_ns.rend());
+  durations_ns.resize(10);
+  state.counters[prefix + "_max_us"] = static_cast<double>(durations_ns.front()) / kMicrosecond;
+  state.counters[prefix + "_tenth_us"] = static_cast<double>(durations_ns.back()) / kMicrosecond;
+}
+
+// Shrinks a pool of the argument's GiB to an eighth beside a reader, and reports the slowest and the tenth
+// slowest access. A maximum rises with the time observed, so a smaller pool is shrunk as many times more
+// often, and the reader is also observed for the same time without a shrink.
 void BenchmarkPauseDuringShrink(benchmark::State& state) {
   const int64_t scale = state.range(0);
   Cache cache(scale * kGiB);
   Workload workload(scale, 1);
-  WarmUp(cache.pool, workload, scale);
-  std::atomic<bool> is_done = false;
-  int64_t max_access_ns = 0;
-  std::thread reader([&] {
-    while (!is_done) {
+  std::vector<int64_t> shrinking_ns;
+  std::vector<int64_t> steady_ns;
+  for ([[maybe_unused]] auto iteration : state) {
+    cache.pool.SetLimit(scale * kGiB);
+    WarmUp(cache.pool, workload, scale);
+    int64_t duration_ns = 0;
+    RecordSlowAccesses(cache.pool, workload, shrinking_ns, [&] {
       const int64_t start_ns = io::GetMonotonicNs();
-      cache.pool.FindPage(workload.GeneratePage());
-      max_access_ns = std::max(max_access_ns, io::GetMonotonicNs() - start_ns);
-    }
-  });
-  cache.pool.SetLimit(scale * kGiB / 8);
-  for ([[maybe_unused]] auto iteration : state) cache.pool.ShrinkToLimit();
-  is_done = true;
-  reader.join();
-  state.counters["max_access_us"] = static_cast<double>(max_access_ns) / kMicrosecond;
+      cache.pool.SetLimit(scale * kGiB / 8);
+      cache.pool.ShrinkToLimit();
+      duration_ns = io::GetMonotonicNs() - start_ns;
+    });
+    state.SetIterationTime(static_cast<double>(duration_ns) / kSecond);
+    RecordSlowAccesses(cache.pool, workload, steady_ns, [&] { io::SleepFor(duration_ns); });
+  }
+  ReportSlowAccesses(state, "shrinking", shrinking_ns);
+  ReportSlowAccesses(state, "steady", steady_ns);
 }
-BENCHMARK(BenchmarkPauseDuringShrink)->Arg(1)->Arg(8)->Iterations(1)->Unit(benchmark::kMillisecond);
+BENCHMARK(BenchmarkPauseDuringShrink)->Arg(1)->Iterations(8)->UseManualTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(BenchmarkPauseDuringShrink)->Arg(8)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 
 // Arguments: the pool in MiB, and the cold percentage. Runs 150,000 accesses a second for 15 s.
 void BenchmarkPredictedMissRatio(benchmark::State& state) {

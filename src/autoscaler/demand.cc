@@ -3,12 +3,22 @@
 #include <algorithm>
 #include <cmath>
 
+#include "page/page.h"
+
 namespace tusker::autoscaler {
 namespace {
 
 constexpr double kMissRatioPerUnit = 0.001;
 constexpr double kMinMissesPerSecondPerUnit = 20;
+// The curve is nearly flat around the cheapest size, so that size is noisy and its last units gain little.
+constexpr double kMissRatioTolerance = 0.003;
 constexpr double kWorkingSetMargin = 1.1;
+constexpr double kFullPoolFraction = 0.9;
+
+int GetPoolUnits(double pool_bytes, const UnitScale& scale) {
+  if (pool_bytes <= static_cast<double>(scale.GetPoolLimitBytes(1))) return 1;
+  return static_cast<int>(std::ceil(pool_bytes / static_cast<double>(scale.pool_bytes_per_unit)));
+}
 
 }  // namespace
 
@@ -24,13 +34,19 @@ int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitSca
   for (size_t index = 1; index < curve.misses_per_second.size(); ++index) {
     if (get_cost(index) < get_cost(best_index)) best_index = index;
   }
+  const double max_misses_per_second =
+      curve.misses_per_second[best_index] + kMissRatioTolerance * curve.accesses_per_second;
+  while (best_index > 0 && curve.misses_per_second[best_index - 1] <= max_misses_per_second) --best_index;
   return static_cast<int64_t>(best_index) * curve.step_bytes;
 }
 
 int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale) {
-  const double pool_bytes = static_cast<double>(working_set_bytes) * kWorkingSetMargin;
-  if (pool_bytes <= static_cast<double>(scale.GetPoolLimitBytes(1))) return 1;
-  return static_cast<int>(std::ceil(pool_bytes / static_cast<double>(scale.pool_bytes_per_unit)));
+  return GetPoolUnits(static_cast<double>(working_set_bytes) * kWorkingSetMargin, scale);
+}
+
+int GetFillableUnits(int64_t cached_bytes, double misses_per_second, const UnitScale& scale) {
+  return GetPoolUnits(
+      static_cast<double>(cached_bytes) / kFullPoolFraction + misses_per_second * page::kPageBytes, scale);
 }
 
 int GetMemoryUnits(int64_t bytes, const UnitScale& scale) {

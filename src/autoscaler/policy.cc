@@ -41,8 +41,7 @@ Demand ComputeDemand(const State& state, const Inputs& inputs, bool is_cpu_satur
   const double cpu_cores =
       is_cpu_saturated ? std::max(inputs.cpu_cores, state.average_cpu_cores) : state.average_cpu_cores;
   const int cpu_units = GetCpuUnits(cpu_cores);
-  const int cache_units =
-      inputs.has_unused_frames ? std::min(inputs.cache_units, inputs.units) : inputs.cache_units;
+  const int cache_units = std::min(inputs.cache_units, std::max(inputs.units, inputs.max_cache_growth_units));
   const int units = std::max({cpu_units, cache_units, inputs.memory_units});
   const char* cause = units == cpu_units ? "CPU" : units == cache_units ? "working set" : "memory";
   return {units, fmt::format("{} needs {} units (CPU {} for {:.2f} cores, working set {}, memory {})", cause,

@@ -32,7 +32,7 @@ struct Inputs {
   double excess_miss_ratio = 0;  // The observed miss ratio minus the predicted one.
 
   int cache_units = 1;
-  bool has_unused_frames = false;
+  int max_cache_growth_units = 0;  // `cache_units` can keep any size, but grow it only to this.
   int memory_units = 1;
   bool is_host_short = false;  // Shrink to the present demand without a hold.
 };

@@ -98,14 +98,19 @@ TEST(PolicyTest, BriefQueueDoesNotGrowLargeDatabase) {
   EXPECT_EQ(replay.inputs.units, 24);
 }
 
-TEST(PolicyTest, CacheDemandWaitsForFullPool) {
+TEST(PolicyTest, CacheDemandGrowsAsPoolFillsAndKeepsSize) {
   TraceReplay replay;
   replay.inputs.cache_units = 20;
-  replay.inputs.has_unused_frames = true;
   replay.Run(5, 0.1);
   EXPECT_EQ(replay.inputs.units, 1);
-  replay.inputs.has_unused_frames = false;
+  replay.inputs.max_cache_growth_units = GetFillableUnits(32 * kMiB, /*misses_per_second=*/8000, UnitScale());
   replay.Run(0.1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 7);
+  replay.inputs.max_cache_growth_units = 30;
+  replay.Run(0.1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 20);
+  replay.inputs.max_cache_growth_units = 0;
+  replay.Run(100, 0.1);
   EXPECT_EQ(replay.inputs.units, 20);
 }
 

@@ -77,10 +77,17 @@ void BufferPool::AdmitWrite() {
   state_->uncommitted_pages.WaitForRoom(static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount()));
 }
 
-void BufferPool::SetLimit(int64_t limit_bytes) { state_->allocator.SetLimit(limit_bytes); }
+void BufferPool::SetLimit(int64_t limit_bytes) {
+  state_->allocator.SetLimit(limit_bytes);
+  state_->allocator.AddSpareChunksInBackground();
+}
 
 ShrinkResult BufferPool::ShrinkToLimit(ShrinkPolicy policy) {
   return state_->allocator.ShrinkToLimit(policy);
+}
+
+void BufferPool::SetMissControl(MissControl miss_control) {
+  state_->miss_control.store(miss_control, std::memory_order_relaxed);
 }
 
 PoolStatistics BufferPool::GetStatistics() const {

@@ -27,6 +27,7 @@ namespace tusker::buffer {
 // Pages at fixed ids, which are never allocated or freed. In a new volume they are all zeros.
 inline constexpr page::PageId kAllocatorPage = 1;
 inline constexpr page::PageId kHotPageListRootPage = 2;
+inline constexpr page::PageId kResizeHistoryRootPage = 3;
 inline constexpr page::PageId kFirstTransactionPage = 8;  // From here on, for the transaction layer.
 inline constexpr page::PageId kTransactionPageCount = 120;
 inline constexpr page::PageId kFirstAllocatedPage = kFirstTransactionPage + kTransactionPageCount;
@@ -74,6 +75,13 @@ enum class ShrinkPolicy : uint8_t {
   // Drops whatever the last chunks hold. It saves the copying and loses most of the hot set, so it is only
   // the baseline of `tusker bench shrink` (journal/shrink.md).
   kByAddress,
+};
+
+// Each of these is turned off only to measure what it gains, by `tusker bench growth` (journal/growth.md).
+struct alignas(4) MissControl {
+  bool merges_misses = true;  // If false, each miss on a page that is being read sends a redundant request.
+  bool reads_ahead = true;    // If false, Prefetch declines.
+  bool prefaults = true;      // If false, a chunk is added and faulted in by the miss that needs it.
 };
 
 struct RankedPage {
@@ -130,6 +138,8 @@ class BufferPool {
   void SetLimit(int64_t limit_bytes);
   // Releases the chunks above the limit, as far as is safe now. Yields often, and may sleep briefly.
   ShrinkResult ShrinkToLimit(ShrinkPolicy policy = ShrinkPolicy::kByFrequency);
+
+  void SetMissControl(MissControl miss_control);
 
   PoolStatistics GetStatistics() const;
   MissRatioCurve GetMissRatioCurve();

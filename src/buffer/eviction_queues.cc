@@ -15,10 +15,13 @@ constexpr size_t kSmallQueueDivisor = 10;
 constexpr size_t kMaxScanRingCount = 256;
 constexpr size_t kScanRingDivisor = 16;
 constexpr int kMaxStepsPerLock = 32;
-// Plain S3-FIFO may pass every page three times for one miss. After this many referenced pages a search takes
-// the next that is used as rarely as the rarest of them, and after the maximum it takes any.
-constexpr size_t kSampledReferencedCount = 1024;
-constexpr size_t kMaxReferencedCount = 4096;
+// Plain S3-FIFO may pass every page three times for one miss, at a cache miss each. After the first of these
+// numbers of referenced pages, a search takes a recently loaded page that has not been reused. After the
+// second it takes the next that is used as rarely as the rarest of them, and after the third it takes any.
+constexpr size_t kNewPageReferencedCount = 64;
+constexpr size_t kSampledReferencedCount = 128;
+constexpr size_t kMaxReferencedCount = 256;
+constexpr int kMaxNewPageStepCount = 64;
 
 }  // namespace
 
@@ -54,7 +57,7 @@ void EvictionQueues::RaiseBoundary(bool is_new_chunk) {
 }
 
 void EvictionQueues::LowerBoundary() {
-  const std::lock_guard lock(lock_);
+  std::unique_lock lock(lock_);
   const size_t old_ghost_count = GetGhostCount();
   const size_t first_index = GetBoundary() - frames_.GetFramesPerChunk();
   for (size_t index = first_index; index < GetBoundary(); ++index) {
@@ -64,6 +67,7 @@ void EvictionQueues::LowerBoundary() {
     frame.queue = FrameQueue::kRetired;
   }
   boundary_.store(first_index, std::memory_order_relaxed);
+  lock.unlock();  // The release takes a time that grows with the pool.
   ghosts_.Release(GetGhostCount(), old_ghost_count - GetGhostCount());
 }
 
@@ -134,6 +138,29 @@ FrameQueue EvictionQueues::ChooseQueue(const VictimSearch& search) const {
   return FrameQueue::kNone;
 }
 
+bool EvictionQueues::TryLatchVictim(Frame& frame, FrameQueue queue, page::Lsn max_lsn) {
+  if (frame.lsn.load(std::memory_order_relaxed) > max_lsn || !frame.TryLatchResident()) return false;
+  if (frame.lsn.load(std::memory_order_relaxed) > max_lsn) {
+    frames_.Unlatch(frame, /*is_changed=*/false);
+    return false;
+  }
+  if (queue == FrameQueue::kSmall) GetGhost(frame.GetPageId()) = frame.GetPageId();
+  return true;
+}
+
+Frame* EvictionQueues::PopNewPage(page::Lsn max_lsn) {
+  Frame* frame = GetList(FrameQueue::kSmall).tail;
+  for (int step = 0; frame != nullptr && step < kMaxNewPageStepCount; ++step, frame = frame->previous) {
+    // An unused page still has a waiter, or was read ahead.
+    const PageUsage usage = frame->usage.load(std::memory_order_relaxed);
+    if (usage.references == 0 && !usage.is_unused && TryLatchVictim(*frame, FrameQueue::kSmall, max_lsn)) {
+      Unlink(*frame);
+      return frame;
+    }
+  }
+  return nullptr;
+}
+
 Frame* EvictionQueues::ExamineHead(FrameQueue queue, VictimSearch& search) {
   Frame& frame = *GetList(queue).head;
   Unlink(frame);
@@ -149,13 +176,7 @@ Frame* EvictionQueues::ExamineHead(FrameQueue queue, VictimSearch& search) {
     PushBack(FrameQueue::kMain, frame);
     return nullptr;
   }
-  if (frame.lsn.load(std::memory_order_relaxed) <= search.max_lsn && frame.TryLatchResident()) {
-    if (frame.lsn.load(std::memory_order_relaxed) <= search.max_lsn) {
-      if (queue == FrameQueue::kSmall) GetGhost(frame.GetPageId()) = frame.GetPageId();
-      return &frame;
-    }
-    frames_.Unlatch(frame, /*is_changed=*/false);
-  }
+  if (TryLatchVictim(frame, queue, search.max_lsn)) return &frame;
   ++search.skip_counts[static_cast<size_t>(queue)];
   PushBack(queue, frame);
   return nullptr;
@@ -163,12 +184,16 @@ Frame* EvictionQueues::ExamineHead(FrameQueue queue, VictimSearch& search) {
 
 Frame* EvictionQueues::PopVictim(page::Lsn max_lsn) {
   VictimSearch search{max_lsn};
+  bool has_tried_new_pages = false;
   while (true) {
     const std::lock_guard lock(lock_);
     for (int step = 0; step < kMaxStepsPerLock; ++step) {
       const FrameQueue queue = ChooseQueue(search);
       if (queue == FrameQueue::kNone) return nullptr;
       if (Frame* victim = ExamineHead(queue, search)) return victim;
+    }
+    if (search.referenced_count >= kNewPageReferencedCount && !std::exchange(has_tried_new_pages, true)) {
+      if (Frame* victim = PopNewPage(max_lsn)) return victim;
     }
   }
 }

@@ -60,6 +60,9 @@ class EvictionQueues {
   void PushBack(FrameQueue queue, Frame& frame);
   void Unlink(Frame& frame);
   FrameQueue ChooseQueue(const VictimSearch& search) const;
+  bool TryLatchVictim(Frame& frame, FrameQueue queue, page::Lsn max_lsn);
+  // Takes a victim from the end of the small queue, or returns null.
+  Frame* PopNewPage(page::Lsn max_lsn);
   Frame* ExamineHead(FrameQueue queue, VictimSearch& search);
   size_t GetGhostCount() const;
   page::PageId& GetGhost(page::PageId page_id);

@@ -14,8 +14,10 @@ namespace {
 constexpr int64_t kMinChunkCount = memory::Accountant::kMinBufferPoolBytes / (2 * kMiB);
 constexpr int64_t kEvictionsPerHandlerCall = 256;
 constexpr int kMaxGrowthAttempts = 1000;
-// While the pool fills, this many chunks are faulted in ahead of the misses.
-constexpr size_t kSpareChunkCount = 2;
+// While the pool fills, an eighth of its size is faulted in ahead of the misses, within these bounds.
+constexpr int64_t kSpareChunkDivisor = 8;
+constexpr int64_t kMinSpareChunkCount = 2;
+constexpr int64_t kMaxSpareChunkCount = 16;
 
 }  // namespace
 
@@ -79,19 +81,27 @@ bool FrameAllocator::TryAddChunk() {
 }
 
 bool FrameAllocator::NeedsSpareChunk() const {
-  return pool_.queues.GetCount(FrameQueue::kFree) < kSpareChunkCount * pool_.frames.GetFramesPerChunk();
+  const int64_t chunk_count = chunk_count_.load(std::memory_order_relaxed);
+  const auto spare_count = static_cast<size_t>(
+      std::clamp(chunk_count / kSpareChunkDivisor, kMinSpareChunkCount, kMaxSpareChunkCount));
+  return chunk_count > kMinChunkCount &&
+         pool_.queues.GetCount(FrameQueue::kFree) < spare_count * pool_.frames.GetFramesPerChunk();
 }
 
-void FrameAllocator::AddChunkInBackground() {
-  if (background_loop_ == nullptr || chunk_count_ <= kMinChunkCount || !CanAddChunk() ||
+void FrameAllocator::AddSpareChunksInBackground() {
+  if (background_loop_ == nullptr || is_background_growth_pending_.load(std::memory_order_relaxed) ||
+      !NeedsSpareChunk() || !pool_.GetMissControl().prefaults || !CanAddChunk() ||
       is_background_growth_pending_.exchange(true)) {
     return;
   }
+  // One chunk for each task, so that the loop's other work runs in between.
   background_loop_->Post([this, lifetime = pool_.lifetime] {
     lifetime->RunIfAlive([&] {
-      is_background_growth_pending_ = false;
       const int64_t chunk_index = chunk_count_;
-      if (NeedsSpareChunk() && TryAddChunk()) pool_.frames.PopulateChunk(chunk_index);
+      const bool is_added = NeedsSpareChunk() && TryAddChunk();
+      if (is_added) pool_.frames.PopulateChunk(chunk_index);
+      is_background_growth_pending_ = false;
+      if (is_added) AddSpareChunksInBackground();
     });
   });
 }
@@ -110,7 +120,7 @@ Frame* FrameAllocator::TryAcquireUnusedFrame() {
     if (!TryAddChunk()) _mm_pause();
     frame = pool_.queues.PopFreeFrame();
   }
-  if (frame != nullptr && NeedsSpareChunk()) AddChunkInBackground();
+  if (frame != nullptr) AddSpareChunksInBackground();
   return frame;
 }
 
@@ -130,7 +140,9 @@ Frame* FrameAllocator::TryAcquireFrame() {
         !is_shrinking_.load(std::memory_order_relaxed)) {
       eviction_handler_();
     }
-    if (pool_.frames.GetIndex(*victim) < pool_.queues.GetBoundary()) return victim;
+    // During a shrink, most victims lie above the boundary. A miss that rejected them all would evict a
+    // number of pages that grows with the pool.
+    if (pool_.frames.GetIndex(*victim) < first_closed_index_.load(std::memory_order_relaxed)) return victim;
     pool_.queues.PushFreeFrame(*victim);
   }
 }

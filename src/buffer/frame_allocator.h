@@ -25,6 +25,9 @@ class FrameAllocator final : public memory::Reclaimer {
   // Half of the limit, but always leaving reads an eighth of the present capacity.
   size_t GetMaxUncommittedCount() const;
 
+  // Keeps free frames ahead of the misses, so that those take no page faults. Never parks.
+  void AddSpareChunksInBackground();
+
   // Each returns a frame that the caller owns: unlatched, empty and in no queue; or null.
   Frame* TryAcquireUnusedFrame();
   Frame* TryAcquireFrame();
@@ -46,7 +49,6 @@ class FrameAllocator final : public memory::Reclaimer {
   bool CanAddChunk() const;
   bool TryAddChunk();
   bool NeedsSpareChunk() const;
-  void AddChunkInBackground();
   // Requires resize_mutex_, and that every frame of the last chunk is retired.
   void ReleaseLastChunk();
   int64_t GetChargedChunkBytes() const;
@@ -59,6 +61,8 @@ class FrameAllocator final : public memory::Reclaimer {
   std::atomic<int64_t> limit_chunk_count_{0};
   std::atomic<int64_t> chunk_count_{0};  // Written under resize_mutex_.
   std::atomic<bool> is_shrinking_{false};
+  // The shrinker has begun to empty the frames from here on, so a miss does not reuse them.
+  std::atomic<size_t> first_closed_index_{SIZE_MAX};
 
   alignas(64) std::atomic<int64_t> eviction_count_{0};
   std::atomic<bool> is_background_growth_pending_{false};

@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/units.h"
 #include "page/slotted_page.h"
@@ -74,7 +75,9 @@ void FrameTable::ParkOnLatch(Frame& frame, uint64_t latched_version) {
   uint64_t version = frame.version.load(std::memory_order_acquire);
   while (IsSameLatch(version, latched_version)) {
     if (frame.version.compare_exchange_weak(version, version | Frame::kWaiterBit)) {
-      queue.unlatched.Wait(lock);
+      Waiter waiter{&frame};
+      *std::exchange(queue.end, &waiter.next) = &waiter;
+      waiter.unlatched.Wait(lock);
       version = frame.version.load(std::memory_order_acquire);
     }
   }
@@ -83,7 +86,16 @@ void FrameTable::ParkOnLatch(Frame& frame, uint64_t latched_version) {
 void FrameTable::WakeWaiters(const Frame& frame) {
   WaitQueue& queue = GetWaitQueue(frame);
   const std::lock_guard lock(queue.mutex);
-  queue.unlatched.NotifyAll();
+  // A waiter returns only after it has taken the mutex, so it outlives the notification.
+  for (queue.end = &queue.head; *queue.end != nullptr;) {
+    Waiter& waiter = **queue.end;
+    if (waiter.frame == &frame) {
+      *queue.end = waiter.next;
+      waiter.unlatched.NotifyOne();
+    } else {
+      queue.end = &waiter.next;
+    }
+  }
 }
 
 }  // namespace tusker::buffer

@@ -39,9 +39,16 @@ class FrameTable {
   void ParkOnLatch(Frame& frame, uint64_t latched_version);
 
  private:
+  struct Waiter {
+    const Frame* frame;
+    Waiter* next = nullptr;
+    io::ConditionVariable unlatched;
+  };
+  // Shared by many frames, in order of arrival. Unlatching wakes only the waiters of that frame.
   struct WaitQueue {
     std::mutex mutex;
-    io::ConditionVariable unlatched;
+    Waiter* head = nullptr;
+    Waiter** end = &head;
   };
 
   WaitQueue& GetWaitQueue(const Frame& frame) { return wait_queues_[GetIndex(frame) % wait_queues_.size()]; }

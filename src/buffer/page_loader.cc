@@ -38,14 +38,24 @@ bool PageLoader::InstallFrame(Frame& frame, page::PageId page_id, AccessHint hin
   return true;
 }
 
+page::Lsn PageLoader::GetMinReadLsn(page::PageId page_id) const {
+  const page::Lsn lsn = std::max(pool_.page_table.GetLastWrittenLsn(page_id), pool_.volume.GetOpeningLsn());
+  return IsMutationEnabled("evict_above_commit_point") ? std::min(lsn, pool_.volume.GetCommitPoint()) : lsn;
+}
+
+void PageLoader::ReadAndDiscard(page::PageId page_id) {
+  read_count_.fetch_add(1, std::memory_order_relaxed);
+  io::Event reply;
+  pool_.volume.ReadPage(page_id, GetMinReadLsn(page_id),
+                        [&reply](const absl::StatusOr<std::string_view>& /*content*/) { reply.Set(); });
+  reply.Wait();
+}
+
 void PageLoader::StartRead(Frame& frame) {
   reads_in_flight_.fetch_add(1, std::memory_order_relaxed);
   read_count_.fetch_add(1, std::memory_order_relaxed);
   const page::PageId page_id = frame.GetPageId();
-  page::Lsn min_lsn = std::max(pool_.page_table.GetLastWrittenLsn(page_id), pool_.volume.GetOpeningLsn());
-  if (IsMutationEnabled("evict_above_commit_point"))
-    min_lsn = std::min(min_lsn, pool_.volume.GetCommitPoint());
-  pool_.volume.ReadPage(page_id, min_lsn,
+  pool_.volume.ReadPage(page_id, GetMinReadLsn(page_id),
                         [&frame, lifetime = pool_.lifetime, this](absl::StatusOr<std::string_view> content) {
                           lifetime->RunIfAlive([&] { FinishRead(frame, content); });
                         });
@@ -95,8 +105,11 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
       if (frame->GetPageId() != request.page_id) continue;
       if ((version & Frame::kLatchedBit) == 0) return {frame, pool_.frames.GetData(*frame), version};
       if (FrameTable::SpinOnLatch(*frame, version)) continue;
-      if (frame->is_loading.load(std::memory_order_relaxed)) count_miss();
+      const bool is_loading = frame->is_loading.load(std::memory_order_relaxed);
+      const bool is_merged_miss = is_loading && known_failed_read_count < 0;
+      if (is_loading) count_miss();
       if (request.held_latch_count > 0) parked_latch_count_ += request.held_latch_count;
+      if (is_merged_miss && !pool_.GetMissControl().merges_misses) ReadAndDiscard(request.page_id);
       pool_.frames.ParkOnLatch(*frame, version);
       if (request.held_latch_count > 0) parked_latch_count_ -= request.held_latch_count;
       continue;
@@ -141,7 +154,9 @@ int64_t PageLoader::GetMaxPrefetchCount() const {
 
 bool PageLoader::Prefetch(page::PageId page_id, AccessHint hint) {
   if (page_id == page::kNoPage || pool_.page_table.Find(page_id) != nullptr) return true;
-  if (reads_in_flight_.load(std::memory_order_relaxed) >= GetMaxPrefetchCount()) return false;
+  if (reads_in_flight_.load(std::memory_order_relaxed) >= GetMaxPrefetchCount() ||
+      !pool_.GetMissControl().reads_ahead)
+    return false;
   Frame* frame = pool_.allocator.TryAcquireFrame();
   if (frame == nullptr) return false;
   if (InstallFrame(*frame, page_id, hint, pool_.accesses.MakeUsage(0, /*is_unused=*/true))) StartRead(*frame);

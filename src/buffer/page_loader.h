@@ -44,6 +44,8 @@ class PageLoader {
  private:
   // Latches the empty `frame` and enters it for the page. Frees it and returns false if the page has one.
   bool InstallFrame(Frame& frame, page::PageId page_id, AccessHint hint, PageUsage usage);
+  page::Lsn GetMinReadLsn(page::PageId page_id) const;
+  void ReadAndDiscard(page::PageId page_id);
   void StartRead(Frame& frame);
   void FinishRead(Frame& frame, const absl::StatusOr<std::string_view>& content);
   void WaitForFrame(const PageRequest& request);

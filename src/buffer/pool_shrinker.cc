@@ -72,8 +72,17 @@ void PoolShrinker::EvictByFrequency(size_t kept_page_count, absl::FunctionRef<bo
   }
 }
 
+Frame* PoolShrinker::TryAcquireSurvivingFrame() {
+  while (true) {
+    Frame* frame = pool_.allocator.TryAcquireFrame();
+    if (frame == nullptr || pool_.frames.GetIndex(*frame) < pool_.queues.GetBoundary()) return frame;
+    pool_.queues.PushFreeFrame(*frame);
+    YieldIfAllowed();
+  }
+}
+
 void PoolShrinker::TryMove(Frame& frame) {
-  Frame* destination = pool_.allocator.TryAcquireFrame();
+  Frame* destination = TryAcquireSurvivingFrame();
   if (destination == nullptr) return;
   if (!frame.TryLatchResident()) return pool_.queues.PushFreeFrame(*destination);
   LatchEmptyFrame(*destination);
@@ -90,6 +99,8 @@ void PoolShrinker::TryMove(Frame& frame) {
 
 void PoolShrinker::EmptyChunk(int64_t chunk_index) {
   const size_t frames_per_chunk = pool_.frames.GetFramesPerChunk();
+  std::atomic<size_t>& first_closed_index = pool_.allocator.first_closed_index_;
+  first_closed_index = std::min(first_closed_index.load(), chunk_index * frames_per_chunk);
   for (size_t offset = 0; offset < frames_per_chunk; ++offset) {
     Frame& frame = pool_.frames.GetFrame(chunk_index * frames_per_chunk + offset);
     if (frame.GetPageId() == page::kNoPage) continue;
@@ -136,6 +147,7 @@ ShrinkResult PoolShrinker::Shrink(absl::FunctionRef<int64_t()> get_target_chunk_
   }
   while (get_boundary_chunk_count() < allocator.chunk_count_)
     pool_.queues.RaiseBoundary(/*is_new_chunk=*/false);
+  allocator.first_closed_index_ = SIZE_MAX;
   allocator.is_shrinking_ = false;
 
   if (allocator.chunk_count_ <= get_target_chunk_count()) return {};

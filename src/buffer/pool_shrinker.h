@@ -21,6 +21,8 @@ class PoolShrinker {
  private:
   void EvictByFrequency(size_t kept_page_count, absl::FunctionRef<bool()> is_cancelled);
   bool TryEvict(Frame& frame);
+  // Returns an empty frame below the boundary, or null.
+  Frame* TryAcquireSurvivingFrame();
   void TryMove(Frame& frame);
   void EmptyChunk(int64_t chunk_index);
   void YieldIfAllowed() const;

@@ -46,6 +46,8 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
       ->check(CLI::Range(1, 86400));
   command->add_flag("--pipeline", options->uses_pipelines,
                     "In the on-sale, send a statement whose result is not needed together with the next one");
+  command->add_option("--resize-option", options->resize_options,
+                      "NAME=VALUE for tusker_set_resize_option, during shrink, growth or oscillation");
   if (!scenario.variants.empty()) {
     options->variant = scenario.variants[0];
     command->add_option("--variant", options->variant)

@@ -248,6 +248,20 @@ void CheckStackDepth() {
   }
 }
 
+InterruptionScope::InterruptionScope(const void* source, void (*check)(const void*))
+    : source_(source), check_(check) {
+  if (current_fiber != nullptr) outer_ = std::exchange(current_fiber->interruption_scope, this);
+}
+
+InterruptionScope::~InterruptionScope() {
+  if (current_fiber != nullptr) current_fiber->interruption_scope = outer_;
+}
+
+void InterruptionScope::CheckInterruption() {
+  const InterruptionScope* scope = current_fiber != nullptr ? current_fiber->interruption_scope : nullptr;
+  if (scope != nullptr && scope->source_ != nullptr) scope->check_(scope->source_);
+}
+
 int64_t GetFiberStackCount() { return stack_count.load(std::memory_order_relaxed); }
 
 }  // namespace tusker::io

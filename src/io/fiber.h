@@ -27,6 +27,31 @@ void YieldIfNeeded();
 // Throws 54001 if little stack remains. Call it in every recursion whose depth depends on input.
 void CheckStackDepth();
 
+// While it exists, the waits of this fiber that call CheckInterruption can be ended by `source`, which is any
+// object with a method `void CheckInterruption() const` that throws. Does nothing outside a fiber.
+class InterruptionScope {
+ public:
+  // Suspends the outer scopes.
+  InterruptionScope() : InterruptionScope(nullptr, nullptr) {}
+  template <typename Source>
+  explicit InterruptionScope(const Source* source)
+      : InterruptionScope(
+            source, [](const void* erased) { static_cast<const Source*>(erased)->CheckInterruption(); }) {}
+  InterruptionScope(const InterruptionScope&) = delete;
+  InterruptionScope& operator=(const InterruptionScope&) = delete;
+  ~InterruptionScope();
+
+  // Calls the source of the innermost scope, if it has one.
+  static void CheckInterruption();
+
+ private:
+  InterruptionScope(const void* source, void (*check)(const void*));
+
+  const void* const source_;
+  void (*const check_)(const void*);
+  const InterruptionScope* outer_ = nullptr;
+};
+
 // Stacks in the process, running, parked or cached. For memory accounting.
 int64_t GetFiberStackCount();
 

@@ -11,6 +11,8 @@
 
 namespace tusker::io {
 
+class InterruptionScope;
+
 // One stack, which runs one body after another.
 class Fiber {
  public:
@@ -36,6 +38,8 @@ class Fiber {
   size_t MeasureFreeStackBytes();
   // The fiber must be the current one.
   void YieldIfTimeSliceIsOver();
+
+  const InterruptionScope* interruption_scope = nullptr;  // The innermost one.
 
  private:
   // The C++ runtime's list of exceptions in flight (__cxa_eh_globals), which is per thread.

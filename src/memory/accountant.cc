@@ -1,5 +1,7 @@
 #include "memory/accountant.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -159,11 +161,13 @@ bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes) {
 
 void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes) {
   waiting_bytes_ += bytes;
+  const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= bytes; };
   const int64_t timeout_ns =
       held_bytes > 0 || consumer == Consumer::kOperators ? kHolderTimeoutNs : kNewWorkTimeoutNs;
   int64_t progress_ns = io::GetMonotonicNs();
   int64_t max_free_bytes = GetFreeBytes();
   while (!TryChargeOrReclaim(consumer, bytes)) {
+    io::InterruptionScope::CheckInterruption();
     const int64_t max_cap_bytes = max_cap_bytes_.load();
     const int64_t fixed_bytes = kFixedReserveBytes + GetUsedBytes(Consumer::kRuntime) +
                                 std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
@@ -174,7 +178,6 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     }
     const bool is_deadlocked = io::GetMonotonicNs() - progress_ns >= timeout_ns;
     if (held_bytes + bytes + fixed_bytes > max_cap_bytes || is_deadlocked) {
-      waiting_bytes_ -= bytes;
       ThrowError(sqlstate::kOutOfMemory,
                  "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
                  held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);
@@ -185,7 +188,6 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     memory_released_.WaitUntil(
         lock, io::GetMonotonicNs() + (awaits_grant ? kGrantRetryIntervalNs : kRetryIntervalNs));
   }
-  waiting_bytes_ -= bytes;
 }
 
 void Accountant::ForceCharge(Consumer consumer, int64_t bytes) {

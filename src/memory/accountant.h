@@ -50,7 +50,7 @@ class Reservation {
   // Also asks caches to give way, and may park for that. False means: spill.
   [[nodiscard]] bool TryGrowOrReclaim(int64_t bytes);
   // Reclaims, asks for a larger size, and parks until the bytes are free. Throws 53200 if they cannot fit at
-  // the maximum size. Hold no latch.
+  // the maximum size, or what the fiber's io::InterruptionScope throws. Hold no latch.
   void Grow(int64_t bytes);
   // Never fails or parks: draws on the fixed reserve under the cap. For small amounts that cannot wait, such
   // as those of a lock holder that is committing.

@@ -40,8 +40,11 @@ void MappedRegion::Release(size_t offset, size_t byte_count) {
 }
 
 void MappedRegion::Populate(size_t offset, size_t byte_count) {
-  // Before Linux 5.14 this fails, and the first write faults instead.
-  madvise(data_ + offset, byte_count, MADV_POPULATE_WRITE);
+  // MADV_POPULATE_WRITE would hold the address space's lock throughout, and so stall a thread that maps a
+  // fiber's stack. An atomic OR with zero faults the page in, and preserves concurrent writes.
+  for (size_t index = offset; index < offset + byte_count; index += kSystemPageBytes) {
+    asm volatile("lock orb $0, %0" : "+m"(data_[index]) : : "cc");
+  }
 }
 
 void MappedRegion::EnableHugePages(size_t offset) {

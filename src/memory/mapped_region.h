@@ -18,7 +18,7 @@ class MappedRegion {
 
   // Returns the whole system pages inside the range to the operating system. They stay readable, as zeros.
   void Release(size_t offset, size_t byte_count);
-  // Faults the range in, where the kernel supports that.
+  // Faults the range in. Other threads may be using it.
   void Populate(size_t offset, size_t byte_count);
   // Asks for transparent huge pages from `offset` to the end. The rest of the region never uses them.
   void EnableHugePages(size_t offset);

@@ -14,7 +14,6 @@ using memory::Consumer;
 constexpr double kSaturatedBacklogFraction = 0.5;
 constexpr double kIdleCpuCores = 0.03;
 constexpr double kIdleMissesPerSecond = 20;
-constexpr double kFullPoolFraction = 0.85;
 // Cached plans beyond this are dropped in a shrink, so they are no reason to stay large.
 constexpr int64_t kNeededPlanBytes = 2 * kMiB;
 
@@ -76,8 +75,12 @@ LoadSample LoadSampler::TakeSample(int64_t now_ns, const ResizeOptions& options)
                                  ? curve.distinct_page_count * static_cast<int64_t>(page::kPageBytes)
                                  : autoscaler::ChooseWorkingSetBytes(curve, scale_, activity);
   inputs.cache_units = autoscaler::GetCacheUnits(sample.working_set_bytes, scale_);
-  inputs.has_unused_frames = static_cast<double>(pool.resident_bytes - pool.scan_ring_bytes) <
-                             kFullPoolFraction * static_cast<double>(pool.limit_bytes);
+  // The margin in `cache_units` absorbs the estimate's noise, so it is no reason to grow. When the hot set
+  // moves, the estimate overshoots for seconds, and growth in step with the misses does not follow it.
+  if (sample.working_set_bytes > pool.limit_bytes) {
+    inputs.max_cache_growth_units =
+        autoscaler::GetFillableUnits(pool.resident_bytes - pool.scan_ring_bytes, misses_per_second_, scale_);
+  }
   if (misses_per_second_ >= kIdleMissesPerSecond) {
     inputs.excess_miss_ratio =
         misses_per_second_ / accesses_per_second_ - curve.GetMissRatio(pool.limit_bytes);

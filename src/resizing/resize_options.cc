@@ -32,7 +32,9 @@ int64_t ParseHoldNs(std::string_view value, int64_t max_hold_ns) {
 }  // namespace
 
 void ResizeOptions::Set(std::string_view name, std::string_view value) {
-  if (name == "hold_seconds") {
+  if (name == "all" && value == "default") {
+    *this = {};
+  } else if (name == "hold_seconds") {
     autoscaler.hold_ns = ParseHoldNs(value, autoscaler.max_hold_ns);
   } else if (name == "scaling") {
     autoscaler.follows_demand = ParseChoice(name, value, "follow_demand", "hold");
@@ -43,11 +45,17 @@ void ResizeOptions::Set(std::string_view name, std::string_view value) {
     counts_distinct_pages = ParseChoice(name, value, "distinct_pages", "curve");
   } else if (name == "prewarm") {
     prewarms = ParseChoice(name, value, "on", "off");
+  } else if (name == "merge_misses") {
+    miss_control.merges_misses = ParseChoice(name, value, "on", "off");
+  } else if (name == "read_ahead") {
+    miss_control.reads_ahead = ParseChoice(name, value, "on", "off");
+  } else if (name == "prefault") {
+    miss_control.prefaults = ParseChoice(name, value, "on", "off");
   } else {
     ThrowError(
         sqlstate::kInvalidParameterValue,
-        R"(unknown resize option "{}"; the options are hold_seconds, scaling, shrink_victims, estimator )"
-        "and prewarm",
+        R"(unknown resize option "{}"; the options are hold_seconds, scaling, shrink_victims, estimator, )"
+        "prewarm, merge_misses, read_ahead and prefault",
         name);
   }
 }

@@ -9,7 +9,7 @@
 namespace tusker::resizing {
 
 struct ResizeOptions {
-  // Throws 22023 for an unknown name or value.
+  // Throws 22023 for an unknown name or value. ("all", "default") restores every option.
   void Set(std::string_view name, std::string_view value);
 
   autoscaler::Settings autoscaler;
@@ -18,6 +18,7 @@ struct ResizeOptions {
   // the request rate and the cold traffic, so it is only a baseline for benchmarks (journal/working-set.md).
   bool counts_distinct_pages = false;
   bool prewarms = true;
+  buffer::MissControl miss_control;
 };
 
 }  // namespace tusker::resizing

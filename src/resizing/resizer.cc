@@ -57,7 +57,9 @@ void Resizer::RequestShrink(int max_units) {
 
 control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }
 
-std::vector<control::ResizeEvent> Resizer::GetHistory() { return controller_->GetStatusBoard().GetHistory(); }
+std::vector<control::ResizeEvent> Resizer::GetHistory() {
+  return controller_->GetHistoryKeeper().GetHistory();
+}
 
 void Resizer::NotifyActivity() { controller_->NotifyActivity(); }
 

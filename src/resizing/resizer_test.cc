@@ -11,6 +11,7 @@
 #include "common/error.h"
 #include "io/fiber.h"
 #include "io/system_loop.h"
+#include "resizing/history_store.h"
 #include "resizing/hot_page_list.h"
 #include "resizing/memory_monitor.h"
 #include "resizing/resize_options.h"
@@ -149,6 +150,39 @@ TEST_F(ResizerTest, PrewarmsFromStoredListAtStart) {
   }
   StartAt(2);
   EXPECT_TRUE(WaitUntil([&] { return pool_->IsCached(1000) && pool_->IsCached(2999); }));
+}
+
+TEST_F(ResizerTest, HistoryAndUnitSecondsSurviveRestart) {
+  StartAt(1);
+  SetBounds(8, 8);
+  ASSERT_TRUE(WaitForUnits(8));
+  const double unit_seconds = resizer_->GetStatus().unit_seconds;
+  resizer_.reset();
+  volume_.WaitForCommitPoint(volume_.GetAppendedLsn(), io::kNoDeadline);
+  StartAt(8);
+  EXPECT_GE(resizer_->GetStatus().unit_seconds, unit_seconds);
+  SetBounds(4, 4);
+  ASSERT_TRUE(WaitUntil([&] { return resizer_->GetHistory().size() == 2; }));
+  EXPECT_EQ(resizer_->GetHistory().front().new_units, 8);
+  EXPECT_EQ(resizer_->GetHistory().back().new_units, 4);
+}
+
+TEST(HistoryStoreTest, KeepsLatestEventsAndTruncatesReasons) {
+  buffer::TestPool test_pool(128);
+  EXPECT_FALSE(LoadUsageTotals(test_pool.GetPool()));
+  for (int number = 0; number < 1300; ++number) {
+    const control::ResizeEvent event{number, number, number + 1, std::string(number % 300, 'r')};
+    SaveHistory(test_pool.GetPool(), {.page_hits = number}, &event);
+  }
+  test_pool.Flush();
+  test_pool.Crash();
+  EXPECT_EQ(LoadUsageTotals(test_pool.GetPool()).value_or(UsageTotals{}).page_hits, 1299);
+  const std::vector<control::ResizeEvent> events = LoadHistory(test_pool.GetPool());
+  ASSERT_EQ(events.size(), kMaxHistoryEventCount);
+  for (int number = 1300 - kMaxHistoryEventCount; const control::ResizeEvent& event : events) {
+    EXPECT_EQ(event.old_units, number);
+    EXPECT_EQ(event.reason, std::string(std::min(number++ % 300, 239), 'r'));
+  }
 }
 
 TEST(HotPageListTest, KeepsEvictedPagesBelowCurrentOnes) {

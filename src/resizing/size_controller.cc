@@ -22,6 +22,7 @@ constexpr int64_t kMaxScheduleSleepNs = 60 * kSecond;
 constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
+constexpr int64_t kPlanShareDivisor = 24;
 constexpr int64_t kMinLogBufferBytes = 2 * kMiB;
 
 // Three sixteenths of the memory that each unit adds beside the pool.
@@ -38,6 +39,7 @@ SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Ac
       accountant_(accountant),
       host_(host),
       scale_{config.assignment.pool_bytes_per_unit},
+      history_(loop, fibers_, pool, config.initial_units),
       assignment_(config.assignment),
       memory_monitor_(accountant),
       grant_trimmer_(accountant, memory_monitor_, host),
@@ -83,6 +85,7 @@ void SizeController::WakeFromSleep() {
 
 void SizeController::RunDecisions() {
   sampler_.Reset(GetNowNs());
+  history_.Start();
   prewarmer_.StartPrewarm();
   while (true) {
     ReadMailbox();
@@ -130,6 +133,7 @@ void SizeController::ReadMailbox() {
   }
   is_stopping_ = mailbox_.is_stopping;
   options_ = mailbox_.options;
+  pool_.SetMissControl(options_.miss_control);
 }
 
 void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedules) {
@@ -139,6 +143,7 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   if ((previous.is_idle || previous.memory_units > std::max(min_units_, units_ * 3 / 4)) &&
       now_ns - last_release_ns_ >= kReleaseIntervalNs) {
     last_release_ns_ = now_ns;
+    TrimPlans(units_);
     host_.ReleaseIdleMemory();
     memory_monitor_.Purge();
   } else {
@@ -161,6 +166,7 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   target_units_ = policy_.target_units;
   reason_ = policy_.reason;
 
+  history_.SaveIfDue();
   prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(assignment_.max_units) / page::kPageBytes);
 }
 
@@ -266,6 +272,7 @@ std::string SizeController::TryShrink(int units) {
     return "pages in the memory to be released are being modified or read from storage";
   }
 
+  TrimPlans(units);
   const auto get_excess_bytes = [&] {
     return accountant_.GetUsedBytes() + Accountant::kFixedReserveBytes - scale_.GetMemoryCapBytes(units);
   };
@@ -291,6 +298,12 @@ std::string SizeController::TryShrink(int units) {
   return {};
 }
 
+void SizeController::TrimPlans(int units) {
+  const int64_t excess_bytes =
+      accountant_.GetUsedBytes(Consumer::kPlans) - scale_.GetMemoryCapBytes(units) / kPlanShareDivisor;
+  if (excess_bytes > 0) accountant_.Reclaim(excess_bytes, Accountant::kBufferPoolReclaimOrder);
+}
+
 std::string SizeController::DescribeMemoryShortage(int units) const {
   Consumer largest = Consumer::kRuntime;
   for (size_t index = 0; index < memory::kConsumerCount; ++index) {
@@ -311,7 +324,7 @@ void SizeController::ApplySize(int units) {
   if (units < std::min(units_, target_units_))
     reason = fmt::format("the host is short, and this database's share is {} units", host_max_units_);
   LogDebug("resized from {} to {} units: {}", units_, units, reason);
-  status_board_.AddEvent({loop_.GetClock().GetWallTimeUs(), units_, units, reason});
+  history_.AddEvent(units_, units, reason);
   const bool is_growth = units > std::exchange(units_, units);
   // A reader of the status must never see a cap below what the process may already use.
   if (is_growth) PublishStatus();
@@ -351,13 +364,17 @@ void SizeController::PublishStatus() {
     status.resize_state = "delayed";
     status.resize_reason = std::move(delay);
   }
-  status_board_.Publish(std::move(status), GetNowNs());
+  const std::lock_guard lock(status_mutex_);
+  status_ = std::move(status);
 }
 
 control::ComputeStatus SizeController::GetStatus() {
   const buffer::PoolStatistics pool = pool_.GetStatistics();
   const int64_t used_bytes = accountant_.GetUsedBytes();
-  control::ComputeStatus status = status_board_.GetStatus(GetNowNs());
+  std::unique_lock lock(status_mutex_);
+  control::ComputeStatus status = status_;
+  lock.unlock();
+  status.unit_seconds = history_.GetTotals().unit_seconds;
   status.buffer_pool_bytes = pool.resident_bytes;
   status.memory_used_bytes = used_bytes;
   status.session_count = host_.GetSessionCount();

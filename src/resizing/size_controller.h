@@ -11,13 +11,13 @@
 #include "autoscaler/policy.h"
 #include "io/sync.h"
 #include "resizing/grant_trimmer.h"
+#include "resizing/history_keeper.h"
 #include "resizing/load_sampler.h"
 #include "resizing/memory_monitor.h"
 #include "resizing/prewarmer.h"
 #include "resizing/resize_options.h"
 #include "resizing/resizer.h"
 #include "resizing/schedules.h"
-#include "resizing/status_board.h"
 
 namespace tusker::resizing {
 
@@ -57,7 +57,7 @@ class SizeController {
   }
 
   control::ComputeStatus GetStatus();
-  const StatusBoard& GetStatusBoard() const { return status_board_; }
+  const HistoryKeeper& GetHistoryKeeper() const { return history_; }
   buffer::BufferPool& GetPool() const { return pool_; }
   memory::Accountant& GetAccountant() const { return accountant_; }
   UnitScale GetScale() const { return scale_; }
@@ -74,6 +74,8 @@ class SizeController {
   void RunShrinks();
   // Returns why the shrink is delayed, or nothing if it is done or was cancelled.
   std::string TryShrink(int units);
+  // Keeps the plans of a past peak from displacing the pool of `units`.
+  void TrimPlans(int units);
   std::string DescribeMemoryShortage(int units) const;
 
   void ApplySize(int units);
@@ -86,8 +88,11 @@ class SizeController {
   memory::Accountant& accountant_;
   ResizeHost& host_;
   const UnitScale scale_;
-  StatusBoard status_board_;
   io::FiberGroup fibers_;
+  HistoryKeeper history_;
+
+  std::mutex status_mutex_;
+  control::ComputeStatus status_;  // The fields about the size. Guarded by status_mutex_.
 
   std::mutex mutex_;
   io::ConditionVariable wake_up_;

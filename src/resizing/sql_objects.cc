@@ -23,6 +23,7 @@ SizeController* function_controller = nullptr;
 
 void AddStatusRow(SizeController& controller, sql::VirtualRowSink& sink) {
   const control::ComputeStatus status = controller.GetStatus();
+  const UsageTotals totals = controller.GetHistoryKeeper().GetTotals();
   sink.AddRow({Value::FromInteger(status.units), Value::FromInteger(status.target_units),
                Value::FromInteger(status.min_units), Value::FromInteger(status.max_units),
                Value::FromBytes(status.resize_state), Value::FromBytes(status.resize_reason),
@@ -30,12 +31,12 @@ void AddStatusRow(SizeController& controller, sql::VirtualRowSink& sink) {
                Value::FromInteger(status.buffer_pool_limit_bytes),
                Value::FromInteger(status.working_set_bytes), Value::FromInteger(status.memory_used_bytes),
                Value::FromInteger(status.memory_cap_bytes), Value::FromInteger(status.session_count),
-               Value::FromInteger(status.page_hits), Value::FromInteger(status.page_misses),
+               Value::FromInteger(totals.page_hits), Value::FromInteger(totals.page_misses),
                Value::FromFloat(status.unit_seconds)});
 }
 
 void AddHistoryRows(SizeController& controller, sql::VirtualRowSink& sink) {
-  for (const control::ResizeEvent& event : controller.GetStatusBoard().GetHistory()) {
+  for (const control::ResizeEvent& event : controller.GetHistoryKeeper().GetHistory()) {
     sink.AddRow({Value::FromInteger(event.time_us - kTimestampEpochUs), Value::FromInteger(event.old_units),
                  Value::FromInteger(event.new_units), Value::FromBytes(event.reason)});
   }

@@ -44,6 +44,12 @@ class Database:
     def fix_size(self, units, wait=True):
         self.cluster.resize_database(self.name, units, units, wait)
 
+    def restart_compute(self):
+        old_pid = self.cluster.signal_compute(self.name)
+        wait_until(lambda: self.get_pid() not in (None, old_pid))
+        self.connection.close()
+        self.connection = self.connect()
+
     def load_rows(self):
         self.fix_size(64)
         self.connection.execute("CREATE TABLE item (id int PRIMARY KEY, amount int, padding text)")
@@ -95,6 +101,32 @@ def test_memory_returns_after_a_peak(loaded):
     assert last.new_units == 1 and "maximum" in last.reason
 
 
+def test_every_consumer_returns_its_memory_after_a_peak(loaded):
+    def measure_bytes_beside_pool():
+        pool_bytes = loaded.query_value("SELECT used_bytes FROM tusker_memory WHERE consumer = 'buffer_pool'")
+        return read_memory_bytes(loaded.get_pid()) - pool_bytes
+
+    def run_session(number):
+        with loaded.connect() as connection, connection.transaction():
+            connection.execute(f"SELECT id AS column_{number} FROM item ORDER BY padding OFFSET 1000 LIMIT 1")
+            connection.execute("UPDATE item SET amount = 1 WHERE id / 10000 = %s", [number])
+            connection.execute("SELECT pg_advisory_xact_lock(%s * 5000 + n) FROM generate_series(1, 5000) n",
+                               [number])
+            for index in range(200):
+                connection.execute(f"SELECT amount AS column_{number}_{index} FROM item WHERE id = 1")
+
+    loaded.fix_size(1)
+    loaded.restart_compute()
+    loaded.query_value("SELECT count(*) FROM item")
+    bytes_before = measure_bytes_beside_pool()
+    loaded.fix_size(64)
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(run_session, range(16)))
+    loaded.fix_size(1)
+    # 2 MiB of plans stay cached, and the allocator keeps its metadata.
+    wait_until(lambda: measure_bytes_beside_pool() < bytes_before + 6 * MIB)
+
+
 def test_shrink_during_sort(loaded):
     query = "SELECT id FROM item, generate_series(1, 3) n ORDER BY padding || n OFFSET %s"
     rows = loaded.shrink_during(lambda connection: connection.execute(query % (3 * ROW_COUNT - 3)).fetchall())
@@ -129,9 +161,16 @@ def test_shrink_under_old_snapshot(loaded):
         assert reader.execute("SELECT amount FROM item WHERE id = 1").fetchone()[0] == 0
         for _ in range(3):
             loaded.connection.execute("UPDATE item SET amount = amount + 1")
+        # TUSKER_SNAPSHOT_SECONDS=3600 ages the snapshot for an hour, under about 500 commits a second.
+        deadline = time.monotonic() + float(os.environ.get("TUSKER_SNAPSHOT_SECONDS", 0))
+        update_count = 0
+        while time.monotonic() < deadline:
+            update_count += loaded.connection.execute(
+                "UPDATE item SET amount = amount + 1 WHERE id = %s", [update_count % 5000 + 1]).rowcount
+            time.sleep(0.001)
         loaded.fix_size(2)
         assert reader.execute("SELECT sum(amount) FROM item").fetchone()[0] == 0
-    assert loaded.query_value("SELECT sum(amount) FROM item") == 3 * ROW_COUNT
+    assert loaded.query_value("SELECT sum(amount) FROM item") == 3 * ROW_COUNT + update_count
 
 
 def test_shrink_while_sessions_wait_for_one_lock(loaded):
@@ -254,9 +293,41 @@ def test_hot_pages_are_reloaded_after_a_crash(loaded):
     while time.monotonic() < deadline:
         loaded.query_value("SELECT count(*) FROM generate_series(1, 300000, 20) n "
                            "WHERE (SELECT amount FROM item WHERE id = n) = 0")
-    old_pid = loaded.cluster.signal_compute(loaded.name)
-    wait_until(lambda: loaded.get_pid() not in (None, old_pid))
-    wait_until(lambda: (loaded.cluster.get_database_status(loaded.name)["buffer_pool_bytes"] or 0) > 55 * MIB)
+    loaded.restart_compute()
+    wait_until(lambda: loaded.get_status().buffer_pool_bytes > 55 * MIB)
+
+
+def test_history_and_counters_survive_a_crash(loaded):
+    status = loaded.get_status()
+    loaded.fix_size(3)
+    history = loaded.connection.execute("SELECT * FROM tusker_resize_history").fetchall()
+    loaded.connection.execute("UPDATE item SET amount = 1 WHERE id = 1")  # Its commit flushes the log.
+    loaded.restart_compute()
+    wait_until(lambda: loaded.connection.execute("SELECT * FROM tusker_resize_history").fetchall() == history)
+    assert len(loaded.cluster.run_json("db", "history", loaded.name)["history"]) == len(history)
+    assert loaded.get_status().unit_seconds >= status.unit_seconds > 0
+    assert loaded.get_status().page_hits >= status.page_hits > 0
+
+
+def test_wait_for_memory_obeys_cancel_and_statement_timeout(empty):
+    empty.fix_size(2)
+    values = ",".join(f"({number})" for number in range(100_000))
+    query = f"SELECT count(*) FROM (VALUES {values}) list"
+    with empty.connect() as holder, empty.connect() as waiter, ThreadPoolExecutor(1) as executor:
+        for index in range(17):
+            holder.pgconn.prepare(b"large_%d" % index, b"SELECT %d -- %s" % (index, b"x" * MIB))
+        work = executor.submit(waiter.execute, query)
+        time.sleep(1)
+        assert not work.done()
+        waiter.cancel()
+        with pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
+            work.result()
+        waiter.execute("SET statement_timeout = 500")
+        with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+            waiter.execute(query)
+        holder.close()
+        waiter.execute("RESET statement_timeout")
+        assert waiter.execute(query).fetchone()[0] == 100_000
 
 
 def test_miss_ratio_curve_shows_the_working_set(loaded):

@@ -154,6 +154,7 @@ Progress RunPortal(ActiveSession& session) {
   Portal& portal = *session.running_portal;
   SessionClient& client = session.data.client;
   if (std::exchange(portal.is_waiting_for_lock, false)) portal.transaction->FinishLockWait();
+  const io::InterruptionScope interruption(&session.data.engine_state);
   const size_t output_mark = client.GetOutputMark();
   while (true) {
     try {

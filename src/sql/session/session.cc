@@ -170,7 +170,10 @@ Progress Session::RunQuery(std::string_view text) {
     StartStatement(portal, 0);
     return ContinueScript();
   }
-  script.statements = ParseStatements(script.text, script.arena, &accountant);
+  {
+    const io::InterruptionScope interruption(&data_.engine_state);
+    script.statements = ParseStatements(script.text, script.arena, &accountant);
+  }
   if (script.statements.empty()) {
     data_.client.SendEmptyQueryResponse();
     Sync();
@@ -205,6 +208,7 @@ Progress Session::ContinueScript() {
 
 void Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
   ActiveSession& session = Activate();
+  const io::InterruptionScope interruption(&data_.engine_state);
   if (name.empty()) data_.unnamed_statement.reset();
   std::shared_ptr<PreparedStatement> statement = name.empty()
                                                      ? PrepareUnnamedStatement(session, text, parameter_types)
@@ -323,6 +327,7 @@ Progress Session::Resume() {
 
 void Session::WriteCopyData(std::string_view data) {
   data_.engine_state.CheckInterruption();
+  const io::InterruptionScope interruption(&data_.engine_state);
   data_.active->running_portal->copy_in->Write(data);
 }
 

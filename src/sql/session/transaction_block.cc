@@ -1,6 +1,7 @@
 #include "sql/session/transaction_block.h"
 
 #include "common/check.h"
+#include "io/fiber.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/table/table_writer.h"
@@ -150,6 +151,7 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
 }
 
 void TransactionBlock::Commit() {
+  const io::InterruptionScope no_interruption;  // An appended commit must not be reported as canceled.
   if (scope_) {
     // An error from here on ends the block instead of leaving it failed.
     state_ = State::kImplicit;
@@ -177,7 +179,10 @@ void TransactionBlock::RunDeferredChecks() {
   scope_->transaction.EndStatement(statement);
 }
 
-void TransactionBlock::Rollback() { End(/*is_committed=*/false); }
+void TransactionBlock::Rollback() {
+  const io::InterruptionScope no_interruption;
+  End(/*is_committed=*/false);
+}
 
 void TransactionBlock::End(bool is_committed) {
   session_.EndPortals(/*first_serial=*/0, is_committed);
