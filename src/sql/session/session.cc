@@ -50,6 +50,13 @@ bool RecognizeText(ActiveSession& session, Portal& portal) {
   return true;
 }
 
+// Parsing a long text may wait for memory, so statement_timeout covers it too.
+void StartParseTimeout(SessionData& data, std::string_view text) {
+  if (text.size() <= kMaxUnchargedBytes) return;
+  const std::lock_guard lock(data.activity.lock);
+  data.SetDeadline(data.settings->statement_timeout_ns);
+}
+
 Value ParseParameter(ActiveSession& session, Portal& portal, Oid type, bool is_binary,
                      std::string_view bytes) {
   if (type == oid::kInvalid) type = oid::kText;
@@ -170,6 +177,7 @@ Progress Session::RunQuery(std::string_view text) {
     StartStatement(portal, 0);
     return ContinueScript();
   }
+  StartParseTimeout(data_, text);
   {
     const io::InterruptionScope interruption(&data_.engine_state);
     script.statements = ParseStatements(script.text, script.arena, &accountant);
@@ -209,6 +217,7 @@ Progress Session::ContinueScript() {
 void Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
   ActiveSession& session = Activate();
   const io::InterruptionScope interruption(&data_.engine_state);
+  StartParseTimeout(data_, text);
   if (name.empty()) data_.unnamed_statement.reset();
   std::shared_ptr<PreparedStatement> statement = name.empty()
                                                      ? PrepareUnnamedStatement(session, text, parameter_types)
