@@ -26,6 +26,10 @@ paths:
               required: [name, zone, address]
               properties: {name: {type: string}, zone: {type: string}, address: {type: string}}
       responses: *responses
+  /v1/leader:
+    get:
+      summary: Check whether this controller leads
+      responses: *responses
   /v1/nodes/{name}:
     parameters: &name
       - {name: name, in: path, required: true, schema: {type: string}}

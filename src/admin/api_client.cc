@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int64_t kRequestTimeoutNs = 30 * kSecond;
+constexpr int64_t kProbeTimeoutNs = 2 * kSecond;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 
 std::string EscapePathSegment(const std::string& text) {
@@ -24,6 +25,10 @@ std::string EscapePathSegment(const std::string& text) {
     escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
   }
   return escaped;
+}
+
+bool IsUnavailable(const absl::StatusOr<service::HttpResponse>& response) {
+  return response.ok() ? response->status == 503 : absl::IsUnavailable(response.status());
 }
 
 }  // namespace
@@ -50,9 +55,15 @@ json ApiClient::Call(const std::string& method, const std::string& path, const j
   io::RunOnFiber(thread_.GetLoop(), [&] {
     for (size_t attempt_count = 1;; ++attempt_count) {
       const size_t index = controller_index_;
-      response = controllers_[index].Send(
-          request, method == "GET" ? std::max(timeout_ns, 2 * kSecond) : kRequestTimeoutNs);
-      if (response.ok() ? response->status != 503 : !absl::IsUnavailable(response.status())) return;
+      // A controller that hangs must not use up the request's timeout while another one leads.
+      const bool needs_probe = controllers_.size() > 1;
+      if (needs_probe)
+        response = controllers_[index].Send({"GET", "/v1/leader", "", endpoint_.token}, kProbeTimeoutNs);
+      if (!needs_probe || !IsUnavailable(response)) {
+        response = controllers_[index].Send(
+            request, method == "GET" ? std::max(timeout_ns, kProbeTimeoutNs) : kRequestTimeoutNs);
+      }
+      if (!IsUnavailable(response)) return;
       controller_index_ = (index + 1) % controllers_.size();
       if (attempt_count >= controllers_.size() && io::GetMonotonicNs() >= deadline_ns) return;
       io::SleepFor(kPollIntervalNs);

@@ -9,6 +9,9 @@ namespace {
 
 constexpr int64_t kMinRetryDelayNs = 10 * kMillisecond;
 constexpr int64_t kMaxRetryDelayNs = 500 * kMillisecond;
+// With several servers. It is short enough for an agent to pass a controller that hangs, and to reach the new
+// leader before that one declares the host dead.
+constexpr int64_t kConnectTimeoutNs = 1 * kSecond;
 
 }  // namespace
 
@@ -37,6 +40,7 @@ void ReconnectingChannel::Reconnect() {
 void ReconnectingChannel::Connect() {
   rpc::Channel::Handlers handlers = handlers_;
   handlers.on_ready = [this](rpc::Channel& channel) {
+    environment_.loop.CancelTimer(retry_timer_);
     retry_delay_ns_ = 0;
     if (handlers_.on_ready) handlers_.on_ready(channel);
   };
@@ -46,6 +50,8 @@ void ReconnectingChannel::Connect() {
   };
   channel_ = rpc::Channel::Connect(environment_, addresses_[attempt_count_++ % addresses_.size()],
                                    cluster_key_, std::move(handlers));
+  if (addresses_.size() > 1)
+    retry_timer_ = environment_.loop.RunAfter(kConnectTimeoutNs, [this] { Reconnect(); });
 }
 
 }  // namespace tusker::control

@@ -156,6 +156,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
     Result (Api::*handle)(const Call&);
   };
   static constexpr Route kRoutes[] = {
+      {"GET", "/v1/leader", &Api::ConfirmLeader},
       {"GET", "/v1/nodes", &Api::ListNodes},
       {"POST", "/v1/nodes", &Api::AddStorageNode},
       {"PATCH", "/v1/nodes/*", &Api::DrainNode},
@@ -201,6 +202,10 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
     }
   }
   return absl::NotFoundError(fmt::format("the API has no {} {}", request.method, target.first));
+}
+
+Api::Result Api::ConfirmLeader(const Call& /*call*/) {
+  return MakeEmptyReply(store_.IsLeader() ? absl::OkStatus() : MakeNotLeaderError());
 }
 
 Api::Result Api::ListNodes(const Call& /*call*/) {

@@ -42,6 +42,7 @@ class Api {
 
   Result Dispatch(const service::HttpRequest& request);
 
+  Result ConfirmLeader(const Call& call);
   Result ListNodes(const Call& call);
   Result AddStorageNode(const Call& call);
   Result DrainNode(const Call& call);

@@ -42,7 +42,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
   RunWhileLeading(200 * kMillisecond, [this] { membership_.ReplaceMembers(); });
-  RunWhileLeading(1 * kSecond, [this] { membership_.RebuildVolumes(); });
+  RunWhileLeading(1 * kSecond, [this] { membership_.ChangeVolumesWithoutWriters(); });
   RunWhileLeading(2 * kSecond, [this] { rebalancer_.MoveDatabasesOffDrainingHosts(); });
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });

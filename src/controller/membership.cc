@@ -12,7 +12,17 @@ namespace {
 constexpr size_t kMaxConcurrentChangeCount = 32;
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 // The nodes go on copying between attempts.
-constexpr int64_t kRebuildAttemptTimeoutNs = 15 * kSecond;
+constexpr int64_t kAttemptTimeoutNs = 15 * kSecond;
+constexpr int64_t kPollIntervalNs = 100 * kMillisecond;
+
+bool HasCopies(const DatabaseRecord& record) {
+  return record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
+}
+
+bool IsChangingWithoutWriter(const DatabaseRecord& record) {
+  return HasCopies(record) && !record.next_members.empty() &&
+         (record.is_rebuilding || record.state == DatabaseState::kDropped);
+}
 
 }  // namespace
 
@@ -52,7 +62,7 @@ void Membership::ReplaceMembers() {
   std::vector<control::DatabaseId> waiting_ids;
   size_t active_count = 0;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kReady || record.is_rebuilding) continue;
+    if (!HasCopies(record) || record.is_rebuilding) continue;
     const std::vector<storage::Member>& members = record.assignment.members;
     if (!record.next_members.empty()) {
       ids.push_back(id);
@@ -142,30 +152,49 @@ absl::Status Membership::StartRebuild(const std::string& name) {
   });
 }
 
-void Membership::RebuildVolumes() {
+void Membership::ChangeVolumesWithoutWriters() {
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == DatabaseState::kReady && record.is_rebuilding) ids.push_back(id);
+    // Opening a volume under an old record would fence the writer of a database that was undropped since.
+    if (IsChangingWithoutWriter(record) && (record.is_rebuilding || store_.IsAudited(id))) ids.push_back(id);
   }
   io::ForEachConcurrently(ids.size(), kMaxConcurrentChangeCount, [&](size_t index) {
-    const absl::Status status = RebuildVolume(ids[index]);
-    if (!status.ok()) LogWarning("the rebuild of {:016x} goes on: {}", ids[index], GetStatusMessage(status));
+    const absl::Status status = ChangeWithoutWriter(ids[index]);
+    if (!status.ok()) LogWarning("membership of {:016x}: {}", ids[index], GetStatusMessage(status));
   });
 }
 
-absl::Status Membership::RebuildVolume(control::DatabaseId id) {
-  volume::QuorumVolumeOptions options{.volume_id = id, .cluster_key = cluster_key_};
+absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
+  DatabaseRecord initial;
   TUSKER_RETURN_IF_ERROR(fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
-    if (record.state != DatabaseState::kReady || !record.is_rebuilding)
-      return absl::AbortedError("it has ended");
-    options.generation = record.rebuild_generation = fleet_.MakeGeneration(record);
-    options.members = record.next_members;
-    options.max_rollback_nodes = record.assignment.max_rollback_nodes;
-    options.opening_max_rollback_nodes = record.assignment.opening_max_rollback_nodes;
+    if (!IsChangingWithoutWriter(record)) return absl::AbortedError("the change has ended");
+    record.controller_generation = fleet_.MakeGeneration(record);
+    initial = record;
     return absl::OkStatus();
   }));
-  TUSKER_RETURN_IF_ERROR(
-      volume::RebuildVolume(environment_, options, io::GetMonotonicNs() + kRebuildAttemptTimeoutNs));
+  const volume::QuorumVolumeOptions options{
+      .volume_id = id,
+      .generation = initial.controller_generation,
+      .members = initial.is_rebuilding ? initial.next_members : initial.assignment.members,
+      .cluster_key = cluster_key_,
+      .max_rollback_nodes = initial.assignment.max_rollback_nodes,
+      .opening_max_rollback_nodes = initial.assignment.opening_max_rollback_nodes};
+  const absl::Status status =
+      initial.is_rebuilding
+          ? volume::RebuildVolume(environment_, options, io::GetMonotonicNs() + kAttemptTimeoutNs)
+          : OpenAndChangeMembers(options, initial.next_members);
+
+  const DatabaseRecord* const stored = store_.FindDatabase(id);
+  if (store_.IsLeader() && (stored == nullptr || stored->state == DatabaseState::kPurging)) {
+    // The open volume may have created copies again after the purge had deleted them.
+    for (const storage::Member& member : initial.ListAllMembers())
+      nodes_.GetChannels()
+          .Call(member.address, storage::DeleteVolumeRequest{id}, kCallTimeoutNs)
+          .IgnoreError();
+    return absl::OkStatus();
+  }
+  // AdvanceChange records the end of an ordinary change.
+  if (!status.ok() || !initial.is_rebuilding) return status;
   return fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
     if (record.next_members != options.members) return absl::AbortedError("other members were chosen");
     LogInfo("database {} is rebuilt", record.assignment.database_name);
@@ -174,6 +203,24 @@ absl::Status Membership::RebuildVolume(control::DatabaseId id) {
     record.is_rebuilding = false;
     return absl::OkStatus();
   });
+}
+
+absl::Status Membership::OpenAndChangeMembers(const volume::QuorumVolumeOptions& options,
+                                              const std::vector<storage::Member>& next_members) {
+  const int64_t deadline_ns = io::GetMonotonicNs() + kAttemptTimeoutNs;
+  memory::Accountant accountant;
+  TUSKER_ASSIGN_OR_RETURN(const auto volume,
+                          volume::QuorumVolume::Open(environment_, accountant, options, deadline_ns));
+  volume->ChangeMembers(next_members);
+  bool is_changing = true;
+  while (is_changing && io::GetMonotonicNs() < deadline_ns) {
+    io::SleepFor(kPollIntervalNs);
+    const DatabaseRecord* const record = store_.FindDatabase(options.volume_id);
+    is_changing =
+        record != nullptr && IsChangingWithoutWriter(*record) && record->next_members == next_members;
+  }
+  volume->Close();
+  return is_changing ? absl::DeadlineExceededError("the newcomer is still copying") : absl::OkStatus();
 }
 
 }  // namespace tusker::controller

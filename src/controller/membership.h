@@ -1,12 +1,13 @@
 #pragma once
 
 #include "controller/fleet.h"
+#include "volume/options.h"
 
 namespace tusker::controller {
 
 // Moves the copies of volumes off storage nodes that are draining or have long been down. The volume's writer
 // does the change; the controller stores the goal, repeats the request, and records the result. A volume that
-// has lost its write quorum has no writer, so the controller rebuilds it itself.
+// is dropped or has lost its write quorum has no writer, so the controller opens it itself.
 class Membership {
  public:
   Membership(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, Fleet& fleet,
@@ -20,7 +21,7 @@ class Membership {
 
   // Both park, and are called periodically.
   void ReplaceMembers();
-  void RebuildVolumes();
+  void ChangeVolumesWithoutWriters();
 
   // Stores the goal of replacing the three members that are down. The operator has confirmed that they are
   // destroyed.
@@ -33,7 +34,9 @@ class Membership {
       const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const;
   absl::Status AdvanceChange(control::DatabaseId id);
   bool IsCommitted(control::DatabaseId id, const std::vector<storage::Member>& members);
-  absl::Status RebuildVolume(control::DatabaseId id);
+  absl::Status ChangeWithoutWriter(control::DatabaseId id);
+  absl::Status OpenAndChangeMembers(const volume::QuorumVolumeOptions& options,
+                                    const std::vector<storage::Member>& next_members);
 
   const io::Environment environment_;
   StateStore& store_;

@@ -26,13 +26,14 @@ struct DatabaseRecord {
   std::vector<storage::Member> next_members;
   // Rises with each change. It decides between this record and its copies on the storage nodes.
   uint64_t version = 1;
-  // The controller, and not a writer, changes to `next_members`, under `rebuild_generation`.
+  // The change to `next_members` is forced, without a quorum of the old members.
   bool is_rebuilding = false;
-  uint64_t rebuild_generation = 0;
+  // The last one under which the controller itself opened the volume.
+  uint64_t controller_generation = 0;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
-                next_members, version, is_rebuilding, rebuild_generation)
+                next_members, version, is_rebuilding, controller_generation)
 
-  uint64_t GetMaxGeneration() const { return std::max(assignment.generation, rebuild_generation); }
+  uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.
   std::vector<storage::Member> ListAllMembers() const {
     std::vector<storage::Member> members = assignment.members;

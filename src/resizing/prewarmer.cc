@@ -34,10 +34,12 @@ void Prewarmer::SaveIfDue(int64_t now_ns, size_t max_page_count) {
   const buffer::PoolStatistics pool = pool_.GetStatistics();
   const int64_t change_count = pool.miss_count - pool.scan_miss_count;
   const int64_t resident_count = pool.resident_bytes / static_cast<int64_t>(page::kPageBytes);
-  if (change_count - saved_change_count_ <
+  // Inserts fill the pool without a miss.
+  if (std::max(change_count - saved_change_count_, resident_count - saved_resident_count_) <
       std::max(kMinChangedPageCount, resident_count / kChangedPageDivisor))
     return;
   saved_change_count_ = change_count;
+  saved_resident_count_ = resident_count;
   last_save_ns_ = now_ns;
   max_page_count_ = max_page_count;
   is_save_requested_ = true;

@@ -37,6 +37,7 @@ class Prewarmer {
   size_t max_page_count_ = 0;
   int64_t last_save_ns_ = 0;
   int64_t saved_change_count_ = 0;
+  int64_t saved_resident_count_ = 0;
 };
 
 }  // namespace tusker::resizing

@@ -51,7 +51,7 @@ def keep_committing(url):
 def test_losing_one_controller_or_etcd_member_is_not_noticed(start_cluster, signal_number):
     cluster = start_cluster("--gateways", "1", "--controllers", "2", "--compute-hosts", "2")
     url = create_with_row(cluster, "a")
-    generation = cluster.get_database_status("a")["generation"]
+    cluster.create_database("b")
     with keep_committing(url):
         for index, name in enumerate((find_leader(cluster)["name"], *ETCD_NAMES)):
             pid = cluster.get_node(name)["pid"]
@@ -60,7 +60,7 @@ def test_losing_one_controller_or_etcd_member_is_not_noticed(start_cluster, sign
             if signal_number == signal.SIGSTOP:
                 signal_all([pid], signal.SIGCONT)
             cluster.run("up")
-    assert cluster.get_database_status("a")["generation"] == generation
+    assert {database["generation"] for database in list_databases(cluster).values()} == {1}
 
 
 def test_database_resizes_while_the_control_plane_is_down(start_cluster):
@@ -154,10 +154,10 @@ def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
     old = {name: status for name, status in list_databases(cluster).items() if status["host"] == "agent-2"}
     connections = {name: psycopg.connect(urls[name], autocommit=True) for name in old}
     old_pids = [status["pid"] for status in old.values()]
-    agent_pid = cluster.get_node("agent-2")["pid"]
-    signal_all([agent_pid, *old_pids], signal.SIGSTOP)
+    cluster.signal_node("agent-2")
+    signal_all(old_pids, signal.SIGSTOP)
     for name in old:
-        with pytest.raises(psycopg.errors.CrashShutdown):
+        with pytest.raises(psycopg.OperationalError, match="compute process ended"):
             connections[name].execute("INSERT INTO t VALUES (100)")
         assert query_value(urls[name], "INSERT INTO t VALUES (2) RETURNING id") == 2
     assert {status["host"] for status in list_databases(cluster).values()} == {"agent-1", "agent-3"}
@@ -165,7 +165,8 @@ def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
     # The host comes back while no controller can tell it that its assignments are old.
     stop_nodes(cluster, "controller-1")
     connections = {name: psycopg.connect(urls[name], autocommit=True) for name in old}
-    signal_all([agent_pid, *old_pids], signal.SIGCONT)
+    signal_all(old_pids, signal.SIGCONT)
+    start_nodes(cluster, "agent-2")
     logs = list(cluster.data_directory.glob("nodes/agent-2/data/computes/*/log"))
     assert len(logs) == len(old) > 0
     wait_until(lambda: all("supersedes" in log.read_text() for log in logs))

@@ -118,9 +118,10 @@ def test_new_compute_is_prewarmed(two_hosts):
     with psycopg.connect(two_hosts.create_database("a", 8, 8), autocommit=True) as connection:
         connection.execute("CREATE TABLE t (id int PRIMARY KEY, padding text)")
         connection.execute("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 14000) n")
-        lookups = "SELECT sum(length((SELECT padding FROM t WHERE id = n))) FROM generate_series(1, 14000, 7) n"
-        for _ in range(3):
-            connection.execute(lookups)
+        lookups = "SELECT sum(length((SELECT padding FROM t WHERE id = n)))"
+        lookups += " FROM generate_series(1, 14000, 7) n"
+        for _ in range(13):  # The hot page list is saved after 10 s.
+            connection.execute(lookups + "; SELECT pg_sleep(1)")
 
         def read_status(column):
             return connection.execute(f"SELECT {column} FROM tusker_status").fetchone()[0]

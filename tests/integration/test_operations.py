@@ -41,8 +41,9 @@ def create_certificate(stem):
 def get_http_status(url, authority_path, token=""):
     """None if the server's certificate is not trusted."""
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    context = ssl.create_default_context(cafile=authority_path)
     try:
-        return urllib.request.urlopen(request, context=ssl.create_default_context(cafile=authority_path)).status
+        return urllib.request.urlopen(request, context=context).status
     except urllib.error.HTTPError as error:
         return error.code
     except urllib.error.URLError:
@@ -143,7 +144,8 @@ def test_usage_survives_restarts_moves_and_a_purge(start_cluster):
 
 def test_gateway_certificate_rotates_without_a_disconnect(start_cluster):
     cluster = start_cluster("--gateways", "1")
-    url = create_with_row(cluster, "a") + f"?sslmode=verify-full&sslrootcert={cluster.data_directory}/gateway.crt"
+    url = create_with_row(cluster, "a")
+    url += f"?sslmode=verify-full&sslrootcert={cluster.data_directory}/gateway.crt"
 
     def can_connect():
         with contextlib.suppress(psycopg.OperationalError):
@@ -171,7 +173,8 @@ def test_controller_credentials_rotate_without_a_restart(start_cluster, tmp_path
     command = [BIN_DIRECTORY / "tusker-controller", "--config", f"{controller['data_dir']}/config.toml"]
     for prefix in ("--", "--metrics-"):
         command += [f"{prefix}tls-certificate={stem}.crt", f"{prefix}tls-key={stem}.key"]
-    api_url, metrics_url = f"https://{controller['address']}", f"https://{controller['metrics_address']}/metrics"
+    api_url = f"https://{controller['address']}"
+    metrics_url = f"https://{controller['metrics_address']}/metrics"
     with subprocess.Popen([*command, f"--token-file={token_path}"]) as process:
         try:
             wait_until(lambda: get_http_status(f"{api_url}/v1/nodes", f"{stem}.crt", "first" * 8) == 200)
@@ -220,7 +223,7 @@ def test_logs_are_structured_and_hold_no_secret(start_cluster, monkeypatch):
         psycopg.connect(urls[1], dbname='b"\nlevel=error')
     with pytest.raises(psycopg.DataError):
         query_value(urls[1], "SELECT 'customer-secret'::int")
-    logs = [*cluster.data_directory.glob("nodes/[!e]*/log"), *cluster.data_directory.glob("**/computes/*/log")]
+    logs = [path for path in cluster.data_directory.glob("nodes/**/log") if "etcd" not in path.parent.name]
     text = "".join(path.read_text() for path in logs)
     secrets = [(cluster.data_directory / name).read_text().strip() for name in ("token", "cluster.key")]
     for secret in [*secrets, *(urllib.parse.urlsplit(url).password for url in urls), "customer-secret"]:
