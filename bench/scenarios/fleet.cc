@@ -1,9 +1,12 @@
 // Many idle databases, each with data and an open session, beside one that goes through an on-sale.
+#include "bench/scenarios/fleet.h"
+
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <future>
+#include <sstream>
 
+#include "admin/files.h"
 #include "admin/process_info.h"
 #include "bench/onsale/onsale_workload.h"
 #include "bench/scenarios/scenarios.h"
@@ -12,93 +15,11 @@
 namespace tusker::bench {
 namespace {
 
-constexpr int kThreadCount = 32;
-constexpr int kRowCount = 1000;
-constexpr int kNeighborQueriesPerSecond = 100;
+constexpr int64_t kMemorySampleIntervalNs = 500 * kMillisecond;
 
 double GetSecondsSince(int64_t start_ns) {
   return static_cast<double>(io::GetMonotonicNs() - start_ns) / kSecond;
 }
-
-// The databases exist from Create until destruction.
-class IdleFleet {
- public:
-  IdleFleet(admin::ApiClient& api, size_t database_count)
-      : api_(api), urls_(database_count), sessions_(database_count) {}
-
-  ~IdleFleet() {
-    try {
-      ForEachDatabase([&](size_t index) {
-        if (!urls_[index].empty()) api_.DropDatabase(GetName(index), /*purges=*/true);
-      });
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "cannot purge the fleet's databases: {}\n", error.what());
-    }
-  }
-
-  // Each returns the seconds that it took.
-  double Create() {
-    return ForEachDatabase([&](size_t index) {
-      urls_[index] = api_.CreateDatabase({{"name", GetName(index)}});
-      sessions_[index] = std::make_unique<Connection>(urls_[index]);
-    });
-  }
-  double Reconnect() {
-    return ForEachDatabase(
-        [&](size_t index) { sessions_[index] = std::make_unique<Connection>(urls_[index]); });
-  }
-  double ExecuteEverywhere(const std::function<std::string(size_t)>& make_sql) {
-    return ForEachDatabase([&](size_t index) { sessions_[index]->Execute(make_sql(index)); });
-  }
-
-  // Queries the databases in turn, open-loop.
-  Histogram RunQueries(size_t query_count) {
-    Histogram latencies;
-    const int64_t start_ns = io::GetMonotonicNs();
-    for (size_t count = 0; count < query_count; ++count) {
-      const int64_t due_ns = start_ns + static_cast<int64_t>(count) * kSecond / kNeighborQueriesPerSecond;
-      io::SleepFor(due_ns - io::GetMonotonicNs());
-      CheckAnswer(next_index_++ % sessions_.size());
-      latencies.Add(io::GetMonotonicNs() - due_ns);
-    }
-    return latencies;
-  }
-  void CheckAllAnswers() {
-    ForEachDatabase([&](size_t index) { CheckAnswer(index); });
-  }
-  int GetWrongAnswerCount() const { return wrong_answer_count_; }
-
- private:
-  static std::string GetName(size_t index) { return fmt::format("fleet_{}_{}", getpid(), index); }
-
-  // Each database has its own values, so an answer from another one is wrong.
-  void CheckAnswer(size_t index) {
-    const size_t id = index * 7 % kRowCount + 1;
-    const QueryResult result =
-        sessions_[index]->Execute(fmt::format("SELECT quantity FROM stock WHERE id = {}", id));
-    wrong_answer_count_ +=
-        result.GetRowCount() != 1 || result.GetInteger() != static_cast<int64_t>(index * kRowCount + id);
-  }
-
-  double ForEachDatabase(const std::function<void(size_t)>& body) {
-    const int64_t start_ns = io::GetMonotonicNs();
-    std::atomic<size_t> next_index = 0;
-    std::vector<std::future<void>> threads;
-    for (int thread = 0; thread < kThreadCount; ++thread) {
-      threads.push_back(std::async(std::launch::async, [&] {
-        for (size_t index; (index = next_index++) < urls_.size();) body(index);
-      }));
-    }
-    for (std::future<void>& thread : threads) thread.get();
-    return GetSecondsSince(start_ns);
-  }
-
-  admin::ApiClient& api_;
-  std::vector<std::string> urls_;
-  std::vector<std::unique_ptr<Connection>> sessions_;
-  size_t next_index_ = 0;
-  std::atomic<int> wrong_answer_count_ = 0;
-};
 
 std::multimap<std::string, int> ListAllPids(const Target& target) {
   std::multimap<std::string, int> pids = target.ListNodePids();
@@ -155,7 +76,8 @@ void RunOnSaleBesideFleet(const BenchOptions& options, const Target& target, Idl
                       ChooseProcessCount(options, session_count, rate)};
   const double transaction_count = plan.GetExpectedTransactionCount();
   OnSaleWorkload workload(
-      PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale), transaction_count),
+      PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+                     transaction_count),
       transaction_count);
   const size_t query_count = static_cast<size_t>(3) * phase_seconds * kNeighborQueriesPerSecond;
   std::future<Histogram> neighbors;
@@ -165,15 +87,78 @@ void RunOnSaleBesideFleet(const BenchOptions& options, const Target& target, Idl
     }
     return true;
   });
-  report.AddFigure("neighbor_p99_ms_during_onsale", neighbors.get().GetQuantileMs(0.99));
+  const Histogram latencies = neighbors.get();
+  report.AddFigure("neighbor_p50_ms_during_onsale", latencies.GetQuantileMs(0.5));
+  report.AddFigure("neighbor_p99_ms_during_onsale", latencies.GetQuantileMs(0.99));
   report.AddLoad(result);
   report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
 }
 
+// The sum of each metric of the agents over its labels and over the hosts.
+std::map<std::string, double> ReadAgentMetrics(const admin::LocalCluster& cluster) {
+  std::map<std::string, double> sums;
+  io::LoopThread thread("metrics");
+  io::RunOnFiber(thread.GetLoop(), [&] {
+    for (const admin::LocalNode& node : cluster.GetNodes()) {
+      if (node.role != "agent") continue;
+      service::HttpClient client(io::MakeSystemEnvironment(thread.GetLoop()),
+                                 "http://" + node.metrics_address, {});
+      std::istringstream lines(admin::ThrowOnError(client.Send({"GET", "/metrics"}, 60 * kSecond)).body);
+      for (std::string line; std::getline(lines, line);) {
+        if (!line.starts_with('#'))
+          sums[line.substr(0, line.find_first_of("{ "))] += std::stod(line.substr(line.rfind(' ')));
+      }
+    }
+  });
+  return sums;
+}
+
+void MigrateAllAtOnce(const Target& target, IdleFleet& fleet, Report& report) {
+  const admin::LocalCluster cluster = target.GetLocalCluster();
+  const std::multimap<std::string, int> pids = ListAllPids(target);
+  const std::map<std::string, double> idle_metrics = ReadAgentMetrics(cluster);
+  const double budget_bytes = idle_metrics.at("tusker_host_budget_memory_bytes");
+  fmt::print(stderr, "Migrating every database at once.\n");
+  std::future<double> seconds =
+      std::async(std::launch::async, [&] { return fleet.Migrate(fleet.GetDatabaseCount()); });
+  std::map<std::string, double> maximums;
+  const auto record_maximum = [&](const std::string& name, double value) {
+    maximums[name] = std::max(maximums[name], value);
+  };
+  do {
+    const int64_t start_ns = io::GetMonotonicNs();
+    int64_t memory_bytes = 0;
+    for (auto [entry, end] = pids.equal_range("compute"); entry != end; ++entry)
+      memory_bytes += admin::ReadMemoryBytes(entry->second);
+    record_maximum("memory_bytes", static_cast<double>(memory_bytes));
+    for (const auto& [name, value] : ReadAgentMetrics(cluster)) record_maximum(name, value);
+    // Asking thousands of computes is work that would slow their migration.
+    seconds.wait_for(
+        std::chrono::nanoseconds(std::max(kMemorySampleIntervalNs, 2 * (io::GetMonotonicNs() - start_ns))));
+  } while (seconds.wait_for(std::chrono::seconds(0)) != std::future_status::ready);
+
+  report.AddFigure("migration_seconds", seconds.get());
+  report.AddFigure("budget_memory_mib", budget_bytes / kMiB);
+  report.AddFigure("idle_granted_memory_mib", idle_metrics.at("tusker_host_granted_memory_bytes") / kMiB);
+  report.AddFigure("max_granted_memory_mib", maximums["tusker_host_granted_memory_bytes"] / kMiB);
+  report.AddFigure("max_compute_memory_mib", maximums["memory_bytes"] / kMiB);
+  report.AddFigure("max_delayed_databases", maximums["tusker_compute_resize_delayed"]);
+  const std::map<std::string, double> final_metrics = ReadAgentMetrics(cluster);
+  const auto get_increase = [&](const char* name) { return final_metrics.at(name) - idle_metrics.at(name); };
+  report.AddFigure("delayed_requests", get_increase("tusker_host_delayed_requests_total"));
+  report.AddCheck(
+      "the computes stayed within the hosts' memory budgets",
+      std::max(maximums["memory_bytes"], maximums["tusker_host_granted_memory_bytes"]) <= budget_bytes, "");
+  report.AddCheck("no compute was killed", get_increase("tusker_compute_exits_total") <= 0, "");
+}
+
 }  // namespace
 
 Report RunFleet(const BenchOptions& options) {
+  if (options.api == nullptr)
+    throw std::runtime_error("this scenario creates databases, so it does not take --url");
+  if (options.variant == "contention") return RunContention(options, *options.api);
   const size_t database_count = options.is_full_scale ? 3000 : 100;
   const int idle_seconds =
       std::max(1, static_cast<int>((options.is_full_scale ? 40 : 5) * options.time_scale));
@@ -185,23 +170,25 @@ Report RunFleet(const BenchOptions& options) {
   IdleFleet fleet(target.GetApi(), database_count);
   fmt::print(stderr, "Creating {} databases.\n", database_count);
   report.AddFigure("create_seconds", fleet.Create());
-  report.AddFigure("load_seconds", fleet.ExecuteEverywhere([](size_t index) {
-    return fmt::format(
-        "CREATE TABLE stock (id int PRIMARY KEY, quantity bigint, description text); "
-        "INSERT INTO stock SELECT id, id + {}, repeat('x', 100) FROM generate_series(1, {}) AS id",
-        index * kRowCount, kRowCount);
-  }));
+  report.AddFigure("load_seconds", fleet.Load());
   fmt::print(stderr, "Measuring the idle fleet.\n");
   io::SleepFor(idle_seconds * kSecond);
   MeasureIdleCost(target, idle_seconds, report);
-  report.AddFigure("first_query_p99_ms", fleet.RunQueries(database_count).GetQuantileMs(0.99));
-  report.AddFigure("neighbor_p99_ms_when_quiet", fleet.RunQueries(database_count).GetQuantileMs(0.99));
+  if (options.variant == "migration") {
+    MigrateAllAtOnce(target, fleet, report);
+  } else {
+    const Histogram first_queries = fleet.RunQueries(database_count);
+    report.AddFigure("first_query_p50_ms", first_queries.GetQuantileMs(0.5));
+    report.AddFigure("first_query_p99_ms", first_queries.GetQuantileMs(0.99));
+    const Histogram quiet_queries = fleet.RunQueries(database_count);
+    report.AddFigure("neighbor_p50_ms_when_quiet", quiet_queries.GetQuantileMs(0.5));
+    report.AddFigure("neighbor_p99_ms_when_quiet", quiet_queries.GetQuantileMs(0.99));
+  }
   if (options.variant == "plain") RunOnSaleBesideFleet(options, target, fleet, report);
-  report.AddFigure("migration_seconds", fleet.ExecuteEverywhere([](size_t) {
-    return "ALTER TABLE stock ADD price int; UPDATE stock SET price = id";
-  }));
 
   if (options.variant == "cold-start") {
+    // Storage nodes are slowest to restart when every volume has redo that no checkpoint covers.
+    report.AddFigure("migration_seconds", fleet.Migrate(kFleetThreadCount));
     fmt::print(stderr, "Restarting the cluster.\n");
     cluster.StopAll();
     const int64_t start_ns = io::GetMonotonicNs();

@@ -108,6 +108,7 @@ class Agent {
   // Nothing is granted before this time, while running computes report what they hold.
   int64_t first_grant_ns_ = 0;
   std::set<control::DatabaseId> unanswered_ids_;
+  uint64_t delayed_request_count_ = 0;
   bool is_distribution_scheduled_ = false;
   int64_t shortage_start_ns_ = 0;  // Zero while the host is not short.
   io::ConditionVariable shortage_began_;

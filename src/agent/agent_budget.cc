@@ -39,8 +39,12 @@ void Agent::ScheduleDistribution() {
 }
 
 void Agent::DistributeGrants() {
-  std::set<control::DatabaseId> ids = std::exchange(unanswered_ids_, {});
-  if (io::GetMonotonicNs() >= first_grant_ns_) ids.merge(budget_.Distribute());
+  std::set<control::DatabaseId> ids;
+  if (io::GetMonotonicNs() >= first_grant_ns_) ids = budget_.Distribute();
+  for (const control::DatabaseId id : std::exchange(unanswered_ids_, {})) {
+    ids.insert(id);
+    if (FindCompute(id) != nullptr && budget_.GetShare(id).HasUnmetRequest()) ++delayed_request_count_;
+  }
   for (const control::DatabaseId id : ids) {
     const Compute* const compute = FindCompute(id);
     if (compute == nullptr || compute->channel == nullptr) continue;

@@ -26,6 +26,7 @@ std::vector<service::Sample> Agent::CollectMetrics() {
   add_host_sample("tusker_host_granted_memory_bytes", granted.bytes);
   add_host_sample("tusker_host_committed_memory_bytes", budget.bytes - uncommitted.bytes);
   add_host_sample("tusker_host_short_memory_bytes", shortage.bytes);
+  add_host_sample("tusker_host_delayed_requests_total", delayed_request_count_);
   add_host_sample("tusker_host_computes", computes_.size());
   add_host_sample("tusker_host_queued_starts", start_limiter_.GetWaitingCount());
   add_host_sample("tusker_host_unreported_usage_seconds", usage_->GetUnreportedNs() / kSecond);

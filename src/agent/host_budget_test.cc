@@ -1,0 +1,135 @@
+#include "agent/host_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tusker::agent {
+namespace {
+
+using control::DatabaseId;
+using control::kWholeCap;
+using Ids = std::set<DatabaseId>;
+using Sizes = std::map<DatabaseId, int>;
+
+constexpr int64_t kAmpleBytes = 1024 * kGiB;
+
+class HostBudgetTest : public testing::Test {
+ protected:
+  void Reserve(HostBudget& budget, DatabaseId id, int min_units, int scheduled_units = 0) const {
+    control::Assignment assignment{.database_id = id, .min_units = min_units};
+    if (scheduled_units > 0) assignment.schedules = {{.end_time_us = 1, .units = scheduled_units}};
+    budget.SetReservation(assignment, 0);
+  }
+  void RequestUnits(HostBudget& budget, DatabaseId id, int held_units, int requested_units) {
+    budget.SetRequest(id, {held_units, requested_units, held_units > 1 ? kWholeCap : kInitialMemoryBytes},
+                      now_ns_ += kMillisecond);
+  }
+  void HoldMemory(HostBudget& budget, DatabaseId id, int64_t bytes, bool needs_memory) {
+    budget.SetRequest(id, {1, 1, bytes, needs_memory}, now_ns_ += kMillisecond);
+  }
+
+  int64_t now_ns_ = 100 * kSecond;
+};
+
+TEST_F(HostBudgetTest, SharesScarceUnitsEqually) {
+  HostBudget budget({20, kAmpleBytes});
+  RequestUnits(budget, 1, 1, 64);
+  RequestUnits(budget, 2, 1, 64);
+  RequestUnits(budget, 3, 1, 3);
+  EXPECT_EQ(budget.Distribute().size(), 3);
+  EXPECT_EQ(budget.GetShare(1).held_units, 10);
+  EXPECT_EQ(budget.GetShare(2).held_units, 10);
+  EXPECT_EQ(budget.GetShare(3).held_units, 3);
+  EXPECT_EQ(budget.GetShortage().units, 108);
+  EXPECT_EQ(budget.PlanShrinks(), Sizes());
+}
+
+TEST_F(HostBudgetTest, KeepsReservedUnitsForTheirDatabase) {
+  HostBudget budget({20, kAmpleBytes});
+  Reserve(budget, 1, 16);
+  RequestUnits(budget, 2, 1, 64);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(2).held_units, 6);
+  RequestUnits(budget, 1, 1, 16);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 16);
+  EXPECT_EQ(budget.GetShare(1).GetBytes(), kInitialMemoryBytes);
+}
+
+TEST_F(HostBudgetTest, NeverGrantsUnitsThatAnotherComputeStillHolds) {
+  HostBudget budget({20, kAmpleBytes});
+  RequestUnits(budget, 2, 19, 19);
+  Reserve(budget, 1, 1, 16);
+  EXPECT_EQ(budget.PlanShrinks(), (Sizes{{2, 6}}));
+  RequestUnits(budget, 1, 1, 16);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 3);
+  RequestUnits(budget, 2, 6, 19);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 16);
+  EXPECT_EQ(budget.GetShare(2).held_units, 6);
+}
+
+TEST_F(HostBudgetTest, TakesOnlyWhatALateRequesterLacks) {
+  HostBudget budget({36, kAmpleBytes});
+  for (DatabaseId id = 1; id <= 9; ++id) RequestUnits(budget, id, 5, 10);
+  RequestUnits(budget, 10, 1, 10);
+  EXPECT_EQ(budget.PlanShrinks(), (Sizes{{7, 4}, {8, 4}, {9, 4}}));
+}
+
+TEST_F(HostBudgetTest, GrantsUnitsOnlyWithTheirMemory) {
+  HostBudget budget({64, UnitScale().GetMemoryCapBytes(8) + UnitScale().GetMemoryCapBytes(4)});
+  Reserve(budget, 1, 1, 8);
+  RequestUnits(budget, 2, 1, 64);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(2).held_units, 4);
+  RequestUnits(budget, 1, 1, 8);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 8);
+  EXPECT_EQ(budget.GetGranted().bytes, budget.GetBudget().bytes);
+}
+
+TEST_F(HostBudgetTest, GrantsMemoryInOrderOfRequest) {
+  HostBudget budget({64, 80 * kMiB});
+  for (const DatabaseId id : {3, 1, 2}) HoldMemory(budget, id, 6 * kMiB, true);
+  EXPECT_EQ(budget.Distribute(), Ids{3});
+  EXPECT_EQ(budget.GetShare(3).held_memory_bytes, kWholeCap);
+  EXPECT_EQ(budget.Distribute(), Ids());
+  HoldMemory(budget, 3, 8 * kMiB, false);
+  EXPECT_EQ(budget.Distribute(), Ids{1});
+}
+
+TEST_F(HostBudgetTest, GrantsWhatIsLeftIfNobodyWillReturnMemory) {
+  HostBudget budget({64, 64 * kMiB});
+  HoldMemory(budget, 1, 40 * kMiB, false);
+  HoldMemory(budget, 2, 6 * kMiB, true);
+  EXPECT_EQ(budget.Distribute(), Ids{2});
+  EXPECT_EQ(budget.GetShare(2).GetBytes(), 24 * kMiB);
+}
+
+TEST_F(HostBudgetTest, RandomRequestsNeverExceedTheBudget) {
+  HostBudget budget({40, 900 * kMiB});
+  std::mt19937 random(1);
+  const auto draw = [&](int limit) { return static_cast<int>(random() % limit); };
+  for (DatabaseId id = 1; id <= 20; ++id) Reserve(budget, id, 1 + draw(2));
+  for (int step = 0; step < 20000; ++step) {
+    const DatabaseId id = 1 + draw(20);
+    HostBudget::Request request = budget.GetShare(id);
+    request.held_units = 1 + draw(request.held_units);
+    request.requested_units = 1 + draw(3) * draw(10);
+    if (draw(2) == 0)
+      request.held_memory_bytes = std::min(budget.GetShare(id).GetBytes(), (6 + draw(20)) * kMiB);
+    request.needs_memory = draw(2) == 0;
+    budget.SetRequest(id, request, now_ns_ += kMillisecond);
+    if (draw(20) == 0) Reserve(budget, id, 1 + draw(2), draw(2) * draw(8));
+    budget.Distribute();
+    ASSERT_LE(budget.GetGranted().units, 40);
+    ASSERT_LE(budget.GetGranted().bytes, 900 * kMiB);
+    for (const auto& [shrunk_id, units] : budget.PlanShrinks())
+      ASSERT_GE(units, budget.GetShare(shrunk_id).GetReservedUnits());
+  }
+}
+
+}  // namespace
+}  // namespace tusker::agent

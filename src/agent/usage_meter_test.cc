@@ -1,0 +1,76 @@
+#include "agent/usage_meter.h"
+
+#include <gtest/gtest.h>
+
+namespace tusker::agent {
+namespace {
+
+using Totals = std::map<int64_t, int64_t>;  // Unit-seconds by hour.
+
+UsageMeter::Time MakeTime(int64_t seconds) { return {seconds * 1'000'000, seconds * kSecond}; }
+
+void Record(UsageMeter& meter, int64_t now_seconds, int64_t start_seconds, int units, double unit_seconds) {
+  meter.Record("a",
+               {.database_id = 1,
+                .held_units = units,
+                .start_time_us = MakeTime(start_seconds).wall_us,
+                .unit_seconds = unit_seconds},
+               MakeTime(now_seconds));
+}
+
+Totals GetTotals(const UsageMeter::State& state) {
+  Totals totals;
+  for (const control::UsageReport& total : state.totals)
+    totals[total.hour] = std::llround(total.unit_seconds);
+  return totals;
+}
+
+TEST(UsageMeterTest, SplitsUsageAtTheHour) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 3000, 3000, 1, 0);
+  Record(meter, 3500, 3000, 8, 500);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(3700))), (Totals{{0, 1300}, {1, 800}}));
+}
+
+TEST(UsageMeterTest, DoesNotBillTheTimeBetweenTwoComputes) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 100, 100, 2, 0);
+  meter.Suspend(1, MakeTime(110));
+  Record(meter, 200, 200, 2, 0);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(210))), (Totals{{0, 40}}));
+}
+
+TEST(UsageMeterTest, BillsAnAgentOutageOnce) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 3000, 3000, 2, 0);
+  UsageMeter restarted(meter.TakeSnapshot(MakeTime(3100)));
+  Record(restarted, 4000, 3000, 2, 2000);
+  EXPECT_EQ(GetTotals(restarted.TakeSnapshot(MakeTime(4000))), (Totals{{0, 1200}, {1, 800}}));
+}
+
+TEST(UsageMeterTest, DoesNotBillAgainAfterItsStateIsLost) {
+  UsageMeter meter({.meter_id = 2, .time_us = MakeTime(1000).wall_us});
+  Record(meter, 1000, 100, 1, 900);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(1010))), (Totals{{0, 10}}));
+}
+
+TEST(UsageMeterTest, NeverAddsToAnHourThatWasReportedAsClosed) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 3000, 3000, 1, 0);
+  meter.Suspend(1, MakeTime(3100));
+  const UsageMeter::State snapshot = meter.TakeSnapshot(MakeTime(3700));
+  EXPECT_EQ(GetTotals(snapshot), (Totals{{0, 100}}));
+  Record(meter, 3800, 3000, 1, 800);
+  meter.ForgetClosedHours(snapshot);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(3800))), (Totals{{1, 700}}));
+}
+
+TEST(UsageMeterTest, IgnoresJumpsOfTheWallClock) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 100, 100, 1, 0);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot({MakeTime(36100).wall_us, 110 * kSecond})), (Totals{{10, 10}}));
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(120))), (Totals{{10, 20}}));
+}
+
+}  // namespace
+}  // namespace tusker::agent
