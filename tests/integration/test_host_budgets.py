@@ -84,7 +84,10 @@ def test_idle_neighbor_moves_when_the_host_is_short(start_cluster):
     busy_url = cluster.create_database("busy")
     host = cluster.get_database_status("idle")["host"]
     cluster.run("db", "move", "busy", "--host", host)
-    with psycopg.connect(idle_url, autocommit=True) as idle, psycopg.connect(busy_url, autocommit=True) as busy:
+    with (
+        psycopg.connect(idle_url, autocommit=True) as idle,
+        psycopg.connect(busy_url, autocommit=True) as busy,
+    ):
         idle.execute("SET application_name = 'kept'")
 
         def grow_under_load():
