@@ -71,6 +71,13 @@ void Scheduler::ThrottleLoop(io::SystemLoop& loop) {
   });
 }
 
+void Scheduler::EnablePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns) {
+  loop.Post([=, this, &loop] {
+    loop.SetIterationHook(
+        [=, this, &loop](bool /*has_ready_tasks*/) { UpdatePolling(loop, max_mean_idle_ns); });
+  });
+}
+
 void Scheduler::AddResident(Resident& resident) {
   Worker& worker = *Worker::GetCurrent();
   const std::lock_guard lock(mutex_);
@@ -145,7 +152,8 @@ Worker& Scheduler::AcquireWorkerLocked(int index) {
 
 void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   cpu_limiter_.Throttle(now_ns);
-  ApplyBurstLevel(worker);
+  worker.GetLoop().SetTimeSliceDelay(cpu_limiter_.GetLevel() == BurstLevel::kReserve ? kTimeSliceDelayNs : 0);
+  UpdatePolling(worker.GetLoop(), kMaxMeanIdleNs);
   if (worker.GetIndex() != 0) return;
   if (now_ns - last_maintenance_ns_ >= kMaintenanceIntervalNs) RunMaintenance(now_ns);
   // With one worker, maintenance runs only when work wakes it.
@@ -154,16 +162,11 @@ void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   }
 }
 
-void Scheduler::ApplyBurstLevel(Worker& worker) {
-  io::SystemLoop& loop = worker.GetLoop();
-  const BurstLevel level = cpu_limiter_.GetLevel();
-  loop.SetTimeSliceDelay(level == BurstLevel::kReserve ? kTimeSliceDelayNs : 0);
-  loop.SetPolling(level == BurstLevel::kFull ? kMaxMeanIdleNs : 0);
-  if (const int64_t unreported_ns = loop.GetPollingNs() - worker.reported_polling_ns_;
-      unreported_ns >= kPollingReportNs) {
-    polling_ns_.fetch_add(unreported_ns, std::memory_order_relaxed);
-    worker.reported_polling_ns_ += unreported_ns;
-  }
+void Scheduler::UpdatePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns) {
+  loop.SetPolling(cpu_limiter_.GetLevel() == BurstLevel::kFull ? max_mean_idle_ns : 0);
+  if (loop.GetPollingNs() < kPollingReportNs) return;
+  polling_ns_.fetch_add(loop.GetPollingNs(), std::memory_order_relaxed);
+  loop.ResetPollingNs();
 }
 
 void Scheduler::RunMaintenance(int64_t now_ns) {

@@ -32,6 +32,8 @@ class Scheduler {
   void SetCpuCores(double cpu_cores);
   // Subjects a loop that is not a worker's to the CPU limit.
   void ThrottleLoop(io::SystemLoop& loop);
+  // Lets a loop that is not a worker's, and that the CPU limit does not pause, poll as the workers do.
+  void EnablePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns);
 
   // On the worker where the resident lives.
   void AddResident(Resident& resident);
@@ -61,7 +63,7 @@ class Scheduler {
   void AddBacklogTime(int64_t duration_ns) { backlog_ns_.fetch_add(duration_ns, std::memory_order_relaxed); }
 
   void FinishIteration(Worker& worker, int64_t now_ns);
-  void ApplyBurstLevel(Worker& worker);
+  void UpdatePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns);
   void RunMaintenance(int64_t now_ns);
   void MoveResidents(Worker& worker);
   void StopWorkerIfIdle(Worker& worker);

@@ -55,7 +55,6 @@ class Worker {
   // Since when fibers have been runnable at the end of every iteration, or zero.
   int64_t computing_since_ns_ = 0;
   int64_t backlog_since_ns_ = 0;
-  int64_t reported_polling_ns_ = 0;
   std::vector<Placement> residents_;
 
   // Read by other threads.

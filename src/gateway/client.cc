@@ -30,7 +30,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
       id_(id) {
   stream_->LimitReadSize(kMinReadBytes);
   stream_->SetHandler(this);
-  // The cryptography of a burst of new connections must not delay the open sessions.
+  // A burst of new connections must not delay the open sessions.
   stream_->SetLowPriority(true);
   timer_ = gateway_.GetLoop().RunAfter(kHandshakeTimeoutNs, [this] {
     Fail(Error(sqlstate::kQueryCanceled, "canceling authentication due to timeout"));

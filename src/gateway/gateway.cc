@@ -1,6 +1,8 @@
 #include "gateway/gateway.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "common/error.h"
 #include "common/log.h"
@@ -18,6 +20,9 @@ static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= uint6
 constexpr size_t kRefusalSlotCount = 256;
 // Past this, output is sent as it arrives, so that the links are read no faster than the gateway can send.
 constexpr int64_t kMaxQueuedBytes = 16 * kMiB;
+constexpr size_t kHandshakeThreadCount = 2;
+// On a busy CPU, handshakes get a tenth of what a gateway's loop or a compute's worker does.
+constexpr int kHandshakeNiceValue = 10;
 constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
 constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 
@@ -92,8 +97,14 @@ Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
           }};
 }
 
-std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream) const {
-  return certificate_->Accept(GetLoop(), std::move(stream));
+std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream) {
+  const size_t thread_index = tls_handshake_count_++ % kHandshakeThreadCount;
+  if (thread_index == handshake_threads_.size()) {
+    handshake_threads_.push_back(std::make_unique<io::LoopThread>("handshake"));
+    handshake_threads_.back()->GetLoop().Post(
+        [] { setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceValue); });
+  }
+  return certificate_->Accept(GetLoop(), std::move(stream), &handshake_threads_[thread_index]->GetLoop());
 }
 
 void Gateway::AcceptClient(std::unique_ptr<io::Stream> stream) {

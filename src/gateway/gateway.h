@@ -10,6 +10,7 @@
 #include "control/controller_client.h"
 #include "gateway/database.h"
 #include "gateway/send_queue.h"
+#include "io/system_loop.h"
 #include "io/tls.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
@@ -32,7 +33,8 @@ struct GatewayOptions {
   int64_t max_buffered_bytes = 256 * kMiB;
 };
 
-// One single-threaded gateway process. Lives as long as its loop.
+// One gateway process. Only the cryptography of TLS handshakes runs outside its loop. Lives as long as its
+// loop.
 class Gateway {
  public:
   struct Counters {
@@ -59,7 +61,7 @@ class Gateway {
   Counters& GetCounters() { return counters_; }
 
   Handshake::Policy GetHandshakePolicy(bool is_loopback);
-  std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream) const;
+  std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream);
   Client* FindClient(pgwire::SessionId id) const;
   void RemoveClient(pgwire::SessionId id);
   // Throws 53300 if the gateway is full.
@@ -85,6 +87,8 @@ class Gateway {
   const io::Environment environment_;
   const GatewayOptions options_;
   std::optional<io::TlsCertificate> certificate_;
+  std::vector<std::unique_ptr<io::LoopThread>> handshake_threads_;  // Started on first use.
+  size_t tls_handshake_count_ = 0;
   rpc::ChannelPool peers_;
   std::unique_ptr<rpc::Server> peer_server_;
   std::unique_ptr<control::ControllerClient> controller_;

@@ -41,7 +41,8 @@ class Stream {
   // Bounds how much one read takes from the socket, and with it the unconsumed input. Advisory.
   virtual void LimitReadSize(size_t /*max_bytes*/) {}
   // Handles this stream's input after that of the loop's other streams, in a bounded share of the loop's
-  // time. Advisory. Call it after SetHandler. It does not survive DetachFromLoop.
+  // time. After any call, the peer's close has low priority too. Advisory. Call it after SetHandler. It does
+  // not survive DetachFromLoop.
   virtual void SetLowPriority(bool /*is_low_priority*/) {}
 
   // Never blocks. The writes of one loop iteration leave in one system call. The caller bounds the buffer.

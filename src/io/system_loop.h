@@ -55,8 +55,9 @@ class SystemLoop final : public EventLoop {
   void SetPolling(int64_t max_mean_idle_ns) { poll_policy_.SetMaxMeanIdleNs(max_mean_idle_ns); }
   // Loop thread only. The pause after each time slice, during which the loop runs only its other work.
   void SetTimeSliceDelay(int64_t delay_ns) { time_slice_delay_ns_ = delay_ns; }
-  // Loop thread only. The CPU time spent on polling, cumulative.
+  // Loop thread only. The CPU time spent on polling since the last reset.
   int64_t GetPollingNs() const { return polling_ns_; }
+  void ResetPollingNs() { polling_ns_ = 0; }
   // Thread-safe. True while the loop waits for work.
   bool IsIdle() const { return is_idle_.load(std::memory_order_relaxed); }
 

@@ -20,7 +20,7 @@ namespace {
 constexpr size_t kReadBufferBytes = 128 * kKiB;
 // A write of this size goes to the socket at once instead of being copied.
 constexpr size_t kDirectWriteBytes = 64 * kKiB;
-constexpr int kMaxAcceptsPerEvent = 32;
+constexpr int kMaxAcceptsPerEvent = 8;
 // A Unix socket does not tune its buffer as TCP does. The kernel limits this to net.core.wmem_max.
 constexpr int kLocalSendBufferBytes = 1 * kMiB;
 constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
@@ -124,6 +124,7 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   void LimitReadSize(size_t max_bytes) override { max_read_bytes_ = std::min(max_bytes, kReadBufferBytes); }
 
   void SetLowPriority(bool is_low_priority) override {
+    should_postpone_close_ = !is_low_priority;
     if (watched_events_ != kNotWatched)
       GetSystemLoop().SetLowPriority(descriptor_, watched_events_, is_low_priority);
   }
@@ -170,7 +171,10 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
     thread_local const std::unique_ptr<char[]> buffer(new char[kReadBufferBytes]);
     const ssize_t result = recv(descriptor_, buffer.get(), max_read_bytes_, 0);
     if (result > 0) return DeliverInput({buffer.get(), static_cast<size_t>(result)});
-    if (result == 0) {
+    if (result == 0 && should_postpone_close_) {
+      // Closing costs as much as 30 reads, and clients tend to leave together. The socket stays readable.
+      SetLowPriority(true);
+    } else if (result == 0) {
       Fail("closed by the peer");
     } else if (errno != EAGAIN && errno != EINTR) {
       Fail(std::strerror(errno));
@@ -220,6 +224,7 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   uint32_t watched_events_ = kNotWatched;
   bool is_loopback_ = true;
   bool is_blocked_ = false;  // Waiting for the socket to connect or to have room.
+  bool should_postpone_close_ = false;
   std::string output_;
   size_t sent_bytes_ = 0;
   size_t max_read_bytes_ = kReadBufferBytes;

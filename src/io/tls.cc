@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "common/check.h"
@@ -27,6 +28,25 @@ std::string TakeOpenSslError() {
   return text;
 }
 
+// Returns the reason if `result` of a call on `ssl` ends the connection. Call it on the thread of that call.
+absl::Status ConvertResult(SSL* ssl, int result) {
+  const int error = SSL_get_error(ssl, result);
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return absl::OkStatus();
+  return absl::UnavailableError(error == SSL_ERROR_ZERO_RETURN ? "closed by the peer" : TakeOpenSslError());
+}
+
+// OpenSSL's state, and what it reads and writes. A handshake step on another thread has it to itself, and may
+// outlive the stream.
+struct TlsSession {
+  ~TlsSession() { SSL_free(ssl); }
+
+  SSL* ssl = nullptr;
+  std::string_view ciphertext_input;
+  Stream* destination = nullptr;  // Null during a step on another thread, which writes to step_output.
+  std::string step_output;
+  std::atomic<bool> is_abandoned{false};
+};
+
 class TlsStream final : public BufferedStream, private StreamHandler {
  public:
   TlsStream(EventLoop& loop, std::unique_ptr<Stream> inner, SSL_CTX* context, bool is_server,
@@ -35,9 +55,11 @@ class TlsStream final : public BufferedStream, private StreamHandler {
         inner_(std::move(inner)),
         ssl_(SSL_new(context)),
         shared_key_(std::move(shared_key)) {
+    session_->ssl = ssl_;
+    session_->destination = inner_.get();
     BIO* const bio = BIO_new(GetBioMethod());
     TUSKER_CHECK(ssl_ != nullptr && bio != nullptr);
-    BIO_set_data(bio, this);
+    BIO_set_data(bio, session_.get());
     SSL_set_bio(ssl_, bio, bio);
     SSL_set_app_data(ssl_, this);
     SSL_set_mode(ssl_, SSL_MODE_RELEASE_BUFFERS);
@@ -53,9 +75,11 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   ~TlsStream() override {
     EncryptOutput();
-    if (!IsClosed() && SSL_is_init_finished(ssl_)) SSL_shutdown(ssl_);
-    SSL_free(ssl_);
+    if (CanEncrypt()) SSL_shutdown(ssl_);
+    session_->is_abandoned = true;
   }
+
+  void SetHandshakeLoop(EventLoop* handshake_loop) { handshake_loop_ = handshake_loop; }
 
   void Write(std::string_view bytes) override {
     if (IsClosed()) return;
@@ -96,16 +120,21 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
  private:
-  // Lets OpenSSL read from `ciphertext_input_` and write to `inner_`, so that it keeps no buffer of its own.
+  // Lets OpenSSL read and write through the TlsSession, so that it keeps no buffer of its own.
   static const BIO_METHOD* GetBioMethod() {
     static const BIO_METHOD* const method = [] {
       BIO_METHOD* const created = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "tusker stream");
       BIO_meth_set_write(created, [](BIO* bio, const char* bytes, int length) {
-        static_cast<TlsStream*>(BIO_get_data(bio))->inner_->Write({bytes, static_cast<size_t>(length)});
+        auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+        if (session.destination == nullptr) {
+          session.step_output.append(bytes, length);
+        } else {
+          session.destination->Write({bytes, static_cast<size_t>(length)});
+        }
         return length;
       });
       BIO_meth_set_read(created, [](BIO* bio, char* buffer, int capacity) {
-        std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->ciphertext_input_;
+        std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->ciphertext_input;
         BIO_clear_retry_flags(bio);
         if (input.empty()) {
           BIO_set_retry_read(bio);
@@ -122,42 +151,78 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     return method;
   }
 
-  void UpdateReading() override { inner_->SetReading(IsReading()); }
+  void UpdateReading() override { inner_->SetReading(IsReading() && !is_step_running_); }
 
   size_t OnData(std::string_view input) override {
     if (IsClosed()) return input.size();
-    ciphertext_input_ = input;
-    std::string plaintext;
-    char record[kRecordBytes];
-    int result;
-    while ((result = SSL_read(ssl_, record, sizeof record)) > 0) plaintext.append(record, result);
-    CheckResult(result);
-    ciphertext_input_ = {};
-    EncryptOutput();  // Output that waited for the handshake.
-    DeliverInput(plaintext);
+    if (handshake_loop_ != nullptr && !SSL_is_init_finished(ssl_)) {
+      StartHandshakeStep(input);
+    } else {
+      DecryptInput(input);
+    }
     return input.size();
   }
   void OnClose(const absl::Status& reason) override { MarkClosed(reason); }
   void OnDrain() override { DeliverDrain(); }
 
+  void StartHandshakeStep(std::string_view input) {
+    is_step_running_ = true;
+    UpdateReading();
+    session_->destination = nullptr;
+    handshake_loop_->Post([this, &loop = GetLoop(), session = session_, input = std::string(input)] {
+      if (session->is_abandoned) return;
+      session->ciphertext_input = input;
+      absl::Status status = ConvertResult(session->ssl, SSL_do_handshake(session->ssl));
+      std::string remaining_input(std::exchange(session->ciphertext_input, {}));
+      loop.Post([this, session, status = std::move(status), remaining_input = std::move(remaining_input)] {
+        if (!session->is_abandoned) FinishHandshakeStep(status, remaining_input);
+      });
+    });
+  }
+
+  // May destroy the stream.
+  void FinishHandshakeStep(const absl::Status& status, std::string_view remaining_input) {
+    is_step_running_ = false;
+    session_->destination = inner_.get();
+    inner_->Write(session_->step_output);
+    std::string().swap(session_->step_output);
+    if (!status.ok()) return MarkClosed(status);
+    UpdateReading();
+    if (CanEncrypt()) DecryptInput(remaining_input);
+  }
+
+  // May destroy the stream.
+  void DecryptInput(std::string_view input) {
+    session_->ciphertext_input = input;
+    std::string plaintext;
+    char record[kRecordBytes];
+    int result;
+    while ((result = SSL_read(ssl_, record, sizeof record)) > 0) plaintext.append(record, result);
+    CheckResult(result);
+    session_->ciphertext_input = {};
+    EncryptOutput();  // Output that waited for the handshake.
+    DeliverInput(plaintext);
+  }
+
+  bool CanEncrypt() const { return !IsClosed() && !is_step_running_ && SSL_is_init_finished(ssl_); }
+
   void EncryptOutput() {
-    if (plaintext_output_.empty() || IsClosed() || !SSL_is_init_finished(ssl_)) return;
+    if (plaintext_output_.empty() || !CanEncrypt()) return;
     size_t written_bytes;
     CheckResult(SSL_write_ex(ssl_, plaintext_output_.data(), plaintext_output_.size(), &written_bytes));
     std::string().swap(plaintext_output_);
   }
 
   void CheckResult(int result) {
-    const int error = SSL_get_error(ssl_, result);
-    if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return;
-    MarkClosed(
-        absl::UnavailableError(error == SSL_ERROR_ZERO_RETURN ? "closed by the peer" : TakeOpenSslError()));
+    if (absl::Status status = ConvertResult(ssl_, result); !status.ok()) MarkClosed(std::move(status));
   }
 
   const std::unique_ptr<Stream> inner_;
-  SSL* const ssl_;
+  const std::shared_ptr<TlsSession> session_ = std::make_shared<TlsSession>();
+  SSL* const ssl_;  // Owned by session_.
   const std::string shared_key_;
-  std::string_view ciphertext_input_;
+  EventLoop* handshake_loop_ = nullptr;
+  bool is_step_running_ = false;
   std::string plaintext_output_;
 };
 
@@ -230,8 +295,11 @@ absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certifica
   return certificate;
 }
 
-std::unique_ptr<Stream> TlsCertificate::Accept(EventLoop& loop, std::unique_ptr<Stream> stream) const {
-  return std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), true, "");
+std::unique_ptr<Stream> TlsCertificate::Accept(EventLoop& loop, std::unique_ptr<Stream> stream,
+                                               EventLoop* handshake_loop) const {
+  auto tls_stream = std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), true, "");
+  tls_stream->SetHandshakeLoop(handshake_loop);
+  return tls_stream;
 }
 
 absl::StatusOr<TlsClient> TlsClient::Load(const std::string& authority_path,

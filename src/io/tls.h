@@ -16,8 +16,11 @@ class TlsCertificate {
   static absl::StatusOr<TlsCertificate> Load(const std::string& certificate_path,
                                              const std::string& key_path);
 
-  // Runs the server's side of the handshake on `stream`, which must have no unconsumed plaintext.
-  std::unique_ptr<Stream> Accept(EventLoop& loop, std::unique_ptr<Stream> stream) const;
+  // Runs the server's side of the handshake on `stream`, which must have no unconsumed plaintext. Its
+  // cryptography, which takes up to milliseconds, runs on `handshake_loop` if that is given. Such a stream
+  // cannot move to another loop, and `loop` must outlive `handshake_loop`.
+  std::unique_ptr<Stream> Accept(EventLoop& loop, std::unique_ptr<Stream> stream,
+                                 EventLoop* handshake_loop = nullptr) const;
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
