@@ -339,6 +339,7 @@ void SizeController::ApplyLimits() {
   accountant_.SetTargetCap(scale_.GetMemoryCapBytes(target_units_));
   pool_.SetLimit(scale_.GetPoolLimitBytes(lower_units));
   pool_.GetVolume().SetLogBufferLimit(GetLogBufferBytes(lower_units, scale_));
+  pool_.GetVolume().SetCpuLimit(UnitScale::GetCpuCores(units_));
 }
 
 void SizeController::PublishStatus() {

@@ -20,6 +20,7 @@ namespace {
 
 struct Flags {
   StorageNodeOptions node;
+  int64_t poll_us = 0;
   std::string cluster_key_path;
   service::MetricsOptions metrics_options;
 };
@@ -54,6 +55,9 @@ Flags ParseFlags(int argument_count, char** arguments) {
   app.add_option("--scrub-interval-hours", scrub_interval_hours, "The time between scrubs; 0 disables them")
       ->capture_default_str()
       ->check(CLI::Range(0, 24 * 365));
+  app.add_option("--poll-us", flags.poll_us, "Poll instead of sleeping while the mean idle period is shorter")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 10000));
   service::ParseFlags(app, argument_count, arguments);
 
   node.scrub_interval_ns = scrub_interval_hours * 3600 * kSecond;
@@ -97,6 +101,7 @@ void Run(int argument_count, char** arguments) {
   service::ExitOnError(LockDataDirectory(flags.node.data_directory));
 
   io::SystemLoop loop;
+  loop.SetPolling(flags.poll_us * kMicrosecond);
   // Everything that was acknowledged is durable, so there is nothing to save.
   const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [](int) { std::_Exit(0); });
   const io::Environment environment = io::MakeSystemEnvironment(loop);

@@ -10,7 +10,11 @@ namespace {
 
 // A volume may have this many journal batches' worth of log waiting for the disk.
 constexpr int64_t kMaxUnflushedBatches = 4;
-// A volume below this fraction of the redo memory is not held up by the others.
+// A volume may hold this multiple of the redo memory that is still free. Alone it gets 80%, and however many
+// load at once, they get equal shares and leave room for smaller volumes.
+constexpr int64_t kMaxRedoPerFreeByte = 4;
+// A volume below this fraction of the redo memory may exceed that, until the node is a quarter over its
+// limit.
 constexpr int64_t kGuaranteedShareDivisor = 1024;
 
 }  // namespace
@@ -168,10 +172,21 @@ bool Replica::HasRoomForFrames() const {
   const FrameLog& log = stored_.GetLog();
   const auto unflushed_bytes = static_cast<int64_t>(log.GetEndLsn() - log.GetFlushedLsn());
   if (unflushed_bytes >= kMaxUnflushedBatches * options.journal.max_batch_bytes) return false;
-  if (context_.redo_bytes < options.redo_memory_bytes) return true;
   // A tail that is not committed yet may need further frames, such as a marker, before it can be folded.
-  return stored_.GetRedoBytes() < options.redo_memory_bytes / kGuaranteedShareDivisor ||
+  return stored_.GetRedoBytes() < GetRedoLimitBytes() ||
          (stored_.GetFoldableBytes() == 0 && unflushed_bytes == 0);
+}
+
+int64_t Replica::GetRedoLimitBytes() const {
+  const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
+  const int64_t free_bytes = node_limit_bytes - context_.redo_bytes;
+  if (free_bytes < -node_limit_bytes / 4) return 0;
+  return std::max(kMaxRedoPerFreeByte * free_bytes, node_limit_bytes / kGuaranteedShareDivisor);
+}
+
+// A checkpoint must end before the volume reaches its limit.
+bool Replica::IsCheckpointDue() const {
+  return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2);
 }
 
 void Replica::AppendFrame(std::string frame) {
@@ -196,7 +211,7 @@ void Replica::Advance() {
     StartBackgroundTask(is_folding_, [](Replica& replica) { replica.stored_.GetPages().FoldPages(); });
   }
   if (needs_scrub_ && IsAttached()) StartScrub();
-  if (stored_.GetRedoBytes() >= checkpoint_threshold_bytes_) StartCheckpoint();
+  if (IsCheckpointDue()) StartCheckpoint();
   if (context_.IsMemoryShort()) context_.request_maintenance();
 }
 
@@ -265,8 +280,7 @@ void Replica::RunCheckpoint() {
   absl::Status status;
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
-    context_.checkpoint_slots.Acquire(
-        [this] { return IsWaitingForMemory() || stored_.GetRedoBytes() >= checkpoint_threshold_bytes_; });
+    context_.checkpoint_slots.Acquire([this] { return IsWaitingForMemory() || IsCheckpointDue(); });
     status = stored_.Checkpoint();
     context_.checkpoint_slots.Release();
   }

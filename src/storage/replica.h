@@ -71,6 +71,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void CompleteAdmission();
   void ScheduleAcknowledgement();
   void SendAcknowledgement();
+  int64_t GetRedoLimitBytes() const;
+  bool IsCheckpointDue() const;
   void RunCheckpoint();
   void ChooseCheckpointThreshold();
 

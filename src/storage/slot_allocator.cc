@@ -1,6 +1,7 @@
 #include "storage/slot_allocator.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/check.h"
 
@@ -46,19 +47,20 @@ SlotAllocator::Run SlotAllocator::Allocate(uint32_t max_count) {
 
 SlotAllocator::Run SlotAllocator::FindFreeRun(uint32_t min_count, uint32_t max_count,
                                               uint64_t max_visited_count) {
-  for (uint64_t visited_count = 0; visited_count < max_visited_count;) {
+  for (uint64_t visited_count = 0; visited_count < max_visited_count + 64; visited_count += 64) {
     if (cursor_ >= slot_limit_) cursor_ = 0;
-    if (cursor_ % 64 == 0 && words_[cursor_ / 64] == ~uint64_t{0}) {
-      cursor_ += 64;
-      visited_count += 64;
+    const uint64_t word_start = cursor_ / 64 * 64;
+    uint64_t free_bits = ~words_[cursor_ / 64] & ~uint64_t{0} << (cursor_ % 64);
+    if (slot_limit_ - word_start < 64) free_bits &= (uint64_t{1} << (slot_limit_ - word_start)) - 1;
+    // Leaves the bits at which `min_count` free slots start.
+    for (uint32_t count = 1; count < min_count; ++count) free_bits &= free_bits >> 1;
+    if (free_bits == 0) {
+      cursor_ = word_start + 64;
       continue;
     }
-    const uint64_t first_slot = cursor_;
+    const uint64_t first_slot = cursor_ = word_start + std::countr_zero(free_bits);
     while (cursor_ < slot_limit_ && cursor_ - first_slot < max_count && !IsUsed(cursor_)) ++cursor_;
-    const auto slot_count = static_cast<uint32_t>(cursor_ - first_slot);
-    if (slot_count >= min_count) return {static_cast<uint32_t>(first_slot), slot_count};
-    ++cursor_;
-    visited_count += slot_count + 1;
+    return {static_cast<uint32_t>(first_slot), static_cast<uint32_t>(cursor_ - first_slot)};
   }
   return {};
 }

@@ -27,7 +27,8 @@ class SlotAllocator {
 
  private:
   bool IsUsed(uint64_t slot) const { return (words_[slot / 64] >> (slot % 64) & 1) != 0; }
-  // Continues from the cursor. Returns an empty run after `max_visited_count` slots.
+  // Continues from the cursor. Returns an empty run after `max_visited_count` slots. The first `min_count`
+  // slots of the run are in one word.
   Run FindFreeRun(uint32_t min_count, uint32_t max_count, uint64_t max_visited_count);
 
   std::vector<uint64_t> words_;

@@ -40,13 +40,15 @@ struct QuorumVolumeOptions {
   int64_t log_buffer_limit_bytes = 4 * kMiB;
 
   int64_t lease_ns = kSecond;
-  // A flush starts at once if no batch is uncommitted. Otherwise it waits for this interval after the last
-  // batch, and while this many are uncommitted, so batches grow with the load. See
+  // A flush starts at once if no batch is uncommitted. Otherwise it waits for an interval after the last
+  // batch, and while max_batches_in_flight are uncommitted, so batches grow with the load. The interval is
+  // the shortest in this range at which batches take a tenth of the CPU limit. See
   // journal/commit-batching.md.
-  int64_t batch_interval_ns = 500 * kMicrosecond;
+  int64_t min_batch_interval_ns = 100 * kMicrosecond;
+  int64_t max_batch_interval_ns = 500 * kMicrosecond;
   int immediate_copy_count = 6;
   int64_t delayed_copy_interval_ns = kMillisecond;
-  int max_batches_in_flight = 8;
+  int max_batches_in_flight = 16;
   int64_t log_chunk_bytes = 64 * kKiB;       // Also the usual limit of a frame.
   int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.
   int64_t lazy_flush_ns = 4 * kMillisecond;  // For log whose flush nobody has requested.

@@ -15,6 +15,9 @@ namespace {
 constexpr int64_t kChunksWhenMemoryIsShort = 8;
 // This many chunks of unsent log leave at once, however many batches are in flight.
 constexpr int64_t kChunksPerFullBatch = 2;
+// The CPU time of sending a batch to six nodes and receiving their acknowledgements.
+constexpr double kBatchCpuNs = 120 * kMicrosecond;
+constexpr double kBatchCpuShare = 0.1;
 
 // The thread-safe side of an open volume. Workers append and set flags; the volume's loop does the rest.
 class OpenVolume final : public QuorumVolume, private Replicator::Observer {
@@ -126,6 +129,11 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     Post([this] { replicator_.SetBufferLimit(limit_bytes_.load()); });
   }
 
+  void SetCpuLimit(double cores) override {
+    batch_interval_ns_ = std::clamp(static_cast<int64_t>(kBatchCpuNs / (kBatchCpuShare * cores)),
+                                    options_.min_batch_interval_ns, options_.max_batch_interval_ns);
+  }
+
   void AddListener(VolumeListener* listener) override {
     const std::lock_guard lock(listener_mutex_);
     listeners_.push_back(listener);
@@ -173,7 +181,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     if (end_lsn <= released_lsn_.load(std::memory_order_relaxed)) return;
     released_lsn_.store(end_lsn, std::memory_order_relaxed);
     if (end_lsn > GetCommitPoint()) batch_end_lsns_.push_back(end_lsn);
-    next_batch_time_ns_ = clock_.GetMonotonicNs() + options_.batch_interval_ns;
+    next_batch_time_ns_ = clock_.GetMonotonicNs() + batch_interval_ns_.load(std::memory_order_relaxed);
     replicator_.Release(end_lsn);
   }
 
@@ -238,6 +246,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   io::Clock& clock_;
   const QuorumVolumeOptions options_;
   std::atomic<int64_t> limit_bytes_;
+  std::atomic<int64_t> batch_interval_ns_{options_.max_batch_interval_ns};
   const int full_batch_shift_;
   std::atomic<int64_t> lease_expiry_ns_{0};
   std::atomic<bool> is_lease_requested_{false};

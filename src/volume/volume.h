@@ -87,6 +87,8 @@ class Volume {
 
   // Bounds the log that is not yet durable, and so the memory of the log buffer. Takes effect as it drains.
   virtual void SetLogBufferLimit(int64_t limit_bytes) = 0;
+  // With more `cores`, the log is sent in more and smaller batches, which shortens commits.
+  virtual void SetCpuLimit(double /*cores*/) {}
 
   // RemoveListener waits for calls in progress.
   virtual void AddListener(VolumeListener* listener) = 0;

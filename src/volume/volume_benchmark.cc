@@ -28,6 +28,7 @@ constexpr size_t kPagesPerMiB = kMiB / page::kPageBytes;
 constexpr size_t kHotPageCount = 300 * kPagesPerMiB;
 // As many bytes of log as the peak of the on-sale benchmark, 8.5 MB/s.
 constexpr int64_t kOnSaleCommitsPerSecond = 17000;
+constexpr double kCpuLimitCores = 8;
 constexpr int64_t kTrafficNs = 12 * kSecond;
 
 double GetElapsedSeconds(int64_t start_ns) {
@@ -90,6 +91,7 @@ class Cluster final : public VolumeListener {
 
   void Open() {
     TUSKER_CHECK(writer_.Open(options_, kTimeoutNs).ok());
+    GetVolume().SetCpuLimit(kCpuLimitCores);
     GetVolume().AddListener(this);
   }
 
@@ -240,7 +242,8 @@ BENCHMARK(SerialCommit)->Iterations(5000)->UseRealTime()->Unit(benchmark::kMilli
 // 10,000 commits/s under other limits of batching.
 void Batching(benchmark::State& state) {
   constexpr int64_t kDurationNs = 2 * kSecond;
-  Cluster cluster({.batch_interval_ns = state.range(0) * kMicrosecond,
+  Cluster cluster({.min_batch_interval_ns = state.range(0) * kMicrosecond,
+                   .max_batch_interval_ns = state.range(0) * kMicrosecond,
                    .max_batches_in_flight = static_cast<int>(state.range(1))});
   cluster.Load(1024);
   cluster.RunTraffic(10000, 0, kSecond / 4);

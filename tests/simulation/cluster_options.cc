@@ -45,6 +45,7 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   node.journal.segment_bytes = draw_kib({16, 32, 64});
   node.journal.target_bytes = node.journal.segment_bytes * generator.DrawFrom({4, 8});
   node.journal.max_batch_bytes = draw_kib({4, 16, 64});
+  node.journal.max_batch_share_bytes = draw_kib({2, 128});
   node.journal.prewrite_after_batch_count = generator.DrawFrom({1, 4, 64});
   node.redo_memory_bytes = draw_kib({96, 256, 1024});
   node.checkpoint_bytes = node.redo_memory_bytes / 3;
