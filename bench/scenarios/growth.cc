@@ -67,8 +67,9 @@ void AddStepFigures(const LoadResult& result, int peak_second, Report& report) {
   report.AddFigure("units_before_load", result.seconds[peak_second - 1].server.units);
   report.AddFigure("first_second_hit_percent", GetHitPercent(result.seconds[peak_second].server));
   report.AddFigure("first_second_p99_ms", result.seconds[peak_second].GetAllLatencies().GetQuantileMs(0.99));
-  report.AddFigure("seconds_until_p99_under_10_ms",
-                   MeasureRecoverySeconds(result, peak_second, kLatencyLimitMs));
+  const int recovery_seconds = MeasureRecoverySeconds(result, peak_second, kLatencyLimitMs);
+  report.AddFigure("seconds_until_p99_under_10_ms", recovery_seconds);
+  report.AddFigure("meets_target", recovery_seconds <= kRecoveryTargetSeconds);
   const Second start = result.Merge(peak_second, peak_second + kRecoveryTargetSeconds);
   report.AddFigure("first_3_seconds_misses", start.server.page_miss_count);
   report.AddFigure("first_3_seconds_p90_ms", start.GetAllLatencies().GetQuantileMs(0.9));
@@ -98,9 +99,12 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   Report report("growth");
   report.AddLoad(result);
   const int peak_second = plan.GetStartSecond("peak");
-  if (is_scheduled)
-    report.AddFigure("seconds_to_grow_and_prewarm", MeasurePrewarmSeconds(result, 1, peak_second));
   AddStepFigures(result, peak_second, report);
+  if (is_scheduled) {
+    report.AddFigure("seconds_to_grow_and_prewarm", MeasurePrewarmSeconds(result, 1, peak_second));
+    report.AddFigure("meets_target", result.seconds[peak_second - 1].server.units == kMaxUnits &&
+                                         GetHitPercent(result.seconds[peak_second].server) >= 98);
+  }
   report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
   return report;
@@ -162,9 +166,11 @@ Report RunCpuStep(const BenchOptions& options, const Target& target) {
 
   Report report("growth");
   report.AddLoad(result);
+  report.AddFigure("meets_target", false);
   for (const Resize& resize : resize_log.Update()) {
     if (resize.new_units != kMaxUnits) continue;
     report.AddFigure("seconds_to_64_units", resize.time_seconds - load_start_seconds);
+    report.AddFigure("meets_target", resize.time_seconds - load_start_seconds <= 5);
     break;
   }
   report.CheckNoFailures(result);
@@ -194,12 +200,15 @@ Report RunMissStorm(const BenchOptions& options, const Target& target) {
   Report report("growth");
   report.AddLoad(result);
   const Second storm = result.Merge(storm_second, INT32_MAX);
-  report.AddFigure("misses_per_second", storm.server.page_miss_count / plan.phases[1].duration_seconds);
+  const int64_t misses_per_second = storm.server.page_miss_count / plan.phases[1].duration_seconds;
+  const double quiet_write_p99_ms = result.Merge(storm_second / 2, storm_second).writes.GetQuantileMs(0.99);
+  report.AddFigure("misses_per_second", misses_per_second);
   report.AddFigure("missing_read_p50_ms", storm.reads.GetQuantileMs(0.5));
   report.AddFigure("missing_read_p99_ms", storm.reads.GetQuantileMs(0.99));
-  report.AddFigure("write_p99_ms_without_misses",
-                   result.Merge(storm_second / 2, storm_second).writes.GetQuantileMs(0.99));
+  report.AddFigure("write_p99_ms_without_misses", quiet_write_p99_ms);
   report.AddFigure("write_p99_ms_with_misses", storm.writes.GetQuantileMs(0.99));
+  report.AddFigure("meets_target", misses_per_second >= 50'000 && storm.reads.GetQuantileMs(0.99) <= 2 &&
+                                       storm.writes.GetQuantileMs(0.99) <= 2 * quiet_write_p99_ms);
   report.CheckNoFailures(result);
   workload.CheckResults(target.GetUrl(), report);
   return report;

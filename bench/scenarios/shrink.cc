@@ -69,7 +69,8 @@ ShrinkOutcome ShrinkDuringStall(const Target& target, const std::string& modific
   return outcome;
 }
 
-void AddComparison(const LoadPlan& plan, const LoadResult& result, Report& report) {
+// Returns whether the shrink's seconds were about as good as the steady ones at the small size.
+bool AddComparison(const LoadPlan& plan, const LoadResult& result, Report& report) {
   const int shrink_second = plan.GetStartSecond("shrink");
   const int steady_second = plan.GetStartSecond("small");
   const Second steady = result.Merge(steady_second, INT32_MAX);
@@ -77,14 +78,16 @@ void AddComparison(const LoadPlan& plan, const LoadResult& result, Report& repor
   for (int index = shrink_second; index < steady_second; ++index) {
     lowest_hit_percent = std::min(lowest_hit_percent, GetHitPercent(result.seconds[index].server));
   }
-  report.AddFigure("shrink_worst_second_p99_ms",
-                   result.FindWorstWindow(1, shrink_second, steady_second).first);
+  const double worst_p99_ms = result.FindWorstWindow(1, shrink_second, steady_second).first;
+  const double steady_p99_ms = steady.GetAllLatencies().GetQuantileMs(0.99);
+  report.AddFigure("shrink_worst_second_p99_ms", worst_p99_ms);
   report.AddFigure("shrink_first_second_p99_ms",
                    result.seconds[shrink_second].GetAllLatencies().GetQuantileMs(0.99));
-  report.AddFigure("steady_p99_ms", steady.GetAllLatencies().GetQuantileMs(0.99));
+  report.AddFigure("steady_p99_ms", steady_p99_ms);
   report.AddFigure("steady_worst_second_p99_ms", result.FindWorstWindow(1, steady_second).first);
   report.AddFigure("shrink_lowest_hit_percent", lowest_hit_percent);
   report.AddFigure("steady_hit_percent", GetHitPercent(steady.server));
+  return worst_p99_ms <= 2 * steady_p99_ms && lowest_hit_percent >= GetHitPercent(steady.server) - 2;
 }
 
 }  // namespace
@@ -134,7 +137,9 @@ Report RunShrink(const BenchOptions& options) {
   report.AddLoad(result);
   report.AddFigure(is_stalled ? "seconds_to_shrink_after_stall" : "seconds_to_shrink",
                    outcome.duration_seconds);
-  AddComparison(plan, result, report);
+  const bool is_invisible = AddComparison(plan, result, report);
+  report.AddFigure("meets_target",
+                   outcome.duration_seconds <= kShrinkWindowSeconds && (is_stalled || is_invisible));
   if (is_stalled) {
     report.AddCheck("the shrink was delayed for the quorum",
                     outcome.delay_reason.find("quorum") != std::string::npos, outcome.delay_reason);

@@ -25,6 +25,7 @@ constexpr int64_t kReversalWindowNs = 60 * kSecond;
 // Longer than any gap that counts as a reversal, so that a lengthened hold does not keep an idle database
 // large.
 constexpr int64_t kIdleHoldNs = 70 * kSecond;
+constexpr int kNewLoadFactor = 2;
 constexpr double kMaxExcessMissRatio = 0.01;
 
 struct Demand {
@@ -68,6 +69,8 @@ void Grow(const Settings& settings, State& state, int64_t now_ns, const Demand& 
       ++state.hold_doubling_count;
     }
   }
+  // A load that is far above the one before the shrink is a new one, not that one returning.
+  if (demand.units > kNewLoadFactor * state.shrink_start_units) state.hold_doubling_count = 0;
   state.is_last_change_shrink = false;
   state.is_shrinking = false;
   state.hold_start_ns = now_ns;
@@ -84,6 +87,7 @@ void StepDown(State& state, const Inputs& inputs, int goal_units, std::string re
     return;
   }
   if (state.is_last_change_shrink && inputs.now_ns - state.last_shrink_ns < kShrinkStepIntervalNs) return;
+  if (!state.is_last_change_shrink) state.shrink_start_units = state.target_units;
   const int step_units =
       std::max(state.target_units / (inputs.is_idle ? kIdleShrinkStepDivisor : kShrinkStepDivisor), 1);
   state.target_units = std::max(state.target_units - step_units, goal_units);

@@ -52,6 +52,7 @@ struct State {
   int64_t hold_start_ns = 0;
   int64_t last_busy_ns = 0;
   int64_t last_shrink_ns = 0;
+  int shrink_start_units = 0;  // Before the first shrink that followed the last growth.
   bool is_last_change_shrink = false;
   bool is_shrinking = false;
   double initial_excess_miss_ratio = 0;  // When the present run of shrink steps began.

@@ -81,11 +81,21 @@ TEST(PolicyTest, NoiseAndBurstsReverseAtMostFourTimesInTenMinutes) {
 
 TEST(PolicyTest, IdleDatabaseShrinksDespiteLengthenedHold) {
   TraceReplay replay;
-  replay.decision.state.hold_doubling_count = 4;
   replay.Run(60, 10.0);
+  replay.decision.state.hold_doubling_count = 4;
   replay.Run(72, 0.0);
   replay.Run(1, 0.05);  // The shrink's own work.
   replay.Run(27, 0.0);
+  EXPECT_EQ(replay.inputs.units, 1);
+}
+
+TEST(PolicyTest, SmallShrinkBeforePeakDoesNotLengthenHold) {
+  TraceReplay replay;
+  replay.Run(5, 0.4);
+  replay.Run(60, 0.0);
+  ASSERT_EQ(replay.inputs.units, 1);
+  replay.Run(60, [](double seconds) { return (seconds - 65) / 12; });
+  replay.Run(50, 0.0);
   EXPECT_EQ(replay.inputs.units, 1);
 }
 

@@ -81,7 +81,9 @@ std::vector<control::ResizeEvent> LoadHistory(buffer::BufferPool& pool) {
 }
 
 void SaveHistory(buffer::BufferPool& pool, const UsageTotals& totals, const control::ResizeEvent* event) {
-  Root root = ReadRoot(pool);
+  auto root = ReadValue<Root>(pool, buffer::kResizeHistoryRootPage, page::kPageHeaderBytes);
+  if (root.format_version > kFormatVersion)
+    return;  // A later release wrote it, and may own pages through it.
   root.format_version = kFormatVersion;
   root.totals = totals;
   buffer::MiniTransaction mini_transaction(pool);

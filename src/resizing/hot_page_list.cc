@@ -21,7 +21,8 @@ struct Root {
 };
 
 constexpr uint32_t kFormatVersion = 1;
-// Pages that are hot now rank above those that only were. An entry survives about 15 saves without being hot.
+// Pages that are hot now rank above those that only were. An entry survives about 15 decays without being
+// hot.
 constexpr int kCurrentRank = 128;
 constexpr size_t kPagesPerYield = 256;
 
@@ -87,7 +88,7 @@ std::vector<RankedPage> LoadHotPages(buffer::BufferPool& pool) {
   return pages;
 }
 
-void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count) {
+void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count, size_t& saved_since_decay_count) {
   // Replacing the list of a later release would leak its overflow pages.
   if (ReadStoredRoot(pool).format_version > kFormatVersion) return;
   std::vector<RankedPage> pages = pool.ListHotPages(max_page_count);
@@ -95,9 +96,15 @@ void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count) {
   for (RankedPage& page : pages) page.frequency = static_cast<uint8_t>(kCurrentRank + page.frequency / 2);
   {
     const std::vector<RankedPage> old_pages = ReadList(pool);
+    // The light traffic between two peaks must not age the first peak's pages out of the list.
+    saved_since_decay_count += pages.size();
+    const bool decays = saved_since_decay_count >= old_pages.size() / 2;
+    if (decays) saved_since_decay_count = 0;
     pages.reserve(pages.size() + old_pages.size());
     for (const RankedPage& page : old_pages) {
-      const auto rank = static_cast<uint8_t>(std::min(page.frequency * 3 / 4, kCurrentRank - 1));
+      const int decayed_rank = std::min(page.frequency * 3 / 4, kCurrentRank - 1);
+      const auto rank =
+          static_cast<uint8_t>(decays || page.frequency >= kCurrentRank ? decayed_rank : page.frequency);
       if (rank > 0) pages.push_back({page.page_id, rank});
     }
   }

@@ -18,6 +18,8 @@ int64_t GetHotPageCount(buffer::BufferPool& pool);
 std::vector<buffer::RankedPage> LoadHotPages(buffer::BufferPool& pool);
 
 // Merges the pool's hot pages into the stored list, whose other entries lose rank and eventually drop out.
-void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count);
+// They lose it each time that half as many pages have been saved as the list has; `saved_since_decay_count`
+// counts those from call to call.
+void SaveHotPages(buffer::BufferPool& pool, size_t max_page_count, size_t& saved_since_decay_count);
 
 }  // namespace tusker::resizing

@@ -15,14 +15,15 @@ TEST(HotPageListFormatTest, LeavesALaterFormatUntouched) {
   for (int round = 0; round < 4; ++round) {
     for (page::PageId page_id = 1000; page_id < 1100; ++page_id) pool.FindPage(page_id);
   }
-  SaveHotPages(pool, 100);
+  size_t saved_count = 0;
+  SaveHotPages(pool, 100, saved_count);
   ASSERT_GT(GetHotPageCount(pool), 0);
   {
     buffer::MiniTransaction mini_transaction(pool);
     mini_transaction.WriteValue<uint32_t>(mini_transaction.Latch(buffer::kHotPageListRootPage),
                                           page::kPageHeaderBytes, kLaterVersion);
   }
-  SaveHotPages(pool, 100);
+  SaveHotPages(pool, 100, saved_count);
   EXPECT_EQ(GetHotPageCount(pool), 0);
   EXPECT_TRUE(LoadHotPages(pool).empty());
 }

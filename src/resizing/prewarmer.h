@@ -35,6 +35,7 @@ class Prewarmer {
   bool is_prewarm_requested_ = false;
   bool is_save_requested_ = false;
   size_t max_page_count_ = 0;
+  size_t saved_since_decay_count_ = 0;
   int64_t last_save_ns_ = 0;
   int64_t saved_change_count_ = 0;
   int64_t saved_resident_count_ = 0;

@@ -10,7 +10,6 @@ namespace {
 
 // The maximum can be raised while the compute runs. Address space costs nothing until it is used.
 constexpr int kMinReservedUnits = 1024;
-constexpr int kMinExpectedUnits = 64;
 
 }  // namespace
 

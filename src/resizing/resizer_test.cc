@@ -145,7 +145,8 @@ TEST_F(ResizerTest, PrewarmsFromStoredListAtStart) {
   {
     buffer::BufferPool previous_pool(volume_, accountant_);
     ReadPages(previous_pool, 1000, 2000, 4);
-    SaveHotPages(previous_pool, 10000);
+    size_t saved_count = 0;
+    SaveHotPages(previous_pool, 10000, saved_count);
     volume_.WaitForCommitPoint(volume_.GetAppendedLsn(), io::kNoDeadline);
   }
   StartAt(2);
@@ -187,17 +188,32 @@ TEST(HistoryStoreTest, KeepsLatestEventsAndTruncatesReasons) {
 
 TEST(HotPageListTest, KeepsEvictedPagesBelowCurrentOnes) {
   buffer::TestPool test_pool(2048);
+  size_t saved_count = 0;
   ReadPages(test_pool.GetPool(), 10000, 1000, 5);
-  SaveHotPages(test_pool.GetPool(), 1500);
+  SaveHotPages(test_pool.GetPool(), 1500, saved_count);
   test_pool.Flush();
   test_pool.Crash();
   ReadPages(test_pool.GetPool(), 20000, 1000, 5);
   ReadPages(test_pool.GetPool(), 30000, 500);
-  SaveHotPages(test_pool.GetPool(), 1500);
+  SaveHotPages(test_pool.GetPool(), 1500, saved_count);
   const std::vector<buffer::RankedPage> pages = LoadHotPages(test_pool.GetPool());
   ASSERT_EQ(pages.size(), 1500U);
   for (size_t index = 0; index < pages.size(); ++index)
     ASSERT_EQ(pages[index].page_id / 10000, index < 1000 ? 2U : 1U);
+}
+
+TEST(HotPageListTest, LightTrafficDoesNotAgeOutPeak) {
+  buffer::TestPool test_pool(2048);
+  size_t saved_count = 0;
+  ReadPages(test_pool.GetPool(), 10000, 1000, 5);
+  SaveHotPages(test_pool.GetPool(), 1500, saved_count);
+  test_pool.Flush();
+  test_pool.Crash();
+  for (int round = 0; round < 50; ++round) {
+    ReadPages(test_pool.GetPool(), 20000, 20, 50);
+    SaveHotPages(test_pool.GetPool(), 1500, saved_count);
+  }
+  EXPECT_GE(GetHotPageCount(test_pool.GetPool()), 1020);
 }
 
 TEST(ResizeOptionsTest, RejectsUnknownNamesAndValues) {

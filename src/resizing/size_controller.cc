@@ -167,7 +167,9 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   reason_ = policy_.reason;
 
   history_.SaveIfDue();
-  prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(assignment_.max_units) / page::kPageBytes);
+  // A maximum that is lowered between two peaks must not truncate the list.
+  const int listed_units = std::max(assignment_.max_units, kMinExpectedUnits);
+  prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(listed_units) / page::kPageBytes);
 }
 
 void SizeController::MoveTowardTarget() {

@@ -21,6 +21,9 @@
 
 namespace tusker::resizing {
 
+// Structures that depend on the maximum size allow for this one too, since the maximum can be raised.
+inline constexpr int kMinExpectedUnits = 64;
+
 // The public methods are thread-safe. One fiber decides and grows, and never waits for storage. A second one
 // exists while a shrink is pending.
 class SizeController {

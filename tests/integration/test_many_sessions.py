@@ -2,6 +2,7 @@
 import contextlib
 import multiprocessing
 import os
+import re
 import resource
 import threading
 
@@ -9,6 +10,7 @@ import psycopg
 import pytest
 from psycopg import pq
 
+from support.cap_monitor import CapMonitor
 from support.cluster import read_memory_bytes, wait_until
 
 SESSION_COUNT = 20_000
@@ -89,6 +91,12 @@ def get_value(connection, text):
     return connection.execute(text).fetchone()[0]
 
 
+def get_settled_status(cluster, database_name):
+    """Returns the status once a shrink to 2 units is done or delayed."""
+    status = cluster.get_database_status(database_name)
+    return status["target_units"] == 2 and status["resize_state"] in ("stable", "delayed") and status
+
+
 @pytest.mark.timeout(600)
 def test_20000_sessions(cluster, database_name, database_url):
     cluster.resize_database(database_name, 2, 2)
@@ -123,8 +131,12 @@ def test_20000_sessions(cluster, database_name, database_url):
             lambda: get_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") == SESSION_COUNT,
             timeout_seconds=120,
         )
-        connection.execute("COMMIT")
-        sessions.finish_query()
+        with CapMonitor(cluster, database_name, database_url):
+            cluster.resize_database(database_name, 2, 2, wait=False)
+            status = wait_until(lambda: get_settled_status(cluster, database_name))
+            assert status["units"] == 2 or re.search("sessions|links|locks|stacks", status["resize_reason"])
+            connection.execute("COMMIT")
+            sessions.finish_query()
         assert get_value(connection, "SELECT sold FROM t WHERE id = 1") == SESSION_COUNT
 
         cluster.resize_database(database_name, 2, 2)

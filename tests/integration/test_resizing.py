@@ -8,6 +8,7 @@ import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import psycopg
@@ -284,6 +285,26 @@ def test_schedule_prewarms_named_rows(loaded, tmp_path):
                        "--prewarm-file", prewarm_file)
     wait_until(lambda: loaded.get_status().buffer_pool_bytes > 75 * MIB)
     assert (loaded.get_status().units, loaded.get_status().min_units) == (16, 16)
+
+
+def test_schedule_survives_a_restart_of_the_cluster_and_can_be_cancelled(start_cluster):
+    cluster = start_cluster()
+    url = cluster.create_database("scheduled")
+    # It takes effect 15 s before its start.
+    start_time = datetime.now(timezone.utc) + timedelta(seconds=20)
+    schedule = cluster.run_json("db", "schedule", "scheduled", "--at", start_time.isoformat(), "--units", 12,
+                                "--for", "1h")
+    cluster.run("down")
+    cluster.run("up")
+    [listed] = cluster.run_json("db", "schedules", "scheduled")["schedules"]
+    assert (listed["id"], listed["start_time"]) == (schedule["id"], schedule["start_time"])
+    wait_until(lambda: cluster.get_database_status("scheduled").get("units") == 12)
+    assert "schedule" in cluster.run("db", "history", "scheduled").stdout
+    assert re.search(r"scheduled +12 +stable", cluster.run("top").stdout)
+    cluster.run("db", "unschedule", "scheduled", schedule["id"])
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("SELECT tusker_set_resize_option('hold_seconds', '0')")
+    wait_until(lambda: cluster.get_database_status("scheduled")["units"] < 12)
 
 
 def test_hot_pages_are_reloaded_after_a_crash(loaded):
