@@ -68,7 +68,8 @@ class Listener {
 };
 
 struct ListenOptions {
-  bool share_port = false;  // Lets several processes listen on one port.
+  // Lets several processes listen on one port. The others serve the connections of one that is paused.
+  bool share_port = false;
   // A connection between machines normally fails once its peer has taken no data for 30 s. With this, a peer
   // may stop reading for any time, and one that vanishes with data in flight is detected only by TCP's own
   // limit.

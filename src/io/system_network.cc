@@ -3,15 +3,17 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <optional>
 
 #include "common/log.h"
 #include "common/status.h"
 #include "common/units.h"
 #include "io/buffered_stream.h"
+#include "io/local_socket.h"
+#include "io/port_group.h"
 #include "io/system_loop.h"
 
 namespace tusker::io {
@@ -21,8 +23,6 @@ constexpr size_t kReadBufferBytes = 128 * kKiB;
 // A write of this size goes to the socket at once instead of being copied.
 constexpr size_t kDirectWriteBytes = 64 * kKiB;
 constexpr int kMaxAcceptsPerEvent = 8;
-// A Unix socket does not tune its buffer as TCP does. The kernel limits this to net.core.wmem_max.
-constexpr int kLocalSendBufferBytes = 1 * kMiB;
 constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
 
 struct SocketAddress {
@@ -59,25 +59,6 @@ absl::StatusOr<SocketAddress> ResolveAddress(const std::string& address) {
   return resolved;
 }
 
-// The name is in the abstract namespace, so that it ends with its process and is private to the network
-// namespace, as a port is.
-SocketAddress MakeLocalAddress(const std::string& address) {
-  SocketAddress local;
-  auto& unix_address = reinterpret_cast<sockaddr_un&>(local.storage);
-  unix_address.sun_family = AF_UNIX;
-  const size_t name_bytes =
-      ("tusker/" + address).copy(unix_address.sun_path + 1, sizeof unix_address.sun_path - 1);
-  local.length = offsetof(sockaddr_un, sun_path) + 1 + name_bytes;
-  return local;
-}
-
-// Any user can bind an abstract name, and could then relay a handshake that TLS does not protect.
-bool IsPeerSameUser(int descriptor) {
-  ucred peer{};
-  socklen_t length = sizeof peer;
-  return getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0 && peer.uid == geteuid();
-}
-
 void SetOption(int descriptor, int level, int option, int value) {
   setsockopt(descriptor, level, option, &value, sizeof value);
 }
@@ -85,7 +66,7 @@ void SetOption(int descriptor, int level, int option, int value) {
 // Accepted sockets inherit these options from their listener.
 int CreateSocket(const SocketAddress& address) {
   const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0 || address.storage.ss_family == AF_UNIX) return descriptor;
+  if (descriptor < 0) return descriptor;
   SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   if (!address.IsLoopback()) {
     // Detects a peer that vanished within 30 s, without waking the process.
@@ -238,6 +219,7 @@ class SocketListener final : public Listener, private SystemLoop::Watcher {
   }
 
   ~SocketListener() override {
+    port_group_.reset();
     loop_.CancelTimer(retry_timer_);
     loop_.Unwatch(descriptor_);
     close(descriptor_);
@@ -247,36 +229,34 @@ class SocketListener final : public Listener, private SystemLoop::Watcher {
 
   // If the name is taken, clients use the port.
   void AddLocalSocket() {
-    SocketAddress local = MakeLocalAddress(address_);
-    const int descriptor = CreateSocket(local);
-    if (descriptor >= 0 && bind(descriptor, local.GetPointer(), local.length) == 0 &&
-        listen(descriptor, UINT16_MAX) == 0) {
+    if (const int descriptor = ListenOnLocalSocket(address_); descriptor >= 0) {
       local_listener_ = std::make_unique<SocketListener>(loop_, descriptor, address_, on_accept_);
-      return;
+    } else {
+      LogWarning("cannot listen on the Unix socket for {}: local peers will use TCP", address_);
     }
-    LogWarning("listen on the Unix socket for {}: {}", address_, std::strerror(errno));
-    if (descriptor >= 0) close(descriptor);
+  }
+
+  void JoinPortGroup() {
+    port_group_.emplace(loop_, address_, descriptor_,
+                        [this](int listener) { return AcceptFrom(listener) == 0; });
   }
 
  private:
   void OnReady(uint32_t /*epoll_events*/) override {
+    const int error = AcceptFrom(descriptor_);
+    if (error == EMFILE || error == ENFILE || error == ENOMEM || error == ENOBUFS) PauseAccepting();
+  }
+
+  // Returns the errno that ended the accepting, or zero if more connections may be waiting.
+  int AcceptFrom(int listener) {
     for (int accepted_count = 0; accepted_count < kMaxAcceptsPerEvent; ++accepted_count) {
       SocketAddress peer;
-      const int descriptor =
-          accept4(descriptor_, peer.GetPointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (descriptor < 0) {
-        if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) PauseAccepting();
-        return;
-      }
-      if (peer.storage.ss_family == AF_UNIX) {
-        if (!IsPeerSameUser(descriptor)) {
-          close(descriptor);
-          continue;
-        }
-        SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
-      }
+      const int descriptor = accept4(listener, peer.GetPointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor < 0) return errno;
+      if (peer.storage.ss_family == AF_UNIX && !PrepareLocalConnection(descriptor)) continue;
       on_accept_(std::make_unique<SocketStream>(loop_, descriptor, peer.IsLoopback(), false));
     }
+    return 0;
   }
 
   void PauseAccepting() {
@@ -291,6 +271,7 @@ class SocketListener final : public Listener, private SystemLoop::Watcher {
   const Network::AcceptHandler on_accept_;
   TimerId retry_timer_;
   std::unique_ptr<SocketListener> local_listener_;
+  std::optional<PortGroup> port_group_;
 };
 
 class SystemNetwork final : public Network {
@@ -315,20 +296,14 @@ class SystemNetwork final : public Network {
         static_cast<SystemLoop&>(loop), descriptor,
         fmt::format("{}:{}", address.substr(0, address.rfind(':')), port), std::move(on_accept));
     if (options.adds_local_socket) listener->AddLocalSocket();
+    if (options.share_port) listener->JoinPortGroup();
     return listener;
   }
 
   std::unique_ptr<Stream> ConnectPreferringLocal(EventLoop& loop, const std::string& address) override {
-    SocketAddress peer = MakeLocalAddress(address);
-    const int descriptor = CreateSocket(peer);
-    // A Unix socket connects or fails at once.
-    if (descriptor >= 0 && connect(descriptor, peer.GetPointer(), peer.length) == 0 &&
-        IsPeerSameUser(descriptor)) {
-      SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
-      return std::make_unique<SocketStream>(loop, descriptor, /*is_loopback=*/true, /*is_connecting=*/false);
-    }
-    if (descriptor >= 0) close(descriptor);
-    return Connect(loop, address);
+    const int descriptor = ConnectToLocalSocket(address);
+    if (descriptor < 0) return Connect(loop, address);
+    return std::make_unique<SocketStream>(loop, descriptor, /*is_loopback=*/true, /*is_connecting=*/false);
   }
 
   std::unique_ptr<Stream> Connect(EventLoop& loop, const std::string& address) override {
