@@ -38,7 +38,7 @@ def save_snapshot(cluster):
 
 
 def replace_etcd(cluster, restores_snapshot):
-    """Follows docs/operations.md. Without the snapshot, etcd starts empty."""
+    """Follows docs/backups.md. Without the snapshot, etcd starts empty."""
     members = cluster.get_nodes("etcd")
     peer_urls = {
         member["name"]: f"https://127.0.0.1:{int(member['address'].split(':')[1]) + 1}" for member in members
