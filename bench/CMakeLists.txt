@@ -1,2 +1,2 @@
 find_package(PostgreSQL REQUIRED)
-tusker_library(bench DEPENDS admin PostgreSQL::PostgreSQL)
+tusker_library(bench DEPENDS admin jemalloc PostgreSQL::PostgreSQL)

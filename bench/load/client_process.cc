@@ -15,7 +15,7 @@ namespace tusker::bench {
 namespace {
 
 constexpr int kConnectorThreadCount = 2;
-constexpr int kMinConnectorCpuCount = 4;
+constexpr int kMinConnectorCpuCount = 2;
 constexpr int64_t kPollDurationNs = 200 * kMicrosecond;
 constexpr int64_t kOverdueDelayNs = 3 * kSecond;
 constexpr int64_t kConnectorPollIntervalNs = 20 * kMillisecond;
