@@ -116,5 +116,5 @@ A reader who had not written them went through every edit to the fault tests, an
 - The exception for a deleted key under READ COMMITTED also skipped the checks that a transaction reads its own writes and that a delete is
   durable before it is seen. Both apply again. The 1,500 seeds of `simulation_test` pass with them; the long campaigns ran before this change.
 
-Two remarks stand. The test helper that creates volumes retries for longer than the controller does. The comparison of copies accepts a damaged
+Two remarks are examined in [design-review.md](design-review.md). The test helper that creates volumes retries for longer than the controller does. The comparison of copies accepts a damaged
 page that is repaired while it runs.
