@@ -15,7 +15,7 @@ The flag turns off only libFuzzer's check after each input. Leaks of one 24-byte
 | Location | Check after each input | `-detect_leaks=0` |
 | --- | --- | --- |
 | The redo reader | Fails | Fails |
-| The handler of Close messages | Fails | Fails |
+| The handler of Close messages | Stopped by the false report | Fails |
 | A task of the timeout thread | Fails | Fails |
 | The purge fiber, through `scripts/test.sh fuzz`, with the change below | Not run | Fails |
 | None | Fails in 4 of 5 seeds | Passes |
