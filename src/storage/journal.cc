@@ -42,58 +42,6 @@ void Journal::Append(RecordType type, VolumeId volume_id, std::string head, Shar
   if (fibers_.IsStopping()) return;
   queue_.push_back({type, volume_id, std::move(head), std::move(tail), std::move(on_durable)});
   queued_bytes_ += queue_.back().GetBytes();
-  static const int kDepth = 2;
-  if (kDepth > 1) {
-    if (writer_count_ >= kDepth || is_start_pending_) return;
-    ++writer_count_;
-    is_writing_ = true;
-    is_start_pending_ = true;
-    fibers_.StartDeferred([this] {
-      is_start_pending_ = false;
-      io::AlignedBuffer buffer;
-      std::vector<QueuedRecord> records;
-      while (!queue_.empty() && !fibers_.IsStopping()) {
-        switch_mutex_.lock();
-        if (queue_.empty()) {
-          switch_mutex_.unlock();
-          break;
-        }
-        TakeFairBatch(records);
-        std::swap(buffer, buffer_);
-        const BatchHeader header = EncodeBatch(records);
-        std::swap(buffer, buffer_);
-        const size_t bytes = GetBatchBytes(header.payload_bytes);
-        if (live_segments_.empty() || (int64_t)(offset_ + bytes) > options_.segment_bytes ||
-            (offset_ > 0 && !IsPrewritten(live_segments_.back()) && HasPrewrittenSpare()))
-          OpenNextSegment().IgnoreError();
-        last_header_ = header;
-        const uint64_t offset = offset_;
-        offset_ += bytes;
-        written_bytes_ += bytes;
-        SegmentFile& segment = live_segments_.back();
-        segment.last_batch_number = header.number;
-        segment.size_bytes = std::max(segment.size_bytes, offset_);
-        if (done_number_ == 0) done_number_ = header.number;
-        switch_mutex_.unlock();
-
-        segment.file->WriteDurably(offset, {buffer.data(), bytes}).IgnoreError();
-        while (done_number_ != header.number) done_.Wait();
-
-        ++done_number_;
-        done_.NotifyAll();
-        ++batch_count_;
-        for (QueuedRecord& record : records) {
-          queued_bytes_ -= record.GetBytes();
-          if (record.on_durable && !fibers_.IsStopping()) record.on_durable(header.number);
-        }
-        records.clear();
-        RecycleSegments();
-        StartPrewriteIfNeeded();
-      }
-      is_writing_ = --writer_count_ > 0;
-    });
-    return;
-  }
   if (!std::exchange(is_writing_, true)) fibers_.StartDeferred([this] { WriteQueuedRecords(); });
 }
 

@@ -100,11 +100,6 @@ class Journal {
   std::vector<QueuedRecord> queue_;
   int64_t queued_bytes_ = 0;
   bool is_writing_ = false;
-  int writer_count_ = 0;
-  bool is_start_pending_ = false;
-  Semaphore switch_mutex_{1};
-  uint64_t done_number_ = 0;
-  io::ConditionVariable done_;
   io::AlignedBuffer buffer_;
 
   std::deque<SegmentFile> live_segments_;  // The last one is being written.
