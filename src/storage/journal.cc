@@ -183,6 +183,7 @@ SegmentFile Journal::TakeSegment(bool prefers_prewritten) {
   }
   SegmentFile segment = std::move(prefers_prewritten ? free_segments_.back() : free_segments_.front());
   prefers_prewritten ? free_segments_.pop_back() : free_segments_.pop_front();
+  unused_segment_count_ = std::min<int64_t>(unused_segment_count_, std::ssize(free_segments_));
   return segment;
 }
 
@@ -209,20 +210,36 @@ absl::Status Journal::OpenNextSegment() {
   return absl::OkStatus();
 }
 
-// Deleting a file can stall the whole disk, so the journal keeps its segments up to its target size.
 void Journal::RecycleSegments() {
   while (live_segments_.size() > 1 &&
          live_segments_.front().last_batch_number < last_header_.first_live_number) {
-    SegmentFile segment = std::move(live_segments_.front());
+    AddFreeSegment(live_segments_.front());
     live_segments_.pop_front();
-    const auto free_count = static_cast<int64_t>(free_segments_.size());
-    if (GetLiveBytes() + free_count * options_.segment_bytes < options_.target_bytes ||
-        free_count < kMaxSpareCount) {
-      AddFreeSegment(segment);
-    } else {
-      fibers_.Start([this, segment = std::move(segment)]() mutable { RemoveSegment(segment); });
+  }
+  if (HasExcessSegments(std::ssize(free_segments_)) && !std::exchange(is_trimming_, true)) {
+    fibers_.Start([this] { RemoveExcessSegments(); });
+  }
+}
+
+bool Journal::HasExcessSegments(int64_t unused_count) const {
+  return unused_count > kMaxSpareCount &&
+         GetLiveBytes() + std::ssize(free_segments_) * options_.segment_bytes > options_.target_bytes;
+}
+
+// Deleting a file can stall the whole disk. So the journal keeps its segments up to its target size, and
+// beyond that size for as long as a load keeps using them.
+void Journal::RemoveExcessSegments() {
+  while (HasExcessSegments(std::ssize(free_segments_))) {
+    unused_segment_count_ = std::ssize(free_segments_);
+    if (!fibers_.Sleep(options_.trim_delay_ns)) return;
+    while (HasExcessSegments(unused_segment_count_)) {
+      SegmentFile segment = std::move(free_segments_.front());
+      free_segments_.pop_front();
+      --unused_segment_count_;
+      RemoveSegment(segment);
     }
   }
+  is_trimming_ = false;
 }
 
 // The file is closed first, so that its blocks are freed by Remove, which parks, and not by the close, which

@@ -82,6 +82,8 @@ class Journal {
   absl::Status OpenNextSegment();
   void RemoveSegment(SegmentFile& segment);
   void RecycleSegments();
+  bool HasExcessSegments(int64_t unused_count) const;
+  void RemoveExcessSegments();
   void StartPrewriteIfNeeded();
   absl::Status PrewriteSegment(SegmentFile& segment);
   bool IsPrewritten(const SegmentFile& segment) const {
@@ -111,6 +113,9 @@ class Journal {
   uint64_t first_live_number_;
 
   bool is_prewriting_ = false;
+  bool is_trimming_ = false;
+  int64_t unused_segment_count_ =
+      0;  // The fewest free segments since RemoveExcessSegments last went to sleep.
   bool is_disk_full_ = false;
   uint64_t batch_count_ = 0;
   uint64_t written_bytes_ = 0;

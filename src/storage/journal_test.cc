@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "io/fiber.h"
 #include "storage/data_directory.h"
 #include "storage/testing/local_nodes.h"
 
@@ -145,6 +146,22 @@ TEST_F(JournalTest, RecyclesSegmentsWithoutRevivingTheirBatches) {
         options);
     ExpectRecovery(expected, false);
   }
+}
+
+TEST_F(JournalTest, ShrinksToItsTargetSizeOnceTheExcessIsUnused) {
+  JournalOptions options = kOptions;
+  options.trim_delay_ns = kMillisecond;
+  RunBoot(
+      [&](Boot& boot) {
+        for (int index = 0; index < 100; ++index) boot.Write("a");
+        EXPECT_GT(boot.journal->GetFileBytes(), 3 * options.target_bytes);
+        boot.journal->Release(boot.Write("b"));
+        boot.Write("c");
+        while (boot.journal->GetFileBytes() > options.target_bytes + options.segment_bytes)
+          io::SleepFor(kMillisecond);
+      },
+      options);
+  ExpectRecovery({"b", "c"}, false);
 }
 
 TEST_F(JournalTest, ABacklogOfOneVolumeDoesNotDelayAnother) {

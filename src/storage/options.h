@@ -27,6 +27,8 @@ struct JournalOptions {
   int64_t prewrite_after_batch_count = 64;
   int64_t prewrite_bytes_per_second = 32 * kMiB;
   int64_t disk_full_retry_ns = 200 * kMillisecond;
+  // Segments beyond target_bytes are deleted once they have been unused for this long.
+  int64_t trim_delay_ns = 10 * kSecond;
 };
 
 struct StorageNodeOptions {
@@ -70,7 +72,10 @@ struct StorageNodeOptions {
   int64_t idle_timeout_ns = 15 * kSecond;
 
   int max_concurrent_reads = 96;
+  // The disk serves requests in order, so one volume's reads delay every write and read of the others. The
+  // lower limit applies while several volumes are in use. See journal/storage-isolation.md.
   int max_concurrent_reads_per_volume = 16;
+  int max_concurrent_reads_per_sharing_volume = 4;
   int max_concurrent_checkpoints = 4;
   int max_concurrent_fetches = 32;
   int page_fetches_per_volume = 16;

@@ -19,7 +19,7 @@ constexpr Location kLostLocation{.lsn = ~Lsn{0}, .slot = Location::kLostSlot};
 constexpr size_t kWriteConcurrency = 8;
 constexpr uint64_t kPreallocationStepBytes = 16 * kMiB;
 constexpr uint64_t kMinPreallocatedFileBytes = 4 * kPreallocationStepBytes;
-constexpr uint64_t kDeletionStepBytes = 16 * kMiB;
+constexpr uint64_t kDeletionStepBytes = 4 * kMiB;
 constexpr int64_t kDeletionPauseNs = 2 * kMillisecond;
 static_assert(sizeof(Location) == 16);
 
@@ -183,7 +183,10 @@ void PageStore::DeleteFile() {
   if (auto file = resources_.disk.Open(path, {}); file.ok()) {
     for (uint64_t size_bytes = (*file)->GetSize().value_or(0); size_bytes > kDeletionStepBytes;) {
       size_bytes -= kDeletionStepBytes;
-      if (!(*file)->Truncate(size_bytes).ok() || !resources_.fibers.Sleep(kDeletionPauseNs)) break;
+      const int64_t start_ns = resources_.fibers.GetNowNs();
+      if (!(*file)->Truncate(size_bytes).ok()) break;
+      if (!resources_.fibers.Sleep(std::max(kDeletionPauseNs, resources_.fibers.GetNowNs() - start_ns)))
+        break;
     }
   }
   resources_.disk.Remove(path).IgnoreError();

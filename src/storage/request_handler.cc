@@ -12,6 +12,8 @@ namespace {
 
 // Idle writers hear of a restart in groups, so that the busy ones, which reconnect unprompted, come first.
 constexpr int kWritersPerNotice = 100;
+// The node counts as shared for this long after consecutive requests were for different volumes.
+constexpr int64_t kSharingIntervalNs = 20 * kMillisecond;
 
 }  // namespace
 
@@ -84,6 +86,7 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
       !IsWellFormedFrame(message.start_lsn, frame)) {
     return false;
   }
+  if (!frame.empty()) NoteDiskRequest(message.volume_id);
   if (const auto replica = volumes_.Find(message.volume_id)) replica->Append(message, frame, channel);
   return true;
 }
@@ -91,19 +94,31 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
 bool RequestHandler::QueueRead(rpc::Channel& channel, const rpc::Message& message) {
   const auto request = Decode<GetPageRequest>(message.payload);
   if (!request.has_value() || message.call_id == 0) return false;
+  NoteDiskRequest(request->volume_id);
   ReadQueue& queue = read_queues_[request->volume_id];
   queue.reads.push_back({*request, channel.weak_from_this(), message.call_id});
-  if (queue.reader_count < context_.options.max_concurrent_reads_per_volume) {
+  if (queue.reader_count < GetMaxReaderCount()) {
     context_.fibers.Start(
         [this, volume_id = request->volume_id, &queue] { ServeQueuedReads(volume_id, queue); });
   }
   return true;
 }
 
+void RequestHandler::NoteDiskRequest(VolumeId volume_id) {
+  if (std::exchange(last_volume_id_, volume_id) == volume_id) return;
+  shared_until_ns_ = context_.fibers.GetNowNs() + kSharingIntervalNs;
+}
+
+int RequestHandler::GetMaxReaderCount() const {
+  return context_.fibers.GetNowNs() < shared_until_ns_
+             ? context_.options.max_concurrent_reads_per_sharing_volume
+             : context_.options.max_concurrent_reads_per_volume;
+}
+
 // A volume's backlog waits in its own queue, and not in front of the other volumes' reads.
 void RequestHandler::ServeQueuedReads(VolumeId volume_id, ReadQueue& queue) {
   ++queue.reader_count;
-  while (!queue.reads.empty()) {
+  while (!queue.reads.empty() && queue.reader_count <= GetMaxReaderCount()) {
     const QueuedRead read = std::move(queue.reads.front());
     queue.reads.pop_front();
     const std::lock_guard lock(read_slots_);

@@ -54,6 +54,8 @@ class RequestHandler {
 
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
   bool QueueRead(rpc::Channel& channel, const rpc::Message& message);
+  void NoteDiskRequest(VolumeId volume_id);
+  int GetMaxReaderCount() const;
   void ServeQueuedReads(VolumeId volume_id, ReadQueue& queue);
 
   absl::StatusOr<std::shared_ptr<Replica>> FindReplica(VolumeId volume_id) const;
@@ -65,6 +67,8 @@ class RequestHandler {
   VolumeTable& volumes_;
   std::map<VolumeId, ReadQueue> read_queues_;  // Of the volumes that have readers.
   Semaphore read_slots_{context_.options.max_concurrent_reads};
+  VolumeId last_volume_id_ = 0;
+  int64_t shared_until_ns_ = 0;
 };
 
 }  // namespace tusker::storage

@@ -46,8 +46,6 @@ struct QuorumVolumeOptions {
   // journal/commit-batching.md.
   int64_t min_batch_interval_ns = 100 * kMicrosecond;
   int64_t max_batch_interval_ns = 500 * kMicrosecond;
-  int immediate_copy_count = 6;
-  int64_t delayed_copy_interval_ns = kMillisecond;
   int max_batches_in_flight = 16;
   int64_t log_chunk_bytes = 64 * kKiB;       // Also the usual limit of a frame.
   int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.

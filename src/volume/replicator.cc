@@ -62,36 +62,8 @@ void Replicator::Release(Lsn lsn) {
   if (lsn <= stream_.released_lsn) return;
   if (stream_.released_lsn == stream_.commit_point) progress_time_ns_ = stream_.GetNowNs();
   stream_.released_lsn = lsn;
-  SendReleasedLog();
+  for (const auto& link : links_) link->SendLog();
   DiscardSentLog();
-}
-
-// A commit needs only four copies, so the nodes that lag get the log in fewer, longer frames. One of them
-// overtakes a node that has slowed down, and so replaces it, within delayed_copy_interval_ns.
-void Replicator::SendReleasedLog() {
-  if (stream_.GetNowNs() >= next_full_send_ns_ || IsMembershipChanging()) return SendToAllLinks();
-  const auto get_flushed_lsn = [](const NodeLink* link) {
-    return link->IsTrusted() ? link->GetSession().flushed_lsn : 0;
-  };
-  // An insertion sort, which is stable and allocates nothing.
-  for (auto position = ranked_links_.begin(); position != ranked_links_.end(); ++position) {
-    const auto is_ahead = [&](const NodeLink* left, const NodeLink* right) {
-      return get_flushed_lsn(left) > get_flushed_lsn(right);
-    };
-    std::rotate(std::upper_bound(ranked_links_.begin(), position, *position, is_ahead), position,
-                position + 1);
-  }
-  const size_t immediate_count = std::min<size_t>(options_.immediate_copy_count, ranked_links_.size());
-  for (size_t index = 0; index < immediate_count; ++index) ranked_links_[index]->SendLog();
-  if (immediate_count == ranked_links_.size() || full_send_timer_.sequence != 0) return;
-  full_send_timer_ =
-      stream_.environment.loop.RunAt(next_full_send_ns_, lifetime_.Guard([this] { SendToAllLinks(); }));
-}
-
-void Replicator::SendToAllLinks() {
-  stream_.environment.loop.CancelTimer(std::exchange(full_send_timer_, {}));
-  next_full_send_ns_ = stream_.GetNowNs() + options_.delayed_copy_interval_ns;
-  for (NodeLink* link : ranked_links_) link->SendLog();
 }
 
 storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool creates_copy) {
@@ -284,7 +256,6 @@ void Replicator::UpdateLinks() {
   for (const Member& member : members) {
     if (FindLink(member.name) != nullptr) continue;
     links_.push_back(std::make_shared<NodeLink>(stream_, static_cast<NodeLink::Owner&>(*this), member));
-    ranked_links_.push_back(links_.back().get());
     links_.back()->Connect();
   }
   if (links_.size() != old_link_count) SendPeers();
@@ -304,7 +275,6 @@ void Replicator::RetireLinks() {
       link->GetChannel().Send(storage::RetireMessage{options_.volume_id, stream_.epoch});
     }
     link->Close();
-    std::erase(ranked_links_, link.get());
     return true;
   });
   if (retired_count > 0) SendPeers();

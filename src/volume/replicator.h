@@ -63,8 +63,6 @@ class Replicator final : private NodeLink::Owner {
   NodeLink* FindLink(std::string_view name) const;
   void CloseLinks();
 
-  void SendReleasedLog();
-  void SendToAllLinks();
   void UpdateCommitPoint();
   void DiscardSentLog();
   void RequestFreshReplies();
@@ -91,9 +89,6 @@ class Replicator final : private NodeLink::Owner {
   const Opening opening_;
   storage::History history_;  // Ends with this writer's epoch.
   NodeLinks links_;
-  std::vector<NodeLink*> ranked_links_;  // The same links, those with the highest flushed LSN first.
-  int64_t next_full_send_ns_ = 0;
-  io::TimerId full_send_timer_;
   int64_t buffer_limit_bytes_;
   Lsn serving_lsn_ = 0;  // No lower LSN is a commit point.
 

@@ -33,7 +33,10 @@ int ReservePort(uint16_t& port) {
 }  // namespace
 
 StorageNodeOptions MakeSmallNodeOptions() {
-  return {.journal = {.segment_bytes = 256 * kKiB, .target_bytes = 2 * kMiB, .max_batch_bytes = 64 * kKiB},
+  return {.journal = {.segment_bytes = 256 * kKiB,
+                      .target_bytes = 2 * kMiB,
+                      .max_batch_bytes = 64 * kKiB,
+                      .trim_delay_ns = 20 * kMillisecond},
           .redo_memory_bytes = 4 * kMiB,
           .early_frame_bytes = kMiB,
           .retained_log_bytes = 128 * kKiB,
