@@ -9,7 +9,6 @@
 namespace tusker::autoscaler {
 namespace {
 
-constexpr double kTargetCpuUtilization = 0.7;
 constexpr double kRoundingMargin = 0.999;
 constexpr double kSaturatedCpuUtilization = 0.85;
 // From this size on, a queue for CPU is often just the catching up after a stall, and an overshoot is
@@ -33,15 +32,16 @@ struct Demand {
   std::string reason;
 };
 
-int GetCpuUnits(double cpu_cores) {
-  return std::max(static_cast<int>(std::ceil(cpu_cores / kTargetCpuUtilization / UnitScale::GetCpuCores(1))),
-                  1);
+int GetCpuUnits(const Settings& settings, double cpu_cores) {
+  return std::max(
+      static_cast<int>(std::ceil(cpu_cores / settings.cpu_utilization / UnitScale::GetCpuCores(1))), 1);
 }
 
-Demand ComputeDemand(const State& state, const Inputs& inputs, bool is_cpu_saturated) {
+Demand ComputeDemand(const Settings& settings, const State& state, const Inputs& inputs,
+                     bool is_cpu_saturated) {
   const double cpu_cores =
       is_cpu_saturated ? std::max(inputs.cpu_cores, state.average_cpu_cores) : state.average_cpu_cores;
-  const int cpu_units = GetCpuUnits(cpu_cores);
+  const int cpu_units = GetCpuUnits(settings, cpu_cores);
   const int cache_units = std::min(inputs.cache_units, std::max(inputs.units, inputs.max_cache_growth_units));
   const int units = std::max({cpu_units, cache_units, inputs.memory_units});
   const char* cause = units == cpu_units ? "CPU" : units == cache_units ? "working set" : "memory";
@@ -126,7 +126,7 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   // Load that the maximum has already refused must not cause growth when the maximum is raised later.
   state.average_cpu_cores =
       std::min(state.average_cpu_cores,
-               kTargetCpuUtilization * UnitScale::GetCpuCores(inputs.max_units) * kRoundingMargin);
+               settings.cpu_utilization * UnitScale::GetCpuCores(inputs.max_units) * kRoundingMargin);
   state.last_step_ns = now_ns;
   if (!inputs.is_idle) state.last_busy_ns = now_ns;
   ApplyBounds(state, inputs);
@@ -134,7 +134,7 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const bool is_small = inputs.units < kMaxDoublingUnits;
   const bool is_cpu_saturated = inputs.is_cpu_saturated && (is_small || state.was_cpu_saturated);
   state.was_cpu_saturated = inputs.is_cpu_saturated;
-  Demand demand = ComputeDemand(state, inputs, is_cpu_saturated);
+  Demand demand = ComputeDemand(settings, state, inputs, is_cpu_saturated);
   const int saturated_units = inputs.units + (is_small ? inputs.units : inputs.units / 2);
   if (is_cpu_saturated && demand.units < saturated_units &&
       inputs.cpu_cores >= kSaturatedCpuUtilization * UnitScale::GetCpuCores(inputs.units)) {

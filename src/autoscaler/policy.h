@@ -10,6 +10,8 @@
 namespace tusker::autoscaler {
 
 struct Settings {
+  // The part of its cores that a size is chosen to use.
+  double cpu_utilization = 0.7;
   // A shrink waits until demand has been low for this long.
   int64_t hold_ns = 30 * kSecond;
   // The hold doubles, up to this, whenever growth follows a shrink within a minute.

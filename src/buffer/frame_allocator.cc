@@ -13,6 +13,7 @@ namespace {
 // Other consumers cannot push the pool below this many chunks.
 constexpr int64_t kMinChunkCount = memory::Accountant::kMinBufferPoolBytes / (2 * kMiB);
 constexpr int64_t kEvictionsPerHandlerCall = 256;
+constexpr int64_t kMaxDeferredGrowthCount = 128;
 constexpr int kMaxGrowthAttempts = 1000;
 // While the pool fills, an eighth of its size is faulted in ahead of the misses, within these bounds.
 constexpr int64_t kSpareChunkDivisor = 8;
@@ -80,6 +81,19 @@ bool FrameAllocator::TryAddChunk() {
   return true;
 }
 
+bool FrameAllocator::TryAddPopulatedChunk() {
+  // The fault can take milliseconds in a virtual machine, so it runs under no lock, and before a miss can get
+  // one of the frames.
+  const int64_t chunk_index = chunk_count_;
+  memory::Reservation populated(accountant_, memory::Consumer::kBufferPool);
+  if (chunk_index >= max_chunk_count_ || !CanAddChunk() || !populated.TryGrow(GetChunkBytes())) return false;
+  pool_.frames.PopulateChunk(chunk_index);
+  populated.Shrink(GetChunkBytes());
+  const bool is_added = chunk_count_ > chunk_index || TryAddChunk();
+  pool_.frames.ReleaseChunkIfInactive(chunk_index);
+  return is_added;
+}
+
 bool FrameAllocator::NeedsSpareChunk() const {
   const int64_t chunk_count = chunk_count_.load(std::memory_order_relaxed);
   const auto spare_count = static_cast<size_t>(
@@ -97,9 +111,8 @@ void FrameAllocator::AddSpareChunksInBackground() {
   // One chunk for each task, so that the loop's other work runs in between.
   background_loop_->Post([this, lifetime = pool_.lifetime] {
     lifetime->RunIfAlive([&] {
-      const int64_t chunk_index = chunk_count_;
-      const bool is_added = NeedsSpareChunk() && TryAddChunk();
-      if (is_added) pool_.frames.PopulateChunk(chunk_index);
+      const bool is_added = NeedsSpareChunk() && TryAddPopulatedChunk();
+      deferred_growth_count_ = 0;
       is_background_growth_pending_ = false;
       if (is_added) AddSpareChunksInBackground();
     });
@@ -110,6 +123,23 @@ void FrameAllocator::ReleaseLastChunk() {
   pool_.frames.ReleaseChunk(--chunk_count_);
   reservation_.Shrink(GetChargedChunkBytes());
   pool_.accesses.SetFrameCount(pool_.queues.GetBoundary());
+}
+
+Frame* FrameAllocator::TryAcquirePopulatedFrame() {
+  if (pool_.queues.GetCount(FrameQueue::kFree) == 0 && chunk_count_ > kMinChunkCount && !is_shrinking_)
+    TryAddPopulatedChunk();
+  return TryAcquireUnusedFrame();
+}
+
+Frame* FrameAllocator::TryAcquireFrameForMiss() {
+  // A page fault would stall the volume's thread, and with it every commit. While the background thread is
+  // about to add a chunk, evicting a few pages costs less.
+  if (pool_.queues.GetCount(FrameQueue::kFree) == 0 &&
+      is_background_growth_pending_.load(std::memory_order_relaxed) &&
+      deferred_growth_count_.fetch_add(1, std::memory_order_relaxed) < kMaxDeferredGrowthCount) {
+    if (Frame* frame = TryEvictFrame()) return frame;
+  }
+  return TryAcquireFrame();
 }
 
 Frame* FrameAllocator::TryAcquireUnusedFrame() {
@@ -130,8 +160,12 @@ page::Lsn FrameAllocator::GetMaxEvictableLsn() const {
 }
 
 Frame* FrameAllocator::TryAcquireFrame() {
+  Frame* frame = TryAcquireUnusedFrame();
+  return frame != nullptr ? frame : TryEvictFrame();
+}
+
+Frame* FrameAllocator::TryEvictFrame() {
   while (true) {
-    if (Frame* frame = TryAcquireUnusedFrame()) return frame;
     Frame* victim = pool_.queues.PopVictim(GetMaxEvictableLsn());
     if (victim == nullptr) return nullptr;
     EmptyFrame(*victim);
@@ -144,6 +178,7 @@ Frame* FrameAllocator::TryAcquireFrame() {
     // number of pages that grows with the pool.
     if (pool_.frames.GetIndex(*victim) < first_closed_index_.load(std::memory_order_relaxed)) return victim;
     pool_.queues.PushFreeFrame(*victim);
+    if (Frame* frame = pool_.queues.PopFreeFrame()) return frame;
   }
 }
 

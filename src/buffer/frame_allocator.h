@@ -29,8 +29,11 @@ class FrameAllocator final : public memory::Reclaimer {
   void AddSpareChunksInBackground();
 
   // Each returns a frame that the caller owns: unlatched, empty and in no queue; or null.
-  Frame* TryAcquireUnusedFrame();
   Frame* TryAcquireFrame();
+  // Prefers an eviction to a frame that has yet to be faulted in.
+  Frame* TryAcquireFrameForMiss();
+  // Evicts nothing, and takes the page fault of a new chunk on the calling thread.
+  Frame* TryAcquirePopulatedFrame();
 
   // Empties and unlatches a latched frame that is in no queue, and leaves it with the caller.
   void EmptyFrame(Frame& frame);
@@ -48,6 +51,9 @@ class FrameAllocator final : public memory::Reclaimer {
 
   bool CanAddChunk() const;
   bool TryAddChunk();
+  bool TryAddPopulatedChunk();
+  Frame* TryAcquireUnusedFrame();
+  Frame* TryEvictFrame();
   bool NeedsSpareChunk() const;
   // Requires resize_mutex_, and that every frame of the last chunk is retired.
   void ReleaseLastChunk();
@@ -66,6 +72,7 @@ class FrameAllocator final : public memory::Reclaimer {
 
   alignas(64) std::atomic<int64_t> eviction_count_{0};
   std::atomic<bool> is_background_growth_pending_{false};
+  std::atomic<int64_t> deferred_growth_count_{0};  // Misses that have evicted instead of adding a chunk.
   io::FiberMutex resize_mutex_;
   memory::Reservation reservation_;  // Guarded by resize_mutex_.
 };

@@ -35,15 +35,20 @@ void FrameTable::ActivateChunk(size_t chunk_index) {
   for (size_t index = first_index; index < first_index + frames_per_chunk_; ++index) {
     descriptors_[index].version.store(first_unused_version_, std::memory_order_release);
   }
+  const std::lock_guard lock(activation_mutex_);
   active_chunk_count_ = chunk_index + 1;
 }
 
 void FrameTable::PopulateChunk(size_t chunk_index) {
-  const size_t first_index = chunk_index * frames_per_chunk_;
-  const std::lock_guard lock(populate_mutex_);
-  if (chunk_index < active_chunk_count_ && first_index * page::kPageBytes >= kSmallPageRangeBytes) {
-    pages_.Populate(first_index * page::kPageBytes, frames_per_chunk_ * page::kPageBytes);
-  }
+  const size_t chunk_bytes = frames_per_chunk_ * page::kPageBytes;
+  if (chunk_index * chunk_bytes >= kSmallPageRangeBytes)
+    pages_.Populate(chunk_index * chunk_bytes, chunk_bytes);
+}
+
+void FrameTable::ReleaseChunkIfInactive(size_t chunk_index) {
+  const size_t chunk_bytes = frames_per_chunk_ * page::kPageBytes;
+  const std::lock_guard lock(activation_mutex_);
+  if (chunk_index >= active_chunk_count_) pages_.Release(chunk_index * chunk_bytes, chunk_bytes);
 }
 
 void FrameTable::ReleaseChunk(size_t chunk_index) {
@@ -52,7 +57,7 @@ void FrameTable::ReleaseChunk(size_t chunk_index) {
     first_unused_version_ =
         std::max(first_unused_version_, descriptors_[index].version.load() + Frame::kVersionStep);
   }
-  const std::lock_guard lock(populate_mutex_);
+  const std::lock_guard lock(activation_mutex_);
   active_chunk_count_ = chunk_index;
   descriptors_.Release(first_index, frames_per_chunk_);
   pages_.Release(first_index * page::kPageBytes, frames_per_chunk_ * page::kPageBytes);

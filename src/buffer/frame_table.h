@@ -24,8 +24,10 @@ class FrameTable {
 
   // Initializes the descriptors of the chunk after the last active one.
   void ActivateChunk(size_t chunk_index);
-  // Faults in the chunk if it is still active and has huge pages. Needs no serialization.
+  // Faults in a chunk that has huge pages, active or not. ReleaseChunkIfInactive must follow. Neither needs
+  // serialization.
   void PopulateChunk(size_t chunk_index);
+  void ReleaseChunkIfInactive(size_t chunk_index);
   // Requires that no frame of the chunk holds a page or is in use.
   void ReleaseChunk(size_t chunk_index);
 
@@ -58,8 +60,8 @@ class FrameTable {
   memory::MappedRegion pages_;
   memory::MappedArray<Frame> descriptors_;
   uint64_t first_unused_version_ = Frame::kVersionStep;  // Above every version in a released chunk.
-  std::atomic<size_t> active_chunk_count_{0};
-  std::mutex populate_mutex_;  // Keeps a chunk from being faulted in after its release.
+  std::mutex activation_mutex_;
+  size_t active_chunk_count_ = 0;  // Guarded by activation_mutex_.
   std::array<WaitQueue, 128> wait_queues_;
 };
 

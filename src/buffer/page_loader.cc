@@ -79,6 +79,11 @@ void PageLoader::FinishRead(Frame& frame, const absl::StatusOr<std::string_view>
   pool_.frames.Unlatch(frame, /*is_changed=*/true);
 }
 
+Frame* PageLoader::TryAcquireFrame(const PageRequest& request) {
+  const bool is_bulk = request.is_overwritten || request.hint == AccessHint::kScan;
+  return is_bulk ? pool_.allocator.TryAcquireFrame() : pool_.allocator.TryAcquireFrameForMiss();
+}
+
 void PageLoader::WaitForFrame(const PageRequest& request) {
   CountRarePath("buffer_wait_for_frame");
   pool_.volume.RequestFlush(pool_.volume.GetAppendedLsn());
@@ -127,7 +132,7 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
     const bool may_read = request.held_latch_count > 0 ||
                           reads_in_flight_.load(std::memory_order_relaxed) <
                               static_cast<int64_t>(pool_.allocator.GetCapacity() / kReadsInFlightDivisor);
-    frame = may_read ? pool_.allocator.TryAcquireFrame() : nullptr;
+    frame = may_read ? TryAcquireFrame(request) : nullptr;
     if (frame == nullptr) {
       WaitForFrame(request);
     } else if (InstallFrame(*frame, request.page_id, request.hint,
@@ -165,7 +170,7 @@ bool PageLoader::Prefetch(page::PageId page_id, AccessHint hint) {
 
 bool PageLoader::Prewarm(page::PageId page_id) {
   if (page_id == page::kNoPage || pool_.page_table.Find(page_id) != nullptr) return true;
-  Frame* frame = pool_.allocator.TryAcquireUnusedFrame();
+  Frame* frame = pool_.allocator.TryAcquirePopulatedFrame();
   if (frame == nullptr) return false;
   const PageUsage usage = pool_.accesses.MakeUsage(/*frequency=*/1, /*is_unused=*/true);
   if (InstallFrame(*frame, page_id, AccessHint::kScan, usage)) StartRead(*frame);

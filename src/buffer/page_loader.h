@@ -48,6 +48,7 @@ class PageLoader {
   void ReadAndDiscard(page::PageId page_id);
   void StartRead(Frame& frame);
   void FinishRead(Frame& frame, const absl::StatusOr<std::string_view>& content);
+  Frame* TryAcquireFrame(const PageRequest& request);
   void WaitForFrame(const PageRequest& request);
   bool WaitForParkedLatches();
   int64_t GetMaxPrefetchCount() const;

@@ -17,16 +17,15 @@ bool ParseChoice(std::string_view name, std::string_view value, std::string_view
   return value == true_value;
 }
 
-int64_t ParseHoldNs(std::string_view value, int64_t max_hold_ns) {
-  int64_t seconds = -1;
+int64_t ParseInteger(std::string_view name, std::string_view value, int64_t minimum, int64_t maximum) {
+  int64_t number = minimum - 1;
   const char* const end = value.data() + value.size();
-  if (std::from_chars(value.data(), end, seconds).ptr != end || seconds < 0 ||
-      seconds > max_hold_ns / kSecond) {
+  if (std::from_chars(value.data(), end, number).ptr != end || number < minimum || number > maximum) {
     ThrowError(sqlstate::kInvalidParameterValue,
-               R"(resize option "hold_seconds" must be an integer from 0 to {}, not "{}")",
-               max_hold_ns / kSecond, value);
+               R"(resize option "{}" must be an integer from {} to {}, not "{}")", name, minimum, maximum,
+               value);
   }
-  return seconds * kSecond;
+  return number;
 }
 
 }  // namespace
@@ -35,7 +34,9 @@ void ResizeOptions::Set(std::string_view name, std::string_view value) {
   if (name == "all" && value == "default") {
     *this = {};
   } else if (name == "hold_seconds") {
-    autoscaler.hold_ns = ParseHoldNs(value, autoscaler.max_hold_ns);
+    autoscaler.hold_ns = ParseInteger(name, value, 0, autoscaler.max_hold_ns / kSecond) * kSecond;
+  } else if (name == "cpu_percent") {
+    autoscaler.cpu_utilization = static_cast<double>(ParseInteger(name, value, 20, 90)) / 100;
   } else if (name == "scaling") {
     autoscaler.follows_demand = ParseChoice(name, value, "follow_demand", "hold");
   } else if (name == "shrink_victims") {
@@ -54,7 +55,7 @@ void ResizeOptions::Set(std::string_view name, std::string_view value) {
   } else {
     ThrowError(
         sqlstate::kInvalidParameterValue,
-        R"(unknown resize option "{}"; the options are hold_seconds, scaling, shrink_victims, estimator, )"
+        R"(unknown resize option "{}"; the options are hold_seconds, cpu_percent, scaling, shrink_victims, estimator, )"
         "prewarm, merge_misses, read_ahead and prefault",
         name);
   }
