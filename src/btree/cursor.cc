@@ -16,36 +16,27 @@ constexpr uint32_t kScanLeafCount = 64;
 constexpr uint32_t kFirstReadAheadLeafCount = 2;
 constexpr uint32_t kMaxReadAheadCount = 64;
 constexpr uint32_t kReadAheadInterval = 8;
-constexpr size_t kPrefetchDistance = 6;
 
 }  // namespace
-
-Entry Cursor::GetEntry() const {
-  const CellCopy& copy = copies_[current_index_];
-  const char* data = copy.GetData();
-  return DecodeEntry({{data, copy.key_bytes}, {data + copy.key_bytes, copy.value_bytes}, copy.has_overflow});
-}
 
 buffer::AccessHint Cursor::GetHint() const {
   return leaf_count_ >= kScanLeafCount ? buffer::AccessHint::kScan : initial_hint_;
 }
 
 bool Cursor::TryCopyCell(size_t slot) {
+  if (TryCopySmallCell(slot)) return true;
   PathStep& leaf = path_.back();
   CellCopy& copy = copies_[current_index_ ^ 1];
   const buffer::OptimisticReadScope scope;
   const page::Cell cell = Node(leaf.page.data).GetCell(slot);
-  Node(leaf.page.data).PrefetchCell(std::min<size_t>(slot + kPrefetchDistance, leaf.cell_count - 1));
   const size_t cell_bytes = cell.key.size() + cell.value.size();
   if (cell_bytes > page::kPageBytes) return false;
-  if (cell_bytes > copy.small_data.size() && !copy.large_data) {
-    copy.large_data = std::make_unique_for_overwrite<char[]>(page::kPageBytes);
-  }
-  std::memcpy(copy.large_data ? copy.large_data.get() : copy.small_data.data(), cell.key.data(), cell_bytes);
+  if (!copy.large_data) copy.large_data = std::make_unique_for_overwrite<char[]>(page::kPageBytes);
+  char* const data = copy.large_data.get();
+  std::memcpy(data, cell.key.data(), cell_bytes);
   if (!leaf.page.IsUnchanged()) return false;
-  copy.key_bytes = static_cast<uint32_t>(cell.key.size());
-  copy.value_bytes = static_cast<uint32_t>(cell.value.size());
-  copy.has_overflow = cell.has_overflow;
+  entry_ =
+      DecodeEntry({{data, cell.key.size()}, {data + cell.key.size(), cell.value.size()}, cell.has_overflow});
   current_index_ ^= 1;
   leaf.slot = static_cast<uint32_t>(slot);
   return true;
@@ -78,7 +69,7 @@ Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
   const SearchTarget target{direction > 0 ? SearchTarget::Kind::kFirst : SearchTarget::Kind::kLast};
   bool is_exact = false;
   if (!TryDescend(tree_, target, GetHint(), path_, is_exact)) return Outcome::kChanged;
-  CacheLeaf(tree_, path_.back().page, IsLastLeaf(path_));
+  CacheLeaf(tree_, path_);
   if (!is_same_parent) read_ahead(path_[path_.size() - 2]);
   return Outcome::kFound;
 }
@@ -87,6 +78,11 @@ Cursor::Outcome Cursor::MoveToSlot(int64_t slot, int direction) {
   while (slot < 0 || slot >= path_.back().cell_count) {
     if (const Outcome outcome = MoveToNeighborLeaf(direction); outcome != Outcome::kFound) return outcome;
     slot = direction > 0 ? 0 : int64_t{path_.back().cell_count} - 1;
+  }
+  if (direction > 0) {
+    const buffer::OptimisticReadScope scope;
+    for (size_t distance = 1; distance < kPrefetchDistance; ++distance)
+      Node(path_.back().page.data).PrefetchCell(slot + distance);
   }
   return TryCopyCell(slot) ? Outcome::kFound : Outcome::kChanged;
 }
@@ -102,7 +98,7 @@ bool Cursor::Reposition(const SearchTarget& target, int direction, bool is_inclu
   has_leaf_only_ = false;
   while (true) {
     const bool is_exact = FindPath(tree_, target, GetHint(), path_);
-    CacheLeaf(tree_, path_.back().page, IsLastLeaf(path_));
+    CacheLeaf(tree_, path_);
     const Outcome outcome = MoveToTarget(is_exact, direction, is_inclusive);
     if (outcome != Outcome::kChanged) return outcome == Outcome::kFound;
   }

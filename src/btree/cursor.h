@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "btree/node.h"
 #include "btree/path.h"
 #include "btree/tree.h"
 
@@ -18,6 +19,8 @@ class Cursor {
  public:
   explicit Cursor(const Tree& tree, buffer::AccessHint hint = buffer::AccessHint::kNormal)
       : tree_(tree), initial_hint_(hint) {}
+  Cursor(const Cursor&) = delete;
+  Cursor& operator=(const Cursor&) = delete;
 
   // Each returns false if there is no such entry. After that only a seek is allowed. `key` may be
   // GetEntry().key.
@@ -27,7 +30,7 @@ class Cursor {
   bool SeekBefore(std::string_view key) { return Seek({.key = key}, -1, false); }
   bool SeekToFirst() { return Seek({.kind = SearchTarget::Kind::kFirst}, 1, true); }
   bool SeekToLast() { return Seek({.kind = SearchTarget::Kind::kLast}, -1, true); }
-  bool Next() { return Step(1); }
+  bool Next() { return TryCopySmallCell(path_.back().slot + 1) || Step(1); }
   bool Previous() { return Step(-1); }
   // Skips the rest of the current leaf, unless that has changed.
   bool NextLeaf() {
@@ -36,22 +39,44 @@ class Cursor {
   }
 
   // Valid until the next move.
-  Entry GetEntry() const;
+  const Entry& GetEntry() const { return entry_; }
   // True if the current entry's leaf has not changed since the entry was copied. One load.
   bool IsUnchanged() const { return path_.back().page.IsUnchanged(); }
 
  private:
   enum class Outcome : uint8_t { kFound, kEnd, kChanged };
 
-  struct CellCopy {
-    const char* GetData() const { return large_data ? large_data.get() : small_data.data(); }
+  static constexpr size_t kPrefetchDistance = 6;
+  static constexpr size_t kCopyStepBytes = 64;
 
-    uint32_t key_bytes = 0;
-    uint32_t value_bytes = 0;
-    bool has_overflow = false;
+  struct CellCopy {
     std::unique_ptr<char[]> large_data;  // A page's worth, once an entry has needed it.
-    std::array<char, 384> small_data;
+    std::array<char, 6 * kCopyStepBytes> small_data;
   };
+
+  // The common step of a scan, without a call: `slot` is in the current leaf, which is unchanged, and its
+  // cell is small. Otherwise returns false and changes nothing.
+  [[gnu::always_inline]] bool TryCopySmallCell(size_t slot) {
+    PathStep& leaf = path_.back();
+    if (slot >= leaf.cell_count) return false;
+    const buffer::OptimisticReadScope scope;
+    const Node node(leaf.page.data);
+    const page::Cell cell = node.GetCell(slot);
+    node.PrefetchCell(slot +
+                      kPrefetchDistance);  // Past the last slot it prefetches an arbitrary line of the page.
+    auto& copy = copies_[current_index_ ^ 1].small_data;
+    const size_t cell_bytes = cell.key.size() + cell.value.size();
+    if (cell_bytes > copy.size() || cell.has_overflow) return false;
+    for (size_t offset = 0; offset < cell_bytes; offset += kCopyStepBytes) {
+      __builtin_memcpy(copy.data() + offset, cell.key.data() + offset, kCopyStepBytes);
+      asm("");  // Keeps the compiler from turning the loop into a call of memcpy.
+    }
+    if (!leaf.page.IsUnchanged()) return false;
+    entry_ = {{copy.data(), cell.key.size()}, {copy.data() + cell.key.size(), cell.value.size()}};
+    current_index_ ^= 1;
+    leaf.slot = static_cast<uint32_t>(slot);
+    return true;
+  }
 
   bool Seek(const SearchTarget& target, int direction, bool is_inclusive);
   bool Reposition(const SearchTarget& target, int direction, bool is_inclusive);
@@ -68,6 +93,7 @@ class Cursor {
   uint32_t current_index_ = 0;  // The other copy receives the next entry, until that is validated.
   bool has_leaf_only_ = false;  // The leaf came from the cache, without the nodes above it.
   Path path_;
+  Entry entry_;  // Points into the current copy.
   std::array<CellCopy, 2> copies_;
 };
 

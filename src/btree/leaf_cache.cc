@@ -14,6 +14,7 @@ struct CachedLeaf {
   page::PageId root_page = page::kNoPage;
   bool is_last_leaf = false;
   buffer::OptimisticPage page;
+  PrefixRange range;  // Rejects most other keys without a cache miss in the leaf.
 };
 
 constexpr int kCacheIndexBits = 6;
@@ -28,8 +29,9 @@ CachedLeaf& GetCachedLeaf(const Tree& tree) {
 bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint,
                        LeafPosition& position) {
   const CachedLeaf& cached = GetCachedLeaf(tree);
+  const KeyPrefix prefix = MakeKeyPrefix(key);
   if (cached.root_page != tree.GetRootPage() || cached.pool_id != tree.GetPool().GetId() ||
-      !cached.page.IsUnchanged()) {
+      !cached.range.MayContain(prefix) || !cached.page.IsUnchanged()) {
     return false;
   }
   {
@@ -40,7 +42,7 @@ bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHin
     position.exists = false;
     size_t slot = cell_count;
     if (Node::CompareKeys(leaf.GetKey(cell_count - 1), key) >= 0) {
-      slot = leaf.FindLowerBound(key, position.exists);
+      slot = leaf.FindLowerBound(key, position.exists, cached.range.Interpolate(prefix));
     } else if (!cached.is_last_leaf) {
       return false;
     }
@@ -51,7 +53,14 @@ bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHin
 }
 
 void CacheLeaf(const Tree& tree, const buffer::OptimisticPage& leaf, bool is_last_leaf) {
-  GetCachedLeaf(tree) = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, leaf};
+  CachedLeaf& cached = GetCachedLeaf(tree);
+  cached = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, leaf,
+            cached.page.frame == leaf.frame ? cached.range : PrefixRange{}};
+}
+
+void CacheLeaf(const Tree& tree, const Path& path) {
+  GetCachedLeaf(tree) = {tree.GetPool().GetId(), tree.GetRootPage(), IsLastLeaf(path), path.back().page,
+                         GetLastNodeRange(path)};
 }
 
 LeafPosition FindLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint) {
@@ -61,7 +70,7 @@ LeafPosition FindLeaf(const Tree& tree, std::string_view key, buffer::AccessHint
   position.exists = FindPath(tree, {.key = key}, hint, path);
   position.step = path.back();
   position.is_last_leaf = IsLastLeaf(path);
-  CacheLeaf(tree, position.step.page, position.is_last_leaf);
+  CacheLeaf(tree, path);
   return position;
 }
 

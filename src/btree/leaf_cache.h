@@ -18,6 +18,8 @@ struct LeafPosition {
 // Succeeds if the remembered leaf is unchanged and certainly the one for `key`.
 bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint,
                        LeafPosition& position);
+void CacheLeaf(const Tree& tree, const Path& path);
+// For a new version of a leaf.
 void CacheLeaf(const Tree& tree, const buffer::OptimisticPage& leaf, bool is_last_leaf);
 
 // Tries the cache, and otherwise descends and remembers the result.

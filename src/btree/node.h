@@ -1,4 +1,4 @@
-// The meaning of a slotted page's cells. Internal to this directory.
+// The meaning of a slotted page's cells.
 //
 // A leaf cell is an entry; its overflow reference, if any, ends the value. An inner cell is a separator and a
 // child's page id, and the child has the keys from that separator up to the next. The first separator is
@@ -9,6 +9,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "btree/prefix_range.h"
 #include "btree/tree.h"
 #include "page/slotted_page.h"
 
@@ -27,7 +28,7 @@ inline Entry DecodeEntry(const page::Cell& cell) {
 // Safe on a page that is changing, like SlottedPage.
 class Node : public page::SlottedPage {
  public:
-  using SlottedPage::SlottedPage;
+  explicit Node(const char* page) : SlottedPage(page), data_(page) {}
 
   page::PageId GetChild(size_t slot) const {
     const std::string_view key = GetKey(slot);
@@ -38,11 +39,40 @@ class Node : public page::SlottedPage {
     return GetStoredBytes(cell.key.size(), cell.value.size());
   }
 
-  // Returns the first slot whose key is not below `key`.
-  size_t FindLowerBound(std::string_view key, bool& is_exact) const {
+  // All lines of the slot array at once, so that their cache misses overlap.
+  void PrefetchSlots(size_t cell_count) const {
+    for (size_t offset = 64; offset < GetSlotOffset(cell_count); offset += 64)
+      __builtin_prefetch(data_ + offset);
+  }
+
+  // The approximate key range of the child at `slot`, given that of this node.
+  PrefixRange GetChildRange(size_t slot, const PrefixRange& range) const {
+    return {slot > 0 ? LoadPrefixInPage(GetKey(slot)) : range.lower,
+            slot + 1 < GetCellCount() ? LoadPrefixInPage(GetKey(slot + 1)) : range.upper};
+  }
+
+  // Returns the first slot whose key is not below `key`. `fraction`, from PrefixRange::Interpolate, only
+  // affects the speed.
+  size_t FindLowerBound(std::string_view key, bool& is_exact,
+                        uint32_t fraction = PrefixRange::kNoFraction) const {
     size_t low = 0;
     size_t high = GetCellCount();
     is_exact = false;
+    PrefetchSlots(high);
+    if (fraction != PrefixRange::kNoFraction && high > 4 * kGuessRadius) {
+      // Evenly spread keys are found in one round of cache misses. Others lose that round.
+      const size_t guess =
+          std::clamp(high * fraction / PrefixRange::kNoFraction, kGuessRadius, high - 1 - kGuessRadius);
+      for (size_t slot = guess - kGuessRadius; slot <= guess + kGuessRadius; ++slot) PrefetchCell(slot);
+      if (CompareKeys(GetKey(guess - kGuessRadius), key) >= 0) {
+        high = guess - kGuessRadius + 1;
+      } else if (CompareKeys(GetKey(guess + kGuessRadius), key) >= 0) {
+        low = guess - kGuessRadius + 1;
+        high = guess + kGuessRadius + 1;
+      } else {
+        low = guess + kGuessRadius + 1;
+      }
+    }
     while (low < high) {
       const size_t middle = (low + high) / 2;
       // The next probe's cache miss overlaps this one's, whichever way the comparison goes.
@@ -71,12 +101,30 @@ class Node : public page::SlottedPage {
       const auto right_word = Load<uint64_t>(right.data() + offset);
       if (left_word != right_word) return SwapBytes(left_word) < SwapBytes(right_word) ? -1 : 1;
     }
+    if (offset > 0 && offset < common_bytes) {  // The last word overlaps the one before it.
+      const auto left_word = Load<uint64_t>(left.data() + common_bytes - 8);
+      const auto right_word = Load<uint64_t>(right.data() + common_bytes - 8);
+      if (left_word != right_word) return SwapBytes(left_word) < SwapBytes(right_word) ? -1 : 1;
+      offset = common_bytes;
+    }
     for (; offset < common_bytes; ++offset) {
       const int difference = static_cast<uint8_t>(left[offset]) - static_cast<uint8_t>(right[offset]);
       if (difference != 0) return difference;
     }
     return static_cast<int>(left.size()) - static_cast<int>(right.size());
   }
+
+ private:
+  static constexpr size_t kGuessRadius = 2;
+
+  // Reads past the key's end, which a page allows.
+  static KeyPrefix LoadPrefixInPage(std::string_view key) {
+    const KeyPrefix prefix =
+        KeyPrefix{LoadBigEndian<uint64_t>(key.data())} << 64 | LoadBigEndian<uint64_t>(key.data() + 8);
+    return key.size() >= sizeof prefix ? prefix : prefix & ~(~KeyPrefix{0} >> 8 * key.size());
+  }
+
+  const char* data_;
 };
 
 static_assert(Node::GetStoredBytes(kMaxEntryBytes, kReferenceBytes) <= Node::kCapacityBytes);

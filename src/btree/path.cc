@@ -6,14 +6,17 @@
 namespace tusker::btree {
 
 bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint hint, Path& path,
-                bool& is_exact) {
+                bool& is_exact, uint32_t lowest_level) {
   page::PageId page_id = tree.GetRootPage();
+  const KeyPrefix prefix = MakeKeyPrefix(target.key);
+  PrefixRange range;
   while (true) {
     buffer::AccessHint page_hint = buffer::AccessHint::kNormal;
     if (!path.empty()) {
       const PathStep& parent = path.back();
       const buffer::OptimisticReadScope scope;
       page_id = Node(parent.page.data).GetChild(parent.slot);
+      range = Node(parent.page.data).GetChildRange(parent.slot, range);
       if (!parent.page.IsUnchanged()) return false;
       if (parent.level == 1) page_hint = hint;
     }
@@ -26,13 +29,14 @@ bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint
     step.cell_count = node.GetCellCount();
     step.level = node.GetLevel();
     is_exact = false;
-    if (target.kind == SearchTarget::Kind::kKey) step.slot = node.FindLowerBound(target.key, is_exact);
+    if (target.kind == SearchTarget::Kind::kKey)
+      step.slot = node.FindLowerBound(target.key, is_exact, range.Interpolate(prefix));
     if (target.kind == SearchTarget::Kind::kLast) step.slot = step.cell_count;
     if (!step.page.IsUnchanged()) return false;
     TUSKER_CHECK(type == page::PageType::kTree);
     if (step.level > 0 && !is_exact && step.slot > 0) --step.slot;
     path.push_back(step);
-    if (step.level == 0) return true;
+    if (step.level <= lowest_level) return true;
   }
 }
 
@@ -42,6 +46,13 @@ bool FindPath(const Tree& tree, const SearchTarget& target, buffer::AccessHint h
     path.erase(path.begin(), path.end());
   } while (!TryDescend(tree, target, hint, path, is_exact));
   return is_exact;
+}
+
+PrefixRange GetLastNodeRange(const Path& path) {
+  if (path.size() < 2) return {};
+  const PathStep& parent = path[path.size() - 2];
+  const buffer::OptimisticReadScope scope;
+  return Node(parent.page.data).GetChildRange(parent.slot, {});
 }
 
 void PrefetchChildren(buffer::BufferPool& pool, const PathStep& parent, int direction, size_t child_count,

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "btree/prefix_range.h"
 #include "btree/tree.h"
 
 namespace tusker::btree {
@@ -33,11 +34,16 @@ struct SearchTarget {
 // applies to the leaf.
 bool FindPath(const Tree& tree, const SearchTarget& target, buffer::AccessHint hint, Path& path);
 
-// Extends `path`, which is empty or ends in an inner node, down to a leaf. Returns false if a node changed.
+// The approximate key range of the last node of `path`, from its parent.
+PrefixRange GetLastNodeRange(const Path& path);
+
+// Extends `path`, which is empty or ends in an inner node, down to `lowest_level`. Returns false if a node
+// changed.
 bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint hint, Path& path,
-                bool& is_exact);
+                bool& is_exact, uint32_t lowest_level = 0);
 
 // Prefetches up to `child_count` children of `parent` that follow (direction 1) or precede (-1) its slot.
+// With direction 0 it is the child at the slot.
 void PrefetchChildren(buffer::BufferPool& pool, const PathStep& parent, int direction, size_t child_count,
                       buffer::AccessHint hint);
 

@@ -153,6 +153,15 @@ bool Tree::DropSomePages(size_t page_count) const {
   return false;
 }
 
+void Tree::PrefetchLeaf(std::string_view key) const {
+  Path path;
+  bool is_exact = false;
+  if (TryDescend(*this, {.key = key}, buffer::AccessHint::kNormal, path, is_exact, /*lowest_level=*/1) &&
+      path.back().level == 1) {
+    PrefetchChildren(*pool_, path.back(), /*direction=*/0, /*child_count=*/1, buffer::AccessHint::kNormal);
+  }
+}
+
 SizeEstimate Tree::EstimateSize() const {
   SizeEstimate total;
   std::string first_key;

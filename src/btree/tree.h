@@ -56,6 +56,9 @@ class Tree {
   // left. The caller then frees that with MiniTransaction::FreePage. Resumes correctly after a crash.
   bool DropSomePages(size_t page_count) const;
 
+  // Starts to read the leaf of `key` if it is not cached. Waits only for inner nodes.
+  void PrefetchLeaf(std::string_view key) const;
+
   // From a few descents. Exact for a tree of one page.
   SizeEstimate EstimateSize() const;
   // The first key of a leaf that `seed` picks, roughly uniformly. Empty if that leaf is.

@@ -209,6 +209,11 @@ void FiberSet::Destroy(Fiber& fiber) {
 
 bool IsOnFiber() { return current_fiber != nullptr; }
 
+void*& GetFiberLocalPointer() {
+  constinit thread_local void* thread_pointer = nullptr;
+  return current_fiber != nullptr ? current_fiber->GetLocalPointer() : thread_pointer;
+}
+
 int64_t GetMonotonicNs() {
   EventLoop* loop = current_fiber != nullptr ? &current_fiber->GetLoop() : EventLoop::GetCurrent();
   return (loop != nullptr ? loop->GetClock() : GetSystemClock()).GetMonotonicNs();

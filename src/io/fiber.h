@@ -52,6 +52,9 @@ class InterruptionScope {
   const InterruptionScope* outer_ = nullptr;
 };
 
+// One pointer for each fiber, or for the thread outside a fiber. Whoever sets it restores it.
+void*& GetFiberLocalPointer();
+
 // Stacks in the process, running, parked or cached. For memory accounting.
 int64_t GetFiberStackCount();
 

@@ -25,6 +25,7 @@ class Fiber {
   static Fiber* GetCurrent();
 
   EventLoop& GetLoop() const { return loop_; }
+  void*& GetLocalPointer() { return local_pointer_; }
 
   void Start(Task body);
   // Loop thread only. The fiber must be parked.
@@ -52,6 +53,7 @@ class Fiber {
   void SwapExceptionState();
   void TrimStack();
 
+  void* local_pointer_ = nullptr;
   EventLoop& loop_;
   FiberSet& owner_;
   char* const stack_bottom_;

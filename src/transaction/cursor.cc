@@ -75,9 +75,10 @@ bool Cursor::Next() {
   const bool is_first_move = std::exchange(state_, State::kMoving) == State::kBeforeFirst;
   const KeyRange range = GetRange();
   for (bool has_entry = is_first_move ? SeekToStart() : Step(); has_entry;) {
-    const btree::Entry entry = tree_cursor_->GetEntry();
-    if (direction_ == ScanDirection::kForward ? !range.upper.empty() && entry.key >= range.upper
-                                              : entry.key < range.lower) {
+    const btree::Entry& entry = tree_cursor_->GetEntry();
+    if (direction_ == ScanDirection::kForward
+            ? !range.upper.empty() && btree::Node::CompareKeys(entry.key, range.upper) >= 0
+            : entry.key < range.lower) {
       break;
     }
     if (++entry_count_ % 8 == 0) {

@@ -45,7 +45,7 @@ class Cursor {
     return {{bounds_.data(), lower_bytes_}, {bounds_.data() + lower_bytes_, bounds_.size() - lower_bytes_}};
   }
   bool SeekToStart();
-  bool Step() {
+  [[gnu::always_inline]] bool Step() {
     return direction_ == ScanDirection::kForward ? tree_cursor_->Next() : tree_cursor_->Previous();
   }
   bool ResolveEntry(const btree::Entry& entry);

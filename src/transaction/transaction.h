@@ -250,6 +250,9 @@ class Transaction {
   // Waits for the transactions that now hold a lock that conflicts with `mode`, without blocking new ones.
   // For CREATE INDEX CONCURRENTLY.
   void WaitForTableLockHolders(uint32_t table_id, TableLockMode mode);
+  // For a table that the transaction has locked exclusively: advances the snapshot past its earlier writers,
+  // or throws 40001.
+  void RequireTableWritersVisible(uint32_t table_id);
   bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy = WaitPolicy::kWait);
   // Releases one hold of a session-level lock. Returns false if the session has none.
   bool UnlockAdvisory(const AdvisoryLock& lock);

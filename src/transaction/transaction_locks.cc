@@ -231,7 +231,17 @@ bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wa
       core_.table_locks.GetStamps(table_id, mode, is_explicit, statement.snapshot_->lsn);
   HonorStamp(stamps.required_lsn, /*is_required=*/true);
   HonorStamp(stamps.preferred_lsn, /*is_required=*/false);
+  // The next statements of a migration should see every row, which is worth a check of its earlier reads.
+  if (mode >= TableLockMode::kShare && stamps.preferred_lsn > statement.snapshot_->lsn &&
+      !statement.attempt_.has_read)
+    TryMoveSnapshot(stamps.preferred_lsn);
   return true;
+}
+
+void Transaction::RequireTableWritersVisible(uint32_t table_id) {
+  const TableStamps stamps = core_.table_locks.GetStamps(table_id, TableLockMode::kAccessExclusive,
+                                                         /*is_explicit=*/true, GetSnapshotLsn());
+  HonorStamp(stamps.required_lsn, /*is_required=*/true);
 }
 
 void Transaction::WaitForTableLockHolders(uint32_t table_id, TableLockMode mode) {

@@ -277,7 +277,14 @@ void VersionWriter::UndoAborted(const UndoRecord& record, absl::FunctionRef<bool
 
 void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> keys,
                                  const Snapshot& horizon) {
+  // After a long snapshot the leaves are cold, and one read at a time would be slower than the writers are.
+  constexpr size_t kReadAheadCount = 32;
+  size_t prefetched_count = 0;
   for (size_t index = 0; index < keys.size(); io::YieldIfNeeded()) {
+    // Keys that have shared a leaf with their predecessors need no descent of their own.
+    if (prefetched_count < index) prefetched_count = index + kReadAheadCount;
+    for (; prefetched_count < std::min(index + kReadAheadCount, keys.size()); ++prefetched_count)
+      btree::Tree(pool_, tree).PrefetchLeaf(keys[prefetched_count]);
     btree::EntryEditor editor(btree::Tree(pool_, tree), keys[index]);
     for (bool is_same_leaf = true; is_same_leaf;) {
       bool has_freed_overflow = false;

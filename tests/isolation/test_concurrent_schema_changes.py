@@ -23,7 +23,8 @@ FIRST_SEED = int(os.environ.get("TUSKER_STRESS_SEED", "0"))
 RETRY_SQLSTATES = {"40001", "40P01"}
 # The object exists already or is missing, a dependency or an unfinished index is in the way, or time ran out.
 SCHEMA_CHANGE_SQLSTATES = RETRY_SQLSTATES | {
-    "42P07", "42P01", "42701", "42703", "42704", "42710", "42P16", "2BP01", "55000", "0A000", "57014", "23505",
+    "42P07", "42P01", "42701", "42703", "42704", "42710", "42P16", "2BP01", "55000", "55006", "0A000",
+    "57014", "23505",
 }
 COLUMNS = "id, owner, a, b, balance"
 SCHEMA = f"""
@@ -265,3 +266,26 @@ def test_read_only_transaction_sees_one_schema_with_its_rows(connection, databas
         assert reader.execute(listing).fetchall() == columns
         with contextlib.nullcontext() if is_readable else pytest.raises(psycopg.errors.SerializationFailure):
             assert reader.execute("select count(*) from t").fetchone() == (SHARED_ROW_COUNT,)
+
+
+REPLACE_COLUMN = "alter table t add c int; update t set c = a; alter table t drop a; alter table t rename c to a"
+
+
+def test_older_snapshot_sees_the_data_of_a_replaced_column(connection, database_url):
+    connection.execute(SCHEMA)
+    with psycopg.connect(database_url) as reader:
+        reader.execute("select * from owners")
+        for statement in REPLACE_COLUMN.split(";"):
+            connection.execute(statement)
+        assert reader.execute("select count(a) from t").fetchone() == (SHARED_ROW_COUNT,)
+
+
+@pytest.mark.parametrize("changes_read_rows", [False, True])
+def test_migration_with_an_older_snapshot_loses_no_row(connection, database_url, changes_read_rows):
+    connection.execute(SCHEMA)
+    with psycopg.connect(database_url) as migration:
+        migration.execute("select * from owners")
+        connection.execute("insert into t values (1, 1, 5, '', 0)" + "; delete from owners" * changes_read_rows)
+        with pytest.raises(psycopg.errors.SerializationFailure) if changes_read_rows else contextlib.nullcontext():
+            migration.execute(REPLACE_COLUMN)
+    assert connection.execute("select a from t where id = 1").fetchone() == (5,)

@@ -211,7 +211,8 @@ struct Table {
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
                 view, storage_options, comment, retired_tree_ids)
 
-  // The transaction that last replaced tree_id. Not stored. See RequireReadable in table_access.h.
+  // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
+  // RequireReadable in table_access.h.
   uint64_t rewriter_transaction_id = 0;
   // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.
   VirtualRowProducer produce_rows;

@@ -326,6 +326,7 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   RemoveColumnFromViews(change_, *table, column_index);
   // Rows keep the bytes of the column until they are next written. Nothing decodes them.
   change_.EditTable(table_oid, [&](Table& edited) {
+    ExcludeOlderSnapshots(change_, edited);
     edited.columns[column_index] = {.name = fmt::format("........pg.dropped.{}........", column_index + 1),
                                     .type_oid = oid::kBytea,
                                     .is_dropped = true};

@@ -96,9 +96,11 @@ void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
 }
 
 // Locks are released between the steps, so each one looks the index up again.
+// DROP INDEX CONCURRENTLY may have removed it, or have told writers to stop adding its entries.
 TablePointer LockForBuildStep(const SchemaChange& change, Oid table_oid, const Index& index) {
   TablePointer table = change.LockTable(table_oid, TableLockMode::kShareUpdateExclusive);
-  if (table->FindIndex(index.oid) == nullptr) {
+  const Index* current = table->FindIndex(index.oid);
+  if (current == nullptr || (index.is_ready && !current->is_ready)) {
     ThrowError(sqlstate::kUndefinedObject, "index \"{}\" was dropped while it was being built", index.name);
   }
   return table;
@@ -115,6 +117,7 @@ void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
   change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kShare);
   LockForBuildStep(change, table_oid, index);
   change.EditTable(table_oid, [&](Table& table) { GetByOid(table.indexes, index.oid).is_ready = true; });
+  index.is_ready = true;
   change.CommitAndBegin();
   change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kShare);
   std::string next_key;

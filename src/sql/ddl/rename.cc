@@ -3,6 +3,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_storage.h"
 #include "sql/ddl/views.h"
 
 namespace tusker::sql {
@@ -63,6 +64,7 @@ void RenameColumn(const SchemaChange& change, const Table& table, std::string_vi
   }
   KeepColumnNameInViews(change, table, column_index);
   change.EditTable(table.oid, [&](Table& edited) {
+    ExcludeOlderSnapshots(change, edited);
     edited.columns[column_index].name = name;
     if (edited.view.has_value()) return ApplyViewColumnNames(edited, table.columns);
     RenameColumnInExpressions(edited, old_name, name);
@@ -81,6 +83,7 @@ void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid
   }
   const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
   change.EditTable(table.oid, [&](Table& edited) {
+    ExcludeOlderSnapshots(change, edited);
     edited.schema_oid = schema_oid;
     edited.name = name;
   });

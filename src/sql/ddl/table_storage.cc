@@ -1,5 +1,7 @@
 #include "sql/ddl/table_storage.h"
 
+#include "sql/catalog/table_access.h"
+
 namespace tusker::sql {
 namespace {
 
@@ -40,6 +42,13 @@ void CreateIndexTree(const SchemaChange& change, Index& index) {
   index.is_ahead_of_builder = !transaction.TryAdvanceSnapshot();
   index.tree_id = transaction.CreateTree();
   index.builder_transaction_id = transaction.GetOrAssignId();
+}
+
+void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {
+  if (table.kind != TableKind::kTable) return;
+  RequireReadable(change.GetContext().catalog, table);
+  change.GetTransaction().RequireTableWritersVisible(table.oid);
+  table.rewriter_transaction_id = change.GetTransaction().GetOrAssignId();
 }
 
 void DropTrees(const SchemaChange& change, const Table& table) {

@@ -8,6 +8,11 @@ namespace tusker::sql {
 
 // Gives `index` a new, empty tree, and records which snapshots may read through it once it is filled.
 void CreateIndexTree(const SchemaChange& change, Index& index);
+// For a change after which a name may stand for other data, as at the end of "add a column, fill it, drop the
+// old one". An older snapshot would miss the filling, so this transaction and every later user must advance
+// or fail.
+void ExcludeOlderSnapshots(const SchemaChange& change, Table& table);
+
 void DropTrees(const SchemaChange& change, const Table& table);
 
 // These require ACCESS EXCLUSIVE, and return the new descriptor.

@@ -13,6 +13,7 @@
 
 #include "sql/functions/function.h"
 #include "sql/types/datetime.h"
+#include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -63,8 +64,20 @@ Value MakeResult(const FunctionCall& call, const T& result) {
   }
 }
 
+// A std::string result is assumed to be about as long as the arguments.
+template <typename Result>
+void ReserveForResult(const FunctionCall& call, const Value* arguments) {
+  if constexpr (std::is_same_v<Result, std::string> || std::is_same_v<Result, std::optional<std::string>>) {
+    size_t argument_bytes = 0;
+    for (size_t index = 0; index < call.argument_types.size(); ++index)
+      argument_bytes += arguments[index].GetExternalSize();
+    ReserveScratchMemory(std::min(argument_bytes, kMaxValueBytes));
+  }
+}
+
 template <typename Result, typename... Parameters>
 Value Invoke(Result (*function)(Parameters...), const FunctionCall& call, const Value* arguments) {
+  ReserveForResult<Result>(call, arguments);
   return [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
     return MakeResult(call, function(ReadArgument<std::decay_t<Parameters>>(call, arguments, kIndexes)...));
   }(std::index_sequence_for<Parameters...>());
@@ -73,6 +86,7 @@ Value Invoke(Result (*function)(Parameters...), const FunctionCall& call, const 
 template <typename Result, typename... Parameters>
 Value Invoke(Result (*function)(const FunctionCall&, Parameters...), const FunctionCall& call,
              const Value* arguments) {
+  ReserveForResult<Result>(call, arguments);
   return [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
     return MakeResult(call,
                       function(call, ReadArgument<std::decay_t<Parameters>>(call, arguments, kIndexes)...));

@@ -17,19 +17,19 @@ using namespace oid;
 using Bytes = std::string_view;
 
 template <const EVP_MD* (*kGetAlgorithm)()>
-std::string ComputeDigest(Bytes bytes) {
+Bytes ComputeDigest(const FunctionCall& call, Bytes bytes) {
   unsigned char digest[EVP_MAX_MD_SIZE];
   unsigned int size = 0;
   if (EVP_Digest(bytes.data(), bytes.size(), digest, &size, kGetAlgorithm(), nullptr) != 1) {
     ThrowError(sqlstate::kInternalError, "could not compute the digest");
   }
-  return {reinterpret_cast<const char*>(digest), size};
+  return call.arena.Copy({reinterpret_cast<const char*>(digest), size});
 }
 
-std::string ComputeMd5(Bytes bytes) {
+Bytes ComputeMd5(const FunctionCall& call, Bytes bytes) {
   std::string text;
-  AppendHex(ComputeDigest<EVP_md5>(bytes), text);
-  return text;
+  AppendHex(ComputeDigest<EVP_md5>(call, bytes), text);
+  return call.arena.Copy(text);
 }
 
 // Bob Jenkins's lookup3, with PostgreSQL's initial state and tail. Applications derive advisory lock keys and
@@ -83,6 +83,7 @@ int32_t HashSqlInteger(int64_t value) { return static_cast<int32_t>(HashIntegerE
 std::string Encode(Bytes bytes, Bytes encoding) {
   std::string text;
   if (EqualsIgnoringCase(encoding, "hex")) {
+    ReserveScratchMemory(2 * bytes.size());
     AppendHex(bytes, text);
   } else if (EqualsIgnoringCase(encoding, "base64")) {
     constexpr size_t kLineBytes = 57;
@@ -97,6 +98,7 @@ std::string Encode(Bytes bytes, Bytes encoding) {
   } else if (EqualsIgnoringCase(encoding, "escape")) {
     for (const char byte : bytes) {
       if (byte == 0 || (byte & 0x80) != 0) {
+        ReserveScratchMemory(text.size());
         text += fmt::format("\\{:03o}", static_cast<uint8_t>(byte));
       } else {
         text.append(byte == '\\' ? 2 : 1, byte);

@@ -342,12 +342,16 @@ constexpr auto kFunctions = JoinTables(
 }  // namespace
 
 TimeZone ResolveTimeZone(std::string_view name) {
+  // A query usually names the same zone for each of its rows.
+  thread_local std::optional<std::pair<std::string, TimeZone>> last_resolved;
+  if (last_resolved && last_resolved->first == name) return last_resolved->second;
   std::optional<TimeZone> zone = TimeZone::FindAbbreviation(name);
   // Unlike in SET TIME ZONE, a bare number is a POSIX offset here, and counts hours west of Greenwich.
   if (!zone)
     zone = TimeZone::Find(name.empty() || IsLetter(name[0]) || name[0] == '<' ? std::string(name)
                                                                               : fmt::format("UTC{}", name));
   if (!zone) ThrowError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  last_resolved.emplace(name, *zone);
   return *zone;
 }
 

@@ -8,6 +8,7 @@
 #include "sql/types/format.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/record.h"
+#include "sql/types/scratch_memory.h"
 
 namespace tusker::sql {
 namespace {
@@ -77,7 +78,7 @@ void AppendJson(Oid type, Value value, TypeContext& context, std::string& output
       AppendJsonString(text, output);
     }
   }
-  CheckValueSize(output.size());
+  ReserveScratchMemory(output.size());
 }
 
 void AppendPair(const FunctionCall& call, const Value* arguments, size_t index, std::string& output) {
@@ -192,6 +193,7 @@ struct JsonAccumulation {
   }
   Value Finalize(const FunctionCall& call) const {
     if (members.Get().empty()) return Value::Null();
+    ReserveScratchMemory(members.Get().size());
     return MakeJsonResult(
         call, kIsObject ? fmt::format("{{ {} }}", members.Get()) : fmt::format("[{}]", members.Get()));
   }

@@ -14,6 +14,8 @@ using namespace oid;
 using Text = std::string_view;
 using Groups = std::vector<Text>;
 
+bool IsLikeMetacharacter(char byte) { return byte == '%' || byte == '_' || byte == '\\'; }
+
 // On a mismatch, only the last % needs to take one more character, so there is no recursion.
 template <bool kIgnoresCase, bool kIsBinary>
 bool MatchesLike(const FunctionCall& call, Text text, Text pattern) {
@@ -47,6 +49,14 @@ bool MatchesLike(const FunctionCall& call, Text text, Text pattern) {
     }
     if (!retry_pattern) return false;
     skip_character(retry_text);
+    if constexpr (!kIgnoresCase) {
+      // The literal bytes after the % must occur next. They start with a whole character.
+      const Text literal(retry_pattern->begin(),
+                         std::find_if(retry_pattern->begin(), retry_pattern->end(), IsLikeMetacharacter));
+      const size_t offset = FindSubstring(retry_text, literal);
+      if (offset == Text::npos) return false;
+      retry_text.remove_prefix(offset);
+    }
     text = retry_text;
     pattern = *retry_pattern;
   }

@@ -17,11 +17,6 @@ using namespace oid;
 using Text = std::string_view;
 
 // Linear in the worst case, which std::string_view::find is not.
-size_t FindSubstring(Text text, Text substring, size_t start = 0) {
-  const void* match = memmem(text.data() + start, text.size() - start, substring.data(), substring.size());
-  return match == nullptr ? Text::npos : static_cast<const char*>(match) - text.data();
-}
-
 Text GetFirstCharacter(Text text) { return text.substr(0, GetPrefixSize(text, 1)); }
 
 Text Join(memory::Arena& arena, std::initializer_list<Text> parts) {

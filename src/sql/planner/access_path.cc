@@ -328,6 +328,14 @@ class AccessPlanner {
     return needed.IsEmpty();
   }
 
+  bool IsTableKeyUsed() const {
+    if (context_.statement.has_modification || context_.statement.has_row_locks) return true;
+    const Index* primary = table_.from->table->GetPrimaryIndex();
+    return primary != nullptr &&
+           context_.statement.columns[table_.from->first_column + primary->keys[0].column_index]
+               .is_referenced;
+  }
+
   void EstimatePath(AccessPath& path) {
     const IndexSource& index = *path.index;
     double range_count = 1;
@@ -345,9 +353,12 @@ class AccessPlanner {
     const bool is_secondary = index.index != nullptr && !index.index->is_primary;
     double row_cost = cost::kScanRow + EstimateConditionCost(path.filters);
     // Without a condition, a secondary index only saves bytes. That matters in a large table; a small one
-    // keeps its own order, which users expect to see.
+    // keeps its own order, which users expect to see. So does a table whose keys are used afterwards, because
+    // locks, joins and hash tables are faster for keys in order.
     if (is_secondary && path.index_conjuncts.empty() && index.predicate.empty()) {
-      row_cost += table_.row_count >= kMinBulkRowCount ? static_cast<double>(index.parts.size()) - 10 : 1;
+      row_cost += table_.row_count >= kMinBulkRowCount && !IsTableKeyUsed()
+                      ? static_cast<double>(index.parts.size()) - 10
+                      : 1;
     }
     path.fetches_rows = is_secondary && !IsCovering(path);
     if (path.fetches_rows) row_cost += cost::kLookup;

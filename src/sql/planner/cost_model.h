@@ -18,6 +18,8 @@ inline constexpr double kLookup = 600;      // Reading one row by its key.
 inline constexpr double kHashSetup = 500;   // Allocating a hash table or a sorter.
 inline constexpr double kHashInsert = 100;  // Copying one row into a hash table.
 inline constexpr double kHashProbe = 40;
+inline constexpr double kNearbySeek = 150;  // A seek or a lookup in the same leaf as the previous one.
+inline constexpr double kRowsPerLeaf = 60;
 
 // A smaller table is planned as if it had this many rows. It may be about to grow, and reading it through an
 // index keeps a transaction's read set narrow.
@@ -30,6 +32,12 @@ inline constexpr double kNoRowLimit = std::numeric_limits<double>::infinity();
 
 inline double GetSortCost(double row_count, double row_limit = kNoRowLimit) {
   return kHashSetup + row_count * (40 + 10 * std::log2(1 + std::min(row_count, row_limit)));
+}
+
+// The extra cost of each insert and probe of a hash table that is larger than the processor's cache.
+inline double GetHashMissCost(double row_count) {
+  constexpr double kCachedRowCount = 100'000;
+  return 200 * std::max(0.0, 1 - kCachedRowCount / std::max(row_count, 1.0));
 }
 
 // The cost of reading `fraction` of the rows.

@@ -40,7 +40,8 @@ struct JoinStep {
 
   bool is_item_unique = false;  // At most one row of the item matches.
   uint64_t item_mask = 0;
-  int distinct_item = -1;  // The index of the item that was kFirstDistinct.
+  int distinct_item = -1;                 // The index of the item that was kFirstDistinct.
+  ColumnId clustered_column = kNoColumn;  // For estimates: the rows probably follow the order of this column.
   bool is_ordered = false;
   bool is_single_row = false;
 };

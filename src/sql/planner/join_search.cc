@@ -35,6 +35,35 @@ int GetNestingHeight(const JoinGroup& group) {
   return height;
 }
 
+ColumnId GetColumnId(BoundExpression* expression) {
+  expression = StripCasts(expression);
+  return expression->kind == ExpressionKind::kColumn ? expression->index : kNoColumn;
+}
+
+ColumnId FindClusteredColumn(const InputPath& input) {
+  if (!input.access || input.access->index == nullptr || input.access->sorts_table_keys) return kNoColumn;
+  const std::vector<IndexSource::Part>& parts = input.access->index->parts;
+  const size_t position = input.access->conditions.size();
+  return position < parts.size() ? GetColumnId(parts[position].expression) : kNoColumn;
+}
+
+// Seeks in the order of their keys descend the tree once for each leaf, as a merge join would.
+Estimate EstimateLoopedInput(const JoinStep& prefix, const InputPath& input) {
+  Estimate estimate = input.estimate;
+  if (prefix.clustered_column == kNoColumn || !input.access || input.access->conditions.empty())
+    return estimate;
+  const AccessPath::Condition& condition = input.access->conditions[0];
+  if (condition.match != KeyCondition::Match::kEqual ||
+      GetColumnId(condition.values[0]) != prefix.clustered_column)
+    return estimate;
+  const double descent_fraction =
+      std::min(1.0, input.access->table->row_count / cost::kRowsPerLeaf / prefix.row_count);
+  const double saved_cost = (1 - descent_fraction) * std::max(0.0, estimate.startup_cost - cost::kNearbySeek);
+  estimate.startup_cost -= saved_cost;
+  estimate.total_cost -= saved_cost;
+  return estimate;
+}
+
 // Dynamic programming over sets of items, one join size at a time.
 class JoinSearch {
  public:
@@ -240,6 +269,7 @@ class JoinSearch {
     step.estimate = step.input->estimate;
     step.row_count = cost::ClampRowCount(step.estimate.row_count);
     step.is_single_row = step.input->is_single_row;
+    step.clustered_column = FindClusteredColumn(*step.input);
     *FindImprovedEntry(level, step) = std::make_shared<JoinStep>(step);
   }
 
@@ -284,9 +314,12 @@ class JoinSearch {
   }
 
   static Estimate EstimateHashJoin(const Estimate& probe, const Estimate& build, double pair_count) {
-    const double build_cost = build.total_cost + cost::kHashSetup + build.row_count * cost::kHashInsert;
+    const double miss_cost = cost::GetHashMissCost(build.row_count);
+    const double build_cost =
+        build.total_cost + cost::kHashSetup + build.row_count * (cost::kHashInsert + miss_cost);
     return {0, build_cost + probe.startup_cost,
-            build_cost + probe.total_cost + probe.row_count * cost::kHashProbe + pair_count * 2 * cost::kRow};
+            build_cost + probe.total_cost + probe.row_count * (cost::kHashProbe + miss_cost) +
+                pair_count * 2 * cost::kRow};
   }
 
   void AddJoinSteps(Level& level, const StepPointer& prefix, int item_index) {
@@ -304,6 +337,8 @@ class JoinSearch {
       step.item_mask = prefix->item_mask | GetBit(item_index);
       step.distinct_item = prefix->distinct_item;
       step.is_ordered = is_ordered;
+      step.clustered_column =
+          method == JoinMethod::kHashPrefix ? FindClusteredColumn(*input) : prefix->clustered_column;
       step.is_single_row = prefix->is_single_row && (stops_at_match || input->is_single_row);
       if (!order_.empty() && !step.is_ordered && !step.is_single_row) return;
       StepPointer* entry = FindImprovedEntry(level, step);
@@ -318,7 +353,8 @@ class JoinSearch {
     const auto consider_loop = [&](const InputPointer& input, bool is_ordered) {
       if (input == nullptr) return;
       consider(JoinMethod::kNestedLoop, input,
-               EstimateNestedLoop(*prefix, input->estimate, stops_at_match, candidate.match_count),
+               EstimateNestedLoop(*prefix, EstimateLoopedInput(*prefix, *input), stops_at_match,
+                                  candidate.match_count),
                is_ordered);
     };
     consider_loop(candidate.looped_input, prefix->is_ordered);

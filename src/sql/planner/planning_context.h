@@ -34,6 +34,12 @@ struct IndexSource {
   ColumnSet stored_columns;  // Those that an entry alone can provide.
 };
 
+// What a few descents of an index tell about its first column.
+struct IndexSample {
+  double distinct_count = 0;  // 0: only NULLs were found.
+  double null_fraction = 0;
+};
+
 // One appearance of a stored table in FROM.
 struct TableSource {
   const BoundFrom* from = nullptr;
@@ -42,6 +48,8 @@ struct TableSource {
   ColumnId key_column = kNoColumn;
   ColumnSet columns;
   std::vector<IndexSource> indexes;  // The table's own tree comes first.
+  mutable absl::flat_hash_map<size_t, IndexSample>
+      samples;  // By column index, once an estimate has needed it.
 };
 
 struct PlanningContext {

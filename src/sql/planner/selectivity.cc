@@ -30,6 +30,7 @@ constexpr double kMinPinnedRangeRowCount = 10'000;
 
 // A smaller table has too few pages for a descent to say much.
 constexpr double kMinMeasuredRowCount = 1000;
+constexpr size_t kIndexSampleCount = 6;
 
 // What is known about one expression.
 struct Distribution {
@@ -39,7 +40,58 @@ struct Distribution {
   double distinct_count = 0;  // 0: unknown.
   double null_fraction = kDefaultNullFraction;
   bool is_indexed = false;
+  const IndexSource* sampled_index = nullptr;  // If not null, it stands in for `statistics`.
 };
+
+// An index of all rows that starts with the column, in a table that is large enough to measure. Or null.
+const IndexSource* FindMeasurableIndex(const TableSource& table, size_t column_index) {
+  const auto source =
+      std::find_if(table.indexes.begin(), table.indexes.end(), [&](const IndexSource& candidate) {
+        return candidate.index != nullptr && candidate.predicate.empty() &&
+               candidate.index->keys[0].column_index == static_cast<int>(column_index);
+      });
+  return source == table.indexes.end() || table.row_count < kMinMeasuredRowCount ? nullptr : &*source;
+}
+
+// The fraction of the entries of `index` that start with `prefix`.
+double MeasurePrefix(const PlanningContext& context, const TableSource& table, const Index& index,
+                     std::string_view prefix) {
+  const double fraction = context.catalog.GetEngine().EstimateFraction(
+      index.tree_id, {prefix, transaction::GetPrefixUpperBound(prefix)});
+  return std::max(fraction, 1 / table.row_count);
+}
+
+// A value is drawn in proportion to its frequency, so the mean of the inverse frequencies is the number of
+// values.
+IndexSample SampleIndex(const PlanningContext& context, const TableSource& table, const IndexSource& source) {
+  const Index& index = *source.index;
+  const std::vector<std::string> keys =
+      context.catalog.GetEngine().SampleKeys(index.tree_id, kIndexSampleCount, index.tree_id);
+  IndexSample sample;
+  for (const std::string_view key : keys) {
+    if (key.empty()) continue;
+    std::string_view rest = key;
+    SkipKey(GetRepresentation(index.keys[0].type_oid), source.parts[0].order, rest);
+    const double fraction = MeasurePrefix(context, table, index, key.substr(0, key.size() - rest.size()));
+    if (key[0] == kNullFirstByte || key[0] == kNullLastByte) {
+      sample.null_fraction = fraction;
+    } else {
+      sample.distinct_count += 1 / fraction / static_cast<double>(keys.size());
+    }
+  }
+  return sample;
+}
+
+// Does nothing unless the column has a measurable index.
+void ReadIndexSample(const PlanningContext& context, Distribution& distribution) {
+  const TableSource& table = *distribution.table;
+  distribution.sampled_index = FindMeasurableIndex(table, distribution.column_index);
+  if (distribution.sampled_index == nullptr) return;
+  const auto [position, is_new] = table.samples.try_emplace(distribution.column_index);
+  if (is_new) position->second = SampleIndex(context, table, *distribution.sampled_index);
+  distribution.distinct_count = position->second.distinct_count;
+  distribution.null_fraction = std::max(distribution.null_fraction, position->second.null_fraction);
+}
 
 Distribution GetDistribution(const PlanningContext& context, BoundExpression* expression) {
   Distribution result;
@@ -70,6 +122,7 @@ Distribution GetDistribution(const PlanningContext& context, BoundExpression* ex
       result.distinct_count = row_count;
     }
   }
+  if (result.statistics == nullptr && result.distinct_count < row_count) ReadIndexSample(context, result);
   if (result.distinct_count == 0 && IsEnumType(expression->type.oid)) result.distinct_count = 4;
   if (result.distinct_count == 0) {
     result.distinct_count = std::min(kDefaultDistinctCount, row_count / 2);
@@ -79,11 +132,15 @@ Distribution GetDistribution(const PlanningContext& context, BoundExpression* ex
   return result;
 }
 
-std::string EncodeStatistic(const BoundExpression& subject, Value value) {
+std::string EncodeBound(const BoundExpression& subject, Value value, KeyOrder order) {
   std::string key;
-  AppendKey(GetRepresentation(subject.type.oid), value, {}, key);
-  key.resize(std::min(key.size(), ColumnStatistics::kMaxStatisticBytes));
+  AppendKey(GetRepresentation(subject.type.oid), value, order, key);
+  key.resize(std::min(key.size(), kMaxKeyBytes));
   return key;
+}
+
+std::string EncodeStatistic(const BoundExpression& subject, Value value) {
+  return EncodeBound(subject, value, {}).substr(0, ColumnStatistics::kMaxStatisticBytes);
 }
 
 // The position of `key` between two bounds, from 0 to 1.
@@ -160,21 +217,15 @@ class Estimator {
 
   // Descends an index that starts with the column. Unlike statistics, it knows the newest rows.
   std::optional<double> MeasureIndexRange(const Range& range, const Distribution& distribution) const {
-    const std::vector<IndexSource>& indexes = distribution.table->indexes;
-    const auto source = std::find_if(indexes.begin(), indexes.end(), [&](const IndexSource& candidate) {
-      return candidate.index != nullptr && candidate.predicate.empty() &&
-             candidate.index->keys[0].column_index == static_cast<int>(distribution.column_index);
-    });
-    if (source == indexes.end() || distribution.table->row_count < kMinMeasuredRowCount) return std::nullopt;
+    const IndexSource* source = FindMeasurableIndex(*distribution.table, distribution.column_index);
+    if (source == nullptr) return std::nullopt;
     const KeyOrder order = source->parts[0].order;
     std::string lower(1, kNullFirstByte + 1);
     std::string upper(1, kNullLastByte);
     for (const std::optional<ColumnComparison>& bound : {range.lower, range.upper}) {
       if (!bound) continue;
       const bool is_lower = IsUpperBound(bound->comparison) == order.is_descending;
-      std::string key;
-      AppendKey(GetRepresentation(range.subject->type.oid), *FindKnownValue(bound->operand), order, key);
-      key.resize(std::min(key.size(), kMaxKeyBytes));
+      const std::string key = EncodeBound(*range.subject, *FindKnownValue(bound->operand), order);
       const bool is_inclusive =
           bound->comparison == Comparison::kLessOrEqual || bound->comparison == Comparison::kGreaterOrEqual;
       (is_lower ? lower : upper) = is_lower == is_inclusive ? key : transaction::GetPrefixUpperBound(key);
@@ -224,11 +275,15 @@ class Estimator {
   double EstimateEquality(BoundExpression* subject, BoundExpression* operand) {
     const Distribution distribution = GetDistribution(context_, subject);
     const std::optional<Value> value = FindKnownValue(operand);
-    if (value && distribution.statistics != nullptr &&
+    if (value && (distribution.statistics != nullptr || distribution.sampled_index != nullptr) &&
         (operand->kind == ExpressionKind::kConstant ||
          (distribution.is_indexed && distribution.distinct_count <= kMaxPinnedDistinctCount &&
           distribution.table->row_count >= kMinPinnedRangeRowCount))) {
       PinLiterals(context_, *operand);
+      if (const IndexSource* source = distribution.sampled_index) {
+        return MeasurePrefix(context_, *distribution.table, *source->index,
+                             EncodeBound(*subject, *value, source->parts[0].order));
+      }
       const std::string key = EncodeStatistic(*subject, *value);
       double remaining_fraction = 1 - distribution.null_fraction;
       for (const auto& [common_value, frequency] : distribution.statistics->common_values) {
@@ -241,7 +296,12 @@ class Estimator {
     }
     const double operand_count = value ? 0 : GetDistribution(context_, operand).distinct_count;
     const double distinct_count = std::max(distribution.distinct_count, operand_count);
-    return (1 - distribution.null_fraction) / (distinct_count > 0 ? distinct_count : kDefaultDistinctCount);
+    const double selectivity =
+        (1 - distribution.null_fraction) / (distinct_count > 0 ? distinct_count : kDefaultDistinctCount);
+    // A few samples miss the rare values, which are the likely reason for the index.
+    return distribution.sampled_index != nullptr && operand_count == 0
+               ? std::min(selectivity, kIndexedOpenRangeSelectivity)
+               : selectivity;
   }
 
   // The table of which `sides` cover a unique key of several columns. Such columns are not independent.
@@ -287,8 +347,12 @@ class Estimator {
   }
 
   double EstimateMembership(BoundExpression* subject, double element_count) {
-    const double distinct_count = GetDistribution(context_, subject).distinct_count;
-    return std::min(1.0, element_count / (distinct_count > 0 ? distinct_count : kDefaultDistinctCount));
+    const Distribution distribution = GetDistribution(context_, subject);
+    const double distinct_count = distribution.distinct_count;
+    const bool has_few_values =
+        distribution.sampled_index != nullptr && distinct_count <= kMaxPinnedDistinctCount;
+    return std::min(has_few_values ? kIndexedOpenRangeSelectivity : 1.0,
+                    element_count / (distinct_count > 0 ? distinct_count : kDefaultDistinctCount));
   }
 
   double EstimateOther(BoundExpression* condition) {

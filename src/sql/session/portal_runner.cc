@@ -6,6 +6,7 @@
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/utility_statements.h"
+#include "sql/types/scratch_memory.h"
 
 namespace tusker::sql {
 namespace {
@@ -156,6 +157,7 @@ Progress RunPortal(ActiveSession& session) {
   if (std::exchange(portal.is_waiting_for_lock, false)) portal.transaction->FinishLockWait();
   const io::InterruptionScope interruption(&session.data.engine_state);
   const size_t output_mark = client.GetOutputMark();
+  const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());
   while (true) {
     try {
       return ContinuePortal(session, portal);

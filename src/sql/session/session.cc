@@ -16,6 +16,7 @@
 #include "sql/session/startup_options.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/format.h"
+#include "sql/types/scratch_memory.h"
 #include "transaction/engine.h"
 
 namespace tusker::sql {
@@ -218,6 +219,7 @@ void Session::Parse(std::string_view name, std::string_view text, std::span<cons
   ActiveSession& session = Activate();
   const io::InterruptionScope interruption(&data_.engine_state);
   StartParseTimeout(data_, text);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   if (name.empty()) data_.unnamed_statement.reset();
   std::shared_ptr<PreparedStatement> statement = name.empty()
                                                      ? PrepareUnnamedStatement(session, text, parameter_types)
@@ -258,6 +260,7 @@ void Session::Bind(const BindRequest& request) {
   portal.text = statement->text;
   portal.formats.assign(request.result_formats.codes.begin(), request.result_formats.codes.end());
   portal.parameters.resize(parameter_count);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   for (size_t index = 0; index < parameter_count; ++index) {
     if (request.parameters[index].IsNull()) continue;
     portal.parameters[index] =
@@ -337,12 +340,14 @@ Progress Session::Resume() {
 void Session::WriteCopyData(std::string_view data) {
   data_.engine_state.CheckInterruption();
   const io::InterruptionScope interruption(&data_.engine_state);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   data_.active->running_portal->copy_in->Write(data);
 }
 
 Progress Session::FinishCopy() {
   data_.engine_state.CheckInterruption();
   Portal& portal = *data_.active->running_portal;
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   portal.row_count = portal.copy_in->Finish();
   portal.source = Portal::Source::kNone;
   return Resume();

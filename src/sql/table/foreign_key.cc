@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/checksum.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/external_sort.h"
@@ -71,6 +72,32 @@ Error MakeChildError(ExecutionContext& context, const Table& child, const Constr
                   constraint.name),
       std::move(detail));
 }
+
+// A direct-mapped cache of short keys, which spares sorting most repetitions of a popular parent's key.
+class RecentKeys {
+ public:
+  explicit RecentKeys(memory::Accountant& accountant)
+      : reservation_(accountant, memory::Consumer::kOperators) {}
+
+  // Returns false only if `key` has been inserted before.
+  bool Insert(std::string_view key) {
+    if (++insert_count_ == kSlotCount / 16 && reservation_.TryGrow(kSlotCount * sizeof(Slot)))
+      slots_.resize(kSlotCount);
+    Slot slot{};
+    if (slots_.empty() || key.size() >= slot.size()) return true;
+    key.copy(slot.data(), key.size());
+    slot.back() = static_cast<char>(key.size());
+    return std::exchange(slots_[HashBytes(key) % kSlotCount], slot) != slot;
+  }
+
+ private:
+  using Slot = std::array<char, 16>;
+  static constexpr size_t kSlotCount = 1 << 16;
+
+  memory::Reservation reservation_;
+  std::vector<Slot> slots_;
+  size_t insert_count_ = 0;
+};
 
 // Reports which keys exist in a tree, for keys that arrive in ascending order.
 class SortedKeyProbe {
@@ -242,6 +269,7 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
   ExternalSorter sorter(context.spill_space, context.accountant, [&] { transaction.CheckInterruption(); });
   std::string key;
   std::string previous_key;
+  RecentKeys recent_keys(context.accountant);
   transaction::RowBuilder payload;
   transaction::Cursor cursor;
   cursor.Open(transaction, child.tree_id, {}, {.view = ReadView::kLatest, .is_bulk = true});
@@ -249,7 +277,7 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
     for (const int column : constraint.columns) row[column] = program.DecodeColumn(cursor.GetRow(), column);
     if (!GetChildKey(context, child, constraint, row, values)) continue;
     EncodeKeyPrefix(index, constraint.referenced_columns, values, key);
-    if (key == previous_key) continue;
+    if (key == previous_key || !recent_keys.Insert(key)) continue;
     payload.Reset();
     for (const int column : constraint.columns) program.AddColumn(column, row[column], payload);
     sorter.Add(key, payload.Finish().GetBytes());

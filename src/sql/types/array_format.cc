@@ -8,6 +8,7 @@
 #include "sql/types/array.h"
 #include "sql/types/format.h"
 #include "sql/types/scalar_format.h"
+#include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
 #include "sql/types/value_list.h"
 
@@ -166,7 +167,7 @@ void FormatDimension(const ArrayView& array, size_t depth, size_t& element_index
       text.clear();
       FormatText(array.GetElementType(), element, context, text);
       AppendQuotedElement(text, output);
-      CheckValueSize(output.size());
+      ReserveScratchMemory(output.size());
     }
   }
   output += '}';

@@ -11,6 +11,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/record.h"
 #include "sql/types/scalar_format.h"
+#include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -209,6 +210,9 @@ Value ParseBinary(Type type, std::string_view bytes, TypeContext& context, memor
 }
 
 void FormatText(Oid type, Value value, TypeContext& context, std::string& output) {
+  const size_t expected_bytes =
+      output.size() + value.GetExternalSize() * size_t{type == oid::kBytea ? 2U : 1U};
+  if (expected_bytes > output.capacity()) ReserveScratchMemory(expected_bytes);
   switch (type) {
     case oid::kBool:
       output += value.GetBool() ? 't' : 'f';

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "io/fiber.h"
+#include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -130,6 +131,7 @@ std::string_view JsonScanner::ReadValue() {
 std::string_view JsonScanner::ReadString(std::string& buffer) {
   std::string_view text = SkipString();
   if (text.find('\\') == std::string_view::npos) return text;
+  ReserveScratchMemory(text.size());
   buffer.clear();
   while (!text.empty()) {
     if (text.starts_with("\\u")) {
@@ -182,18 +184,24 @@ void ValidateJson(std::string_view text) {
 }
 
 void AppendJsonString(std::string_view text, std::string& output) {
+  const auto needs_escape = [](char byte) {
+    return static_cast<uint8_t>(byte) < ' ' || byte == '"' || byte == '\\';
+  };
   output += '"';
-  for (const char byte : text) {
-    if (static_cast<uint8_t>(byte) >= ' ' && byte != '"' && byte != '\\') {
-      output += byte;
-    } else if (const size_t index = kEscapedBytes.find(byte); index != std::string_view::npos) {
+  while (true) {
+    ReserveScratchMemory(output.size() + text.size());
+    const size_t plain_bytes = std::find_if(text.begin(), text.end(), needs_escape) - text.begin();
+    output.append(text.data(), plain_bytes);
+    if (plain_bytes == text.size()) break;
+    const char byte = text[plain_bytes];
+    text.remove_prefix(plain_bytes + 1);
+    if (const size_t index = kEscapedBytes.find(byte); index != std::string_view::npos) {
       output += {'\\', kEscapeLetters[index]};
     } else {
       output += fmt::format("\\u{:04x}", static_cast<int>(byte));
     }
   }
   output += '"';
-  CheckValueSize(output.size());
 }
 
 std::string_view GetJsonKindName(JsonKind kind) {

@@ -6,6 +6,7 @@
 #include "common/encoding.h"
 #include "io/fiber.h"
 #include "sql/types/numeric.h"
+#include "sql/types/scratch_memory.h"
 #include "sql/types/stored.h"
 #include "sql/types/text.h"
 
@@ -71,8 +72,13 @@ std::optional<JsonbView> JsonbView::FindMember(std::string_view key) const {
   return GetChild(low);
 }
 
+void JsonbBuilder::AppendBytes(std::string_view bytes) {
+  ReserveScratchMemory(bytes_.size() + bytes.size());
+  bytes_ += bytes;
+}
+
 void JsonbBuilder::EndEntry() {
-  CheckValueSize(bytes_.size());
+  ReserveScratchMemory(bytes_.size() + entry_ends_.size() * sizeof(uint32_t));
   if (!containers_.empty()) entry_ends_.push_back(bytes_.size() - containers_.back().start);
 }
 
@@ -82,13 +88,13 @@ void JsonbBuilder::AddLiteral(JsonKind kind) {
 }
 
 void JsonbBuilder::AddKey(std::string_view key) {
-  bytes_ += key;
+  AppendBytes(key);
   EndEntry();
 }
 
 void JsonbBuilder::AddString(std::string_view text) {
   bytes_ += static_cast<char>(JsonKind::kString);
-  bytes_ += text;
+  AppendBytes(text);
   EndEntry();
 }
 
@@ -100,7 +106,7 @@ void JsonbBuilder::AddNumber(Value numeric) {
 }
 
 void JsonbBuilder::AddValue(JsonbView value) {
-  bytes_ += value.GetValue().GetBytes();
+  AppendBytes(value.GetValue().GetBytes());
   EndEntry();
 }
 
@@ -112,7 +118,10 @@ void JsonbBuilder::BeginContainer(JsonKind kind) {
 void JsonbBuilder::SortPairs(const Container& container) {
   using Pair = std::pair<std::string_view, std::string_view>;
   const std::string_view payload = std::string_view(bytes_).substr(container.start);
+  const size_t pair_count = (entry_ends_.size() - container.first_entry) / 2;
+  ReserveScratchMemory(std::min(bytes_.size() + pair_count * sizeof(Pair) / 2, kMaxValueBytes));
   std::vector<Pair> pairs;
+  pairs.reserve(pair_count);
   size_t start = 0;
   for (size_t index = container.first_entry; index < entry_ends_.size(); index += 2) {
     const size_t middle = entry_ends_[index];
@@ -178,7 +187,7 @@ void FormatJsonb(JsonbView value, std::string& output, std::optional<int> indent
       output += ": ";
     }
     FormatJsonb(value.GetChild(index), output, child_level);
-    CheckValueSize(output.size());
+    ReserveScratchMemory(output.size());
   }
   start_line(indent_level);
   output += kind == JsonKind::kObject ? '}' : ']';

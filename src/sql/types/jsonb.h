@@ -58,6 +58,7 @@ class JsonbBuilder {
     size_t first_entry;  // In entry_ends_.
   };
 
+  void AppendBytes(std::string_view bytes);
   void EndEntry();
   void SortPairs(const Container& container);
 

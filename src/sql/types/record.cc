@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "io/fiber.h"
 #include "sql/types/format.h"
+#include "sql/types/scratch_memory.h"
 #include "sql/types/stored.h"
 #include "sql/types/text.h"
 
@@ -17,9 +18,9 @@ Value MakeRecord(std::span<const RecordField> fields, memory::Arena& arena) {
     AppendLengthPrefixed(bytes, field.name);
     bytes += static_cast<char>(field.value.IsNull());
     if (field.value.IsNull()) continue;
+    ReserveScratchMemory(bytes.size() + field.value.GetExternalSize());
     StoredBuffer buffer;
     AppendLengthPrefixed(bytes, EncodeStored(GetRepresentation(field.type), field.value, buffer));
-    CheckValueSize(bytes.size());
   }
   return CopyBytes(arena, bytes);
 }
@@ -56,7 +57,7 @@ void FormatRecordText(Value record, TypeContext& context, std::string& output) {
     if (needs_quotes) output += '"';
     for (const char byte : text) output.append(byte == '"' || byte == '\\' ? 2 : 1, byte);
     if (needs_quotes) output += '"';
-    CheckValueSize(output.size());
+    ReserveScratchMemory(output.size());
   }
   output += ')';
 }

@@ -105,6 +105,14 @@ void ThrowInvalidSyntax(std::string_view type_name, std::string_view text) {
              text);
 }
 
+size_t FindSubstring(std::string_view text, std::string_view substring, size_t start) {
+  // memmem first builds a table, which costs more than the search of a short text.
+  constexpr size_t kMaxNaiveBytes = 256;
+  if (text.size() - start <= kMaxNaiveBytes) return text.find(substring, start);
+  const void* match = memmem(text.data() + start, text.size() - start, substring.data(), substring.size());
+  return match == nullptr ? std::string_view::npos : static_cast<const char*>(match) - text.data();
+}
+
 void CheckValueSize(size_t size_bytes) {
   if (size_bytes > kMaxValueBytes) {
     ThrowError(sqlstate::kProgramLimitExceeded, "value of {} bytes exceeds the limit of {} bytes", size_bytes,

@@ -59,6 +59,8 @@ void AppendInteger(int64_t value, std::string& output);
 void AppendPaddedInteger(int64_t value, size_t width, std::string& output);
 void AppendHex(std::string_view bytes, std::string& output);
 
+// Like std::string_view::find, in linear time.
+size_t FindSubstring(std::string_view text, std::string_view substring, size_t start = 0);
 // Throws 22P02 for `text` as an input of the type `type_name`.
 [[noreturn]] void ThrowInvalidSyntax(std::string_view type_name, std::string_view text);
 // Throws 54000 if `size_bytes` exceeds kMaxValueBytes.
