@@ -138,10 +138,12 @@ void SizeController::ReadMailbox() {
 
 void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedules) {
   has_shortage_ = false;
-  // Memory that is merely cached must not keep the database large, or stay with an idle one.
+  // Memory that is merely cached must not keep the database large, or stay with an idle one. Under load, a
+  // release makes the workers map and fault in their stacks and buffers again, so it needs that reason.
   const autoscaler::Inputs& previous = last_sample_.inputs;
-  if ((previous.is_idle || previous.memory_units > std::max(min_units_, units_ * 3 / 4)) &&
-      now_ns - last_release_ns_ >= kReleaseIntervalNs) {
+  const bool is_sized_by_memory =
+      previous.memory_units > std::max({min_units_, units_ * 3 / 4, previous.cache_units});
+  if ((previous.is_idle || is_sized_by_memory) && now_ns - last_release_ns_ >= kReleaseIntervalNs) {
     last_release_ns_ = now_ns;
     TrimPlans(units_);
     host_.ReleaseIdleMemory();
