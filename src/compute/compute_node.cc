@@ -38,7 +38,7 @@ absl::Status ComputeNode::Start() {
   resizer_.emplace(background_loop_, *pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
   scheduler_.SetPressureHandler([this] { resizer_->NotifyCpuPressure(); });
   scheduler_.ThrottleLoop(background_loop_);
-  scheduler_.EnablePolling(volume_thread_.GetLoop(), kVolumeMaxMeanIdleNs);
+  scheduler_.PaceLoop(volume_thread_.GetLoop(), kVolumeMaxMeanIdleNs);
   engine_.emplace(*pool_, *volume_, accountant_, background_loop_);
   catalog_.emplace(*engine_, accountant_);
   sql::RegisterSystemCatalog(*catalog_);

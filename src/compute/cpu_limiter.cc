@@ -18,6 +18,9 @@ constexpr int64_t kSlowSampleIntervalNs = 5 * kMillisecond;
 constexpr int64_t kFastSampleIntervalNs = 500 * kMicrosecond;
 // A pause is taken in slices, so that growth ends it at once.
 constexpr int64_t kMaxPauseSliceNs = 2 * kMillisecond;
+// Sleeping and sampling cost each thread up to 50 us of CPU time. A pause that repaid only the debt could
+// cost more than it earns, and then the threads would do nothing else.
+constexpr double kPauseSurplusNs = 500 * kMicrosecond;
 constexpr int64_t kPressureReportIntervalNs = 20 * kMillisecond;
 
 }  // namespace
@@ -40,11 +43,12 @@ void TokenBucket::Update(int64_t now_ns, int64_t cpu_time_ns) {
 }
 
 int64_t TokenBucket::GetPauseNs() const {
-  return tokens_ns_ < 0 ? static_cast<int64_t>(-tokens_ns_ / cores_) : 0;
+  return tokens_ns_ < 0 ? static_cast<int64_t>((kPauseSurplusNs - tokens_ns_) / cores_) : 0;
 }
 
 BurstLevel TokenBucket::GetLevel() const {
   const double fraction = tokens_ns_ / GetCapacityNs();
+  if (fraction < 0.05) return BurstLevel::kSpent;
   if (fraction < 0.25) return BurstLevel::kReserve;
   if (fraction < 0.5) return BurstLevel::kDraining;
   return fraction < 0.9 ? BurstLevel::kNormal : BurstLevel::kFull;

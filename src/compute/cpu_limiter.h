@@ -11,6 +11,7 @@ namespace tusker::compute {
 
 // How much of the burst is left.
 enum class BurstLevel : uint8_t {
+  kSpent,     // Under 5%: the load exceeds the limit, and pauses are being taken.
   kReserve,   // Under a quarter. Long statements slow down, so that short ones need not pause.
   kDraining,  // Under half. Without growth, a pause will follow.
   kNormal,
@@ -30,7 +31,7 @@ class TokenBucket {
   // `cpu_time_ns` is cumulative.
   void Update(int64_t now_ns, int64_t cpu_time_ns);
 
-  // How long all threads must pause to repay the debt. Zero if there is none.
+  // How long all threads must pause to repay the debt, with a small surplus. Zero if there is no debt.
   int64_t GetPauseNs() const;
   BurstLevel GetLevel() const;
   bool IsDraining() const { return GetLevel() <= BurstLevel::kDraining; }

@@ -3,7 +3,9 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
+#include <thread>
 
 #include "common/check.h"
 #include "common/units.h"
@@ -24,6 +26,8 @@ constexpr int64_t kMaxMeanIdleNs = 100 * kMicrosecond;
 constexpr int64_t kPollingReportNs = 200 * kMicrosecond;
 // Leaves long statements a sixth of each worker, which is less than the smallest size.
 constexpr int64_t kTimeSliceDelayNs = 1 * kMillisecond;
+// Small beside the queueing of an overloaded process (journal/overload.md).
+constexpr int64_t kCoalescingDelayNs = 1500 * kMicrosecond;
 constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
 constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
@@ -71,10 +75,13 @@ void Scheduler::ThrottleLoop(io::SystemLoop& loop) {
   });
 }
 
-void Scheduler::EnablePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns) {
+void Scheduler::PaceLoop(io::SystemLoop& loop, int64_t max_mean_idle_ns) {
   loop.Post([=, this, &loop] {
-    loop.SetIterationHook(
-        [=, this, &loop](bool /*has_ready_tasks*/) { UpdatePolling(loop, max_mean_idle_ns); });
+    loop.SetIterationHook([=, this, &loop](bool has_ready_tasks) {
+      UpdatePolling(loop, max_mean_idle_ns);
+      if (!has_ready_tasks && cpu_limiter_.GetLevel() == BurstLevel::kSpent)
+        std::this_thread::sleep_for(std::chrono::nanoseconds(kCoalescingDelayNs));
+    });
   });
 }
 
@@ -152,7 +159,7 @@ Worker& Scheduler::AcquireWorkerLocked(int index) {
 
 void Scheduler::FinishIteration(Worker& worker, int64_t now_ns) {
   cpu_limiter_.Throttle(now_ns);
-  worker.GetLoop().SetTimeSliceDelay(cpu_limiter_.GetLevel() == BurstLevel::kReserve ? kTimeSliceDelayNs : 0);
+  worker.GetLoop().SetTimeSliceDelay(cpu_limiter_.GetLevel() <= BurstLevel::kReserve ? kTimeSliceDelayNs : 0);
   UpdatePolling(worker.GetLoop(), kMaxMeanIdleNs);
   if (worker.GetIndex() != 0) return;
   if (now_ns - last_maintenance_ns_ >= kMaintenanceIntervalNs) RunMaintenance(now_ns);

@@ -32,8 +32,9 @@ class Scheduler {
   void SetCpuCores(double cpu_cores);
   // Subjects a loop that is not a worker's to the CPU limit.
   void ThrottleLoop(io::SystemLoop& loop);
-  // Lets a loop that is not a worker's, and that the CPU limit does not pause, poll as the workers do.
-  void EnablePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns);
+  // For a loop that the CPU limit must not stop. With CPU to spare it polls as the workers do. With none, it
+  // lets its work accumulate between iterations, which saves wake-ups and system calls (journal/overload.md).
+  void PaceLoop(io::SystemLoop& loop, int64_t max_mean_idle_ns);
 
   // On the worker where the resident lives.
   void AddResident(Resident& resident);

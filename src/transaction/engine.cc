@@ -127,8 +127,8 @@ void Engine::ReturnUnusedSequenceValues() { core_->sequences.ReturnUnusedValues(
 
 TransactionStatus Engine::GetTransactionStatus(TransactionId id) { return core_->status_log.GetStatus(id); }
 
-std::vector<LockDescription> Engine::ListLocks() {
-  std::vector<LockDescription> descriptions;
+std::deque<LockDescription> Engine::ListLocks() {
+  std::deque<LockDescription> descriptions;
   core_->table_locks.ListFastLocks(descriptions);
   core_->locks.ListLocks(descriptions);
   return descriptions;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -133,7 +134,7 @@ class Engine {
   TransactionStatus GetTransactionStatus(TransactionId id);
 
   // Row locks are listed only while they are in memory.
-  std::vector<LockDescription> ListLocks();
+  std::deque<LockDescription> ListLocks();
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
   EngineStatistics GetStatistics();
 

@@ -433,7 +433,7 @@ void LockTable::ForEachAwaitedHead(absl::FunctionRef<void(const LockHead&)> visi
   VisitAwaitedHeads([&](LockHead& head, BucketGuard& /*guard*/) { visit(head); });
 }
 
-void LockTable::ListLocks(std::vector<LockDescription>& descriptions) {
+void LockTable::ListLocks(std::deque<LockDescription>& descriptions) {
   ForEachHead([&](const LockHead& head) {
     const LockKind kind = head.name.kind;
     for (const LockRequest* first : {head.holders.first, head.waiters.first, head.barriers.first}) {

@@ -11,6 +11,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -70,7 +71,7 @@ class LockTable {
   // Fails the session's wait, if it has one.
   void InterruptWait(SessionState& session);
 
-  void ListLocks(std::vector<LockDescription>& descriptions);
+  void ListLocks(std::deque<LockDescription>& descriptions);
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
 
   // The rest is for LockMonitor.

@@ -44,7 +44,7 @@ class ReadSet {
   size_t GetHeapBytes() const { return bytes_.capacity() > kInlineBytes ? bytes_.capacity() : 0; }
 
  private:
-  static constexpr size_t kInlineBytes = 120;
+  static constexpr size_t kInlineBytes = 48;
 
   struct Extent {
     uint32_t entry_count = 0;

@@ -24,7 +24,7 @@ struct TableLockSet {
   TableLockSet* previous = nullptr;
   TableLockSet* next = nullptr;
   int32_t shard_index = -1;  // -1 while it is empty.
-  absl::InlinedVector<Hold, 3> holds;
+  absl::InlinedVector<Hold, 2> holds;
 };
 
 }  // namespace tusker::transaction

@@ -129,7 +129,7 @@ void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
   }
 }
 
-void TableLocks::ListFastLocks(std::vector<LockDescription>& descriptions) {
+void TableLocks::ListFastLocks(std::deque<LockDescription>& descriptions) {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.lock);
     for (const TableLockSet* set = shard.head; set != nullptr; set = set->next) {

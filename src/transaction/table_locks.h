@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <vector>
 
 #include "common/spin_lock.h"
@@ -40,7 +41,7 @@ class TableLocks {
   // unless that is null.
   void Release(TableLockSet& set, uint32_t first_sequence, const std::atomic<Lsn>* newest_commit_lsn);
 
-  void ListFastLocks(std::vector<LockDescription>& descriptions);
+  void ListFastLocks(std::deque<LockDescription>& descriptions);
 
  private:
   static constexpr size_t kPartitionCount = 256;

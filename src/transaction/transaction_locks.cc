@@ -122,8 +122,10 @@ LockWait& Transaction::NewWait() {
 // wait_ is queued. Returns once it is granted.
 void Transaction::AwaitLock() {
   const Statement& statement = GetStatement();
-  const int64_t max_parked_count =
-      std::min<int64_t>(core_.options.max_parked_lock_waiters, core_.accountant.GetCapBytes() / (2 * kMiB));
+  // The smallest sizes need nearly all of their memory for the state of 20,000 stackless waiters.
+  const int64_t affordable_count =
+      std::max<int64_t>(4, (core_.accountant.GetCapBytes() - 48 * kMiB) / (2 * kMiB));
+  const int64_t max_parked_count = std::min<int64_t>(core_.options.max_parked_lock_waiters, affordable_count);
   if (core_.parked_waiter_count.load(std::memory_order_relaxed) >= max_parked_count &&
       statement.options_.allows_stackless_wait && CanRerun() &&
       statement.attempt_.read_count <= kMaxStacklessReadCount &&

@@ -49,8 +49,8 @@ Portal& ActiveSession::CreatePortal(std::string_view name) {
                  kMaxPortalCount);
     }
     auto created = std::make_unique<Portal>(database.GetWorkspacePool(), database.GetAccountant());
-    created->arena.Allocate(1);  // The first block's charge stands for the portal's.
-    created->name = name.substr(0, 63);
+    created->name =
+        created->arena.Copy(name.substr(0, 63));  // The first block's charge stands for the portal's.
     portal = named_portals.emplace_back(std::move(created)).get();
   }
   portal->savepoint_serial = block.GetSavepointSerial();

@@ -19,10 +19,13 @@ namespace tusker::sql {
 
 // A query string of the simple protocol.
 struct Script {
-  explicit Script(memory::Accountant& accountant) : arena(accountant, memory::Consumer::kParser) {}
+  memory::Arena& GetArena(memory::Accountant& accountant) {
+    if (arena == nullptr) arena = std::make_unique<memory::Arena>(accountant, memory::Consumer::kParser);
+    return *arena;
+  }
 
-  memory::Arena arena;
-  std::string short_text;  // Longer text is in the arena.
+  std::unique_ptr<memory::Arena> arena;  // Null for a short statement that the plan cache has.
+  std::string short_text;                // Longer text is in the arena.
   std::string_view text;
   std::span<ast::Statement*> statements;  // Empty if the plan cache made parsing unnecessary.
   size_t next_index = 0;
@@ -71,15 +74,18 @@ struct ActiveSession {
   uint64_t row_limit = 0;  // Of its Execute message. Zero: none.
   uint64_t sent_row_count = 0;
   uint32_t last_statement_id = 0;
-
-  SettingsPointer reported_settings;    // What the client was last told. Null if nothing has changed since.
   bool is_statement_time_used = false;  // The next statement needs a new statement_start_us.
+
+  SettingsPointer reported_settings;  // What the client was last told. Null if nothing has changed since.
 
   // For pg_stat_activity. The last two change under the lock of data.activity.
   std::atomic<int64_t> transaction_start_us{0};
   int64_t statement_start_us = 0;
   std::string_view statement_text;  // While a statement runs.
 };
+
+// 20,000 sessions that wait for a lock keep this much each, and must fit at 2 units.
+static_assert(sizeof(ActiveSession) <= 1440);
 
 // Throws 25P02 in a failed transaction block, unless `statement`, which may be null, ends the failure.
 void RequireUsableTransaction(const ActiveSession& session, const ast::Statement* statement);

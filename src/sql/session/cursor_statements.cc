@@ -93,8 +93,7 @@ void StartFetch(ActiveSession& session, Portal& portal) {
     return;
   }
   portal.source = Portal::Source::kFetch;
-  portal.own_columns.assign(cursor.columns.begin(), cursor.columns.end());
-  portal.columns = portal.own_columns;
+  portal.SetOwnColumns({cursor.columns.begin(), cursor.columns.end()});
   portal.returns_rows = portal.counts_rows = true;
   if (portal.describes_rows && cursor.is_declared) portal.formats = cursor.formats;
 }

@@ -8,6 +8,8 @@ namespace {
 
 // Before the buffer pool: plans are cheaper to fill again than pages are.
 constexpr int kReclaimOrder = 10;
+// A lock wait and a short statement's text. 20,000 of them can appear faster than the memory monitor samples.
+constexpr int64_t kActiveSessionHeapBytes = 192;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       plan_cache_(GetAccountant()),
       settings_interner_(GetAccountant()),
       workspace_pool_(std::make_unique<ObjectPool<Workspace>>(GetAccountant())),
-      active_session_pool_(std::make_unique<ObjectPool<ActiveSessionSlot>>(GetAccountant())),
+      active_session_pool_(
+          std::make_unique<ObjectPool<ActiveSessionSlot>>(GetAccountant(), kActiveSessionHeapBytes)),
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
       timeout_service_(*this, timer_loop) {
   RegisterSessionTables(catalog);

@@ -25,7 +25,9 @@ class ObjectPool {
     memory::Reservation charge;
   };
 
-  explicit ObjectPool(memory::Accountant& accountant) : accountant_(accountant) {}
+  // `heap_bytes` is what an object in use typically allocates without charging it.
+  explicit ObjectPool(memory::Accountant& accountant, int64_t heap_bytes = 0)
+      : accountant_(accountant), entry_bytes_(static_cast<int64_t>(sizeof(Entry)) + heap_bytes) {}
 
   // May park for memory, unless `is_lock_holder`: others may be waiting for that caller to end.
   Entry* Acquire(bool is_lock_holder) {
@@ -36,9 +38,9 @@ class ObjectPool {
     }
     memory::Reservation charge(accountant_, memory::Consumer::kSessions);
     if (is_lock_holder) {
-      charge.ForceGrow(sizeof(Entry));
+      charge.ForceGrow(entry_bytes_);
     } else {
-      charge.Grow(sizeof(Entry));
+      charge.Grow(entry_bytes_);
     }
     return new Entry(accountant_, std::move(charge));
   }
@@ -72,6 +74,7 @@ class ObjectPool {
   Shard& GetShard() { return shards_[transaction::GetThreadShardIndex()]; }
 
   memory::Accountant& accountant_;
+  const int64_t entry_bytes_;
   std::array<Shard, transaction::kShardCount> shards_;
 };
 

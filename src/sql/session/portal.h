@@ -57,10 +57,13 @@ struct Portal {
   Workspace& GetWorkspace(bool is_lock_holder);
   // Destroys the execution and the COPY state. Leaves the engine's statement open, for a rerun.
   void ReleaseExecution();
+  void SetOwnColumns(std::vector<ResultColumn> own_columns) {
+    columns = *arena.New<std::vector<ResultColumn>>(std::move(own_columns));
+  }
   ResultShape GetShape() const { return {columns, {formats}}; }
 
   ObjectPool<Workspace>& workspace_pool;
-  std::string name;
+  std::string_view name;  // In `arena`.
   State state = State::kReady;
   Source source = Source::kNone;
   bool is_waiting_for_lock = false;
@@ -70,7 +73,10 @@ struct Portal {
   bool counts_rows = false;  // The command tag has the number of rows sent.
   bool is_holdable = false;
   bool is_scrollable = false;
-  bool is_declared = false;  // Made by DECLARE.
+  bool is_declared = false;   // Made by DECLARE.
+  bool is_exhausted = false;  // produced_count is final.
+  bool is_fetching_backward = false;
+  int text_offset = 0;  // Of `text` in the query string.
   // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
   int64_t savepoint_serial = 0;
 
@@ -79,11 +85,10 @@ struct Portal {
   std::shared_ptr<PreparedStatement> prepared;
   const ast::Statement* syntax = nullptr;
   std::string_view text;
-  int text_offset = 0;  // Of `text` in the query string.
 
   memory::Arena arena;
   std::string parameter_bytes;  // For short parameters, so that most portals never allocate an arena block.
-  absl::InlinedVector<Value, 8> parameters;
+  absl::InlinedVector<Value, 2> parameters;
   absl::InlinedVector<int16_t, 8> formats;
 
   transaction::Statement statement;
@@ -94,13 +99,10 @@ struct Portal {
   std::unique_ptr<StoredRows> stored_rows;
   std::unique_ptr<CopyIn> copy_in;
   std::unique_ptr<CopyOut> copy_out;
-  std::span<const ResultColumn> columns;  // In `plan` or `own_columns`.
-  std::vector<ResultColumn> own_columns;
+  std::span<const ResultColumn> columns;  // In `plan`, or from SetOwnColumns.
 
   uint64_t produced_count = 0;  // Rows taken from the execution, or stored.
   uint64_t position = 0;        // Of the last row read, from 1. produced_count + 1 is after the last row.
-  bool is_exhausted = false;    // produced_count is final.
-  bool is_fetching_backward = false;
   uint64_t remaining_fetch_count = 0;
 
   std::string_view command_tag;

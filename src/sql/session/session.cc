@@ -167,9 +167,10 @@ Progress Session::RunQuery(std::string_view text) {
   memory::Accountant& accountant = data_.database.GetAccountant();
   data_.unnamed_statement.reset();
   session.unnamed_portal.reset();
-  Script& script = session.script.emplace(accountant);
+  Script& script = session.script.emplace();
   ValidateUtf8(text);
-  script.text = text.size() <= kMaxUnchargedBytes ? script.short_text.assign(text) : script.arena.Copy(text);
+  script.text = text.size() <= kMaxUnchargedBytes ? script.short_text.assign(text)
+                                                  : script.GetArena(accountant).Copy(text);
 
   Portal& portal = session.CreatePortal("");
   portal.text = script.text;
@@ -181,7 +182,7 @@ Progress Session::RunQuery(std::string_view text) {
   StartParseTimeout(data_, text);
   {
     const io::InterruptionScope interruption(&data_.engine_state);
-    script.statements = ParseStatements(script.text, script.arena, &accountant);
+    script.statements = ParseStatements(script.text, script.GetArena(accountant), &accountant);
   }
   if (script.statements.empty()) {
     data_.client.SendEmptyQueryResponse();

@@ -225,7 +225,8 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
   const SettingsPointer& settings = session_.data.settings;
   if (savepoints_.size() >= kUnchargedSavepointCount) {
     if (!savepoint_reservation_)
-      savepoint_reservation_.emplace(scope.context.accountant, memory::Consumer::kSessions);
+      savepoint_reservation_ =
+          std::make_unique<memory::Reservation>(scope.context.accountant, memory::Consumer::kSessions);
     // Each savepoint may be the last owner of two sets of settings.
     const auto size_bytes =
         static_cast<int64_t>(savepoints_.size() * 2 * (sizeof(Savepoint) + settings->GetSizeBytes()));

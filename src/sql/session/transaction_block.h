@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -101,7 +102,7 @@ class TransactionBlock {
   bool has_run_statement_ = false;
   int64_t savepoint_serial_ = 0;
   std::vector<Savepoint> savepoints_;
-  std::optional<memory::Reservation> savepoint_reservation_;  // Until the transaction ends.
+  std::unique_ptr<memory::Reservation> savepoint_reservation_;  // Until the transaction ends.
   // Both are null until a setting changes.
   SettingsPointer settings_at_start_;
   SettingsPointer settings_after_commit_;

@@ -45,8 +45,7 @@ class SchemaChangeSession final : public DdlSession {
 
 void StartStoredRows(ActiveSession& session, Portal& portal) {
   Database& database = session.data.database;
-  portal.own_columns = *DescribeUtilityStatement(session, *portal.syntax);
-  portal.columns = portal.own_columns;
+  portal.SetOwnColumns(*DescribeUtilityStatement(session, *portal.syntax));
   portal.stored_rows =
       std::make_unique<StoredRows>(database.GetSpillSpace(), database.GetAccountant(), portal.columns.size());
   portal.source = Portal::Source::kRows;
