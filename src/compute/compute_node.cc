@@ -30,6 +30,13 @@ absl::Status ComputeNode::Start() {
     ConnectToAgent();
     status = OpenVolume();
   });
+  if (absl::IsAborted(status)) {
+    // This assignment can never open the volume. If the process exited, the agent of a host that was cut off
+    // would restart hundreds of them without end, and be too busy to learn that they have moved.
+    LogWarning("waiting to be removed: {}", GetStatusMessage(status));
+    agent_->ReportWaiting(GetStatusMessage(status));
+    return absl::OkStatus();
+  }
   TUSKER_RETURN_IF_ERROR(status);
   volume_->AddListener(this);
   OnQuorumState(volume_->GetQuorumState());

@@ -31,6 +31,7 @@ class ReconnectingChannel {
   const rpc::Channel::Handlers handlers_;
   std::shared_ptr<rpc::Channel> channel_;
   size_t attempt_count_ = 0;
+  int timeout_count_ = 0;  // Since the last handshake.
   int64_t retry_delay_ns_ = 0;
   io::TimerId retry_timer_;
 };

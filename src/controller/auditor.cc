@@ -109,7 +109,8 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
       for (storage::VolumeStatus& volume : status->volumes) {
         if (volume.catalog_entry.version > GetStoredVersion(volume.volume_id))
           discovered_nodes.insert(discovered_nodes.end(), volume.members.begin(), volume.members.end());
-        inventory.volumes[volume.volume_id].push_back({node, std::move(volume)});
+        std::vector<Copy>& copies = inventory.volumes[volume.volume_id];
+        copies.push_back({node, std::move(volume)});
       }
     });
     nodes = std::move(discovered_nodes);

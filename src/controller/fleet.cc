@@ -399,7 +399,7 @@ absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const control:
       newly_used_nodes.push_back(member.name);
   }
   for (const std::string& name : newly_used_nodes) ++pending_loads_[name];
-  const absl::Status status = store_.PutDatabase(record);
+  absl::Status status = store_.PutDatabase(record);
   for (const std::string& name : newly_used_nodes) --pending_loads_[name];
   if (!status.ok() || record.state == DatabaseState::kCreating) return status;
   nodes_.PublishDatabase(id, previous_host, handover);

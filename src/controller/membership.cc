@@ -179,7 +179,7 @@ absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
       .cluster_key = cluster_key_,
       .max_rollback_nodes = initial.assignment.max_rollback_nodes,
       .opening_max_rollback_nodes = initial.assignment.opening_max_rollback_nodes};
-  const absl::Status status =
+  absl::Status status =
       initial.is_rebuilding
           ? volume::RebuildVolume(environment_, options, io::GetMonotonicNs() + kAttemptTimeoutNs)
           : OpenAndChangeMembers(options, initial.next_members);

@@ -99,17 +99,16 @@ absl::Status UsageLedger::ReadUsage(const std::string& database_name, int64_t fi
   first_hour = std::max(first_hour, GetCurrentHour() - retention_hours_);
   // An agent's clock may be ahead.
   end_hour = std::min(end_hour, GetCurrentHour() + kHoursPerRead);
-  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-    if (!database_name.empty() && shard != GetShard(database_name)) continue;
-    for (int64_t hour = first_hour; hour < end_hour; hour += kHoursPerRead) {
-      TUSKER_RETURN_IF_ERROR(ReadHours(shard, hour, std::min(hour + kHoursPerRead, end_hour),
-                                       [&](int64_t entry_hour, const UsageEntry& entry) {
-                                         if (database_name.empty() || entry.database_name == database_name)
-                                           visit(entry_hour, entry);
-                                       }));
-    }
-  }
-  return absl::OkStatus();
+  const auto visit_if_selected = [&](int64_t hour, const UsageEntry& entry) {
+    if (database_name.empty() || entry.database_name == database_name) visit(hour, entry);
+  };
+  absl::Status status;
+  io::ForEachConcurrently(kShardCount, kShardCount, [&](size_t shard) {
+    if (!database_name.empty() && shard != GetShard(database_name)) return;
+    for (int64_t hour = first_hour; hour < end_hour && status.ok(); hour += kHoursPerRead)
+      status.Update(ReadHours(shard, hour, std::min(hour + kHoursPerRead, end_hour), visit_if_selected));
+  });
+  return status;
 }
 
 absl::Status UsageLedger::ReadHours(uint32_t shard, int64_t first_hour, int64_t end_hour,

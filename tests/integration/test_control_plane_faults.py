@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -170,6 +171,8 @@ def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
     logs = list(cluster.data_directory.glob("nodes/agent-2/data/computes/*/log"))
     assert len(logs) == len(old) > 0
     wait_until(lambda: all("supersedes" in log.read_text() for log in logs))
+    time.sleep(2)  # Longer than the delay between the restarts of a compute that keeps exiting.
+    assert all(log.read_text().count("supersedes") == 1 for log in logs)
     for connection in connections.values():
         connection.execute("INSERT INTO t VALUES (3)")
         assert connection.execute("SELECT id FROM t ORDER BY id").fetchall() == [(1,), (2,), (3,)]
