@@ -400,6 +400,7 @@ Api::Result Api::CompareCopies(const Call& call) {
                                          GetStatusMessage(comparison.status()));
   return json{{"page_count", comparison->page_count},
               {"differing_page_count", comparison->differing_page_count},
+              {"repaired_page_count", comparison->repaired_page_count},
               {"first_difference", comparison->first_difference}};
 }
 

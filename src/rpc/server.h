@@ -33,6 +33,10 @@ class ChannelPool {
       : environment_(environment), cluster_key_(std::move(cluster_key)) {}
 
   std::shared_ptr<Channel> GetChannel(const std::string& address);
+  // Fails the calls in flight.
+  void CloseChannels() {
+    for (const auto& [address, channel] : std::exchange(channels_, {})) channel->Close();
+  }
 
   template <typename Request>
   absl::StatusOr<typename Request::Reply> Call(const std::string& address, const Request& request,

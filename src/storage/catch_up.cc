@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "io/parallel.h"
 #include "storage/replica.h"
 
 namespace tusker::storage {
@@ -133,7 +134,7 @@ class PageCopy {
 
   absl::Status Run() {
     const size_t fiber_count = context_.options.page_fetches_per_volume;
-    context_.fibers.RunInParallel(fiber_count, fiber_count, [this](size_t) {
+    io::ForEachConcurrently(fiber_count, fiber_count, [this](size_t) {
       while (status_.ok() && next_stripe_start_ < kPageIdLimit) CopyNextStripe();
     });
     return status_;

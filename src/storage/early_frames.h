@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "storage/journal.h"
+#include "storage/memory_charge.h"
 
 namespace tusker::storage {
 

@@ -33,20 +33,6 @@ void FiberScope::StartDeferred(io::Task body) {
   });
 }
 
-void FiberScope::RunInParallel(size_t count, size_t concurrency, absl::FunctionRef<void(size_t)> body) {
-  size_t next_index = 0;
-  size_t running_count = 0;
-  io::ConditionVariable finished;
-  for (size_t started_count = 0; started_count < concurrency && next_index < count; ++started_count) {
-    ++running_count;
-    Start([&] {
-      while (next_index < count) body(next_index++);
-      if (--running_count == 0) finished.NotifyAll();
-    });
-  }
-  while (running_count > 0) finished.Wait();
-}
-
 void FiberScope::YieldToForeground() {
   if (--remaining_step_count_ > 0 && GetNowNs() < time_slice_end_ns_) return;
   const std::lock_guard lock(time_slice_mutex_);
@@ -74,14 +60,6 @@ void FiberScope::Join() {
 
 void FiberScope::FinishFiber() {
   if (--fiber_count_ == 0) all_finished_.NotifyAll();
-}
-
-void RateLimiter::Pace(int64_t byte_count) {
-  const int64_t now_ns = fibers_.GetNowNs();
-  const int64_t cost_ns = byte_count * kSecond / bytes_per_second_;
-  // The time that the transfer itself took counts toward its cost.
-  next_start_ns_ = std::max(next_start_ns_ + cost_ns, now_ns);
-  if (next_start_ns_ > now_ns) fibers_.Sleep(next_start_ns_ - now_ns);
 }
 
 }  // namespace tusker::storage

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/journal.h"
+#include "storage/memory_charge.h"
 #include "storage_protocol/log_format.h"
 
 namespace tusker::storage {

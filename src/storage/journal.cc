@@ -7,6 +7,7 @@
 
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "storage/rate_limiter.h"
 
 namespace tusker::storage {
 namespace {

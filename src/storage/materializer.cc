@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "io/parallel.h"
 
 namespace tusker::storage {
 namespace {
@@ -59,7 +60,7 @@ absl::StatusOr<BlockPointer> Materializer::BuildPage(page::PageId page_id, Lsn l
 std::vector<absl::StatusOr<BlockPointer>> Materializer::BuildPages(const std::vector<page::PageId>& page_ids,
                                                                    Lsn lsn, CachePolicy policy) {
   std::vector<absl::StatusOr<BlockPointer>> images(page_ids.size());
-  context_.fibers.RunInParallel(page_ids.size(), kReadConcurrency, [&](size_t index) {
+  io::ForEachConcurrently(page_ids.size(), kReadConcurrency, [&](size_t index) {
     context_.fibers.YieldToForeground();
     images[index] = BuildPage(page_ids[index], lsn, policy);
   });
@@ -95,7 +96,7 @@ absl::Status Materializer::ScrubPages() {
     const auto page_ids = store_.ListPagesAfter(0, next_page_id, context_.options.pages_per_transfer);
     if (!page_ids.ok() || page_ids->empty()) return page_ids.status();
     size_t read_count = 0;
-    context_.fibers.RunInParallel(page_ids->size(), kReadConcurrency / 2, [&](size_t index) {
+    io::ForEachConcurrently(page_ids->size(), kReadConcurrency / 2, [&](size_t index) {
       const page::PageId page_id = (*page_ids)[index];
       if (index_.HasFoldedImage(page_id)) return;  // The next checkpoint replaces the stored image.
       ++read_count;
@@ -114,7 +115,9 @@ absl::Status Materializer::ScrubPages() {
 
 absl::StatusOr<PageHashes> Materializer::HashPages(page::PageId first_page_id) {
   const size_t max_count = kHashesPerTransfer * context_.options.pages_per_transfer;
-  PageHashes hashes{.lsn = fold_limit_, .next_page_id = kPageIdLimit};
+  PageHashes hashes{.lsn = fold_limit_,
+                    .next_page_id = kPageIdLimit,
+                    .repaired_page_count = damage_count_ - damaged_pages_.size()};
   const auto page_ids = ListPagesAfter(0, first_page_id, max_count);
   if (!page_ids.ok()) return page_ids.status();
   if (page_ids->size() == max_count) hashes.next_page_id = uint64_t{page_ids->back()} + 1;
@@ -199,6 +202,7 @@ absl::Status Materializer::ReportDamage(page::PageId page_id) {
       absl::DataLossError(fmt::format("page {} of volume {} is damaged on this node", page_id, volume_id_));
   // The index may have dropped the page's records up to either LSN.
   if (damaged_pages_.try_emplace(page_id, std::max(fold_limit_, base_limit_)).second) {
+    CountRarePath("page_found_damaged");
     if (std::has_single_bit(++damage_count_)) {
       LogWarning("{}; fetching it from a peer ({} so far)", std::string(error.message()), damage_count_);
     }

@@ -10,6 +10,7 @@
 #include "storage/journal.h"
 #include "storage/page_store.h"
 #include "storage/peer_pool.h"
+#include "storage/rate_limiter.h"
 
 namespace tusker::storage {
 

@@ -14,7 +14,7 @@ namespace tusker::storage {
 // goes back to the kernel only after a minute, and on another thread. See journal/storage-stalls.md.
 inline constexpr char kAllocatorConfiguration[] =
     "narenas:1,dirty_decay_ms:60000,muzzy_decay_ms:0,background_thread:true,max_background_threads:1,"
-    "cache_oblivious:false,thp:never";
+    "thp:never";
 
 struct JournalOptions {
   int64_t segment_bytes = 16 * kMiB;  // A multiple of 4 KiB.

@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "io/parallel.h"
 #include "storage/data_directory.h"
 
 namespace tusker::storage {
@@ -291,7 +292,7 @@ absl::StatusOr<std::vector<uint32_t>> PageStore::WriteBlocks(std::span<const Blo
   Preallocate();
   absl::Status status;
   is_sync_needed_ = true;
-  resources_.fibers.RunInParallel(runs.size(), kWriteConcurrency, [&](size_t run_index) {
+  io::ForEachConcurrently(runs.size(), kWriteConcurrency, [&](size_t run_index) {
     const auto& [first_index, run] = runs[run_index];
     const absl::Status result =
         file_->Write(uint64_t{run.first_slot} * kPageBytes,

@@ -1,19 +1,17 @@
 // Channels from this node to other storage nodes, opened on first use. Loop thread only.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <memory>
 #include <string>
 
-#include "rpc/channel.h"
+#include "rpc/server.h"
 
 namespace tusker::storage {
 
 class PeerPool {
  public:
   PeerPool(const io::Environment& environment, std::string cluster_key, int64_t timeout_ns)
-      : environment_(environment), cluster_key_(std::move(cluster_key)), timeout_ns_(timeout_ns) {}
+      : channels_(environment, std::move(cluster_key)), timeout_ns_(timeout_ns) {}
 
   // Parks. A timeout closes the channel, because the connection may be dead without knowing it.
   template <typename Request>
@@ -27,25 +25,18 @@ class PeerPool {
 
   // Returns null after Close.
   std::shared_ptr<rpc::Channel> GetChannel(const std::string& address) {
-    if (is_closed_) return nullptr;
-    std::shared_ptr<rpc::Channel>& channel = channels_[address];
-    if (channel == nullptr || channel->IsClosed()) {
-      channel = rpc::Channel::Connect(environment_, address, cluster_key_, {});
-    }
-    return channel;
+    return is_closed_ ? nullptr : channels_.GetChannel(address);
   }
 
   void Close() {
     is_closed_ = true;
-    for (const auto& [address, channel] : std::exchange(channels_, {})) channel->Close();
+    channels_.CloseChannels();
   }
 
  private:
-  const io::Environment environment_;
-  const std::string cluster_key_;
+  rpc::ChannelPool channels_;
   const int64_t timeout_ns_;
   bool is_closed_ = false;
-  absl::btree_map<std::string, std::shared_ptr<rpc::Channel>> channels_;
 };
 
 }  // namespace tusker::storage

@@ -9,7 +9,7 @@
 
 #include "page/redo.h"
 #include "storage/block_cache.h"
-#include "storage/fiber_scope.h"
+#include "storage/memory_charge.h"
 #include "storage/options.h"
 #include "storage/sharded_map.h"
 #include "storage_protocol/types.h"

@@ -57,7 +57,6 @@ class StoredVolume {
   uint64_t GetOldestBatchNumber() const;
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
-  bool IsCopyingForward() const { return is_copying_forward_; }
 
   bool HoldsIdleResources() const { return log_.HasRetainedFrames() || pages_.GetStore().IsLoaded(); }
   void ReleaseIdleResources();

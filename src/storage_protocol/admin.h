@@ -99,7 +99,7 @@ struct NodeStatusRequest {
 };
 
 // Asks the volume's writer, through any node that it is attached to, to move the volume to `members`. The
-// writer copies the volume to the newcomers, changes the membership and deletes the retired copies. It
+// writer copies the volume to the new members, changes the membership and deletes the retired copies. It
 // forgets the request when it restarts, so repeat it until a member of the new set reports `members` with
 // `is_membership_committed`. Fails with kUnavailable if no writer is attached to this node.
 struct ChangeMembersRequest {
@@ -128,10 +128,11 @@ struct PageHash {
 };
 
 struct PageHashes {
-  Lsn lsn = 0;                  // Each page includes all redo through here, and only committed redo.
-  std::vector<PageHash> pages;  // Every page of the range that has been written.
-  uint64_t next_page_id = 0;    // The end of the range: kPageIdLimit after the last page.
-  TUSKER_FIELDS(lsn, pages, next_page_id)
+  Lsn lsn = 0;                       // Each page includes all redo through here, and only committed redo.
+  std::vector<PageHash> pages;       // Every page of the range that has been written.
+  uint64_t next_page_id = 0;         // The end of the range: kPageIdLimit after the last page.
+  uint64_t repaired_page_count = 0;  // In the whole copy, since the node started.
+  TUSKER_FIELDS(lsn, pages, next_page_id, repaired_page_count)
 };
 
 // Builds and hashes the next pages from `first_page_id` on. See copy_comparison.h.

@@ -80,6 +80,8 @@ absl::StatusOr<CopyComparison> CompareCopies(rpc::ChannelPool& channels, const s
       if (reply.ok()) replies[index] = *std::move(reply);
     });
     TUSKER_RETURN_IF_ERROR(status);
+    comparison.repaired_page_count = 0;
+    for (const PageHashes& reply : replies) comparison.repaired_page_count += reply.repaired_page_count;
     page_id = std::max(page_id + 1, ComparePageHashes(members, replies, comparison));
   }
   return comparison;

@@ -15,6 +15,9 @@ struct CopyComparison {
   uint64_t page_count = 0;
   uint64_t differing_page_count = 0;
   std::string first_difference;
+  // Pages that the members found damaged and replaced, during the comparison or at any time since they
+  // started.
+  uint64_t repaired_page_count = 0;
 };
 
 // Reads every page on each of `members`. Two copies differ if they hold different bytes for a page at one

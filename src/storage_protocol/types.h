@@ -43,7 +43,7 @@ inline const Member* FindMember(const std::vector<Member>& members, std::string_
 
 // How far a node's copy of a volume can be relied on.
 enum class Trust : uint8_t {
-  kEmpty,    // Wiped, damaged or a newcomer. Persists until the copy is rebuilt and admitted.
+  kEmpty,    // Wiped, damaged or a new member. Persists until the copy is rebuilt and admitted.
   kSuspect,  // Restarted. The disk looks intact, but may be an old copy.
   kTrusted,  // Admitted during this boot.
 };

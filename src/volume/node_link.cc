@@ -129,8 +129,8 @@ bool NodeLink::HasSocketRoom() {
 void NodeLink::SendLog() {
   if (!session_.is_attached) return;
   if (sent_lsn_ < stream_.buffer.GetStartLsn()) {
-    // The buffer does not wait for a laggard. The node sees the gap, and fills it from its peers.
-    CountRarePath("laggard_detached");
+    // The buffer does not wait for a lagging node. The node sees the gap, and fills it from its peers.
+    CountRarePath("lagging_node_skipped");
     sent_lsn_ = stream_.buffer.GetStartLsn();
     needs_empty_frame_ = true;
   }

@@ -247,7 +247,7 @@ void Replicator::AppendConfiguration(Configuration configuration) {
   Release(configuration_lsn_);
 }
 
-// Adds the links that are missing. A newcomer is a non-voter until the JOINT entry.
+// Adds the links that are missing. A new member is a non-voter until the JOINT entry.
 void Replicator::UpdateLinks() {
   std::vector<Member> members = configuration_.GetAllMembers();
   for (Member& member : members) member = ResolveAddress(options_, member);
@@ -293,7 +293,7 @@ void Replicator::AdvanceMembership() {
     return AppendConfiguration({configuration_.next_members});
   }
   if (desired_members_.empty()) return;
-  // The change waits for every newcomer, so that it never lowers the number of copies.
+  // The change waits for every new member, so that it never lowers the number of copies.
   for (const Member& member : desired_members_) {
     const NodeLink& link = *FindLink(member.name);
     if (link.set_mask != 0) continue;

@@ -328,7 +328,7 @@ void Load(benchmark::State& state) {
     for (size_t index = 0; index < storage::kMemberCount; ++index) {
       fetched_page_count += cluster.nodes->GetCounter(index, "fetched_pages_total");
     }
-    state.counters["pages_fetched_by_laggards"] = static_cast<double>(fetched_page_count);
+    state.counters["pages_fetched_by_lagging_nodes"] = static_cast<double>(fetched_page_count);
 
     cluster.nodes->StopNode(0);
     cluster.nodes->WipeNode(0);

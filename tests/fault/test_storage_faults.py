@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import threading
+import time
 import urllib.request
 from pathlib import Path
 
@@ -67,11 +68,12 @@ def load(private_cluster):
     update_load.stop()
 
 
-def verify_copies_and_rows(cluster, load):
+def verify_copies_and_rows(cluster, load, expects_repairs=False):
     """Compares the copies under load, then reads the table through a compute with a cold cache."""
     wait_until(lambda: all(node.get("trusted_volume_count") for node in cluster.get_nodes("storage")), 120)
     comparison = cluster.run_json("db", "verify", DATABASE_NAME)
     assert comparison["differing_page_count"] == 0
+    assert expects_repairs or comparison["repaired_page_count"] == 0
     assert comparison["page_count"] > ROW_COUNT * 256 // PAGE_BYTES
     load.wait_for_commits()
     load.stop()
@@ -124,7 +126,27 @@ def test_damaged_pages_are_repaired(private_cluster, load):
             file.seek(offset)
             file.write(b"damage")
     private_cluster.run("node", "start", "storage-6")
-    verify_copies_and_rows(private_cluster, load)
+    verify_copies_and_rows(private_cluster, load, expects_repairs=True)
     metrics_address = private_cluster.get_node("storage-6")["metrics_address"]
     with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
         assert re.search(r"^\w*repaired_pages_total [1-9]", response.read().decode(), re.MULTILINE)
+
+
+def test_a_compute_paused_beyond_commit_timeout_reports_no_error(start_cluster):
+    timeout_seconds = 3
+    cluster = start_cluster("--gateways", "1", "--node-flag", f"controller:--commit-timeout-ms={timeout_seconds}000")
+    load = UpdateLoad(cluster.create_database(DATABASE_NAME))
+    storage_pids = [node["pid"] for node in cluster.get_nodes("storage")]
+    compute_pid = cluster.get_database_status(DATABASE_NAME)["pid"]
+    # Storage is paused a little longer on both sides, so that a commit is waiting when the compute resumes.
+    steps = [(storage_pids, signal.SIGSTOP, 0.2), ([compute_pid], signal.SIGSTOP, timeout_seconds + 0.5),
+             ([compute_pid], signal.SIGCONT, 0.2), (storage_pids, signal.SIGCONT, 0)]
+    try:
+        load.wait_for_commits()
+        for pids, signal_number, delay_seconds in steps:
+            for pid in pids:
+                os.kill(pid, signal_number)
+            time.sleep(delay_seconds)
+        load.wait_for_commits()
+    finally:
+        load.stop()

@@ -57,7 +57,7 @@ void ControlPlane::RestartWriter(Writer& writer) {
   StartWriter(std::move(options));
 }
 
-char ControlPlane::ChooseNewcomer(const std::string& zone, const std::string& excluded_names) {
+char ControlPlane::ChooseNewMember(const std::string& zone, const std::string& excluded_names) {
   for (const Node& node : cluster_.GetNodes()) {
     const bool is_excluded = (excluded_names + lost_names_).find(node.member.name) != std::string::npos;
     if (is_excluded || node.member.zone != zone || cluster_.GetGenerator().DrawOneIn(2)) continue;
@@ -73,7 +73,7 @@ void ControlPlane::StartMembershipChange(size_t count) {
   const size_t first_index = cluster_.GetGenerator().DrawIndex(storage::kMemberCount);
   for (size_t offset = 0; offset < count; ++offset) {
     char& name = next_member_names_[(first_index + offset) % storage::kMemberCount];
-    name = ChooseNewcomer(cluster_.GetNode(name).member.zone, member_names_ + next_member_names_);
+    name = ChooseNewMember(cluster_.GetNode(name).member.zone, member_names_ + next_member_names_);
   }
   Trace("changing the members from {} to {}", member_names_, next_member_names_);
   Reconcile();

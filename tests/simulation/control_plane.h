@@ -41,7 +41,7 @@ class ControlPlane {
  private:
   volume::QuorumVolumeOptions MakeWriterOptions(uint64_t generation);
   Writer& StartWriter(volume::QuorumVolumeOptions options);
-  char ChooseNewcomer(const std::string& zone, const std::string& excluded_names);
+  char ChooseNewMember(const std::string& zone, const std::string& excluded_names);
 
   Cluster& cluster_;
   Workload& workload_;

@@ -2,6 +2,7 @@
 
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/page_workload.h"
+#include "tests/simulation/report.h"
 #include "tests/simulation/transaction_workload.h"
 
 namespace tusker::simulation {
@@ -69,6 +70,15 @@ void VerifyVolume(Cluster& cluster, ControlPlane& control_plane) {
   control_plane.GetWorkload().VerifyCleanup(control_plane.GetWriter());
 }
 
+// Repairs would otherwise hide a node that damages its own data.
+void VerifyThatDamageWasInjected() {
+  if (GetRarePathCount("fault.flip_journal_bit") + GetRarePathCount("fault.flip_page_bits") > 0) return;
+  for (const char* name :
+       {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged", "journal_damage_found"}) {
+    if (GetRarePathCount(name) > 0) ReportViolation("damage without a flipped bit: {}", name);
+  }
+}
+
 }  // namespace
 
 void RunRandomFaults(uint64_t seed) {
@@ -96,6 +106,7 @@ void RunRandomFaults(uint64_t seed) {
   injector.EndAllFaults();
   for (ControlPlane* control_plane : control_planes) RequireCommit(cluster, *control_plane, injector);
   for (ControlPlane* control_plane : control_planes) VerifyVolume(cluster, *control_plane);
+  VerifyThatDamageWasInjected();
 }
 
 }  // namespace tusker::simulation

@@ -40,7 +40,7 @@ TEST(SimulationTest, RandomFaultsBreakNoPromise) {
                            "journal_damage_found",
                            "journal_disk_full",
                            "journal_write_failed",
-                           "laggard_detached",
+                           "lagging_node_skipped",
                            "log_truncated",
                            "opening_found_joint_configuration",
                            "page_repaired",

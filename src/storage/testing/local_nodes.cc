@@ -11,8 +11,8 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "io/fiber.h"
+#include "io/parallel.h"
 #include "rpc/server.h"
-#include "storage/fiber_scope.h"
 
 namespace tusker::storage {
 namespace {
@@ -135,7 +135,7 @@ void LocalNodes::CreateVolume(VolumeId volume_id, size_t count) {
     rpc::ChannelPool channels(io::MakeSystemEnvironment(loop), kClusterKey);
     const std::vector<Member> members = GetMembers();
     const int64_t deadline_ns = io::GetMonotonicNs() + 300 * kSecond;
-    FiberScope(loop).RunInParallel(count * kMemberCount, kConcurrency, [&](size_t index) {
+    io::ForEachConcurrently(count * kMemberCount, kConcurrency, [&](size_t index) {
       const CreateVolumeRequest request{volume_id + index / kMemberCount, "test", members};
       // A node answers kUnavailable while its disk is slow, and the call is idempotent.
       absl::Status status = absl::UnavailableError("not sent");
