@@ -30,5 +30,12 @@ At a fixed 2 units, sampled from outside every 2 ms: a COPY of 20 million rows i
 - **The pool evicted while it was allowed to grow.** The background thread faulted a chunk in while it held the resize
   mutex, and misses that failed to get the mutex fell back to eviction. A test filled only 26 of 128 MiB. Faulting now
   happens outside that mutex.
+- **A peak's plans stayed.** After 3,200 distinct statements, an idle database at 1 unit kept 15 MiB of plans and a pool of 26 of
+  32 MiB, because caches were trimmed only to fit the cap. Plans are now cut to a twenty-fourth of the cap in a shrink and when
+  idle. The memory beside the pool went from 3.0 MiB before that peak to 7.6 MiB after it, instead of 22.1.
+- **A wait for memory ignored cancel requests** for up to 60 s. Two dozen call sites reserve memory, most without a session in
+  reach, so the statement installs its interruption check on the fiber (`io::InterruptionScope`). A commit suspends it.
+- **Caches were released under load.** Memory demand includes the working set, so with many sessions it passed the threshold that
+  was meant for sessions and sorts. Every 5 s the workers then lost their stacks and the allocator its free pages.
 - **A statement could wait forever for memory that it held itself.** It now fails with 53200 after 10 s without progress
   at the maximum size.

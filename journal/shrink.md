@@ -36,9 +36,13 @@ naive policy. The scenario therefore fills the start of the pool with the modifi
 
 ## Bounding the work of one miss
 
-S3-FIFO passes every referenced page, up to three times, before it finds a victim, so one miss could walk the whole pool. A search
-now settles for a rarely used page after 1,024 referenced ones, and for any page after 4,096. The steady hit rates in the
-microbenchmark did not change (80.17% and 99.10%).
+S3-FIFO passes every referenced page, up to three times, before it finds a victim, so one miss could walk the whole pool. The
+first bounds were 1,024 referenced pages for a rarely used victim and 4,096 for any. Each step is a cache miss, of nearly 1 µs in a
+large pool in a virtual machine, so those bounds were the pause of the last section.
+
+Bounds of 64 and 256 alone evicted 10 of 700 hot pages in `ScanAndOneTimeReadsLeaveHotPagesCached`, because the whole head of the
+small queue was hot. A search now takes a once-used page from the *end* of the small queue after 64 referenced pages, a rarely used
+page after 128, and any after 256. The steady hit rates in the microbenchmark did not change (80.10% and 99.10%).
 
 ## A stalled quorum
 
@@ -50,12 +54,17 @@ although the limit had room for 131,000. It is now half of the limit, leaving re
 
 ## A pool eight times larger
 
-`autoscaler_benchmark --benchmark_filter=Pause` shrinks to an eighth beside one reader, on an idle machine:
+`autoscaler_benchmark --benchmark_filter=Pause` shrinks to an eighth beside one reader, on an idle 8-core virtual machine. A maximum
+rises with the time observed, so the 1 GiB pool is shrunk eight times. The reader's slowest access in ms, three runs each:
 
-| Pool | Duration (ms) | The reader's slowest access (ms) |
-| --- | --- | --- |
-| 1 GiB | 41 / 41 / 44 | 0.57 / 0.52 / 0.85 |
-| 8 GiB | 364 / 286 (a third run timed out) | 3.0 / 2.6 |
+| Version | 1 GiB | 8 GiB | No shrink, 1 GiB |
+| --- | --- | --- | --- |
+| At first | 0.98 / 1.15 / 1.21 | 4.10 / 4.23 / 3.92 | 0.67 / 0.72 / 0.68 |
+| A miss may reuse a frame above the boundary, and the ghost table is released outside the lock | 0.84 / 0.83 / 0.85 | 1.75 / 4.65 / 1.54 | 0.64 / 0.65 / 0.62 |
+| Also the shorter victim search | 0.50 / 0.50 / 0.62 | 0.59 / 0.83 / 0.61 | 0.28 / 0.34 / 0.22 |
 
-No lock is held for longer in the larger pool, yet the slowest access is four to five times slower. The cause was not found. The
-maximum is taken over a run eight times as long, and the shrinker retakes an unfair spin lock in a tight loop.
+The shrink takes 55 to 61 ms at 1 GiB and 401 to 417 ms at 8 GiB.
+
+**A wrong guess:** the unfair spin lock and the longer observation were the suspects, and neither was the cause. The column without
+a shrink gave it away: an ordinary miss already took 0.7 ms at worst. After a ranked shrink every survivor is referenced, so the
+next search runs to its bound, over descriptors that no longer fit the CPU's caches.
