@@ -172,7 +172,8 @@ Report RunFleet(const BenchOptions& options) {
   report.AddFigure("create_seconds", fleet.Create());
   report.AddFigure("load_seconds", fleet.Load());
   fmt::print(stderr, "Measuring the idle fleet.\n");
-  io::SleepFor(idle_seconds * kSecond);
+  // The storage nodes checkpoint each volume within 30 s of its last write, which is not an idle cost.
+  io::SleepFor((options.is_full_scale && options.variant != "migration" ? 40 : idle_seconds) * kSecond);
   MeasureIdleCost(target, idle_seconds, report);
   if (options.variant == "migration") {
     MigrateAllAtOnce(target, fleet, report);

@@ -14,6 +14,8 @@ namespace {
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 32;
 constexpr int64_t kHandoverTimeoutNs = 5 * kSecond;
+// There are two CPU slots for each unit of the budget, because their holders also wait for storage.
+constexpr int kMinCpuSlotCount = 32;
 constexpr size_t kStartSlotCount = 64;
 constexpr int64_t kStartSlotTimeoutNs = 15 * kSecond;
 // Longer than a compute's longest delay between attempts to reconnect.
@@ -30,6 +32,8 @@ Agent::Agent(io::SystemLoop& loop, AgentOptions options)
       environment_(io::MakeSystemEnvironment(loop)),
       options_(std::move(options)),
       start_limiter_(loop, kStartSlotCount, kStartSlotTimeoutNs),
+      cpu_limiter_(loop, std::max(kMinCpuSlotCount, 2 * options_.budget_units),
+                   control::kMaxCpuSlotNs + kSecond),
       budget_({options_.budget_units, options_.budget_memory_mib * kMiB}) {}
 
 absl::Status Agent::Start() {
@@ -222,6 +226,7 @@ absl::Status Agent::RemoveCompute(control::DatabaseId id) {
   const std::string directory = compute->config.directory;
   computes_.erase(id);
   start_limiter_.Release(id);
+  cpu_limiter_.Release(id);
   budget_.Remove(id);
   usage_->GetMeter().Remove(id, usage_->GetTime());
   ScheduleDistribution();
@@ -235,6 +240,10 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
   using Acknowledged = absl::StatusOr<control::Acknowledgement>;
   if (message.type == control::ComputeReport::kType) {
     if (const auto report = Decode<control::ComputeReport>(message.payload)) HandleReport(channel, *report);
+  }
+  if (message.type == control::CpuSlotRequest::kType) {
+    if (const auto request = Decode<control::CpuSlotRequest>(message.payload))
+      HandleCpuSlotRequest(channel, *request);
   }
   rpc::AnswerCall<control::HostUpdate>(channel, message, [this](const auto& update) -> Acknowledged {
     TUSKER_RETURN_IF_ERROR(ApplyUpdate(update));
@@ -290,6 +299,7 @@ void Agent::HandleClose(rpc::Channel& channel) {
   Compute* const compute = owner.empty() ? nullptr : FindCompute(owner.mapped());
   if (compute == nullptr || compute->channel.get() != &channel) return;
   usage_->GetMeter().Suspend(owner.mapped(), usage_->GetTime());
+  cpu_limiter_.Release(owner.mapped());
   compute->channel.reset();
   compute->report = {};
 }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "agent/host_budget.h"
-#include "agent/start_limiter.h"
+#include "agent/slot_limiter.h"
 #include "agent/supervised_process.h"
 #include "agent/usage_reporter.h"
 #include "control/controller_client.h"
@@ -87,6 +87,7 @@ class Agent {
   void ScheduleDistribution();
   void DistributeGrants();
   std::string DescribeShortage(const HostBudget::Share& share) const;
+  void HandleCpuSlotRequest(rpc::Channel& channel, const control::CpuSlotRequest& request);
   void ReviewBudgetPeriodically();
   void RequestShrinks(Resources shortage);
   void SurveyNeighbors();
@@ -102,7 +103,8 @@ class Agent {
   std::map<control::DatabaseId, Compute> computes_;
   std::map<const rpc::Channel*, control::DatabaseId> channel_owners_;
   std::set<control::DatabaseId> unreported_ids_;
-  StartLimiter start_limiter_;
+  SlotLimiter start_limiter_;
+  SlotLimiter cpu_limiter_;  // For the long statements of databases of one unit.
 
   HostBudget budget_;  // Has a share for each of `computes_`.
   // Nothing is granted before this time, while running computes report what they hold.

@@ -64,6 +64,21 @@ std::string Agent::DescribeShortage(const HostBudget::Share& share) const {
                      options_.budget_memory_mib);
 }
 
+void Agent::HandleCpuSlotRequest(rpc::Channel& channel, const control::CpuSlotRequest& request) {
+  const auto owner = channel_owners_.find(&channel);
+  if (owner == channel_owners_.end()) return;
+  cpu_limiter_.Release(owner->second);
+  if (!request.needs_slot) return;
+  if (!cpu_limiter_.HasFreeSlot()) {
+    ++delayed_request_count_;
+    channel.Send(
+        control::CpuSlotGrant{fmt::format("host {} has no free CPU for long statements", options_.name)});
+  }
+  loop_.StartFiber([this, id = owner->second, shared = channel.shared_from_this()] {
+    if (cpu_limiter_.Acquire(id)) shared->Send(control::CpuSlotGrant());
+  });
+}
+
 void Agent::ReviewBudgetPeriodically() {
   while (true) {
     const Resources shortage = budget_.GetShortage();

@@ -29,6 +29,7 @@ std::vector<service::Sample> Agent::CollectMetrics() {
   add_host_sample("tusker_host_delayed_requests_total", delayed_request_count_);
   add_host_sample("tusker_host_computes", computes_.size());
   add_host_sample("tusker_host_queued_starts", start_limiter_.GetWaitingCount());
+  add_host_sample("tusker_host_queued_cpu_requests", cpu_limiter_.GetWaitingCount());
   add_host_sample("tusker_host_unreported_usage_seconds", usage_->GetUnreportedNs() / kSecond);
 
   std::vector<control::DatabaseId> ids;

@@ -41,6 +41,13 @@ absl::Status ComputeNode::Start() {
   volume_->AddListener(this);
   OnQuorumState(volume_->GetQuorumState());
 
+  cpu_slot_.emplace(
+      scheduler_.GetFirstLoop(),
+      CpuSlot::Callbacks{
+          .request = [this] { agent_->RequestCpuSlot(); },
+          .release = [this] { agent_->ReleaseCpuSlot(); },
+          .has_waiting_statements = [this] { return scheduler_.GetParkedJobCount() > 0; },
+          .has_uncommitted_log = [this] { return volume_->GetCommitPoint() < volume_->GetAppendedLsn(); }});
   pool_.emplace(*volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
   resizer_.emplace(background_loop_, *pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
   scheduler_.SetPressureHandler([this] { resizer_->NotifyCpuPressure(); });
@@ -79,8 +86,9 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_memory_grant = [this](int64_t bytes) {
     accountant_.SetGrant(bytes == control::kWholeCap ? memory::Accountant::kUnlimited : bytes);
   };
-  handlers.on_memory_shortage = [this](const std::string& shortage) {
-    if (ready_resizer_ != nullptr) ready_resizer_->SetMemoryShortage(shortage);
+  handlers.on_cpu_slot = [this] { cpu_slot_->Grant(); };
+  handlers.on_shortage = [this](const std::string& shortage) {
+    if (ready_resizer_ != nullptr) ready_resizer_->SetHostShortage(shortage);
   };
   handlers.on_shrink_request = [this](int max_units) {
     if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(max_units);
@@ -131,6 +139,11 @@ resizing::CpuCounters ComputeNode::GetCpuCounters() {
   const CpuLimiter& limiter = scheduler_.GetCpuLimiter();
   return {scheduler_.GetCpuDemandNs(), scheduler_.GetBacklogNs(), limiter.GetThrottledNs(),
           limiter.IsDraining()};
+}
+
+void ComputeNode::SetCpuCores(double cpu_cores) {
+  scheduler_.SetCpuCores(cpu_cores);
+  cpu_slot_->SetRequired(cpu_cores <= UnitScale::GetCpuCores(1));
 }
 
 void ComputeNode::ReleaseIdleMemory() {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "buffer/buffer_pool.h"
+#include "compute/cpu_slot.h"
 #include "compute/link_server.h"
 #include "compute/scheduler.h"
 #include "control/agent_client.h"
@@ -37,7 +38,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void ApplyAssignment(const control::Assignment& assignment);
 
   resizing::CpuCounters GetCpuCounters() override;
-  void SetCpuCores(double cpu_cores) override { scheduler_.SetCpuCores(cpu_cores); }
+  void SetCpuCores(double cpu_cores) override;
   int64_t GetSessionCount() override { return database_ ? database_->GetSessionCount() : 0; }
   void ReleaseIdleMemory() override;
   void RequestUnits(int held_units, int requested_units) override {
@@ -64,6 +65,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
 
   std::optional<control::AgentClient> agent_;
   std::unique_ptr<volume::QuorumVolume> volume_;
+  std::optional<CpuSlot> cpu_slot_;
   std::optional<buffer::BufferPool> pool_;
   std::optional<resizing::Resizer> resizer_;
   std::optional<transaction::Engine> engine_;

@@ -43,6 +43,7 @@ class Scheduler {
   // Parks until every job that has started has returned. Not on a worker.
   void WaitUntilIdle();
 
+  int64_t GetParkedJobCount() const { return fiber_budget_.GetParkedCount(); }
   int GetWorkerCount() const { return worker_count_.load(std::memory_order_relaxed); }
   // Cumulative time, summed over the workers, during which jobs waited behind more than a time slice of work.
   int64_t GetBacklogNs() const { return backlog_ns_.load(std::memory_order_relaxed); }

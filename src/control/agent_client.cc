@@ -12,6 +12,7 @@ namespace {
 constexpr int64_t kConfirmTimeoutNs = 2 * kSecond;
 // An agent always answers at once, if only to name its shortage.
 constexpr int kMaxUnansweredSeconds = 10;
+constexpr int64_t kCpuRequestTimeoutNs = 3 * kSecond;
 
 }  // namespace
 
@@ -26,9 +27,13 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
               .held_memory_bytes = config.initial_memory_bytes},
       connection_(environment, {config.agent_address}, config.cluster_key,
                   {.on_message = std::bind_front(&AgentClient::OnMessage, this),
-                   .on_ready = [this](rpc::Channel&) { SendReport(); }}) {}
+                   .on_ready = [this](rpc::Channel&) { SendReport(); },
+                   .on_close = [this](rpc::Channel&, const absl::Status&) { GrantCpuSlot(); }}) {}
 
-AgentClient::~AgentClient() { loop_.CancelTimer(memory_request_timer_); }
+AgentClient::~AgentClient() {
+  loop_.CancelTimer(memory_request_timer_);
+  loop_.CancelTimer(cpu_request_timer_);
+}
 
 void AgentClient::ReportWaiting(std::string waiting_for) {
   loop_.Post([this, waiting_for = std::move(waiting_for)] {
@@ -91,18 +96,47 @@ void AgentClient::SetMemoryGrant(int64_t bytes) {
   loop_.CancelTimer(memory_request_timer_);
   report_.held_memory_bytes = bytes;
   if (handlers_.on_memory_grant) handlers_.on_memory_grant(bytes);
-  if (std::exchange(report_.needs_memory, false) && handlers_.on_memory_shortage)
-    handlers_.on_memory_shortage("");
+  if (!std::exchange(report_.needs_memory, false)) return;
+  memory_shortage_.clear();
+  if (handlers_.on_shortage) handlers_.on_shortage(cpu_shortage_);
 }
 
 void AgentClient::ApplyGrant(const UnitGrant& grant) {
   is_memory_request_answered_ = true;
   if (grant.memory_bytes != report_.held_memory_bytes) SetMemoryGrant(grant.memory_bytes);
-  if (report_.needs_memory && handlers_.on_memory_shortage) handlers_.on_memory_shortage(grant.shortage);
+  if (report_.needs_memory) SetShortage(memory_shortage_, grant.shortage);
   AccumulateUnitSeconds();
   const bool has_grown = std::exchange(report_.held_units, grant.units) != grant.units;
   if (handlers_.on_grant) handlers_.on_grant(grant.units, grant.shortage);
   if (has_grown) SendReport();  // The agent meters the units in reports.
+}
+
+void AgentClient::RequestCpuSlot() {
+  loop_.Post([this] {
+    needs_cpu_slot_ = true;
+    const std::shared_ptr<rpc::Channel> channel = connection_.GetChannel();
+    if (channel == nullptr) return GrantCpuSlot();
+    cpu_request_timer_ = loop_.RunAfter(kCpuRequestTimeoutNs, [this] { GrantCpuSlot(); });
+    channel->Send(CpuSlotRequest{.needs_slot = true});
+  });
+}
+
+void AgentClient::ReleaseCpuSlot() {
+  loop_.Post([this] {
+    if (const auto channel = connection_.GetChannel()) channel->Send(CpuSlotRequest{.needs_slot = false});
+  });
+}
+
+void AgentClient::GrantCpuSlot() {
+  if (!std::exchange(needs_cpu_slot_, false)) return;
+  loop_.CancelTimer(cpu_request_timer_);
+  SetShortage(cpu_shortage_, "");
+  if (handlers_.on_cpu_slot) handlers_.on_cpu_slot();
+}
+
+void AgentClient::SetShortage(std::string& field, const std::string& shortage) {
+  if (std::exchange(field, shortage) != shortage && handlers_.on_shortage)
+    handlers_.on_shortage(memory_shortage_.empty() ? cpu_shortage_ : memory_shortage_);
 }
 
 void AgentClient::AccumulateUnitSeconds() {
@@ -136,6 +170,12 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
   if (message.type == UnitGrant::kType) {
     const auto grant = Decode<UnitGrant>(message.payload);
     if (grant && grant->request_sequence == report_.request_sequence) ApplyGrant(*grant);
+  } else if (message.type == CpuSlotGrant::kType) {
+    const auto grant = Decode<CpuSlotGrant>(message.payload);
+    if (!grant || !needs_cpu_slot_) return;
+    if (grant->shortage.empty()) return GrantCpuSlot();
+    loop_.CancelTimer(cpu_request_timer_);
+    SetShortage(cpu_shortage_, grant->shortage);
   } else if (message.type == AssignmentUpdate::kType) {
     const auto update = Decode<AssignmentUpdate>(message.payload);
     if (update && handlers_.on_assignment) handlers_.on_assignment(update->assignment);

@@ -21,8 +21,9 @@ class AgentClient {
     std::function<void(int units, const std::string& shortage)> on_grant;
     // The memory grant is now `bytes`, or kWholeCap.
     std::function<void(int64_t bytes)> on_memory_grant;
-    // Why RequestMemory is not granted yet, or nothing once it is.
-    std::function<void(const std::string& shortage)> on_memory_shortage;
+    std::function<void()> on_cpu_slot;
+    // Why RequestMemory or RequestCpuSlot is not granted yet, or nothing once they are.
+    std::function<void(const std::string& shortage)> on_shortage;
     std::function<void(int max_units)> on_shrink_request;
     // These are called only after ReportServing, the first on a fiber.
     std::function<absl::StatusOr<Handover>()> hand_over;
@@ -48,6 +49,10 @@ class AgentClient {
   // Lowers the memory grant to `held_bytes`, unless the size has left `units` or more memory is requested.
   void ReturnMemory(int units, int64_t held_bytes);
 
+  // on_cpu_slot answers, also if the agent does not.
+  void RequestCpuSlot();
+  void ReleaseCpuSlot();
+
   // Parks the calling fiber, which may be on any loop. See QuorumVolumeOptions::confirm_generation.
   bool ConfirmGeneration();
 
@@ -56,6 +61,8 @@ class AgentClient {
   void ApplyGrant(const UnitGrant& grant);
   void SetMemoryGrant(int64_t bytes);
   void WatchMemoryRequest(int unanswered_seconds);
+  void GrantCpuSlot();
+  void SetShortage(std::string& field, const std::string& shortage);
   void AccumulateUnitSeconds();
   void SendRequest();
   void SendReport();
@@ -66,6 +73,10 @@ class AgentClient {
   int64_t accumulated_through_ns_ = 0;
   bool is_memory_request_answered_ = false;
   io::TimerId memory_request_timer_;
+  bool needs_cpu_slot_ = false;
+  io::TimerId cpu_request_timer_;
+  std::string memory_shortage_;
+  std::string cpu_shortage_;
   ReconnectingChannel connection_;
 };
 

@@ -111,4 +111,23 @@ struct HandOverSessions {
   TUSKER_FIELDS(database_id)
 };
 
+// A compute holds a CPU slot for at most this long, and then queues again.
+inline constexpr int64_t kMaxCpuSlotNs = 10 * kSecond;
+
+// Compute to agent. Either way it gives up the slot that it holds.
+struct CpuSlotRequest {
+  static constexpr uint16_t kType = 158;
+
+  bool needs_slot = false;
+  TUSKER_FIELDS(needs_slot)
+};
+
+// Agent to compute: at once, and again when a request that had to queue is granted.
+struct CpuSlotGrant {
+  static constexpr uint16_t kType = 159;
+
+  std::string shortage;  // Empty if the slot is granted.
+  TUSKER_FIELDS(shortage)
+};
+
 }  // namespace tusker::control

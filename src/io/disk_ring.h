@@ -20,6 +20,11 @@ class DiskRing final : private SystemLoop::Watcher {
   // Parks the calling fiber until the operation completes. Returns its result, or a negated errno.
   int Execute(absl::FunctionRef<void(io_uring_sqe*)> prepare);
 
+  // Resumes the fibers whose operations have completed. Makes no system call if there are none.
+  void PollCompletions() {
+    if (io_uring_cq_ready(&ring_) > 0) OnReady(0);
+  }
+
  private:
   DiskRing(SystemLoop& loop, const io_uring& ring);
 

@@ -226,6 +226,9 @@ void SystemLoop::Poll() {
     }
   }
   undispatched_events_ = {};
+  // With thousands of ready sockets, epoll would report the ring only after all of them, at each step of a
+  // disk job.
+  if (event_count == kMaxEventCount && disk_ring_ != nullptr) disk_ring_->PollCompletions();
   if (has_low_priority_events) {
     // Last in this iteration, after the flushes that its tasks defer.
     Post([this] { Defer([this] { DispatchLowPriorityEvents(); }); });
@@ -289,9 +292,15 @@ void SystemLoop::RunTimeSlice() {
   time_slices_.pop_front();
   task();
   RunDeferredTasks();
-  if (time_slice_delay_ns_ == 0) return;
+  const int64_t delay_ns = time_slice_gate_ && !time_slice_gate_() ? kSecond : time_slice_delay_ns_;
+  if (delay_ns == 0) return;
   is_time_slice_delayed_ = true;
-  RunAfter(time_slice_delay_ns_, [this] { is_time_slice_delayed_ = false; });
+  time_slice_timer_ = RunAfter(delay_ns, [this] { is_time_slice_delayed_ = false; });
+}
+
+void SystemLoop::ResumeTimeSlices() {
+  CancelTimer(time_slice_timer_);
+  is_time_slice_delayed_ = false;
 }
 
 void SystemLoop::RunBatch() {

@@ -55,6 +55,10 @@ class SystemLoop final : public EventLoop {
   void SetPolling(int64_t max_mean_idle_ns) { poll_policy_.SetMaxMeanIdleNs(max_mean_idle_ns); }
   // Loop thread only. The pause after each time slice, during which the loop runs only its other work.
   void SetTimeSliceDelay(int64_t delay_ns) { time_slice_delay_ns_ = delay_ns; }
+  // Loop thread only. `gate` is asked after each time slice. If it returns false, the next one waits for
+  // ResumeTimeSlices, but at most a second, so that a cancelled statement still ends.
+  void SetTimeSliceGate(std::function<bool()> gate) { time_slice_gate_ = std::move(gate); }
+  void ResumeTimeSlices();
   // Loop thread only. The CPU time spent on polling since the last reset.
   int64_t GetPollingNs() const { return polling_ns_; }
   void ResetPollingNs() { polling_ns_ = 0; }
@@ -105,6 +109,8 @@ class SystemLoop final : public EventLoop {
   std::list<Task> time_slices_;
   int64_t time_slice_delay_ns_ = 0;
   bool is_time_slice_delayed_ = false;
+  TimerId time_slice_timer_;
+  std::function<bool()> time_slice_gate_;
   absl::btree_map<TimerId, Task> timers_;
   uint64_t last_timer_sequence_ = 0;
   std::function<void(bool)> iteration_hook_;

@@ -43,8 +43,8 @@ void Resizer::SetGrant(int units, const std::string& shortage) {
   });
 }
 
-void Resizer::SetMemoryShortage(const std::string& shortage) {
-  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.memory_shortage = shortage; });
+void Resizer::SetHostShortage(const std::string& shortage) {
+  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.host_shortage = shortage; });
 }
 
 void Resizer::RequestShrink(int max_units) {

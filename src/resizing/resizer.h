@@ -66,8 +66,8 @@ class Resizer {
   // The handlers of control::AgentClient.
   void SetAssignment(const control::Assignment& assignment);
   void SetGrant(int units, const std::string& shortage);
-  // Call it after each Accountant::SetGrant, and when the host says why it grants no more memory.
-  void SetMemoryShortage(const std::string& shortage);
+  // Why work waits for the host below the limits of the current size. Also call it when the grant has risen.
+  void SetHostShortage(const std::string& shortage);
   void RequestShrink(int max_units);
   control::ComputeStatus GetStatus();
   std::vector<control::ResizeEvent> GetHistory();

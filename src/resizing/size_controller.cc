@@ -124,7 +124,7 @@ void SizeController::ReadMailbox() {
         std::clamp(*std::exchange(mailbox_.granted_units, std::nullopt), units_, requested_units_);
     grant_shortage_ = mailbox_.shortage;
   }
-  memory_shortage_ = mailbox_.memory_shortage;
+  host_shortage_ = mailbox_.host_shortage;
   if (std::exchange(mailbox_.is_host_short, false)) {
     is_host_short_ = true;
     grant_trimmer_.NoteShortage(GetNowNs());
@@ -364,7 +364,7 @@ void SizeController::PublishStatus() {
     status.resize_state = "shrinking";
     delay = next_units_ < units_ ? shrink_delay_ : memory_delay_;
   }
-  if (!memory_shortage_.empty()) delay = memory_shortage_;
+  if (!host_shortage_.empty()) delay = host_shortage_;
   if (!delay.empty()) {
     status.resize_state = "delayed";
     status.resize_reason = std::move(delay);

@@ -33,7 +33,7 @@ class SizeController {
     std::optional<control::Assignment> assignment;
     std::optional<int> granted_units;
     std::string shortage;
-    std::string memory_shortage;
+    std::string host_shortage;
     bool is_host_short = false;
     int host_max_units = 0;
     bool is_stopping = false;
@@ -132,8 +132,8 @@ class SizeController {
   int host_max_units_ = 0;
   int64_t host_max_expiry_ns_ = 0;
   std::string grant_shortage_;
-  std::string memory_shortage_;  // Why the host grants less memory than the cap, while more is needed.
-  std::string memory_delay_;     // Why next_units_ is above the target.
+  std::string host_shortage_;  // Why work waits for memory or CPU below the limits of the size.
+  std::string memory_delay_;   // Why next_units_ is above the target.
   std::string shrink_delay_;
   bool is_shrink_running_ = false;
   io::ConditionVariable shrink_retry_;

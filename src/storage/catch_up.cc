@@ -12,6 +12,7 @@ namespace {
 // After this many failures in a row, a replica gives up until its writer or a reader prompts it again.
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
+constexpr int kMaxRoomBackoffShift = 7;
 constexpr uint64_t kTransfersPerStripe = 8;
 
 bool SleepAfterFailure(NodeContext& context, int failure_count) {
@@ -73,12 +74,15 @@ bool CopyLog(Replica& replica, const Member& peer) {
   NodeContext& context = replica.GetContext();
   StoredVolume& stored = replica.GetStored();
   bool has_progressed = false;
-  while (NeedsLog(replica)) {
+  for (int wait_count = 0; NeedsLog(replica);) {
     if (!replica.HasRoomForFrames()) {
       context.request_maintenance();
-      context.fibers.Sleep(context.options.retry_delay_ns / 8);
+      // Thousands of volumes can wait for memory at once.
+      context.fibers.Sleep(context.options.retry_delay_ns / 8
+                           << std::min(wait_count++ / 2, kMaxRoomBackoffShift));
       continue;
     }
+    wait_count = 0;
     const FetchLogRequest request{replica.MakePeerCredentials(), stored.GetLog().GetEndLsn(),
                                   static_cast<uint32_t>(context.options.fetch_log_bytes)};
     auto reply = CallPeer(context, peer, request);
@@ -276,6 +280,9 @@ void CatchUp(Replica& replica) {
       failure_count = 0;
     } else if (++failure_count > kMaxFailureCount && replica.GetWriterChannel() == nullptr) {
       return;
+    } else if (failure_count > kMaxFailureCount) {
+      // No peer has the log, so the writer must resend it. Thousands of volumes can be in this state at once.
+      replica.GetContext().fibers.Sleep(replica.GetContext().options.peer_timeout_ns);
     } else {
       SleepAfterFailure(replica.GetContext(), failure_count);
     }

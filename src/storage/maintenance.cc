@@ -6,6 +6,11 @@
 #include "common/fault_injection.h"
 
 namespace tusker::storage {
+namespace {
+
+constexpr int64_t kVolumesPerDelay = 1000;
+
+}  // namespace
 
 void Maintenance::Start() {
   RequestReview();
@@ -16,7 +21,9 @@ void Maintenance::Start() {
 void Maintenance::RequestReview() {
   if (std::exchange(is_review_scheduled_, true)) return;
   context_.fibers.Start([this] {
-    if (!context_.fibers.Sleep(context_.options.retry_delay_ns)) return;
+    // A review visits every volume.
+    const int64_t delay_ns = context_.options.retry_delay_ns * (1 + std::ssize(replicas_) / kVolumesPerDelay);
+    if (!context_.fibers.Sleep(delay_ns)) return;
     is_review_scheduled_ = false;
     RelieveMemory();
     RelieveJournal();

@@ -49,6 +49,7 @@ struct NodeContext {
   std::unique_ptr<Journal> journal;
 
   CheckpointQueue checkpoint_slots{options.max_concurrent_checkpoints};
+  CheckpointQueue small_checkpoint_slots{options.max_concurrent_small_checkpoints};
   Semaphore fetch_slots{options.max_concurrent_fetches};
   RateLimiter checkpoint_rate{fibers, options.checkpoint_bytes_per_second};
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};

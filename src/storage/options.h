@@ -77,6 +77,9 @@ struct StorageNodeOptions {
   int max_concurrent_reads_per_volume = 16;
   int max_concurrent_reads_per_sharing_volume = 4;
   int max_concurrent_checkpoints = 4;
+  // Those of volumes with little redo mostly wait for round trips to the disk, and thousands can be due at
+  // once.
+  int max_concurrent_small_checkpoints = 32;
   int max_concurrent_fetches = 32;
   int page_fetches_per_volume = 16;
 };

@@ -16,6 +16,7 @@ constexpr int64_t kMaxRedoPerFreeByte = 4;
 // A volume below this fraction of the redo memory may exceed that, until the node is a quarter over its
 // limit.
 constexpr int64_t kGuaranteedShareDivisor = 1024;
+constexpr int64_t kSmallCheckpointDivisor = 128;
 
 }  // namespace
 
@@ -189,6 +190,10 @@ bool Replica::IsCheckpointDue() const {
   return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2);
 }
 
+bool Replica::HasLittleRedo() const {
+  return stored_.GetRedoBytes() < context_.options.redo_memory_bytes / kSmallCheckpointDivisor;
+}
+
 void Replica::AppendFrame(std::string frame) {
   const FrameLog& log = stored_.GetLog();
   // The predecessor must match, as far as the writer's history still covers it.
@@ -207,7 +212,10 @@ void Replica::Advance() {
   Materializer& pages = stored_.GetPages();
   if (GetGapEnd() > stored_.GetLog().GetEndLsn()) StartBackgroundTask(is_catching_up_, CatchUp);
   if (!pages.GetDamagedPages().empty()) StartBackgroundTask(is_repairing_, RepairDamagedPages);
-  if (pages.GetIndex().HasPageToFold(pages.GetFoldLimit())) {
+  // Folding takes memory and reads. Thousands of small volumes that fold would hold up the checkpoints that
+  // free it.
+  const bool may_fold = !context_.IsMemoryShort() || !HasLittleRedo();
+  if (may_fold && pages.GetIndex().HasPageToFold(pages.GetFoldLimit())) {
     StartBackgroundTask(is_folding_, [](Replica& replica) { replica.stored_.GetPages().FoldPages(); });
   }
   if (needs_scrub_ && IsAttached()) StartScrub();
@@ -280,9 +288,16 @@ void Replica::RunCheckpoint() {
   absl::Status status;
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
-    context_.checkpoint_slots.Acquire([this] { return IsWaitingForMemory() || IsCheckpointDue(); });
+    const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
+    CheckpointQueue& slots = HasLittleRedo() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
+    // A volume that waits with less than its guaranteed share is helped more by the checkpoints of others.
+    slots.Acquire([&] {
+      const int64_t divisor =
+          IsWaitingForMemory() || is_catching_up_ ? kGuaranteedShareDivisor : kSmallCheckpointDivisor;
+      return stored_.GetRedoBytes() >= node_limit_bytes / divisor;
+    });
     status = stored_.Checkpoint();
-    context_.checkpoint_slots.Release();
+    slots.Release();
   }
   if (IsShuttingDown()) return;
   if (!status.ok()) {

@@ -73,6 +73,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void SendAcknowledgement();
   int64_t GetRedoLimitBytes() const;
   bool IsCheckpointDue() const;
+  bool HasLittleRedo() const;
   void RunCheckpoint();
   void ChooseCheckpointThreshold();
 

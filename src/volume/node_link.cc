@@ -104,7 +104,10 @@ void NodeLink::OnMessage(const rpc::Message& message) {
 
 void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message) {
   const int64_t now_ns = stream_.GetNowNs();
-  if (message.received_lsn > session_.received_lsn) progress_time_ns_ = now_ns;
+  if (message.received_lsn > session_.received_lsn) {
+    progress_time_ns_ = now_ns;
+    resend_count_ = 0;
+  }
   if (message.token > session_.echoed_token) {
     min_round_trip_ns_ = std::min(min_round_trip_ns_, now_ns - static_cast<int64_t>(message.token));
   }
@@ -191,12 +194,19 @@ void NodeLink::CheckProgress() {
   if (session_.flushed_lsn >= stream_.released_lsn || now_ns - progress_time_ns_ < options.stall_threshold_ns)
     return;
 
-  if (reply_deadline_ns_ != io::kNoDeadline) return;
+  // Thousands of stalled writers that probed and resent at a fixed rate would keep a node overloaded.
+  const int64_t stall_ns = now_ns - progress_time_ns_;
+  if (reply_deadline_ns_ != io::kNoDeadline ||
+      now_ns - probe_time_ns_ < std::min(stall_ns / 2, options.node_timeout_ns))
+    return;
+  probe_time_ns_ = now_ns;
   // The node answers, but lacks log that only this buffer may hold: it has dropped frames for lack of memory.
-  if (now_ns - progress_time_ns_ >= options.node_timeout_ns / 2 && session_.received_lsn < sent_lsn_ &&
-      session_.received_lsn >= stream_.buffer.GetStartLsn()) {
+  if (now_ns - std::max(progress_time_ns_, resend_time_ns_) >= options.GetCallTimeoutNs(resend_count_) / 2 &&
+      session_.received_lsn < sent_lsn_ && session_.received_lsn >= stream_.buffer.GetStartLsn()) {
     CountRarePath("log_resent");
     sent_lsn_ = session_.received_lsn;
+    resend_time_ns_ = now_ns;
+    ++resend_count_;
   }
   needs_reply_ = true;
   reply_deadline_ns_ = now_ns + options.node_timeout_ns;

@@ -127,6 +127,9 @@ class NodeLink {
   uint64_t reply_request_token_ = 0;
   int64_t reply_deadline_ns_ = io::kNoDeadline;
   int64_t progress_time_ns_ = 0;  // When the node last had everything, or received more.
+  int64_t probe_time_ns_ = 0;
+  int64_t resend_time_ns_ = 0;
+  int resend_count_ = 0;  // Since the node last received more.
   int64_t min_round_trip_ns_ = INT64_MAX;
   ReadLoad read_load_;
   Lifetime lifetime_;

@@ -1,10 +1,12 @@
 """What the agent of a compute host grants, and what it meters."""
 
+import contextlib
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 from support.cluster import wait_until
 
@@ -76,6 +78,31 @@ def test_compute_uses_its_cap_while_the_agent_is_down(start_cluster):
         cluster.signal_node("agent-1")
         assert connection.execute(LARGE_QUERY).fetchone() == (20000,)
     cluster.run("up")
+
+
+def test_long_statements_of_small_databases_queue_for_cpu(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--host-units", "1")  # It has 32 CPU slots.
+    with ThreadPoolExecutor(40) as executor, contextlib.ExitStack() as stack:
+        urls = executor.map(lambda index: cluster.create_database(f"d{index}", 1, 1), range(40))
+        connections = [stack.enter_context(psycopg.connect(url, autocommit=True)) for url in urls]
+
+        def run_until_cancelled(connection):
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute("SELECT count(*) FROM generate_series(1, 100000000000)")
+
+        def find_delayed_database():
+            databases = (cluster.get_database_status(f"d{index}") for index in range(40))
+            return next((each["name"] for each in databases if "no free CPU" in each["resize_reason"]), None)
+
+        statements = [executor.submit(run_until_cancelled, connection) for connection in connections]
+        try:
+            name = wait_until(find_delayed_database)
+            assert query_value(cluster.run("db", "url", name).stdout.strip(), "SELECT 1") == 1
+        finally:
+            for connection, statement in zip(connections, statements):
+                wait_until(lambda: connection.cancel() or statement.done())
+        for statement in statements:
+            statement.result()
 
 
 def test_idle_neighbor_moves_when_the_host_is_short(start_cluster):

@@ -1,4 +1,4 @@
-#include "agent/start_limiter.h"
+#include "agent/slot_limiter.h"
 
 #include <gtest/gtest.h>
 
@@ -10,11 +10,11 @@ namespace {
 
 using Ids = std::vector<control::DatabaseId>;
 
-TEST(StartLimiterTest, ServesAwaitedDatabasesFirstAndSkipsRemovedOnes) {
+TEST(SlotLimiterTest, ServesAwaitedDatabasesFirstAndSkipsRemovedOnes) {
   io::LoopThread thread("test");
   io::EventLoop& loop = thread.GetLoop();
   io::RunOnFiber(loop, [&] {
-    StartLimiter limiter(loop, 1, 3600 * kSecond);
+    SlotLimiter limiter(loop, 1, 3600 * kSecond);
     ASSERT_TRUE(limiter.Acquire(1));
     Ids started_ids;
     io::FiberGroup fibers;
@@ -34,10 +34,10 @@ TEST(StartLimiterTest, ServesAwaitedDatabasesFirstAndSkipsRemovedOnes) {
   });
 }
 
-TEST(StartLimiterTest, SlotExpires) {
+TEST(SlotLimiterTest, SlotExpires) {
   io::LoopThread thread("test");
   io::RunOnFiber(thread.GetLoop(), [&] {
-    StartLimiter limiter(thread.GetLoop(), 1, kMillisecond);
+    SlotLimiter limiter(thread.GetLoop(), 1, kMillisecond);
     EXPECT_TRUE(limiter.Acquire(1));
     EXPECT_TRUE(limiter.Acquire(2));
     limiter.Release(2);

@@ -8,21 +8,21 @@
 
 namespace tusker::agent {
 
-// Bounds how many computes open their volumes at once. Thousands that start together overload the storage
-// nodes until every attempt times out (journal/fleet.md). Belongs to one loop, and lives as long.
-class StartLimiter {
+// Bounds how many computes do something at once. Thousands that start or work together overload the host and
+// the storage nodes until every attempt times out (journal/fleet.md). Belongs to one loop, and lives as long.
+class SlotLimiter {
  public:
-  StartLimiter(io::EventLoop& loop, size_t slot_count, int64_t slot_timeout_ns)
+  SlotLimiter(io::EventLoop& loop, size_t slot_count, int64_t slot_timeout_ns)
       : loop_(loop), slot_count_(slot_count), slot_timeout_ns_(slot_timeout_ns) {}
 
   // Parks until a slot is free. Returns false, without a slot, if Release is called meanwhile.
   bool Acquire(control::DatabaseId id);
   // A client waits for this database, so it goes before those for which none does.
   void Prioritize(control::DatabaseId id);
-  // The compute no longer loads the storage nodes. A slot also expires by itself, so that volumes which
-  // cannot open do not block the others.
+  // Gives up the slot, or the wait for one. A slot also expires, so that stuck computes do not block others.
   void Release(control::DatabaseId id);
 
+  bool HasFreeSlot() const { return slot_timers_.size() < slot_count_; }
   size_t GetWaitingCount() const { return waiters_.size(); }
 
  private:

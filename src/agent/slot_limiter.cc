@@ -1,8 +1,8 @@
-#include "agent/start_limiter.h"
+#include "agent/slot_limiter.h"
 
 namespace tusker::agent {
 
-bool StartLimiter::Acquire(control::DatabaseId id) {
+bool SlotLimiter::Acquire(control::DatabaseId id) {
   if (slot_timers_.contains(id)) return true;
   Waiter waiter{.position = {true, ++arrival_count_}};
   waiters_[id] = &waiter;
@@ -12,14 +12,14 @@ bool StartLimiter::Acquire(control::DatabaseId id) {
   return waiter.has_slot;
 }
 
-void StartLimiter::Prioritize(control::DatabaseId id) {
+void SlotLimiter::Prioritize(control::DatabaseId id) {
   const auto entry = waiters_.find(id);
   if (entry == waiters_.end() || !entry->second->position.first) return;
   queue_.erase(std::exchange(entry->second->position, {false, ++arrival_count_}));
   queue_[entry->second->position] = id;
 }
 
-void StartLimiter::Release(control::DatabaseId id) {
+void SlotLimiter::Release(control::DatabaseId id) {
   if (const auto waiter = waiters_.extract(id)) {
     queue_.erase(waiter.mapped()->position);
     waiter.mapped()->answered.Set();
@@ -29,7 +29,7 @@ void StartLimiter::Release(control::DatabaseId id) {
   }
 }
 
-void StartLimiter::AssignSlots() {
+void SlotLimiter::AssignSlots() {
   while (slot_timers_.size() < slot_count_ && !queue_.empty()) {
     const control::DatabaseId id = queue_.extract(queue_.begin()).mapped();
     Waiter& waiter = *waiters_.extract(id).mapped();
