@@ -173,6 +173,18 @@ TEST_F(JournalTest, ABacklogOfOneVolumeDoesNotDelayAnother) {
   });
 }
 
+TEST_F(JournalTest, LimitsOneVolumesShareOfABatch) {
+  JournalOptions options = kOptions;
+  options.max_batch_share_bytes = 1000;
+  RunBoot(
+      [](Boot& boot) {
+        for (int index = 0; index < 4; ++index)
+          boot.journal->Append(RecordType::kFrame, 1, std::string(600, 'x'));
+        EXPECT_EQ(boot.Write("after two batches of two records"), 3);
+      },
+      options);
+}
+
 TEST(DataDirectoryTest, SurvivesADamagedIdentityCopyAndRefusesAnotherNode) {
   const TemporaryDirectory directory;
   io::LoopThread thread("test");

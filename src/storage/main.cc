@@ -20,6 +20,8 @@ namespace {
 
 struct Flags {
   StorageNodeOptions node;
+  // Polling saves a wake-up for each request, and costs up to a core. It is off because it gains nothing
+  // unless the node has a core to itself. See journal/commit-latency.md.
   int64_t poll_us = 0;
   std::string cluster_key_path;
   service::MetricsOptions metrics_options;

@@ -134,7 +134,8 @@ def test_damaged_pages_are_repaired(private_cluster, load):
 
 def test_a_compute_paused_beyond_commit_timeout_reports_no_error(start_cluster):
     timeout_seconds = 3
-    cluster = start_cluster("--gateways", "1", "--node-flag", f"controller:--commit-timeout-ms={timeout_seconds}000")
+    timeout_flag = f"controller:--commit-timeout-ms={timeout_seconds * 1000}"
+    cluster = start_cluster("--gateways", "1", "--node-flag", timeout_flag)
     load = UpdateLoad(cluster.create_database(DATABASE_NAME))
     storage_pids = [node["pid"] for node in cluster.get_nodes("storage")]
     compute_pid = cluster.get_database_status(DATABASE_NAME)["pid"]
