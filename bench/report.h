@@ -24,7 +24,6 @@ class Report {
   void CheckNoFailures(const LoadResult& result);
 
   bool HasPassed() const;
-  const nlohmann::ordered_json& GetDocument() const { return document_; }
   // Prints text or JSON. With --report FILE.html it also writes that page, FILE.svg and FILE.json.
   void Publish(const BenchOptions& options) const;
 

@@ -30,7 +30,6 @@ class QueryResult {
 
   PGresult* Get() const { return result_.get(); }
   int GetRowCount() const { return PQntuples(Get()); }
-  int64_t GetAffectedRowCount() const { return std::atoll(PQcmdTuples(Get())); }
   const char* GetText(int row = 0, int column = 0) const { return PQgetvalue(Get(), row, column); }
   int64_t GetInteger(int row = 0, int column = 0) const { return std::atoll(GetText(row, column)); }
 

@@ -38,9 +38,14 @@ Agent::Agent(io::SystemLoop& loop, AgentOptions options)
 
 absl::Status Agent::Start() {
   TUSKER_RETURN_IF_ERROR(environment_.disk.CreateDirectories(GetComputesDirectory()));
-  usage_.emplace(environment_, options_.data_directory + "/usage", options_.usage_report_seconds * kSecond,
-                 [this] { return controller_->GetChannel(); });
   TUSKER_ASSIGN_OR_RETURN(const auto names, environment_.disk.ListDirectory(GetComputesDirectory()));
+  for (const std::string& name : names) {
+    TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(GetConfigPath(GetComputesDirectory() + "/" + name)));
+  }
+  const std::string usage_path = options_.data_directory + "/usage";
+  TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(usage_path));
+  usage_.emplace(environment_, usage_path, options_.usage_report_seconds * kSecond,
+                 [this] { return controller_->GetChannel(); });
   for (const std::string& name : names) {
     const std::string directory = GetComputesDirectory() + "/" + name;
     absl::StatusOr<control::ComputeConfig> config = control::LoadComputeConfig(GetConfigPath(directory));

@@ -56,6 +56,10 @@ inline char* StoreVarint(char* destination, uint64_t value) {
   *destination++ = static_cast<char>(value);
   return destination;
 }
+inline char* StoreLengthPrefixed(char* destination, std::string_view bytes) {
+  destination = StoreVarint(destination, bytes.size());
+  return destination + bytes.copy(destination, bytes.size());
+}
 inline void AppendVarint(std::string& output, uint64_t value) {
   char buffer[kMaxVarintBytes];
   output.append(buffer, StoreVarint(buffer, value) - buffer);

@@ -39,6 +39,13 @@ absl::StatusOr<std::string> ReadStateFile(const std::string& path) {
   return io::ReadFile(io::GetSystemDisk(), path);
 }
 
+absl::Status CheckFormatVersion(const std::string& path) {
+  const absl::StatusOr<std::string> record = ReadStateFile(path);
+  const absl::Status status = record.ok() ? UnsealRecord(*record).status() : absl::OkStatus();
+  if (!absl::IsFailedPrecondition(status)) return absl::OkStatus();
+  return absl::FailedPreconditionError(path + ": " + GetStatusMessage(status));
+}
+
 absl::Status LockFile(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   if (descriptor < 0) return MakeErrnoStatus(errno, "open " + path);

@@ -35,6 +35,9 @@ absl::StatusOr<State> LoadState(const std::string& path) {
   return state;
 }
 
+// Fails only if `path` holds a record of an unknown format version, which must not be replaced.
+absl::Status CheckFormatVersion(const std::string& path);
+
 // Holds an exclusive lock on `path` until the process exits. Children do not inherit it.
 absl::Status LockFile(const std::string& path);
 // The other process that holds that lock, or 0. The holder itself must not call this.

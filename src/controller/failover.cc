@@ -32,20 +32,20 @@ void Failover::MoveDatabasesOffDeadHosts() {
   }
   if (silent_hosts.empty() || !has_live_host) return next_probe_times_ns_.clear();
 
-  std::vector<control::ComputeSummary> stranded;
+  std::vector<control::ComputeSummary> unreachable_computes;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady || !silent_hosts.contains(record.host) ||
         !store_.IsAudited(id) || io::GetMonotonicNs() < next_probe_times_ns_[id]) {
       continue;
     }
-    control::ComputeSummary& compute = stranded.emplace_back(nodes_.GetComputeSummary(id));
+    control::ComputeSummary& compute = unreachable_computes.emplace_back(nodes_.GetComputeSummary(id));
     compute.database_id = id;
     compute.granted_units = std::max(compute.granted_units, record.assignment.min_units);
   }
-  std::sort(stranded.begin(), stranded.end(),
+  std::sort(unreachable_computes.begin(), unreachable_computes.end(),
             [](const auto& left, const auto& right) { return left.granted_units > right.granted_units; });
   // The largest databases do not wait for the probes of the others.
-  std::span<const control::ComputeSummary> remaining = stranded;
+  std::span<const control::ComputeSummary> remaining = unreachable_computes;
   for (size_t batch_size = kMaxConcurrentMoveCount; !remaining.empty();
        batch_size = kMaxConcurrentProbeCount) {
     batch_size = std::min(batch_size, remaining.size());
@@ -76,7 +76,7 @@ absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
   const auto change_host = [&](DatabaseRecord& record) -> absl::Status {
     if (record.state != DatabaseState::kReady || !store_.IsAudited(compute.database_id) ||
         nodes_.GetSilenceNs(record.host) < control::kHeartbeatTimeoutNs) {
-      return absl::AbortedError("not stranded");
+      return absl::AbortedError("the database is no longer on the failed host");
     }
     TUSKER_ASSIGN_OR_RETURN(const std::string host, fleet_.ChooseHost(record.assignment));
     LogWarning("host {} is dead: database {} fails over to {}", record.host, record.assignment.database_name,

@@ -44,6 +44,7 @@ absl::Status Gateway::Start() {
   TUSKER_ASSIGN_OR_RETURN(peer_server_,
                           rpc::Server::Listen(environment_, options_.peer_address, options_.cluster_key,
                                               {.on_message = on_message}));
+  TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(GetRoutesPath()));
   if (const auto saved = control::LoadState<control::RouteUpdate>(GetRoutesPath()); saved.ok()) {
     ApplyRoutes(*saved);
   } else if (!absl::IsNotFound(saved.status())) {

@@ -55,7 +55,6 @@ constexpr int kCallsPerClockRead = 32;
 
 constinit thread_local Fiber* current_fiber = nullptr;
 constinit thread_local int calls_until_clock_read = kCallsPerClockRead;
-constinit std::atomic<int64_t> stack_count{0};
 
 char* MapStack() {
   void* memory = mmap(nullptr, kFiberStackBytes, PROT_READ | PROT_WRITE,
@@ -78,7 +77,6 @@ Fiber::Fiber(EventLoop& loop, FiberSet& owner)
   // LeakSanitizer scans only the stacks of threads, so it would report what only a fiber points to.
   TUSKER_IF_ASAN(
       __lsan_register_root_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
-  ++stack_count;
 }
 
 Fiber::~Fiber() {
@@ -89,7 +87,6 @@ Fiber::~Fiber() {
   TUSKER_IF_ASAN(
       __asan_unpoison_memory_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
   munmap(stack_bottom_, kFiberStackBytes);
-  --stack_count;
 }
 
 Fiber* Fiber::GetCurrent() { return current_fiber; }
@@ -207,8 +204,6 @@ void FiberSet::Destroy(Fiber& fiber) {
   delete &fiber;
 }
 
-bool IsOnFiber() { return current_fiber != nullptr; }
-
 void*& GetFiberLocalPointer() {
   constinit thread_local void* thread_pointer = nullptr;
   return current_fiber != nullptr ? current_fiber->GetLocalPointer() : thread_pointer;
@@ -266,7 +261,5 @@ void InterruptionScope::CheckInterruption() {
   const InterruptionScope* scope = current_fiber != nullptr ? current_fiber->interruption_scope : nullptr;
   if (scope != nullptr && scope->source_ != nullptr) scope->check_(scope->source_);
 }
-
-int64_t GetFiberStackCount() { return stack_count.load(std::memory_order_relaxed); }
 
 }  // namespace tusker::io

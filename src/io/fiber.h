@@ -10,8 +10,6 @@ namespace tusker::io {
 // Address space of a stack. Only the pages that a fiber touches take memory.
 inline constexpr size_t kFiberStackBytes = size_t{8} << 20;
 
-bool IsOnFiber();
-
 // The time on the current loop's clock, or on the system clock outside a loop.
 int64_t GetMonotonicNs();
 
@@ -54,8 +52,5 @@ class InterruptionScope {
 
 // One pointer for each fiber, or for the thread outside a fiber. Whoever sets it restores it.
 void*& GetFiberLocalPointer();
-
-// Stacks in the process, running, parked or cached. For memory accounting.
-int64_t GetFiberStackCount();
 
 }  // namespace tusker::io

@@ -22,11 +22,6 @@ constexpr std::array<uint8_t, 8> kFieldsByCode = {
     kSlot | kOffset | kCount | kBytes,
 };
 
-char* StoreLengthPrefixed(char* destination, std::string_view bytes) {
-  destination = StoreVarint(destination, bytes.size());
-  return destination + bytes.copy(destination, bytes.size());
-}
-
 bool DecodeOperation(ByteReader& reader, Operation& operation) {
   const auto code = reader.Read<uint8_t>();
   if (code == 0 || code >= kFieldsByCode.size()) return false;

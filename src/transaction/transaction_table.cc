@@ -169,9 +169,4 @@ void TransactionTable::Prune(std::span<const Snapshot> snapshots) {
   }
 }
 
-size_t TransactionTable::GetOverflowCount() const {
-  const std::lock_guard lock(overflow_lock_);
-  return overflow_.size();
-}
-
 }  // namespace tusker::transaction

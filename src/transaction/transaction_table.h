@@ -79,7 +79,6 @@ class TransactionTable {
   // From one fiber only. Raises both limits and shrinks the overflow map. `snapshots` comes from
   // SnapshotRegistry::Collect.
   void Prune(std::span<const Snapshot> snapshots);
-  size_t GetOverflowCount() const;
 
  private:
   struct Slot {

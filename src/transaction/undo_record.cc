@@ -28,10 +28,6 @@ size_t CountCommonSuffix(std::string_view left, std::string_view right) {
   return count;
 }
 
-char* StoreLengthPrefixed(char* destination, std::string_view bytes) {
-  return std::copy(bytes.begin(), bytes.end(), StoreVarint(destination, bytes.size()));
-}
-
 }  // namespace
 
 UndoRecord UndoRecord::Decode(std::string_view bytes) {

@@ -55,8 +55,6 @@ struct Statement {
   // This statement's part of the parsed text, which it points into. Empty for a nested statement.
   std::string_view text;
 
-  bool IsSchemaChange() const { return kind >= StatementKind::kCreateTable; }
-
   template <typename T>
   const T& As() const {
     TUSKER_CHECK(kind == T::kKind);

@@ -14,10 +14,6 @@ namespace tusker::sql {
 // Seconds from 1970-01-01 to 2000-01-01, the epoch of dates and timestamps.
 inline constexpr int64_t kEpochUnixSeconds = 946'684'800;
 
-constexpr int64_t UnixNsToTimestamp(int64_t unix_ns) {
-  return unix_ns / 1000 - kEpochUnixSeconds * 1'000'000;
-}
-
 struct EnumLabel {
   // The value that rows store. Ranks ascend in the enum's order and never change, so the catalog spaces them
   // widely to leave room for ADD VALUE BEFORE.
