@@ -20,8 +20,9 @@ namespace {
 
 struct Flags {
   StorageNodeOptions node;
-  // Polling saves a wake-up for each request, and costs up to a core. It is off because it gains nothing
-  // unless the node has a core to itself. See journal/commit-latency.md.
+  // Polling saves a wake-up of about 40 us for each request, and costs up to a core. It is off because
+  // commits were no faster with it on a shared disk. Try it where a node has its own core and a disk that is
+  // faster than a wake-up. See journal/commit-latency.md.
   int64_t poll_us = 0;
   std::string cluster_key_path;
   service::MetricsOptions metrics_options;

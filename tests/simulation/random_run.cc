@@ -72,10 +72,13 @@ void VerifyVolume(Cluster& cluster, ControlPlane& control_plane) {
 
 // Repairs would otherwise hide a node that damages its own data.
 void VerifyThatDamageWasInjected() {
-  if (GetRarePathCount("fault.flip_journal_bit") + GetRarePathCount("fault.flip_page_bits") > 0) return;
+  // A sync that fails drops its data, which a read can notice before the node stops.
+  for (const char* name : {"fault.flip_journal_bit", "fault.flip_page_bits", "simulator.sync_failed"}) {
+    if (GetRarePathCount(name) > 0) return;
+  }
   for (const char* name :
        {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged", "journal_damage_found"}) {
-    if (GetRarePathCount(name) > 0) ReportViolation("damage without a flipped bit: {}", name);
+    if (GetRarePathCount(name) > 0) ReportViolation("damage without a disk fault: {}", name);
   }
 }
 
