@@ -34,6 +34,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--clients", type=int, default=WorkloadOptions.client_count)
         command.add_argument("--rate", type=float, default=WorkloadOptions.transactions_per_second,
                              help="the most transactions per second")
+        command.add_argument("--onsale-rate", type=float, default=0,
+                             help="also run `tusker bench onsale` with so many transactions per second")
+        command.add_argument("--onsale-sessions", type=int, default=WorkloadOptions.onsale_session_count)
     check = commands.add_parser("check", help="check a recorded history")
     check.add_argument("directory", type=Path, help="the output directory of record or run")
     return parser.parse_args()
@@ -41,7 +44,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def make_workload_options(arguments: argparse.Namespace, urls: list[str]) -> WorkloadOptions:
     return WorkloadOptions(urls, arguments.seed, process_count=arguments.processes,
-                           client_count=arguments.clients, transactions_per_second=arguments.rate)
+                           client_count=arguments.clients, transactions_per_second=arguments.rate,
+                           onsale_rate=arguments.onsale_rate, onsale_session_count=arguments.onsale_sessions)
 
 
 def record_history(arguments: argparse.Namespace) -> int:
@@ -49,8 +53,9 @@ def record_history(arguments: argparse.Namespace) -> int:
                         arguments.recovery_timeout)
     print("loaded the tables", flush=True)
     round_count = math.ceil(arguments.seconds / arguments.round_seconds)
+    seconds = arguments.seconds / round_count
     for _ in range(round_count):
-        directory, is_available = recorder.record_round(lambda _: time.sleep(arguments.seconds / round_count))
+        directory, is_available = recorder.record_round(lambda _: time.sleep(seconds), seconds)
         print(f"recorded {directory}", flush=True)
         if not is_available:
             return 1

@@ -14,6 +14,7 @@ from history.checker import Report, check_round
 from history.nemesis import RECOVERY_TIMEOUT_SECONDS, Nemesis, Resizer
 from history.recorder import Recorder
 from history.records import Round
+from history.resource_monitor import ResourceMonitor
 from history.workload import WorkloadOptions
 from support.cluster import CRASH_PATTERN, Cluster
 
@@ -40,6 +41,8 @@ class Campaign:
         url = cluster.create_database(DATABASE_NAME)
         self.total = Report()
         self._cluster = cluster
+        self._url = url
+        self._has_onsale = workload.onsale_rate > 0
         self._options = options
         self._nemesis = Nemesis(cluster, DATABASE_NAME, url, options.max_hold_seconds)
         has_moves = any(name.startswith("move_database") for name in options.fault_names)
@@ -51,7 +54,8 @@ class Campaign:
     def run(self) -> None:
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
             while True:
-                directory, is_available = self._recorder.record_round(self._run_faults)
+                directory, is_available = self._recorder.record_round(self._run_faults,
+                                                                      self._options.round_seconds + 5)
                 crash_reports = self._copy_logs(directory)
                 executor.submit(check_round, directory).add_done_callback(
                     functools.partial(self._finish_round, directory, crash_reports))
@@ -62,7 +66,9 @@ class Campaign:
     def _run_faults(self, record: Round) -> None:
         options = self._options
         record.commit_timeout_seconds = options.commit_timeout_seconds
-        with Resizer(self._cluster, DATABASE_NAME, record):
+        monitor = ResourceMonitor(self._url, lambda: self._cluster.get_database_status(DATABASE_NAME),
+                                  record.resource_samples)
+        with monitor, Resizer(self._cluster, DATABASE_NAME, record):
             if options.seconds is None:
                 for name in options.fault_names:
                     time.sleep(0.5)
@@ -71,6 +77,8 @@ class Campaign:
             else:
                 seconds = min(options.round_seconds, self._deadline - record.start)
                 self._nemesis.run_random_faults(record, options.fault_names, seconds)
+        if self._has_onsale:  # At a small size, its final queries and its next load would take minutes.
+            self._cluster.run("db", "resize", DATABASE_NAME, "--min-units=16", "--max-units=64", check=False)
 
     def _copy_logs(self, round_directory: Path) -> list[str]:
         """Copies what was logged since the previous round, and returns the reports of crashes in it."""

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from history.records import Fault, Round, Transaction, Violation
+from history.records import COUNTER_WORKLOADS, Fault, Round, Transaction, Violation
 
 # The longest interval without a commit, outside the faults that may interrupt service.
 MAX_STALL_SECONDS = 5
@@ -65,7 +65,7 @@ def get_stalls(record: Round) -> list[tuple[float, float]]:
     outages = [(fault.start, fault.end) for fault in record.faults or [] if fault.impact != "none"]
     times = [transaction.end for transaction in record.transactions
              if transaction.outcome == "acknowledged" and transaction.is_writer()
-             and transaction.end < record.end]
+             and transaction.end < record.end and transaction.workload not in COUNTER_WORKLOADS]
     times = sorted([record.start, record.end, *times, *(time for outage in outages for time in outage)])
     return [(start, end) for start, end in pairwise(times)
             if not any(outage[0] <= start and end <= outage[1] for outage in outages)]
@@ -80,13 +80,31 @@ def _check_quorum_loss(record: Round, fault: Fault) -> Iterator[Violation]:
         if is_acknowledged and (transaction.commit_request_time or 0) > fault.injected:
             if transaction.is_writer():
                 yield Violation("commit-without-quorum", transaction.describe() + context)
-            read_count += transaction.start > (fault.injected + fault.healing) / 2
+            read_count += (transaction.start > (fault.injected + fault.healing) / 2
+                           and transaction.workload not in COUNTER_WORKLOADS)
         # A request sent after the timeout has expired must fail at once.
         deadline = max(error_deadline, transaction.last_request_time + TIMEOUT_MARGIN_SECONDS)
         if transaction.is_writer() and deadline < min(transaction.end, fault.healing):
             yield Violation("late-error", f"no reply by {deadline:.2f}: {transaction.describe()}{context}")
     if read_count == 0 and fault.healing - fault.injected > MAX_STALL_SECONDS:
         yield Violation("stalled-reads", f"no read succeeded in the second half{context}")
+
+
+def check_read_durability(record: Round) -> Iterator[Violation]:
+    """Without a quorum, nobody may see an append whose commit was sent since, even if it is saved later."""
+    writers = {(key, element): transaction for transaction in record.transactions
+               for key, element in transaction.get_appends()}
+    for reader in record.transactions:
+        for statement in reader.statements:
+            end = statement.end or 0
+            if (horizon := record.get_durability_horizon(end)) == end:
+                continue
+            seen_appends = [(key, element) for key, elements in statement.reads for element in elements]
+            for key, element in [*statement.index_reads, *seen_appends]:
+                writer = writers.get((key, element or 0), reader)
+                if writer is not reader and (writer.commit_request_time or 0) > horizon:
+                    yield Violation("undurable-read", f"{element} of key {key} in {reader.describe()}\n"
+                                    f"writer: {writer.describe()}")
 
 
 def check_availability(record: Round) -> Iterator[Violation]:

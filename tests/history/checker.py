@@ -8,8 +8,11 @@ from itertools import pairwise
 from pathlib import Path
 
 from history import check_state
-from history.check_availability import check_availability, check_errors, get_stalls
+from history.check_availability import check_availability, check_errors, check_read_durability, get_stalls
+from history.check_counters import check_counters
 from history.check_lists import ListChecker
+from history.check_resources import check_resources, get_cpu_fractions, get_memory_cap_bytes
+from history.onsale import check_onsale
 from history.records import Round, Violation, read_round
 
 MAX_REPORTS_PER_KIND = 3
@@ -17,7 +20,8 @@ MAX_REPORTS_PER_KIND = 3
 
 def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     """Also returns the ids of the committed transactions."""
-    violations = [*check_errors(record), *check_availability(record),
+    violations = [*check_errors(record), *check_availability(record), *check_read_durability(record),
+                  *check_resources(record.resource_samples), *check_onsale(record),
                   *check_state.check_identifiers(record.transactions)]
     if (state := record.final_state) is None:
         return [Violation("no-recovery", "the final state could not be read"), *violations], set()
@@ -26,6 +30,7 @@ def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     violations += ListChecker(record.transactions, committed_ids, state).check()
     violations += check_state.check_xact_statuses(record.transactions, committed_ids, state)
     violations += check_state.check_bank(record, committed_ids, state)
+    violations += check_counters(record, committed_ids, state)
     violations += check_state.check_final_state(record, state)
     return violations, committed_ids
 
@@ -39,6 +44,8 @@ class Report:
     error_counts: Counter[str] = field(default_factory=Counter)
     violation_counts: Counter[str] = field(default_factory=Counter)
     longest_stall_seconds: float = 0
+    max_memory_fraction: float = 0
+    max_cpu_fraction: float = 0
     examples: str = ""
 
     def add(self, other: "Report") -> None:
@@ -47,6 +54,8 @@ class Report:
         self.error_counts += other.error_counts
         self.violation_counts += other.violation_counts
         self.longest_stall_seconds = max(self.longest_stall_seconds, other.longest_stall_seconds)
+        self.max_memory_fraction = max(self.max_memory_fraction, other.max_memory_fraction)
+        self.max_cpu_fraction = max(self.max_cpu_fraction, other.max_cpu_fraction)
         self.examples = self.examples or other.examples
 
     def format(self) -> str:
@@ -56,7 +65,8 @@ class Report:
         return (f"violations: {format_counts(self.violation_counts)}\n  {format_counts(self.counts)}\n"
                 f"  errors: {format_counts(self.error_counts)}\n"
                 f"  faults: {format_counts(self.fault_counts)}\n"
-                f"  longest stall of commits: {self.longest_stall_seconds:.2f} s")
+                f"  longest stall of commits: {self.longest_stall_seconds:.2f} s; of the caps, at most "
+                f"{self.max_memory_fraction:.0%} of memory and {self.max_cpu_fraction:.0%} of CPU")
 
 
 def _count_events(record: Round, committed_ids: set[int], report: Report) -> None:
@@ -68,6 +78,8 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
             counts[f"{transaction.outcome} writers"] += 1
             if transaction.outcome == "unknown" and transaction.id in committed_ids:
                 counts["unknown writers that committed"] += 1
+        if transaction.counter_reading:
+            counts[f"{transaction.workload} readings"] += 1
         if transaction.error:
             fallback = "connect" if transaction.workload == "connect" else "disconnect"
             name = "timeout" if transaction.is_timed_out else transaction.sqlstate or fallback
@@ -75,6 +87,16 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
     for earlier, later in pairwise(record.size_samples):
         counts["size changes"] += earlier.units != later.units
         counts["page misses"] += max(0, later.page_misses - earlier.page_misses)
+    samples = record.resource_samples
+    counts["resource samples"] = len(samples)
+    report.max_memory_fraction = max(
+        (sample.max_memory_bytes / get_memory_cap_bytes(sample.max_units) for sample in samples), default=0)
+    report.max_cpu_fraction = max((fraction for fraction, _ in get_cpu_fractions(samples)), default=0)
+    if figures := (record.onsale_report or {}).get("figures"):
+        errors = {code: error["count"] for code, error in figures["errors"].items()}
+        counts["on-sale transactions"] = (figures["reads"]["count"] + figures["writes"]["count"]
+                                          - errors.get("not_started", 0))
+        report.error_counts.update({f"{code} in the on-sale": count for code, count in errors.items()})
     report.fault_counts.update(fault.name for fault in record.faults or [])
     report.longest_stall_seconds = max((end - start for start, end in get_stalls(record)), default=0)
 

@@ -1,5 +1,6 @@
 """Runs the clients in several processes, one round at a time."""
 
+import contextlib
 import gzip
 import multiprocessing
 import os
@@ -13,6 +14,8 @@ from pathlib import Path
 import psycopg
 
 from history import schema
+from history.counter_workload import COUNTER_CLIENT_COUNT, CounterClient
+from history.onsale import OnSale
 from history.records import Round, get_history_path, read_transactions, write_round
 from history.session import run_with_retries
 from history.workload import Client, WorkloadOptions
@@ -28,11 +31,13 @@ def _run_clients(options: WorkloadOptions, round_number: int, process_index: int
 
     def run_client(index: int) -> None:
         with gzip.open(get_history_path(round_directory, index), "wt", compresslevel=1) as output:
-            client = Client(options, round_number, index, round_start)
+            client_type = Client if index < options.client_count else CounterClient
+            client = client_type(options, round_number, index, round_start)
             client.run(output, lambda: stop_event.is_set() or os.getppid() != parent_pid)
 
-    with ThreadPoolExecutor(options.client_count) as executor:
-        list(executor.map(run_client, range(process_index, options.client_count, options.process_count)))
+    client_count = options.client_count + COUNTER_CLIENT_COUNT
+    with ThreadPoolExecutor(client_count) as executor:
+        list(executor.map(run_client, range(process_index, client_count, options.process_count)))
 
 
 class Recorder:
@@ -52,8 +57,9 @@ class Recorder:
         run_with_retries(options.urls, lambda session: schema.create_tables(session, options.account_count),
                          recovery_timeout_seconds)
 
-    def record_round(self, run_faults: Callable[[Round], None]) -> tuple[Path, bool]:
-        """Runs the clients until `run_faults` returns.
+    def record_round(self, run_faults: Callable[[Round], None],
+                     onsale_seconds: float = 60) -> tuple[Path, bool]:
+        """Runs the clients until `run_faults` returns, and any on-sale for `onsale_seconds`.
 
         Returns the round's directory, and whether the database was available afterwards.
         """
@@ -62,13 +68,17 @@ class Recorder:
         number = self._round_count
         round_directory = self._output_directory / f"round-{number:04}"
         round_directory.mkdir()
-        run_with_retries(options.urls, lambda session: schema.delete_expired_round(session, number),
+        run_with_retries(options.urls, lambda session: schema.prepare_round(session, number),
                          self._recovery_timeout_seconds)
         retained_digests = {name: digest for name, digest in self._digests.items()
                             if int(name.split()[1]) >= number - schema.RETAINED_ROUND_COUNT}
         record = Round(number, options.seed, options.account_count, initial_balances=self._balances,
                        initial_digests=retained_digests, wall_clock_offset=time.time() - time.monotonic())
-        self._run_load(record, round_directory, run_faults)
+        with contextlib.ExitStack() as stack:
+            if options.onsale_rate:
+                stack.enter_context(OnSale(options.urls[0], options.onsale_rate, options.onsale_session_count,
+                                           onsale_seconds, record, round_directory))
+            self._run_load(record, round_directory, run_faults)
         xids = self._choose_xids(round_directory)
         try:
             record.final_state = run_with_retries(

@@ -17,6 +17,8 @@ Outcome = Literal["acknowledged", "refused", "unknown"]
 Impact = Literal["none", "quorum-loss", "compute-crash", "unavailability"]
 
 ACCOUNTS_PER_BRANCH = 20
+TICKET_QUOTA = 5
+COUNTER_WORKLOADS = ("counter", "sale", "unlock")
 
 
 @dataclass(slots=True)
@@ -35,7 +37,7 @@ class Statement:
 class Transaction:
     id: int
     # "list", "read" (of lists, without locks), "private" (on keys that no other client writes), "transfer",
-    # "audit", "status" or "connect".
+    # "audit", "status", "connect", or one of COUNTER_WORKLOADS.
     workload: str
     start: float
     end: float = 0
@@ -58,6 +60,10 @@ class Transaction:
     bank_total: tuple[int, int] | None = None  # Row count and sum of all accounts.
     corrupt_row_count: int = 0
     xact_status: tuple[int, str | None] | None = None  # An xid, and what pg_xact_status returned.
+    counter_key: int | None = None  # Of a counter, or of an event, whose value is its ticket count.
+    # The time of a reply, and the least and the greatest value of the counter that agree with that reply.
+    counter_reading: tuple[float, int, int | None] | None = None
+    is_increment: bool = False
 
     def get_appends(self) -> list[tuple[int, int]]:
         """Returns the appends that a commit would save."""
@@ -82,6 +88,7 @@ class DatabaseState:
     receipts_index: list[tuple[int, int]] = field(default_factory=list)
     balances: list[tuple[int, int]] = field(default_factory=list)
     balances_index: list[tuple[int, int]] = field(default_factory=list)
+    counters: list[tuple[int, int]] = field(default_factory=list)  # Key and value, events included.
     corrupt_row_count: int = 0
     xact_statuses: list[tuple[int, str | None]] = field(default_factory=list)
     digests: dict[str, str] = field(default_factory=dict)  # By table and round, earlier rounds included.
@@ -114,6 +121,19 @@ class SizeSample:
 
 
 @dataclass(slots=True)
+class ResourceSample:
+    """One status query, and what /proc showed since the previous one."""
+
+    time: float
+    series: int  # Consecutive samples of one process have the same number.
+    max_units: int
+    max_memory_bytes: int
+    unit_seconds: float
+    cpu_seconds_before: float  # The process's total, before the query was sent.
+    cpu_seconds_after: float
+
+
+@dataclass(slots=True)
 class Round:
     number: int
     seed: int
@@ -126,8 +146,15 @@ class Round:
     initial_digests: dict[str, str] = field(default_factory=dict)
     faults: list[Fault] | None = None  # None if they were injected externally, at unknown times.
     size_samples: list[SizeSample] = field(default_factory=list)
+    resource_samples: list[ResourceSample] = field(default_factory=list)
+    onsale_report: dict[str, Any] | None = None
     final_state: DatabaseState | None = None  # None if the database did not recover.
     transactions: list[Transaction] = field(default_factory=list)
+
+    def get_durability_horizon(self, time: float) -> float:
+        """A commit that was sent after the result cannot have been durable at `time`."""
+        return min([time, *(fault.injected for fault in self.faults or []
+                            if fault.impact == "quorum-loss" and fault.injected < time < fault.healing)])
 
 
 @dataclass(frozen=True, slots=True)
@@ -172,5 +199,6 @@ def read_round(round_directory: Path) -> Round:
     if fields["final_state"] is not None:
         fields["final_state"] = DatabaseState(**fields["final_state"])
     fields["size_samples"] = [SizeSample(**sample) for sample in fields["size_samples"]]
+    fields["resource_samples"] = [ResourceSample(**sample) for sample in fields["resource_samples"]]
     fields["transactions"] = read_transactions(round_directory)
     return Round(**fields)

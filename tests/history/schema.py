@@ -11,6 +11,8 @@ from support.cluster import wait_until
 # Round n uses the keys and transaction ids from n * ROUND_STRIDE.
 ROUND_STRIDE = 10**10
 RETAINED_ROUND_COUNT = 4
+FIRST_EVENT_KEY = ROUND_STRIDE // 2
+LOCK_ROW_COUNT = 8
 
 # Accounts take 1 KB each. The padding of a list changes its length with every append, and every 64th list
 # is larger than a page.
@@ -26,8 +28,9 @@ INDEX_DEFINITIONS = {
     "history_lists_index": "create index history_lists_index on history_lists (indexed_key, last_element)",
     "history_accounts_index": "create index history_accounts_index on history_accounts (branch, balance)",
 }
-TABLES = """
-    drop table if exists history_lists, history_accounts, history_receipts, history_probes;
+TABLES = f"""
+    drop table if exists history_lists, history_accounts, history_receipts, history_probes,
+                         history_counters, history_tickets, history_locks, history_table_lock;
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
     create table history_accounts (id int primary key, branch int not null, balance bigint not null,
@@ -35,6 +38,12 @@ TABLES = """
     create table history_receipts (id bigint primary key, indexed_id bigint not null,
                                    sequence_value bigserial);
     create unique index history_receipts_index on history_receipts (indexed_id, sequence_value);
+    create table history_counters (key bigint primary key, value bigint not null, is_allowed bool,
+                                   check (is_allowed));
+    create table history_tickets (event bigint, id bigint, primary key (event, id));
+    create table history_locks (id int primary key);
+    insert into history_locks select generate_series(0, {LOCK_ROW_COUNT - 1});
+    create table history_table_lock (id int);
     create table history_probes (id int primary key, probe_count bigint not null);
     insert into history_probes values (1, 0)
 """
@@ -58,8 +67,10 @@ def commit_probe(session: Session) -> None:
     session.execute("update history_probes set probe_count = probe_count + 1")
 
 
-def delete_expired_round(session: Session, round_number: int) -> None:
-    """Keeps RETAINED_ROUND_COUNT rounds before `round_number`."""
+def prepare_round(session: Session, round_number: int) -> None:
+    """Keeps the lists and receipts of RETAINED_ROUND_COUNT rounds before `round_number`."""
+    session.execute("delete from history_counters; delete from history_tickets; "
+                    f"insert into history_counters values ({round_number * ROUND_STRIDE}, 0, null)")
     end = (round_number - RETAINED_ROUND_COUNT) * ROUND_STRIDE
     session.execute(f"delete from history_lists where key < {end}")
     session.execute(f"delete from history_receipts where id < {end}")
@@ -97,6 +108,8 @@ def read_state(session: Session, round_number: int, xids: list[int]) -> Database
     state.balances_index = _read_index(
         session, "select id, balance from history_accounts where branch >= 0 order by branch, balance",
         "history_accounts_index")
+    state.counters = session.execute("select key, value from history_counters union all "
+                                     "select event, count(*) from history_tickets group by event")
     for table, padding in (("history_accounts", ACCOUNT_PADDING),
                            ("history_lists", make_list_padding("key", "last_element"))):
         query = f"select count(*) from {table} where padding is distinct from {padding}"

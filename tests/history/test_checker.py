@@ -5,8 +5,9 @@ import gzip
 import pytest
 
 from history.checker import check_round, find_violations
-from history.records import (ACCOUNTS_PER_BRANCH, DatabaseState, Fault, Round, SizeSample, Statement,
-                             Transaction, encode_record, get_history_path, write_round)
+from history.onsale import REQUIRED_CHECKS
+from history.records import (ACCOUNTS_PER_BRANCH, TICKET_QUOTA, DatabaseState, Fault, ResourceSample, Round,
+                             SizeSample, Statement, Transaction, encode_record, get_history_path, write_round)
 
 READ_COMMITTED = "read committed"
 X, Y = 1, 2
@@ -253,6 +254,94 @@ def test_memory_must_be_within_the_cap():
     record = make_fault_round("none")
     record.size_samples = [SizeSample(1, 1, 0, memory_cap_bytes=100, memory_bytes=101)]
     assert get_violation_kinds(record) == {"memory-above-cap"}
+
+
+@pytest.mark.parametrize("memory_mib, cores, is_restarted, expected", [
+    (176, 2.1, False, set()),
+    (177, 2, False, {"memory-above-cap"}),
+    (100, 2.3, False, {"cpu-above-cap"}),
+    (100, 2.3, True, set()),
+])
+def test_resources_at_8_units(memory_mib, cores, is_restarted, expected):
+    samples = [ResourceSample(second, is_restarted and second > 3, 8, memory_mib << 20, 8 * second,
+                              cores * second, cores * second) for second in range(8)]
+    assert get_violation_kinds(make_round([], resource_samples=samples)) == expected
+
+
+def make_reading(min_value, max_value, start=0, end=1, workload="counter", **fields):
+    return T(start=start, end=end, workload=workload, counter_key=X,
+             counter_reading=(end, min_value, max_value), **fields)
+
+
+def make_increment(*arguments, **fields):
+    return make_reading(*arguments, is_increment=True, has_receipt=True, **fields)
+
+
+def make_sales(*counts):
+    return [make_increment(count, count, workload="sale") for count in counts]
+
+
+@pytest.mark.parametrize("final_value, transactions, expected", [
+    (2, [make_increment(0, None), make_increment(1, 1), make_reading(2, None)], set()),
+    (1, [make_increment(0, None), make_increment(0, None)], {"wrong-counter"}),
+    (2, [make_increment(0, 0), make_increment(0, 0)], {"lost-update"}),
+    (1, [make_increment(1, None)], {"lost-update"}),
+    (0, [make_increment(0, None, outcome="unknown"), make_reading(1, None)], {"dirty-read"}),
+    (1, [make_increment(0, None, start=2, end=3), make_reading(1, None)], {"dirty-read"}),
+    (1, [make_increment(0, None), make_reading(0, 0, start=2, end=3)], {"stale-read"}),
+    (TICKET_QUOTA, make_sales(*range(TICKET_QUOTA)), set()),
+    (3, make_sales(0, 1, 1), {"oversell"}),
+    (TICKET_QUOTA + 1, make_sales(*range(TICKET_QUOTA + 1)), {"oversell"}),
+    (0, [make_reading(0, 0, workload="sale", error="failed", sqlstate="40001")], {"unexpected-error"}),
+])
+def test_counter(final_value, transactions, expected):
+    receipt_ids = [number for number, transaction in enumerate(transactions, 1)
+                   if transaction.has_receipt and transaction.outcome == "acknowledged"]
+    record = make_round(transactions, {}, receipt_ids)
+    record.final_state.counters = [(X, final_value)]
+    assert get_violation_kinds(record) == expected
+
+
+@pytest.mark.parametrize("commit_time, read_time, expected", [
+    (9, 12, set()), (11, 12, {"undurable-read"}), (11, 31, set()),
+])
+@pytest.mark.parametrize("is_counter", [False, True])
+def test_commit_without_a_quorum_must_not_be_seen(is_counter, commit_time, read_time, expected):
+    """The commit is saved when the quorum returns, so the final state does not show the early read."""
+    writer_times, reader_times = {"start": commit_time, "end": 30.5}, {"start": read_time, "end": read_time}
+    if is_counter:
+        transactions = [make_increment(0, None, **writer_times), make_reading(1, None, **reader_times)]
+    else:
+        transactions = [T(append(X, 1), **writer_times), T(read(X, [1]), **reader_times)]
+    record = make_fault_round("quorum-loss", *transactions)
+    record.commit_timeout_seconds = 30
+    state = record.final_state
+    if is_counter:
+        state.counters = [(X, 1)]
+    else:
+        state.lists, state.lists_index = [(X, [1])], [(X, 1)]
+    assert get_violation_kinds(record) == expected
+
+
+@pytest.mark.parametrize("impact, failed_check, error_code, disconnect_count, expected", [
+    ("none", "no transaction failed", "not_started", 0, set()),
+    ("unavailability", "no connection closed", "57P02", 3, set()),
+    ("none", None, "57P02", 0, {"onsale-error"}),
+    ("none", None, "not_started", 1, {"onsale-error"}),
+    ("unavailability", None, "40001", 0, {"onsale-error"}),
+    *(("unavailability", name, "58000", 0, {"onsale-wrong"}) for name in sorted(REQUIRED_CHECKS)),
+])
+def test_onsale_report(impact, failed_check, error_code, disconnect_count, expected):
+    record = make_fault_round(impact)
+    names = {*REQUIRED_CHECKS, "no transaction failed", "no connection closed"}
+    record.onsale_report = {
+        "checks": [{"name": name, "passed": name != failed_check, "detail": ""} for name in names],
+        "figures": {"errors": {error_code: {"count": 1}}, "disconnects": disconnect_count}}
+    assert get_violation_kinds(record) == expected
+
+
+def test_onsale_must_finish_its_checks():
+    assert get_violation_kinds(make_round([], onsale_report={"failure": "timeout"})) == {"onsale-unchecked"}
 
 
 @pytest.mark.parametrize("name", ["savepoint", "G1b", "stale index"])

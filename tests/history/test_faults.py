@@ -1,5 +1,6 @@
 """Short seeded runs on real processes. `python3 -m history run` does the long ones."""
 
+import dataclasses
 import time
 
 import pytest
@@ -35,6 +36,14 @@ def test_resizes_under_load(tmp_path):
     assert not report.violation_counts, report.examples
     assert report.counts["size changes"] > 0
     assert report.counts["page misses"] > 0
+    assert report.counts["counter readings"] > 0 and report.counts["sale readings"] > 0
+
+
+def test_crash_beside_an_onsale(tmp_path):
+    workload = dataclasses.replace(make_workload_options(), onsale_rate=500, onsale_session_count=40)
+    report = run_campaign(workload, CampaignOptions(tmp_path, None, ["kill_compute"], round_seconds=1))
+    assert not report.violation_counts, report.examples
+    assert report.counts["on-sale transactions"] > 0
 
 
 def test_lost_commits_are_detected(tmp_path):

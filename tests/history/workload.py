@@ -52,6 +52,8 @@ class WorkloadOptions:
     transactions_per_second: float = 1000  # An upper bound for all clients together.
     # Makes the long-transaction client idle at times, because a move needs all transactions to end.
     has_idle_intervals: bool = False
+    onsale_rate: float = 0  # Of `tusker bench onsale` on the same database. 0 runs none.
+    onsale_session_count: int = 500
 
 
 class Client:
