@@ -20,8 +20,30 @@ mechanisms, and have not been run. In this run the bursts needed no more units f
 replayed traces in `policy_test.cc` exercise CPU bursts: at most 4 reversals in ten minutes for periods from 5 to 60 s, against
 more than 15 without the hold.
 
-When the hot set moved, the estimate overshot and the size went from 6 to 15 units for 45 s. The old pages keep their scores for
-a few half-lives, so the new ones rank behind all of them.
+## A moving hot set
+
+A later run had 4 changes of direction, at the limit. When the hot set of 64 MiB moved, the size went from 7 to 15 units, although
+the estimate read 88 MiB in every sampled second. The history showed the cause: spikes to 200 MiB, some shorter than a second.
+Newly hot pages have old, low scores, so their first accesses look like hits that a far larger pool would have had.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore pages that were last used long ago | A large set that is used slowly is worth caching, and looks the same. |
+| Take the minimum of the estimate over some seconds | It would delay every growth from cold. |
+| Grow for cache only as far as the next second's misses can fill | Chosen. An empty frame saves nothing, so it costs no hit. |
+
+The 10% margin also stopped being a reason to grow, so noise within it no longer ratchets the size up.
+
+## The cost of an on-sale
+
+`tusker bench sizes` runs the peak at descending fixed sizes. At 20,000 transactions/s, the hit rate was 99.95% at 64 units, 99.86% at
+28, 99.66% at 20, 99.39% at 18 and 98.84% at 16. So 18 units is the reference, and the price rule with its margin chose 25 or 26. The
+curve is nearly flat there, so the cheapest size was noisy too. The estimate now stops 0.3 point short of the cheapest size's miss
+ratio, where the curve is steep. A higher price would do the same here, but could lose many points on a long, flat curve.
+
+The whole cycle then took 7,329 unit-seconds, at 21 to 24 units, with 72 s back to 2 units. A shrink from 3 units to 1 in the idle
+minute had made the ramp a reversal, and doubled the hold. Growth to more than twice the size before a shrink now counts as a new load:
+6,565 unit-seconds and 42 s, against 5,070 at the smallest fixed sizes.
 
 ## What the first full on-sale showed
 
@@ -35,8 +57,6 @@ It took about 128 s to get back to 2 units, against a target of 120, and sat at 
 - **The shrink's own CPU time ended the idleness** that had overridden the long hold, so the size stopped at 11 units for another
   45 s. The override is now a reset.
 - **Two margins of 10% stacked,** one on the working set and one on the shrink's goal. The second is now 5%.
-
-The full on-sale has not been run again with these changes for this entry.
 
 ## Other bugs
 

@@ -9,7 +9,7 @@ sixteenth of what it needs.
 
 - While there is work the autoscaler runs every 100 ms, and within 10 ms of a memory shortage or a draining CPU burst.
 - Misses on one page share a read, and reads in flight are bounded at a quarter of the pool.
-- Chunks are faulted in two ahead on the background thread.
+- Chunks are faulted in on the background thread, up to an eighth of the pool ahead.
 - The hot page list is loaded into unused frames, and only while fewer than 64 reads are in flight.
 
 ## Results
@@ -21,10 +21,36 @@ sixteenth of what it needs.
 | Unannounced | 96.2 / 96.0 / 96.0 | 84 / 94 / 98 | 4.5 / 5.8 / 4.1 | 26 / 27 / 34 |
 | Scheduled, with prewarm queries | 99.6 / 99.6 / 99.6 | 11.8 / 9.7 / 13.1 | 4.9 / 4.6 / 3.9 | 64 |
 
-**The hot page list showed no gain here.** The first unannounced run followed only a 100-transactions/s run, and the later ones
-followed full peaks. Their pools were about 30 MiB fuller after a second, at the same hit rate and p99. Each run sells new
-sections, and the pool fills on demand within two seconds anyway. The variant `step-naive`, which turns the list off, was not
-timed, and merging and bounding of reads have no switch. So the miss storm was not reproduced as a failure of a naive policy.
+## What each mechanism gains
+
+The on-sale sells new sections in each run, so `--variant return` repeats a load instead: 30,000 point operations a second on a
+300 MiB hot set in 1 GiB, from a database that was cooled to 1 unit. An 8-core virtual machine, three alternating runs, over the
+first 3 s:
+
+| Turned off | Misses (thousands) | p99 (ms) | Seconds until p99 stays under 10 ms |
+| --- | --- | --- | --- |
+| Nothing | 15.1 / 14.6 / 14.5 | 5.8 / 3.9 / 4.7 | 0 / 0 / 0 |
+| `prewarm` | 21.6 / 21.8 / 21.5 | 6.3 / 5.1 / 6.7 | 0 / 0 / 0 |
+| `prefault` | 14.1 / 14.1 / 14.3 | 9.7 / 10.8 / 10.2 | 1 / 4 / 1 |
+| `merge_misses` | 14.3 / 14.5 / 14.5 | 3.8 / 7.6 / 4.4 | 0 / 0 / 0 |
+| All three | 21.6 / 21.7 / 21.7 | 10.8 / 9.2 / 10.0 | 2 / 1 / 1 |
+
+On another such machine the naive policy missed the 3 s target in both of two runs, with 5 s. `read_ahead` does nothing for point
+reads. It cuts a cold scan of 400 MB from 5.4 / 6.5 / 5.2 s to 0.83 / 0.54 / 0.54 s. Merging gains nothing measurable here, since few
+sessions miss the same page at once. The bound on reads in flight has no switch: the limit on parked statements binds first.
+
+**A wrong guess:** the storm was expected at the storage nodes. What hurt was the first touch of new memory, which takes
+milliseconds for a huge page in a virtual machine, and which ran on the volume's thread as it copied a reply, ahead of every
+commit. Faulting a chunk in *after* its frames were free was not enough: prewarming used them at once, and made the first
+second's p99 worse than no prewarming (11.3 twice against 7.3 ms). Now a chunk is faulted in first, and a miss evicts
+rather than take an untouched frame: 7.3 / 5.5 / 6.0 ms. Prewarming still costs that second about 1 ms.
+
+**The hot page list had never helped,** and an earlier entry blamed the workload. With the list on and off, the misses were equal
+to 1%. The list was limited to the pool at `max_units`, so a save while the benchmark held the maximum at 2 cut it to 32 MiB. Every
+save also aged it, however little was hot. It now keeps room for 64 units, and ages in proportion to what is saved.
+
+**Not built:** growing at once to the size of the list. The size follows the misses, so the list saves only a third of them. A jump
+would also follow the estimate's overshoot when a hot set moves, and the misses no longer show in p99.
 
 ## The miss that stands
 
