@@ -41,6 +41,9 @@ One 3 s run of each, on a machine with a load average of 35, where the first cha
 | Without the 0.9 rule | 58,011 | 74,083 |
 | With it | 57,877 | 72,222 |
 
+Polling and the Unix socket changed these costs: see [wake-ups.md](wake-ups.md). The single link was later suspected of
+doubling the on-sale's median. Alternating runs on a quiet machine showed no difference (0.48 against 0.53 ms).
+
 ## Stacks
 
 The limit on parked jobs follows the size (128 for each core, at least 48), which bounds a storm of page misses. A fixed

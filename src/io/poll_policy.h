@@ -32,19 +32,26 @@ class PollPolicy {
   // Another thread has used this CPU for `duration_ns` during a poll. A sleeping loop would have been woken
   // on an idle CPU or ahead of that thread, so polling stops for long enough to make such delays rare.
   void RecordPreemption(int64_t now_ns, int64_t duration_ns) {
-    suspended_until_ns_ = now_ns + std::min(duration_ns * kSuspensionFactor, kMaxSuspensionNs);
+    // A preemption soon after the last suspension means that the CPUs are still oversubscribed.
+    const bool is_repeated = now_ns - duration_ns - suspended_until_ns_ < kRepetitionWindowNs;
+    suspension_factor_ =
+        is_repeated ? std::min(4 * suspension_factor_, kMaxSuspensionFactor) : kMinSuspensionFactor;
+    suspended_until_ns_ = now_ns + std::min(duration_ns * suspension_factor_, kMaxSuspensionNs);
   }
 
  private:
   static constexpr int64_t kMeanPeriodCount = 16;
-  static constexpr int64_t kSuspensionFactor = 100;
-  static constexpr int64_t kMaxSuspensionNs = 500 * kMillisecond;
+  static constexpr int64_t kMinSuspensionFactor = 100;
+  static constexpr int64_t kMaxSuspensionFactor = 1600;
+  static constexpr int64_t kRepetitionWindowNs = 20 * kMillisecond;
+  static constexpr int64_t kMaxSuspensionNs = 5 * kSecond;
 
   int64_t GetMaxPollNs() const { return 3 * max_mean_idle_ns_; }
 
   int64_t max_mean_idle_ns_ = 0;
   int64_t mean_idle_ns_ = INT64_MAX;
   int64_t suspended_until_ns_ = 0;
+  int64_t suspension_factor_ = kMinSuspensionFactor;
 };
 
 }  // namespace tusker::io

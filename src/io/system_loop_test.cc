@@ -88,11 +88,15 @@ TEST_F(PollPolicyTest, PollsOnlyWhileIdlePeriodsAreShort) {
   EXPECT_EQ(policy_.GetPollDurationNs(0), 0);
 }
 
-TEST_F(PollPolicyTest, PreemptionSuspendsPolling) {
+TEST_F(PollPolicyTest, PreemptionSuspendsPollingForLongerWhenItRepeats) {
   RecordIdlePeriods(50, kLimitNs / 10);
-  policy_.RecordPreemption(0, kMillisecond);
-  EXPECT_EQ(policy_.GetPollDurationNs(50 * kMillisecond), 0);
-  EXPECT_GT(policy_.GetPollDurationNs(kSecond), 0);
+  policy_.RecordPreemption(1000 * kMillisecond, kMillisecond);
+  EXPECT_EQ(policy_.GetPollDurationNs(1099 * kMillisecond), 0);
+  EXPECT_GT(policy_.GetPollDurationNs(1100 * kMillisecond), 0);
+  policy_.RecordPreemption(1105 * kMillisecond, kMillisecond);
+  EXPECT_EQ(policy_.GetPollDurationNs(1500 * kMillisecond), 0);
+  policy_.RecordPreemption(2000 * kMillisecond, kMillisecond);
+  EXPECT_GT(policy_.GetPollDurationNs(2100 * kMillisecond), 0);
 }
 
 }  // namespace

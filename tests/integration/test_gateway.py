@@ -43,7 +43,8 @@ def test_other_gateways_serve_the_share_of_a_paused_stopped_or_draining_one(star
 def make_client_hello():
     output = ssl.MemoryBIO()
     try:
-        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output, server_hostname="localhost").do_handshake()
+        client = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output, server_hostname="localhost")
+        client.do_handshake()
     except ssl.SSLWantReadError:
         pass
     return output.read()

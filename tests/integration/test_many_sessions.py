@@ -97,14 +97,17 @@ def get_settled_status(cluster, database_name):
     return status["target_units"] == 2 and status["resize_state"] in ("stable", "delayed") and status
 
 
-def update_one_row_in_all_sessions(connection, sessions):
-    """Holds the row's lock until every session waits for it."""
+def queue_all_sessions_for_one_row(connection, sessions):
+    """Returns with the row locked by `connection`, once every session waits for it."""
     connection.execute("BEGIN; UPDATE t SET sold = 0 WHERE id = 1")
     sessions.start_query("UPDATE t SET sold = sold + 1 WHERE id = 1")
     wait_until(
         lambda: get_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") == SESSION_COUNT,
         timeout_seconds=120,
     )
+
+
+def release_row(connection, sessions):
     connection.execute("COMMIT")
     sessions.finish_query()
     assert get_value(connection, "SELECT sold FROM t WHERE id = 1") == SESSION_COUNT
@@ -124,7 +127,8 @@ def test_20000_sessions(cluster, database_name, database_url):
             sessions = stack.enter_context(
                 contextlib.closing(SessionGroup(database_url + "?sslmode=disable"))
             )
-            update_one_row_in_all_sessions(connection, sessions)
+            queue_all_sessions_for_one_row(connection, sessions)
+            release_row(connection, sessions)
             sessions.run_query(
                 ";".join(
                     f"PREPARE s{index} AS SELECT sold + {index} FROM t WHERE id = pg_backend_pid() % 40000"
@@ -139,7 +143,12 @@ def test_20000_sessions(cluster, database_name, database_url):
         assert session_bytes <= 512 * SESSION_COUNT
 
         cluster.resize_database(database_name, 2, 64)
-        update_one_row_in_all_sessions(connection, sessions)
+        queue_all_sessions_for_one_row(connection, sessions)
+        with CapMonitor(cluster, database_name, database_url):
+            cluster.resize_database(database_name, 2, 2, wait=False)
+            status = wait_until(lambda: get_settled_status(cluster, database_name))
+            assert status["units"] == 2 or re.search("sessions|links|locks|stacks", status["resize_reason"])
+            release_row(connection, sessions)
 
         cluster.resize_database(database_name, 2, 2)
         assert read_memory_bytes(pid) <= CAP_AT_2_UNITS_BYTES
