@@ -42,6 +42,19 @@ bool Cursor::TryCopyCell(size_t slot) {
   return true;
 }
 
+void Cursor::PrefetchOverflowValues(size_t entry_count) const {
+  const PathStep& leaf = path_.back();
+  for (size_t slot = leaf.slot + 1; slot <= leaf.slot + entry_count && slot < leaf.cell_count; ++slot) {
+    buffer::OverflowReference overflow;
+    {
+      const buffer::OptimisticReadScope scope;
+      const page::Cell cell = Node(leaf.page.data).GetCell(slot);
+      if (cell.value.size() >= kReferenceBytes) overflow = DecodeEntry(cell).overflow;
+    }
+    if (!leaf.page.IsUnchanged() || !tree_.GetPool().Prefetch(overflow.first_page, GetHint())) return;
+  }
+}
+
 Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
   if (has_leaf_only_) return Outcome::kChanged;
   // Every node that is left must be unchanged: a split would have put keys between it and its old neighbor.
@@ -69,7 +82,8 @@ Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
   const SearchTarget target{direction > 0 ? SearchTarget::Kind::kFirst : SearchTarget::Kind::kLast};
   bool is_exact = false;
   if (!TryDescend(tree_, target, GetHint(), path_, is_exact)) return Outcome::kChanged;
-  CacheLeaf(tree_, path_);
+  leaf_count_ < kFirstReadAheadLeafCount ? CacheLeafAndReadAhead(tree_, path_, GetHint())
+                                         : void(CacheLeaf(tree_, path_));
   if (!is_same_parent) read_ahead(path_[path_.size() - 2]);
   return Outcome::kFound;
 }
@@ -98,7 +112,7 @@ bool Cursor::Reposition(const SearchTarget& target, int direction, bool is_inclu
   has_leaf_only_ = false;
   while (true) {
     const bool is_exact = FindPath(tree_, target, GetHint(), path_);
-    CacheLeaf(tree_, path_);
+    CacheLeafAndReadAhead(tree_, path_, GetHint());
     const Outcome outcome = MoveToTarget(is_exact, direction, is_inclusive);
     if (outcome != Outcome::kChanged) return outcome == Outcome::kFound;
   }

@@ -23,8 +23,10 @@ class Cursor {
   Cursor& operator=(const Cursor&) = delete;
 
   // Each returns false if there is no such entry. After that only a seek is allowed. `key` may be
-  // GetEntry().key.
-  bool SeekAtOrAfter(std::string_view key) { return Seek({.key = key}, 1, true); }
+  // GetEntry().key. For `read_limit` see SearchTarget.
+  bool SeekAtOrAfter(std::string_view key, std::string_view read_limit = {}) {
+    return Seek({.key = key, .read_limit = read_limit}, 1, true);
+  }
   bool SeekAfter(std::string_view key) { return Seek({.key = key}, 1, false); }
   bool SeekAtOrBefore(std::string_view key) { return Seek({.key = key}, -1, true); }
   bool SeekBefore(std::string_view key) { return Seek({.key = key}, -1, false); }
@@ -37,6 +39,9 @@ class Cursor {
     path_.back().slot = path_.back().cell_count;
     return Step(1);
   }
+
+  // Starts to read the overflow values of the next entries in the current leaf.
+  void PrefetchOverflowValues(size_t entry_count) const;
 
   // Valid until the next move.
   const Entry& GetEntry() const { return entry_; }

@@ -13,6 +13,7 @@ struct CachedLeaf {
   uint64_t pool_id = 0;  // Unlike the pool's address, never reused.
   page::PageId root_page = page::kNoPage;
   bool is_last_leaf = false;
+  uint16_t run_length = 0;  // See CacheLeaf. Wraps around.
   buffer::OptimisticPage page;
   PrefixRange range;  // Rejects most other keys without a cache miss in the leaf.
 };
@@ -54,13 +55,33 @@ bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHin
 
 void CacheLeaf(const Tree& tree, const buffer::OptimisticPage& leaf, bool is_last_leaf) {
   CachedLeaf& cached = GetCachedLeaf(tree);
-  cached = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, leaf,
-            cached.page.frame == leaf.frame ? cached.range : PrefixRange{}};
+  if (cached.page.frame != leaf.frame) cached.range = {};
+  cached = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, cached.run_length, leaf, cached.range};
 }
 
-void CacheLeaf(const Tree& tree, const Path& path) {
-  GetCachedLeaf(tree) = {tree.GetPool().GetId(), tree.GetRootPage(), IsLastLeaf(path), path.back().page,
-                         GetLastNodeRange(path)};
+uint32_t CacheLeaf(const Tree& tree, const Path& path) {
+  CachedLeaf& cached = GetCachedLeaf(tree);
+  const PrefixRange range = GetLastNodeRange(path);
+  // What another pool has left in the cache must not decide about reads, or a simulation would not replay.
+  const bool is_same_tree =
+      cached.pool_id == tree.GetPool().GetId() && cached.root_page == tree.GetRootPage();
+  const bool is_same_leaf = is_same_tree && cached.page.frame == path.back().page.frame;
+  const bool is_neighbor =
+      is_same_tree && (range.lower == cached.range.upper ||
+                       (range.lower == 0 && cached.range.upper == PrefixRange::kUnbounded));
+  const uint16_t run_length = is_same_leaf ? cached.run_length : is_neighbor ? cached.run_length + 1 : 0;
+  cached = {
+      tree.GetPool().GetId(), tree.GetRootPage(), IsLastLeaf(path), run_length, path.back().page, range};
+  return is_same_leaf ? 0 : run_length;
+}
+
+void CacheLeafAndReadAhead(const Tree& tree, const Path& path, buffer::AccessHint hint) {
+  constexpr uint32_t kMinRunLength = 4;
+  constexpr uint32_t kMaxReadAheadCount = 32;
+  const uint32_t run_length = CacheLeaf(tree, path);
+  if (run_length == 0 || run_length % kMinRunLength != 0 || path.size() < 2) return;
+  PrefetchChildren(tree.GetPool(), path[path.size() - 2], /*direction=*/1,
+                   std::min(2 * run_length, kMaxReadAheadCount), hint);
 }
 
 LeafPosition FindLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint) {
@@ -70,7 +91,7 @@ LeafPosition FindLeaf(const Tree& tree, std::string_view key, buffer::AccessHint
   position.exists = FindPath(tree, {.key = key}, hint, path);
   position.step = path.back();
   position.is_last_leaf = IsLastLeaf(path);
-  CacheLeaf(tree, path);
+  CacheLeafAndReadAhead(tree, path, hint);
   return position;
 }
 

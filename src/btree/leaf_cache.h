@@ -18,7 +18,11 @@ struct LeafPosition {
 // Succeeds if the remembered leaf is unchanged and certainly the one for `key`.
 bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint,
                        LeafPosition& position);
-void CacheLeaf(const Tree& tree, const Path& path);
+// Returns how many of the remembered leaves in a row have been the right neighbor of the one before, or zero
+// if this leaf is the remembered one.
+uint32_t CacheLeaf(const Tree& tree, const Path& path);
+// As CacheLeaf, and reads ahead if the searches move through the tree in order, as those of a join often do.
+void CacheLeafAndReadAhead(const Tree& tree, const Path& path, buffer::AccessHint hint);
 // For a new version of a leaf.
 void CacheLeaf(const Tree& tree, const buffer::OptimisticPage& leaf, bool is_last_leaf);
 

@@ -5,6 +5,27 @@
 
 namespace tusker::btree {
 
+namespace {
+
+// Prefetches the leaves after the one at the slot of `parent`, if the keys below `read_limit` end in one of
+// the next few.
+void PrefetchShortRange(buffer::BufferPool& pool, const PathStep& parent, std::string_view read_limit,
+                        buffer::AccessHint hint) {
+  constexpr size_t kMaxLeafCount = 8;
+  size_t leaf_count = 0;
+  {
+    const buffer::OptimisticReadScope scope;
+    for (size_t slot = parent.slot + 1;
+         slot < parent.cell_count && Node::CompareKeys(Node(parent.page.data).GetKey(slot), read_limit) < 0;
+         ++slot) {
+      if (++leaf_count > kMaxLeafCount) return;
+    }
+  }
+  PrefetchChildren(pool, parent, /*direction=*/1, leaf_count, hint);
+}
+
+}  // namespace
+
 bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint hint, Path& path,
                 bool& is_exact, uint32_t lowest_level) {
   page::PageId page_id = tree.GetRootPage();
@@ -20,6 +41,8 @@ bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint
       if (!parent.page.IsUnchanged()) return false;
       if (parent.level == 1) page_hint = hint;
     }
+    if (!target.read_limit.empty() && !path.empty() && path.back().level == 1)
+      PrefetchShortRange(tree.GetPool(), path.back(), target.read_limit, hint);
     PathStep step{tree.GetPool().FindPage(page_id, page_hint)};
     if (!path.empty() && !path.back().page.IsUnchanged()) return false;
 

@@ -28,6 +28,8 @@ struct SearchTarget {
 
   Kind kind = Kind::kKey;
   std::string_view key;
+  // If not empty, the caller will read on up to this key. A few leaves are then read from storage together.
+  std::string_view read_limit;
 };
 
 // Replaces `path` by the one to the target's leaf. Returns true if the leaf has the key itself. `hint`

@@ -65,7 +65,7 @@ void Cursor::RecordRead() {
 
 bool Cursor::SeekToStart() {
   const KeyRange range = GetRange();
-  if (direction_ == ScanDirection::kForward) return tree_cursor_->SeekAtOrAfter(range.lower);
+  if (direction_ == ScanDirection::kForward) return tree_cursor_->SeekAtOrAfter(range.lower, range.upper);
   return range.upper.empty() ? tree_cursor_->SeekToLast() : tree_cursor_->SeekBefore(range.upper);
 }
 
@@ -131,7 +131,13 @@ bool Cursor::ResolveEntry(const btree::Entry& entry) {
   VersionTrail trail;
   const bool is_live = reader.Resolve(visibility_, value_, overflow, trail);
   transaction_->session_.RaiseDependencyLsn(trail.visible_commit_lsn);
+  const size_t inline_bytes = value_.size();
   if (is_live) reader.AppendOverflow(value_, overflow, options_.columns);
+  // A scan that keeps needing overflow values would otherwise wait for each in turn.
+  constexpr uint64_t kReadAheadInterval = 4;
+  if (value_.size() > inline_bytes && entry_count_ % kReadAheadInterval == 0 &&
+      direction_ == ScanDirection::kForward)
+    tree_cursor_->PrefetchOverflowValues(4 * kReadAheadInterval);
   row_ = std::string_view(value_).substr(VersionHeader::kBytes);
   return is_live;
 }

@@ -154,6 +154,8 @@ EngineStatistics Engine::GetStatistics() {
   return total;
 }
 
+void Engine::ThrottleWriter() { core_->purge_worker.WaitIfOverloaded(); }
+
 void Engine::WaitForPurge() {
   while (!core_->rollback_worker.IsIdle() || !core_->transactions.IsRecoveryFinished())
     io::SleepFor(kMillisecond);

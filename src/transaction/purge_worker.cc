@@ -51,6 +51,13 @@ void PurgeWorker::WaitUntilIdle() {
   idle_condition_.Wait(lock, [&] { return last_idle_pass_ >= pass_index; });
 }
 
+void PurgeWorker::WaitIfOverloaded() const {
+  // Bounded, because purge may be waiting for storage.
+  constexpr int kMaxSleepCount = 100;
+  for (int count = 0; count < kMaxSleepCount && is_overloaded_.load(std::memory_order_relaxed); ++count)
+    io::SleepFor(kMillisecond);
+}
+
 void PurgeWorker::OnCommitPoint(page::Lsn /*commit_point*/) {
   if (needs_commit_point_.load()) core_.purge_signal.Notify();
 }
@@ -80,10 +87,19 @@ bool PurgeWorker::RunPass() {
   core_.writer.PublishHorizon(horizon_);
 
   bool has_more_work = false;
+  const TransactionId settled_limit = core_.transactions.GetSettledLimit();
+  TransactionId oldest_writer = settled_limit;
   const UndoLogs::Positions tail_positions = core_.undo_logs.GetTailPositions();
   for (size_t log_index = 0; log_index < kShardCount; ++log_index) {
-    if (cursors_[log_index].position < tail_positions[log_index]) has_more_work |= PurgeLog(log_index);
+    if (cursors_[log_index].position >= tail_positions[log_index] || !PurgeLog(log_index)) continue;
+    has_more_work = true;
+    oldest_writer = std::min(oldest_writer, last_purged_writer_);
   }
+  if (!has_more_work) throttle_.Reset();
+  is_overloaded_.store(
+      has_more_work && throttle_.Update({core_.undo_logs.GetPageCount(),
+                                         static_cast<int64_t>(settled_limit - oldest_writer)}),
+      std::memory_order_relaxed);
   StoreFinishedLimit(kFinishedLimitStep);
   return CollectGarbage() || has_more_work;
 }
@@ -114,6 +130,7 @@ void PurgeWorker::PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page
   std::vector<DeletedKey> deleted_keys;
   const auto visit = [&](UndoPointer pointer, const UndoRecord& record) {
     if (!core_.transactions.IsSettled(record.writer, horizon_)) return false;
+    last_purged_writer_ = record.writer;
     if (record.tree == kGarbageTree) should_find_garbage_ = true;
     if (record.Has(UndoRecord::kDeletes)) {
       deleted_keys.push_back(
@@ -131,6 +148,7 @@ void PurgeWorker::PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page
   while (page_starts.size() < kPagesPerBatch &&
          core_.undo_logs.ScanPage(cursor, visit) == UndoLogs::ScanResult::kEndOfPage) {
     page_starts.push_back(cursor);
+    io::YieldIfNeeded();
   }
 
   const auto get_key = [&](const DeletedKey& key) {

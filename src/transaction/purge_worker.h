@@ -9,6 +9,7 @@
 
 #include "io/sync.h"
 #include "transaction/garbage.h"
+#include "transaction/purge_throttle.h"
 #include "transaction/undo_logs.h"
 #include "volume/volume.h"
 
@@ -24,6 +25,9 @@ class PurgeWorker final : public volume::VolumeListener {
   void Run();
   // Parks until a pass that starts after this call finds nothing to do.
   void WaitUntilIdle();
+
+  // Parks briefly if purge cannot keep up with the writers. Otherwise one load.
+  void WaitIfOverloaded() const;
 
   void OnCommitPoint(page::Lsn commit_point) override;
 
@@ -42,6 +46,8 @@ class PurgeWorker final : public volume::VolumeListener {
   Snapshot horizon_;
   std::array<UndoCursor, kShardCount> cursors_;
   TransactionId stored_finished_limit_ = 0;
+  TransactionId last_purged_writer_ = 0;
+  PurgeThrottle throttle_;
 
   // A tree is freed only after purge has passed every undo record that may name it.
   bool should_find_garbage_ = true;
@@ -49,6 +55,7 @@ class PurgeWorker final : public volume::VolumeListener {
   UndoLogs::Positions garbage_barrier_{};
   bool is_barrier_stored_ = false;
 
+  alignas(64) std::atomic<bool> is_overloaded_{false};
   std::atomic<bool> needs_commit_point_{false};
 
   std::mutex idle_mutex_;

@@ -1,4 +1,4 @@
-"""Times SQL features on two running servers: python3 -m tests.features POSTGRESQL_URL TUSKER_URL [options]."""
+"""Times SQL features on two servers: python3 -m tests.features POSTGRESQL_URL TUSKER_URL [options]."""
 
 import argparse
 import fnmatch
@@ -16,6 +16,7 @@ from . import cases
 
 CLIENT_COUNT = 16
 PIPELINE_DEPTH = 20
+SESSION_OPTIONS = "-c timezone=UTC -c search_path=features"
 PROTOCOLS = ("simple", "extended", "pipelined")
 
 # Takes a URL. Returns the milliseconds for one statement, and its result if that can be compared.
@@ -28,16 +29,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("subject_url", help="a Tusker database")
     parser.add_argument("--rows", type=int, default=1_000_000, help="how many orders to load; at least 4000")
     parser.add_argument("--runs", type=int, default=3, help="how many times to run each case on each server")
-    parser.add_argument("--statements", type=int, default=2000, help="for each client in a run of a small case")
+    parser.add_argument("--statements", type=int, default=2000, help="for each client of a small case")
     parser.add_argument("--cases", nargs="+", default=["*"], metavar="GLOB", help="such as 'large/join*'")
     parser.add_argument("--no-load", action="store_true", help="use the data of an earlier run")
     return parser.parse_args()
 
 
 def connect(url: str) -> psycopg.Connection[tuple[object, ...]]:
-    return psycopg.connect(
-        url, autocommit=True, prepare_threshold=None, options="-c timezone=UTC -c search_path=features"
-    )
+    return psycopg.connect(url, autocommit=True, prepare_threshold=None, options=SESSION_OPTIONS)
 
 
 def load_data(url: str, row_count: int, is_reference: bool) -> None:
@@ -58,13 +57,21 @@ def measure_small(sql: str, protocol: str, arguments: argparse.Namespace, url: s
     output = subprocess.run(
         ["pgbench", "-n", "-f", "-", "-M", "prepared" if depth > 1 else protocol, "-c", str(CLIENT_COUNT),
          "-j", str(CLIENT_COUNT), "-t", str(max(1, arguments.statements // depth)),
-         psycopg.conninfo.make_conninfo(url, options="-c search_path=features")],
+         psycopg.conninfo.make_conninfo(url, options=SESSION_OPTIONS)],
         input=script, stdout=subprocess.PIPE, text=True, check=True,
     ).stdout
     return 1000 * CLIENT_COUNT / float(re.findall(r"tps = ([\d.]+)", output)[0]) / depth, None
 
 
-def measure_large(statements: list[str], is_reference: Callable[[str], bool], url: str) -> tuple[float, object]:
+def wait_for_rollback(connection: psycopg.Connection[tuple[object, ...]]) -> None:
+    deadline_seconds = time.monotonic() + 60
+    while time.monotonic() < deadline_seconds:
+        if connection.execute("select undo_bytes < 1000000 from tusker_transactions").fetchone() == (True,):
+            return
+        time.sleep(0.1)
+
+
+def measure_large(statements: list[str], reference_url: str, url: str) -> tuple[float, object]:
     with connect(url) as connection:
         with connection.transaction(force_rollback=True):
             for statement in statements[:-1]:
@@ -73,19 +80,18 @@ def measure_large(statements: list[str], is_reference: Callable[[str], bool], ur
             result: object
             if statements[-1].startswith("copy"):
                 # psql, because psycopg is slower than either server.
-                result = len(subprocess.check_output(
-                    ["psql", "-Xc", statements[-1], connection.info.dsn + f" password='{connection.info.password}'"]
-                ))
+                conninfo = psycopg.conninfo.make_conninfo(url, options=SESSION_OPTIONS)
+                result = len(subprocess.check_output(["psql", "-Xc", statements[-1], conninfo]))
             else:
                 cursor = connection.execute(statements[-1])
                 result = cursor.fetchall() if cursor.description else cursor.statusmessage
             elapsed_ms = 1000 * (time.perf_counter() - start_seconds)
         if isinstance(result, str):
             # Neither server's cleanup may count against the next run.
-            if is_reference(url):
+            if url == reference_url:
                 connection.execute("vacuum")
             else:
-                time.sleep(elapsed_ms / 1000)
+                wait_for_rollback(connection)
     return elapsed_ms, result
 
 
@@ -93,12 +99,12 @@ def list_measurements(arguments: argparse.Namespace) -> dict[str, Measurement]:
     measurements: dict[str, Measurement] = {}
     for name, sql in cases.SMALL.items():
         for protocol in PROTOCOLS:
-            measurements[f"small/{name}/{protocol}"] = functools.partial(measure_small, sql, protocol, arguments)
+            measure_case = functools.partial(measure_small, sql, protocol, arguments)
+            measurements[f"small/{name}/{protocol}"] = measure_case
     for name, texts in cases.LARGE.items():
-        statements = [text.format(rows=arguments.rows) for text in ([texts] if isinstance(texts, str) else texts)]
-        measurements[f"large/{name}"] = functools.partial(
-            measure_large, statements, lambda url: url == arguments.reference_url
-        )
+        templates = [texts] if isinstance(texts, str) else texts
+        statements = [template.format(rows=arguments.rows) for template in templates]
+        measurements[f"large/{name}"] = functools.partial(measure_large, statements, arguments.reference_url)
     return {name: measure for name, measure in measurements.items()
             if any(fnmatch.fnmatch(name, pattern) for pattern in arguments.cases)}
 

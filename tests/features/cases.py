@@ -5,7 +5,8 @@ create table countries (id int primary key, name text not null);
 create table customers (id int primary key, country_id int not null references countries, name text not null,
                         email text not null unique, tier text not null, profile jsonb not null, tags text[]);
 create table products (id int primary key, name text not null, category int not null, price numeric(10, 2));
-create table orders (id bigint primary key, customer_id int not null references customers, status text not null,
+create table orders (id bigint primary key, customer_id int not null references customers, status text
+    not null,
                      total numeric(12, 2) not null, weight float8, created_at timestamptz not null, note text,
                      token uuid not null);
 create table items (order_id bigint references orders on delete cascade, line int,
@@ -52,7 +53,8 @@ SMALL = {
     "secondary_index": "select id, total from orders where customer_id = :c",
     "range_100": "select id, total, created_at from orders where id between :o and :o::bigint + 99",
     "keyset_page": "select id, note from orders where id > :o order by id limit 20",
-    "row_comparison_page": "select * from items where (order_id, line) > (:o, 1) order by order_id, line limit 20",
+    "row_comparison_page": "select * from items where (order_id, line) > (:o, 1) order by order_id, line "
+                           "limit 20",
     "newest_of_customer": "select id from orders where customer_id = :c order by created_at desc limit 3",
     "two_indexed_filters": "select id from orders where status = 'shipped' and customer_id = :c",
     "in_list": "select id, total from orders where id in (:o, :c, :d, 5, 77, 901, 1234, 4321, 9876, 31337)",
@@ -102,14 +104,17 @@ LARGE: dict[str, str | tuple[str, ...]] = {
                    "order by customer_id, created_at desc) g",
     "window_rank": "select sum(r) from (select rank() over (partition by customer_id order by total) r "
                    "from orders) w",
-    "window_frame": "select sum(s) from (select sum(total) over (order by id rows 100 preceding) s from orders) w",
+    "window_frame": "select sum(s) from (select sum(total) over (order by id rows 100 preceding) s from "
+                    "orders) w",
     "join_by_key": "select count(*), sum(o.total) from orders o join items i on i.order_id = o.id",
-    "join_star": "select n.name, sum(i.quantity * p.price) from items i join products p on p.id = i.product_id "
+    "join_star": "select n.name, sum(i.quantity * p.price) from items i join products p on p.id = "
+                 "i.product_id "
                  "join orders o on o.id = i.order_id join customers c on c.id = o.customer_id "
                  "join countries n on n.id = c.country_id group by 1 order by 1",
     "join_rare_value": "select count(*), sum(o.total) from customers c join orders o on o.customer_id = c.id "
                        "where c.tier = 'gold'",
-    "join_common_value": "select count(*), max(o.note) from customers c join orders o on o.customer_id = c.id "
+    "join_common_value": "select count(*), max(o.note) from customers c join orders o on o.customer_id = "
+                         "c.id "
                          "where c.tier = 'basic' and o.status = 'shipped'",
     "join_unindexed_filter": "select sum(i.quantity) from products p join items i on i.product_id = p.id "
                              "where p.name = 'product ' || md5('77')",
@@ -118,12 +123,15 @@ LARGE: dict[str, str | tuple[str, ...]] = {
                  "and o.status = 'open' where o.id is null",
     "not_exists": "select count(*) from orders o where not exists "
                   "(select 1 from items i where i.order_id = o.id and i.quantity = 5)",
-    "not_in": "select count(*) from customers where id not in (select customer_id from orders where total < 5)",
+    "not_in": "select count(*) from customers where id not in (select customer_id from orders where total < "
+              "5)",
     "correlated": "select sum((select max(total) from orders o where o.customer_id = c.id)) from customers c",
-    "lateral_top": "select sum(o.id) from customers c, lateral (select id from orders where customer_id = c.id "
+    "lateral_top": "select sum(o.id) from customers c, lateral (select id from orders where customer_id = "
+                   "c.id "
                    "order by created_at desc limit 1) o",
     "union": "select count(*) from (select customer_id from orders union select product_id from items) u",
-    "except": "select count(*) from (select id from orders except select order_id from items where line = 1) e",
+    "except": "select count(*) from (select id from orders except select order_id from items where line = "
+              "1) e",
     "recursive": "with recursive r(n) as (select 1 union all select n + 1 from r where n < {rows}) "
                  "select sum(n) from r",
     "index_rare_value": "select sum(total) from orders where status = 'open'",
@@ -134,10 +142,13 @@ LARGE: dict[str, str | tuple[str, ...]] = {
     "ilike": "select count(*) from orders where note ilike '%ABC%NOTE%'",
     "regex": "select count(*) from orders where note ~ 'a[0-9]+f note 1'",
     "regexp_replace": "select sum(length(regexp_replace(name, '[0-9]+', '#', 'g'))) from customers",
-    "strings": "select max(upper(substr(note, 3, 9)) || replace(note, 'a', 'bb') || split_part(note, ' ', 3)) "
+    "strings": "select max(upper(substr(note, 3, 9)) || replace(note, 'a', 'bb') || split_part(note, ' ', "
+               "3)) "
                "from orders",
-    "casts": "select max(total::text), max(created_at::text), max(token::text), max(weight::text) from orders",
-    "to_char": "select max(to_char(created_at, 'YYYY-MM-DD HH24')), sum(extract(dow from created_at)) from orders",
+    "casts": "select max(total::text), max(created_at::text), max(token::text), max(weight::text) from "
+             "orders",
+    "to_char": "select max(to_char(created_at, 'YYYY-MM-DD HH24')), sum(extract(dow from created_at)) from "
+               "orders",
     "time_zone": "select max(created_at at time zone 'Europe/Berlin'), max(created_at + interval '1 month') "
                  "from orders",
     "md5": "select max(md5(note)) from orders",
@@ -149,13 +160,39 @@ LARGE: dict[str, str | tuple[str, ...]] = {
     "jsonb_set": "select sum(length(jsonb_set(profile, '{{age}}', '1')::text)) from customers",
     "jsonb_agg": "select jsonb_array_length(jsonb_agg(to_jsonb(c))) from customers c",
     "jsonb_each": "select count(value) from customers, jsonb_each(profile)",
-    "arrays": "select tag, count(*) from customers, unnest(tags) tag where tags && '{{tag3}}' group by 1 order by 1",
+    "arrays": "select tag, count(*) from customers, unnest(tags) tag where tags && '{{tag3}}' group by 1 "
+              "order by 1",
     "wide_rows": "select count(*) from documents where body like '%abcde%'",
     "wide_rows_narrow_read": "select sum(version), count(*) from documents where version < 0",
+    "join_union_all": "select sum(u.id) from customers c join (select id, customer_id from orders union all "
+                      "select order_id, product_id from items) u on u.customer_id = c.id where c.id < 20",
+    "join_grouped_subquery": "select sum(g.amount) from customers c join (select customer_id, sum(total) "
+                             "amount "
+                             "from orders group by 1) g on g.customer_id = c.id where c.id < 20",
+    "join_with_or": "select count(*) from products p join orders o on o.id = p.id or o.customer_id = p.id",
+    "join_by_range": "select count(*) from customers c join orders o on o.id between c.id * 9 and c.id * 9 "
+                     "+ 3",
+    "join_12": "select count(*) from countries c0 "
+               + " ".join(f"join countries c{n} on c{n}.id = c{n - 1}.id" for n in range(1, 12)),
+    "join_ordered_limit": "select o.id from orders o join customers c on c.id = o.customer_id "
+                          "where c.country_id = 7 order by o.created_at desc limit 20",
+    "ordered_limit_rare_value": "select id from orders where customer_id = 77 order by created_at limit 1",
+    "ordered_limit_common_value": "select id from orders where status = 'shipped' order by created_at desc "
+                                  "limit 9",
+    "full_join": "select count(*) from customers c full join products p on p.id = c.id * 3",
+    "in_subquery_or": "select count(*) from orders where total > 999 or id in "
+                      "(select order_id from items where product_id = 5)",
+    "tuple_in_list": "select count(*) from items where (order_id, line) in ("
+                     + ", ".join(f"({n * 37}, {n % 3})" for n in range(1000)) + ")",
+    "catalog_join": "select count(*) from information_schema.columns where table_name = 'orders'",
+    "update_one_row_10000_times": "update products set category = category + 1 where id = 1;" * 10000,
+    "savepoints": ";".join(f"savepoint s; insert into counters values ({-n - 1}, 0); release s"
+                           for n in range(5000)),
     "copy_to": "copy orders to stdout",
     "copy_to_csv": "copy customers to stdout (format csv)",
     "insert_values": f"insert into counters values {VALUES_LIST}",
-    "insert_select": ("create table copies (like orders including indexes)", "insert into copies select * from orders"),
+    "insert_select": ("create table copies (like orders including indexes)",
+                      "insert into copies select * from orders"),
     "insert_foreign_keys": "insert into items select id, 3, id % 10000, 1 from orders where id % 4 = 0",
     "upsert": "insert into products select id, 'new', 1, 1 from generate_series(0, 99999) id "
               "on conflict (id) do update set name = excluded.name",
@@ -172,7 +209,8 @@ LARGE: dict[str, str | tuple[str, ...]] = {
     "create_index_integer": "create index on items (quantity, product_id)",
     "create_index_text": "create index on orders (note)",
     "create_unique_index": "create unique index on orders (token)",
-    "add_primary_key": ("create table copies as select * from orders", "alter table copies add primary key (id)"),
+    "add_primary_key": ("create table copies as select * from orders",
+                        "alter table copies add primary key (id)"),
     "add_random_primary_key": ("create table copies as select * from orders",
                                "alter table copies add primary key (token)"),
     "add_foreign_key": "alter table items add foreign key (product_id) references products",

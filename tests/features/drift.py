@@ -1,4 +1,4 @@
-"""Shows whether write loads slow down under an old snapshot: python3 -m tests.features.drift URL [options]."""
+"""Times write loads under an old snapshot: python3 -m tests.features.drift URL [options]."""
 
 import argparse
 import re
@@ -25,7 +25,8 @@ LOADS = {
     ),
     "indexed_updates": (
         "create table t (id int primary key, token text);"
-        "insert into t select id, md5(id::text) from generate_series(0, 1999999) id; create index on t (token)",
+        "insert into t select id, md5(id::text) from generate_series(0, 1999999) id;"
+        "create index on t (token)",
         "\\set id random(0, 1999990)\n"
         "update t set token = md5(token) where id between :id and :id::int + 9;",
     ),
@@ -35,8 +36,8 @@ LOADS = {
 def run_step(url: str, script: str) -> float:
     """Returns the scripts per second."""
     output = subprocess.run(
-        ["pgbench", "-n", "-f", "-", "-M", "prepared", "-c", str(CLIENT_COUNT), "-j", "2", "--max-tries", "10",
-         "-T", str(STEP_SECONDS), url],
+        ["pgbench", "-n", "-f", "-", "-M", "prepared", "-c", str(CLIENT_COUNT), "-j", "2",
+         "--max-tries", "10", "-T", str(STEP_SECONDS), url],
         input=script, stdout=subprocess.PIPE, text=True, check=True,
     ).stdout
     return float(re.findall(r"tps = ([\d.]+)", output)[0])
@@ -54,7 +55,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m tests.features.drift", description=__doc__)
     parser.add_argument("url", help="a Tusker or PostgreSQL database, whose table t is replaced")
     parser.add_argument("--loads", nargs="+", choices=list(LOADS), default=list(LOADS))
-    parser.add_argument("--steps", type=int, default=4, help="how many run under the snapshot; half as many follow")
+    parser.add_argument("--steps", type=int, default=4, help="under the snapshot; half as many follow")
     arguments = parser.parse_args()
     with psycopg.connect(arguments.url, autocommit=True) as connection:
         for name in arguments.loads:

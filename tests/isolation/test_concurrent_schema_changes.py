@@ -64,7 +64,8 @@ SCHEMA_CHANGES = [
     "alter table t drop constraint has_owner",
     "alter table t add constraint in_range check (a >= 0)",
     "alter table t drop constraint in_range",
-    "alter table t rename a to old_a; alter table t add a int; update t set a = old_a; alter table t drop old_a",
+    "alter table t rename a to old_a; alter table t add a int; update t set a = old_a; "
+    "alter table t drop old_a",
     f"lock t; create table saved as select {COLUMNS} from t; truncate t; "
     f"insert into t ({COLUMNS}) select * from saved; drop table saved",
     f"lock t; create table successor as select {COLUMNS} from t; drop table t; "
@@ -187,6 +188,7 @@ def write_rows(url, owner, is_done):
 
 def check_snapshots(url, is_done):
     generator = random.Random(FIRST_SEED)
+    query = "select id, a::int, b::text, balance from t"
     counts = collections.Counter()
     with psycopg.connect(url, autocommit=True) as connection:
         while not is_done.is_set():
@@ -194,13 +196,13 @@ def check_snapshots(url, is_done):
                 with connection.transaction():
                     connection.execute("select count(*) from owners")
                     is_done.wait(generator.choice([0, 0.02]))  # The snapshot ages while t is not locked.
-                    rows = connection.execute("select id, a::int, b::text, balance from t").fetchall()
+                    rows = connection.execute(query).fetchall()
                     assert sum(row[3] for row in rows) == 0
                     assert sum(row[0] < 0 for row in rows) == SHARED_ROW_COUNT
                     assert len({row[0] for row in rows}) == len(rows)
                     for condition, is_selected in (draw_condition(generator) for _ in range(8)):
-                        found = connection.execute(f"select id, a::int, b::text, balance from t where {condition}")
-                        assert sorted(found) == sorted(row for row in rows if is_selected(*row[:3])), condition
+                        found = sorted(connection.execute(f"{query} where {condition}"))
+                        assert found == sorted(row for row in rows if is_selected(*row[:3])), condition
                 counts["snapshots"] += 1
             except psycopg.Error as error:
                 assert error.sqlstate in RETRY_SQLSTATES, error
@@ -226,11 +228,12 @@ def check_dumps(url, is_done):
 
 def test_answers_are_right_during_schema_changes(connection, database_url):
     connection.execute(SCHEMA)
+    url = database_url
     is_done = threading.Event()
     with concurrent.futures.ThreadPoolExecutor(WRITER_COUNT + 4) as executor:
-        changers = [executor.submit(change_schema, database_url, 2 * FIRST_SEED + index) for index in range(2)]
-        checkers = [executor.submit(write_rows, database_url, owner, is_done) for owner in range(WRITER_COUNT)]
-        checkers += [executor.submit(check, database_url, is_done) for check in (check_snapshots, check_dumps)]
+        changers = [executor.submit(change_schema, url, 2 * FIRST_SEED + index) for index in range(2)]
+        checkers = [executor.submit(write_rows, url, owner, is_done) for owner in range(WRITER_COUNT)]
+        checkers += [executor.submit(check, url, is_done) for check in (check_snapshots, check_dumps)]
         concurrent.futures.wait(changers)
         is_done.set()
     counts = sum((future.result() for future in checkers + changers), collections.Counter())
@@ -258,7 +261,7 @@ def test_nested_queries_do_not_read_an_index_that_is_newer_than_their_snapshot(c
 ])
 def test_read_only_transaction_sees_one_schema_with_its_rows(connection, database_url, change, is_readable):
     connection.execute(SCHEMA)
-    listing = "select attrelid::regclass::text, attname from pg_attribute where attrelid >= 16384 order by 1, 2"
+    listing = "select attrelid::regclass::text, attname from pg_attribute where attrelid >= 16384"
     with psycopg.connect(database_url, autocommit=True) as reader:
         reader.execute("begin read only")
         columns = reader.execute(listing).fetchall()
@@ -268,7 +271,8 @@ def test_read_only_transaction_sees_one_schema_with_its_rows(connection, databas
             assert reader.execute("select count(*) from t").fetchone() == (SHARED_ROW_COUNT,)
 
 
-REPLACE_COLUMN = "alter table t add c int; update t set c = a; alter table t drop a; alter table t rename c to a"
+REPLACE_COLUMN = """alter table t add c int; update t set c = a;
+                    alter table t drop a; alter table t rename c to a"""
 
 
 def test_older_snapshot_sees_the_data_of_a_replaced_column(connection, database_url):
@@ -285,7 +289,10 @@ def test_migration_with_an_older_snapshot_loses_no_row(connection, database_url,
     connection.execute(SCHEMA)
     with psycopg.connect(database_url) as migration:
         migration.execute("select * from owners")
-        connection.execute("insert into t values (1, 1, 5, '', 0)" + "; delete from owners" * changes_read_rows)
-        with pytest.raises(psycopg.errors.SerializationFailure) if changes_read_rows else contextlib.nullcontext():
+        connection.execute("insert into t values (1, 1, 5, '', 0)")
+        if changes_read_rows:
+            connection.execute("delete from owners")
+            pytest.raises(psycopg.errors.SerializationFailure, migration.execute, REPLACE_COLUMN)
+        else:
             migration.execute(REPLACE_COLUMN)
     assert connection.execute("select a from t where id = 1").fetchone() == (5,)

@@ -76,4 +76,13 @@ const Table* VirtualTableRegistry::GetDescriptor(const Entry& entry) const {
   return entry.table.get();
 }
 
+bool IsRelationColumn(const Table& table, size_t column_index) {
+  constexpr std::pair<std::string_view, std::string_view> kColumns[] = {
+      {"pg_class", "oid"},      {"pg_attribute", "attrelid"}, {"pg_attrdef", "adrelid"},
+      {"pg_index", "indrelid"}, {"pg_index", "indexrelid"},   {"pg_constraint", "conrelid"}};
+  const std::pair<std::string_view, std::string_view> column(table.name, table.columns[column_index].name);
+  return table.kind == TableKind::kVirtual &&
+         std::find(std::begin(kColumns), std::end(kColumns), column) != std::end(kColumns);
+}
+
 }  // namespace tusker::sql

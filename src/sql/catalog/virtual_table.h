@@ -15,12 +15,18 @@
 
 namespace tusker::sql {
 
+// Whether the column holds the OID of the table or index that a row of the system table describes.
+bool IsRelationColumn(const Table& table, size_t column_index);
+
 // The executor implements this.
 class VirtualRowSink {
  public:
   // One value for each column. The sink copies the bytes that they point to, and may park or throw.
   virtual void AddRow(std::span<const Value> row) = 0;
   void AddRow(std::initializer_list<Value> row) { AddRow(std::span<const Value>(row.begin(), row.size())); }
+
+  // If set, the query discards the rows whose relation column has another value, so they may be left out.
+  std::optional<Oid> relation_oid;
 
  protected:
   ~VirtualRowSink() = default;

@@ -127,7 +127,14 @@ class VirtualScanOperator final : public Operator, private VirtualRowSink {
 
   void Open() override {
     const VirtualRowProducer& produce_rows = node_.from->table->produce_rows;
-    if (!std::exchange(is_produced_, true) && produce_rows) produce_rows(state_.GetContext(), *this);
+    if (!std::exchange(is_produced_, true) && produce_rows) {
+      if (node_.relation_oid.compiled != nullptr) {
+        OperatorArena arena(state_);
+        const Value value = state_.Evaluate(node_.relation_oid, arena);
+        relation_oid = value.IsNull() ? 0 : static_cast<Oid>(value.GetInteger());
+      }
+      produce_rows(state_.GetContext(), *this);
+    }
     row_index_ = 0;
   }
 

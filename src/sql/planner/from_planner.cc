@@ -1,10 +1,13 @@
 #include "sql/planner/from_planner.h"
 
+#include "io/fiber.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/functions/resolve.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/expression_analysis.h"
 #include "sql/planner/node_builders.h"
 #include "sql/planner/query_planner.h"
+#include "sql/planner/selectivity.h"
 #include "sql/planner/simplifier.h"
 
 namespace tusker::sql {
@@ -174,6 +177,34 @@ PlanNode* PlanSubqueryItem(PlanningContext& context, const BoundFrom& from) {
   PlanNode* node =
       query != nullptr ? PlanQueryInto(context, *query, from.first_column) : PlanSetOperation(context, from);
   return from.is_lateral ? node : AddMaterialize(context, node);
+}
+
+double EstimateIndexedValueCount(PlanningContext& context, const BoundFrom& from, ColumnId column) {
+  io::CheckStackDepth();
+  if (from.kind == FromKind::kJoin) {
+    return std::max(EstimateIndexedValueCount(context, *from.left, column),
+                    EstimateIndexedValueCount(context, *from.right, column));
+  }
+  if (column - from.first_column >= from.column_count) return 0;
+  if (from.kind == FromKind::kTable && from.table->kind == TableKind::kTable) {
+    const TableSource& table = context.GetTableSource(from);
+    for (const IndexSource& index : table.indexes) {
+      if (index.parts.empty() || !index.predicate.empty()) continue;
+      BoundExpression* key = index.parts[0].expression;
+      if (key->kind == ExpressionKind::kColumn && key->index == column)
+        return EstimateGroupCount(context, {key}, table.row_count);
+    }
+  }
+  double value_count = 0;
+  BoundExpression* reference = context.MakeColumnReference(column);
+  for (const BoundQuery* query : {FindInlinedQuery(from), from.left_query, from.right_query}) {
+    if (query == nullptr) continue;
+    const BoundExpression* output = StripCasts(FindOutput(*query, from, column));
+    if (!AcceptsCondition(*query, from, *reference)) return 0;
+    if (query->from != nullptr && output->kind == ExpressionKind::kColumn)
+      value_count = std::max(value_count, EstimateIndexedValueCount(context, *query->from, output->index));
+  }
+  return value_count;
 }
 
 bool TryPushCondition(PlanningContext& context, const BoundFrom& from, BoundExpression* condition) {

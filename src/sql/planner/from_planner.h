@@ -26,4 +26,8 @@ CtePlan& GetCtePlan(PlanningContext& context, BoundCte& cte);
 // it is opened only once.
 PlanNode* AddMaterialize(PlanningContext& context, PlanNode* input);
 
+// If an equality on `column` that is pushed into `from` would reach an index, the number of distinct values
+// there. Otherwise zero.
+double EstimateIndexedValueCount(PlanningContext& context, const BoundFrom& from, ColumnId column);
+
 }  // namespace tusker::sql

@@ -2,12 +2,14 @@
 
 #include "common/error.h"
 #include "io/fiber.h"
+#include "sql/catalog/virtual_table.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/from_planner.h"
 #include "sql/planner/join_search.h"
 #include "sql/planner/node_builders.h"
 #include "sql/planner/query_planner.h"
+#include "sql/planner/selectivity.h"
 #include "sql/planner/simplifier.h"
 
 namespace tusker::sql {
@@ -127,6 +129,46 @@ void ReduceOuterJoins(JoinGroup& group, const ExpressionList& enclosing_conditio
     group.conjuncts.insert(group.conjuncts.end(), removed.group->conjuncts.begin(),
                            removed.group->conjuncts.end());
     return ReduceOuterJoins(group, enclosing_conditions);
+  }
+}
+
+// A subquery is planned once, before the join search. It becomes lateral if a table with few selected rows
+// joins it on an indexed column, so that each of those rows does a lookup. Returns that equality, or null.
+const BoundExpression* FindLookupCondition(PlanningContext& context, const JoinGroup& group,
+                                           const JoinItem& item) {
+  constexpr double kMinValuesPerLookup = 10;
+  for (BoundExpression* conjunct : group.conjuncts) {
+    const std::optional<ColumnComparison> match = MatchComparison(conjunct, item.columns);
+    if (!match || match->comparison != Comparison::kEqual ||
+        match->subject->kind != ExpressionKind::kColumn || match->operand->kind != ExpressionKind::kColumn) {
+      continue;
+    }
+    const auto outer = std::find_if(group.items.begin(), group.items.end(), [&](const JoinItem& other) {
+      return other.table != nullptr && other.columns.Contains(match->operand->index);
+    });
+    if (outer == group.items.end()) continue;
+    ExpressionList filters;
+    std::copy_if(group.conjuncts.begin(), group.conjuncts.end(), std::back_inserter(filters),
+                 [&](const BoundExpression* filter) { return outer->columns.ContainsColumnsOf(*filter); });
+    const double lookup_count =
+        outer->table->row_count * EstimateSelectivity(context, filters, outer->columns);
+    if (lookup_count * kMinValuesPerLookup <
+        EstimateIndexedValueCount(context, *item.subquery, match->subject->index))
+      return conjunct;
+  }
+  return nullptr;
+}
+
+// Drivers describe one table at a time, which should not cost a listing of all.
+void RestrictVirtualScan(const JoinGroup& group, const JoinItem& item) {
+  auto& scan = item.plan->As<VirtualScanNode>();
+  for (BoundExpression* conjunct : group.conjuncts) {
+    const std::optional<ColumnComparison> match = MatchComparison(conjunct, item.columns);
+    if (match && match->comparison == Comparison::kEqual && match->subject->kind == ExpressionKind::kColumn &&
+        IsRelationColumn(*scan.from->table, match->subject->index - scan.from->first_column) &&
+        ColumnSet().ContainsColumnsOf(*match->operand) && !ContainsExpression(*match->operand, IsSubquery)) {
+      scan.relation_oid.bound = match->operand;
+    }
   }
 }
 
@@ -333,9 +375,12 @@ class GroupBuilder {
         item.outer_columns.Remove(item.columns);
         Complete(*item.group, item.conditions);
       }
+      if (item.plan != nullptr && item.plan->kind == PlanKind::kVirtualScan) RestrictVirtualScan(group, item);
       if (item.subquery == nullptr) continue;
+      const BoundExpression* lookup = FindLookupCondition(context_, group, item);
       std::erase_if(group.conjuncts, [&](BoundExpression* conjunct) {
-        const bool is_pushed = item.columns.IsUsedBy(*conjunct) && !other_columns.IsUsedBy(*conjunct) &&
+        const bool is_pushed = item.columns.IsUsedBy(*conjunct) &&
+                               (!other_columns.IsUsedBy(*conjunct) || conjunct == lookup) &&
                                TryPushCondition(context_, *item.subquery, conjunct);
         if (is_pushed) item.outer_columns.AddColumnsOf(*conjunct);
         return is_pushed;

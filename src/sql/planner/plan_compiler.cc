@@ -150,6 +150,7 @@ class PlanCompiler {
       case PlanKind::kScan:
         return VisitScan(node.As<ScanNode>(), needed, used);
       case PlanKind::kVirtualScan:
+        CompileExpression(node.As<VirtualScanNode>().relation_oid, used, false);
         return VisitVirtualScan(node.As<VirtualScanNode>(), needed);
       case PlanKind::kValues:
         return VisitValues(node.As<ValuesNode>(), used);

@@ -138,6 +138,8 @@ struct ScanNode : PlanNodeOf<PlanKind::kScan> {
 
 struct VirtualScanNode : PlanNodeOf<PlanKind::kVirtualScan> {
   const BoundFrom* from = nullptr;
+  PlanExpression
+      relation_oid;    // If present, a filter above keeps only rows about this relation. Uses no column.
   ColumnList columns;  // Compiled.
 };
 

@@ -87,6 +87,39 @@ TEST_F(PlanChoiceTest, PushesKeysIntoAGroupedView) {
   }
 }
 
+TEST_F(PlanChoiceTest, LooksUpAFewRowsInAUnion) {
+  constexpr std::string_view kQuery =
+      "SELECT count(*) FROM sections s JOIN (SELECT section_id FROM seats UNION ALL SELECT id FROM sections) "
+      "u "
+      "ON u.section_id = s.id WHERE s.id < 4";
+  EXPECT_THAT(Explain(kQuery), Not(HasSubstr("Seq Scan on seats")));
+  EXPECT_EQ(Query(kQuery), "153");
+}
+
+TEST_F(PlanChoiceTest, PrefersTheSelectiveIndexWithoutStatistics) {
+  Execute(R"(CREATE TABLE orders (id int PRIMARY KEY, status text, customer int, total int);
+    CREATE INDEX by_status ON orders (status);
+    CREATE INDEX by_customer ON orders (customer);
+    CREATE INDEX by_status_again ON orders (status);
+    INSERT INTO orders SELECT n, CASE WHEN n % 5000 = 0 THEN 'open' ELSE 'done' END, n % 200, n FROM generate_series(1, 20000) n)");
+  EXPECT_THAT(Explain("SELECT total FROM orders WHERE status = 'done' AND customer = 7"),
+              HasSubstr("by_customer"));
+  EXPECT_THAT(Explain("SELECT total FROM orders WHERE status = 'open' AND customer = 7"),
+              HasSubstr("by_status"));
+}
+
+TEST_F(PlanChoiceTest, DescribesOneRelationLikeAll) {
+  for (const std::string name : {"seats", "free_seats", "pg_class"}) {
+    for (const std::string source :
+         {"pg_class WHERE oid", "pg_attribute WHERE attrelid", "pg_index WHERE indrelid",
+          "pg_index WHERE indexrelid", "pg_constraint WHERE conrelid"}) {
+      const std::string query = "SELECT count(*) FROM " + source;
+      const std::string relation = " = '" + name + "'::regclass";
+      EXPECT_EQ(Query(query + relation), Query(query + "::text::oid" + relation)) << query << relation;
+    }
+  }
+}
+
 TEST_F(PlanChoiceTest, UsesIndexOrder) {
   EXPECT_THAT(Explain("SELECT * FROM seats ORDER BY section_id DESC, number DESC LIMIT 3"),
               Not(HasSubstr("Sort")));

@@ -159,7 +159,10 @@ void TransactionBlock::Commit() {
     session_.EndPortalExecutions();
     if (scope_->catalog.attachment != nullptr) RunDeferredChecks();
     const uint64_t commit_lsn = scope_->catalog.Commit([this] { return scope_->transaction.Commit(); });
-    if (commit_lsn != 0) session_.data.has_committed = true;
+    if (commit_lsn != 0) {
+      session_.data.has_committed = true;
+      session_.data.database.GetEngine().ThrottleWriter();
+    }
   }
   End(/*is_committed=*/true);
 }

@@ -56,6 +56,12 @@ Value SystemScan::MakeIntegerVector(Oid element_type, std::span<const int64_t> e
 }
 
 void SystemScan::VisitTables(absl::FunctionRef<void(const Table&)> visit, bool includes_system) const {
+  if (sink_.relation_oid) {
+    const Table* table = catalog.FindTable(*sink_.relation_oid);
+    if (table == nullptr) table = catalog.FindIndex(*sink_.relation_oid).table;
+    if (table != nullptr && (includes_system || table->kind != TableKind::kVirtual)) visit(*table);
+    return;
+  }
   if (includes_system) catalog.GetVirtualTables().VisitAll(visit);
   for (const auto& [oid, table] : catalog.GetTables()) visit(*table);
 }
