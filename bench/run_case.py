@@ -13,6 +13,7 @@ import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -33,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--programs", type=Path, default=DEFAULT_PROGRAM_DIRECTORY,
                         help="the directory of the servers; the load generator is always this checkout's")
     parser.add_argument("--client", type=Path, default=DEFAULT_PROGRAM_DIRECTORY / "tusker")
+    parser.add_argument("--client-libraries", metavar="DIRECTORY",
+                        help="run the load generator with the libpq in this directory")
     parser.add_argument("--compute-cpus", default="0-15")
     # The disk's interrupts and completion workers run on the last CPU of the measured machines.
     parser.add_argument("--storage-cpus", default="16-20,31")
@@ -44,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--slow-seconds", type=int, default=0, metavar="COUNT",
                         help="list this many seconds with the highest p99")
     parser.add_argument("--threads", action="store_true",
-                        help="list the CPU time, run queue time and wake-ups of each kind of thread at the peak")
+                        help="list each kind of thread's CPU time, run queue time and wake-ups at the peak")
     parser.add_argument("--output", type=Path, help="write the report to this JSON file")
     parser.add_argument("case", nargs="+", help="the arguments of `tusker bench`")
     return parser.parse_args()
@@ -78,10 +81,10 @@ def print_figures(report: dict[str, Any]) -> None:
 
 
 def print_slow_seconds(timeline: list[dict[str, Any]], count: int) -> None:
-    columns = ["p50_ms", "p99_ms", "read_p99_ms", "write_p99_ms", "client_delay_p99_ms", "units", "page_misses"]
-    slowest = sorted(range(len(timeline)), key=lambda index: -timeline[index]["p99_ms"])[:count]
+    columns = ["p50_ms", "p99_ms", "read_p99_ms", "client_delay_p99_ms", "units", "page_misses"]
+    slowest = sorted(((second["p99_ms"], index) for index, second in enumerate(timeline)), reverse=True)
     print("#second", *columns)
-    for index in sorted(slowest):
+    for index in sorted(index for _, index in slowest[:count]):
         print(index, *(format_value(timeline[index][column]) for column in columns))
 
 
@@ -123,7 +126,7 @@ def read_thread_times(data_directory: Path) -> dict[str, tuple[str, list[int]]]:
             if bytes(data_directory) in (process / "cmdline").read_bytes():
                 for thread in process.glob("task/*"):
                     name = (thread / "comm").read_text().strip().rstrip("-0123456789")
-                    threads[thread.name] = name, [int(text) for text in (thread / "schedstat").read_text().split()]
+                    threads[thread.name] = name, list(map(int, (thread / "schedstat").read_text().split()))
     return threads
 
 
@@ -132,7 +135,8 @@ def print_thread_times(before: dict[str, tuple[str, list[int]]], after: dict[str
     rates = collections.defaultdict(list)
     for thread_id in before.keys() & after.keys():
         name, end_values = after[thread_id]
-        rates[name].append([(end - start) / duration_seconds for start, end in zip(before[thread_id][1], end_values)])
+        pairs = zip(before[thread_id][1], end_values)
+        rates[name].append([(end - start) / duration_seconds for start, end in pairs])
     print("#threads count cores busiest run_queue_cores wakeups_per_ms")
     for name, rows in sorted(rates.items()):
         cpu_ns, wait_ns, slice_count = (sum(column) for column in zip(*rows))
@@ -151,6 +155,8 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
     perf_path = arguments.data_dir / "perf.data"
     command = ["taskset", "-c", arguments.client_cpus, arguments.client, "--data-dir", arguments.data_dir,
                "--json", "bench", *arguments.case]
+    if arguments.client_libraries:
+        environment = {**environment, "LD_LIBRARY_PATH": arguments.client_libraries}
     start_time, start_stolen_seconds = time.monotonic(), read_stolen_seconds()
     log_offsets: dict[Path, int] = {}
     client_lines = []
@@ -167,7 +173,7 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
                 continue
             # Stalls during the data load are of no interest.
             log_offsets = log_offsets or {
-                path: path.stat().st_size for path in arguments.data_dir.glob("nodes/**/*log") if path.is_file()}
+                path: path.stat().st_size for path in arguments.data_dir.glob("nodes/**/log")}
             peak_second_count += match[1] == "peak"
             if arguments.threads and match[1] == "peak" and peak_second_count in THREAD_SAMPLE_SECONDS:
                 thread_samples.append(read_thread_times(arguments.data_dir))
@@ -192,7 +198,8 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
             log_texts[role] += path.read_bytes()[offset:].decode(errors="replace") if path.exists() else ""
         print_stalls(log_texts)
     if len(thread_samples) == 2:
-        print_thread_times(thread_samples[0], thread_samples[1], THREAD_SAMPLE_SECONDS[1] - THREAD_SAMPLE_SECONDS[0])
+        first_second, last_second = THREAD_SAMPLE_SECONDS
+        print_thread_times(thread_samples[0], thread_samples[1], last_second - first_second)
     if profiler is not None:
         profiler.wait()
         print_profile(perf_path)
@@ -208,6 +215,7 @@ def main() -> int:
     launcher = [arguments.programs / "tusker", "--data-dir", arguments.data_dir]
     subprocess.run([*launcher, "up", "--compute-cpus", arguments.compute_cpus, "--storage-cpus",
                     arguments.storage_cpus, *arguments.up_flag], env=environment, check=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     try:
         return run_case(arguments, environment)
     finally:

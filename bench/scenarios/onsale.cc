@@ -4,6 +4,7 @@
 
 #include "bench/onsale/disturbances.h"
 #include "bench/onsale/onsale_workload.h"
+#include "bench/scenarios/resize_control.h"
 #include "bench/scenarios/scenarios.h"
 
 namespace tusker::bench {
@@ -152,6 +153,7 @@ Report RunOnSale(const BenchOptions& options) {
                      /*waits=*/true);
   }
 
+  const ScopedResizeOptions resize_options(target, options);
   const int peak_seconds = plan.phases[2].duration_seconds;
   const int fault_second = plan.GetStartSecond("peak") + peak_seconds / 3;
   const Disturbance disturbance = FindDisturbance(options.variant);
