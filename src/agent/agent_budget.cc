@@ -165,6 +165,7 @@ void Agent::SurveyNeighbors() {
 
 void Agent::DescribeBudget(control::Heartbeat& heartbeat) {
   const Resources uncommitted = budget_.GetUncommitted();
+  heartbeat.budget_bytes = budget_.GetBudget().bytes;
   heartbeat.free_units = std::max(uncommitted.units, 0);
   heartbeat.free_bytes = std::max<int64_t>(uncommitted.bytes, 0);
   if (shortage_start_ns_ == 0 || io::GetMonotonicNs() - shortage_start_ns_ < kShortageReportDelayNs) return;

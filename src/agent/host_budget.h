@@ -14,8 +14,7 @@ struct Resources {
   int64_t bytes = 0;
 };
 
-// A compute starts with this memory grant, and an idle one needs no more.
-inline constexpr int64_t kInitialMemoryBytes = 6 * kMiB;
+using control::kInitialMemoryBytes;
 
 // Reserved units (a minimum size, or a schedule that is near) are kept for their database, and so is the
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes

@@ -71,6 +71,8 @@ struct Handover {
 
 // A memory grant that covers the cap of whatever size is granted.
 inline constexpr int64_t kWholeCap = 0;
+// A compute starts with this memory grant, and an idle one needs no more.
+inline constexpr int64_t kInitialMemoryBytes = 6 * kMiB;
 
 // The agent writes this file and runs `tusker-compute FILE`.
 struct ComputeConfig {

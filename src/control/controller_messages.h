@@ -47,7 +47,8 @@ struct Heartbeat {
   int64_t free_bytes = 0;
   // While the host is short: idle databases whose departure would help, the best first.
   std::vector<DatabaseId> movable_ids;
-  TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids)
+  int64_t budget_bytes = 0;
+  TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes)
 };
 
 // What one database has used in one hour, as one meter has counted it so far.

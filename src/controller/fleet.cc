@@ -427,20 +427,27 @@ std::vector<Candidate> Fleet::ListCandidates(control::NodeRole role) const {
 
 absl::Status Fleet::CheckHostHasRoom(const std::string& host, const control::Assignment& assignment) const {
   std::vector<const control::Assignment*> assignments = {&assignment};
+  int64_t database_count = 1;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    const bool reserves_units = record.assignment.min_units > 1 || !record.assignment.schedules.empty();
-    if (reserves_units && record.state <= DatabaseState::kReady && id != assignment.database_id &&
-        record.host == host) {
+    if (record.state > DatabaseState::kReady || id == assignment.database_id || record.host != host) continue;
+    ++database_count;
+    if (record.assignment.min_units > 1 || !record.assignment.schedules.empty())
       assignments.push_back(&record.assignment);
-    }
   }
   const NodeRecord* const node = store_.FindNode(host);
   const int budget_units = node != nullptr ? node->budget_units : 0;
-  const int peak_units = GetPeakReservedUnits(assignments, GetWallTimeUs());
-  if (peak_units <= budget_units) return absl::OkStatus();
-  return absl::ResourceExhaustedError(
-      fmt::format("minimum sizes and schedules would need {} units of host {} at once, and its budget is {}",
-                  peak_units, host, budget_units));
+  if (const int peak_units = GetPeakReservedUnits(assignments, GetWallTimeUs()); peak_units > budget_units) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "minimum sizes and schedules would need {} units of host {} at once, and its budget is {}",
+        peak_units, host, budget_units));
+  }
+  const int64_t budget_bytes = nodes_.GetLastHeartbeat(host).budget_bytes;  // Zero if it is not known.
+  const int64_t peak_bytes =
+      GetPeakScheduledBytes(assignments, GetWallTimeUs()) + database_count * control::kInitialMemoryBytes;
+  if (budget_bytes == 0 || peak_bytes <= budget_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "idle databases and schedules would need {} MiB of host {} at once, and its budget is {} MiB",
+      peak_bytes / kMiB, host, budget_bytes / kMiB));
 }
 
 absl::StatusOr<std::string> Fleet::ChooseHost(const control::Assignment& assignment) const {

@@ -17,6 +17,25 @@ void SortByPreference(std::vector<Candidate>& candidates) {
 
 storage::Member MakeMember(const NodeRecord& node) { return {node.name, node.address, node.zone}; }
 
+template <typename GetReserved>
+int64_t FindPeakSum(const std::vector<const control::Assignment*>& assignments, int64_t now_us,
+                    GetReserved get_reserved) {
+  // The sum rises only when a reservation begins.
+  std::vector<int64_t> times_us = {now_us};
+  for (const control::Assignment* assignment : assignments) {
+    for (const control::Schedule& schedule : assignment->schedules) {
+      times_us.push_back(std::max(now_us, schedule.start_time_us - control::kScheduleReservationLeadUs));
+    }
+  }
+  int64_t peak_sum = 0;
+  for (const int64_t time_us : times_us) {
+    int64_t sum = 0;
+    for (const control::Assignment* assignment : assignments) sum += get_reserved(*assignment, time_us);
+    peak_sum = std::max(peak_sum, sum);
+  }
+  return peak_sum;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate> storage_nodes) {
@@ -75,22 +94,19 @@ absl::StatusOr<std::vector<storage::Member>> ReplaceDownMembers(std::vector<Cand
 }
 
 int GetPeakReservedUnits(const std::vector<const control::Assignment*>& assignments, int64_t now_us) {
-  // The sum rises only when a reservation begins.
-  std::vector<int64_t> times_us = {now_us};
-  for (const control::Assignment* assignment : assignments) {
-    for (const control::Schedule& schedule : assignment->schedules) {
-      times_us.push_back(std::max(now_us, schedule.start_time_us - control::kScheduleReservationLeadUs));
-    }
-  }
-  int peak_units = 0;
-  for (const int64_t time_us : times_us) {
-    int units = 0;
-    for (const control::Assignment* assignment : assignments) {
-      units += control::GetReservedUnits(*assignment, time_us, time_us) - 1;
-    }
-    peak_units = std::max(peak_units, units);
-  }
-  return peak_units;
+  return static_cast<int>(
+      FindPeakSum(assignments, now_us, [](const control::Assignment& assignment, int64_t time_us) {
+        return control::GetReservedUnits(assignment, time_us, time_us) - 1;
+      }));
+}
+
+int64_t GetPeakScheduledBytes(const std::vector<const control::Assignment*>& assignments, int64_t now_us) {
+  return FindPeakSum(assignments, now_us, [](const control::Assignment& assignment, int64_t time_us) {
+    const int units = control::GetScheduledUnits(assignment, time_us, time_us);
+    return units == 0 ? 0
+                      : UnitScale{assignment.pool_bytes_per_unit}.GetMemoryCapBytes(units) -
+                            control::kInitialMemoryBytes;
+  });
 }
 
 }  // namespace tusker::controller

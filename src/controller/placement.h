@@ -32,5 +32,7 @@ absl::StatusOr<std::vector<storage::Member>> ReplaceDownMembers(std::vector<Cand
 
 // The most units, above the first of each database, that the assignments reserve together from `now_us` on.
 int GetPeakReservedUnits(const std::vector<const control::Assignment*>& assignments, int64_t now_us);
+// The most memory, above the initial grant of each database, that their schedules reserve together.
+int64_t GetPeakScheduledBytes(const std::vector<const control::Assignment*>& assignments, int64_t now_us);
 
 }  // namespace tusker::controller

@@ -46,6 +46,8 @@ def test_statement_waits_for_memory_that_a_schedule_holds(start_cluster):
     cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--budget-memory-mib=182")
     cluster.create_database("a")
     url = cluster.create_database("b")
+    refusal = cluster.run("db", "schedule", "a", "--at", "+1h", "--units", 9, "--for", "1h", check=False)
+    assert "202 MiB" in refusal.stderr and "budget is 182 MiB" in refusal.stderr
     schedule_id = add_schedule(cluster, "a", 8, start="+100s")
     wait_until(lambda: read_metric(cluster, "tusker_host_committed_memory_bytes") >= 182 * MIB)
     with ThreadPoolExecutor() as executor:
