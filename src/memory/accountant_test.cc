@@ -54,6 +54,23 @@ TEST(AccountantTest, GrowWaitsForLargerCapAndFailsPastMaximum) {
   EXPECT_EQ(accountant.GetUsedBytes(), 50 * kMiB);
 }
 
+TEST(AccountantTest, AsksOnceBeforeItExceedsTheGrant) {
+  Accountant accountant(52 * kMiB);
+  int request_count = 0;
+  accountant.SetGrantHandler([&] { ++request_count; });
+  accountant.SetGrant(6 * kMiB);
+  Reservation sort(accountant, Consumer::kOperators);
+  EXPECT_TRUE(sort.TryGrow(6 * kMiB));
+  EXPECT_EQ(request_count, 0);
+  EXPECT_FALSE(sort.TryGrow(1));
+  EXPECT_FALSE(sort.TryGrowOrReclaim(1));
+  EXPECT_EQ(request_count, 1);
+  accountant.SetGrant(Accountant::kUnlimited);
+  EXPECT_TRUE(sort.TryGrow(20 * kMiB));
+  accountant.SetGrant(6 * kMiB);
+  EXPECT_EQ(request_count, 2);
+}
+
 TEST(AccountantTest, MeasuresByChargedBytesDespiteReleases) {
   Accountant accountant;
   int measurement_count = 0;
