@@ -107,7 +107,7 @@ class ClusterControl:
         self._get_backup_directory(name).rename(self.nodes[name]["data_dir"])
 
     def wipe(self, name: str) -> None:
-        """The storage node `name` must not be running."""
+        """The node `name` must not be running."""
         self._log(f"wipe {name}")
         shutil.rmtree(self.nodes[name]["data_dir"])
 

@@ -33,6 +33,7 @@ FAULT_WEIGHTS = {
     "roll_back_storage_and_crash": 2, "kill_everything": 2, "stop_random_nodes": 4,
     "change_membership": 2, "change_membership_and_crash": 3,
     "rebuild_index": 1, "rebuild_index_and_crash": 2, "move_database": 3, "move_database_and_crash": 3,
+    "wipe_etcd": 1, "wipe_etcd_and_crash": 2,
 }
 
 
@@ -181,6 +182,17 @@ class Nemesis:
         self._kill_or_pause(self._choose("etcd", 1, 3) + self._choose("controller", 0, 1))
         self._kill_or_pause(self._choose("storage", 0, 2))
         self._hold(1, 12)
+
+    def _wipe_etcd(self) -> None:
+        """Follows docs/backups.md, without a snapshot."""
+        self._control.kill(self._control.get_names("etcd", "controller"))
+        for name in self._control.get_names("etcd"):
+            self._control.wipe(name)
+
+    def wipe_etcd(self) -> None:
+        self._set_impact("none")
+        self._wipe_etcd()
+        self._hold(0, 3)
 
     def stop_agents(self) -> None:
         self._set_impact("none")
@@ -339,6 +351,16 @@ class Nemesis:
         self._wait_for_recovery()
         if control.database_status["host"] != arguments[-1]:
             control.run(*arguments)
+
+    def wipe_etcd_and_crash(self) -> None:
+        """The new leader must find the database while its host, or some of its copies, do not answer."""
+        control = self._control
+        self._wipe_etcd()
+        control.pause(self._get_host_processes()[:2] if self._random.random() < 0.5 else [])
+        control.kill(self._choose("storage", 0, 2) + self._choose(COMPUTE, 0, 1))
+        for name in control.get_names("etcd") + control.get_names("controller"):
+            control.run("node", "start", name)
+        self._hold(0, 8)
 
     def rebuild_index_and_crash(self) -> None:
         with ThreadPoolExecutor() as executor:
