@@ -26,3 +26,27 @@ checker verifies safety and SQLSTATEs, not timing.
 The second rebuild's on-sale reported 22,855 wrong answers, all lookups of past orders. They were the client's: it reused a database that an
 earlier commit had loaded with 2.5 million past orders, and asked for ids up to 3.25 million, above the highest that existed. Its other checks
 passed.
+
+## A fleet on 21 machines
+
+Three zones, each with four 1-core storage nodes and a 2-core machine for etcd and a controller; four 4-core compute hosts; one machine with three
+gateways; one client. Every link but the metrics used TLS. Commit `ed041b9`, with `--replace-after-seconds 20`. Each row is one run.
+
+There were 1,200 databases, of which 1,000 were on one host. 1,195 small ones each inserted a row every 4 s, four of 25 MiB inserted every 20 ms
+at a minimum of 4 units, and each client compared the table with its acknowledgements after every reconnection and at the end. The history checker
+recorded on the last database in the first three runs.
+
+| Fault | Result |
+| --- | --- |
+| A storage node with 600 volumes destroyed | No error and no commit slower than 1 s. Replacement began after 20 s and took 15 s. 64,457 acknowledged rows present; no violation in 57,013 transactions. |
+| The host with 1,000 databases destroyed, and another storage node within seconds | The busy databases committed again after 3.9 to 4.1 s, half of all after 9.8 s, and the last after 15.7 s. The other hosts' sessions stayed. Replacement took 17 s. 51,553 rows present; no violation in 36,834 transactions. |
+| Zone b cut off for 45 s, with the leading controller, an etcd member, three storage nodes and a host of 389 databases | The busy ones after 8.1 to 9.1 s, and the last after 14 s. The new leader took 3 s and the heartbeat timeout 2.5 s; it does not know which databases are busy, so all started at once. 41,162 rows present; no violation in 29,244 transactions. Afterwards the six copies of the checker's database agree. |
+| All three etcd members and controllers killed, and etcd restarted empty | The leader restored 1,200 records from storage within 2 s. No session closed, and every id, host, generation and process id was unchanged. 52 commits took over 1 s, nearly all on one host; the cause was not traced. |
+
+After the partition healed, the host of zone b never came back. Its 389 fenced computes exited, were restarted, found the higher generation and exited
+again, at a load average of 150. The agent was so slow that its handshakes with the controller timed out, so it never learned to remove them. A
+superseded compute now stays idle. With that program installed in place, the host registered within 2 s and had removed nearly all of them 6 s later.
+The local tests had missed it: with four databases, the restarts cost nothing.
+
+Two lesser findings: `tusker usage` over 35 days took 5 s in sequential reads, and 0.4 s with the shards read concurrently; and 4 of 1,000 computes
+found their port of `--compute-ports` taken, and started at the second attempt.

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "io/environment.h"
+#include "io/fiber.h"
 #include "sql/session/local_session.h"
 #include "sql/system/system_catalog.h"
 
@@ -12,6 +13,7 @@ namespace tusker::compute {
 namespace {
 
 constexpr int kFencedExitCode = 3;
+constexpr int64_t kHotPageSaveTimeoutNs = 1 * kSecond;
 // Longer than the workers', because the acknowledgements of a batch arrive about 150 us apart.
 constexpr int64_t kVolumeMaxMeanIdleNs = 200 * kMicrosecond;
 
@@ -94,6 +96,12 @@ void ComputeNode::ConnectToAgent() {
     if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(max_units);
   };
   handlers.hand_over = [this]() -> absl::StatusOr<control::Handover> {
+    // The successor prewarms from the list. The sessions are still served meanwhile.
+    const int64_t deadline_ns = io::GetMonotonicNs() + kHotPageSaveTimeoutNs;
+    ready_resizer_->SaveHotPages(deadline_ns);
+    const page::Lsn list_lsn = volume_->GetAppendedLsn();
+    volume_->RequestFlush(list_lsn);
+    volume_->WaitForCommitPoint(list_lsn, deadline_ns);
     TUSKER_ASSIGN_OR_RETURN(const int lock_holder_count, link_server_->HandOverSessions());
     LogInfo("exiting: the sessions have been handed over");
     // The agent normally ends the process sooner, when it gets the reply.

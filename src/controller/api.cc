@@ -212,6 +212,7 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
   constexpr const char* kRoleNames[] = {"storage", "agent", "gateway", "controller"};
   std::map<std::string, int> database_counts;
   for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state == DatabaseState::kPurging) continue;
     database_counts[record.host] += record.state == DatabaseState::kReady;
     for (const storage::Member& member : record.assignment.members) ++database_counts[member.name];
   }

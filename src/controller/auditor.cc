@@ -230,6 +230,14 @@ void Auditor::RepairCopies(control::DatabaseId id, const std::vector<Copy>& copi
         status.trust == storage::Trust::kTrusted && status.is_membership_committed &&
         std::is_permutation(members.begin(), members.end(), status.members.begin(), status.members.end());
   }
+  const auto lacks_trusted_copy = [&](const storage::Member& member) {
+    return nodes_.IsUp(member.name) && std::none_of(copies.begin(), copies.end(), [&](const Copy& copy) {
+             return copy.node.name == member.name && copy.status.trust == storage::Trust::kTrusted;
+           });
+  };
+  if (record->state == DatabaseState::kDropped &&
+      std::any_of(members.begin(), members.end(), lacks_trusted_copy))
+    membership_.RequestRepair(id);
   const bool can_delete = settled_count == members.size() && record->next_members.empty() && !has_old_entry;
   if (has_old_entry) nodes_.SaveCatalogEntry(*record);
   if (!can_delete) return;

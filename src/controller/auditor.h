@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "controller/fleet.h"
+#include "controller/membership.h"
 #include "controller/usage_ledger.h"
 
 namespace tusker::controller {
@@ -12,11 +12,12 @@ namespace tusker::controller {
 // nodes. Whichever side has the newer record of a database updates the other.
 class Auditor {
  public:
-  Auditor(StateStore& store, NodeRegistry& nodes, Fleet& fleet, UsageLedger& usage,
+  Auditor(StateStore& store, NodeRegistry& nodes, Fleet& fleet, Membership& membership, UsageLedger& usage,
           int64_t inventory_interval_ns)
       : store_(store),
         nodes_(nodes),
         fleet_(fleet),
+        membership_(membership),
         usage_(usage),
         inventory_interval_ns_(inventory_interval_ns) {}
 
@@ -51,6 +52,7 @@ class Auditor {
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
+  Membership& membership_;
   UsageLedger& usage_;
   const int64_t inventory_interval_ns_;
   io::FiberMutex audit_mutex_;

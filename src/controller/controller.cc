@@ -15,10 +15,10 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       store_(etcd_, options_.name),
       nodes_(environment, store_, options_.cluster_key),
       fleet_(environment, store_, nodes_, options_.fleet),
-      auditor_(store_, nodes_, fleet_, usage_, options_.inventory_interval_ns),
+      membership_(environment, store_, nodes_, fleet_, options_.cluster_key, options_.replace_delay_ns),
+      auditor_(store_, nodes_, fleet_, membership_, usage_, options_.inventory_interval_ns),
       failover_(store_, nodes_, fleet_),
       rebalancer_(store_, nodes_, fleet_),
-      membership_(environment, store_, nodes_, fleet_, options_.cluster_key, options_.replace_delay_ns),
       api_({store_, nodes_, fleet_, auditor_, membership_, usage_}, credentials_.api_token,
            options_.client_address) {}
 

@@ -56,10 +56,10 @@ class Controller {
   StateStore store_;
   NodeRegistry nodes_;
   Fleet fleet_;
+  Membership membership_;
   Auditor auditor_;
   Failover failover_;
   Rebalancer rebalancer_;
-  Membership membership_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

@@ -15,8 +15,9 @@ namespace {
 using nlohmann::json;
 
 constexpr int64_t kRequestTimeoutNs = 2 * kSecond;
-// Longer than an election among etcd's members.
-constexpr int64_t kRetryTimeoutNs = 5 * kSecond;
+// When etcd's leader hangs, a request to any member times out until the election has ended, and one to that
+// member afterwards too.
+constexpr int64_t kRetryTimeoutNs = 5 * kRequestTimeoutNs;
 constexpr int64_t kRetryDelayNs = 20 * kMillisecond;
 
 // etcd sends 64-bit integers as strings, and omits those that are zero.

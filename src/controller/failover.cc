@@ -17,20 +17,29 @@ constexpr size_t kMaxConcurrentProbeCount = 512;
 }  // namespace
 
 void Failover::MoveDatabasesOffDeadHosts() {
+  // While no agent is connected, the fault may be this controller's, or the agents may still follow a deposed
+  // one. The first to connect must not get the databases of the others, so the timeout starts only then.
+  const bool has_live_host =
+      std::any_of(store_.GetNodes().begin(), store_.GetNodes().end(), [&](const auto& entry) {
+        return entry.second.role == control::NodeRole::kAgent && nodes_.IsUp(entry.first);
+      });
+  if (std::exchange(term_, store_.GetTerm()) != store_.GetTerm() || !has_live_host)
+    isolation_end_ns_ = io::GetMonotonicNs();
+
   std::set<std::string> silent_hosts;
   int64_t timeout_time_ns = 0;
-  bool has_live_host = false;
+  bool has_destination = false;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role != control::NodeRole::kAgent) continue;
     // The probes overlap the end of the heartbeat timeout.
-    if (const int64_t remaining_ns = control::kHeartbeatTimeoutNs - nodes_.GetSilenceNs(name);
+    if (const int64_t remaining_ns = control::kHeartbeatTimeoutNs - GetSilenceNs(name);
         remaining_ns <= kProbeTimeoutNs) {
       silent_hosts.insert(name);
       timeout_time_ns = std::max(timeout_time_ns, io::GetMonotonicNs() + remaining_ns);
     }
-    has_live_host |= nodes_.IsUp(name) && !node.is_draining;
+    has_destination |= nodes_.IsUp(name) && !node.is_draining;
   }
-  if (silent_hosts.empty() || !has_live_host) return next_probe_times_ns_.clear();
+  if (silent_hosts.empty() || !has_destination) return next_probe_times_ns_.clear();
 
   std::vector<control::ComputeSummary> unreachable_computes;
   for (const auto& [id, record] : store_.GetDatabases()) {
@@ -54,6 +63,10 @@ void Failover::MoveDatabasesOffDeadHosts() {
   }
 }
 
+int64_t Failover::GetSilenceNs(const std::string& host) const {
+  return std::min(nodes_.GetSilenceNs(host), io::GetMonotonicNs() - isolation_end_ns_);
+}
+
 void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, int64_t timeout_time_ns) {
   // If only the agent has died, the compute's sessions should go on.
   std::vector<uint8_t> is_alive(computes.size());
@@ -75,7 +88,7 @@ void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, i
 absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
   const auto change_host = [&](DatabaseRecord& record) -> absl::Status {
     if (record.state != DatabaseState::kReady || !store_.IsAudited(compute.database_id) ||
-        nodes_.GetSilenceNs(record.host) < control::kHeartbeatTimeoutNs) {
+        GetSilenceNs(record.host) < control::kHeartbeatTimeoutNs) {
       return absl::AbortedError("the database is no longer on the failed host");
     }
     TUSKER_ASSIGN_OR_RETURN(const std::string host, fleet_.ChooseHost(record.assignment));

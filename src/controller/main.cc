@@ -40,7 +40,9 @@ int main(int argument_count, char** arguments) {
       "Serves the HTTP API, places databases, and repairs the fleet. Its state is in etcd. SIGHUP reloads "
       "the token and the certificates.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--name", options.name, "Unique in the cluster")->required();
+  app.add_option("--name", options.name, "Unique in the cluster")
+      ->required()
+      ->check([](const std::string& name) { return name.empty() ? "it is empty" : ""; });
   app.add_option("--listen", options.address, "host:port for agents and gateways")->required();
   app.add_option("--api-listen", options.api_address, "host:port of the HTTP API")->required();
   app.add_option("--client-address", options.client_address, "host:port of the gateways, for database URLs")

@@ -19,11 +19,6 @@ bool HasCopies(const DatabaseRecord& record) {
   return record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
 }
 
-bool IsChangingWithoutWriter(const DatabaseRecord& record) {
-  return HasCopies(record) && !record.next_members.empty() &&
-         (record.is_rebuilding || record.state == DatabaseState::kDropped);
-}
-
 }  // namespace
 
 bool Membership::MustLeave(const std::string& node_name) const {
@@ -152,11 +147,30 @@ absl::Status Membership::StartRebuild(const std::string& name) {
   });
 }
 
+bool Membership::AreCopiesTrusted(control::DatabaseId id, const std::vector<storage::Member>& members) {
+  return std::all_of(members.begin(), members.end(), [&](const storage::Member& member) {
+    if (!nodes_.IsUp(member.name)) return true;
+    const auto status = nodes_.GetChannels().Call(
+        member.address, storage::NodeStatusRequest{.volume_ids = {id}}, kCallTimeoutNs);
+    return status.ok() && !status->volumes.empty() && status->volumes[0].trust == storage::Trust::kTrusted;
+  });
+}
+
+bool Membership::MustOpenVolume(const DatabaseRecord& record) const {
+  if (record.is_rebuilding) return HasCopies(record);
+  return record.state == DatabaseState::kDropped &&
+         (!record.next_members.empty() || repair_ids_.contains(record.assignment.database_id));
+}
+
 void Membership::ChangeVolumesWithoutWriters() {
+  std::erase_if(repair_ids_, [&](control::DatabaseId id) {
+    const DatabaseRecord* const record = store_.FindDatabase(id);
+    return record == nullptr || record->state != DatabaseState::kDropped;
+  });
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
     // Opening a volume under an old record would fence the writer of a database that was undropped since.
-    if (IsChangingWithoutWriter(record) && (record.is_rebuilding || store_.IsAudited(id))) ids.push_back(id);
+    if (MustOpenVolume(record) && (record.is_rebuilding || store_.IsAudited(id))) ids.push_back(id);
   }
   io::ForEachConcurrently(ids.size(), kMaxConcurrentChangeCount, [&](size_t index) {
     const absl::Status status = ChangeWithoutWriter(ids[index]);
@@ -167,7 +181,7 @@ void Membership::ChangeVolumesWithoutWriters() {
 absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
   DatabaseRecord initial;
   TUSKER_RETURN_IF_ERROR(fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
-    if (!IsChangingWithoutWriter(record)) return absl::AbortedError("the change has ended");
+    if (!MustOpenVolume(record)) return absl::AbortedError("the change has ended");
     record.controller_generation = fleet_.MakeGeneration(record);
     initial = record;
     return absl::OkStatus();
@@ -182,7 +196,7 @@ absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
   absl::Status status =
       initial.is_rebuilding
           ? volume::RebuildVolume(environment_, options, io::GetMonotonicNs() + kAttemptTimeoutNs)
-          : OpenAndChangeMembers(options, initial.next_members);
+          : OpenUntilSettled(options, initial.next_members);
 
   const DatabaseRecord* const stored = store_.FindDatabase(id);
   if (store_.IsLeader() && (stored == nullptr || stored->state == DatabaseState::kPurging)) {
@@ -205,22 +219,22 @@ absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
   });
 }
 
-absl::Status Membership::OpenAndChangeMembers(const volume::QuorumVolumeOptions& options,
-                                              const std::vector<storage::Member>& next_members) {
+absl::Status Membership::OpenUntilSettled(const volume::QuorumVolumeOptions& options,
+                                          const std::vector<storage::Member>& next_members) {
   const int64_t deadline_ns = io::GetMonotonicNs() + kAttemptTimeoutNs;
   memory::Accountant accountant;
   TUSKER_ASSIGN_OR_RETURN(const auto volume,
                           volume::QuorumVolume::Open(environment_, accountant, options, deadline_ns));
-  volume->ChangeMembers(next_members);
+  if (!next_members.empty()) volume->ChangeMembers(next_members);
   bool is_changing = true;
   while (is_changing && io::GetMonotonicNs() < deadline_ns) {
     io::SleepFor(kPollIntervalNs);
+    if (AreCopiesTrusted(options.volume_id, options.members)) repair_ids_.erase(options.volume_id);
     const DatabaseRecord* const record = store_.FindDatabase(options.volume_id);
-    is_changing =
-        record != nullptr && IsChangingWithoutWriter(*record) && record->next_members == next_members;
+    is_changing = record != nullptr && MustOpenVolume(*record) && record->next_members == next_members;
   }
   volume->Close();
-  return is_changing ? absl::DeadlineExceededError("the newcomer is still copying") : absl::OkStatus();
+  return is_changing ? absl::DeadlineExceededError("a storage node is still copying") : absl::OkStatus();
 }
 
 }  // namespace tusker::controller

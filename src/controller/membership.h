@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/fleet.h"
 #include "volume/options.h"
 
@@ -23,6 +25,9 @@ class Membership {
   void ReplaceMembers();
   void ChangeVolumesWithoutWriters();
 
+  // Has a dropped volume opened, so that its restarted and wiped members become trusted again.
+  void RequestRepair(control::DatabaseId id) { repair_ids_.insert(id); }
+
   // Stores the goal of replacing the three members that are down. The operator has confirmed that they are
   // destroyed.
   absl::Status StartRebuild(const std::string& name);
@@ -34,9 +39,11 @@ class Membership {
       const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const;
   absl::Status AdvanceChange(control::DatabaseId id);
   bool IsCommitted(control::DatabaseId id, const std::vector<storage::Member>& members);
+  bool AreCopiesTrusted(control::DatabaseId id, const std::vector<storage::Member>& members);
+  bool MustOpenVolume(const DatabaseRecord& record) const;
   absl::Status ChangeWithoutWriter(control::DatabaseId id);
-  absl::Status OpenAndChangeMembers(const volume::QuorumVolumeOptions& options,
-                                    const std::vector<storage::Member>& next_members);
+  absl::Status OpenUntilSettled(const volume::QuorumVolumeOptions& options,
+                                const std::vector<storage::Member>& next_members);
 
   const io::Environment environment_;
   StateStore& store_;
@@ -44,6 +51,7 @@ class Membership {
   Fleet& fleet_;
   const std::string cluster_key_;
   const int64_t replace_delay_ns_;
+  std::set<control::DatabaseId> repair_ids_;
 };
 
 }  // namespace tusker::controller

@@ -30,20 +30,30 @@ void Prewarmer::StartPrewarm() {
 
 void Prewarmer::SaveIfDue(int64_t now_ns, size_t max_page_count) {
   if (last_save_ns_ == 0) last_save_ns_ = now_ns;
-  if (now_ns - last_save_ns_ < kSaveIntervalNs) return;
+  max_page_count_ = max_page_count;
+  if (now_ns - last_save_ns_ >= kSaveIntervalNs && RequestSaveIfChanged()) last_save_ns_ = now_ns;
+}
+
+void Prewarmer::SaveNow(int64_t deadline_ns) {
+  // A pool that is still being filled from the list has nothing to add to it.
+  if (max_page_count_ == 0 || is_prewarm_requested_) return;
+  RequestSaveIfChanged();
+  while (is_running_ && io::GetMonotonicNs() < deadline_ns) io::SleepFor(kPollIntervalNs);
+}
+
+bool Prewarmer::RequestSaveIfChanged() {
   const buffer::PoolStatistics pool = pool_.GetStatistics();
   const int64_t change_count = pool.miss_count - pool.scan_miss_count;
   const int64_t resident_count = pool.resident_bytes / static_cast<int64_t>(page::kPageBytes);
   // Inserts fill the pool without a miss.
   if (std::max(change_count - saved_change_count_, resident_count - saved_resident_count_) <
       std::max(kMinChangedPageCount, resident_count / kChangedPageDivisor))
-    return;
+    return false;
   saved_change_count_ = change_count;
   saved_resident_count_ = resident_count;
-  last_save_ns_ = now_ns;
-  max_page_count_ = max_page_count;
   is_save_requested_ = true;
   StartFiber();
+  return true;
 }
 
 void Prewarmer::StartFiber() {

@@ -21,8 +21,13 @@ class Prewarmer {
   void CancelPrewarm() { is_prewarm_requested_ = false; }
   // Saves the list if the pool's content has changed enough since the last save, which was long enough ago.
   void SaveIfDue(int64_t now_ns, size_t max_page_count);
+  // The same without the interval, and with the `max_page_count` of the last SaveIfDue. Parks until the list
+  // is in the log, or until the deadline.
+  void SaveNow(int64_t deadline_ns);
 
  private:
+  // Returns false if the pool's content has changed too little.
+  bool RequestSaveIfChanged();
   void StartFiber();
   void Prewarm();
   void Save();

@@ -54,6 +54,8 @@ void Resizer::RequestShrink(int max_units) {
   });
 }
 
+void Resizer::SaveHotPages(int64_t deadline_ns) { controller_->SaveHotPages(deadline_ns); }
+
 control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }
 
 std::vector<control::ResizeEvent> Resizer::GetHistory() {

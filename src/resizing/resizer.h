@@ -69,6 +69,8 @@ class Resizer {
   // Why work waits for the host below the limits of the current size. Also call it when the grant has risen.
   void SetHostShortage(const std::string& shortage);
   void RequestShrink(int max_units);
+  // Before a move. Parks until the current hot page list is in the log, or until the deadline.
+  void SaveHotPages(int64_t deadline_ns);
   control::ComputeStatus GetStatus();
   std::vector<control::ResizeEvent> GetHistory();
 

@@ -59,6 +59,9 @@ class SizeController {
     if (is_sleeping_.load(std::memory_order_relaxed)) WakeFromSleep();
   }
 
+  void SaveHotPages(int64_t deadline_ns) {
+    io::RunOnFiber(loop_, [&] { prewarmer_.SaveNow(deadline_ns); });
+  }
   control::ComputeStatus GetStatus();
   const HistoryKeeper& GetHistoryKeeper() const { return history_; }
   buffer::BufferPool& GetPool() const { return pool_; }

@@ -1,6 +1,7 @@
 #include "service/program.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <sys/resource.h>
 #include <toml++/toml.h>
 
@@ -82,7 +83,7 @@ absl::StatusOr<std::string> ReadSecretFile(const std::string& path) {
   std::ifstream file(path);
   if (!file) return MakeErrnoStatus(errno, "open " + path);
   std::string secret(std::istreambuf_iterator<char>(file), {});
-  absl::StripAsciiWhitespace(&secret);
+  secret = std::string(absl::StripAsciiWhitespace(absl::StripPrefix(secret, "\xef\xbb\xbf")));
   if (secret.size() < kMinSecretBytes) {
     return absl::InvalidArgumentError(fmt::format("{} holds fewer than {} bytes", path, kMinSecretBytes));
   }

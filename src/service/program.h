@@ -24,7 +24,8 @@ void ParseFlags(CLI::App& app, int argument_count, char** arguments);
 // Sets up logging, ignores SIGPIPE and raises the soft limit of open files. Returns that limit.
 int InitializeProcess(const std::string& process_name);
 
-// The contents of the file without surrounding white space, which must leave at least 16 bytes.
+// The contents of the file without a byte order mark and surrounding white space, which must leave at least
+// 16 bytes.
 absl::StatusOr<std::string> ReadSecretFile(const std::string& path);
 
 // The path of another program in the directory of this one.

@@ -155,6 +155,7 @@ def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
     old = {name: status for name, status in list_databases(cluster).items() if status["host"] == "agent-2"}
     connections = {name: psycopg.connect(urls[name], autocommit=True) for name in old}
     old_pids = [status["pid"] for status in old.values()]
+    # A paused agent would find the removals in its socket, and end the old writers before any fencing.
     cluster.signal_node("agent-2")
     signal_all(old_pids, signal.SIGSTOP)
     for name in old:
@@ -191,3 +192,24 @@ def test_computes_stay_while_only_their_agent_is_dead(start_cluster):
     signal_all([status["pid"]])
     assert query_value(url, "SELECT count(*) FROM t") == 1
     assert cluster.get_database_status("a")["host"] != status["host"]
+
+
+def test_first_agent_to_reach_a_new_leader_does_not_get_the_other_hosts_databases(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    urls = [create_with_row(cluster, name) for name in "ab"]
+    first_pid, second_pid = (node["pid"] for node in cluster.get_nodes("agent"))
+    connections = [psycopg.connect(url, autocommit=True) for url in urls]
+    stop_nodes(cluster, "controller-1")
+    signal_all([first_pid, second_pid], signal.SIGSTOP)
+    start_nodes(cluster, "controller-1")
+    controller = find_leader(cluster)
+    time.sleep(3)  # Past the heartbeat timeout.
+    signal_all([first_pid], signal.SIGCONT)
+    wait_until(lambda: read_metric(controller, 'tusker_node_up{node="agent-1",zone="a"}'))
+    time.sleep(0.5)
+    signal_all([second_pid], signal.SIGCONT)
+    cluster.run("up")
+    assert read_metric(controller, "tusker_controller_failovers_total") == 0
+    for connection in connections:
+        connection.execute("INSERT INTO t VALUES (2)")
+        connection.close()

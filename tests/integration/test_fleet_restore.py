@@ -220,3 +220,13 @@ def test_volume_is_rebuilt_from_three_copies(start_cluster):
     wait_until(lambda: all(cluster.get_node(name).get("trusted_volume_count") for name in expected_nodes))
     stop_nodes(cluster, "storage-5", "storage-6")
     assert query_value(url, "INSERT INTO t VALUES (0) RETURNING (SELECT count(*) FROM t)") == 20000
+
+
+def test_dropped_database_survives_the_replacement_of_every_disk(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "a")
+    cluster.run("db", "drop", "a")
+    for name in STORAGE_NAMES:
+        cluster.run("node", "replace", name, timeout=60)
+    cluster.run("db", "undrop", "a")
+    assert query_value(url, "SELECT count(*) FROM t") == 1

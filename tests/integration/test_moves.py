@@ -120,8 +120,8 @@ def test_new_compute_is_prewarmed(two_hosts):
         connection.execute("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 14000) n")
         lookups = "SELECT sum(length((SELECT padding FROM t WHERE id = n)))"
         lookups += " FROM generate_series(1, 14000, 7) n"
-        for _ in range(13):  # The hot page list is saved after 10 s.
-            connection.execute(lookups + "; SELECT pg_sleep(1)")
+        for _ in range(3):
+            connection.execute(lookups)
 
         def read_status(column):
             return connection.execute(f"SELECT {column} FROM tusker_status").fetchone()[0]

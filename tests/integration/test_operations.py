@@ -180,11 +180,12 @@ def test_controller_credentials_rotate_without_a_restart(start_cluster, tmp_path
             wait_until(lambda: get_http_status(f"{api_url}/v1/nodes", f"{stem}.crt", "first" * 8) == 200)
             assert get_http_status(metrics_url, f"{stem}.crt") == 200
             create_certificate(stem)
-            token_path.write_text("second" * 8)
+            token_path.write_text("\ufeff" + "second" * 8 + "\r\n")
             assert get_http_status(metrics_url, f"{stem}.crt") == 200
             assert get_http_status(f"{api_url}/v1/nodes", f"{stem}.crt", "first" * 8) is None
             process.send_signal(signal.SIGHUP)
             wait_until(lambda: get_http_status(f"{api_url}/v1/nodes", f"{stem}.crt", "first" * 8) == 401)
+            assert get_http_status(f"{api_url}/v1/nodes", f"{stem}.crt", "second" * 8) == 200
             create = [BIN_DIRECTORY / "tusker", "db", "create", "a", f"--controller={api_url}"]
             create += [f"--token-file={token_path}", f"--ca-file={stem}.crt"]
             url = subprocess.check_output(create, env={"HOME": str(tmp_path)}, text=True).strip()

@@ -1,0 +1,67 @@
+#include "controller/placement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace tusker::controller {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+// The first letter of a name is the node's zone.
+std::vector<Candidate> MakeCandidates(const std::vector<std::string>& up_names,
+                                      const std::vector<std::string>& down_names = {}) {
+  std::vector<Candidate> candidates;
+  for (const auto* names : {&down_names, &up_names}) {
+    for (const std::string& name : *names)
+      candidates.push_back({{.name = name, .zone = name.substr(0, 1)}, names == &up_names});
+  }
+  return candidates;
+}
+
+std::vector<std::string> ListNames(const std::vector<storage::Member>& members) {
+  std::vector<std::string> names;
+  names.reserve(members.size());
+  for (const storage::Member& member : members) names.push_back(member.name);
+  return names;
+}
+
+std::vector<storage::Member> MakeMembers() {
+  return ChooseMembers(MakeCandidates({"a1", "a2", "b1", "b2", "c1", "c2"})).value();
+}
+
+TEST(PlacementTest, SpreadsVolumesEvenlyWithTwoCopiesInEachZone) {
+  std::vector<Candidate> candidates =
+      MakeCandidates({"a1", "a2", "a3", "b1", "b2", "b3", "b4", "c1", "c2", "c3", "c4", "c5"});
+  for (int index = 0; index < 300; ++index) {
+    const std::vector<storage::Member> members = ChooseMembers(candidates).value();
+    for (Candidate& candidate : candidates)
+      candidate.load += FindMember(members, candidate.node.name) != nullptr;
+  }
+  const std::map<std::string, int64_t> expected_loads = {{"a", 200}, {"b", 150}, {"c", 120}};
+  for (const Candidate& candidate : candidates)
+    EXPECT_EQ(candidate.load, expected_loads.at(candidate.node.zone));
+}
+
+TEST(PlacementTest, AvoidsNodesThatAreDownOrDraining) {
+  std::vector<Candidate> candidates = MakeCandidates({"b3", "a1", "a2", "b1", "b2", "c1", "c2"}, {"a3"});
+  candidates[1].node.is_draining = true;
+  EXPECT_THAT(ListNames(ChooseMembers(candidates).value()),
+              UnorderedElementsAre("a1", "a2", "b1", "b2", "c1", "c2"));
+  EXPECT_FALSE(ChooseMembers(MakeCandidates({"a1", "a2", "a3", "b1", "b2", "c1"})).ok());
+}
+
+TEST(PlacementTest, RebuildPrefersTheVolumesOwnZones) {
+  const auto members = ReplaceDownMembers(
+      MakeCandidates({"d1", "d2", "c3", "a3", "b3", "b2", "c1", "c2"}, {"a1", "a2", "b1"}), MakeMembers());
+  EXPECT_THAT(ListNames(members.value()), UnorderedElementsAre("b2", "c1", "c2", "a3", "b3", "d1"));
+}
+
+TEST(PlacementTest, RebuildPutsAtMostTwoCopiesInAZone) {
+  EXPECT_FALSE(ReplaceDownMembers(MakeCandidates({"b2", "b3", "b4", "c1", "c2", "c3"}, {"a1", "a2", "b1"}),
+                                  MakeMembers())
+                   .ok());
+}
+
+}  // namespace
+}  // namespace tusker::controller
