@@ -14,7 +14,7 @@ The first attempts were on the 32-core development machine while it also compile
 | The same, with slots of 15 s | 74 s, just after the writes. The disk filled up during this run. |
 
 The wrong guess was that the load on the machine caused this, and that the full disk was a coincidence. On the idle 8-core machine it failed
-just the same: 24 s after the restart, 77 of 3,001 volumes had opened and 23 GB of disk were full. A storage node had appended 22 KB of new
+just the same: 15 s after the restart the 23 GB disk was full, and 77 of 3,001 volumes had opened. A storage node had appended 22 KB of new
 log, and **copied 2 GB of old log forward**.
 
 After a restart, a node does not know that the last frames of a volume committed, so it cannot checkpoint them until the writer returns. It
@@ -29,7 +29,7 @@ Stopping 3,000 computes once hung: the launcher waited for a pid that another pr
 
 ## A migration of every database collapsed too
 
-The migration writes about 300 KB of redo in each database. With 32 at a time it took 19 s. With all at once, the storage nodes fell behind,
+The migration writes about 300 KB of redo in each database. With 32 at a time it took 21 s. With all at once, the storage nodes fell behind,
 every writer timed out, and the cluster **did not recover**: after five minutes it was still at full CPU. The overload sustained itself:
 
 - A stalled writer probed six nodes every 50 ms and resent its log every second.
@@ -124,7 +124,7 @@ larger reads. Page ids allow 32 TiB.
 | Cold start | 17 s for 3,000 on 8 cores: 45 ms of CPU each | Unchanged, if hosts and storage nodes grow in proportion. |
 | Gateways | A link for each database that has a session there | Two descriptors for each session when no two share a link, so 10,000 sessions for each gateway. Links then batch nothing. |
 | Routes | About 200 bytes each | 20 MB, which every gateway holds, receives when it reconnects, and rewrites at most once a second after any change. |
-| Placement | Visits every record for each creation and each failover | Quadratic: at about 100 ns a record (a guess), failing over 3,000 databases takes over a minute of the controller's one thread. |
+| Placement | Visits every record once for each host, for each database that it places | At 30 ns a record (a guess) and 34 hosts, 0.1 s each. Failing over one host takes 5 minutes of the controller's one thread. |
 | Usage in etcd | 60 bytes for each database and hour, for 35 days | 5 GB, against a quota of 2 GiB. The retention must fall below 14 days. |
 
 Idle databases are cheap, and the data plane scales by adding machines. **The limit is the control plane**: one etcd for the usage history, one thread that scans all
