@@ -153,7 +153,8 @@ Report RunOnSale(const BenchOptions& options) {
                      /*waits=*/true);
   }
 
-  const ScopedResizeOptions resize_options(target, options);
+  std::optional<ScopedResizeOptions> resize_options;
+  if (!options.resize_options.empty()) resize_options.emplace(target, options);
   const int peak_seconds = plan.phases[2].duration_seconds;
   const int fault_second = plan.GetStartSecond("peak") + peak_seconds / 3;
   const Disturbance disturbance = FindDisturbance(options.variant);
