@@ -7,22 +7,23 @@ too long pays in unit-seconds.
 
 ## Options
 
-`tusker bench oscillation --rate 10000 --time-scale 5`: ten minutes, a 64 MiB hot set in 256 MiB. One run each, at the same time,
-on a machine with a load average near 100, so latencies mean nothing and are left out.
+`tusker bench oscillation --scale full --data-mib 1024 --rate 12000`: ten minutes, a 160 MiB hot set. One run each on an 8-core
+virtual machine with varying stolen time, so latencies are left out. The smallest fixed size that serves the bursts is 10 units.
 
-| Policy | Changes of direction | Mean units | Estimate under noise | Hit rate in the last phase |
-| --- | --- | --- | --- | --- |
-| Follow the distinct pages of the last second (`--variant naive`) | 161 | 3.0 | 30 MiB | 96.7% |
-| Miss-ratio curve, 30 s hold | 2 | 6.8 | 72 MiB | 99.8% |
+| Estimator | Hold | Changes of direction | Mean units | Estimate under noise | Hit rate in the bursts |
+| --- | --- | --- | --- | --- | --- |
+| Distinct pages of the last second | None (`--variant naive`) | 169 | 5.4 | 47 MiB | 95.8% |
+| Distinct pages of the last second | 30 s (`distinct-pages`) | 4 | 8.1 | 47 MiB | 98.4% |
+| Miss-ratio curve | None (`no-hold`) | 3 | 11.3 | 169 MiB | 99.7% |
+| Miss-ratio curve | 30 s | 0 | 12.3 | 168 MiB | 99.8% |
 
-The naive policy is cheaper because it never holds the hot set. The variants `no-hold` and `distinct-pages` separate the two
-mechanisms, and have not been run. In this run the bursts needed no more units for CPU than the hot set did for cache, so only the
-replayed traces in `policy_test.cc` exercise CPU bursts: at most 4 reversals in ten minutes for periods from 5 to 60 s, against
-more than 15 without the hold.
+Either mechanism alone stops the swings here, and only the curve finds the hot set. The curve suffices because the bursts need no
+more units for CPU than the hot set does for cache. The replayed traces in `policy_test.cc` exercise CPU bursts: at most 4 reversals
+in ten minutes for periods from 5 to 60 s, against more than 15 without the hold.
 
 ## A moving hot set
 
-A later run had 4 changes of direction, at the limit. When the hot set of 64 MiB moved, the size went from 7 to 15 units, although
+An earlier run at small scale had 4 changes of direction, at the limit. When the hot set of 64 MiB moved, the size went from 7 to 15 units, although
 the estimate read 88 MiB in every sampled second. The history showed the cause: spikes to 200 MiB, some shorter than a second.
 Newly hot pages have old, low scores, so their first accesses look like hits that a far larger pool would have had.
 

@@ -30,6 +30,10 @@ on eviction, and six local storage nodes serve the extra few thousand misses a s
 detects the naive policy by its hit rate alone. The one slow second (8.7 ms) was not among the first three of its run, so it came
 after the shrink had ended.
 
+Twelve later runs on an 8-core virtual machine with 2 GiB agreed: by address, the lowest hit rate was 4.3 to 6.8 points below the
+steady one and `meets_target` was false in all six; by frequency it was 0.2 to 0.5 points below, and true in all six. The worst second
+was 1.1 to 2.1 times the steady p99 by address, and 1.1 to 1.8 times by frequency. In the steady phase itself it was up to 2.7 times.
+
 **A second wrong guess:** the first microbenchmark (`autoscaler_benchmark --benchmark_filter=HitRate`) showed only 72.8% against
 81.3% at 128 MiB, and 91.1% against 99.2% at 384 MiB. Hot pages are loaded first and so lie at low addresses, which flatters the
 naive policy. The scenario therefore fills the start of the pool with the modified pages.
