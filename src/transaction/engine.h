@@ -138,7 +138,8 @@ class Engine {
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
   EngineStatistics GetStatistics();
 
-  // Call it after a commit that wrote, holding no lock. Parks for at most 100 ms while purge cannot keep up.
+  // Call it after a commit that wrote, holding no lock. Parks for at most a second while purge cannot keep
+  // up.
   void ThrottleWriter();
   // For tests: parks until rollback and purge have done all that the open snapshots allow.
   void WaitForPurge();

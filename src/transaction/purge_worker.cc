@@ -51,11 +51,19 @@ void PurgeWorker::WaitUntilIdle() {
   idle_condition_.Wait(lock, [&] { return last_idle_pass_ >= pass_index; });
 }
 
-void PurgeWorker::WaitIfOverloaded() const {
-  // Bounded, because purge may be waiting for storage.
-  constexpr int kMaxSleepCount = 100;
-  for (int count = 0; count < kMaxSleepCount && is_overloaded_.load(std::memory_order_relaxed); ++count)
-    io::SleepFor(kMillisecond);
+void PurgeWorker::WaitIfOverloaded() {
+  if (!is_overloaded_.load(std::memory_order_relaxed)) return;
+  const int64_t deadline_ns = io::GetMonotonicNs() + kSecond;  // Purge may be waiting for storage.
+  std::unique_lock lock(idle_mutex_);
+  while (is_overloaded_.load() && io::GetMonotonicNs() < deadline_ns)
+    overload_ended_.WaitUntil(lock, deadline_ns);
+}
+
+void PurgeWorker::SetOverloaded(bool is_overloaded) {
+  if (is_overloaded_.load(std::memory_order_relaxed) == is_overloaded) return;
+  const std::lock_guard lock(idle_mutex_);
+  is_overloaded_.store(is_overloaded);
+  overload_ended_.NotifyAll();
 }
 
 void PurgeWorker::OnCommitPoint(page::Lsn /*commit_point*/) {
@@ -96,10 +104,8 @@ bool PurgeWorker::RunPass() {
     oldest_writer = std::min(oldest_writer, last_purged_writer_);
   }
   if (!has_more_work) throttle_.Reset();
-  is_overloaded_.store(
-      has_more_work && throttle_.Update({core_.undo_logs.GetPageCount(),
-                                         static_cast<int64_t>(settled_limit - oldest_writer)}),
-      std::memory_order_relaxed);
+  SetOverloaded(has_more_work && throttle_.Update({core_.undo_logs.GetPageCount(),
+                                                   static_cast<int64_t>(settled_limit - oldest_writer)}));
   StoreFinishedLimit(kFinishedLimitStep);
   return CollectGarbage() || has_more_work;
 }

@@ -27,7 +27,7 @@ class PurgeWorker final : public volume::VolumeListener {
   void WaitUntilIdle();
 
   // Parks briefly if purge cannot keep up with the writers. Otherwise one load.
-  void WaitIfOverloaded() const;
+  void WaitIfOverloaded();
 
   void OnCommitPoint(page::Lsn commit_point) override;
 
@@ -39,6 +39,7 @@ class PurgeWorker final : public volume::VolumeListener {
 
   void PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page_starts);
   void StoreFinishedLimit(TransactionId min_gain);
+  void SetOverloaded(bool is_overloaded);
   bool HasBacklog() const;
   bool PrepareToSleep();
 
@@ -60,8 +61,9 @@ class PurgeWorker final : public volume::VolumeListener {
 
   std::mutex idle_mutex_;
   io::ConditionVariable idle_condition_;
-  uint64_t started_pass_count_ = 0;  // Guarded by idle_mutex_.
-  uint64_t last_idle_pass_ = 0;      // Guarded by idle_mutex_.
+  io::ConditionVariable overload_ended_;  // Also with idle_mutex_.
+  uint64_t started_pass_count_ = 0;       // Guarded by idle_mutex_.
+  uint64_t last_idle_pass_ = 0;           // Guarded by idle_mutex_.
 };
 
 }  // namespace tusker::transaction

@@ -14,6 +14,8 @@ import threading
 import psycopg
 import pytest
 
+from support.cluster import wait_until
+
 WRITER_COUNT = 5
 KEYS_PER_WRITER = 400
 VALUE_COUNT = 40
@@ -296,3 +298,36 @@ def test_migration_with_an_older_snapshot_loses_no_row(connection, database_url,
         else:
             migration.execute(REPLACE_COLUMN)
     assert connection.execute("select a from t where id = 1").fetchone() == (5,)
+
+
+def test_concurrent_build_fails_once_a_drop_has_stopped_the_maintenance(connection, database_url):
+    connection.execute(SCHEMA)
+
+    def wait_for_state(is_ready, waiter_count):
+        sql = """select indisready, (select count(*) from pg_locks where not granted)
+                 from pg_index where indexrelid = to_regclass('by_a')"""
+        wait_until(lambda: connection.execute(sql).fetchone() == (is_ready, waiter_count))
+
+    with concurrent.futures.ThreadPoolExecutor(2) as executor, contextlib.ExitStack() as stack:
+        def open_session(sql):
+            session = stack.enter_context(contextlib.closing(psycopg.connect(database_url, autocommit=True)))
+            session.execute(sql)
+            return session
+
+        # Each step of the build waits for the writers, and each step of the drop also for the readers.
+        writer = open_session("begin; lock t in row exclusive mode")
+        reader = open_session("begin; lock t in access share mode")
+        build = executor.submit(open_session("").execute, "create index concurrently by_a on t (a)")
+        wait_for_state(False, 1)
+        drop = executor.submit(open_session("").execute, "drop index concurrently by_a")
+        wait_for_state(False, 2)
+        second_writer = open_session("begin; lock t in row exclusive mode")
+        second_reader = open_session("begin; lock t in access share mode")
+        writer.commit()
+        wait_for_state(True, 2)
+        reader.commit()
+        wait_for_state(False, 2)
+        second_writer.commit()
+        assert isinstance(build.exception(timeout=30), psycopg.errors.UndefinedObject)
+        second_reader.commit()
+        drop.result(timeout=30)
