@@ -42,6 +42,7 @@ void Journal::Append(RecordType type, VolumeId volume_id, std::string head, Shar
                      DurableCallback on_durable) {
   if (fibers_.IsStopping()) return;
   queue_.push_back({type, volume_id, std::move(head), std::move(tail), std::move(on_durable)});
+  if (type == RecordType::kFrame) sharing_.RecordUse(volume_id, fibers_.GetNowNs());
   queued_bytes_ += queue_.back().GetBytes();
   if (!std::exchange(is_writing_, true)) fibers_.StartDeferred([this] { WriteQueuedRecords(); });
 }
@@ -91,13 +92,14 @@ void Journal::WriteQueuedRecords() {
 
 // Under a backlog each volume gets an equal share of the batch, so a bulk load delays others by one batch.
 void Journal::TakeFairBatch(std::vector<QueuedRecord>& records) {
-  if (queued_bytes_ <= std::min(options_.max_batch_bytes, options_.max_batch_share_bytes)) {
+  const int64_t max_share_bytes = sharing_.IsShared(fibers_.GetNowNs()) ? options_.max_batch_share_bytes : INT64_MAX;
+  if (queued_bytes_ <= std::min(options_.max_batch_bytes, max_share_bytes)) {
     records.swap(queue_);
     return;
   }
   absl::btree_map<VolumeId, int64_t> taken_bytes;
   for (const QueuedRecord& record : queue_) taken_bytes[record.volume_id] = 0;
-  const int64_t share_bytes = std::min(options_.max_batch_share_bytes,
+  const int64_t share_bytes = std::min(max_share_bytes,
                                        options_.max_batch_bytes / static_cast<int64_t>(taken_bytes.size()));
   int64_t total_bytes = 0;
   std::vector<QueuedRecord> remaining;

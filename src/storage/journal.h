@@ -13,6 +13,7 @@
 #include "storage/fiber_scope.h"
 #include "storage/journal_recovery.h"
 #include "storage/options.h"
+#include "storage/sharing_detector.h"
 
 namespace tusker::storage {
 
@@ -101,6 +102,7 @@ class Journal {
 
   std::vector<QueuedRecord> queue_;
   int64_t queued_bytes_ = 0;
+  SharingDetector sharing_{10 * kSecond};
   bool is_writing_ = false;
   io::AlignedBuffer buffer_;
 

@@ -173,14 +173,18 @@ TEST_F(JournalTest, ABacklogOfOneVolumeDoesNotDelayAnother) {
   });
 }
 
-TEST_F(JournalTest, LimitsOneVolumesShareOfABatch) {
+TEST_F(JournalTest, LimitsAVolumesShareOfABatchOnceAnotherHasWritten) {
   JournalOptions options = kOptions;
   options.max_batch_share_bytes = 1000;
   RunBoot(
       [](Boot& boot) {
-        for (int index = 0; index < 4; ++index)
-          boot.journal->Append(RecordType::kFrame, 1, std::string(600, 'x'));
-        EXPECT_EQ(boot.Write("after two batches of two records"), 3);
+        const auto write_five_records = [&] {
+          for (int index = 0; index < 4; ++index) boot.journal->Append(RecordType::kFrame, 1, std::string(600, 'x'));
+          return boot.Write("last");
+        };
+        EXPECT_EQ(write_five_records(), 1);
+        EXPECT_EQ(boot.Write("other volume", 2), 2);
+        EXPECT_EQ(write_five_records(), 5);
       },
       options);
 }

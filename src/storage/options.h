@@ -21,7 +21,7 @@ struct JournalOptions {
   // Volumes that pin old segments are checkpointed or copied forward to stay below this size.
   int64_t target_bytes = 512 * kMiB;
   int64_t max_batch_bytes = kMiB;
-  // Of one volume in a batch. It bounds how long a bulk load delays the commits of other volumes.
+  // Of one volume in a batch, while others write too. It bounds how long a bulk load delays their commits.
   int64_t max_batch_share_bytes = 128 * kKiB;
   // A spare segment is prewritten only after this many batches, so that an unused node stays small.
   int64_t prewrite_after_batch_count = 64;

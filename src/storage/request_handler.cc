@@ -12,8 +12,6 @@ namespace {
 
 // Idle writers hear of a restart in groups, so that the busy ones, which reconnect unprompted, come first.
 constexpr int kWritersPerNotice = 100;
-// The node counts as shared for this long after consecutive requests were for different volumes.
-constexpr int64_t kSharingIntervalNs = 20 * kMillisecond;
 
 }  // namespace
 
@@ -86,7 +84,7 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
       !IsWellFormedFrame(message.start_lsn, frame)) {
     return false;
   }
-  if (!frame.empty()) NoteDiskRequest(message.volume_id);
+  if (!frame.empty()) disk_sharing_.RecordUse(message.volume_id, context_.fibers.GetNowNs());
   if (const auto replica = volumes_.Find(message.volume_id)) replica->Append(message, frame, channel);
   return true;
 }
@@ -94,7 +92,7 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
 bool RequestHandler::QueueRead(rpc::Channel& channel, const rpc::Message& message) {
   const auto request = Decode<GetPageRequest>(message.payload);
   if (!request.has_value() || message.call_id == 0) return false;
-  NoteDiskRequest(request->volume_id);
+  disk_sharing_.RecordUse(request->volume_id, context_.fibers.GetNowNs());
   ReadQueue& queue = read_queues_[request->volume_id];
   queue.reads.push_back({*request, channel.weak_from_this(), message.call_id});
   if (queue.reader_count < GetMaxReaderCount()) {
@@ -104,13 +102,8 @@ bool RequestHandler::QueueRead(rpc::Channel& channel, const rpc::Message& messag
   return true;
 }
 
-void RequestHandler::NoteDiskRequest(VolumeId volume_id) {
-  if (std::exchange(last_volume_id_, volume_id) == volume_id) return;
-  shared_until_ns_ = context_.fibers.GetNowNs() + kSharingIntervalNs;
-}
-
 int RequestHandler::GetMaxReaderCount() const {
-  return context_.fibers.GetNowNs() < shared_until_ns_
+  return disk_sharing_.IsShared(context_.fibers.GetNowNs())
              ? context_.options.max_concurrent_reads_per_sharing_volume
              : context_.options.max_concurrent_reads_per_volume;
 }

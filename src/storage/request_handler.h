@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "storage/sharing_detector.h"
 #include "storage/volume_table.h"
 
 namespace tusker::storage {
@@ -54,7 +55,6 @@ class RequestHandler {
 
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
   bool QueueRead(rpc::Channel& channel, const rpc::Message& message);
-  void NoteDiskRequest(VolumeId volume_id);
   int GetMaxReaderCount() const;
   void ServeQueuedReads(VolumeId volume_id, ReadQueue& queue);
 
@@ -67,8 +67,8 @@ class RequestHandler {
   VolumeTable& volumes_;
   std::map<VolumeId, ReadQueue> read_queues_;  // Of the volumes that have readers.
   Semaphore read_slots_{context_.options.max_concurrent_reads};
-  VolumeId last_volume_id_ = 0;
-  int64_t shared_until_ns_ = 0;
+  // Short, so that the occasional queries of idle databases do not slow the reads of a busy one.
+  SharingDetector disk_sharing_{20 * kMillisecond};
 };
 
 }  // namespace tusker::storage
