@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kMinTimeSliceNs = 30 * kMicrosecond;
 constexpr int64_t kMaxTimeSliceNs = 250 * kMicrosecond;
+constexpr int64_t kMaxIdleIterationNs = 4 * kMicrosecond;
 // Also ends a time slice on a simulated clock, which stands still while a fiber runs.
 constexpr int kMaxStepsPerTimeSlice = 16;
 
@@ -37,9 +38,14 @@ void FiberScope::YieldToForeground() {
   if (--remaining_step_count_ > 0 && GetNowNs() < time_slice_end_ns_) return;
   const std::lock_guard lock(time_slice_mutex_);
   const int64_t start_ns = GetNowNs();
-  io::Yield();
+  int64_t now_ns = start_ns;
+  // An iteration with foreground work sends its replies and submits its writes only at its end.
+  for (bool was_busy = true; was_busy && now_ns - start_ns < kMaxTimeSliceNs;) {
+    io::Yield();
+    const int64_t previous_ns = std::exchange(now_ns, GetNowNs());
+    was_busy = now_ns - previous_ns > kMaxIdleIterationNs;
+  }
   // A slice as long as the foreground's lets checkpoints keep up with a bulk load.
-  const int64_t now_ns = GetNowNs();
   time_slice_end_ns_ = now_ns + std::clamp(now_ns - start_ns, kMinTimeSliceNs, kMaxTimeSliceNs);
   remaining_step_count_ = kMaxStepsPerTimeSlice;
 }
