@@ -396,7 +396,7 @@ class PlanCompiler {
     const bool is_repeated = node.inputs[0]->estimate.row_count > 1;
     CompileExpressions(node.assignments.values, used, is_repeated);
     if (modification.kind != ModificationKind::kInsert) {
-      const Footprint footprint = VisitLockedInput(node, node.locks, needed, used);
+      Footprint footprint = VisitLockedInput(node, node.locks, needed, used);
       node.can_reply_early = CanReplyEarly(node);
       return footprint;
     }
