@@ -109,6 +109,8 @@ def test_every_consumer_returns_its_memory_after_a_peak(loaded):
 
     def run_session(number):
         with loaded.connect() as connection, connection.transaction():
+            # At the default level, a lock's stamp could fail a transaction that has read the whole table.
+            connection.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
             connection.execute(f"SELECT id AS column_{number} FROM item ORDER BY padding OFFSET 1000 LIMIT 1")
             connection.execute("UPDATE item SET amount = 1 WHERE id / 10000 = %s", [number])
             connection.execute("SELECT pg_advisory_xact_lock(%s * 5000 + n) FROM generate_series(1, 5000) n",
