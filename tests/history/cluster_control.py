@@ -15,11 +15,14 @@ from support.cluster import Cluster, wait_until
 COMPUTE = "compute"  # Accepted wherever a node name is.
 
 
-def _read_process_state(pid: int) -> str:
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-    except OSError:
-        return "X"
+def _read_thread_states(pid: int) -> set[str]:
+    """Other threads can run for milliseconds after a signal has stopped the first."""
+    states = set()
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                states.add((path / "stat").read_text().rpartition(")")[2].split()[0])
+    return states
 
 
 class ClusterControl:
@@ -70,7 +73,7 @@ class ClusterControl:
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
-        wait_until(lambda: all(_read_process_state(pid) in expected_states for pid in pids), 60)
+        wait_until(lambda: all(_read_thread_states(pid) <= set(expected_states) for pid in pids), 60)
         return pids
 
     def kill(self, names: list[str]) -> None:
