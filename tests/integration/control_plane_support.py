@@ -1,9 +1,11 @@
 """Helpers of the control plane's tests."""
 
+import contextlib
 import json
 import os
 import signal
 import urllib.request
+from pathlib import Path
 
 import psycopg
 
@@ -71,9 +73,17 @@ def start_nodes(cluster, *names):
         cluster.run("node", "start", name)
 
 
+def is_stopped(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread may exit.
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
 def signal_all(pids, signal_number=signal.SIGKILL):
     for pid in pids:
         os.kill(pid, signal_number)
+    # The other threads of a process run on until the one that takes SIGSTOP is scheduled.
+    if signal_number == signal.SIGSTOP:
+        wait_until(lambda: all(map(is_stopped, pids)))
 
 
 def list_page_files(cluster, node_name="storage-*"):

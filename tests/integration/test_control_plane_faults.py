@@ -162,6 +162,7 @@ def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
         with pytest.raises(psycopg.OperationalError, match="compute process ended"):
             connections[name].execute("INSERT INTO t VALUES (100)")
         assert query_value(urls[name], "INSERT INTO t VALUES (2) RETURNING id") == 2
+        assert query_value(urls[name], "SELECT max(id) FROM t") == 2
     assert {status["host"] for status in list_databases(cluster).values()} == {"agent-1", "agent-3"}
 
     # The host comes back while no controller can tell it that its assignments are old.
