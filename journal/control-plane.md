@@ -28,6 +28,10 @@ A silent agent does not mean a dead host, and a failover closes every session. T
 compute, and leaves it alone if it answers. A new leader learns compute addresses from agents, so if an agent dies while the leadership
 changes, its databases fail over although their computes live. That costs sessions, not data.
 
+The heartbeat timeout used to count from the start of the leadership. If the agents reached the new leader late, as when a deposed one still
+held them, the first to arrive would have been given every other host's databases. It now counts from when at least one agent is connected. This
+came from reading the code; the run on 21 machines predates it, and it can add up to half a second to a failover that follows a change of leader.
+
 ## SCRAM iterations
 
 Passwords are 128 random bits, so stretching adds nothing, and libpq spends milliseconds on 4,096 iterations for each of 20,000

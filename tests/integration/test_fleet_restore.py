@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from control_plane_support import (
     ETCD_NAMES,
+    call_api,
     create_with_row,
     list_databases,
     move_database,
@@ -230,3 +231,28 @@ def test_dropped_database_survives_the_replacement_of_every_disk(start_cluster):
         cluster.run("node", "replace", name, timeout=60)
     cluster.run("db", "undrop", "a")
     assert query_value(url, "SELECT count(*) FROM t") == 1
+
+
+def test_rebuild_from_restarted_survivors_needs_the_operators_confirmation(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "a")
+    cluster.run("up", "--storage-nodes", 10)
+    stop_nodes(cluster, "agent-1", *STORAGE_NAMES)
+    start_nodes(cluster, *STORAGE_NAMES[3:], "agent-1")
+    wait_until(lambda: sum("stored_bytes" in node for node in cluster.get_nodes("storage")) == 7)
+    call_api(cluster, "POST", "/v1/databases/a/rebuild")
+    time.sleep(2)
+    assert "rebuilt" in cluster.get_database_status("a")["waiting_for"]
+    cluster.run("db", "recover", "a", "--max-rollback-nodes", 0, "--accept-data-loss")
+    assert query_value(url, "INSERT INTO t VALUES (2) RETURNING (SELECT count(*) FROM t)") == 1
+
+
+def test_database_that_was_purged_since_the_backup_can_be_purged_again(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    create_with_row(cluster, "a")
+    save_snapshot(cluster)
+    cluster.drop_database("a")
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: "does not know the volume" in cluster.get_database_status("a")["waiting_for"])
+    cluster.drop_database("a")
+    assert query_value(cluster.create_database("a"), "SELECT to_regclass('t')") is None
