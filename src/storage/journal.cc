@@ -92,15 +92,16 @@ void Journal::WriteQueuedRecords() {
 
 // Under a backlog each volume gets an equal share of the batch, so a bulk load delays others by one batch.
 void Journal::TakeFairBatch(std::vector<QueuedRecord>& records) {
-  const int64_t max_share_bytes = sharing_.IsShared(fibers_.GetNowNs()) ? options_.max_batch_share_bytes : INT64_MAX;
+  const int64_t max_share_bytes =
+      sharing_.IsShared(fibers_.GetNowNs()) ? options_.max_batch_share_bytes : INT64_MAX;
   if (queued_bytes_ <= std::min(options_.max_batch_bytes, max_share_bytes)) {
     records.swap(queue_);
     return;
   }
   absl::btree_map<VolumeId, int64_t> taken_bytes;
   for (const QueuedRecord& record : queue_) taken_bytes[record.volume_id] = 0;
-  const int64_t share_bytes = std::min(max_share_bytes,
-                                       options_.max_batch_bytes / static_cast<int64_t>(taken_bytes.size()));
+  const int64_t share_bytes =
+      std::min(max_share_bytes, options_.max_batch_bytes / static_cast<int64_t>(taken_bytes.size()));
   int64_t total_bytes = 0;
   std::vector<QueuedRecord> remaining;
   for (QueuedRecord& record : queue_) {

@@ -179,7 +179,8 @@ TEST_F(JournalTest, LimitsAVolumesShareOfABatchOnceAnotherHasWritten) {
   RunBoot(
       [](Boot& boot) {
         const auto write_five_records = [&] {
-          for (int index = 0; index < 4; ++index) boot.journal->Append(RecordType::kFrame, 1, std::string(600, 'x'));
+          for (int index = 0; index < 4; ++index)
+            boot.journal->Append(RecordType::kFrame, 1, std::string(600, 'x'));
           return boot.Write("last");
         };
         EXPECT_EQ(write_five_records(), 1);
