@@ -26,6 +26,9 @@ At 1 unit the limiter had a livelock: 156 transactions/s, against 5,259 at 2 uni
 repaid only the debt, about 150 us, and cost two threads as much CPU as it earned. A pause now earns 0.5 ms more than
 the debt. One unit then sustained 1,500 to 1,600 a second on the small machine, and 1,700 to 1,900 with a delay of 1 ms.
 
+The bucket held 0.4 s of the limit, which is 8% of 5 s. With debt at the end of a window, two runs measured 111% where 110%
+is allowed. It now holds 0.3 s.
+
 ## Long statements
 
 Each iteration of a worker ran one time slice of every long statement, and a report that emptied the bucket paused

@@ -12,7 +12,7 @@ cores. The whole process must also stay within its units, without a cgroup.
 - A worker that still has queued jobs after 300 us, or that is running a statement which has yielded, gives half of its
   queue to the least loaded other worker. Such a job appends its output to the link under a spin lock.
 - A session that a lock release makes runnable runs on the releasing worker, so a hot row stays on one core.
-- The CPU limit is a token bucket that holds 0.4 s of the limit, which keeps any 5 s within 108%. The autoscaler is told
+- The CPU limit is a token bucket that holds 0.3 s of the limit, which keeps any 5 s within 110%. The autoscaler is told
   when half of it is spent, so growth normally comes before the first pause.
 
 With 32 clients of a 3.5 ms statement, starting from 13 units, throughput went from 286/s for one client to 3,562/s

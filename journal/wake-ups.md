@@ -66,4 +66,8 @@ Not built:
   32,366 and 33,999 reads a second, against 47,316 and 48,513 with it and 30,674 and 38,916 without polling.
 - **The tail beside other work.** A yield can hand another process a whole time slice. Beside four busy loops at nice 10 on
   five cores, 30,000 reads a second had a p99 of 11 and 18 ms, against 3 and 8 without polling. Polling was then suspended
-  for 100 times each such delay, which is exactly a p99. The factor now grows to 1,600 when the delay repeats.
+  for 100 times each such delay, which is exactly a p99. The factor now grows to 1,600 when the delay repeats. Three
+  more rounds could not show whether that is enough: 12, 115 and 13 ms with it, 120, 81 and 25 without, and 394, 8 and 51
+  without polling. The machine was noisy, and pgbench's one thread was close to saturation.
+- **Spreading links later** (at 0.98 cores for each worker instead of 0.9) might save one polling worker in three. The only
+  comparison was disturbed by other work, so the rule stayed.

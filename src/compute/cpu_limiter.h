@@ -21,8 +21,9 @@ enum class BurstLevel : uint8_t {
 // The arithmetic of the limit, without clocks. Not thread-safe.
 class TokenBucket {
  public:
-  // The bucket holds this many seconds of the limit, so that use over any 5 s stays below 110% of it.
-  static constexpr double kBurstSeconds = 0.4;
+  // The bucket holds this many seconds of the limit, which is 6% of 5 s. The rest of the 10% by which any 5 s
+  // may exceed the limit is for debt.
+  static constexpr double kBurstSeconds = 0.3;
 
   TokenBucket(double cores, int64_t now_ns, int64_t cpu_time_ns);
 
