@@ -27,7 +27,8 @@ repaid only the debt, about 150 us, and cost two threads as much CPU as it earne
 the debt. One unit then sustained 1,500 to 1,600 a second on the small machine, and 1,700 to 1,900 with a delay of 1 ms.
 
 The bucket held 0.4 s of the limit, which is 8% of 5 s. With debt at the end of a window, two runs measured 111% where 110%
-is allowed. It now holds 0.3 s.
+is allowed. It now holds 0.3 s. That was not the whole cause: each growth also added a full burst for the new units, so
+random sizes reached 113%. Growth now adds a third of it.
 
 ## Long statements
 

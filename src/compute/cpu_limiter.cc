@@ -26,18 +26,30 @@ constexpr int64_t kPressureReportIntervalNs = 20 * kMillisecond;
 }  // namespace
 
 TokenBucket::TokenBucket(double cores, int64_t now_ns, int64_t cpu_time_ns)
-    : cores_(cores), tokens_ns_(GetCapacityNs()), last_update_ns_(now_ns), last_cpu_time_ns_(cpu_time_ns) {}
+    : cores_(cores),
+      tokens_ns_(GetCapacityNs()),
+      full_level_ns_(tokens_ns_),
+      last_update_ns_(now_ns),
+      last_cpu_time_ns_(cpu_time_ns) {}
 
 void TokenBucket::SetCores(double cores) {
   const double old_capacity_ns = GetCapacityNs();
   cores_ = cores;
-  tokens_ns_ = std::min(GetCapacityNs(), tokens_ns_ + std::max(0.0, GetCapacityNs() - old_capacity_ns));
+  if (GetCapacityNs() > old_capacity_ns) {
+    const double added_ns = (GetCapacityNs() - old_capacity_ns) / 3;
+    tokens_ns_ = std::max(tokens_ns_, 0.0) + added_ns;
+    // The bucket must not look drained by the old size, or the autoscaler would grow again.
+    full_level_ns_ = std::min(full_level_ns_ + added_ns, tokens_ns_ / 0.75);
+  }
+  tokens_ns_ = std::min(GetCapacityNs(), tokens_ns_);
+  full_level_ns_ = std::min(GetCapacityNs(), full_level_ns_);
 }
 
 void TokenBucket::Update(int64_t now_ns, int64_t cpu_time_ns) {
   if (now_ns <= last_update_ns_) return;
   tokens_ns_ += static_cast<double>(now_ns - last_update_ns_) * cores_;
   tokens_ns_ = std::min(GetCapacityNs(), tokens_ns_ - static_cast<double>(cpu_time_ns - last_cpu_time_ns_));
+  full_level_ns_ = std::max(full_level_ns_, tokens_ns_);
   last_update_ns_ = now_ns;
   last_cpu_time_ns_ = cpu_time_ns;
 }
@@ -47,7 +59,7 @@ int64_t TokenBucket::GetPauseNs() const {
 }
 
 BurstLevel TokenBucket::GetLevel() const {
-  const double fraction = tokens_ns_ / GetCapacityNs();
+  const double fraction = tokens_ns_ / full_level_ns_;
   if (fraction < 0.05) return BurstLevel::kSpent;
   if (fraction < 0.25) return BurstLevel::kReserve;
   if (fraction < 0.5) return BurstLevel::kDraining;

@@ -27,7 +27,8 @@ class TokenBucket {
 
   TokenBucket(double cores, int64_t now_ns, int64_t cpu_time_ns);
 
-  // Growth adds the difference in capacity to the tokens; a shrink discards those that no longer fit.
+  // Growth ends a pause and adds a third of the difference in capacity. With all of it, sizes that alternate
+  // would exceed the limit. A shrink discards the tokens that no longer fit.
   void SetCores(double cores);
   // `cpu_time_ns` is cumulative.
   void Update(int64_t now_ns, int64_t cpu_time_ns);
@@ -42,6 +43,8 @@ class TokenBucket {
 
   double cores_;
   double tokens_ns_;
+  double
+      full_level_ns_;  // What GetLevel compares with: the capacity, or less until a grown bucket has filled.
   int64_t last_update_ns_;
   int64_t last_cpu_time_ns_;
 };

@@ -63,6 +63,23 @@ TEST(TokenBucketTest, KeepsUseOverFiveSecondsWithinTenPercent) {
   EXPECT_LE(cpu_time_ns, 11 * kSecond);
 }
 
+TEST(TokenBucketTest, AlternatingSizesStayWithinTenPercent) {
+  TokenBucket bucket(0.25, 0, 0);
+  int64_t now_ns = 0;
+  int64_t cpu_time_ns = 0;
+  int64_t allowed_ns = 0;
+  for (const double cores : {0.25, 1.0, 0.25, 0.75, 0.5}) {
+    bucket.SetCores(cores);
+    allowed_ns += static_cast<int64_t>(cores * kSecond);
+    for (const int64_t end_ns = now_ns + kSecond; now_ns < end_ns;) {
+      now_ns += kMillisecond;
+      if (bucket.GetPauseNs() == 0) cpu_time_ns += 2 * kMillisecond;
+      bucket.Update(now_ns, cpu_time_ns);
+    }
+  }
+  EXPECT_LE(cpu_time_ns, allowed_ns * 11 / 10);
+}
+
 TEST(TokenBucketTest, WarnsBeforeItPausesAndGrowthEndsThePause) {
   TokenBucket bucket(0.25, 0, 0);
   bucket.Update(kMillisecond, 60 * kMillisecond);
@@ -72,6 +89,7 @@ TEST(TokenBucketTest, WarnsBeforeItPausesAndGrowthEndsThePause) {
   EXPECT_GT(bucket.GetPauseNs(), 0);
   bucket.SetCores(0.5);
   EXPECT_EQ(bucket.GetPauseNs(), 0);
+  EXPECT_FALSE(bucket.IsDraining());
 }
 
 TEST_F(SchedulerTest, SmallSizeUsesOneWorker) {
