@@ -170,6 +170,21 @@ TEST_F(BufferPoolTest, GivesWayToOtherConsumersAndGrowsBack) {
   EXPECT_EQ(GetPool().GetStatistics().allocated_bytes, 8 * kMiB);
 }
 
+TEST(BufferPoolReclaimTest, YieldsHalfOfItsMinimumOnlyToWaiter) {
+  volume::MemoryVolume volume;
+  memory::Accountant accountant(20 * kMiB);
+  BufferPool pool(volume, accountant);
+  for (PageId page_id = 1; page_id < 2000; ++page_id) pool.FindPage(page_id);
+  memory::Reservation input(accountant, memory::Consumer::kLinks);
+  input.Grow(9 * kMiB);
+  memory::Reservation statement(accountant, memory::Consumer::kParser);
+  EXPECT_FALSE(statement.TryGrowOrReclaim(4 * kMiB));
+  EXPECT_EQ(pool.GetStatistics().allocated_bytes, 8 * kMiB);
+  statement.Grow(4 * kMiB);
+  for (PageId page_id = 1; page_id < 2000; ++page_id) pool.FindPage(page_id);
+  EXPECT_EQ(pool.GetStatistics().allocated_bytes, 4 * kMiB);
+}
+
 TEST_F(BufferPoolTest, FreedPagesAreReusedAndZeroed) {
   std::set<PageId> page_ids;
   for (int round = 0; round < 2; ++round) {

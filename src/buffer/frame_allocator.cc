@@ -10,8 +10,11 @@
 namespace tusker::buffer {
 namespace {
 
-// Other consumers cannot push the pool below this many chunks.
+// Other consumers cannot push the pool below this many chunks, while they can spill or do without.
 constexpr int64_t kMinChunkCount = memory::Accountant::kMinBufferPoolBytes / (2 * kMiB);
+// The minimum while they wait for memory or have overdrawn it. The input of thousands of sessions can fill
+// the cap, and is freed only by statements that first need a little more.
+constexpr int64_t kLastResortChunkCount = kMinChunkCount / 2;
 constexpr int64_t kEvictionsPerHandlerCall = 256;
 constexpr int64_t kMaxDeferredGrowthCount = 128;
 constexpr int kMaxGrowthAttempts = 1000;
@@ -61,7 +64,7 @@ bool FrameAllocator::CanAddChunk() const {
   if (chunk_count >= limit_chunk_count_.load(std::memory_order_relaxed)) return false;
   if (chunk_count > 0 && !accountant_.CheckGrant(GetChargedChunkBytes())) return false;
   // Half a chunk stays free, so that a small reservation does not take this chunk back at once.
-  return chunk_count < kMinChunkCount ||
+  return chunk_count < kLastResortChunkCount ||
          (accountant_.GetWaitingBytes() == 0 && accountant_.GetFreeBytes() >= GetChargedChunkBytes() * 3 / 2);
 }
 
@@ -196,9 +199,10 @@ int64_t FrameAllocator::Reclaim(int64_t bytes) {
   const std::unique_lock lock(resize_mutex_, std::try_to_lock);
   if (!lock) return 0;
   const int64_t old_bytes = reservation_.GetBytes();
+  const bool is_exhausted = accountant_.GetWaitingBytes() > 0 || accountant_.GetFreeBytes() < 0;
+  int64_t min_chunk_count = is_exhausted ? kLastResortChunkCount : kMinChunkCount;
   // A host cannot keep the usual minimum for each of thousands of idle databases.
-  const int64_t min_chunk_count =
-      accountant_.GetGrantBytes() == memory::Accountant::kUnlimited ? kMinChunkCount : 1;
+  if (accountant_.GetGrantBytes() != memory::Accountant::kUnlimited) min_chunk_count = 1;
   const int64_t target_chunk_count =
       std::max(chunk_count_ - (bytes + GetChargedChunkBytes() - 1) / GetChargedChunkBytes(), min_chunk_count);
   PoolShrinker(pool_, ShrinkPolicy::kByFrequency, /*may_park=*/false).Shrink([&] {

@@ -21,6 +21,7 @@ constexpr int64_t kIdleIntervalNs = kSecond;
 constexpr int64_t kMaxScheduleSleepNs = 60 * kSecond;
 constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
+constexpr int64_t kBlockedReleaseIntervalNs = 200 * kMillisecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
 constexpr int64_t kPlanShareDivisor = 24;
 constexpr int64_t kMinLogBufferBytes = 2 * kMiB;
@@ -142,8 +143,11 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   // release makes the workers map and fault in their stacks and buffers again, so it needs that reason.
   const autoscaler::Inputs& previous = last_sample_.inputs;
   const bool is_sized_by_memory =
-      previous.memory_units > std::max({min_units_, units_ * 3 / 4, previous.cache_units});
-  if ((previous.is_idle || is_sized_by_memory) && now_ns - last_release_ns_ >= kReleaseIntervalNs) {
+      previous.memory_units > std::max({min_units_, units_ * 3 / 4, std::min(previous.cache_units, units_)});
+  // The workers' caches have no reclaimer, so without growth only this frees them for a waiter.
+  const bool is_blocked = accountant_.GetWaitingBytes() > 0 && units_ >= assignment_.max_units;
+  if ((previous.is_idle || is_sized_by_memory || is_blocked) &&
+      now_ns - last_release_ns_ >= (is_blocked ? kBlockedReleaseIntervalNs : kReleaseIntervalNs)) {
     last_release_ns_ = now_ns;
     TrimPlans(units_);
     host_.ReleaseIdleMemory();
