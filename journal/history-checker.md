@@ -78,3 +78,7 @@ An attempt at `99ec2c4` ended after two rounds with `no-recovery`. That machine'
 32768. While `storage-1` was down, an outgoing connection took its metrics port, and the node could not start again. No answer was wrong.
 The tests now read the range from the kernel. The run also showed a bug in `tusker up`: it took a node for started as soon as its first
 port listened, and then waited two minutes for a node that had exited. It now waits for the node's last port, and reports the node's error.
+
+The hour was then run at `c01bb6c`, with the same seed, on that 8-core machine: 51 rounds and 3,233 s of recording, with **no violation**. It had
+1,361,561 transactions (926,037 acknowledged writers, 84,711 refused, 1,358 unknown), 2,355 size changes, and 510 faults of 28 kinds. The longest
+stall of commits during a tolerated fault was 0.46 s.
