@@ -40,6 +40,9 @@ trends compare.
 | Updates of an indexed column, Tusker | 2,865 | 2,843, 2,808, 2,973, 2,832, 2,698, 2,679 | 2,370, 2,521, 2,748 |
 | Updates of an indexed column, PostgreSQL | 10,620 | 10,566, 9,896, 7,165, 8,493 | 8,872, 8,731 |
 
+Tusker's second queue seemed to decline, so it ran again later, for 240 s under the snapshot: 6,471/s before, 6,277/s on
+average in the first 2 minutes and 6,026 in the second two, and 6,521 afterwards. The 196 MiB of undo were gone within 10 s.
+
 ## Limits
 
 Backward scans do not use it. There are at most four ranges for each of 32 groups of trees, and keys above 128 bytes
