@@ -23,6 +23,11 @@ The rule with 500 µs was chosen. It costs a third less CPU than three in flight
 cheap, but across zones it would make a commit wait for half of a round trip more; that was reasoned, not measured. The interval
 and the limit are in `QuorumVolumeOptions`.
 
+## An interval that follows the size
+
+Under 32 clients on one row, the 500 µs were a quarter of a commit ([commit-latency.md](commit-latency.md)). A large database can
+afford more batches, so the interval is now the shortest, from 100 to 500 µs, at which batches take a tenth of the CPU limit.
+
 ## Wrong guesses
 
 - We expected three in flight to be slower than one, because two of the three leave early and nearly empty. It was 0.1 ms

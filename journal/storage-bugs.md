@@ -9,3 +9,5 @@
 | Reading the code | An empty copy started with the writer's current configuration at LSN 0. If that was a JOINT entry which was later cut, the copy would have kept it. | A volume's identity holds its first members. |
 | Reading the code | A check that a frame's predecessor matches could fail on a correct log whose epoch had been pruned from the writer's history. | The check applies only where that history reaches. |
 | Reading the code, after a test with 3,000 volumes and a journal of 2 MiB was slow | The limit that keeps copying forward from causing itself counted frames but not volume records. | It counts both. |
+| Reading the code against the rules for formats | A journal batch of a later format version was taken for a torn write, and would have been overwritten. An unknown record type was taken for damage. Page file headers were never read. | The node refuses each of them before it writes anything. |
+| A compute paused for over 10 s | The pause counted toward `commit_timeout`, so sessions got 58000 or 08007 from healthy storage. | The output gate, the quorum monitor and the page reader each leave out the time by which their timer is overdue. |

@@ -32,7 +32,8 @@ The changes were made together, and not timed one by one. [docs/storage.md](../d
 [commit-latency.md](commit-latency.md) the comparison with the old code. In 12 s of 17,000 commits/s and 50,000 reads/s, the six
 nodes together now had two iterations of 1 ms or more, the longer of 2 ms.
 
-A fixed time slice would starve checkpoints under a bulk load, whose iterations are long. So a slice lasts as long as the
+A slice runs only in an iteration without foreground work, if one comes within 250 us, because an iteration sends its
+acknowledgements at its end. A fixed time slice would starve checkpoints under a bulk load, whose iterations are long. So a slice lasts as long as the
 foreground's part of the iteration did, up to 250 us.
 
 ## Left as it is
