@@ -81,16 +81,20 @@ void Membership::ReplaceMembers() {
   });
 }
 
+// When a volume returns to an earlier membership, an empty copy or one that lags reports that membership too.
+// Three trusted copies include one that has the change away from it.
 bool Membership::IsCommitted(control::DatabaseId id, const std::vector<storage::Member>& members) {
-  return std::any_of(members.begin(), members.end(), [&](const storage::Member& member) {
+  const auto reports_members = [&](const storage::Member& member) {
     if (!nodes_.IsUp(member.name)) return false;
     const auto status = nodes_.GetChannels().Call(
         member.address, storage::NodeStatusRequest{.volume_ids = {id}}, kCallTimeoutNs);
     if (!status.ok() || status->volumes.empty()) return false;
     const storage::VolumeStatus& volume = status->volumes[0];
-    return volume.is_membership_committed &&
+    return volume.trust == storage::Trust::kTrusted && volume.is_membership_committed &&
            std::is_permutation(members.begin(), members.end(), volume.members.begin(), volume.members.end());
-  });
+  };
+  return static_cast<size_t>(std::count_if(members.begin(), members.end(), reports_members)) >=
+         storage::kReadQuorum;
 }
 
 absl::Status Membership::AdvanceChange(control::DatabaseId id) {

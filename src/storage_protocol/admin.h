@@ -100,8 +100,8 @@ struct NodeStatusRequest {
 
 // Asks the volume's writer, through any node that it is attached to, to move the volume to `members`. The
 // writer copies the volume to the new members, changes the membership and deletes the retired copies. It
-// forgets the request when it restarts, so repeat it until a member of the new set reports `members` with
-// `is_membership_committed`. Fails with kUnavailable if no writer is attached to this node.
+// forgets the request when it restarts, so repeat it until three trusted members of the new set report
+// `members` with `is_membership_committed`. Fails with kUnavailable if no writer is attached to this node.
 struct ChangeMembersRequest {
   static constexpr uint16_t kType = 4;
   using Reply = EmptyReply;

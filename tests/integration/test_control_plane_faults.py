@@ -129,6 +129,22 @@ def test_purge_and_drain_resume_under_another_controller(start_cluster):
     assert cluster.run_json("db", "verify", "a")["differing_page_count"] == 0
 
 
+def test_a_drain_back_to_the_first_members_waits_for_the_copy(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "storage:--repair-mib-per-second=1")
+    url = create_with_row(cluster, "a")
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("CREATE TABLE padding AS SELECT repeat(md5(n::text), 30) "
+                           "FROM generate_series(1, 4000) n")
+    cluster.run("up", "--storage-nodes", 7)
+    cluster.run("node", "drain", "storage-1")
+    returning_node = cluster.get_node("storage-1")
+    wait_until(lambda: read_metric(returning_node, "tusker_storage_volumes") == 0)
+    cluster.run("node", "undrain", "storage-1")
+    # The new, empty copy on storage-1 reports the first members, which are also the requested ones.
+    cluster.run("node", "drain", "storage-7")
+    assert read_metric(returning_node, "tusker_storage_trusted_volumes") == 1
+
+
 def test_replacement_survives_a_dead_newcomer_and_frees_the_old_copy(start_cluster):
     flags = ("controller:--replace-after-seconds=2", "controller:--inventory-seconds=1")
     cluster = start_cluster("--gateways", "1", "--node-flag", *flags)
