@@ -20,6 +20,9 @@ flush requests then arrive together, and nobody has to wake it.
 | 0.5 ms | 12,861 and 13,962 | 14,510 and 14,050 | 2.3 and 2.1 ms |
 | 1.5 ms (chosen) | 14,417 and 13,738 | 15,922 and 15,023 | 2.9 and 3.1 ms |
 
+Three runs of the final code, with 1,200 sessions, did 15,273, 16,691 and 18,583 a second at 30,000 offered, and 15,513,
+17,525 and 17,789 at 18,000. The p99 was back under 10 ms after 4, 1 and 1 s.
+
 The price is slower commits and page misses in a process that is already queueing.
 
 At 1 unit the limiter had a livelock: 156 transactions/s, against 5,259 at 2 units, on the 32-vCPU machine. A pause
@@ -60,7 +63,8 @@ configuration makes clients prefer P-384, which OpenSSL 3.0 computes with generi
 faster group, but that choice belongs to the administrator, and an RSA key is slow too. So the work left the loop instead.
 
 With P-256, the sessions opened in 7.6 s. With P-384 they took 14 to 32 s before and after, and the clients' three cores
-appear to be the limit.
+appear to be the limit. On the 32-vCPU machine, beside another benchmark, the times were 7.8 and 18 s. So 10 s with P-384
+has not been shown.
 
 ## One database beside another
 
@@ -83,6 +87,9 @@ inline arrays and a parser arena that is created on first use cut the first to 1
 small sizes park 4 waiters on stacks instead of 28. `pg_locks` doubled an uncharged vector, and the process passed
 its cap by 0.7 MB until both were fixed.
 
-20,000 waiters now fit. With 20 prepared statements each, 19,000 fit and 20,000 do not: the rest wait for memory, and
-so do the lock holder's further queries. Undoing a waiter into its input message would leave little more than that message, but its place in
+That fitted 20,000 waiters, but only 19,000 with 20 prepared statements each. Since the buffer pool yields half of its
+minimum to statements that wait for memory, those 20,000 fit too, with a pool of 6 MiB. Beyond what fits, the others wait for
+memory, and so do the lock holder's further queries.
+
+Undoing a waiter into its input message would leave little more than that message, but its place in
 the queue, its timeouts and its row in `pg_locks` would each need a second implementation. I did not build that.
