@@ -11,3 +11,4 @@
 | Reading the code, after a test with 3,000 volumes and a journal of 2 MiB was slow | The limit that keeps copying forward from causing itself counted frames but not volume records. | It counts both. |
 | Reading the code against the rules for formats | A journal batch of a later format version was taken for a torn write, and would have been overwritten. An unknown record type was taken for damage. Page file headers were never read. | The node refuses each of them before it writes anything. |
 | A compute paused for over 10 s | The pause counted toward `commit_timeout`, so sessions got 58000 or 08007 from healthy storage. | The output gate, the quorum monitor and the page reader each leave out the time by which their timer is overdue. |
+| Simulator, seed 14485 at 109dcb5 | Two damaged map directories gave 524,000 lost page ids, nearly all never written. A checkpoint stored them at a few for each iteration of the loop, and the node, out of redo memory, did not catch up within 10 s. | A checkpoint clears such ids in the map directly, 256 at a time. The same schedule then admitted the node at once. |

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kReadConcurrency = 8;
 constexpr size_t kHashesPerTransfer = 8;
+constexpr size_t kUnwrittenPagesPerTransfer = 256;
 constexpr size_t kLostPagesPerRepair = 4096;
 
 absl::Status MakeCancelledError() {
@@ -135,13 +136,15 @@ absl::StatusOr<PageHashes> Materializer::HashPages(page::PageId first_page_id) {
 absl::Status Materializer::WritePagesThrough(Lsn lsn) {
   absl::Status first_error;
   for (uint64_t next_page_id = 0; !IsCancelled();) {
-    std::vector<page::PageId> page_ids;
-    while (next_page_id < kPageIdLimit && std::ssize(page_ids) < context_.options.pages_per_transfer) {
+    RedoIndex::CheckpointPages pages;
+    const std::vector<page::PageId>& page_ids = pages.page_ids;
+    while (next_page_id < kPageIdLimit && std::ssize(page_ids) < context_.options.pages_per_transfer &&
+           pages.unwritten_page_ids.size() < kUnwrittenPagesPerTransfer) {
       context_.fibers.YieldToForeground();
       next_page_id =
-          index_.CollectPagesThrough(lsn, next_page_id, context_.options.pages_per_transfer, page_ids);
+          index_.CollectPagesThrough(lsn, next_page_id, context_.options.pages_per_transfer, pages);
     }
-    if (page_ids.empty()) return first_error;
+    if (page_ids.empty() && pages.unwritten_page_ids.empty()) return first_error;
     // Newer committed redo is folded too, which spares the next checkpoint a write if the page then cools.
     auto blocks = BuildPages(page_ids, fold_limit_, CachePolicy::kNoFill);
     std::vector<PageImage> images;
@@ -149,6 +152,7 @@ absl::Status Materializer::WritePagesThrough(Lsn lsn) {
       first_error.Update(blocks[index].status());
       if (blocks[index].ok()) images.push_back({page_ids[index], *std::move(blocks[index])});
     }
+    for (const page::PageId page_id : pages.unwritten_page_ids) images.push_back({page_id, GetZeroBlock()});
     if (IsCancelled()) break;
     if (absl::Status status = StoreImages(images, CachePolicy::kFill); !status.ok()) return status;
     const auto is_written = [](const PageImage& image) { return image.block != GetZeroBlock(); };

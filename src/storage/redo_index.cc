@@ -172,12 +172,16 @@ std::optional<page::PageId> RedoIndex::TakePageToFold(Lsn lsn) {
 }
 
 uint64_t RedoIndex::CollectPagesThrough(Lsn lsn, uint64_t first_page_id, size_t max_count,
-                                        std::vector<page::PageId>& page_ids) const {
+                                        CheckpointPages& pages) const {
   size_t examined_count = 0;
   for (auto page_id = page_ids_.lower_bound(first_page_id); page_id != page_ids_.end(); ++page_id) {
-    if (page_ids.size() == max_count || ++examined_count > kMaxExaminedPageCount) return *page_id;
+    if (pages.page_ids.size() == max_count || ++examined_count > kMaxExaminedPageCount) return *page_id;
     const PendingPage& page = *pages_.Find(*page_id);
-    if (page.folded_image != nullptr || page.records.front().lsn <= lsn) page_ids.push_back(*page_id);
+    if (page.folded_image == GetZeroBlock() && page.records.empty()) {
+      pages.unwritten_page_ids.push_back(*page_id);
+    } else if (page.folded_image != nullptr || page.records.front().lsn <= lsn) {
+      pages.page_ids.push_back(*page_id);
+    }
   }
   return kPageIdLimit;
 }

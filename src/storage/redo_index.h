@@ -45,10 +45,16 @@ class RedoIndex {
   bool HasPageToFold(Lsn lsn) const { return !fold_queue_.empty() && fold_queue_.front().first <= lsn; }
   std::optional<page::PageId> TakePageToFold(Lsn lsn);
 
+  struct CheckpointPages {
+    std::vector<page::PageId> page_ids;
+    // Repaired as never written, so they only change the page map. A damaged map block yields up to 262,144.
+    std::vector<page::PageId> unwritten_page_ids;
+  };
   // Examines a bounded number of pages from `first_page_id` on, and appends those that a checkpoint at `lsn`
-  // must write to `page_ids`, until it has `max_count`. Returns the id to continue from, or kPageIdLimit.
+  // must store to `pages`, until it has `max_count` page_ids. Returns the id to continue from, or
+  // kPageIdLimit.
   uint64_t CollectPagesThrough(Lsn lsn, uint64_t first_page_id, size_t max_count,
-                               std::vector<page::PageId>& page_ids) const;
+                               CheckpointPages& pages) const;
   // Up to `max_count` ids from `first_page_id` on, ascending, of pages with changes after `lsn`.
   std::vector<page::PageId> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
 
