@@ -74,6 +74,13 @@ others lack; rounding everyone down to the level would leave up to one unit for 
 With 4,000 transactions/s and 1,000 sessions for each of the ten, the 8 cores saturated. The budget was 100% in use and nothing aborted, but
 the clients did not finish opening their sessions, so the recorded run uses half the rate.
 
+## Neighbors of an on-sale
+
+A neighbor's query wakes a gateway, a worker and the volume's thread, and renews the read lease at the storage nodes. During an on-sale its median
+falls, probably because those cores are already awake, but its p99 rises from about 2 to about 6 ms. The guess was that an idle compute waits for a core. Giving all
+their threads a scheduler slice of 100 µs, which lets them preempt others, changed nothing: 2.3 and 5.9 ms. (A first try had 81 s of stolen time, and
+61 ms.) The on-sale's own reads had a p99 of 3.8 ms, so the shared gateways and storage loops are the next suspects. That was not traced.
+
 ## Metering
 
 The agent could integrate its own grants, but would then lose the time for which it was down. So the compute counts, and the agent saves how much of each
