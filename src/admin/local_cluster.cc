@@ -57,7 +57,10 @@ bool IsListening(const std::string& address) {
 std::string ReadLastLogLine(const LocalNode& node) {
   std::ifstream log(node.directory + "/log");
   std::string last_line;
-  for (std::string line; std::getline(log, line);) last_line = line;
+  for (std::string line; std::getline(log, line);) {
+    // CLI11 prints this line after the one that names a bad flag.
+    if (!line.starts_with("Run with --help")) last_line = line;
+  }
   return last_line;
 }
 
@@ -279,8 +282,12 @@ void LocalCluster::ReplaceStorageNode(const LocalNode& node) {
     // Erasing a working copy is safe only while the other copies are all intact.
     const json nodes = api.Call("GET", "/v1/nodes").at("nodes");
     for (const json& other : nodes) {
-      if (other.at("role") != "storage" || other.at("name") == node.name || other.at("state") == "up")
-        continue;
+      if (other.at("role") != "storage" || other.at("name") == node.name) continue;
+      // The controller reports a node as up for a moment after its process has ended.
+      const bool has_exited = std::any_of(nodes_.begin(), nodes_.end(), [&](const LocalNode& local) {
+        return other.at("name") == local.name && GetPid(local) == 0;
+      });
+      if (other.at("state") == "up" && !has_exited) continue;
       throw std::runtime_error(
           fmt::format("{} is running and {} is down; start or replace that one first, or stop {}", node.name,
                       other.at("name").get<std::string>(), node.name));

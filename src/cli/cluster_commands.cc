@@ -1,7 +1,9 @@
 // tusker up, down, status and node.
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 
 #include "cli/context.h"
 #include "io/fiber.h"
@@ -12,6 +14,19 @@ namespace {
 using admin::LocalCluster;
 using admin::LocalSettings;
 using nlohmann::json;
+
+// The nodes that are running, and whose flags or CPUs differ from those under `old_settings`.
+std::vector<std::string> ListOutdatedNodes(const LocalCluster& cluster, const LocalSettings& old_settings,
+                                           const std::string& directory) {
+  std::vector<std::string> names;
+  for (const admin::LocalNode& old_node :
+       admin::ListLocalNodes(std::filesystem::canonical(directory), old_settings)) {
+    const admin::LocalNode& node = cluster.GetNode(old_node.name);
+    if (cluster.GetPid(node) != 0 && (node.config != old_node.config || node.cpus != old_node.cpus))
+      names.push_back(node.name);
+  }
+  return names;
+}
 
 void AddUpCommand(CLI::App& app, Context& context) {
   CLI::App* const command =
@@ -50,10 +65,23 @@ void AddUpCommand(CLI::App& app, Context& context) {
         }
         return "expected storage, gateway, agent or controller, a colon, and a flag";
       });
+  command
+      ->add_flag_callback(
+          "--no-node-flags", [=] { (*overrides)["node_flags"] = json::array(); },
+          "Forget the --node-flag values of earlier calls")
+      ->excludes("--node-flag");
   command->callback([&context, overrides] {
-    json settings = LocalCluster::LoadSettings(context.GetDataDirectory()).value_or(LocalSettings());
+    const std::string& directory = context.GetDataDirectory();
+    const std::optional<LocalSettings> old_settings = LocalCluster::LoadSettings(directory);
+    json settings = old_settings.value_or(LocalSettings());
     settings.update(*overrides);
-    LocalCluster cluster = LocalCluster::Configure(context.GetDataDirectory(), settings);
+    LocalCluster cluster = LocalCluster::Configure(directory, settings);
+    if (old_settings) {
+      if (const auto names = ListOutdatedNodes(cluster, *old_settings, directory); !names.empty()) {
+        fmt::print(stderr, "These nodes keep their previous flags until they restart: {}.\n",
+                   absl::StrJoin(names, ", "));
+      }
+    }
     cluster.StartAll();
     fmt::print(stderr, "The cluster serves on 127.0.0.1:{}.\n", cluster.GetSettings().port);
   });

@@ -1,6 +1,7 @@
 #include "cli/context.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -23,6 +24,11 @@ std::string FormatField(const std::string& name, const json& object) {
   return value.dump();
 }
 
+std::string GetEnvironmentVariable(const char* name) {
+  const char* const value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
 std::string GetConfigDirectory() {
   if (const char* directory = std::getenv("XDG_CONFIG_HOME")) return directory;
   if (const char* home = std::getenv("HOME")) return std::string(home) + "/.config";
@@ -32,17 +38,37 @@ std::string GetConfigDirectory() {
 }  // namespace
 
 void Context::AddFlags(CLI::App& app) {
-  app.add_option("--data-dir", data_directory_, "The directory of a local cluster")
-      ->envname("TUSKER_DATA_DIR");
-  app.add_option("--controller", controller_urls_, "The URLs of a cluster's controllers, separated by commas")
-      ->envname("TUSKER_CONTROLLER")
+  CLI::Option* const data_directory =
+      app.add_option("--data-dir", data_directory_, "The directory of a local cluster (TUSKER_DATA_DIR)");
+  app.add_option("--controller", controller_urls_,
+                 "The URLs of a cluster's controllers, separated by commas (TUSKER_CONTROLLER)")
       ->delimiter(',')
-      ->allow_extra_args(false);
-  app.add_option("--token", token_, "The controller's bearer token")->envname("TUSKER_TOKEN");
-  app.add_option("--token-file", token_path_, "A file with that token")->envname("TUSKER_TOKEN_FILE");
+      ->allow_extra_args(false)
+      ->excludes(data_directory);
+  app.add_option("--token", token_, "The controller's bearer token (TUSKER_TOKEN)");
+  app.add_option("--token-file", token_path_, "A file with that token (TUSKER_TOKEN_FILE)");
   app.add_option("--ca-file", authority_path_, "The authority of the controller's certificate")
       ->envname("TUSKER_CA_FILE");
   app.add_flag("--json", prints_json_, "Print JSON");
+  app.parse_complete_callback([this, &app] { ApplyEnvironment(app); });
+}
+
+// A flag overrides the variables of both alternatives. CLI11's envname() would let TUSKER_CONTROLLER send a
+// command with --data-dir to the remote cluster.
+void Context::ApplyEnvironment(const CLI::App& app) {
+  if (app.count("--data-dir") + app.count("--controller") == 0) {
+    data_directory_ = GetEnvironmentVariable("TUSKER_DATA_DIR");
+    controller_urls_ = absl::StrSplit(GetEnvironmentVariable("TUSKER_CONTROLLER"), ',', absl::SkipEmpty());
+    for (std::string& url : controller_urls_) absl::StripAsciiWhitespace(&url);
+    if (!data_directory_.empty() && !controller_urls_.empty()) {
+      throw CLI::ValidationError(
+          "TUSKER_DATA_DIR and TUSKER_CONTROLLER are both set; unset one, or pass --data-dir or --controller");
+    }
+  }
+  if (app.count("--token") + app.count("--token-file") == 0) {
+    token_ = GetEnvironmentVariable("TUSKER_TOKEN");
+    token_path_ = GetEnvironmentVariable("TUSKER_TOKEN_FILE");
+  }
 }
 
 const std::string& Context::GetDataDirectory() const {

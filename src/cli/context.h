@@ -32,6 +32,8 @@ class Context {
   void PrintFields(const nlohmann::json& object) const;
 
  private:
+  void ApplyEnvironment(const CLI::App& app);
+
   std::string data_directory_;
   std::vector<std::string> controller_urls_;
   std::string token_;
