@@ -82,3 +82,52 @@ port listened, and then waited two minutes for a node that had exited. It now wa
 The hour was then run at `c01bb6c`, with the same seed, on that 8-core machine: 51 rounds and 3,233 s of recording, with **no violation**. It had
 1,361,561 transactions (926,037 acknowledged writers, 84,711 refused, 1,358 unknown), 2,355 size changes, and 510 faults of 28 kinds. The longest
 stall of commits during a tolerated fault was 0.46 s.
+
+## The check before the release
+
+### What was added
+
+The list of promises had entries that nothing checked from outside: lock stamps, the early `UPDATE 1`, the CPU cap, the cache through a
+resize, memory during a resize, the loss of etcd, and all of it beside an on-sale. The existing clients keep their seeded choices. The
+new ones do not count as progress in `stalled-commits` or `stalled-reads`. The two new faults change which faults a seed draws.
+
+Each new check rejects constructed histories in `test_checker.py`. These builds with a planted bug show that the workload reaches it too:
+
+| Planted bug | Result in 40 to 50 s, with only `lose_quorum_briefly` |
+| --- | --- |
+| Advisory and table locks ignore their stamps | 74 `oversell` |
+| Row locks ignore their stamps | 35 `oversell` |
+| `UPDATE 1` comes early whatever the durable row would give | 4 `undurable-read` in 10 faults; none without the bug |
+| `shrink_victims = address` (an option, not a build) | The hot set misses after a shrink |
+
+The first counter workload missed the third bug. A `WHERE` that the snapshot's version fails does not wait for the row, so it cannot leak;
+a `CHECK` can. And the commit that a fault stalled had nearly always been sent before the fault was certainly in effect. Holders now
+sometimes sleep before they commit.
+
+A script that is not in the repository tried 1,480 directed cases of the early reply at `b7ebb8d`: 10 kinds of commit held without a quorum,
+37 sequences of statements, both levels, sent before and after the commit. In 592 some reply came early, always the one that the
+durable state gives. Another put three recorded databases and 12 mostly idle ones on two hosts of 24 units and 640 MiB, and killed agents,
+storage nodes and the controller. It allowed no error, and the idle sessions checked their locks, settings and prepared statements.
+
+### Findings
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| `no-recovery` at `f8ff38b`, seed 30: after a drain and a crash of the compute, a member stayed empty for good. The drain had reported success. | The copies were moving back to the volume's first six nodes. An empty copy reports that membership as committed, and the controller believed any one node. So etcd named the new node while the log still named the drained one, and `node remove` would have dropped a real copy. The hour at `c01bb6c` had not hit it. | Fixed in `9a49d20`, with a test. No answer was wrong. |
+| `cpu-above-cap` at `1016826` and `f8ff38b`: 110 to 113% in 6 of 32 rounds | A burst of 0.4 s is 8% of a window by itself, and every growth added a new one. | Fixed in `981af94` and `06ad279`. |
+
+Nothing compares a volume's membership in etcd with that in its log afterwards. The first finding would have healed by itself if something did.
+
+### Audit of the changes to tests since `99ec2c4`
+
+| Change | Verdict |
+| --- | --- |
+| `8e1b562`, `b6df575`: the simulator no longer blames an absent row on a later delete | Right. With the old check restored, 4 of 16,000 seeds fail, and in each the row is also absent in a durable state that the read may use. With a planted bug that shows a delete before it is durable, the new check fails 24 of 3,000 seeds with "read before durable: the delete". |
+| `c01bb6c`: test ports below the kernel's ephemeral range | Right. The range is unchanged where that starts at 32768, and no limit, seed or workload changed. |
+| `ed041b9`: the test of prewarming after a move read for 13 s instead of three times | **A weakening**: a move did not hand over the current hot page list. `007af85` fixed the product and restored the test. |
+| `ed041b9`: the fencing test kills the agent instead of pausing it | Right. A paused agent removed the old writers before they could be fenced. `pause_host` and another test cover that case. |
+| `987ae37`: the same test waits until every thread has stopped | Right, and stricter. It had once found a row that was inserted after `SIGSTOP`; threads run for milliseconds after that signal. That run could not be examined, so the cause is inferred. The nemesis had the same window, and now waits too. |
+| `2d974b8`: a failed fsync may explain damage in the simulator | Right. The check was new, and the simulated disk does tear such blocks. |
+| `0003417`: schema changes may fail with 55006 | Acceptable. The fix added that error, for an index that is rebuilt while it is dropped. The checks of the data are unchanged. |
+| `3f85899`: the test of 20,000 sessions lost its shrink under lock waiters | Restored in `0b8a9d9`. |
+| The others | Additions, renames, stricter assertions, or unit tests that follow a changed policy. |
