@@ -41,4 +41,6 @@ Left as it is:
 - `tusker down` kills the agents, so up to a minute of usage is not billed.
 - `tusker status` of a remote cluster lists neither controllers nor etcd.
 - A remote cluster's saved URLs are keyed by the first controller in the list.
+- The local cluster grew from 367 MB to 3 GB, with nine storage nodes and about ten small databases. Journals are the likely cause; that was not checked.
+- An on-sale of 27 checkouts failed the benchmark's check that 80% of them sell. Its answers were right.
 - `node replace` does not check that the other nodes have finished their own rebuilds.
