@@ -22,23 +22,23 @@ liveness only on paper. Tests on real processes cannot lose an unsynced write, a
 The first version passed almost every seed, which said little: it also passed with most of the quorum mutations enabled.
 So the number of seeds that fail under each mutation became the measure of the fault injector.
 
-| Mutation | a714fa7, of 120 | 43a843d, of 600 | ce8fa80, of 600 |
-| --- | --- | --- | --- |
-| `acknowledge_at_three_copies` | 0 | 0 | 289 |
-| `cut_tail_without_four_copies` | 10 | 145 | 167 |
-| `longest_log_wins` | 0 | 8 | 9 |
-| `no_marker` | 0 | 3 | 2 |
-| `fence_only_three` | 0 | 0 | 13 |
-| `trust_restarted_disk` | 0 | 1 | 24 |
-| `readmit_without_asking` | 0 | 0 | 16 |
-| `merge_fence_and_read` | 0 | 0 | 0 |
-| `rebuild_from_committed_only` | 6 | 38 | 31 |
-| `skip_lease_wait_after_dead_predecessor` | 0 | 2 | 0 |
-| `swap_members_directly` | 0 | 0 | 0 |
-| `evict_above_commit_point` | 10 | 49 | 42 |
-| `reply_before_durable` | 40 | 200 | 200 |
-| `ignore_lock_stamps` | 12 | 48 | 53 |
-| `advance_without_read_check` | 16 | 75 | 80 |
+| Mutation | a714fa7, of 120 | 43a843d, of 600 | ce8fa80, of 600 | 6d2f1ce, of 600 |
+| --- | --- | --- | --- | --- |
+| `acknowledge_at_three_copies` | 0 | 0 | 289 | 285 |
+| `cut_tail_without_four_copies` | 10 | 145 | 167 | 160 |
+| `longest_log_wins` | 0 | 8 | 9 | 7 |
+| `no_marker` | 0 | 3 | 2 | 4 |
+| `fence_only_three` | 0 | 0 | 13 | 12 |
+| `trust_restarted_disk` | 0 | 1 | 24 | 32 |
+| `readmit_without_asking` | 0 | 0 | 16 | 17 |
+| `merge_fence_and_read` | 0 | 0 | 0 | 0 |
+| `rebuild_from_committed_only` | 6 | 38 | 31 | 31 |
+| `skip_lease_wait_after_dead_predecessor` | 0 | 2 | 0 | 0 |
+| `swap_members_directly` | 0 | 0 | 0 | 0 |
+| `evict_above_commit_point` | 10 | 49 | 42 | 42 |
+| `reply_before_durable` | 40 | 200 | 200 | 200 |
+| `ignore_lock_stamps` | 12 | 48 | 53 | 71 |
+| `advance_without_read_check` | 16 | 75 | 80 | 96 |
 
 The first column leaves out seeds that failed from the slow repair or the wrong check described below. A third of the seeds
 run transactions, so the last four rows cannot exceed a third.
@@ -51,7 +51,7 @@ run transactions, so the last four rows cannot exceed a third.
 
 ## Bugs found
 
-All three were in the storage tier. [storage-bugs.md](storage-bugs.md) has the fixes.
+These three, and seed 14485 below, were in the storage tier. [storage-bugs.md](storage-bugs.md) has the fixes.
 
 | Seeds | Symptom |
 | --- | --- |
@@ -62,8 +62,12 @@ All three were in the storage tier. [storage-bugs.md](storage-bugs.md) has the f
 The last two seeds are from the work on the first fix. No seed has found a bug in the buffer pool, the B+tree or the
 transaction engine. The simulator has one thread, so that says nothing about their races.
 
-Two reports were errors of the simulator's own checks:
+Four reports were errors of the simulator's own checks:
 
+- Under `READ COMMITTED`, a missing row was attributed to a delete that was not durable yet, although the row was already absent
+  in the durable state (seed 849, just before a9aac82). Such a read now takes the ordinary check.
+- The check that only a disk fault may cause damage failed 3 of 15,000 seeds. In each, a read met blocks that an injected fsync
+  failure had just dropped. A failed sync now counts as a disk fault.
 - Under `READ COMMITTED`, a row lock reported a row as missing that existed in every committed state. One transaction had
   deleted it and inserted the key again, and the waiter does not follow that, as in PostgreSQL. The model now records deletes.
 - The check for leaked pages failed 30 of 400 transaction seeds. The pages were overflow values that a crash had left without an
@@ -80,6 +84,12 @@ Two reports were errors of the simulator's own checks:
 | ce8fa80 | 1 to 100,000 | All | `8fd6e1fe33c59453` |
 | e739b57 | 100,001 to 200,000, in ten runs | All | `65cbf7db6240ff45` for the first 10,000 |
 | 3e224b9, under ASan and UBSan | 200,001 to 201,500 | All | `8555db93b3adbec1` |
+| 109dcb5 | 1 to 30,000, in three runs | All but 14485 | `e83616ff5247f898` for the first 10,000 |
+| 9a49d20 with the fix of 6d2f1ce | 1 to 100,000, in ten runs | All | `98650b0c18b78f73` for the first 10,000 |
+
+The last two ran on eight cores of their own. The last took 9 minutes, and verified 489,172 openings and 980,888 acknowledged
+transactions. Seed 14485 was a slow repair ([storage-bugs.md](storage-bugs.md)). The fix changes that seed's schedule, so it was
+also checked with a temporary switch that left the schedule as it was until the damage.
 
 The run at ce8fa80 took 8 min 38 s with 10 jobs, and 70 minutes of CPU. It verified 488,822 openings and 1,020,881
 acknowledged transactions. Each of the 21 kinds of fault was drawn in more than 30,000 seeds. It reached 74 of the 79 rare
