@@ -14,12 +14,15 @@ sixteenth of what it needs.
 
 ## Results
 
-`tusker bench growth --scale full --sessions 5000` on an idle 32-core machine, a step to 40,000 transactions/s:
+`tusker bench growth --scale full` on a 32-core machine, a step to 40,000 transactions/s on 20,000 sessions:
 
-| Variant | First second: hit rate | First second: p99 (ms) | Next second: p99 (ms) | Units |
+| Variant | First second: hit rate | First second: p99 (ms) | Seconds until p99 stays under 10 ms | Misses in 3 s (thousands) |
 | --- | --- | --- | --- | --- |
-| Unannounced | 96.2 / 96.0 / 96.0 | 84 / 94 / 98 | 4.5 / 5.8 / 4.1 | 26 / 27 / 34 |
-| Scheduled, with prewarm queries | 99.6 / 99.6 / 99.6 | 11.8 / 9.7 / 13.1 | 4.9 / 4.6 / 3.9 | 64 |
+| Unannounced | 96.3 / 96.7 / 96.7 | 21 / 18 / 53 | 1 / 1 / 1 | 30 / 28 / 28 |
+| `step-naive`: no prewarming, prefaulting, merging or read-ahead (one run) | 96.9 | 233 | 5 | 37 |
+| Scheduled, with prewarm queries (two runs) | 99.9 / 99.9 | 6.1 / 6.5 | 0 / 0 | 1.4 / 1.3 |
+
+The first run after loading the data, which was a warm-up on a busy machine, had a first second of 115 ms.
 
 ## What each mechanism gains
 
@@ -54,7 +57,15 @@ would also follow the estimate's overshoot when a hot set moves, and the misses 
 
 ## The miss that stands
 
-`--variant misses` sustains 50,000 misses/s beside 10,000 writes/s, but reads have a p99 of 9.5 / 6.1 / 11.0 ms against a target
-of 2, and the writes' p99 goes from 2.2 to 11.5 / 8.2 / 12.0 ms. The compute used 3.1 of its 8 cores. The storm lasted only 6 s,
-and its fourth second had a p99 of 4.7 to 5.5 ms. It has not been profiled. Page replies and commit acknowledgements share the
-compute's one volume thread, and six storage nodes share six cores and one disk; those are the first things to check.
+`--variant misses` sustains 50,000 misses/s beside 10,000 writes/s, but the reads' p99 was 303 / 86 / 4.4 ms in three runs against a
+target of 2, and the writes' p99 went from 4.9 / 3.1 / 2.4 to 295 / 78 / 12.5 ms. The first two runs fell behind in the storm's first
+second and needed 7 and 2 s to catch up. After that, a second's p99 was 6 to 26 ms in all three. The first run directly followed the
+load of the data. An earlier version had 9.5 / 6.1 / 11.0 ms with a shorter storm; the two were not timed alternately.
+
+In the third run the disk was busy 100% of the time, with 60,000 reads and 7,000 writes a second, about 40 requests in flight and
+0.55 ms for a read. It delivers 80,000 reads/s at best, and all six storage nodes share it, so commits queue behind reads. The storage
+nodes used 2.7 of 6 cores in the first run. In a profile of the compute at 36,000 misses/s on 8 cores, the pool's miss path was about 8% of the
+samples. So the target needs more than one disk; that has not been tried.
+
+On the pool's side, a completed read used to wake every waiter of one of 128 hashed queues, and now wakes only its own. That was
+not timed by itself.

@@ -37,5 +37,9 @@ At a fixed 2 units, sampled from outside every 2 ms: a COPY of 20 million rows i
   reach, so the statement installs its interruption check on the fiber (`io::InterruptionScope`). A commit suspends it.
 - **Caches were released under load.** Memory demand includes the working set, so with many sessions it passed the threshold that
   was meant for sessions and sorts. Every 5 s the workers then lost their stacks and the allocator its free pages.
+- **Unread input filled the cap.** 20,000 sessions at 2 units each sent 1.4 KB at once. Their first KiB took 21 MiB, and `runtime`
+  17 MiB more, so with the pool at its 8 MiB minimum no statement got 4 KiB to parse any of it. The first guess, that cached
+  session objects had not been released, was wrong. The pool now yields another 4 MiB to waiters. The test passed in 4 of 4 runs, against
+  1 of 4 before. This is more slack, not a proof of progress.
 - **A statement could wait forever for memory that it held itself.** It now fails with 53200 after 10 s without progress
   at the maximum size.
