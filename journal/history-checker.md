@@ -114,7 +114,7 @@ storage nodes and the controller. It allowed no error, and the idle sessions che
 | Finding | Cause | State |
 | --- | --- | --- |
 | `no-recovery` at `f8ff38b`, seed 30: after a drain and a crash of the compute, a member stayed empty for good. The drain had reported success. | The copies were moving back to the volume's first six nodes. An empty copy reports that membership as committed, and the controller believed any one node. So etcd named the new node while the log still named the drained one, and `node remove` would have dropped a real copy. The hour at `c01bb6c` had not hit it. | Fixed in `9a49d20`, with a test. No answer was wrong. |
-| `cpu-above-cap` at `1016826` and `f8ff38b`: 110 to 113% in 6 of 32 rounds | A burst of 0.4 s is 8% of a window by itself, and every growth added a new one. | Fixed in `981af94` and `06ad279`. |
+| `cpu-above-cap` at `1016826` and `f8ff38b`: 110 to 113% in 7 of 32 rounds | A burst of 0.4 s is 8% of a window by itself, and every growth added a new one. | Fixed in `981af94` and `06ad279`. |
 
 Nothing compares a volume's membership in etcd with that in its log afterwards. The first finding would have healed by itself if something did.
 
