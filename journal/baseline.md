@@ -50,7 +50,7 @@ of a join and rescanned a materialized input for every outer row. Ranges are now
 
 ## The same run on commit `da9f80e`
 
-One run on the same machine, with no other load until late in the decay; `docs/performance.md` has its figures. Against the baseline, the
+One run on the same machine, with no other load until late in the decay. Against the baseline, the
 stall of the ramp did not recur (p99 of the ramp from 410 to 20 ms), unit-seconds fell from 13,051 to 10,185, and the shrink came after 73 s
 instead of 130. The peak was not better: its p99 went from 13.1 to 15.1 ms, and the median of its seconds from about 0.5 to about 1.2 ms at p50.
 

@@ -57,3 +57,36 @@ is from the busy development machine, with a smaller data set.
 The small data set has 400 sections on sale. At 40,000 transactions/s on a busy machine, its hottest counters saturated,
 since an interactive transaction holds its row through a commit round trip, and throughput fell below 30,000 a second. In
 that state `LockTable::FindOrAddHead` and the deadlock detector's `WaitGraph::AddHead` rise to the top of the profile.
+
+## From the baseline to the target
+
+Each row is one run on 32 vCPUs. The load generator changed along the way ([load-generator.md](load-generator.md)), so a difference between
+rows with different clients is not the server's alone.
+
+| Server | Clients | Load | Stolen CPU | p50 and p99 of the peak | Worst window |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | `f4f1da5` | 40,000/s, 2,000 sessions, 64 units, just after loading | 0.7 s | 0.53, 100 ms | 184 ms |
+| `f4f1da5` | `f4f1da5` | The same, on the same data | 0.5 s | 0.48, 7.4 ms | 8.2 ms |
+| `f4f1da5` | `f4f1da5` | 40,000/s, 20,000 sessions, automatic | 1.4 s | 0.48, 6.0 ms | 8.2 ms |
+| `2ad49e9` | `2ad49e9` | The same, with a peak of 20 s instead of 25 | 1.1 s | 0.12, 2.0 ms | 3.7 ms |
+| `f4f1da5` | `f4f1da5` | 100,000/s, 2,000 sessions, 64 units | 1.6 s | 0.82, 786 ms | 819 ms |
+| `2ad49e9` | `2ad49e9` | The same | 0.9 s | 0.23, 5.3 ms | 6.8 ms |
+| `f51b5d9` | `f51b5d9` | The same | 1.2 s | 0.21, 4.0 ms | 4.7 ms |
+
+The first two rows settle the suspected regression of [baseline.md](baseline.md): there is none at the median. The baseline's tail in that
+row is not comparable, since only it ran just after the data load.
+
+On `f4f1da5`, `BEGIN` took 0.33 ms at the median and 1.8 ms at p99, like every other statement but `COMMIT`. So the time was in wake-ups, not in
+the engine. The commits up to `2ad49e9` were measured together here; their own entries have what each gained alone:
+
+- Polling and a Unix socket for the link ([wake-ups.md](wake-ups.md)), with polling clients: `BEGIN` to 0.08 and 0.32 ms.
+- The early reply to an update of a hot row ([early-reply.md](early-reply.md)): at 100,000/s, the counter's p99 from 100 to 0.5 ms. That
+  confirms the queues suspected above.
+- Background work in slices on the storage nodes ([storage-stalls.md](storage-stalls.md)). The 175 ms stalls above were journal replay before a
+  node listens, and never delayed a request.
+
+Up to `f51b5d9`, a shorter batch interval and polling on the volume's thread ([commit-latency.md](commit-latency.md)) took `COMMIT` at 100,000/s from
+1.86 to 1.34 ms. Polling on the storage nodes gained nothing (1.31 ms) for 1.7 more cores.
+
+On a quiet host the worst window is the start of the ramp, at 2 to 10 units and 2,500 misses a second. On a contended one it is wherever the host
+takes the CPUs: four runs of one commit had 50, 86, 277 and 685 s stolen, and worst windows of 7, 8, 32 and 51 ms.
