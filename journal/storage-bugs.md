@@ -12,3 +12,11 @@
 | Reading the code against the rules for formats | A journal batch of a later format version was taken for a torn write, and would have been overwritten. An unknown record type was taken for damage. Page file headers were never read. | The node refuses each of them before it writes anything. |
 | A compute paused for over 10 s | The pause counted toward `commit_timeout`, so sessions got 58000 or 08007 from healthy storage. | The output gate, the quorum monitor and the page reader each leave out the time by which their timer is overdue. |
 | Simulator, seed 14485 at 109dcb5 | Two damaged map directories gave 524,000 lost page ids, nearly all never written. A checkpoint stored them at a few for each iteration of the loop, and the node, out of redo memory, did not catch up within 10 s. | A checkpoint clears such ids in the map directly, 256 at a time. The same schedule then admitted the node at once. |
+
+## Two clocks for `commit_timeout`
+
+`test_commits_are_refused_with_three_storage_nodes_down` failed once: the write after a timeout got 08007, not 58000. The output gate
+counts the timeout from when it holds a reply, and the volume from the monitor's next tick, so the volume could still accept a write for
+up to 100 ms after the first client had its error. That write's outcome was needlessly unknown; nothing was wrong or lost. The gate now
+gives a stalled volume 500 ms more, and ends the wait as soon as the volume refuses writes. With a 1 s timeout and the second write sent
+at once, it happened in 4 of 36 trials before and 0 of 36 after. The test is unchanged.

@@ -51,8 +51,12 @@ class OutputGate {
       deadline_ns_ += now_ns - last_decision_ns_ - kMaxRetryIntervalNs;
     }
     last_decision_ns_ = now_ns;
-    const bool is_hopeless = !is_durable && volume.GetQuorumState() == volume::QuorumState::kLost;
-    return now_ns >= deadline_ns_ || is_hopeless ? Decision::kDiscard : Decision::kHold;
+    const volume::QuorumState state = volume.GetQuorumState();
+    if (!is_durable && state == volume::QuorumState::kLost) return Decision::kDiscard;
+    // The volume's own timeout expires slightly later. Until it has, it would accept the client's next write,
+    // which must be refused at once.
+    const int64_t grace_ns = state == volume::QuorumState::kStalled ? kStallGraceNs : 0;
+    return now_ns >= deadline_ns_ + grace_ns ? Decision::kDiscard : Decision::kHold;
   }
 
   page::Lsn GetDependencyLsn() const { return dependency_lsn_; }
@@ -71,6 +75,7 @@ class OutputGate {
 
  private:
   static constexpr int64_t kMaxRetryIntervalNs = 500 * kMillisecond;
+  static constexpr int64_t kStallGraceNs = 500 * kMillisecond;
 
   page::Lsn dependency_lsn_ = 0;
   int64_t deadline_ns_ = 0;
