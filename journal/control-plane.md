@@ -37,3 +37,10 @@ came from reading the code; the run on 21 machines predates it, and it can add u
 Passwords are 128 random bits, so stretching adds nothing, and libpq spends milliseconds on 4,096 iterations for each of 20,000
 connections. The count stays, because RFC 7677 recommends at least that and drivers may refuse less. The load generator connects on separate
 threads instead.
+
+## Two late races
+
+- After etcd was wiped, an agent that registered within 500 ms of `node add` could be sent an empty state, and ended a running compute (1 of about
+  25 wipes; no data was lost). The controller had skipped the inventory because etcd knew the nodes. It now requires that it has polled them.
+- `db create` once reported an unknown outcome while an etcd member was paused. The likely cause, from reading and not reproduced: a renewal
+  every 0.5 s plus a request timeout of 2 s left the 3 s lease half a second. A renewal now gives up on a member after 1 s.

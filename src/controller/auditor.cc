@@ -20,7 +20,7 @@ void Auditor::WaitForInventory(const std::vector<storage::Member>& storage_nodes
     return store_.IsLeader() &&
            (inventory_term_ != store_.GetTerm() ||
             std::any_of(storage_nodes.begin(), storage_nodes.end(),
-                        [&](const storage::Member& node) { return store_.FindNode(node.name) == nullptr; }));
+                        [&](const storage::Member& node) { return !polled_names_.contains(node.name); }));
   };
   if (!is_needed()) return;
   const std::lock_guard lock(audit_mutex_);
@@ -72,7 +72,8 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
     AuditDatabase(ids[index], inventory.volumes[ids[index]], inventory.answering_names).IgnoreError();
   });
   if (term != store_.GetTerm() || !request.includes_all_volumes) return;
-  inventory_term_ = term;
+  if (std::exchange(inventory_term_, term) != term) polled_names_.clear();
+  polled_names_.merge(inventory.polled_names);
   inventory_time_ns_ = io::GetMonotonicNs();
   inventory_boot_ids_ = boot_ids;
 

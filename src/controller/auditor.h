@@ -61,6 +61,8 @@ class Auditor {
   int64_t inventory_term_ = 0;
   int64_t inventory_time_ns_ = 0;
   std::set<uint64_t> inventory_boot_ids_;
+  // Of all complete inventories in inventory_term_. A node that was added to etcd since is not among them.
+  std::set<std::string> polled_names_;
 };
 
 }  // namespace tusker::controller

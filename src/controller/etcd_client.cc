@@ -18,6 +18,8 @@ constexpr int64_t kRequestTimeoutNs = 2 * kSecond;
 // When etcd's leader hangs, a request to any member times out until the election has ended, and one to that
 // member afterwards too.
 constexpr int64_t kRetryTimeoutNs = 5 * kRequestTimeoutNs;
+// Short enough that a renewal can pass two members that hang before the leader's lease of 3 s expires.
+constexpr int64_t kRenewalTimeoutNs = kSecond;
 constexpr int64_t kRetryDelayNs = 20 * kMillisecond;
 
 // etcd sends 64-bit integers as strings, and omits those that are zero.
@@ -50,11 +52,16 @@ void EtcdClient::SetTls(const io::TlsClient& tls) {
 }
 
 absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std::string& body) {
+  return Post(path, body, kRequestTimeoutNs);
+}
+
+absl::StatusOr<std::string> EtcdClient::Post(const std::string& path, const std::string& body,
+                                             int64_t attempt_timeout_ns) {
   const int64_t deadline_ns = io::GetMonotonicNs() + kRetryTimeoutNs;
   while (true) {
     const size_t index = member_index_;
     absl::StatusOr<service::HttpResponse> response =
-        members_[index].Send({"POST", path, body}, kRequestTimeoutNs);
+        members_[index].Send({"POST", path, body}, attempt_timeout_ns);
     if (response.ok() && response->status == 200) return std::move(response->body);
     if (member_index_ == index) member_index_ = (index + 1) % members_.size();
     if (io::GetMonotonicNs() > deadline_ns) {
@@ -121,7 +128,8 @@ absl::StatusOr<int64_t> EtcdClient::GrantLease(int ttl_seconds) {
 
 absl::Status EtcdClient::RenewLease(int64_t lease_id) {
   const json request = {{"ID", std::to_string(lease_id)}};
-  TUSKER_ASSIGN_OR_RETURN(const json reply, ParseReply(Post("/v3/lease/keepalive", request.dump())));
+  TUSKER_ASSIGN_OR_RETURN(const json reply,
+                          ParseReply(Post("/v3/lease/keepalive", request.dump(), kRenewalTimeoutNs)));
   if (GetInteger(reply.value("result", json::object()), "TTL") <= 0)
     return absl::AbortedError("the lease has expired");
   return absl::OkStatus();

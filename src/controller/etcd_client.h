@@ -47,6 +47,8 @@ class EtcdClient {
  private:
   // Repeats the request on the other members for a few seconds if it fails, so it must be idempotent.
   absl::StatusOr<std::string> Post(const std::string& path, const std::string& body);
+  absl::StatusOr<std::string> Post(const std::string& path, const std::string& body,
+                                   int64_t attempt_timeout_ns);
 
   std::vector<service::HttpClient> members_;
   size_t member_index_ = 0;

@@ -256,3 +256,18 @@ def test_database_that_was_purged_since_the_backup_can_be_purged_again(start_clu
     wait_until(lambda: "does not know the volume" in cluster.get_database_status("a")["waiting_for"])
     cluster.drop_database("a")
     assert query_value(cluster.create_database("a"), "SELECT to_regclass('t')") is None
+
+
+def test_agent_that_registers_just_after_the_storage_nodes_keeps_its_computes(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    storage_nodes = cluster.get_nodes("storage")
+    pids = [cluster.get_node(name)["pid"] for name in ("agent-1", "gateway-1")]
+    with psycopg.connect(create_with_row(cluster, "a"), autocommit=True) as connection:
+        for _ in range(3):  # A periodic audit may come between the registrations.
+            signal_all(pids, signal.SIGSTOP)
+            replace_etcd(cluster, restores_snapshot=False)
+            for node in storage_nodes:
+                cluster.run("node", "add", node["name"], "--address", node["address"], "--zone", node["zone"])
+            signal_all(pids, signal.SIGCONT)
+            wait_until(lambda: describe_fleet(cluster) and cluster.get_node("agent-1")["state"] == "up")
+            assert connection.execute("SELECT count(*) FROM t").fetchone() == (1,)
