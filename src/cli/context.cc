@@ -62,7 +62,8 @@ void Context::ApplyEnvironment(const CLI::App& app) {
     for (std::string& url : controller_urls_) absl::StripAsciiWhitespace(&url);
     if (!data_directory_.empty() && !controller_urls_.empty()) {
       throw CLI::ValidationError(
-          "TUSKER_DATA_DIR and TUSKER_CONTROLLER are both set; unset one, or pass --data-dir or --controller");
+          "TUSKER_DATA_DIR and TUSKER_CONTROLLER are both set; unset one, or pass --data-dir or "
+          "--controller");
     }
   }
   if (app.count("--token") + app.count("--token-file") == 0) {
