@@ -18,7 +18,7 @@ unless it says otherwise.
 | Pipelining the statements whose results are not needed | Worst window at 100,000/s from 819 to 26 ms, before the other changes | As `--pipeline`, off: it turns the interactive update of the hot counter into a pipelined one, which is an easier benchmark |
 
 A polling client yields its CPU, and a `SCHED_IDLE` thread that is opening a session then keeps it for a time slice. That is the likely
-reason why ten processes on ten CPUs had a dispatch delay p99 of 4.6 ms over a ramp to 20,000 sessions, and seven had 0.8 ms. Seven left too
+reason why ten processes on ten CPUs had a dispatch delay p99 of 4.6 ms over a ramp to 20,000 sessions, and seven had 0.8 ms (with 21 s stolen). Seven left too
 few CPUs for libpq 15's SCRAM, which fell 4 s behind.
 
 A polling client saves the server the interrupt that would wake it. That holds for both systems in `compare --variant onsale`. pgbench and
