@@ -109,12 +109,29 @@ A script that is not in the repository tried 1,480 directed cases of the early r
 durable state gives. Another put three recorded databases and 12 mostly idle ones on two hosts of 24 units and 640 MiB, and killed agents,
 storage nodes and the controller. It allowed no error, and the idle sessions checked their locks, settings and prepared statements.
 
+### Runs with an on-sale
+
+Each had an 8-core machine to itself, a resize request every second, and an on-sale of 4,000 transactions/s on 1,500 sessions (3,000 and 1,000 in
+the first). The seconds are those of recording. The counts of transactions leave out the on-sale's.
+
+| Commit | Seeds | Seconds | Transactions | In the on-sale | Result |
+| --- | --- | --- | --- | --- | --- |
+| `1016826` | 12 | 984 | 553,958 | 3.1 M | `cpu-above-cap` |
+| `f8ff38b` | 30, 54 | 1,136 | 603,937 | 4.8 M | `cpu-above-cap`, `no-recovery` |
+| `a57b2f0` | 130, 154 | 2,234 | 1,075,772 | 9.8 M | No violation in 311 faults. At most 96% of the memory cap, and 108% of the CPU. |
+| `d266862` | 30, 254 | 910 | 393,864 | 3.9 M | `unexplained-error` in one of 126 faults. Both were stopped to take the fix. |
+| `c494176` | 330 | 463 | 226,813 | 2.2 M | No violation in 66 faults. |
+| `c494176` | 354 | 480 | 158,975 | 2.0 M | 51 faults of etcd, membership and the quorum. `cpu-above-cap` in one round. |
+
+The directed cases and the short hosts passed at `d266862` too, with 11 automatic moves of idle databases.
+
 ### Findings
 
 | Finding | Cause | State |
 | --- | --- | --- |
 | `no-recovery` at `f8ff38b`, seed 30: after a drain and a crash of the compute, a member stayed empty for good. The drain had reported success. | The copies were moving back to the volume's first six nodes. An empty copy reports that membership as committed, and the controller believed any one node. So etcd named the new node while the log still named the drained one, and `node remove` would have dropped a real copy. The hour at `c01bb6c` had not hit it. | Fixed in `9a49d20`, with a test. No answer was wrong. |
-| `cpu-above-cap` at `1016826` and `f8ff38b`: 110 to 113% in 7 of 32 rounds | A burst of 0.4 s is 8% of a window by itself, and every growth added a new one. | Fixed in `981af94` and `06ad279`. |
+| `cpu-above-cap` at `1016826` and `f8ff38b`: 110 to 113% in 7 of 32 rounds | A burst of 0.4 s is 8% of a window by itself, and every growth added a new one. | Reduced by `981af94` and `06ad279`, but **open**: 111% in 1 of 64 later rounds, as the size alternated between 1 and 4 units without a quorum. Each growth still adds tokens and cancels the bucket's debt, which is the likely cause. |
+| `unexplained-error` at `d266862`, seed 30: after etcd was wiped, the agent killed the running compute. | `tusker up` had registered the storage nodes just before the agent returned. The leader took known nodes for polled ones, and sent the agent an empty state 66 ms before it restored the record. | Fixed in `c494176`, with a test. No commit was lost. |
 
 Nothing compares a volume's membership in etcd with that in its log afterwards. The first finding would have healed by itself if something did.
 

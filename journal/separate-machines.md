@@ -50,3 +50,31 @@ The local tests had missed it: with four databases, the restarts cost nothing.
 
 Two lesser findings: `tusker usage` over 35 days took 5 s in sequential reads, and 0.4 s with the shards read concurrently; and 4 of 1,000 computes
 found their port of `--compute-ports` taken, and started at the second attempt.
+
+## The check before the release
+
+Ten machines: six 2-core storage nodes in three zones, of which three also ran etcd and a controller; two 6-core compute hosts; one with two
+gateways; and the recorder. Each run had the history checker, an on-sale of 3,000 transactions/s on 1,000 sessions, and a random size every second.
+Afterwards `tusker db verify` found the six copies equal. A power loss on all servers hit the zones in turn, about 0.4 s apart.
+
+| Commit | Seconds | Faults | Transactions; acknowledged orders | Result |
+| --- | --- | --- | --- | --- |
+| `1016826` | 240 | Partitions in one and both directions, a paused zone, power loss on all servers | 53,681; not compared | No violation in the history. The on-sale never finished (below). |
+| `1016826` | 331 | Clock jumps, power loss on all servers, a host destroyed, a zone and a node destroyed and `db rebuild`, etcd wiped | 132,276; 94,315 | No violation in the history. Two false alarms in the on-sale (below). |
+| `f8ff38b` | 201 | A zone's power lost every 4 s | 37,969; 39,868 | No violation. |
+| `a57b2f0` | 401 | Six partitions, a paused zone, clock jumps, power loss on all servers and on single zones, a zone and a node wiped | 142,964; 110,354 | No violation. |
+| `a57b2f0` | 331 | 28 random power losses, pauses and packet faults, with one zone's disks at 1,000 operations a second | 147,043; 99,796 | No violation. |
+| `d266862` | 151 | Power loss on all zones three times, a paused zone | 50,600; 45,837 | No violation. |
+| `d266862` | 560 | Six partitions, clock jumps, the compute's host destroyed, a zone and a node destroyed and replaced by empty machines; then zone a's storage lost and the compute killed, so that the rebuilt copies carried the quorum | 195,111; 145,118 | No violation. |
+| `c494176`, from the first restart on | 201 | On that run's data: power loss on all servers twice, three partitions, a paused zone | 77,870; 53,017 | No violation. |
+
+The history checker does not know when external faults happen. For the three intervals without a quorum in the run of 560 s, the times were added
+afterwards: no commit was acknowledged or seen in them, reads went on, and writers got their errors in time. On the hosts, the compute used at most 93%
+of its memory cap and 107% of its CPU. Losing the compute's whole zone stopped commits for 3 to 11 s.
+
+Three things looked like bugs and were not:
+
+- After a power loss on the gateways' machine, clients that were waiting for a reply waited forever, because nothing reset their connections. The
+  later runs set libpq's `keepalives_idle`.
+- Two carts had lost their seats. They were held on a host whose clock was 20 minutes behind, and had expired by the clock of the next host.
+- Outages of 36 and 46 s in the third run. The start script had taken killed processes for running ones, and left zones down.
