@@ -148,3 +148,9 @@ Nothing compares a volume's membership in etcd with that in its log afterwards. 
 | `0003417`: schema changes may fail with 55006 | Acceptable. The fix added that error, for an index that is rebuilt while it is dropped. The checks of the data are unchanged. |
 | `3f85899`: the test of 20,000 sessions lost its shrink under lock waiters | Restored in `0b8a9d9`. |
 | The others | Additions, renames, stricter assertions, or unit tests that follow a changed policy. |
+
+## A second hour
+
+Seed 2 at `06ad279`, with the added checks and faults, stopped after 45 rounds (2,899 s, 1,438,255 transactions). Round 44 had the only violation: just
+after `wipe_etcd`, the compute was ended and its sessions closed. That matches the bug that `c494176` fixes (`control-plane.md`). No answer was wrong, and no
+commit was lost. No whole hour has run on a commit with that fix.

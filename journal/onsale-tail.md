@@ -91,11 +91,24 @@ Up to `f51b5d9`, a shorter batch interval and polling on the volume's thread ([c
 On a quiet host the worst window is the start of the ramp, at 2 to 10 units and 2,500 misses a second. On a contended one it is wherever the host
 takes the CPUs: four runs of one commit had 50, 86, 277 and 685 s stolen, and worst windows of 7, 8, 32 and 51 ms.
 
-## Open: write throughput, and 100,000 a second on 20,000 sessions
+## Write throughput seemed to fall
 
 `compare` measured 81,353 write transactions a second with 768 clients before these changes, and 58,488 with 256 after them, against a peer that
-stayed near 19,000. An earlier series on `1aa79fa` had 17,507, 57,947 and 60,247. Both times the 2 s trial preferred 256 clients to 768. The two commits were not
-run alternately and the case was not profiled, so the cause is unknown, and a regression is likely.
+stayed near 19,000. An earlier series on `1aa79fa` had 17,507, 57,947 and 60,247. Both times the 2 s trial preferred 256 clients to 768.
+
+It looked like a regression, and the first suspect was the new wait for purge. But purge used 2% of a core in a profile at about 20,000 a second, and
+alternating runs (pgbench scale 200, 6 s, 32 cores) showed the new code ahead:
+
+| Clients | `99ec2c4` | `55ca9b5` |
+| --- | --- | --- |
+| 256 | 41,850; 44,285; 45,778 | 51,967; 58,158; 71,331 |
+| 768 | 65,972; 78,325; 77,730 | 86,563; 98,098; 103,576 |
+
+The trial was wrong. pgbench's duration includes connecting, which took 768 clients most of its 2 s. With trials of 5 s, `compare` picks 768 and
+measures 126,451. Two things are unexplained: in two of the new code's runs with 256 clients, the rate fell from over 80,000 to about 35,000 within
+the run; and TPC-B gave 14,098 with the 64 clients that its trial picked, against 25,404 with 256 in the earlier series.
+
+## Open: 100,000 a second on 20,000 sessions
 
 With 20,000 sessions and automatic sizing, 100,000 a second had worst windows of 24, 23 and 26 ms with ten, seven and eight client processes, always at
 the end of the ramp. The size was 31 to 39 units, and the clients were still opening sessions. More CPU headroom (`--resize-option cpu_percent=55`) and

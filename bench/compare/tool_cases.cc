@@ -70,13 +70,14 @@ Work RunPgbench(const System& system, const std::string& script, const std::stri
 void MeasureAtBestClientCount(Comparison& comparison, const std::string& name,
                               const std::vector<SystemKind>& kinds, const std::vector<int>& client_counts,
                               const std::function<Work(const System&, int client_count, int seconds)>& run) {
+  // pgbench's duration includes connecting, which takes 768 clients up to 2 s.
+  const int trial_seconds = std::clamp(comparison.GetRunSeconds(), 2, 5);
   std::map<std::string, int> best_counts;
   for (const SystemKind kind : kinds) {
     const System system = comparison.Select(kind);
     double best_rate = -1;
     for (const int client_count : client_counts) {
-      const double rate =
-          run(system, client_count, std::max(2, comparison.GetRunSeconds() / 3)).count_per_second;
+      const double rate = run(system, client_count, trial_seconds).count_per_second;
       if (rate > best_rate) best_counts[system.name] = client_count;
       best_rate = std::max(best_rate, rate);
     }
