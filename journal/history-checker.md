@@ -153,4 +153,4 @@ Nothing compares a volume's membership in etcd with that in its log afterwards. 
 
 Seed 2 at `06ad279`, with the added checks and faults, stopped after 45 rounds (2,899 s, 1,438,255 transactions). Round 44 had the only violation: just
 after `wipe_etcd`, the compute was ended and its sessions closed. That matches the bug that `c494176` fixes (`control-plane.md`). No answer was wrong, and no
-commit was lost. No whole hour has run on a commit with that fix.
+commit was lost. No whole hour has run on a commit with that fix. Two runs of `--faults wipe_etcd` with it, 148 wipes in all, had no violation.
