@@ -50,3 +50,9 @@ The baseline run had writes stalled for seconds while the nodes were idle. It wa
 with `discard`, and other programs were deleting gigabytes. Reading the code for such waits found three of our own: segments
 that a bulk load had written without prewriting were deleted instead of reused, a rollover opened a file, and the last close of
 a deleted page file ran on the loop. All three are gone, and a journal write of more than 200 ms is now logged.
+
+## The rebuild, after background work was sliced
+
+At `e2674a5`, on one 32-core machine, `tusker node replace` rebuilt a 3,740 MiB volume in 17 s during an on-sale of 8,000 transactions/s on 2,000
+sessions (one run). No transaction failed, and `db verify` found all 489,200 pages equal on the six copies. The run's worst 5-second p99 was 39 ms;
+whether that window was during the rebuild was not recorded.
