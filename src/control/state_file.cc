@@ -35,12 +35,8 @@ absl::StatusOr<std::string_view> UnsealRecord(std::string_view record) {
   return reader.GetRemaining();
 }
 
-absl::StatusOr<std::string> ReadStateFile(const std::string& path) {
-  return io::ReadFile(io::GetSystemDisk(), path);
-}
-
-absl::Status CheckFormatVersion(const std::string& path) {
-  const absl::StatusOr<std::string> record = ReadStateFile(path);
+absl::Status CheckFormatVersion(const std::string& path, io::Disk& disk) {
+  const absl::StatusOr<std::string> record = io::ReadFile(disk, path);
   const absl::Status status = record.ok() ? UnsealRecord(*record).status() : absl::OkStatus();
   if (!absl::IsFailedPrecondition(status)) return absl::OkStatus();
   return absl::FailedPreconditionError(path + ": " + GetStatusMessage(status));

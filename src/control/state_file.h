@@ -6,6 +6,7 @@
 
 #include "common/codec.h"
 #include "common/status.h"
+#include "io/disk.h"
 
 namespace tusker::control {
 
@@ -25,18 +26,16 @@ absl::StatusOr<State> DecodeState(std::string_view record) {
   return absl::DataLossError("the record is malformed");
 }
 
-absl::StatusOr<std::string> ReadStateFile(const std::string& path);
-
 template <typename State>
-absl::StatusOr<State> LoadState(const std::string& path) {
-  TUSKER_ASSIGN_OR_RETURN(const std::string record, ReadStateFile(path));
+absl::StatusOr<State> LoadState(const std::string& path, io::Disk& disk = io::GetSystemDisk()) {
+  TUSKER_ASSIGN_OR_RETURN(const std::string record, io::ReadFile(disk, path));
   absl::StatusOr<State> state = DecodeState<State>(record);
   if (!state.ok()) return absl::Status(state.status().code(), path + ": " + GetStatusMessage(state.status()));
   return state;
 }
 
 // Fails only if `path` holds a record of an unknown format version, which must not be replaced.
-absl::Status CheckFormatVersion(const std::string& path);
+absl::Status CheckFormatVersion(const std::string& path, io::Disk& disk = io::GetSystemDisk());
 
 // Holds an exclusive lock on `path` until the process exits. Children do not inherit it.
 absl::Status LockFile(const std::string& path);

@@ -51,8 +51,11 @@ class Stream {
   virtual void Flush() = 0;
   virtual size_t GetUnsentBytes() const = 0;
 
-  // True if the traffic never leaves this machine.
+  // True if the traffic never leaves this machine. False until the peer is known.
   virtual bool IsLoopback() const = 0;
+  // Runs `task` at once, unless the stream is still connecting to a host name. It then runs before any input
+  // is delivered, or never if the connection fails. Call it at most once.
+  virtual void RunWhenPeerIsKnown(Task task) { task(); }
 
   // Moves the stream to another loop: call DetachFromLoop outside the stream's handlers, then AttachToLoop on
   // the thread of the new loop.

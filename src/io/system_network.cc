@@ -1,6 +1,5 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 #include "common/status.h"
 #include "common/units.h"
 #include "io/buffered_stream.h"
+#include "io/connector.h"
 #include "io/local_socket.h"
 #include "io/port_group.h"
 #include "io/system_loop.h"
@@ -25,61 +25,6 @@ constexpr size_t kDirectWriteBytes = 64 * kKiB;
 constexpr int kMaxAcceptsPerEvent = 8;
 constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
 
-struct SocketAddress {
-  sockaddr_storage storage{};
-  socklen_t length = sizeof storage;
-
-  sockaddr* GetPointer() { return reinterpret_cast<sockaddr*>(&storage); }
-
-  bool IsLoopback() const {
-    if (storage.ss_family == AF_UNIX) return true;
-    if (storage.ss_family == AF_INET6) {
-      return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr);
-    }
-    return ntohl(reinterpret_cast<const sockaddr_in&>(storage).sin_addr.s_addr) >> IN_CLASSA_NSHIFT ==
-           IN_LOOPBACKNET;
-  }
-};
-
-absl::StatusOr<SocketAddress> ResolveAddress(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos)
-    return absl::InvalidArgumentError("address \"" + address + "\" is not host:port");
-  std::string host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* results = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), address.c_str() + colon + 1, &hints, &results);
-      error != 0) {
-    return absl::UnavailableError(fmt::format("resolve {}: {}", address, gai_strerror(error)));
-  }
-  SocketAddress resolved{.length = results->ai_addrlen};
-  std::memcpy(&resolved.storage, results->ai_addr, results->ai_addrlen);
-  freeaddrinfo(results);
-  return resolved;
-}
-
-void SetOption(int descriptor, int level, int option, int value) {
-  setsockopt(descriptor, level, option, &value, sizeof value);
-}
-
-// Accepted sockets inherit these options from their listener.
-int CreateSocket(const SocketAddress& address) {
-  const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return descriptor;
-  SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (!address.IsLoopback()) {
-    // Detects a peer that vanished within 30 s, without waking the process.
-    SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-    SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 15);
-    SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3);
-    SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 5);
-    // Keepalive does not run while data is unacknowledged.
-    SetOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
-  }
-  return descriptor;
-}
-
 class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
  public:
   SocketStream(EventLoop& loop, int descriptor, bool is_loopback, bool is_connecting)
@@ -88,6 +33,11 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
         is_loopback_(is_loopback),
         is_blocked_(is_connecting) {}
   SocketStream(EventLoop& loop, absl::Status error) : BufferedStream(loop) { MarkClosed(std::move(error)); }
+  // Connects to a host name.
+  SocketStream(EventLoop& loop, const std::string& address) : SocketStream(loop, -1, false, true) {
+    pending_connection_.reset(new PendingConnection{
+        {GetSystemLoop(), address, std::bind_front(&SocketStream::FinishConnecting, this)}});
+  }
 
   ~SocketStream() override {
     if (descriptor_ < 0) return;
@@ -96,7 +46,7 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   }
 
   void Write(std::string_view bytes) override {
-    if (descriptor_ < 0) return;
+    if (IsClosed()) return;
     if (bytes.size() >= kDirectWriteBytes && !is_blocked_) return SendOutput(bytes);
     output_.append(bytes);
     if (!is_blocked_) ScheduleFlush();
@@ -117,6 +67,11 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   size_t GetUnsentBytes() const override { return output_.size() - sent_bytes_; }
   bool IsLoopback() const override { return is_loopback_; }
 
+  void RunWhenPeerIsKnown(Task task) override {
+    if (pending_connection_ == nullptr) return task();
+    pending_connection_->on_peer_known = std::move(task);
+  }
+
   void DetachFromLoop() override {
     Flush();
     Unwatch();
@@ -131,7 +86,24 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
  private:
   static constexpr uint32_t kNotWatched = ~uint32_t{0};
 
+  struct PendingConnection {
+    Connector connector;
+    Task on_peer_known;
+  };
+
   SystemLoop& GetSystemLoop() const { return static_cast<SystemLoop&>(GetLoop()); }
+
+  void FinishConnecting(const absl::StatusOr<int>& descriptor, const SocketAddress& peer) {
+    Task on_peer_known = std::move(std::exchange(pending_connection_, nullptr)->on_peer_known);
+    if (!descriptor.ok()) {
+      output_.clear();
+      return MarkClosed(descriptor.status());
+    }
+    descriptor_ = *descriptor;
+    is_loopback_ = peer.IsLoopback();
+    UpdateReading();
+    if (on_peer_known) on_peer_known();
+  }
 
   void UpdateReading() override {
     const uint32_t events = (IsReading() ? uint32_t{EPOLLIN} : 0) | (is_blocked_ ? uint32_t{EPOLLOUT} : 0);
@@ -209,6 +181,7 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   std::string output_;
   size_t sent_bytes_ = 0;
   size_t max_read_bytes_ = kReadBufferBytes;
+  std::unique_ptr<PendingConnection> pending_connection_;
 };
 
 class SocketListener final : public Listener, private SystemLoop::Watcher {
@@ -278,12 +251,12 @@ class SystemNetwork final : public Network {
  public:
   absl::StatusOr<std::unique_ptr<Listener>> Listen(EventLoop& loop, const std::string& address,
                                                    ListenOptions options, AcceptHandler on_accept) override {
-    TUSKER_ASSIGN_OR_RETURN(SocketAddress local, ResolveAddress(address));
-    const int descriptor = CreateSocket(local);
+    TUSKER_ASSIGN_OR_RETURN(SocketAddress local, ResolveListenAddress(address));
+    const int descriptor = CreateTcpSocket(local);
     if (descriptor < 0) return MakeErrnoStatus(errno, "create a socket");
-    SetOption(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
-    if (options.allows_stalled_peers) SetOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
-    if (options.share_port) SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+    SetSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (options.allows_stalled_peers) SetSocketOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
+    if (options.share_port) SetSocketOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
     if (bind(descriptor, local.GetPointer(), local.length) != 0 || listen(descriptor, UINT16_MAX) != 0 ||
         getsockname(descriptor, local.GetPointer(), &local.length) != 0) {
       const absl::Status error = MakeErrnoStatus(errno, "listen on " + address);
@@ -307,17 +280,11 @@ class SystemNetwork final : public Network {
   }
 
   std::unique_ptr<Stream> Connect(EventLoop& loop, const std::string& address) override {
-    absl::StatusOr<SocketAddress> peer = ResolveAddress(address);
-    if (!peer.ok()) return std::make_unique<SocketStream>(loop, peer.status());
-    const int descriptor = CreateSocket(*peer);
-    if (descriptor < 0 ||
-        (connect(descriptor, peer->GetPointer(), peer->length) != 0 && errno != EINPROGRESS)) {
-      absl::Status error =
-          absl::UnavailableError(fmt::format("connect to {}: {}", address, std::strerror(errno)));
-      if (descriptor >= 0) close(descriptor);
-      return std::make_unique<SocketStream>(loop, std::move(error));
-    }
-    return std::make_unique<SocketStream>(loop, descriptor, peer->IsLoopback(), true);
+    const std::optional<SocketAddress> peer = ParseNumericAddress(address);
+    if (!peer) return std::make_unique<SocketStream>(loop, address);
+    const absl::StatusOr<int> descriptor = StartTcpConnection(*peer);
+    if (!descriptor.ok()) return std::make_unique<SocketStream>(loop, descriptor.status());
+    return std::make_unique<SocketStream>(loop, *descriptor, peer->IsLoopback(), true);
   }
 };
 

@@ -1,5 +1,7 @@
 #include "rpc/channel.h"
 
+#include <fmt/core.h>
+
 #include "common/check.h"
 #include "common/crypto.h"
 #include "common/units.h"
@@ -11,7 +13,7 @@ namespace {
 // Hello: magic, the oldest and the newest version that the sender speaks, and a nonce.
 constexpr std::string_view kMagic = "TSKR";
 constexpr uint16_t kOldestVersion = 1;
-constexpr uint16_t kNewestVersion = 1;
+constexpr uint16_t kNewestVersion = 2;
 constexpr size_t kNonceBytes = 16;
 constexpr size_t kHelloBytes = kMagic.size() + 2 * sizeof(uint16_t) + kNonceBytes;
 constexpr int64_t kHandshakeTimeoutNs = 10 * kSecond;
@@ -20,6 +22,13 @@ constexpr int64_t kHandshakeTimeoutNs = 10 * kSecond;
 constexpr size_t kFrameHeaderBytes = 10;
 constexpr MessageType kReplyType = 0xffff;
 constexpr MessageType kErrorReplyType = 0xfffe;
+constexpr MessageType kPingType = 0xfffd;
+constexpr MessageType kPongType = 0xfffc;
+
+absl::Status MakeMessageSizeError(size_t payload_bytes) {
+  return absl::ResourceExhaustedError(
+      fmt::format("a message of {} bytes exceeds the limit of {}", payload_bytes, kMaxMessageBytes));
+}
 
 }  // namespace
 
@@ -50,24 +59,29 @@ Channel::Channel(const io::Environment& environment, std::unique_ptr<io::Stream>
       cluster_key_(std::move(cluster_key)),
       handlers_(std::move(handlers)),
       is_server_(is_server) {
-  if (!stream_->IsLoopback()) {
-    stream_ =
-        io::StartSharedKeyTls(*loop_, std::move(stream_), ComputeHmacSha256(cluster_key_, "tls"), is_server);
-  }
+  handshake_timer_ = loop_->RunAfter(kHandshakeTimeoutNs,
+                                     [this] { OnClose(absl::UnavailableError("the handshake timed out")); });
   stream_->SetHandler(this);
-  StartHandshake(environment.random);
+  stream_->RunWhenPeerIsKnown([this, &random = environment.random] { StartHandshake(random); });
 }
 
 Channel::~Channel() { Close(); }
 
 void Channel::StartHandshake(io::Random& random) {
+  if (!stream_->IsLoopback()) {
+    stream_ =
+        io::StartSharedKeyTls(*loop_, std::move(stream_), ComputeHmacSha256(cluster_key_, "tls"), is_server_);
+    stream_->SetHandler(this);
+  }
   own_hello_ = kMagic;
   Append<uint16_t>(own_hello_, kOldestVersion);
   Append<uint16_t>(own_hello_, kNewestVersion);
   own_hello_ += random.GenerateBytes(kNonceBytes);
   stream_->Write(own_hello_);
-  handshake_timer_ = loop_->RunAfter(kHandshakeTimeoutNs,
-                                     [this] { OnClose(absl::UnavailableError("the handshake timed out")); });
+}
+
+uint16_t Channel::GetPeerVersion() const {
+  return peer_hello_.empty() ? 0 : Load<uint16_t>(peer_hello_.data() + kMagic.size() + sizeof(uint16_t));
 }
 
 std::string Channel::ComputeProof(bool is_server) const {
@@ -138,6 +152,10 @@ void Channel::DispatchFrame(const Message& message) {
     ByteReader reader(message.payload);
     const auto code = static_cast<absl::StatusCode>(std::max<int>(reader.Read<uint8_t>(), 1));
     FinishCall(message.call_id, absl::Status(code, std::string(reader.GetRemaining())));
+  } else if (message.type == kPingType) {
+    Send(kPongType, {});
+  } else if (message.type == kPongType) {
+    --unanswered_ping_count_;
   } else if (handlers_.on_message) {
     handlers_.on_message(*this, message);
   }
@@ -175,7 +193,15 @@ void Channel::Send(MessageType type, std::string_view head, std::string_view tai
   WriteFrame(type, 0, head, tail);
 }
 
+void Channel::SendPing() {
+  if (GetPeerVersion() < 2) return;
+  ++unanswered_ping_count_;
+  Send(kPingType, {});
+}
+
 void Channel::Reply(uint32_t call_id, std::string_view head, std::string_view tail) {
+  if (const size_t payload_bytes = head.size() + tail.size(); payload_bytes > kMaxMessageBytes)
+    return ReplyError(call_id, MakeMessageSizeError(payload_bytes));
   WriteFrame(kReplyType, call_id, head, tail);
 }
 
@@ -187,6 +213,8 @@ void Channel::ReplyError(uint32_t call_id, const absl::Status& error) {
 void Channel::StartCall(MessageType type, std::string_view payload, int64_t timeout_ns,
                         ReplyHandler on_reply) {
   if (IsClosed()) return FailCallLater(std::move(on_reply));
+  if (payload.size() > kMaxMessageBytes)
+    return FailCallLater(std::move(on_reply), MakeMessageSizeError(payload.size()));
   if (++last_call_id_ == 0) ++last_call_id_;
   const io::TimerId timer = loop_->RunAfter(timeout_ns, [this, call_id = last_call_id_] {
     FinishCall(call_id, absl::DeadlineExceededError("the peer did not reply in time"));
@@ -204,10 +232,8 @@ void Channel::FinishCall(uint32_t call_id, absl::StatusOr<std::string_view> resu
   call.on_reply(std::move(result));
 }
 
-void Channel::FailCallLater(ReplyHandler on_reply) {
-  loop_->Post([on_reply = std::move(on_reply)]() mutable {
-    on_reply(absl::UnavailableError("the connection is closed"));
-  });
+void Channel::FailCallLater(ReplyHandler on_reply, const absl::Status& error) {
+  loop_->Post([on_reply = std::move(on_reply), error]() mutable { on_reply(error); });
 }
 
 absl::StatusOr<std::string> Channel::CallAndWait(MessageType type, std::string_view payload,

@@ -72,6 +72,14 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
     return absl::DataLossError("malformed reply");
   }
 
+  // The newest protocol version that the peer speaks, or 0 before its hello. Release 0.1.0 speaks 1. A peer
+  // ignores a message type that it does not know, so a call of such a type would only time out.
+  uint16_t GetPeerVersion() const;
+  // The peer's channel answers a ping by itself, which shows that its loop runs. Unlike a call, a ping
+  // survives DetachFromLoop. None is sent to a peer of version 1.
+  void SendPing();
+  bool HasUnansweredPing() const { return unanswered_ping_count_ != 0; }
+
   // Fails the calls in flight.
   void Close();
   bool IsClosed() const { return stream_ == nullptr; }
@@ -103,7 +111,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   std::string ComputeProof(bool is_server) const;
   void WriteFrame(MessageType type, uint32_t call_id, std::string_view head, std::string_view tail);
   void DispatchFrame(const Message& message);
-  void FailCallLater(ReplyHandler on_reply);
+  void FailCallLater(ReplyHandler on_reply,
+                     const absl::Status& error = absl::UnavailableError("the connection is closed"));
   void FinishCall(uint32_t call_id, absl::StatusOr<std::string_view> result);
   absl::StatusOr<std::string> CallAndWait(MessageType type, std::string_view payload, int64_t timeout_ns);
 
@@ -119,6 +128,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   std::string peer_hello_;
   std::string early_output_;
   uint32_t last_call_id_ = 0;
+  uint32_t unanswered_ping_count_ = 0;
   absl::btree_map<uint32_t, PendingCall> pending_calls_;
 };
 

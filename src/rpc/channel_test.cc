@@ -98,6 +98,31 @@ TEST_P(ChannelTest, UnansweredCallTimesOut) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(CallEcho(kKey, "ignore", 50 * kMillisecond).status()));
 }
 
+TEST_P(ChannelTest, OversizedCallFails) {
+  EXPECT_TRUE(absl::IsResourceExhausted(CallEcho(kKey, std::string(kMaxMessageBytes, 'x')).status()));
+}
+
+// Both ends must agree that the stream is on loopback, or only one of them starts TLS.
+TEST(HostNameTest, ChannelToLocalhostAnswersCallsAndPings) {
+  io::LoopThread thread("test");
+  io::RunOnFiber(thread.GetLoop(), [&] {
+    const io::Environment environment = io::MakeSystemEnvironment(thread.GetLoop());
+    const auto on_message = [](Channel& channel, const Message& message) {
+      AnswerCall<Echo>(channel, message, [](const Echo& request) { return request; });
+    };
+    const auto server = Server::Listen(environment, "127.0.0.1:0", kKey, {.on_message = on_message});
+    const std::string address = (*server)->GetAddress();
+    const auto channel =
+        Channel::Connect(environment, "localhost" + address.substr(address.find(':')), kKey, {});
+    ASSERT_TRUE(channel->Call(Echo{"first"}, 60 * kSecond).ok());
+    EXPECT_EQ(channel->GetPeerVersion(), 2);
+    channel->SendPing();
+    EXPECT_TRUE(channel->HasUnansweredPing());
+    ASSERT_TRUE(channel->Call(Echo{"second"}, 60 * kSecond).ok());
+    EXPECT_FALSE(channel->HasUnansweredPing());
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(LoopbackAndRemote, ChannelTest, testing::Bool());
 
 }  // namespace
