@@ -29,6 +29,8 @@ class File {
   // Write and Sync in one round trip to the kernel. Guarantees durability of this write only.
   virtual absl::Status WriteDurably(uint64_t offset, std::string_view bytes) = 0;
   virtual absl::Status Allocate(uint64_t offset, uint64_t byte_count) = 0;
+  // Returns the range's blocks to the file system, and keeps the file's size. The range then reads as zeros.
+  virtual absl::Status PunchHole(uint64_t offset, uint64_t byte_count) = 0;
   virtual absl::Status Truncate(uint64_t size_bytes) = 0;
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
 };
@@ -36,6 +38,11 @@ class File {
 struct OpenOptions {
   bool create = false;
   bool direct = false;  // Bypasses the page cache, where the file system can.
+};
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;  // Available to this user.
 };
 
 // Creating, renaming and removing are durable only after SyncDirectory.
@@ -53,6 +60,8 @@ class Disk {
   // Removes a file or an empty directory.
   virtual absl::Status Remove(const std::string& path) = 0;
   virtual absl::Status SyncDirectory(const std::string& path) = 0;
+  // Of the file system that holds `path`.
+  virtual absl::StatusOr<DiskSpace> GetSpace(const std::string& path) = 0;
 };
 
 // Uses io_uring where the kernel allows it, and otherwise a thread pool.

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -35,7 +36,12 @@ int64_t Execute(absl::FunctionRef<void(io_uring_sqe*)> prepare, absl::FunctionRe
   Fiber* const fiber = Fiber::GetCurrent();
   auto* const loop = fiber != nullptr ? dynamic_cast<SystemLoop*>(&fiber->GetLoop()) : nullptr;
   DiskRing* const ring = loop != nullptr ? loop->GetDiskRing() : nullptr;
-  return ring != nullptr ? ring->Execute(prepare) : CallBlocking(system_call);
+  if (ring == nullptr) return CallBlocking(system_call);
+  const int result = ring->Execute(prepare);
+  // These say nothing about the disk: the kernel lacked a request, memory or a worker thread, or a signal
+  // arrived, and nothing was transferred. The system call waits for the resource instead.
+  const bool is_transient = result == -EAGAIN || result == -EINTR || result == -ECANCELED;
+  return is_transient ? CallBlocking(system_call) : result;
 }
 
 absl::Status ConvertResult(int64_t result, const char* operation, const std::string& path) {
@@ -85,6 +91,12 @@ class SystemFile final : public File {
                            return errno == 0 ? 0 : -1;
                          }),
                          "fallocate", path_);
+  }
+
+  absl::Status PunchHole(uint64_t offset, uint64_t byte_count) override {
+    constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    return ConvertResult(CallBlocking([&] { return fallocate(descriptor_, kMode, offset, byte_count); }),
+                         "punch a hole in", path_);
   }
 
   absl::Status Truncate(uint64_t size_bytes) override {
@@ -178,6 +190,13 @@ class SystemDisk final : public Disk {
                            return result;
                          }),
                          "fsync", path);
+  }
+
+  absl::StatusOr<DiskSpace> GetSpace(const std::string& path) override {
+    struct statvfs attributes {};
+    TUSKER_RETURN_IF_ERROR(
+        ConvertResult(CallBlocking([&] { return statvfs(path.c_str(), &attributes); }), "statvfs", path));
+    return DiskSpace{attributes.f_blocks * attributes.f_frsize, attributes.f_bavail * attributes.f_frsize};
   }
 };
 

@@ -6,7 +6,7 @@
 
 #include <memory>
 
-#include "storage/replica.h"
+#include "storage/replica/replica.h"
 
 namespace tusker::storage {
 

@@ -5,12 +5,12 @@
 #include <memory>
 
 #include "io/environment.h"
-#include "storage/checkpoint_queue.h"
-#include "storage/data_directory.h"
-#include "storage/journal.h"
-#include "storage/page_store.h"
-#include "storage/peer_pool.h"
-#include "storage/rate_limiter.h"
+#include "storage/format/data_directory.h"
+#include "storage/journal/journal.h"
+#include "storage/pages/page_store.h"
+#include "storage/replica/peer_pool.h"
+#include "storage/scheduling/checkpoint_queue.h"
+#include "storage/scheduling/rate_limiter.h"
 
 namespace tusker::storage {
 

@@ -4,7 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/fault_injection.h"
-#include "storage/peer_service.h"
+#include "storage/replica/peer_service.h"
 #include "storage_protocol/quorum.h"
 
 namespace tusker::storage {
@@ -276,7 +276,12 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  return GetStatus(request);
+  const io::DiskSpace space =
+      context_.environment.disk.GetSpace(context_.options.data_directory).value_or(io::DiskSpace());
+  NodeStatus status = GetStatus(request);
+  status.disk_free_bytes = space.free_bytes;
+  status.disk_total_bytes = space.total_bytes;
+  return status;
 }
 
 NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
@@ -291,6 +296,9 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
     status.max_promised_generation =
         std::max(status.max_promised_generation, replica->GetPromisedEpoch().generation);
     status.stored_bytes += replica->GetStored().GetRecord().root.block_count * page::kPageBytes;
+    const LaggingCopy copy{volume_id, replica->GetLagBytes(), replica->IsLagging(),
+                           replica->GetWriterChannel() != nullptr};
+    if (copy.is_lagging || !copy.has_writer) status.lagging_copies.push_back(copy);
     if (request.includes_all_volumes) status.volumes.push_back(replica->GetStatus());
   }
   for (const VolumeId volume_id : request.volume_ids) {

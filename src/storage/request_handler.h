@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "storage/sharing_detector.h"
+#include "storage/scheduling/sharing_detector.h"
 #include "storage/volume_table.h"
 
 namespace tusker::storage {

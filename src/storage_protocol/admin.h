@@ -68,9 +68,22 @@ struct VolumeStatus {
   uint64_t damaged_page_count = 0;       // Found and not yet repaired.
   bool is_scrubbing = false;
   CatalogEntry catalog_entry;  // Only its version, if the request has `includes_all_volumes`.
+  // The log that the writer has reported as committed, and that this copy has not flushed.
+  uint64_t lag_bytes = 0;
+  // The copy could not acknowledge the next commit promptly: it is not trusted, or it is far behind.
+  bool is_lagging = false;
   TUSKER_FIELDS(volume_id, database_name, trust, promised_epoch, flushed_lsn, commit_point, stored_bytes,
                 is_catching_up, members, is_membership_committed, damaged_page_count, is_scrubbing,
-                catalog_entry)
+                catalog_entry, lag_bytes, is_lagging)
+};
+
+// A copy that lags, or that cannot know whether it does because no writer is connected to it.
+struct LaggingCopy {
+  VolumeId volume_id = 0;
+  uint64_t lag_bytes = 0;
+  bool is_lagging = false;  // See VolumeStatus.
+  bool has_writer = false;
+  TUSKER_FIELDS(volume_id, lag_bytes, is_lagging, has_writer)
 };
 
 struct NodeStatus {
@@ -85,8 +98,13 @@ struct NodeStatus {
   bool is_disk_full = false;
   std::vector<std::pair<std::string, uint64_t>> counters;  // Since this boot, by metric name.
   std::vector<VolumeStatus> volumes;
+  // Of the data directory's file system. Zero if unknown.
+  uint64_t disk_free_bytes = 0;
+  uint64_t disk_total_bytes = 0;
+  std::vector<LaggingCopy> lagging_copies;  // Sorted by volume id.
   TUSKER_FIELDS(name, boot_id, volume_count, trusted_volume_count, empty_volume_count,
-                max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes)
+                max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes,
+                disk_free_bytes, disk_total_bytes, lagging_copies)
 };
 
 struct NodeStatusRequest {

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "common/error.h"
-#include "storage/data_directory.h"
-#include "storage/journal_recovery.h"
+#include "storage/format/data_directory.h"
+#include "storage/journal/journal_recovery.h"
 #include "storage/testing/local_nodes.h"
 #include "volume/testing/local_writer.h"
 #include "volume/testing/page_workload.h"

@@ -5,9 +5,9 @@
 #include <cstring>
 
 #include "common/check.h"
-#include "storage/frame_log.h"
-#include "storage/records.h"
-#include "storage/redo_index.h"
+#include "storage/journal/records.h"
+#include "storage/log/frame_log.h"
+#include "storage/pages/redo_index.h"
 
 namespace tusker::storage {
 namespace {

@@ -102,6 +102,18 @@ class SimulatedDisk::SimulatedFile final : public io::File {
     return absl::OkStatus();
   }
 
+  absl::Status PunchHole(uint64_t offset, uint64_t byte_count) override {
+    TUSKER_CHECK((offset | byte_count) % kBlockBytes == 0);
+    disk_.WaitForChange();
+    std::vector<Block>& blocks = inode_->written.blocks;
+    const size_t end_index = std::min(blocks.size(), CountBlocks(offset + byte_count));
+    for (size_t index = offset / kBlockBytes; index < end_index; ++index) {
+      blocks[index] = nullptr;
+      inode_->dirty_blocks.insert(index);
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status Truncate(uint64_t size_bytes) override {
     TUSKER_CHECK(size_bytes % kBlockBytes == 0);
     disk_.WaitForChange();
@@ -222,6 +234,11 @@ absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
     if (IsInDirectory(entry.first, path)) durable_names_.insert(entry);
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<io::DiskSpace> SimulatedDisk::GetSpace(const std::string& /*path*/) {
+  constexpr uint64_t kTotalBytes = uint64_t{1} << 40;
+  return io::DiskSpace{kTotalBytes, is_full_ ? 0 : kTotalBytes};
 }
 
 Block SimulatedDisk::TearBlock(const Block& old_block, const Block& new_block) {

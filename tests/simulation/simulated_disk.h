@@ -34,6 +34,7 @@ class SimulatedDisk final : public io::Disk {
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
   absl::Status Remove(const std::string& path) override;
   absl::Status SyncDirectory(const std::string& path) override;
+  absl::StatusOr<io::DiskSpace> GetSpace(const std::string& path) override;
 
   // These three require that no process uses the disk.
   // Each unsynced block is kept, dropped or torn at 512-byte sectors. Each unsynced name is kept or dropped.

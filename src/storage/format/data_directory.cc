@@ -1,0 +1,116 @@
+#include "storage/format/data_directory.h"
+
+#include <fmt/core.h>
+
+#include "common/checksum.h"
+#include "common/status.h"
+#include "io/parallel.h"
+#include "storage/format/disk_format.h"
+
+namespace tusker::storage {
+namespace {
+
+// Each copy is: uint32 checksum of the rest, a length-prefixed NodeIdentity, padding.
+constexpr size_t kCopyBytes = 512;
+constexpr size_t kCopyCount = 3;
+constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kConcurrentCheckCount = 16;
+
+struct NodeIdentity {
+  uint32_t format_version = 0;
+  std::string node_name;
+  uint64_t salt = 0;
+  TUSKER_FIELDS(format_version, node_name, salt)
+};
+
+std::string EncodeIdentityFile(const NodeIdentity& identity) {
+  std::string copy(sizeof(uint32_t), '\0');
+  AppendLengthPrefixed(copy, Encode(identity));
+  copy.resize(kCopyBytes);
+  Store<uint32_t>(copy.data(), ComputeChecksum(std::string_view(copy).substr(sizeof(uint32_t))));
+  std::string contents;
+  for (size_t index = 0; index < kCopyCount; ++index) contents += copy;
+  return contents;
+}
+
+std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents) {
+  for (; contents.size() >= kCopyBytes; contents.remove_prefix(kCopyBytes)) {
+    ByteReader reader(contents.substr(0, kCopyBytes));
+    const auto checksum = reader.Read<uint32_t>();
+    if (checksum == ComputeChecksum(reader.GetRemaining()))
+      return Decode<NodeIdentity>(reader.ReadLengthPrefixed());
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, const std::string& path,
+                                          const std::string& node_name) {
+  const auto contents = io::ReadFile(environment.disk, path + "/identity");
+  if (contents.ok()) {
+    if (auto identity = DecodeIdentityFile(*contents)) return *identity;
+    return absl::DataLossError(fmt::format("{}/identity is damaged or has an unknown format", path));
+  }
+  if (!absl::IsNotFound(contents.status())) return contents.status();
+  const auto segments = environment.disk.ListDirectory(GetJournalDirectory(path));
+  if (segments.ok() && !segments->empty()) {
+    return absl::DataLossError(fmt::format(
+        "{} has a journal but no identity file; empty the directory to rebuild the node from its peers",
+        path));
+  }
+  return NodeIdentity{kFormatVersion, node_name, environment.random.GenerateUint64()};
+}
+
+// A header that is unreadable or damaged says nothing. The next scrub rewrites it.
+absl::Status CheckPageFile(io::Disk& disk, const std::string& path) {
+  const auto file = disk.Open(path, {.direct = true});
+  const io::AlignedBuffer buffer(io::kDirectIoAlignment);
+  if (!file.ok() || (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) < sizeof(PageFileHeader)) {
+    return absl::OkStatus();
+  }
+  const auto header = Load<PageFileHeader>(buffer.data());
+  if (header.checksum != header.ComputeChecksum()) return absl::OkStatus();
+  return CheckFileFormat(path, {.version = header.format_version, .key_id = header.key_id});
+}
+
+absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
+  const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
+  absl::Status status;
+  io::ForEachConcurrently(names.size(), kConcurrentCheckCount, [&](size_t index) {
+    if (names[index].ends_with(".pages")) status.Update(CheckPageFile(disk, directory + "/" + names[index]));
+  });
+  return status;
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
+                                           const std::string& node_name) {
+  if (node_name.empty() || node_name.size() > kMaxNameBytes) {
+    return absl::InvalidArgumentError(fmt::format("the node name must have 1 to {} bytes", kMaxNameBytes));
+  }
+  const auto identity = ReadIdentity(environment, path, node_name);
+  if (!identity.ok()) return identity.status();
+  TUSKER_RETURN_IF_ERROR(CheckFileFormat(path + "/identity", {identity->format_version}));
+  if (identity->node_name != node_name) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} belongs to node \"{}\", not to \"{}\"", path, identity->node_name, node_name));
+  }
+
+  TUSKER_RETURN_IF_ERROR(CheckPageFiles(environment.disk, GetPagesDirectory(path)));
+
+  io::Disk& disk = environment.disk;
+  absl::Status status = disk.CreateDirectories(GetJournalDirectory(path));
+  if (status.ok()) status = disk.CreateDirectories(GetPagesDirectory(path));
+  if (!status.ok()) return status;
+  // This creates the file, or repairs a damaged copy.
+  const std::string contents = EncodeIdentityFile(*identity);
+  if (io::ReadFile(disk, path + "/identity").value_or("") != contents) {
+    status = io::ReplaceFile(disk, path + "/identity", contents);
+  }
+  if (status.ok()) status = disk.SyncDirectory(path);
+  if (status.ok()) status = disk.SyncDirectory(path + "/..");
+  if (!status.ok()) return status;
+  return identity->salt;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,307 @@
+#include "storage/journal/journal.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "storage/scheduling/rate_limiter.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr int64_t kPrewriteChunkBytes = 64 * kKiB;
+constexpr int64_t kMaxSpareCount = 3;
+constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
+
+}  // namespace
+
+Journal::Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
+                 uint64_t salt, RecoveredJournal recovered, Callbacks callbacks)
+    : disk_(disk),
+      fibers_(fibers),
+      options_(options),
+      directory_(std::move(directory)),
+      salt_(salt),
+      callbacks_(std::move(callbacks)),
+      live_segments_(recovered.live_segments.begin(), recovered.live_segments.end()),
+      offset_(recovered.end_offset),
+      last_header_(recovered.last_header),
+      first_live_number_(std::max<uint64_t>(1, recovered.last_header.first_live_number)) {
+  for (const SegmentFile& segment : recovered.free_segments) AddFreeSegment(segment);
+  for (const auto* segments : {&live_segments_, &free_segments_}) {
+    for (const SegmentFile& segment : *segments) {
+      next_file_number_ = std::max(next_file_number_, segment.file_number + 1);
+    }
+  }
+}
+
+void Journal::Append(RecordType type, VolumeId volume_id, std::string head, SharedBytes tail,
+                     DurableCallback on_durable) {
+  if (fibers_.IsStopping()) return;
+  queue_.push_back({type, volume_id, std::move(head), std::move(tail), std::move(on_durable)});
+  if (type == RecordType::kFrame) sharing_.RecordUse(volume_id, fibers_.GetNowNs());
+  queued_bytes_ += queue_.back().GetBytes();
+  if (!std::exchange(is_writing_, true)) fibers_.StartDeferred([this] { WriteQueuedRecords(); });
+}
+
+void Journal::Release(uint64_t batch_number) {
+  batch_number = std::min(batch_number, last_header_.number + 1);
+  if (batch_number <= first_live_number_) return;
+  first_live_number_ = batch_number;
+  // A segment can be overwritten only once a durable header says that it is dead.
+  if (!is_writing_ && live_segments_.size() > 1 && live_segments_.front().last_batch_number < batch_number) {
+    Append(RecordType::kNothing, 0, {});
+  }
+}
+
+uint64_t Journal::FindLastBatchBeyond(int64_t live_bytes) const {
+  const size_t kept_count = std::max<int64_t>(1, live_bytes / options_.segment_bytes);
+  if (live_segments_.size() <= kept_count) return 0;
+  return live_segments_[live_segments_.size() - kept_count - 1].last_batch_number;
+}
+
+int64_t Journal::GetFileBytes() const {
+  int64_t file_bytes = 0;
+  for (const auto* segments : {&live_segments_, &free_segments_}) {
+    for (const SegmentFile& segment : *segments) file_bytes += segment.size_bytes;
+  }
+  return file_bytes;
+}
+
+void Journal::WriteQueuedRecords() {
+  std::vector<QueuedRecord> records;
+  while (!queue_.empty()) {
+    TakeFairBatch(records);
+    const BatchHeader header = EncodeBatch(records);
+    if (!WriteBatch(header)) return;
+    last_header_ = header;
+    ++batch_count_;
+    for (QueuedRecord& record : records) {
+      queued_bytes_ -= record.GetBytes();
+      if (record.on_durable) record.on_durable(header.number);
+    }
+    records.clear();
+    RecycleSegments();
+    StartPrewriteIfNeeded();
+  }
+  is_writing_ = false;
+}
+
+// Under a backlog each volume gets an equal share of the batch, so a bulk load delays others by one batch.
+void Journal::TakeFairBatch(std::vector<QueuedRecord>& records) {
+  const int64_t max_share_bytes =
+      sharing_.IsShared(fibers_.GetNowNs()) ? options_.max_batch_share_bytes : INT64_MAX;
+  if (queued_bytes_ <= std::min(options_.max_batch_bytes, max_share_bytes)) {
+    records.swap(queue_);
+    return;
+  }
+  absl::btree_map<VolumeId, int64_t> taken_bytes;
+  for (const QueuedRecord& record : queue_) taken_bytes[record.volume_id] = 0;
+  const int64_t share_bytes =
+      std::min(max_share_bytes, options_.max_batch_bytes / static_cast<int64_t>(taken_bytes.size()));
+  int64_t total_bytes = 0;
+  std::vector<QueuedRecord> remaining;
+  for (QueuedRecord& record : queue_) {
+    int64_t& volume_bytes = taken_bytes[record.volume_id];
+    if (volume_bytes > share_bytes || total_bytes > 2 * options_.max_batch_bytes) {
+      remaining.push_back(std::move(record));
+      continue;
+    }
+    volume_bytes += record.GetBytes();
+    total_bytes += record.GetBytes();
+    records.push_back(std::move(record));
+  }
+  queue_.swap(remaining);
+}
+
+BatchHeader Journal::EncodeBatch(const std::vector<QueuedRecord>& records) {
+  BatchHeader header;
+  header.number = last_header_.number + 1;
+  header.first_live_number = first_live_number_;
+  header.previous_checksum = last_header_.header_checksum;
+  for (const QueuedRecord& record : records) header.payload_bytes += record.GetBytes();
+  const size_t batch_bytes = GetBatchBytes(header.payload_bytes);
+  if (buffer_.size() < batch_bytes) buffer_ = io::AlignedBuffer(std::bit_ceil(batch_bytes));
+
+  char* position = buffer_.data() + sizeof(BatchHeader);
+  for (const QueuedRecord& record : records) {
+    position =
+        StoreRecordHeader(position, record.type, record.volume_id, record.GetBytes() - kRecordHeaderBytes);
+    position = std::copy(record.head.begin(), record.head.end(), position);
+    position = std::copy(record.tail.view.begin(), record.tail.view.end(), position);
+  }
+  SealBatch(buffer_.data(), header, salt_);
+  return header;
+}
+
+bool Journal::WriteBatch(const BatchHeader& header) {
+  const std::string_view batch(buffer_.data(), GetBatchBytes(header.payload_bytes));
+  while (!fibers_.IsStopping()) {
+    const int64_t start_ns = fibers_.GetNowNs();
+    const absl::Status status = TryWriteBatch(batch);
+    if (const int64_t elapsed_ns = fibers_.GetNowNs() - start_ns; elapsed_ns > kSlowWriteNs) {
+      LogWarning("a journal write of {} bytes at offset {} took {} ms", batch.size(), offset_,
+                 elapsed_ns / kMillisecond);
+    }
+    if (status.ok()) {
+      if (std::exchange(is_disk_full_, false)) LogInfo("the journal accepts writes again");
+      offset_ += batch.size();
+      written_bytes_ += batch.size();
+      SegmentFile& segment = live_segments_.back();
+      segment.last_batch_number = header.number;
+      segment.size_bytes = std::max(segment.size_bytes, offset_);
+      return !fibers_.IsStopping();
+    }
+    if (!absl::IsResourceExhausted(status)) {
+      CountRarePath("journal_write_failed");
+      callbacks_.on_failure(status);
+      return false;
+    }
+    CountRarePath("journal_disk_full");
+    if (!std::exchange(is_disk_full_, true)) {
+      LogWarning("acknowledgements are suspended: {}", status.ToString());
+    }
+    fibers_.Sleep(options_.disk_full_retry_ns);
+  }
+  return false;
+}
+
+absl::Status Journal::TryWriteBatch(std::string_view batch) {
+  // A batch that is larger than a segment extends an unused one.
+  const bool is_full = offset_ > 0 && static_cast<int64_t>(offset_ + batch.size()) > options_.segment_bytes;
+  // Extending a file costs a second flush, of its metadata, so a prewritten spare is used as soon as it
+  // exists.
+  const bool has_faster_spare = offset_ > 0 && !IsPrewritten(live_segments_.back()) && HasPrewrittenSpare();
+  if (live_segments_.empty() || is_full || has_faster_spare) {
+    if (absl::Status status = OpenNextSegment(); !status.ok()) return status;
+  }
+  return live_segments_.back().file->WriteDurably(offset_, batch);
+}
+
+SegmentFile Journal::TakeSegment(bool prefers_prewritten) {
+  if (free_segments_.empty() || (!prefers_prewritten && IsPrewritten(free_segments_.front()))) {
+    return {.file_number = next_file_number_++};
+  }
+  SegmentFile segment = std::move(prefers_prewritten ? free_segments_.back() : free_segments_.front());
+  prefers_prewritten ? free_segments_.pop_back() : free_segments_.pop_front();
+  unused_segment_count_ = std::min<int64_t>(unused_segment_count_, std::ssize(free_segments_));
+  return segment;
+}
+
+absl::Status Journal::CreateFileIfMissing(SegmentFile& segment) {
+  if (segment.file != nullptr) return absl::OkStatus();
+  auto file = disk_.Open(GetSegmentPath(directory_, segment.file_number), {.create = true, .direct = true});
+  if (!file.ok()) return file.status();
+  if (absl::Status status = disk_.SyncDirectory(directory_); !status.ok()) return status;
+  segment.file = *std::move(file);
+  return absl::OkStatus();
+}
+
+absl::Status Journal::OpenNextSegment() {
+  SegmentFile segment = TakeSegment(true);
+  if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) {
+    AddFreeSegment(segment);
+    return status;
+  }
+  if (segment.last_batch_number != 0) CountRarePath("journal_segment_recycled");
+  segment.last_batch_number = last_header_.number;
+  live_segments_.push_back(std::move(segment));
+  offset_ = 0;
+  callbacks_.on_new_segment();
+  return absl::OkStatus();
+}
+
+void Journal::RecycleSegments() {
+  while (live_segments_.size() > 1 &&
+         live_segments_.front().last_batch_number < last_header_.first_live_number) {
+    AddFreeSegment(live_segments_.front());
+    live_segments_.pop_front();
+  }
+  if (HasExcessSegments(std::ssize(free_segments_)) && !std::exchange(is_trimming_, true)) {
+    fibers_.Start([this] { RemoveExcessSegments(); });
+  }
+}
+
+bool Journal::HasExcessSegments(int64_t unused_count) const {
+  return unused_count > kMaxSpareCount &&
+         GetLiveBytes() + std::ssize(free_segments_) * options_.segment_bytes > options_.target_bytes;
+}
+
+// Deleting a file can stall the whole disk. So the journal keeps its segments up to its target size, and
+// beyond that size for as long as a load keeps using them.
+void Journal::RemoveExcessSegments() {
+  while (HasExcessSegments(std::ssize(free_segments_))) {
+    unused_segment_count_ = std::ssize(free_segments_);
+    if (!fibers_.Sleep(options_.trim_delay_ns)) return;
+    while (HasExcessSegments(unused_segment_count_)) {
+      SegmentFile segment = std::move(free_segments_.front());
+      free_segments_.pop_front();
+      --unused_segment_count_;
+      RemoveSegment(segment);
+    }
+  }
+  is_trimming_ = false;
+}
+
+// The file is closed first, so that its blocks are freed by Remove, which parks, and not by the close, which
+// blocks. A file that survives is found to be free by the next recovery.
+void Journal::RemoveSegment(SegmentFile& segment) {
+  segment.file = nullptr;
+  disk_.Remove(GetSegmentPath(directory_, segment.file_number)).IgnoreError();
+}
+
+void Journal::AddFreeSegment(const SegmentFile& segment) {
+  if (IsPrewritten(segment)) {
+    free_segments_.push_back(segment);
+  } else {
+    free_segments_.push_front(segment);
+  }
+}
+
+// The number of spares grows with the journal's use, so that a busy node has seconds of reserve.
+void Journal::StartPrewriteIfNeeded() {
+  if (is_prewriting_ || static_cast<int64_t>(batch_count_) < options_.prewrite_after_batch_count) return;
+  const int64_t used_count =
+      (static_cast<int64_t>(written_bytes_) + options_.segment_bytes * 3 / 4) / options_.segment_bytes;
+  const int64_t spare_count = IsPrewritten(live_segments_.back()) ? std::min(used_count, kMaxSpareCount) : 1;
+  if (spare_count == 0 ||
+      (std::ssize(free_segments_) >= spare_count && IsPrewritten(free_segments_.end()[-spare_count])))
+    return;
+  is_prewriting_ = true;
+  fibers_.Start([this, segment = TakeSegment(false)]() mutable {
+    const absl::Status status = PrewriteSegment(segment);
+    if (status.ok()) {
+      AddFreeSegment(segment);
+    } else if (absl::IsResourceExhausted(status)) {
+      RemoveSegment(segment);
+      fibers_.Sleep(10 * options_.disk_full_retry_ns);
+    } else if (!fibers_.IsStopping()) {
+      callbacks_.on_failure(status);
+    }
+    is_prewriting_ = false;
+  });
+}
+
+// Fills what the file lacks of a whole segment. Its old batches are harmless, as in any recycled segment.
+absl::Status Journal::PrewriteSegment(SegmentFile& segment) {
+  if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) return status;
+  const io::AlignedBuffer zeros(std::min(kPrewriteChunkBytes, options_.segment_bytes));
+  std::memset(zeros.data(), 0, zeros.size());
+  RateLimiter rate(fibers_, options_.prewrite_bytes_per_second);
+  for (int64_t offset = segment.size_bytes / kBatchAlignment * kBatchAlignment;
+       offset < options_.segment_bytes; offset += zeros.size()) {
+    if (fibers_.IsStopping()) return absl::CancelledError("the node is stopping");
+    const size_t byte_count = std::min<int64_t>(zeros.size(), options_.segment_bytes - offset);
+    if (absl::Status status = segment.file->Write(offset, {zeros.data(), byte_count}); !status.ok())
+      return status;
+    rate.Pace(static_cast<int64_t>(byte_count));
+  }
+  if (absl::Status status = segment.file->Sync(); !status.ok()) return status;
+  segment.size_bytes = options_.segment_bytes;
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::storage

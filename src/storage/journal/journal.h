@@ -1,0 +1,126 @@
+// The write-ahead journal that all volumes of a node share. One batch is in flight at a time, so only the
+// final batch can be torn. Loop thread only.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/journal/journal_recovery.h"
+#include "storage/options.h"
+#include "storage/scheduling/fiber_scope.h"
+#include "storage/scheduling/sharing_detector.h"
+
+namespace tusker::storage {
+
+// Immutable bytes that several owners share.
+struct SharedBytes {
+  std::shared_ptr<const std::string> owner;
+  std::string_view view;
+
+  static SharedBytes Take(std::string bytes) {
+    auto owner = std::make_shared<const std::string>(std::move(bytes));
+    return {owner, *owner};
+  }
+};
+
+class Journal {
+ public:
+  // Receives the number of the batch that holds the record.
+  using DurableCallback = absl::AnyInvocable<void(uint64_t batch_number)>;
+  struct Callbacks {
+    std::function<void()> on_new_segment;
+    std::function<void(const absl::Status&)> on_failure;  // The journal has stopped for good.
+  };
+
+  Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
+          uint64_t salt, RecoveredJournal recovered, Callbacks callbacks);
+
+  // The payload is `head` followed by `tail`. The records of one volume become durable, and their callbacks
+  // run, in order. Callbacks never run inside this call, nor once the node is stopping.
+  void Append(RecordType type, VolumeId volume_id, std::string head, SharedBytes tail = {},
+              DurableCallback on_durable = nullptr);
+
+  // Declares that recovery needs no batch before `batch_number`.
+  void Release(uint64_t batch_number);
+
+  // The last batch of the oldest segments that must be released to leave at most `live_bytes`, or zero.
+  uint64_t FindLastBatchBeyond(int64_t live_bytes) const;
+  int64_t GetLiveBytes() const {
+    return static_cast<int64_t>(live_segments_.size()) * options_.segment_bytes;
+  }
+  int64_t GetFileBytes() const;
+  int64_t GetQueuedBytes() const { return queued_bytes_; }
+  uint64_t GetBatchCount() const { return batch_count_; }
+  uint64_t GetWrittenBytes() const { return written_bytes_; }
+  bool IsDiskFull() const { return is_disk_full_; }
+
+ private:
+  struct QueuedRecord {
+    RecordType type;
+    VolumeId volume_id;
+    std::string head;
+    SharedBytes tail;
+    DurableCallback on_durable;
+
+    int64_t GetBytes() const { return kRecordHeaderBytes + head.size() + tail.view.size(); }
+  };
+
+  void WriteQueuedRecords();
+  void TakeFairBatch(std::vector<QueuedRecord>& records);
+  BatchHeader EncodeBatch(const std::vector<QueuedRecord>& records);
+  // Retries while the disk is full. Returns false if the journal has stopped.
+  bool WriteBatch(const BatchHeader& header);
+  absl::Status TryWriteBatch(std::string_view batch);
+  // Returns a free segment, or a new one that has no file yet. Only `prefers_prewritten` takes a prewritten
+  // one.
+  SegmentFile TakeSegment(bool prefers_prewritten);
+  absl::Status CreateFileIfMissing(SegmentFile& segment);
+  absl::Status OpenNextSegment();
+  void RemoveSegment(SegmentFile& segment);
+  void RecycleSegments();
+  bool HasExcessSegments(int64_t unused_count) const;
+  void RemoveExcessSegments();
+  void StartPrewriteIfNeeded();
+  absl::Status PrewriteSegment(SegmentFile& segment);
+  bool IsPrewritten(const SegmentFile& segment) const {
+    return static_cast<int64_t>(segment.size_bytes) >= options_.segment_bytes;
+  }
+  bool HasPrewrittenSpare() const { return !free_segments_.empty() && IsPrewritten(free_segments_.back()); }
+  void AddFreeSegment(const SegmentFile& segment);
+
+  io::Disk& disk_;
+  FiberScope& fibers_;
+  const JournalOptions options_;
+  const std::string directory_;
+  const uint64_t salt_;
+  const Callbacks callbacks_;
+
+  std::vector<QueuedRecord> queue_;
+  int64_t queued_bytes_ = 0;
+  SharingDetector sharing_{10 * kSecond};
+  bool is_writing_ = false;
+  io::AlignedBuffer buffer_;
+
+  std::deque<SegmentFile> live_segments_;  // The last one is being written.
+  std::deque<SegmentFile> free_segments_;  // Prewritten ones are at the back.
+
+  uint64_t offset_;
+  uint64_t next_file_number_ = 1;
+  BatchHeader last_header_;
+  uint64_t first_live_number_;
+
+  bool is_prewriting_ = false;
+  bool is_trimming_ = false;
+  int64_t unused_segment_count_ =
+      0;  // The fewest free segments since RemoveExcessSegments last went to sleep.
+  bool is_disk_full_ = false;
+  uint64_t batch_count_ = 0;
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace tusker::storage

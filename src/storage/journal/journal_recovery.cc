@@ -1,0 +1,163 @@
+#include "storage/journal/journal_recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+
+#include "common/fault_injection.h"
+#include "common/units.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr std::string_view kSegmentSuffix = ".segment";
+constexpr size_t kReadChunkBytes = kMiB;
+
+struct Candidate {
+  SegmentFile segment;
+  std::string path;
+  // Of the first batch written since the file was last recycled. Lower numbers in the file are stale.
+  uint64_t first_number = 0;
+};
+
+class SegmentReader {
+ public:
+  explicit SegmentReader(uint64_t salt) : salt_(salt) {}
+
+  // The result is valid until the next call.
+  std::vector<Batch> ReadCurrentBatches(Candidate& candidate) {
+    std::vector<Batch> batches = ScanSegment(Read(candidate, candidate.segment.size_bytes), salt_);
+    std::erase_if(batches, [&](const Batch& batch) { return batch.header.number < candidate.first_number; });
+    return batches;
+  }
+
+  // Returns zero if the file holds no batch.
+  uint64_t FindFirstNumber(Candidate& candidate) {
+    if (const auto header = ParseBatchHeader(Read(candidate, kBatchAlignment), salt_)) return header->number;
+    const std::vector<Batch> batches = ReadCurrentBatches(candidate);
+    return batches.empty() ? 0 : batches.front().header.number;
+  }
+
+  // Not OK if any header that has been read was of an unknown format.
+  const absl::Status& GetFormatStatus() const { return format_status_; }
+
+ private:
+  // Unreadable ranges come back as zeros, which the checksums then expose.
+  std::string_view Read(Candidate& candidate, size_t byte_count) {
+    byte_count = (byte_count + kBatchAlignment - 1) / kBatchAlignment * kBatchAlignment;
+    if (buffer_.size() < byte_count) buffer_ = io::AlignedBuffer(byte_count);
+    for (size_t offset = 0; offset < byte_count; offset += kReadChunkBytes) {
+      const std::span<char> chunk(buffer_.data() + offset, std::min(kReadChunkBytes, byte_count - offset));
+      const size_t read_bytes = candidate.segment.file->Read(offset, chunk).value_or(0);
+      std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
+    }
+    const std::string_view bytes(buffer_.data(), byte_count);
+    for (size_t offset = 0; offset < byte_count && format_status_.ok(); offset += kBatchAlignment) {
+      if (const auto header = ParseBatchHeader(bytes.substr(offset), salt_)) {
+        format_status_ =
+            CheckFileFormat(candidate.path, {header->format_version, header->flags, header->key_id});
+      }
+    }
+    return bytes;
+  }
+
+  const uint64_t salt_;
+  io::AlignedBuffer buffer_;
+  absl::Status format_status_;
+};
+
+// Sorted by first batch number.
+absl::StatusOr<std::vector<Candidate>> OpenSegments(io::Disk& disk, const std::string& directory,
+                                                    SegmentReader& reader) {
+  const auto names = disk.ListDirectory(directory);
+  if (!names.ok()) return names.status();
+  std::vector<Candidate> candidates;
+  for (const std::string& name : *names) {
+    Candidate candidate;
+    const char* suffix =
+        std::from_chars(name.data(), name.data() + name.size(), candidate.segment.file_number).ptr;
+    if (suffix != kSegmentSuffix) continue;
+    candidate.path = directory + "/" + name;
+    auto file = disk.Open(candidate.path, {.direct = true});
+    if (!file.ok()) return file.status();
+    candidate.segment.file = *std::move(file);
+    const auto size_bytes = candidate.segment.file->GetSize();
+    if (!size_bytes.ok()) return size_bytes.status();
+    candidate.segment.size_bytes = *size_bytes;
+    candidate.first_number = reader.FindFirstNumber(candidate);
+    candidates.push_back(std::move(candidate));
+  }
+  std::stable_sort(candidates.begin(), candidates.end(), [](const Candidate& left, const Candidate& right) {
+    return left.first_number < right.first_number;
+  });
+  return candidates;
+}
+
+// Returns the index of the first segment to replay, and sets the first batch to replay. A file counts only
+// once one of its batches is intact: a torn batch can leave a valid header whose number was then reused.
+size_t FindReplayStart(std::vector<Candidate>& candidates, SegmentReader& reader,
+                       uint64_t& first_live_number) {
+  first_live_number = 0;
+  size_t index = candidates.size();
+  while (index > 0 && candidates[index - 1].first_number != 0) {
+    Candidate& candidate = candidates[--index];
+    if (first_live_number != 0 && candidate.first_number > first_live_number) continue;
+    const std::vector<Batch> batches = reader.ReadCurrentBatches(candidate);
+    if (batches.empty()) continue;
+    if (first_live_number == 0) first_live_number = batches.back().header.first_live_number;
+    if (candidate.first_number <= first_live_number) break;
+  }
+  return index;
+}
+
+}  // namespace
+
+std::string GetSegmentPath(const std::string& directory, uint64_t file_number) {
+  return fmt::format("{}/{:06}{}", directory, file_number, kSegmentSuffix);
+}
+
+absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
+                                                BatchVisitor visit) {
+  SegmentReader reader(salt);
+  auto candidates = OpenSegments(disk, directory, reader);
+  if (!candidates.ok()) return candidates.status();
+  uint64_t expected_number = 0;
+  const size_t start_index = FindReplayStart(*candidates, reader, expected_number);
+
+  RecoveredJournal journal;
+  io::File* last_file = nullptr;
+  for (size_t index = 0; index < candidates->size(); ++index) {
+    Candidate& candidate = (*candidates)[index];
+    for (const Batch& batch :
+         index < start_index ? std::vector<Batch>() : reader.ReadCurrentBatches(candidate)) {
+      if (batch.header.number < expected_number) continue;
+      const bool is_first = journal.last_header.number == 0;
+      if (batch.header.number != expected_number ||
+          (!is_first && batch.header.previous_checksum != journal.last_header.header_checksum)) {
+        CountRarePath("journal_damage_found");
+        journal.is_damaged = true;
+      }
+      visit(batch);
+      expected_number = batch.header.number + 1;
+      journal.last_header = batch.header;
+      journal.end_offset = batch.end_offset;
+      candidate.segment.last_batch_number = batch.header.number;
+      last_file = candidate.segment.file.get();
+    }
+    const bool is_live = candidate.segment.last_batch_number != 0;
+    (is_live ? journal.live_segments : journal.free_segments).push_back(candidate.segment);
+  }
+
+  if (!reader.GetFormatStatus().ok()) return reader.GetFormatStatus();
+
+  // After a process crash, the last batch and the newest file's name can be readable and yet not durable.
+  if (last_file != nullptr) {
+    if (absl::Status status = last_file->Sync(); !status.ok()) return status;
+  }
+  if (absl::Status status = disk.SyncDirectory(directory); !status.ok()) return status;
+  return journal;
+}
+
+}  // namespace tusker::storage

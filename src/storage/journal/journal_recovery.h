@@ -1,0 +1,40 @@
+// Reads a journal directory after a restart.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/disk.h"
+#include "storage/journal/journal_format.h"
+
+namespace tusker::storage {
+
+struct SegmentFile {
+  uint64_t file_number = 0;
+  uint64_t size_bytes = 0;
+  uint64_t last_batch_number = 0;
+  std::shared_ptr<io::File> file;  // Stays open, so that a switch of segments needs no system call.
+};
+
+struct RecoveredJournal {
+  std::vector<SegmentFile> live_segments;  // Oldest first.
+  std::vector<SegmentFile> free_segments;
+  BatchHeader last_header;  // Its number is zero if there is no batch.
+  uint64_t end_offset = 0;  // In the last live segment.
+  // A batch that was once durable is unreadable. A torn final batch is not damage.
+  bool is_damaged = false;
+};
+
+using BatchVisitor = absl::FunctionRef<void(const Batch&)>;
+
+std::string GetSegmentPath(const std::string& directory, uint64_t file_number);
+
+// Visits the readable live batches in order, and makes them durable. Refuses a journal of an unknown format.
+// Parks.
+absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
+                                                BatchVisitor visit);
+
+}  // namespace tusker::storage

@@ -1,0 +1,47 @@
+// Frames of the writer's stream that a node cannot append yet, because of a gap before them or a lack of
+// memory.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "storage/journal/journal.h"
+#include "storage/scheduling/memory_charge.h"
+
+namespace tusker::storage {
+
+class EarlyFrames {
+ public:
+  explicit EarlyFrames(int64_t& total_bytes) : charge_(total_bytes) {}
+
+  bool IsEmpty() const { return frames_.empty(); }
+  Lsn GetFirstLsn() const { return frames_.begin()->first; }
+
+  void Add(Lsn start_lsn, std::string_view frame) {
+    std::string& stored = frames_[start_lsn];
+    if (stored.size() >= frame.size()) return;
+    charge_.Add(static_cast<int64_t>(frame.size() - stored.size()) + (stored.empty() ? kEntryBytes : 0));
+    stored = frame;
+  }
+
+  std::string TakeFirst() {
+    std::string frame = std::move(frames_.begin()->second);
+    frames_.erase(frames_.begin());
+    charge_.Add(-static_cast<int64_t>(frame.size()) - kEntryBytes);
+    return frame;
+  }
+
+  void Clear() {
+    frames_.clear();
+    charge_.Add(-charge_.GetBytes());
+  }
+
+ private:
+  static constexpr int64_t kEntryBytes = 64;
+
+  MemoryCharge charge_;
+  absl::btree_map<Lsn, std::string> frames_;  // By start LSN. They may overlap.
+};
+
+}  // namespace tusker::storage

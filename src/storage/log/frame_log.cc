@@ -1,0 +1,134 @@
+#include "storage/log/frame_log.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace tusker::storage {
+namespace {
+
+std::deque<Frame>::const_iterator FindFirstEndingAfter(const std::deque<Frame>& frames, Lsn lsn) {
+  return std::partition_point(frames.begin(), frames.end(),
+                              [&](const Frame& frame) { return frame.GetEndLsn() <= lsn; });
+}
+
+}  // namespace
+
+FrameLog::FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes, int64_t& retained_total_bytes)
+    : pending_charge_(pending_total_bytes), retained_charge_(retained_total_bytes) {
+  Reset(checkpoint);
+}
+
+Lsn FrameLog::GetFirstLsn() const {
+  if (!retained_.empty()) return retained_.front().start_lsn;
+  return pending_.empty() ? end_lsn_ : pending_.front().start_lsn;
+}
+
+LogSummary FrameLog::Summarize(Lsn lsn) const {
+  LogSummary summary{.end_lsn = lsn, .history = history_};
+  while (!summary.history.empty() && summary.history.back().start_lsn >= lsn) summary.history.pop_back();
+  auto configuration = std::prev(configurations_.end());
+  while (configuration != configurations_.begin() && configuration->first > lsn) --configuration;
+  std::tie(summary.configuration_lsn, summary.configuration) = *configuration;
+  return summary;
+}
+
+Lsn FrameLog::FindFrameBoundary(Lsn lsn) const {
+  const auto next = FindFirstEndingAfter(pending_, lsn);
+  return next == pending_.begin() ? 0 : std::prev(next)->GetEndLsn();
+}
+
+const Frame& FrameLog::Append(SharedBytes bytes) {
+  const Frame& frame = pending_.emplace_back(Frame{end_lsn_, std::move(bytes), ++last_sequence_});
+  pending_charge_.Add(frame.GetMemoryBytes());
+  end_lsn_ = frame.GetEndLsn();
+  IndexControlEntries(frame);
+  return frame;
+}
+
+void FrameLog::IndexControlEntries(const Frame& frame) {
+  FrameReader reader(frame.start_lsn, frame.bytes.view);
+  for (LogEntry entry; reader.ReadEntry(entry);) {
+    if (entry.kind == EntryKind::kMarker) {
+      history_.push_back(*Decode<EpochStart>(entry.body));
+    } else if (entry.kind == EntryKind::kConfiguration) {
+      configurations_.emplace_back(entry.end_lsn, *Decode<Configuration>(entry.body));
+    }
+  }
+}
+
+void FrameLog::MarkFlushed(uint64_t sequence, uint64_t batch_number) {
+  if (flushed_count_ == pending_.size() || pending_[flushed_count_].sequence != sequence) return;
+  Frame& frame = pending_[flushed_count_++];
+  frame.batch_number = batch_number;
+  flushed_lsn_ = frame.GetEndLsn();
+}
+
+void FrameLog::Truncate(Lsn end_lsn) {
+  TUSKER_CHECK(!pending_.empty() && end_lsn >= pending_.front().start_lsn && end_lsn < end_lsn_);
+  while (!pending_.empty() && pending_.back().start_lsn >= end_lsn) {
+    pending_charge_.Add(-pending_.back().GetMemoryBytes());
+    pending_.pop_back();
+  }
+  if (!pending_.empty()) {
+    Frame& last = pending_.back();
+    last.bytes.view = last.bytes.view.substr(0, end_lsn - last.start_lsn);
+  }
+  end_lsn_ = end_lsn;
+  flushed_lsn_ = std::min(flushed_lsn_, end_lsn);
+  flushed_count_ = std::min(flushed_count_, pending_.size());
+  while (!history_.empty() && history_.back().start_lsn >= end_lsn) history_.pop_back();
+  while (configurations_.size() > 1 && configurations_.back().first > end_lsn) configurations_.pop_back();
+}
+
+bool FrameLog::AdvanceCheckpoint(const LogSummary& checkpoint, size_t max_count) {
+  for (; !pending_.empty() && pending_.front().GetEndLsn() <= checkpoint.end_lsn; --max_count) {
+    if (max_count == 0) return false;
+    pending_charge_.Add(-pending_.front().GetMemoryBytes());
+    retained_charge_.Add(pending_.front().GetMemoryBytes());
+    retained_.push_back(std::move(pending_.front()));
+    pending_.pop_front();
+    --flushed_count_;
+  }
+  if (!checkpoint.history.empty()) {
+    const Lsn first_lsn = checkpoint.history.front().start_lsn;
+    std::erase_if(history_, [&](const EpochStart& start) { return start.start_lsn < first_lsn; });
+  }
+  std::erase_if(configurations_,
+                [&](const auto& entry) { return entry.first < checkpoint.configuration_lsn; });
+  return true;
+}
+
+bool FrameLog::DropOldestRetainedFrame() {
+  if (retained_.empty()) return false;
+  retained_charge_.Add(-retained_.front().GetMemoryBytes());
+  retained_.pop_front();
+  return true;
+}
+
+void FrameLog::Reset(const LogSummary& checkpoint) {
+  retained_.clear();
+  pending_.clear();
+  retained_charge_.Add(-retained_charge_.GetBytes());
+  pending_charge_.Add(-pending_charge_.GetBytes());
+  flushed_count_ = 0;
+  end_lsn_ = checkpoint.end_lsn;
+  flushed_lsn_ = checkpoint.end_lsn;
+  history_ = checkpoint.history;
+  configurations_ = {{checkpoint.configuration_lsn, checkpoint.configuration}};
+}
+
+std::string FrameLog::Read(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) const {
+  std::string bytes;
+  for (const std::deque<Frame>* frames : {&retained_, &pending_}) {
+    for (auto frame = FindFirstEndingAfter(*frames, start_lsn); frame != frames->end(); ++frame) {
+      const Lsn position = start_lsn + bytes.size();
+      if (bytes.size() >= max_bytes || position >= end_lsn) return bytes;
+      // A long frame that this node fetched is passed on whole.
+      bytes += frame->bytes.view.substr(position - frame->start_lsn, end_lsn - position);
+    }
+  }
+  return bytes;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,328 @@
+#include "storage/replica/catch_up.h"
+
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "io/parallel.h"
+#include "storage/replica/replica.h"
+
+namespace tusker::storage {
+namespace {
+
+// After this many failures in a row, a replica gives up until its writer or a reader prompts it again.
+constexpr int kMaxFailureCount = 8;
+constexpr int kMaxBackoffShift = 4;
+constexpr int kMaxRoomBackoffShift = 7;
+constexpr uint64_t kTransfersPerStripe = 8;
+
+bool SleepAfterFailure(NodeContext& context, int failure_count) {
+  return context.fibers.Sleep(context.options.retry_delay_ns
+                              << std::min(failure_count - 1, kMaxBackoffShift));
+}
+
+template <typename Request>
+absl::StatusOr<typename Request::Reply> CallPeer(NodeContext& context, const Member& peer,
+                                                 const Request& request) {
+  std::lock_guard lock(context.fetch_slots);
+  return context.peers.Call(peer.address, request);
+}
+
+struct Source {
+  Member peer;
+  FetchLogReply range;
+
+  bool HasLogAt(Lsn lsn) const { return range.first_lsn <= lsn && lsn < range.end_lsn; }
+};
+
+// Asks all peers what they have, and returns those that can supply something after `lsn`. It does not wait
+// long for a peer that is paused or cut off.
+std::vector<Source> FindSources(Replica& replica, Lsn lsn) {
+  struct Survey {
+    std::vector<Source> sources;
+    size_t pending_count = 0;
+    io::ConditionVariable changed;
+  };
+  NodeContext& context = replica.GetContext();
+  const auto survey = std::make_shared<Survey>();
+  const FetchLogRequest request{replica.MakePeerCredentials(), lsn, 0};
+  for (const Member& peer : replica.GetPeers()) {
+    ++survey->pending_count;
+    context.fibers.Start([&context, survey, peer, request, lsn] {
+      auto reply = context.peers.Call(peer.address, request);
+      if (reply.ok() && reply->end_lsn > lsn) survey->sources.push_back({peer, *std::move(reply)});
+      --survey->pending_count;
+      survey->changed.NotifyAll();
+    });
+  }
+  while (survey->pending_count > 0 && survey->sources.empty()) survey->changed.Wait();
+  const int64_t deadline_ns = context.fibers.GetNowNs() + context.options.retry_delay_ns;
+  const auto has_log = [&] {
+    return std::any_of(survey->sources.begin(), survey->sources.end(),
+                       [&](const Source& source) { return source.HasLogAt(lsn); });
+  };
+  while (survey->pending_count > 0 && !has_log() && survey->changed.WaitUntil(deadline_ns)) {
+  }
+  return survey->sources;
+}
+
+bool NeedsLog(Replica& replica) {
+  return !replica.IsShuttingDown() && replica.GetGapEnd() > replica.GetStored().GetLog().GetEndLsn();
+}
+
+// Returns true if the log grew.
+bool CopyLog(Replica& replica, const Member& peer) {
+  NodeContext& context = replica.GetContext();
+  StoredVolume& stored = replica.GetStored();
+  bool has_progressed = false;
+  for (int wait_count = 0; NeedsLog(replica);) {
+    if (!replica.HasRoomForFrames()) {
+      context.request_maintenance();
+      // Thousands of volumes can wait for memory at once.
+      context.fibers.Sleep(context.options.retry_delay_ns / 8
+                           << std::min(wait_count++ / 2, kMaxRoomBackoffShift));
+      continue;
+    }
+    wait_count = 0;
+    const FetchLogRequest request{replica.MakePeerCredentials(), stored.GetLog().GetEndLsn(),
+                                  static_cast<uint32_t>(context.options.fetch_log_bytes)};
+    auto reply = CallPeer(context, peer, request);
+    if (!reply.ok() || reply->frame.empty() || replica.IsShuttingDown()) break;
+    if (request.credentials.epoch != replica.GetPromisedEpoch()) break;
+    if (request.start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
+    if (ComputeChecksum(reply->frame, request.start_lsn) != reply->checksum ||
+        !IsWellFormedFrame(request.start_lsn, reply->frame)) {
+      break;
+    }
+    CountRarePath("log_fetched_from_peer");
+    const size_t frame_bytes = reply->frame.size();
+    context.counters.fetched_log_bytes += frame_bytes;
+    stored.RaiseCommitPoint(reply->committed.end_lsn);
+    replica.AppendFrame(std::move(reply->frame));
+    replica.Advance();
+    has_progressed = true;
+    context.repair_rate.Pace(frame_bytes);
+  }
+  return has_progressed;
+}
+
+// Returns nothing if the peer fails, or its reply does not verify.
+std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member& peer,
+                                                 const FetchPagesRequest& request, uint64_t& next_page_id) {
+  const auto reply = CallPeer(replica.GetContext(), peer, request);
+  if (!reply.ok() || reply->images.size() != reply->page_ids.size() * page::kPageBytes ||
+      reply->next_page_id <= request.first_page_id) {
+    return std::nullopt;
+  }
+  const uint64_t lineage_id = replica.GetStored().GetRecord().identity.lineage_id;
+  std::vector<PageImage> images;
+  for (const page::PageId page_id : reply->page_ids) {
+    const char* bytes = reply->images.data() + images.size() * page::kPageBytes;
+    const bool is_unwritten = std::string_view(bytes, page::kPageBytes) == GetZeroBlock()->GetView();
+    if (!is_unwritten && !page::VerifyPageChecksum(bytes, lineage_id, page_id)) return std::nullopt;
+    images.push_back({page_id, CopyBlock(bytes)});
+  }
+  next_page_id = reply->next_page_id;
+  return images;
+}
+
+// Copies the pages that changed after the replica's checkpoint, each as of `target_lsn` or later. Redo after
+// that LSN which an image already includes is skipped when it arrives. Several fibers each take the next
+// stripe of page ids, and ask the sources in turn.
+class PageCopy {
+ public:
+  PageCopy(Replica& replica, std::vector<Source> sources, Lsn target_lsn)
+      : replica_(replica),
+        context_(replica.GetContext()),
+        sources_(std::move(sources)),
+        target_lsn_(target_lsn) {}
+
+  absl::Status Run() {
+    const size_t fiber_count = context_.options.page_fetches_per_volume;
+    io::ForEachConcurrently(fiber_count, fiber_count, [this](size_t) {
+      while (status_.ok() && next_stripe_start_ < kPageIdLimit) CopyNextStripe();
+    });
+    return status_;
+  }
+
+ private:
+  void CopyNextStripe() {
+    StoredVolume& stored = replica_.GetStored();
+    uint64_t page_id = next_stripe_start_;
+    const uint64_t end_page_id =
+        std::min(kPageIdLimit, page_id + kTransfersPerStripe * context_.options.pages_per_transfer);
+    next_stripe_start_ = end_page_id;
+    for (int failure_count = 0; page_id < end_page_id;) {
+      const std::optional<Member> peer = ChoosePeer();
+      if (!peer.has_value() || failure_count > kMaxFailureCount * static_cast<int>(kMemberCount)) {
+        CountRarePath("page_copy_abandoned");
+        return status_.Update(absl::CancelledError("no peer supplies the pages"));
+      }
+      const FetchPagesRequest request{replica_.MakePeerCredentials(), target_lsn_,
+                                      static_cast<page::PageId>(page_id),
+                                      stored.GetRecord().checkpoint.end_lsn, end_page_id};
+      const auto images = FetchPages(replica_, *peer, request, page_id);
+      if (!images.has_value()) {
+        ++failure_count;
+        std::erase_if(sources_, [&](const Source& source) { return source.peer.name == peer->name; });
+        continue;
+      }
+      failure_count = 0;
+      StoreImages(*images);
+    }
+    next_stripe_start_ = std::max(next_stripe_start_, page_id);
+  }
+
+  // Returns nothing if the copy has failed, or no peer answers.
+  std::optional<Member> ChoosePeer() {
+    std::lock_guard lock(survey_mutex_);
+    for (int failure_count = 1; status_.ok() && !replica_.IsShuttingDown(); ++failure_count) {
+      if (!sources_.empty()) return sources_[turn_++ % sources_.size()].peer;
+      if (failure_count > kMaxFailureCount) break;
+      SleepAfterFailure(context_, failure_count);
+      sources_ = FindSources(replica_, replica_.GetStored().GetLog().GetEndLsn());
+    }
+    return std::nullopt;
+  }
+
+  void StoreImages(const std::vector<PageImage>& images) {
+    {
+      std::lock_guard lock(write_mutex_);
+      if (status_.ok()) {
+        const absl::Status status = replica_.GetStored().GetPages().StorePeerImages(images, target_lsn_);
+        if (!status.ok()) status_ = status;
+      }
+    }
+    context_.counters.fetched_page_count += images.size();
+    context_.repair_rate.Pace(images.size() * page::kPageBytes);
+  }
+
+  Replica& replica_;
+  NodeContext& context_;
+  std::vector<Source> sources_;
+  const Lsn target_lsn_;
+  size_t turn_ = 0;
+  uint64_t next_stripe_start_ = 0;
+  absl::Status status_;
+  Semaphore survey_mutex_{1};
+  Semaphore write_mutex_{1};
+};
+
+// Returns true if the log moved forward.
+bool CopyPages(Replica& replica, std::vector<Source> sources) {
+  StoredVolume& stored = replica.GetStored();
+  const LogSummary target =
+      std::max_element(sources.begin(), sources.end(), [](const Source& left, const Source& right) {
+        return left.range.committed.end_lsn < right.range.committed.end_lsn;
+      })->range.committed;
+  std::lock_guard store_lock(stored.GetStoreMutex());
+  if (!NeedsLog(replica) || target.end_lsn <= stored.GetLog().GetEndLsn()) return false;
+
+  CountRarePath("pages_fetched_from_peer");
+  LogInfo("volume {}: copying the pages that changed between LSN {} and {}", stored.GetId(),
+          stored.GetRecord().checkpoint.end_lsn, target.end_lsn);
+  stored.RaiseCommitPoint(target.end_lsn);
+  replica.SetCopyingPages(true);
+  absl::Status status = PageCopy(replica, std::move(sources), target.end_lsn).Run();
+  if (status.ok()) status = stored.SkipTo(target);
+  replica.SetCopyingPages(false);
+  if (!status.ok() && !IsRecoverableStoreError(status)) replica.GetContext().fail(status);
+  replica.NoteActivity();
+  replica.GetContext().request_maintenance();
+  replica.Advance();
+  return status.ok();
+}
+
+bool FillGap(Replica& replica) {
+  const Epoch epoch = replica.GetPromisedEpoch();
+  const Lsn end_lsn = replica.GetStored().GetLog().GetEndLsn();
+  std::vector<Source> sources = FindSources(replica, end_lsn);
+  if (epoch != replica.GetPromisedEpoch() || end_lsn != replica.GetStored().GetLog().GetEndLsn()) return true;
+  for (const Source& source : sources) {
+    if (source.HasLogAt(end_lsn)) return CopyLog(replica, source.peer);
+  }
+  return !sources.empty() && CopyPages(replica, std::move(sources));
+}
+
+// Repairs damaged pages from `first_page_id` on, as many as one reply covers. Returns false if no peer has
+// that one.
+bool RepairRange(Replica& replica, page::PageId first_page_id, size_t& peer_turn) {
+  Materializer& pages = replica.GetStored().GetPages();
+  const auto& damaged_pages = pages.GetDamagedPages();
+  FetchPagesRequest request{.first_page_id = first_page_id, .end_page_id = first_page_id};
+  for (auto damaged = damaged_pages.find(first_page_id);
+       damaged != damaged_pages.end() && damaged->first == request.end_page_id; ++damaged) {
+    request.min_lsn = std::max(request.min_lsn, damaged->second);
+    ++request.end_page_id;
+  }
+  const std::vector<Member> peers = replica.GetPeers();
+  for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt, ++peer_turn) {
+    request.credentials = replica.MakePeerCredentials();
+    uint64_t next_page_id = 0;
+    const auto images = FetchPages(replica, peers[peer_turn % peers.size()], request, next_page_id);
+    if (!images.has_value()) continue;
+    auto image = images->begin();
+    for (uint64_t page_id = first_page_id; page_id < std::min(next_page_id, request.end_page_id); ++page_id) {
+      const bool is_written = image != images->end() && image->page_id == page_id;
+      pages.RepairPage(is_written ? *image++ : PageImage{static_cast<page::PageId>(page_id), GetZeroBlock()},
+                       request.min_lsn);
+    }
+    replica.GetContext().repair_rate.Pace(images->size() * page::kPageBytes);
+    return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void CatchUp(Replica& replica) {
+  for (int failure_count = 0; NeedsLog(replica);) {
+    if (FillGap(replica)) {
+      failure_count = 0;
+    } else if (++failure_count > kMaxFailureCount && replica.GetWriterChannel() == nullptr) {
+      return;
+    } else if (failure_count > kMaxFailureCount) {
+      // No peer has the log, so the writer must resend it. Thousands of volumes can be in this state at once.
+      replica.GetContext().fibers.Sleep(replica.GetContext().options.peer_timeout_ns);
+    } else {
+      SleepAfterFailure(replica.GetContext(), failure_count);
+    }
+  }
+}
+
+void RepairDamagedPages(Replica& replica) {
+  NodeContext& context = replica.GetContext();
+  Materializer& pages = replica.GetStored().GetPages();
+  const auto& damaged_pages = pages.GetDamagedPages();
+  size_t peer_turn = 0;
+  uint64_t next_lost_page_id = 0;
+  std::optional<page::PageId> failed_page_id;
+  for (int failure_count = 0; !replica.IsShuttingDown();) {
+    if (damaged_pages.empty()) {
+      if (next_lost_page_id == kPageIdLimit) break;
+      next_lost_page_id = pages.ReportLostPages(next_lost_page_id);
+      continue;
+    }
+    // Going round keeps one page that no peer has from blocking the others.
+    auto damaged =
+        failed_page_id.has_value() ? damaged_pages.upper_bound(*failed_page_id) : damaged_pages.end();
+    const page::PageId page_id = (damaged == damaged_pages.end() ? damaged_pages.begin() : damaged)->first;
+    if (RepairRange(replica, page_id, peer_turn)) {
+      failure_count = 0;
+      // The repaired images wait in memory for a checkpoint.
+      replica.Advance();
+      if (context.redo_bytes >= context.options.redo_memory_bytes && replica.IsCheckpointing()) {
+        context.fibers.Sleep(context.options.retry_delay_ns);
+      }
+    } else if (++failure_count > kMaxFailureCount) {
+      LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(), page_id);
+      break;
+    } else {
+      failed_page_id = page_id;
+      SleepAfterFailure(context, failure_count);
+    }
+  }
+  replica.NoteActivity();
+  replica.StartCheckpoint();
+}
+
+}  // namespace tusker::storage

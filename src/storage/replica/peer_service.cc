@@ -1,0 +1,71 @@
+#include "storage/replica/peer_service.h"
+
+#include "common/checksum.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr size_t kMaxFetchLogBytes = 8 * kMiB;
+
+// What commits under a higher epoch may be missing from the log that the requester follows.
+absl::Status CheckEpoch(const StoredVolume& stored, const PeerCredentials& credentials) {
+  if (stored.GetRecord().promised_epoch <= credentials.epoch) return absl::OkStatus();
+  return absl::FailedPreconditionError("this node has promised a higher epoch");
+}
+
+// Returns the end of the matching log. It also learns how much of that is committed, except from a higher
+// epoch: this node's own writer must not be served pages beyond its commit point.
+Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
+  const Lsn matching_end = stored.FindMatchingEnd(credentials.history);
+  if (credentials.epoch == stored.GetRecord().promised_epoch) {
+    stored.RaiseCommitPoint(std::min(matching_end, credentials.commit_point));
+  }
+  return matching_end;
+}
+
+}  // namespace
+
+absl::StatusOr<FetchLogReply> ServeFetchLog(StoredVolume& stored, const FetchLogRequest& request) {
+  if (absl::Status status = CheckEpoch(stored, request.credentials); !status.ok()) return status;
+  const FrameLog& log = stored.GetLog();
+  FetchLogReply reply{.first_lsn = log.GetFirstLsn(), .end_lsn = MatchLog(stored, request.credentials)};
+  reply.committed = log.Summarize(stored.GetPages().GetFoldLimit());
+  if (request.start_lsn >= reply.first_lsn) {
+    reply.frame =
+        log.Read(request.start_lsn, reply.end_lsn, std::min<size_t>(request.max_bytes, kMaxFetchLogBytes));
+    reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
+  }
+  return reply;
+}
+
+absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const FetchPagesRequest& request,
+                                                size_t max_page_count) {
+  if (absl::Status status = CheckEpoch(stored, request.credentials); !status.ok()) return status;
+  MatchLog(stored, request.credentials);
+  Materializer& pages = stored.GetPages();
+  if (pages.GetFoldLimit() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
+
+  auto page_ids = pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_page_count + 1);
+  if (!page_ids.ok()) return page_ids.status();
+  FetchPagesReply reply{.page_ids = *std::move(page_ids), .next_page_id = kPageIdLimit};
+  while (!reply.page_ids.empty() &&
+         (reply.page_ids.size() > max_page_count || reply.page_ids.back() >= request.end_page_id)) {
+    reply.next_page_id = reply.page_ids.back();
+    reply.page_ids.pop_back();
+  }
+  const auto images = pages.BuildPages(reply.page_ids, pages.GetFoldLimit(), CachePolicy::kNoFill);
+  reply.images.reserve(images.size() * page::kPageBytes);
+  for (size_t index = 0; index < images.size(); ++index) {
+    if (!images[index].ok()) {
+      if (reply.page_ids[index] == request.first_page_id) return images[index].status();
+      reply.next_page_id = reply.page_ids[index];
+      reply.page_ids.resize(index);
+      break;
+    }
+    reply.images += (*images[index])->GetView();
+  }
+  if (absl::Status status = CheckEpoch(stored, request.credentials); !status.ok()) return status;
+  return reply;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,373 @@
+#include "storage/replica/replica.h"
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "storage/replica/catch_up.h"
+
+namespace tusker::storage {
+namespace {
+
+// A volume may have this many journal batches' worth of log waiting for the disk.
+constexpr int64_t kMaxUnflushedBatches = 4;
+// A volume may hold this multiple of the redo memory that is still free. Alone it gets 80%, and however many
+// load at once, they get equal shares and leave room for smaller volumes.
+constexpr int64_t kMaxRedoPerFreeByte = 4;
+// A volume below this fraction of the redo memory may exceed that, until the node is a quarter over its
+// limit.
+constexpr int64_t kGuaranteedShareDivisor = 1024;
+constexpr int64_t kSmallCheckpointDivisor = 128;
+
+}  // namespace
+
+Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted)
+    : context_(context),
+      stored_(context, volume_id, std::move(replayed),
+              {.on_flushed = [this] { Advance(); },
+               .on_damage = [this] { StartBackgroundTask(is_repairing_, RepairDamagedPages); }}),
+      is_admitted_(is_admitted),
+      needs_scrub_(stored_.GetRecord().is_empty && stored_.GetRecord().root.page_id_limit > 0),
+      early_frames_(context.early_frame_bytes) {
+  ChooseCheckpointThreshold();
+}
+
+Trust Replica::GetTrust() const {
+  if (is_admitted_) return Trust::kTrusted;
+  if (stored_.GetRecord().is_empty) return Trust::kEmpty;
+  return IsMutationEnabled("trust_restarted_disk") ? Trust::kTrusted : Trust::kSuspect;
+}
+
+void Replica::DescribeState(ReplicaState& state) const {
+  state.exists = true;
+  state.trust = GetTrust();
+  state.promised_epoch = GetPromisedEpoch();
+  state.log = stored_.GetLog().Summarize(stored_.GetLog().GetFlushedLsn());
+  state.commit_point = stored_.GetPages().GetFoldLimit();
+  state.identity = stored_.GetRecord().identity;
+}
+
+VolumeStatus Replica::GetStatus() const {
+  const LogSummary log = stored_.GetLog().Summarize(stored_.GetLog().GetEndLsn());
+  return {.volume_id = stored_.GetId(),
+          .database_name = stored_.GetRecord().identity.database_name,
+          .trust = GetTrust(),
+          .promised_epoch = GetPromisedEpoch(),
+          .flushed_lsn = stored_.GetLog().GetFlushedLsn(),
+          .commit_point = stored_.GetCommitPoint(),
+          .stored_bytes = stored_.GetRecord().root.block_count * page::kPageBytes,
+          .is_catching_up = is_catching_up_,
+          .members = log.configuration.GetAllMembers(),
+          .is_membership_committed =
+              !log.configuration.IsJoint() && log.configuration_lsn <= stored_.GetCommitPoint(),
+          .damaged_page_count = stored_.GetPages().GetDamagedPages().size(),
+          .is_scrubbing = is_scrubbing_,
+          .catalog_entry = {stored_.GetRecord().catalog_entry.version},
+          .lag_bytes = GetLagBytes(),
+          .is_lagging = IsLagging()};
+}
+
+uint64_t Replica::GetLagBytes() const {
+  const Lsn flushed_lsn = stored_.GetLog().GetFlushedLsn();
+  return std::max(stored_.GetKnownCommitPoint(), flushed_lsn) - flushed_lsn;
+}
+
+// The two slowest of six copies always trail the commit point by the batches that they are writing.
+bool Replica::IsLagging() const {
+  return GetTrust() != Trust::kTrusted || is_catching_up_ ||
+         std::cmp_greater(GetLagBytes(), kMaxUnflushedBatches * context_.options.journal.max_batch_bytes);
+}
+
+std::shared_ptr<rpc::Channel> Replica::GetWriterChannel() const {
+  std::shared_ptr<rpc::Channel> channel = IsAttached() ? writer_channel_.lock() : nullptr;
+  return channel != nullptr && !channel->IsClosed() ? channel : nullptr;
+}
+
+void Replica::Fence(const Epoch& epoch) {
+  if (epoch <= GetPromisedEpoch()) return;
+  if (const auto channel = GetWriterChannel()) channel->Send(FencedMessage{epoch});
+  stored_.Promise(epoch);
+  early_frames_.Clear();
+  admission_lsn_.reset();
+  stream_end_lsn_ = 0;
+  token_ = 0;
+}
+
+absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel) {
+  const Epoch& epoch = request.fence.epoch;
+  if (request.history.empty() || request.history.back().epoch != epoch) {
+    return absl::InvalidArgumentError("the history does not end with the writer's epoch");
+  }
+  if (request.history.back().redo_version > page::kRedoVersion) {
+    return absl::UnimplementedError(
+        fmt::format("the writer emits redo version {}, but this node applies version {}",
+                    request.history.back().redo_version, page::kRedoVersion));
+  }
+  Fence(epoch);
+  if (epoch != GetPromisedEpoch()) return absl::OkStatus();
+
+  const FrameLog& log = stored_.GetLog();
+  const Lsn matching_end = stored_.FindMatchingEnd(request.history);
+  if (matching_end > request.history.back().start_lsn &&
+      GetEpochAt(log.GetHistory(), matching_end) != epoch) {
+    LogError("volume {}: a writer's log lacks records that this node knows to be committed, through LSN {}",
+             stored_.GetId(), matching_end);
+    return absl::DataLossError("the writer's log lacks committed records");
+  }
+  if (matching_end < log.GetEndLsn()) stored_.Truncate(matching_end);
+  attached_epoch_ = epoch;
+  writer_channel_ = channel.weak_from_this();
+  writer_history_ = request.history;
+  peers_ = request.peers;
+  acknowledged_lsn_ = 0;
+  Advance();
+  return absl::OkStatus();
+}
+
+void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel) {
+  if (message.epoch < GetPromisedEpoch()) return channel.Send(FencedMessage{GetPromisedEpoch()});
+  if (!IsAttached() || message.epoch != attached_epoch_) return;
+  // A delayed Attach may have named a connection that the writer has abandoned.
+  if (message.token >= token_) writer_channel_ = channel.weak_from_this();
+  token_ = std::max(token_, message.token);
+  stream_end_lsn_ = std::max(stream_end_lsn_, message.start_lsn + frame.size());
+  stored_.RaiseCommitPoint(message.commit_point);
+
+  if (message.start_lsn + frame.size() > stored_.GetLog().GetEndLsn() && !frame.empty()) {
+    early_frames_.Add(message.start_lsn, frame);
+  }
+  Advance();
+  while (context_.early_frame_bytes > context_.options.early_frame_bytes && !early_frames_.IsEmpty()) {
+    CountRarePath("early_frame_dropped");
+    early_frames_.TakeFirst();
+  }
+  if (message.needs_reply) ScheduleAcknowledgement();
+}
+
+void Replica::Admit(const AdmitMessage& message) {
+  if (!IsAttached() || message.epoch != attached_epoch_ || message.boot_id != context_.boot_id) return;
+  if (is_admitted_) return ScheduleAcknowledgement();
+  if (!admission_lsn_.has_value()) admission_lsn_ = message.required_lsn;
+  Advance();
+}
+
+absl::StatusOr<BlockPointer> Replica::GetPage(const GetPageRequest& request) {
+  const auto can_serve = [&] {
+    return IsAttached() && request.epoch == attached_epoch_ && GetTrust() == Trust::kTrusted &&
+           request.min_lsn <= stored_.GetLog().GetEndLsn();
+  };
+  if (can_serve()) {
+    NoteActivity();
+    ++context_.counters.served_page_count;
+    const Lsn lsn = std::max(request.min_lsn, stored_.GetCommitPoint());
+    auto image = stored_.GetPages().BuildPage(request.page_id, lsn, CachePolicy::kFill);
+    if (can_serve()) return image;
+  }
+  return absl::FailedPreconditionError("this node is not trusted, not in the reader's epoch, or behind");
+}
+
+Lsn Replica::GetGapEnd() const {
+  if (!IsAttached()) return 0;
+  return early_frames_.IsEmpty() ? stream_end_lsn_ : early_frames_.GetFirstLsn();
+}
+
+std::vector<Member> Replica::GetPeers() const {
+  std::vector<Member> peers = IsAttached() ? peers_ : stored_.GetLog().GetConfiguration().GetAllMembers();
+  std::erase_if(peers, [&](const Member& peer) { return peer.name == context_.options.name; });
+  return peers;
+}
+
+PeerCredentials Replica::MakePeerCredentials() const {
+  if (IsAttached()) return {stored_.GetId(), attached_epoch_, writer_history_, stored_.GetKnownCommitPoint()};
+  return {stored_.GetId(), GetPromisedEpoch(), stored_.GetLog().GetHistory(), stored_.GetCommitPoint()};
+}
+
+bool Replica::HasRoomForFrames() const {
+  const StorageNodeOptions& options = context_.options;
+  const FrameLog& log = stored_.GetLog();
+  const auto unflushed_bytes = static_cast<int64_t>(log.GetEndLsn() - log.GetFlushedLsn());
+  if (unflushed_bytes >= kMaxUnflushedBatches * options.journal.max_batch_bytes) return false;
+  // A tail that is not committed yet may need further frames, such as a marker, before it can be folded.
+  return stored_.GetRedoBytes() < GetRedoLimitBytes() ||
+         (stored_.GetFoldableBytes() == 0 && unflushed_bytes == 0);
+}
+
+int64_t Replica::GetRedoLimitBytes() const {
+  const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
+  const int64_t free_bytes = node_limit_bytes - context_.redo_bytes;
+  if (free_bytes < -node_limit_bytes / 4) return 0;
+  return std::max(kMaxRedoPerFreeByte * free_bytes, node_limit_bytes / kGuaranteedShareDivisor);
+}
+
+// A checkpoint must end before the volume reaches its limit.
+bool Replica::IsCheckpointDue() const {
+  return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2);
+}
+
+bool Replica::HasLittleRedo() const {
+  return stored_.GetRedoBytes() < context_.options.redo_memory_bytes / kSmallCheckpointDivisor;
+}
+
+void Replica::AppendFrame(std::string frame) {
+  const FrameLog& log = stored_.GetLog();
+  // The predecessor must match, as far as the writer's history still covers it.
+  TUSKER_CHECK(log.GetEndLsn() <= writer_history_.front().start_lsn ||
+               GetEpochAt(log.GetHistory(), log.GetEndLsn()) == GetEpochAt(writer_history_, log.GetEndLsn()));
+  NoteActivity();
+  stored_.AppendFrame(SharedBytes::Take(std::move(frame)));
+}
+
+void Replica::Advance() {
+  if (IsShuttingDown()) return;
+  AppendEarlyFrames();
+  CompleteAdmission();
+  if (stored_.GetLog().GetFlushedLsn() > acknowledged_lsn_) ScheduleAcknowledgement();
+
+  Materializer& pages = stored_.GetPages();
+  if (GetGapEnd() > stored_.GetLog().GetEndLsn()) StartBackgroundTask(is_catching_up_, CatchUp);
+  if (!pages.GetDamagedPages().empty()) StartBackgroundTask(is_repairing_, RepairDamagedPages);
+  // Folding takes memory and reads. Thousands of small volumes that fold would hold up the checkpoints that
+  // free it.
+  const bool may_fold = !context_.IsMemoryShort() || !HasLittleRedo();
+  if (may_fold && pages.GetIndex().HasPageToFold(pages.GetFoldLimit())) {
+    StartBackgroundTask(is_folding_, [](Replica& replica) { replica.stored_.GetPages().FoldPages(); });
+  }
+  if (needs_scrub_ && IsAttached()) StartScrub();
+  if (IsCheckpointDue()) StartCheckpoint();
+  if (context_.IsMemoryShort()) context_.request_maintenance();
+}
+
+void Replica::AppendEarlyFrames() {
+  while (!early_frames_.IsEmpty() && !is_copying_pages_) {
+    const Lsn start_lsn = early_frames_.GetFirstLsn();
+    const Lsn end_lsn = stored_.GetLog().GetEndLsn();
+    if (start_lsn > end_lsn || !HasRoomForFrames()) return;
+    std::string frame = early_frames_.TakeFirst();
+    if (start_lsn + frame.size() <= end_lsn) continue;
+    if (start_lsn < end_lsn) {
+      CountRarePath("overlapping_frame_trimmed");
+      frame.erase(0, end_lsn - start_lsn);
+      if (!IsWellFormedFrame(end_lsn, frame)) continue;
+    }
+    AppendFrame(std::move(frame));
+  }
+}
+
+void Replica::CompleteAdmission() {
+  if (!admission_lsn_.has_value() || stored_.GetLog().GetFlushedLsn() < *admission_lsn_ || needs_scrub_)
+    return;
+  if (stored_.GetRecord().is_empty) {
+    CountRarePath("empty_copy_admitted");
+    LogInfo("volume {} has been rebuilt through LSN {}", stored_.GetId(), stored_.GetLog().GetFlushedLsn());
+    stored_.SetEmpty(false);
+  }
+  if (!stored_.IsMetadataDurable()) return;
+  CountRarePath("copy_admitted");
+  admission_lsn_.reset();
+  is_admitted_ = true;
+  ScheduleAcknowledgement();
+}
+
+void Replica::ScheduleAcknowledgement() {
+  if (!IsAttached() || std::exchange(is_acknowledgement_scheduled_, true)) return;
+  context_.environment.loop.Defer([weak_replica = weak_from_this()] {
+    if (const auto replica = weak_replica.lock()) replica->SendAcknowledgement();
+  });
+}
+
+void Replica::SendAcknowledgement() {
+  is_acknowledgement_scheduled_ = false;
+  const std::shared_ptr<rpc::Channel> channel = GetWriterChannel();
+  if (channel == nullptr || IsShuttingDown()) return;
+  const FrameLog& log = stored_.GetLog();
+  acknowledged_lsn_ = log.GetFlushedLsn();
+  channel->Send(AcknowledgementMessage{acknowledged_lsn_, log.GetEndLsn(), token_, GetTrust()});
+  channel->Flush();
+}
+
+void Replica::StartBackgroundTask(bool& is_running, void (*body)(Replica&)) {
+  if (IsShuttingDown() || std::exchange(is_running, true)) return;
+  context_.fibers.StartDeferred([replica = shared_from_this(), &is_running, body] {
+    body(*replica);
+    is_running = false;
+  });
+}
+
+void Replica::StartCheckpoint() {
+  if (is_checkpointing_ || is_copying_pages_ || !stored_.NeedsCheckpoint()) return;
+  StartBackgroundTask(is_checkpointing_, [](Replica& replica) { replica.RunCheckpoint(); });
+}
+
+void Replica::RunCheckpoint() {
+  absl::Status status;
+  {
+    std::lock_guard store_lock(stored_.GetStoreMutex());
+    const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
+    CheckpointQueue& slots = HasLittleRedo() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
+    // A volume that waits with less than its guaranteed share is helped more by the checkpoints of others.
+    slots.Acquire([&] {
+      const int64_t divisor =
+          IsWaitingForMemory() || is_catching_up_ ? kGuaranteedShareDivisor : kSmallCheckpointDivisor;
+      return stored_.GetRedoBytes() >= node_limit_bytes / divisor;
+    });
+    status = stored_.Checkpoint();
+    slots.Release();
+  }
+  if (IsShuttingDown()) return;
+  if (!status.ok()) {
+    if (!IsRecoverableStoreError(status)) return context_.fail(status);
+    CountRarePath("checkpoint_postponed");
+    context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
+  }
+  ChooseCheckpointThreshold();
+  context_.request_maintenance();
+  context_.note_activity();
+  Advance();
+}
+
+// The six copies of a volume receive the same log. Without jitter they would all checkpoint at once.
+void Replica::ChooseCheckpointThreshold() {
+  const int64_t mean_bytes = context_.options.checkpoint_bytes;
+  checkpoint_threshold_bytes_ =
+      mean_bytes * 3 / 4 +
+      static_cast<int64_t>(context_.environment.random.GenerateUint64() % (mean_bytes / 2 + 1));
+}
+
+void Replica::StartScrub() {
+  if (is_scrubbing_ || IsShuttingDown()) return;
+  context_.fibers.Start([replica = shared_from_this()] { replica->Scrub(); });
+}
+
+void Replica::Scrub() {
+  if (IsShuttingDown() || std::exchange(is_scrubbing_, true)) return;
+  Materializer& pages = stored_.GetPages();
+  absl::Status status;
+  {
+    std::lock_guard store_lock(stored_.GetStoreMutex());
+    if (!IsShuttingDown()) status = pages.GetStore().VerifyMap();
+  }
+  const auto repair_pages = [&] {
+    StartBackgroundTask(is_repairing_, RepairDamagedPages);
+    while (is_repairing_ && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
+    }
+  };
+  const auto lost_page_ids = pages.GetStore().ListLostPages(0, 1);
+  if (lost_page_ids.ok() && !lost_page_ids->empty()) repair_pages();
+  if (status.ok()) status = pages.ScrubPages();
+  if (!pages.GetDamagedPages().empty()) repair_pages();
+  if (status.ok() && pages.GetDamagedPages().empty()) {
+    needs_scrub_ = false;
+  } else {
+    context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
+  }
+  // Rewriting the journal's records from memory repairs any that have decayed.
+  if (stored_.GetFoldableBytes() < context_.options.copy_forward_bytes) stored_.CopyForward();
+  is_scrubbing_ = false;
+  context_.note_activity();
+  if (!needs_scrub_ || GetWriterChannel() != nullptr) Advance();
+}
+
+void Replica::NoteActivity() {
+  if (!std::exchange(was_active_, true)) context_.note_activity();
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,111 @@
+// One volume on one node, as its writer sees it: promises, the stream of frames, admission and page reads. It
+// also starts the volume's background work. Loop thread only.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "rpc/channel.h"
+#include "storage/log/early_frames.h"
+#include "storage/replica/stored_volume.h"
+
+namespace tusker::storage {
+
+// Each background fiber holds a reference.
+class Replica : public std::enable_shared_from_this<Replica> {
+ public:
+  // `is_admitted` is true only for a volume that has just been created.
+  Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted);
+
+  NodeContext& GetContext() { return context_; }
+  StoredVolume& GetStored() { return stored_; }
+  Trust GetTrust() const;
+  const Epoch& GetPromisedEpoch() const { return stored_.GetRecord().promised_epoch; }
+  // Fills in the fields that describe the volume.
+  void DescribeState(ReplicaState& state) const;
+  VolumeStatus GetStatus() const;
+  // See VolumeStatus.
+  uint64_t GetLagBytes() const;
+  bool IsLagging() const;
+  bool IsShuttingDown() const { return stored_.IsDeleted() || context_.fibers.IsStopping(); }
+  // The channel of the writer that holds the current promise, or null.
+  std::shared_ptr<rpc::Channel> GetWriterChannel() const;
+
+  // The writer's messages. None of them parks.
+  void Fence(const Epoch& epoch);
+  absl::Status Attach(const AttachRequest& request, rpc::Channel& channel);
+  // `frame` has been verified.
+  void Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel);
+  void Admit(const AdmitMessage& message);
+  // Parks.
+  absl::StatusOr<BlockPointer> GetPage(const GetPageRequest& request);
+
+  // For catching up. The log needs its peers if it ends before GetGapEnd.
+  Lsn GetGapEnd() const;
+  bool IsAttached() const { return attached_epoch_ == GetPromisedEpoch() && !writer_history_.empty(); }
+  std::vector<Member> GetPeers() const;
+  PeerCredentials MakePeerCredentials() const;
+  bool HasRoomForFrames() const;
+  // `frame` must be well formed, and continue the log of the attached writer.
+  void AppendFrame(std::string frame);
+  // Holds off appends and checkpoints while page images replace the log.
+  void SetCopyingPages(bool is_copying) { is_copying_pages_ = is_copying; }
+
+  // Does whatever a change of state has made possible: appends early frames, acknowledges, starts fibers.
+  void Advance();
+  // Does nothing if one is running or unnecessary.
+  void StartCheckpoint();
+  bool IsCheckpointing() const { return is_checkpointing_; }
+  // Parks until the scrub and its repairs have ended.
+  void Scrub();
+  void StartScrub();
+  // Returns true if the volume has been used since the last call.
+  bool TakeActivityFlag() { return std::exchange(was_active_, false); }
+  void NoteActivity();
+  bool IsWaitingForMemory() const {
+    return !early_frames_.IsEmpty() && GetGapEnd() <= stored_.GetLog().GetEndLsn();
+  }
+
+ private:
+  // Runs `body` on a fiber unless `is_running` says that it already does.
+  void StartBackgroundTask(bool& is_running, void (*body)(Replica&));
+  void AppendEarlyFrames();
+  void CompleteAdmission();
+  void ScheduleAcknowledgement();
+  void SendAcknowledgement();
+  int64_t GetRedoLimitBytes() const;
+  bool IsCheckpointDue() const;
+  bool HasLittleRedo() const;
+  void RunCheckpoint();
+  void ChooseCheckpointThreshold();
+
+  NodeContext& context_;
+  StoredVolume stored_;
+  bool is_admitted_;
+  // The journal may have lost the root that described the page file, so admission waits for a scrub.
+  bool needs_scrub_;
+
+  // The attached writer. These are valid while `attached_epoch_` is the promise.
+  Epoch attached_epoch_;
+  std::weak_ptr<rpc::Channel> writer_channel_;
+  History writer_history_;
+  std::vector<Member> peers_;
+  Lsn stream_end_lsn_ = 0;
+  uint64_t token_ = 0;
+  std::optional<Lsn> admission_lsn_;
+  EarlyFrames early_frames_;
+
+  Lsn acknowledged_lsn_ = 0;
+  bool is_acknowledgement_scheduled_ = false;
+  int64_t checkpoint_threshold_bytes_ = 0;
+  bool was_active_ = false;
+  bool is_copying_pages_ = false;
+  bool is_catching_up_ = false;
+  bool is_checkpointing_ = false;
+  bool is_folding_ = false;
+  bool is_repairing_ = false;
+  bool is_scrubbing_ = false;
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,226 @@
+#include "storage/replica/stored_volume.h"
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+
+namespace tusker::storage {
+namespace {
+
+// Frames or pages that one step of background work releases.
+constexpr size_t kReleasesPerStep = 32;
+
+}  // namespace
+
+StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed,
+                           Callbacks callbacks)
+    : context_(context),
+      volume_id_(volume_id),
+      callbacks_(std::move(callbacks)),
+      record_(*std::move(replayed.record)),
+      log_(record_.checkpoint, context.redo_bytes, context.retained_log_bytes),
+      pages_(context, volume_id, record_, callbacks_.on_damage),
+      known_commit_point_(record_.checkpoint.end_lsn),
+      record_batch_number_(replayed.record_batch_number) {
+  for (auto& [start_lsn, replayed_frame] : replayed.frames) {
+    if (start_lsn != log_.GetEndLsn() ||
+        replayed_frame.record.previous_epoch != GetEpochAt(log_.GetHistory(), start_lsn)) {
+      CountRarePath("replayed_frame_skipped");
+      continue;
+    }
+    const Frame& frame = log_.Append(SharedBytes::Take(std::move(replayed_frame.bytes)));
+    pages_.GetIndex().AddFrame(frame.start_lsn, frame.bytes.view);
+    log_.MarkFlushed(frame.sequence, replayed_frame.batch_number);
+    RaiseCommitPoint(std::min(replayed_frame.record.commit_point, frame.GetEndLsn()));
+  }
+}
+
+Lsn StoredVolume::FindMatchingEnd(const History& history) const {
+  // Pruned histories may share no epoch, but the committed log is part of every later writer's.
+  return std::max(GetCommitPoint(), FindCommonPrefix(log_.GetHistory(), log_.GetEndLsn(), history));
+}
+
+void StoredVolume::SaveRecord() { JournalMetadata(RecordType::kVolume, Encode(record_)); }
+
+void StoredVolume::Promise(const Epoch& epoch) {
+  TUSKER_CHECK(epoch > record_.promised_epoch);
+  record_.promised_epoch = epoch;
+  SaveRecord();
+}
+
+void StoredVolume::SetEmpty(bool is_empty) {
+  if (std::exchange(record_.is_empty, is_empty) != is_empty) SaveRecord();
+}
+
+void StoredVolume::SaveCatalogEntry(const CatalogEntry& entry) {
+  if (entry.version <= record_.catalog_entry.version) return;
+  record_.catalog_entry = entry;
+  SaveRecord();
+}
+
+void StoredVolume::Truncate(Lsn end_lsn) {
+  TUSKER_CHECK(end_lsn >= GetCommitPoint());
+  CountRarePath("log_truncated");
+  pages_.GetIndex().DropRecordsAfter(end_lsn);
+  log_.Truncate(end_lsn);
+  std::string payload;
+  Append<Lsn>(payload, end_lsn);
+  JournalMetadata(RecordType::kTruncate, std::move(payload));
+}
+
+void StoredVolume::AppendFrame(SharedBytes bytes) {
+  TUSKER_CHECK(!is_deleted_);
+  const Frame& frame = log_.Append(std::move(bytes));
+  pages_.GetIndex().AddFrame(frame.start_lsn, frame.bytes.view);
+  context_.counters.appended_log_bytes += frame.bytes.view.size();
+  JournalFrame(frame, [this, sequence = frame.sequence](uint64_t batch_number) {
+    log_.MarkFlushed(sequence, batch_number);
+    UpdateFoldLimit();
+    callbacks_.on_flushed();
+  });
+}
+
+void StoredVolume::RaiseCommitPoint(Lsn lsn) {
+  known_commit_point_ = std::max(known_commit_point_, lsn);
+  UpdateFoldLimit();
+}
+
+void StoredVolume::UpdateFoldLimit() {
+  pages_.RaiseFoldLimit(std::min(known_commit_point_, log_.GetFlushedLsn()));
+}
+
+void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_durable) {
+  const FrameRecord record{frame.start_lsn, GetEpochAt(log_.GetHistory(), frame.start_lsn),
+                           std::min(known_commit_point_, frame.GetEndLsn())};
+  context_.journal->Append(RecordType::kFrame, volume_id_, Encode(record), frame.bytes,
+                           std::move(on_durable));
+}
+
+void StoredVolume::JournalMetadata(RecordType type, std::string payload) {
+  if (is_deleted_ && type != RecordType::kDelete) return;
+  ++change_count_;
+  context_.journal->Append(type, volume_id_, std::move(payload), {}, [this, type](uint64_t batch_number) {
+    if (type == RecordType::kVolume) record_batch_number_ = batch_number;
+    ++saved_change_count_;
+    metadata_saved_.NotifyAll();
+    callbacks_.on_flushed();
+  });
+}
+
+bool StoredVolume::WaitForMetadata(int64_t deadline_ns) {
+  const uint64_t change_count = change_count_;
+  while (saved_change_count_ < change_count && !context_.fibers.IsStopping()) {
+    if (!metadata_saved_.WaitUntil(deadline_ns)) break;
+  }
+  return saved_change_count_ >= change_count && !context_.fibers.IsStopping();
+}
+
+int64_t StoredVolume::GetFoldableBytes() const {
+  const Lsn boundary = log_.FindFrameBoundary(pages_.GetFoldLimit());
+  return boundary == 0 ? 0 : static_cast<int64_t>(boundary - log_.GetPendingFrames().front().start_lsn);
+}
+
+bool StoredVolume::NeedsCheckpoint() const {
+  return !is_deleted_ && (GetFoldableBytes() > 0 || pages_.GetIndex().HasFoldedImages() ||
+                          pages_.GetStore().HasUnflushedChanges());
+}
+
+uint64_t StoredVolume::GetOldestBatchNumber() const {
+  // What is not durable yet will be in a batch after every one that can be released.
+  uint64_t batch_number = record_batch_number_ != 0 ? record_batch_number_ : UINT64_MAX;
+  const std::deque<Frame>& frames = log_.GetPendingFrames();
+  if (!frames.empty() && frames.front().batch_number != 0) {
+    batch_number =
+        std::min(batch_number, std::max(frames.front().batch_number, copied_forward_batch_number_));
+  }
+  return batch_number;
+}
+
+void StoredVolume::CopyForward() {
+  if (is_deleted_ || std::exchange(is_copying_forward_, true)) return;
+  const int64_t queued_bytes_before = context_.journal->GetQueuedBytes();
+  auto first_batch_number = std::make_shared<uint64_t>(0);
+  context_.journal->Append(
+      RecordType::kNothing, volume_id_, {}, {},
+      [first_batch_number](uint64_t batch_number) { *first_batch_number = batch_number; });
+  for (const Frame& frame : log_.GetPendingFrames()) {
+    // A checkpoint whose record is already in the journal may still be releasing its frames.
+    if (frame.start_lsn < record_.checkpoint.end_lsn) continue;
+    CountRarePath("frame_copied_forward");
+
+    JournalFrame(frame, nullptr);
+  }
+  SaveRecord();
+  context_.journal->Append(RecordType::kNothing, volume_id_, {}, {}, [this, first_batch_number](uint64_t) {
+    copied_forward_batch_number_ = *first_batch_number;
+    is_copying_forward_ = false;
+    context_.request_maintenance();
+  });
+  context_.counters.copied_forward_bytes += context_.journal->GetQueuedBytes() - queued_bytes_before;
+}
+
+void StoredVolume::ReleaseIdleResources() {
+  while (log_.DropOldestRetainedFrame()) {
+  }
+  pages_.GetStore().Unload();
+}
+
+absl::Status StoredVolume::Checkpoint() {
+  const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(pages_.GetFoldLimit()));
+  absl::Status status = pages_.WritePagesThrough(lsn);
+  if (status.ok()) status = Publish(log_.Summarize(lsn));
+  if (!status.ok()) return status;
+
+  ReleaseFrames(record_.checkpoint, context_.options.retained_log_bytes);
+  ++context_.counters.checkpoint_count;
+  return absl::OkStatus();
+}
+
+void StoredVolume::ReleaseFrames(const LogSummary& checkpoint, int64_t max_retained_bytes) {
+  while (!log_.AdvanceCheckpoint(checkpoint, kReleasesPerStep)) context_.fibers.YieldToForeground();
+  for (size_t dropped_count = 1;
+       context_.retained_log_bytes > max_retained_bytes && log_.DropOldestRetainedFrame(); ++dropped_count) {
+    if (dropped_count % kReleasesPerStep == 0) context_.fibers.YieldToForeground();
+  }
+}
+
+absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
+  TUSKER_CHECK(summary.end_lsn > log_.GetEndLsn());
+  if (absl::Status status = Publish(summary); !status.ok()) return status;
+  pages_.GetIndex().DropAllRecords();
+  log_.Reset(record_.checkpoint);
+  RaiseCommitPoint(summary.end_lsn);
+  return absl::OkStatus();
+}
+
+absl::Status StoredVolume::Publish(LogSummary checkpoint) {
+  absl::StatusOr<StoreRoot> root = pages_.GetStore().Flush();
+  if (!root.ok()) return root.status();
+  History& history = checkpoint.history;
+  if (std::ssize(history) > context_.options.max_history_length) {
+    CountRarePath("history_pruned");
+    history.erase(history.begin(), history.end() - context_.options.max_history_length);
+  }
+  record_.checkpoint = std::move(checkpoint);
+  record_.root = *std::move(root);
+  SaveRecord();
+  if (is_deleted_ || !WaitForMetadata()) return absl::CancelledError("the checkpoint was interrupted");
+  pages_.GetStore().FreeSupersededSlots();
+  return absl::OkStatus();
+}
+
+void StoredVolume::Delete() {
+  is_deleted_ = true;
+  pages_.Cancel();
+  // On a full disk, the journal may need this space to record the deletion.
+  if (context_.journal->IsDiskFull()) pages_.GetStore().DeleteFile();
+  JournalMetadata(RecordType::kDelete, {});
+  if (!WaitForMetadata()) return;
+  std::lock_guard lock(store_mutex_);
+  pages_.GetStore().DeleteFile();
+  if (context_.fibers.IsStopping()) return;
+  // No read is in progress any more. The destructor would free all of this in one iteration of the loop.
+  while (!pages_.GetIndex().DropPages(kReleasesPerStep)) context_.fibers.YieldToForeground();
+  ReleaseFrames({.end_lsn = log_.GetFlushedLsn()}, 0);
+}
+
+}  // namespace tusker::storage

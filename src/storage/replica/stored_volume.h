@@ -1,0 +1,101 @@
+// One volume's durable state on a node: its record and log in the journal, and its pages. It knows nothing of
+// writers or peers, and starts no fiber. Loop thread only.
+#pragma once
+
+#include <functional>
+
+#include "storage/log/frame_log.h"
+#include "storage/pages/materializer.h"
+
+namespace tusker::storage {
+
+// Must stay alive until Delete returns or the node stops, because the journal holds callbacks into it.
+class StoredVolume {
+ public:
+  struct Callbacks {
+    std::function<void()> on_flushed;  // A frame or a change of metadata has become durable.
+    std::function<void()> on_damage;   // See Materializer.
+  };
+
+  // Keeps the longest run of `replayed.frames` that continues the checkpoint. For a new volume, call
+  // SaveRecord.
+  StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, Callbacks callbacks);
+
+  VolumeId GetId() const { return volume_id_; }
+  const VolumeRecord& GetRecord() const { return record_; }
+  const FrameLog& GetLog() const { return log_; }
+  Materializer& GetPages() { return pages_; }
+  const Materializer& GetPages() const { return pages_; }
+  Lsn GetCommitPoint() const { return std::min(known_commit_point_, log_.GetEndLsn()); }
+  Lsn GetKnownCommitPoint() const { return known_commit_point_; }
+  // The end of the part of the log that is also part of the log of `history`.
+  Lsn FindMatchingEnd(const History& history) const;
+  bool IsDeleted() const { return is_deleted_; }
+
+  // These take effect in memory at once. The first four are durable when IsMetadataDurable is true.
+  void SaveRecord();
+  void Promise(const Epoch& epoch);
+  void SetEmpty(bool is_empty);
+  void SaveCatalogEntry(const CatalogEntry& entry);
+  void Truncate(Lsn end_lsn);
+  // `frame` must be well formed, and continue the log.
+  void AppendFrame(SharedBytes frame);
+  // `lsn` may be past the end only if the log is a prefix of the log in which `lsn` committed.
+  void RaiseCommitPoint(Lsn lsn);
+
+  bool IsMetadataDurable() const { return saved_change_count_ == change_count_; }
+  // Parks until the changes made so far are durable. Returns false at the deadline or when the node stops.
+  bool WaitForMetadata(int64_t deadline_ns = io::kNoDeadline);
+  // Wakes the waiters of a node that is stopping.
+  void Interrupt() { metadata_saved_.NotifyAll(); }
+
+  // Redo memory, and the part of the log that a checkpoint could release now.
+  int64_t GetRedoBytes() const { return log_.GetPendingBytes() + pages_.GetIndex().GetBytes(); }
+  int64_t GetFoldableBytes() const;
+  bool NeedsCheckpoint() const;
+  // The oldest journal batch that recovery needs for this volume.
+  uint64_t GetOldestBatchNumber() const;
+  // Writes the record and the pending frames to the journal again, which releases their old copies.
+  void CopyForward();
+
+  bool HoldsIdleResources() const { return log_.HasRetainedFrames() || pages_.GetStore().IsLoaded(); }
+  void ReleaseIdleResources();
+
+  // Grants the page store's writer role, which the calls below need. They park.
+  Semaphore& GetStoreMutex() { return store_mutex_; }
+  // Folds the committed log into the page store, and publishes it.
+  absl::Status Checkpoint();
+  // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
+  absl::Status SkipTo(const LogSummary& summary);
+
+  // Parks. Takes the writer role itself.
+  void Delete();
+
+ private:
+  void JournalFrame(const Frame& frame, Journal::DurableCallback on_durable);
+  void JournalMetadata(RecordType type, std::string payload);
+  absl::Status Publish(LogSummary checkpoint);
+  // Parks. Keeps frames before `checkpoint` only while the node retains at most `max_retained_bytes`.
+  void ReleaseFrames(const LogSummary& checkpoint, int64_t max_retained_bytes);
+  void UpdateFoldLimit();
+
+  NodeContext& context_;
+  const VolumeId volume_id_;
+  const Callbacks callbacks_;
+  VolumeRecord record_;
+  FrameLog log_;
+  Materializer pages_;
+  Lsn known_commit_point_;
+  bool is_deleted_ = false;
+  Semaphore store_mutex_{1};
+
+  uint64_t change_count_ = 0;
+  uint64_t saved_change_count_ = 0;
+  io::ConditionVariable metadata_saved_;
+
+  uint64_t record_batch_number_;              // Zero until the first record is durable.
+  uint64_t copied_forward_batch_number_ = 0;  // No pending frame needs an earlier batch.
+  bool is_copying_forward_ = false;
+};
+
+}  // namespace tusker::storage
