@@ -1,4 +1,8 @@
 // Assertions. They stay on in release builds, and user input must never trip one.
+//
+// A failed check in a file under src/sql throws std::logic_error, which ends the statement with XX000: that
+// layer holds only the state of one statement or session. Elsewhere it aborts, because shared state is
+// broken.
 #pragma once
 
 namespace tusker {

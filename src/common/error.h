@@ -27,6 +27,10 @@ class Error : public std::exception {
     hint = std::move(text);
     return std::move(*this);
   }
+  Error&& WithRoutine(const char* name) && {
+    routine = name;
+    return std::move(*this);
+  }
 
   SqlState sqlstate;
   std::string message;
@@ -37,6 +41,8 @@ class Error : public std::exception {
   std::string table_name;
   std::string column_name;
   std::string constraint_name;
+  // The name of PostgreSQL's C function, for the few errors that drivers recognize by it. A string literal.
+  const char* routine = "";
   int query_offset = -1;  // Byte offset into the statement text, or -1.
 };
 

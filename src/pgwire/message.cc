@@ -46,6 +46,7 @@ void AppendErrorMessage(std::string& output, Severity severity, const Error& err
   add_field('t', error.table_name);
   add_field('c', error.column_name);
   add_field('n', error.constraint_name);
+  add_field('R', error.routine);
   writer.AddByte('\0');
 }
 

@@ -200,7 +200,9 @@ void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& pl
   };
   if (!std::equal(statement.columns.begin(), statement.columns.end(), plan.columns.begin(),
                   plan.columns.end(), is_same)) {
-    ThrowError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    // JDBC, asyncpg, postgres.js and Rails prepare the statement again only if they see this routine.
+    throw Error(sqlstate::kFeatureNotSupported, "cached plan must not change result type")
+        .WithRoutine("RevalidateCachedQuery");
   }
 }
 
