@@ -129,6 +129,9 @@ absl::Status ComputeNode::OpenVolume() {
   options.confirm_generation = [this] { return agent_->ConfirmGeneration(); };
   options.on_opening_status = [this](const std::string& waiting_for) { agent_->ReportWaiting(waiting_for); };
   options.on_lease_wait = [this] { agent_->ReportWaiting(control::kWaitingForLease); };
+  options.start_read_loop = [this]() -> io::EventLoop& {
+    return read_threads_.emplace_back("page-reader").GetLoop();
+  };
   options.max_rollback_nodes = assignment.max_rollback_nodes;
   options.opening_max_rollback_nodes = assignment.opening_max_rollback_nodes;
   options.commit_timeout_ns = assignment.commit_timeout_ns;

@@ -3,6 +3,7 @@
 
 #include <absl/status/status.h>
 
+#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -54,6 +55,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   // Does the volume's and the agent's I/O. The CPU limit never pauses it, since commits and growth depend on
   // it.
   io::LoopThread volume_thread_;
+  std::list<io::LoopThread> read_threads_;  // Started by the volume when it reads many pages.
   memory::Accountant accountant_;
   Scheduler scheduler_;
   sql::SpillSpace spill_space_;

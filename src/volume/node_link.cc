@@ -9,7 +9,12 @@ namespace tusker::volume {
 using storage::ReplicaState;
 
 NodeLink::NodeLink(LogStream& stream, Owner& owner, storage::Member member)
-    : stream_(stream), owner_(owner), member_(std::move(member)), routing_seed_(HashBytes(member_.name)) {}
+    : ReadLink(std::make_shared<ReadTarget>(std::move(member))), stream_(stream), owner_(owner) {}
+
+void NodeLink::UpdateReadTarget() {
+  target->received_lsn.store(session_.received_lsn, std::memory_order_release);
+  target->is_trusted.store(IsTrusted(), std::memory_order_release);
+}
 
 void NodeLink::Connect() {
   if (channel_ != nullptr || lifetime_.HasEnded()) return;
@@ -30,6 +35,7 @@ void NodeLink::Disconnect() {
   std::exchange(channel_, nullptr)->Close();
   ++connection_number_;
   const bool was_attached = std::exchange(session_, {}).is_attached;
+  UpdateReadTarget();
   reply_deadline_ns_ = io::kNoDeadline;
   if (was_attached) {
     LogInfo("volume {}: lost the connection to storage node {}", stream_.options.volume_id, member_.name);
@@ -47,6 +53,7 @@ void NodeLink::Close() {
   stream_.environment.loop.CancelTimer(reconnect_timer_);
   if (channel_ != nullptr) std::exchange(channel_, nullptr)->Close();
   session_ = {};
+  UpdateReadTarget();
 }
 
 template <typename Request>
@@ -80,6 +87,7 @@ void NodeLink::OnAttached(const ReplicaState& state) {
               .flushed_lsn = state.log.end_lsn,
               .received_lsn = state.log.end_lsn,
               .attach_token = stream_.TakeToken()};
+  UpdateReadTarget();
   reconnect_delay_ns_ = 0;
   timeout_count_ = 0;
   sent_lsn_ = state.log.end_lsn;
@@ -109,14 +117,17 @@ void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message)
     resend_count_ = 0;
   }
   if (message.token > session_.echoed_token) {
-    min_round_trip_ns_ = std::min(min_round_trip_ns_, now_ns - static_cast<int64_t>(message.token));
+    const int64_t round_trip_ns = now_ns - static_cast<int64_t>(message.token);
+    if (round_trip_ns < target->min_round_trip_ns) target->min_round_trip_ns = round_trip_ns;
   }
   reply_deadline_ns_ =
       message.token >= reply_request_token_ ? io::kNoDeadline : now_ns + stream_.options.node_timeout_ns;
   session_.flushed_lsn = std::max(session_.flushed_lsn, message.flushed_lsn);
   session_.received_lsn = message.received_lsn;
   session_.echoed_token = message.token;
-  if (std::exchange(session_.trust, message.trust) != message.trust) return owner_.OnLinkChange(*this);
+  const bool has_trust_changed = std::exchange(session_.trust, message.trust) != message.trust;
+  UpdateReadTarget();
+  if (has_trust_changed) return owner_.OnLinkChange(*this);
   owner_.OnAcknowledgement();
 }
 

@@ -9,6 +9,7 @@
 #include "volume/lifetime.h"
 #include "volume/log_buffer.h"
 #include "volume/options.h"
+#include "volume/read/read_link.h"
 
 namespace tusker::volume {
 
@@ -28,7 +29,7 @@ struct LogStream {
   uint64_t required_token = 0;  // Every node is asked for a reply at least this fresh.
 };
 
-class NodeLink {
+class NodeLink final : public ReadLink {
  public:
   // Calls may destroy other links, but not the calling one.
   class Owner {
@@ -58,14 +59,8 @@ class NodeLink {
     bool is_admission_sent = false;
   };
 
-  // Kept by the page reader.
-  struct ReadLoad {
-    int in_flight_count = 0;
-    int64_t progress_time_ns = 0;  // Of the last reply, or of a request to an unloaded node.
-  };
-
   NodeLink(LogStream& stream, Owner& owner, storage::Member member);
-  ~NodeLink() { Close(); }
+  ~NodeLink() override { Close(); }
 
   const storage::Member& GetMember() const { return member_; }
   const Session& GetSession() const { return session_; }
@@ -74,14 +69,12 @@ class NodeLink {
   rpc::Channel& GetChannel() { return *channel_; }
   Lsn GetSentLsn() const { return sent_lsn_; }
   bool IsAwaitingReply() const { return reply_deadline_ns_ != io::kNoDeadline; }
-  int64_t GetMinRoundTripNs() const { return min_round_trip_ns_; }
-  uint64_t GetRoutingSeed() const { return routing_seed_; }
-  ReadLoad& GetReadLoad() { return read_load_; }
+  rpc::Channel* GetReadChannel() override { return session_.is_attached ? channel_.get() : nullptr; }
 
   // Does nothing if there is a connection.
   void Connect();
   // Forgets the session, and reconnects after a delay.
-  void Disconnect();
+  void Disconnect() override;
   void Close();
 
   // Sends the released log, as far as the socket takes it.
@@ -103,13 +96,13 @@ class NodeLink {
   void OnAttached(const storage::ReplicaState& state);
   void OnMessage(const rpc::Message& message);
   void OnAcknowledgement(const storage::AcknowledgementMessage& message);
+  void UpdateReadTarget();
   bool HasSocketRoom();
   void SendFrame(std::string_view frame);
 
   LogStream& stream_;
   Owner& owner_;
-  const storage::Member member_;
-  const uint64_t routing_seed_;
+  const storage::Member& member_ = target->member;
 
   std::shared_ptr<rpc::Channel> channel_;
   uint64_t connection_number_ = 0;
@@ -130,8 +123,6 @@ class NodeLink {
   int64_t probe_time_ns_ = 0;
   int64_t resend_time_ns_ = 0;
   int resend_count_ = 0;  // Since the node last received more.
-  int64_t min_round_trip_ns_ = INT64_MAX;
-  ReadLoad read_load_;
   Lifetime lifetime_;
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "io/event_loop.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::volume {
@@ -30,6 +31,9 @@ struct QuorumVolumeOptions {
   std::function<void(const std::string&)> on_opening_status;
   // Optional. Called when the opening begins to wait out its predecessor's read lease.
   std::function<void()> on_lease_wait;
+  // Optional. Starts a loop for page reads, which must outlive the volume. Called on the volume's loop, which
+  // without it does all reads itself.
+  std::function<io::EventLoop&()> start_read_loop;
 
   // This many restarted nodes may hold old copies without a loss of data.
   int max_rollback_nodes = 2;
@@ -51,7 +55,10 @@ struct QuorumVolumeOptions {
   int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.
   int64_t lazy_flush_ns = 4 * kMillisecond;  // For log whose flush nobody has requested.
 
-  int max_reads_in_flight = 128;
+  // Bounds the window of one connection, which otherwise follows the round trip.
+  int max_reads_per_node = 256;
+  // From this rate on, page reads get their own connections. They close after node_timeout_ns below it.
+  int64_t dedicated_reads_per_second = 4000;
   int64_t min_hedge_delay_ns = kMillisecond;
 
   int64_t monitor_interval_ns = 50 * kMillisecond;

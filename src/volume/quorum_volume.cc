@@ -6,7 +6,8 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
-#include "volume/page_reader.h"
+#include "volume/read/read_dispatcher.h"
+#include "volume/replicator.h"
 
 namespace tusker::volume {
 namespace {
@@ -31,7 +32,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
         full_batch_shift_(std::bit_width<uint64_t>(kChunksPerFullBatch * options_.log_chunk_bytes) - 1),
         buffer_(accountant, options_.log_chunk_bytes, SetAppendedLsn(opening.log.end_lsn)),
         replicator_(environment, options_, opening, buffer_, *this),
-        reader_(replicator_, opening.identity.lineage_id) {}
+        reader_(environment, options_, replicator_.GetStream().epoch, opening.identity.lineage_id) {}
 
   // Returns false if the marker has not committed by the deadline.
   bool CommitMarker(int64_t deadline_ns) {
@@ -44,6 +45,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     lifetime_.End();
     OnQuorumState(QuorumState::kFenced, false);
     replicator_.Close();
+    reader_.FinishClose();
   }
 
   void ChangeMembers(std::vector<storage::Member> members) override {
@@ -223,7 +225,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
       const std::lock_guard lock(listener_mutex_);
       for (VolumeListener* listener : listeners_) listener->OnQuorumState(state);
     }
-    if (state == QuorumState::kFenced) reader_.Close();
+    if (state == QuorumState::kFenced) reader_.StartClose();
   }
 
   void OnLease(int64_t expiry_ns, bool is_renewal_complete) override {
@@ -239,7 +241,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     for (VolumeListener* listener : listeners_) listener->OnReadLease();
   }
 
-  void OnLinkChange() override { reader_.RetryBlockedReads(); }
+  void OnLinkChange() override {
+    reader_.SetCommitLinks({replicator_.GetLinks().begin(), replicator_.GetLinks().end()});
+  }
 
   // Rarely written.
   alignas(64) io::EventLoop& loop_;
@@ -257,7 +261,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
 
   LogBuffer buffer_;
   Replicator replicator_;
-  PageReader reader_;
+  ReadDispatcher reader_;
   std::deque<Lsn> batch_end_lsns_;  // Of the batches in flight.
   int64_t next_batch_time_ns_ = 0;
   io::TimerId batch_timer_;

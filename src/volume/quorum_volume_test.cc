@@ -437,6 +437,31 @@ TEST_F(QuorumVolumeTest, NeverCreatesAnUnknownVolume) {
   EXPECT_FALSE(nodes_.GetVolumeStatus(0, kVolumeId + 1).has_value());
 }
 
+TEST_F(QuorumVolumeTest, OpensReadConnectionsUnderLoadAndClosesThemAfterwards) {
+  const auto count_sockets = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+      std::error_code ignored;
+      return entry.is_socket(ignored);
+    });
+  };
+  options_.dedicated_reads_per_second = 1;
+  ASSERT_EQ(writer_.Open(options_, kTimeoutNs), absl::OkStatus());
+  ASSERT_TRUE(Commit(2000));
+  const int64_t idle_socket_count = count_sockets();
+  // Both ends of the six connections are in this process.
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+    return count_sockets() >= idle_socket_count + 12;
+  }));
+
+  nodes_.PauseNode(0);
+  nodes_.StopNode(1);
+  ASSERT_TRUE(Commit(200));
+  EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");
+  nodes_.ResumeNode(0);
+  EXPECT_TRUE(WaitUntil([&] { return count_sockets() <= idle_socket_count; }));
+}
+
 TEST_F(QuorumVolumeTest, TakesAppendsAndReadsFromManyThreads) {
   std::vector<std::jthread> threads;
   for (page::PageId page_id = 1; page_id <= 8; ++page_id) {

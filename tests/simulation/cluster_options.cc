@@ -68,7 +68,8 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   writer.lease_ns = generator.DrawFrom({20, 50, 150}) * kMillisecond;
   writer.max_batches_in_flight = generator.DrawFrom({1, 3});
   writer.log_chunk_bytes = draw_kib({1, 4, 16});
-  writer.max_reads_in_flight = generator.DrawFrom({4, 128});
+  writer.max_reads_per_node = generator.DrawFrom({1, 256});
+  writer.dedicated_reads_per_second = generator.DrawFrom({1, 2000, 1000000});
 
   options.network.max_latency_ns = generator.DrawFrom({100, 400, 1500}) * kMicrosecond;
   options.network.window_bytes = draw_kib({16, 256});

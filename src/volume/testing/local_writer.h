@@ -1,6 +1,8 @@
 // A QuorumVolume with its own loop and accountant. Use it from a thread that is not a loop's.
 #pragma once
 
+#include <list>
+
 #include "io/fiber.h"
 #include "io/system_loop.h"
 #include "volume/quorum_volume.h"
@@ -12,8 +14,11 @@ class LocalWriter {
   LocalWriter() = default;
   ~LocalWriter() { Close(); }
 
-  absl::Status Open(const QuorumVolumeOptions& options, int64_t timeout_ns) {
+  absl::Status Open(QuorumVolumeOptions options, int64_t timeout_ns) {
     Close();
+    options.start_read_loop = [this]() -> io::EventLoop& {
+      return read_threads_.emplace_back("page-reader").GetLoop();
+    };
     absl::Status status;
     io::RunOnFiber(GetLoop(), [&] {
       auto opened = QuorumVolume::Open(io::MakeSystemEnvironment(GetLoop()), accountant_, options,
@@ -39,6 +44,7 @@ class LocalWriter {
  private:
   memory::Accountant accountant_;
   std::unique_ptr<QuorumVolume> volume_;
+  std::list<io::LoopThread> read_threads_;
   io::LoopThread thread_{"volume"};
 };
 
