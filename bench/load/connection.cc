@@ -2,18 +2,30 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
+
 namespace tusker::bench {
 namespace {
 
 constexpr size_t kCopyBatchBytes = size_t{256} << 10;
 
+// As between Tusker's nodes, TLS is for links that leave loopback, and for servers that insist on it.
+const char* ChooseSslMode(const std::string& url, bool has_server_required_tls) {
+  if (const char* ssl_mode = std::getenv("PGSSLMODE")) return ssl_mode;
+  const bool is_loopback =
+      url.find("@127.0.0.1") != std::string::npos || url.find("@localhost") != std::string::npos;
+  return is_loopback && !has_server_required_tls ? "allow" : "prefer";
+}
+
 PGconn* ConnectToServer(const std::string& url) {
+  // Saves later connections the refused attempt that "allow" starts with.
+  static std::atomic<bool> has_used_tls{false};
   // Settings in the URL override those before it.
-  const char* const ssl_mode = std::getenv("PGSSLMODE");
   const char* const keywords[] = {"sslmode", "gssencmode", "connect_timeout", "dbname", nullptr};
-  const char* const values[] = {ssl_mode != nullptr ? ssl_mode : "disable", "disable", "30", url.c_str(),
-                                nullptr};
-  return PQconnectdbParams(keywords, values, /*expand_dbname=*/1);
+  const char* const values[] = {ChooseSslMode(url, has_used_tls), "disable", "30", url.c_str(), nullptr};
+  PGconn* const connection = PQconnectdbParams(keywords, values, /*expand_dbname=*/1);
+  if (PQstatus(connection) == CONNECTION_OK && PQsslInUse(connection) != 0) has_used_tls = true;
+  return connection;
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class QueryResult {
 // Failures throw SqlError.
 class Connection final : private io::SystemLoop::Watcher {
  public:
-  // Blocks. Uses TLS only if the URL or PGSSLMODE asks for it.
+  // Blocks. On loopback, it uses TLS only if the URL, PGSSLMODE or the server asks for it.
   explicit Connection(const std::string& url);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;

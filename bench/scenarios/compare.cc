@@ -4,6 +4,8 @@
 namespace tusker::bench {
 
 Report RunCompare(const BenchOptions& options) {
+  if (options.local_cluster && !options.local_cluster->GetSettings().round_trip_ms.empty())
+    throw std::runtime_error("the cluster has --round-trip-ms, which would not apply to PostgreSQL's links");
   Report report("compare");
   Comparison comparison(options, report);
   const auto is_selected = [&](const char* variant) {

@@ -117,6 +117,13 @@ LocalCluster LocalCluster::Configure(const std::string& directory, LocalSettings
         settings.gateway_count < old->gateway_count || settings.controller_count < old->controller_count) {
       throw std::runtime_error("\"tusker up\" can add nodes to an existing cluster, but not remove them");
     }
+    // Nodes with and without delays would disagree about which links use TLS.
+    const LocalCluster old_cluster(directory, *old);
+    if (settings.round_trip_ms != old->round_trip_ms &&
+        std::any_of(old_cluster.nodes_.begin(), old_cluster.nodes_.end(),
+                    [&](const LocalNode& node) { return old_cluster.GetPid(node) != 0; })) {
+      throw std::runtime_error("--round-trip-ms cannot change while nodes run; run \"tusker down\" first");
+    }
   } else if (IsListening(fmt::format(":{}", settings.port))) {
     throw std::runtime_error(fmt::format("port {} is in use; choose another with --port", settings.port));
   } else if (fs::create_directories(directory) || fs::is_empty(directory)) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include "io/delayed_network.h"
 #include "service/program.h"
 
 namespace tusker::admin {
@@ -31,6 +32,11 @@ class LayoutBuilder {
     for (int index = 0; index < settings_.gateway_count; ++index) AddGateway(index);
     for (int index = 0; index < settings_.compute_host_count; ++index) AddAgent(index);
     for (LocalNode& node : nodes_) {
+      // Gateways and computes inherit the variable from their agent, which is in their zone.
+      if (!settings_.round_trip_ms.empty() && node.role != "etcd") {
+        node.command.insert(node.command.begin(), {"env", fmt::format("{}={}", io::kNetworkDelaysVariable,
+                                                                      MakeDelays(node.zone).Format())});
+      }
       for (const std::string& flag : settings_.node_flags) {
         if (!flag.starts_with(node.role + ":--")) continue;
         const std::string setting = flag.substr(node.role.size() + 3);
@@ -47,6 +53,24 @@ class LayoutBuilder {
     return fmt::format("127.0.0.1:{}", settings_.port + port_offset);
   }
 
+  int64_t GetRoundTripUs(const std::string& link_kind) const {
+    const auto entry = settings_.round_trip_ms.find(link_kind);
+    if (entry != settings_.round_trip_ms.end()) return std::llround(1000 * entry->second);
+    return link_kind == "zone" ? 0 : GetRoundTripUs("zone");
+  }
+
+  io::NetworkDelays MakeDelays(const std::string& own_zone) const {
+    // Computes are the only nodes without a fixed port.
+    io::NetworkDelays delays{{{0, GetRoundTripUs("gateway")}, {settings_.port, GetRoundTripUs("client")}},
+                             settings_.port};
+    for (const auto& [port, zone] : zones_by_port_) {
+      // Never zero, because a listener cannot tell the zone of its peer, and must know whether to expect TLS.
+      delays.round_trip_us_by_port[port] =
+          std::max<int64_t>(1, GetRoundTripUs(zone == own_zone ? "zone" : "cross-zone"));
+    }
+    return delays;
+  }
+
   LocalNode& AddNode(const std::string& role, int index, int zone_index, int port_offset,
                      const std::string& cpus) {
     LocalNode& node = nodes_.emplace_back();
@@ -54,6 +78,7 @@ class LayoutBuilder {
     node.role = role;
     node.zone = std::string(1, static_cast<char>('a' + zone_index % 3));
     node.address = GetAddress(port_offset);
+    zones_by_port_[settings_.port + port_offset] = node.zone;
     node.metrics_address = GetAddress(port_offset + 1);
     node.directory = root_ + "/nodes/" + node.name;
     node.data_directory = node.directory + "/data";
@@ -116,7 +141,8 @@ class LayoutBuilder {
   void AddStorageNode(int index) {
     LocalNode& node = AddNode("storage", index, index < 6 ? index / 2 : index, kStoragePortOffset + 2 * index,
                               settings_.storage_cpus);
-    node.config["data-dir"] = node.data_directory;
+    // Production proportions: 64 MiB in all, a fifth of the on-sale's hot set.
+    node.config.update({{"data-dir", node.data_directory}, {"redo-memory-mib", 40}, {"page-cache-mib", 24}});
   }
 
   void AddGateway(int index) {
@@ -146,6 +172,7 @@ class LayoutBuilder {
   const std::string& root_;
   const LocalSettings& settings_;
   std::vector<LocalNode> nodes_;
+  std::map<int, std::string> zones_by_port_;
   std::vector<std::string> etcd_urls_;
   std::vector<std::string> controller_addresses_;
   std::vector<std::string> gateway_directories_;

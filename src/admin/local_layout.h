@@ -1,6 +1,7 @@
 // The nodes of a local cluster: their names, ports, directories and configuration.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -11,6 +12,9 @@ inline constexpr int kMaxStorageNodeCount = 48;
 inline constexpr int kMaxHostCount = 16;
 inline constexpr int kMaxLocalGatewayCount = 16;
 inline constexpr int kMaxControllerCount = 3;
+
+// The keys of LocalSettings::round_trip_ms. Each of the others defaults to "zone".
+inline constexpr const char* kLinkKinds[] = {"zone", "cross-zone", "client", "gateway"};
 
 // Saved in the data directory.
 struct LocalSettings {
@@ -23,11 +27,13 @@ struct LocalSettings {
   int host_budget_units = 0;  // Zero: the agent's default.
   std::string compute_cpus;
   std::string storage_cpus;
-  std::vector<std::string> node_flags;  // Each is ROLE:FLAG, such as storage:--journal-mib=64.
+  std::vector<std::string> node_flags;          // Each is ROLE:FLAG, such as storage:--journal-mib=64.
+  std::map<std::string, double> round_trip_ms;  // By the kind of link. Empty: no delays.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, format_version, port, storage_node_count,
                                                 compute_host_count, gateway_count, controller_count,
-                                                host_budget_units, compute_cpus, storage_cpus, node_flags)
+                                                host_budget_units, compute_cpus, storage_cpus, node_flags,
+                                                round_trip_ms)
 
 struct LocalNode {
   std::string name;

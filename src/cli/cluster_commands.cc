@@ -1,5 +1,8 @@
 // tusker up, down, status and node.
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -26,6 +29,29 @@ std::vector<std::string> ListOutdatedNodes(const LocalCluster& cluster, const Lo
       names.push_back(node.name);
   }
   return names;
+}
+
+// Parses the KIND=MILLISECONDS values of --round-trip-ms. The result is empty if all of them are zero.
+std::map<std::string, double> ParseRoundTrips(const std::vector<std::string>& values) {
+  constexpr double kMaxRoundTripMs = 100;
+  std::map<std::string, double> round_trip_ms;
+  bool has_delay = false;
+  for (const std::string& value : values) {
+    std::pair<std::string, std::string> fields =
+        absl::StrSplit(absl::AsciiStrToLower(value), absl::MaxSplits('=', 1));
+    absl::StripAsciiWhitespace(&fields.first);
+    double& milliseconds = round_trip_ms[fields.first];
+    if (std::count(std::begin(admin::kLinkKinds), std::end(admin::kLinkKinds), fields.first) == 0 ||
+        !absl::SimpleAtod(fields.second, &milliseconds) ||
+        !(milliseconds >= 0 && milliseconds <= kMaxRoundTripMs)) {
+      throw CLI::ValidationError(
+          "--round-trip-ms", fmt::format("\"{}\" is not KIND=MS, with one of the kinds {}, and 0 to {} ms",
+                                         value, absl::StrJoin(admin::kLinkKinds, ", "), kMaxRoundTripMs));
+    }
+    has_delay |= milliseconds > 0;
+  }
+  if (!has_delay) round_trip_ms.clear();
+  return round_trip_ms;
 }
 
 void AddUpCommand(CLI::App& app, Context& context) {
@@ -65,6 +91,14 @@ void AddUpCommand(CLI::App& app, Context& context) {
         }
         return "expected storage, gateway, agent or controller, a colon, and a flag";
       });
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--round-trip-ms",
+          [=](const std::vector<std::string>& values) {
+            (*overrides)["round_trip_ms"] = ParseRoundTrips(values);
+          },
+          "KIND=MS,...: delays the links of the kinds zone, cross-zone, client and gateway")
+      ->delimiter(',');
   command
       ->add_flag_callback(
           "--no-node-flags", [=] { (*overrides)["node_flags"] = json::array(); },

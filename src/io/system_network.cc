@@ -12,6 +12,7 @@
 #include "common/units.h"
 #include "io/buffered_stream.h"
 #include "io/connector.h"
+#include "io/delayed_network.h"
 #include "io/local_socket.h"
 #include "io/port_group.h"
 #include "io/system_loop.h"
@@ -291,7 +292,7 @@ class SystemNetwork final : public Network {
 }  // namespace
 
 Network& GetSystemNetwork() {
-  static auto* const network = new SystemNetwork;
+  static auto* const network = AddConfiguredDelays(new SystemNetwork);
   return *network;
 }
 
