@@ -4,6 +4,7 @@
 
 #include "btree/node.h"
 #include "btree/node_operations.h"
+#include "io/fiber.h"
 
 namespace tusker::btree {
 namespace {
@@ -21,7 +22,7 @@ struct CachedLeaf {
 constexpr int kCacheIndexBits = 6;
 constinit thread_local std::array<CachedLeaf, 1 << kCacheIndexBits> cached_leaves;
 
-CachedLeaf& GetCachedLeaf(const Tree& tree) {
+TUSKER_THREAD_LOCAL_ACCESSOR CachedLeaf& GetCachedLeaf(const Tree& tree) {
   return cached_leaves[tree.GetRootPage() * 0x9e3779b1U >> (32 - kCacheIndexBits)];
 }
 

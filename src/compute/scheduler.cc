@@ -33,12 +33,12 @@ constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
 constexpr int64_t kMinParkedJobs = 48;
 
+}  // namespace
+
 int CountHardwareThreads() {
   cpu_set_t cpus;
   return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
 }
-
-}  // namespace
 
 Scheduler::Scheduler(memory::Accountant& accountant, double cpu_cores)
     : cpu_limiter_(cpu_cores), fiber_budget_(accountant), hardware_thread_count_(CountHardwareThreads()) {
@@ -124,7 +124,7 @@ void Scheduler::ReleaseCachedStacks() {
   }
 }
 
-Worker* Scheduler::AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load) {
+Worker* Scheduler::AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load, int first_index) {
   const int max_worker_count = max_worker_count_.load(std::memory_order_relaxed);
   if (max_worker_count == 1 && requester.GetIndex() == 0) return nullptr;
   const std::lock_guard lock(mutex_);
@@ -132,7 +132,7 @@ Worker* Scheduler::AcquireLeastLoadedWorker(const Worker& requester, int64_t max
   int best_index = -1;
   // In order of preference: an idle worker, one that is not running yet, then the shortest queue.
   int64_t best_rank = max_load + 3;
-  for (int index = 0; index < max_worker_count && best_rank > 0; ++index) {
+  for (int index = first_index; index < max_worker_count && best_rank > 0; ++index) {
     if (index == requester.GetIndex()) continue;
     Worker* worker = workers_[index].get();
     int64_t rank = 1;

@@ -15,6 +15,9 @@
 
 namespace tusker::compute {
 
+// The CPUs on which the calling thread may run.
+int CountHardwareThreads();
+
 // Thread-safe. The first worker always runs. Others start when a worker has more than a time slice of work,
 // or when the load justifies spreading the residents, and stop when they are idle or above the size.
 class Scheduler {
@@ -58,9 +61,10 @@ class Scheduler {
  private:
   friend class Worker;
 
-  // Returns a worker other than `requester` whose load is at most `max_load`, starting one if the size
-  // allows, or null. The caller must decrement its incoming_count_ on that worker's thread.
-  Worker* AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load);
+  // Returns a worker from `first_index` on, other than `requester`, whose load is at most `max_load`,
+  // starting one if the size allows, or null. The caller must decrement its incoming_count_ on that worker's
+  // thread.
+  Worker* AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load, int first_index = 0);
   Worker& AcquireWorkerLocked(int index);
   void AddBacklogTime(int64_t duration_ns) { backlog_ns_.fetch_add(duration_ns, std::memory_order_relaxed); }
 

@@ -132,5 +132,28 @@ TEST_F(SchedulerTest, LockHolderRunsWhileStacksAreExhausted) {
   WaitForJobs();
 }
 
+TEST_F(SchedulerTest, GrowthSpreadsJobsThatAreAlreadyRunning) {
+  const int job_count = std::min(4, CountHardwareThreads());
+  std::vector<std::atomic<int>> worker_indexes(job_count);
+  std::atomic<int> started_count{0};
+  std::atomic<bool> should_end{false};
+  SubmitJobs(job_count, /*is_lock_holder=*/false, [&] {
+    std::atomic<int>& worker_index = worker_indexes[started_count++];
+    while (!should_end) {
+      io::YieldIfNeeded();
+      worker_index = Worker::GetCurrent()->GetIndex();
+    }
+  });
+  WaitUntil([&] { return started_count == job_count; });
+  EXPECT_EQ(scheduler_.GetWorkerCount(), 1);
+
+  scheduler_.SetCpuCores(8);
+  WaitUntil(
+      [&] { return std::ssize(std::set<int>(worker_indexes.begin(), worker_indexes.end())) == job_count; });
+  should_end = true;
+  WaitForJobs();
+  EXPECT_EQ(scheduler_.GetParkedJobCount(), 0);
+}
+
 }  // namespace
 }  // namespace tusker::compute

@@ -14,6 +14,8 @@ namespace {
 constexpr int64_t kDrainSliceNs = 300 * kMicrosecond;
 // A job that has not ended after this much uninterrupted work has yielded in a long loop.
 constexpr int64_t kLongJobNs = 180 * kMicrosecond;
+// A migration costs a wake-up and the contents of a core's cache, so a job must have run for much longer.
+constexpr int64_t kMigrationIntervalNs = 4 * kMillisecond;
 constexpr int64_t kAdmissionRetryNs = kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
@@ -29,11 +31,12 @@ Worker::Worker(Scheduler& scheduler, int index)
       thread_(fmt::format("worker-{}", index)) {
   GetLoop().Post([this] {
     current_worker = this;
+    GetLoop().SetLongComputationHook(&MigrateLongJob);
     GetLoop().SetIterationHook([this](bool has_ready_tasks) { FinishIteration(has_ready_tasks); });
   });
 }
 
-Worker* Worker::GetCurrent() { return current_worker; }
+TUSKER_THREAD_LOCAL_ACCESSOR Worker* Worker::GetCurrent() { return current_worker; }
 
 void Worker::Submit(Job& job, bool is_lock_holder) {
   (is_lock_holder ? holder_jobs_ : other_jobs_).Push(job);
@@ -96,7 +99,7 @@ void Worker::Drain() {
 bool Worker::StartJob(Job& job) {
   // The fiber's frame holds the flag that tells it whether this call returned before the job ended.
   bool* is_parked_flag = nullptr;
-  GetLoop().StartFiber([this, &job, &is_parked_flag] {
+  GetLoop().StartFiber([&job, &is_parked_flag] {
     bool is_parked = false;
     bool** const flag_slot = &is_parked_flag;
     *flag_slot = &is_parked;
@@ -105,8 +108,9 @@ bool Worker::StartJob(Job& job) {
       *flag_slot = nullptr;
       return;
     }
-    scheduler_.fiber_budget_.RemoveParkedJob();
-    if (GetQueuedCount() > 0) ScheduleDrain();
+    Worker& worker = *GetCurrent();  // The job may have migrated.
+    worker.scheduler_.fiber_budget_.RemoveParkedJob();
+    if (worker.GetQueuedCount() > 0) worker.ScheduleDrain();
   });
   if (is_parked_flag == nullptr) return true;
   *is_parked_flag = true;
@@ -140,6 +144,28 @@ void Worker::OffloadJobs() {
         --target->incoming_count_;
         target->ScheduleDrain();
       });
+}
+
+void Worker::MigrateLongJob() {
+  Worker& source = *GetCurrent();
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (now_ns - std::max(source.computing_since_ns_, source.last_migration_check_ns_) < kMigrationIntervalNs)
+    return;
+  source.last_migration_check_ns_ = now_ns;
+  Scheduler& scheduler = source.scheduler_;
+  Worker* target = nullptr;
+  // The sessions of a link wait for each time slice on its worker, so a free worker without links is best.
+  if (!source.residents_.empty())
+    target = scheduler.AcquireLeastLoadedWorker(source, /*max_load=*/0, scheduler.resident_worker_count_);
+  const auto waiting_count = static_cast<int64_t>(source.GetLoop().GetWaitingTimeSliceCount());
+  if (target == nullptr && waiting_count > 0)
+    target = scheduler.AcquireLeastLoadedWorker(source, waiting_count - 1);
+  if (target == nullptr) return;
+  ++target->load_;
+  io::MoveFiberTo(target->GetLoop());
+  // `source` may have stopped by now.
+  if (target->computing_since_ns_ == 0) target->computing_since_ns_ = now_ns - kLongJobNs;
+  --target->incoming_count_;
 }
 
 void Worker::WaitForAdmission() {

@@ -41,6 +41,8 @@ class Worker {
   void Drain();
   bool StartJob(Job& job);
   void OffloadJobs();
+  // On the fiber of a long statement, which it moves if another worker would run it sooner.
+  static void MigrateLongJob();
   void WaitForAdmission();
   bool IsComputing(int64_t now_ns) const;
   size_t GetQueuedCount() const { return holder_jobs_.GetSize() + other_jobs_.GetSize(); }
@@ -55,6 +57,7 @@ class Worker {
   // Since when fibers have been runnable at the end of every iteration, or zero.
   int64_t computing_since_ns_ = 0;
   int64_t backlog_since_ns_ = 0;
+  int64_t last_migration_check_ns_ = 0;
   std::vector<Placement> residents_;
 
   // Read by other threads.

@@ -53,7 +53,7 @@ class EventLoop {
   }
 
   // Loop thread only. Runs `body` on a fiber at once, and returns when it first parks or ends. A fiber stays
-  // on its loop for life. An exception must not escape from `body`.
+  // on its loop unless it calls MoveFiberTo. An exception must not escape from `body`.
   void StartFiber(Task body);
   // Thread-safe. Posts a StartFiber.
   void SpawnFiber(Task body);
@@ -62,13 +62,20 @@ class EventLoop {
   size_t GetFiberCount() const;
   // Loop thread only. Returns the memory of cached fiber stacks to the operating system.
   void ReleaseCachedStacks();
+  // Loop thread only. A long computation calls `hook` on its own fiber, from YieldIfNeeded, as each of its
+  // time slices begins.
+  void SetLongComputationHook(void (*hook)()) { long_computation_hook_ = hook; }
+  auto GetLongComputationHook() const { return long_computation_hook_; }
 
  protected:
   // An implementation calls this before it runs tasks, and with null afterwards.
   static void SetCurrent(EventLoop* loop);
 
  private:
+  friend class Fiber;
+
   std::unique_ptr<FiberSet> fibers_;
+  void (*long_computation_hook_)() = nullptr;
 };
 
 }  // namespace tusker::io

@@ -68,8 +68,8 @@ char* MapStack() {
 }  // namespace
 
 Fiber::Fiber(EventLoop& loop, FiberSet& owner)
-    : loop_(loop),
-      owner_(owner),
+    : loop_(&loop),
+      owner_(&owner),
       stack_bottom_(MapStack()),
       lowest_frame_(stack_bottom_ + kFiberStackBytes),
       context_(make_fcontext(stack_bottom_ + kFiberStackBytes, kFiberStackBytes, &RunBodies)) {
@@ -135,12 +135,12 @@ void Fiber::Resume() {
   current_fiber = caller;
   if (body_ == nullptr) {
     TrimStack();
-    owner_.Release(*this);
+    owner_->Release(*this);
   }
 }
 
 void Fiber::PostResume() {
-  loop_.Post([this] { Resume(); });
+  loop_->Post([this] { Resume(); });
 }
 
 void Fiber::Park() {
@@ -163,16 +163,32 @@ size_t Fiber::MeasureFreeStackBytes() {
   return frame - stack_bottom_;
 }
 
-void Fiber::YieldIfTimeSliceIsOver() {
-  const int64_t now_ns = loop_.GetClock().GetMonotonicNs();
+bool Fiber::YieldIfTimeSliceIsOver() {
+  const int64_t now_ns = loop_->GetClock().GetMonotonicNs();
   if (slice_start_ns_ == 0) slice_start_ns_ = now_ns;
-  if (now_ns - slice_start_ns_ <= kTimeSliceNs) return;
-  if (used_slice_count_ < kShortBodySliceCount) {
+  if (now_ns - slice_start_ns_ <= kTimeSliceNs) return false;
+  const bool is_long = used_slice_count_ >= kShortBodySliceCount;
+  if (!is_long) {
     ++used_slice_count_;
     PostResume();
   } else {
-    loop_.PostTimeSlice([this] { Resume(); });
+    loop_->PostTimeSlice([this] { Resume(); });
   }
+  Park();
+  return is_long;
+}
+
+void Fiber::MoveTo(EventLoop& target) {
+  // A task of the old loop hands the fiber over, because the target must not resume it before it has parked.
+  loop_->Defer([this, &target] {
+    owner_->Remove(*this);
+    target.Post([this, &target] {
+      loop_ = &target;
+      owner_ = target.fibers_.get();
+      owner_->Add(*this);
+      Resume();
+    });
+  });
   Park();
 }
 
@@ -238,8 +254,12 @@ void Yield() {
 void YieldIfNeeded() {
   if (--calls_until_clock_read > 0) return;
   calls_until_clock_read = kCallsPerClockRead;
-  if (current_fiber != nullptr) current_fiber->YieldIfTimeSliceIsOver();
+  Fiber* const fiber = current_fiber;
+  if (fiber == nullptr || !fiber->YieldIfTimeSliceIsOver()) return;
+  if (const auto hook = fiber->GetLoop().GetLongComputationHook()) hook();
 }
+
+void MoveFiberTo(EventLoop& target) { current_fiber->MoveTo(target); }
 
 void CheckStackDepth() {
   if (current_fiber != nullptr && current_fiber->MeasureFreeStackBytes() < kMinFreeStackBytes) {

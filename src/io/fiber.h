@@ -5,7 +5,17 @@
 #include <cstddef>
 #include <cstdint>
 
+// Marks the only function that names a thread_local which is used on both sides of a call that may yield. A
+// compiler assumes that a function stays on one thread, and would otherwise reuse the variable's address.
+#if defined(__clang__)
+#define TUSKER_THREAD_LOCAL_ACCESSOR [[clang::optnone]]
+#else
+#define TUSKER_THREAD_LOCAL_ACCESSOR [[gnu::noipa]]
+#endif
+
 namespace tusker::io {
+
+class EventLoop;
 
 // Address space of a stack. Only the pages that a fiber touches take memory.
 inline constexpr size_t kFiberStackBytes = size_t{8} << 20;
@@ -20,7 +30,11 @@ void Yield();
 
 // Yields if the fiber has run for more than a time slice (200 us) since it last waited. Costs about 2 ns, and
 // reads the clock on every 32nd call. Call it once per row or page in long loops, holding no latch.
+// The fiber may continue on another thread, so keep no pointer to a thread_local across the call.
 void YieldIfNeeded();
+
+// Continues the calling fiber on `target`, which must run until this returns.
+void MoveFiberTo(EventLoop& target);
 
 // Throws 54001 if little stack remains. Call it in every recursion whose depth depends on input.
 void CheckStackDepth();

@@ -24,7 +24,7 @@ class Fiber {
   // The fiber that is running on this thread, or null.
   static Fiber* GetCurrent();
 
-  EventLoop& GetLoop() const { return loop_; }
+  EventLoop& GetLoop() const { return *loop_; }
   void*& GetLocalPointer() { return local_pointer_; }
 
   void Start(Task body);
@@ -38,7 +38,10 @@ class Fiber {
   // Returns the unused bytes below the caller's frame.
   size_t MeasureFreeStackBytes();
   // The fiber must be the current one.
-  void YieldIfTimeSliceIsOver();
+  // Returns true if it has yielded as a long computation.
+  bool YieldIfTimeSliceIsOver();
+  // The fiber must be the current one.
+  void MoveTo(EventLoop& target);
 
   const InterruptionScope* interruption_scope = nullptr;  // The innermost one.
 
@@ -54,8 +57,8 @@ class Fiber {
   void TrimStack();
 
   void* local_pointer_ = nullptr;
-  EventLoop& loop_;
-  FiberSet& owner_;
+  EventLoop* loop_;
+  FiberSet* owner_;
   char* const stack_bottom_;
   const char* lowest_frame_;
   boost::context::detail::fcontext_t context_;
@@ -79,6 +82,9 @@ class FiberSet {
   Fiber& Acquire(EventLoop& loop);
   void Release(Fiber& fiber);
   void ReleaseCached();
+  // For a fiber that moves between loops.
+  void Remove(Fiber& fiber) { fibers_.erase(&fiber); }
+  void Add(Fiber& fiber) { fibers_.insert(&fiber); }
   size_t GetActiveCount() const { return fibers_.size() - cached_fibers_.size(); }
 
  private:

@@ -59,6 +59,8 @@ class SystemLoop final : public EventLoop {
   // ResumeTimeSlices, but at most a second, so that a cancelled statement still ends.
   void SetTimeSliceGate(std::function<bool()> gate) { time_slice_gate_ = std::move(gate); }
   void ResumeTimeSlices();
+  // Loop thread only. The long computations that wait for their next time slice.
+  size_t GetWaitingTimeSliceCount() const { return time_slices_.size(); }
   // Loop thread only. The CPU time spent on polling since the last reset.
   int64_t GetPollingNs() const { return polling_ns_; }
   void ResetPollingNs() { polling_ns_ = 0; }

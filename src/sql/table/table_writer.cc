@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "io/fiber.h"
 #include "sql/table/row_writer.h"
 
 namespace tusker::sql {
@@ -10,7 +11,7 @@ namespace {
 constexpr size_t kMaxIdleWriterCount = 8;
 
 // Closed writers, whose buffers the thread's next statements reuse.
-std::vector<std::unique_ptr<RowWriter>>& GetIdleWriters() {
+TUSKER_THREAD_LOCAL_ACCESSOR std::vector<std::unique_ptr<RowWriter>>& GetIdleWriters() {
   thread_local std::vector<std::unique_ptr<RowWriter>> writers;
   return writers;
 }
@@ -29,9 +30,9 @@ TableWriter::TableWriter(ExecutionContext& context, const Table& table) {
 }
 
 TableWriter::~TableWriter() {
+  if (!writer_->Close()) return;
   std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
-  if (writer_->Close() && idle_writers.size() < kMaxIdleWriterCount)
-    idle_writers.push_back(std::move(writer_));
+  if (idle_writers.size() < kMaxIdleWriterCount) idle_writers.push_back(std::move(writer_));
 }
 
 void TableWriter::Insert(std::span<Value> row) { writer_->Insert(row); }
