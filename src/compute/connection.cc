@@ -101,6 +101,7 @@ void Connection::Run() {
       [[fallthrough]];
     case Work::kDelete:
       GetSession().Close();
+      buffers.undo = nullptr;
       link_.RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
       delete this;
       return;
@@ -274,6 +275,7 @@ void Connection::SendOutputLocked() {
   }
   buffers.output.clear();
   buffers.gate = {};
+  buffers.undo = nullptr;
   if (buffers.large_output) {
     buffers.output.shrink_to_fit();
     link_.KeepUntilSentLocked(*std::exchange(buffers.large_output, std::nullopt));
@@ -287,7 +289,8 @@ ConnectionBuffers& Connection::GetBuffersLocked() {
 
 void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
-  if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty()) {
+  if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
+      buffers_->undo == nullptr) {
     link_.ReleaseBuffersLocked(std::move(buffers_));
   } else {
     link_.ChargeBuffersLocked(*buffers_);

@@ -23,7 +23,8 @@ struct ConnectionBuffers {
   std::string input;  // Starts at a message.
   std::string output;
   OutputGate gate;
-  size_t charged_bytes = 0;  // Of the link's reservation.
+  sql::SessionUndoPointer undo;  // For `output`.
+  size_t charged_bytes = 0;      // Of the link's reservation.
   std::optional<memory::Reservation> large_input;
   std::optional<memory::Reservation> large_output;
 };
@@ -57,6 +58,7 @@ class Connection final : public ProtocolSession, public Job {
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
   void Run() override;
+  sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void WakeAfterLockWait() override;
   void WakeForTermination() override;
 

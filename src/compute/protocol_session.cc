@@ -118,6 +118,7 @@ ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint6
   const bool stays_skipping = mode_ == Mode::kSkippingToSync;
   Error unused_position = error;
   session_.HandleError(unused_position);
+  session_.AbandonOutput(commit_point);
   if (needs_final_error && ends_with_ready_) ++ready_count;
   for (size_t index = 0; index < ready_count; ++index) {
     pgwire::AppendErrorMessage(output, pgwire::Severity::kError, error);
@@ -128,7 +129,6 @@ ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint6
   mode_ = stays_skipping || (needs_final_error && !ends_with_ready_) ? Mode::kSkippingToSync : Mode::kReady;
   is_cycle_open_ = false;
   should_flush_ = true;
-  session_.AbandonDependency(commit_point);
   return MakeResult(0);
 }
 

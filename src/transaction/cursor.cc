@@ -42,9 +42,15 @@ void Cursor::Close() {
 void Cursor::RecordRead() {
   uint32_t& read_count = statement_->attempt_.read_count;
   read_count = std::min<uint64_t>(read_count + entry_count_, UINT32_MAX);
-  if (statement_->snapshot_ != &transaction_->snapshot_ || options_.view == ReadView::kLatest ||
-      options_.is_skip_locked) {
-    return;
+  if (statement_->snapshot_ != &transaction_->snapshot_ || options_.is_skip_locked) return;
+  if (options_.view == ReadView::kLatest) {
+    if (!transaction_->has_savepoint_) return;
+    // The scan of an index build would use up the read set, although its table lock nearly always stays.
+    constexpr uint64_t kMaxRecordedEntryCount = 4096;
+    if (entry_count_ > kMaxRecordedEntryCount) {
+      transaction_->has_unrecorded_read_ = true;
+      return;
+    }
   }
   ReadSet& read_set = transaction_->read_set_;
   if (statement_ != transaction_->statement_) {

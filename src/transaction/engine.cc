@@ -22,6 +22,13 @@ void FormatVolume(buffer::BufferPool& pool) {
                                         kFormatVersion);
 }
 
+AdvisoryLock DescribeSessionLock(const LockRequest& request) {
+  return {.key = request.head->name.key,
+          .is_key_pair = request.head->name.kind == LockKind::kAdvisoryPair,
+          .is_shared = static_cast<RowLockMode>(request.mode) == RowLockMode::kShare,
+          .is_session_level = true};
+}
+
 }  // namespace
 
 Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Accountant& accountant,
@@ -63,6 +70,10 @@ TreeId Engine::GetCatalogTree() const { return kCatalogTree; }
 
 Lsn Engine::GetNewestCommitLsn() const { return core_->GetNewestCommitLsn(); }
 
+Lsn Engine::GetCommitPoint() const { return core_->volume.GetCommitPoint(); }
+
+Lsn Engine::GetAppendedLsn() const { return core_->volume.GetAppendedLsn(); }
+
 TreeEstimate Engine::EstimateTree(TreeId tree) {
   const btree::SizeEstimate estimate = btree::Tree(core_->pool, tree).EstimateSize();
   return {estimate.entry_count, estimate.leaf_count};
@@ -90,22 +101,34 @@ void Engine::Interrupt(SessionState& session, Interruption reason) {
 }
 
 void Engine::ReleaseSessionLocks(SessionState& session) {
-  while (LockRequest* request = session.session_locks_) {
-    session.session_locks_ = request->owner_next;
+  ReduceSessionLocks(session, [](const AdvisoryLock&) { return 0; });
+}
+
+void Engine::ReduceSessionLocks(SessionState& session,
+                                absl::FunctionRef<uint32_t(const AdvisoryLock&)> get_kept_count) {
+  for (LockRequest** link = &session.session_locks_; *link != nullptr;) {
+    LockRequest* request = *link;
+    request->use_count = std::min(request->use_count, get_kept_count(DescribeSessionLock(*request)));
+    if (request->use_count != 0) {
+      link = &request->owner_next;
+      continue;
+    }
+    *link = request->owner_next;
     core_->locks.Release(request, core_->GetNewestCommitLsn());
   }
+}
+
+uint32_t Engine::CountSessionLockHolds(const SessionState& session, const AdvisoryLock& lock) {
+  const LockRequest* request = session.session_locks_;
+  while (request != nullptr && DescribeSessionLock(*request) != lock) request = request->owner_next;
+  return request != nullptr ? request->use_count : 0;
 }
 
 std::vector<AdvisoryLock> Engine::ListSessionLocks(const SessionState& session) const {
   std::vector<AdvisoryLock> locks;
   for (const LockRequest* request = session.session_locks_; request != nullptr;
        request = request->owner_next) {
-    const LockName name = request->head->name;
-    locks.insert(locks.end(), request->use_count,
-                 {.key = name.key,
-                  .is_key_pair = name.kind == LockKind::kAdvisoryPair,
-                  .is_shared = static_cast<RowLockMode>(request->mode) == RowLockMode::kShare,
-                  .is_session_level = true});
+    locks.insert(locks.end(), request->use_count, DescribeSessionLock(*request));
   }
   return locks;
 }

@@ -1,6 +1,8 @@
 // A transactional store of ordered trees, on one buffer pool and volume.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <limits>
@@ -109,11 +111,19 @@ class Engine {
 
   // The newest commit that this process has appended, or zero.
   Lsn GetNewestCommitLsn() const;
+  // The log is durable up to the first, and ends at the second.
+  Lsn GetCommitPoint() const;
+  Lsn GetAppendedLsn() const;
 
   // From any thread, while the session exists: makes its current statement throw, also out of a lock wait.
   void Interrupt(SessionState& session, Interruption reason);
   // Releases the session-level advisory locks. Never parks.
   void ReleaseSessionLocks(SessionState& session);
+  // Releases all but `get_kept_count(lock)` of the session's holds on each of its locks. Never parks.
+  void ReduceSessionLocks(SessionState& session,
+                          absl::FunctionRef<uint32_t(const AdvisoryLock& lock)> get_kept_count);
+  // How many times the session holds a session-level lock.
+  static uint32_t CountSessionLockHolds(const SessionState& session, const AdvisoryLock& lock);
   // One element for each hold. For moving an idle session to another compute.
   std::vector<AdvisoryLock> ListSessionLocks(const SessionState& session) const;
 

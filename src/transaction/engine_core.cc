@@ -21,6 +21,7 @@ EngineCore::EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volu
       reader(pool, transactions, undo_logs),
       writer(pool, transactions, undo_logs),
       garbage(pool, undo_logs, writer),
+      retired_trees(transactions, transaction_memory),
       sequences(pool, transaction_memory),
       locks(lock_memory),
       table_locks(locks),

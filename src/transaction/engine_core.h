@@ -11,6 +11,7 @@
 #include "transaction/garbage.h"
 #include "transaction/lock_table.h"
 #include "transaction/purge_worker.h"
+#include "transaction/retired_trees.h"
 #include "transaction/rollback_worker.h"
 #include "transaction/sequences.h"
 #include "transaction/snapshot_registry.h"
@@ -51,6 +52,7 @@ struct EngineCore {
   VersionWriter writer;
   DeadRanges dead_ranges;
   Garbage garbage;
+  RetiredTrees retired_trees;
   Sequences sequences;
   LockTable locks;
   TableLocks table_locks;

@@ -88,6 +88,7 @@ bool PurgeWorker::PrepareToSleep() {
 // Returns true only if more can be done at once.
 bool PurgeWorker::RunPass() {
   const std::vector<Snapshot> snapshots = core_.snapshots.Collect();
+  if (snapshots.front().lsn != horizon_.lsn) core_.retired_trees.Prune(snapshots.front());
   horizon_ = snapshots.front();
   core_.transactions.Prune(snapshots);
   core_.locks.SetHorizon(horizon_.lsn);

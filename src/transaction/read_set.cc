@@ -1,6 +1,7 @@
 #include "transaction/read_set.h"
 
 #include "btree/cursor.h"
+#include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
 #include "transaction/row.h"
@@ -107,10 +108,15 @@ bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
 
 bool ReadSet::AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
                                 const Snapshot& new_snapshot, size_t offset, const Extent& end) const {
-  if (end.is_exceeded) return false;
+  if (end.is_exceeded) return new_snapshot.lsn == old_snapshot.lsn;
   ChangeDetector detector(core, own_id, old_snapshot, new_snapshot);
   while (offset < end.byte_count) {
     const auto [header, range] = ReadRecord(offset);
+    if (core.retired_trees.IsRetiredBetween(header.tree, old_snapshot, new_snapshot) &&
+        !IsMutationEnabled("advance_past_retired_tree")) {
+      CountRarePath("transaction.read_tree_retired");
+      return false;
+    }
     if (header.is_single_key ? detector.HasKeyChanged(header.tree, range.lower, header.columns)
                              : detector.HasRangeChanged(header.tree, range, header.columns)) {
       return false;

@@ -7,6 +7,7 @@
 #include "btree/entry_editor.h"
 #include "common/check.h"
 #include "common/fault_injection.h"
+#include "common/units.h"
 #include "transaction/atomic_maximum.h"
 #include "transaction/root_page.h"
 #include "volume/volume.h"
@@ -17,8 +18,8 @@ namespace {
 constexpr size_t kCommitTimeOffset = page::kPageHeaderBytes;
 constexpr size_t kBitsOffset = kCommitTimeOffset + sizeof(int64_t);
 constexpr TransactionId kIdsPerPage = (page::kPageBytes - kBitsOffset) * 8;
-// Twice the promised day, as a margin for a wall clock that jumps.
-constexpr int64_t kRetentionUs = int64_t{48} * 3600 * 1'000'000;
+// The promised day, on a monotonic clock that runs 10% fast.
+constexpr int64_t kRetentionNs = int64_t{27} * 3600 * kSecond;
 
 std::string MakeKey(uint32_t range_index) {
   std::string key;
@@ -50,6 +51,8 @@ bool StatusLog::Open(TransactionId finished_limit) {
   }
   const bool has_aborted_ids = !aborted_ranges.empty();
   transactions_.Initialize(next_index * kIdsPerPage, std::move(aborted_ranges));
+  aging_limit_ = transactions_.GetNextId();
+  aging_start_ns_ = clock_.GetMonotonicNs();
   return has_aborted_ids;
 }
 
@@ -65,6 +68,11 @@ StatusLog::Assignment StatusLog::AllocateId() {
 void StatusLog::ReserveRange(Range exhausted_range) {
   const std::lock_guard lock(directory_mutex_);
   if (range_.load().end_index != exhausted_range.end_index) return;
+  // The wall clock may jump, and differs between hosts, so only time that this process has measured counts.
+  if (const int64_t now_ns = clock_.GetMonotonicNs(); now_ns - aging_start_ns_ >= kRetentionNs) {
+    expired_limit_ = std::exchange(aging_limit_, transactions_.GetFinishedLimit());
+    aging_start_ns_ = now_ns;
+  }
   FreeExpiredPage();
   FreeExpiredPage();
 
@@ -91,14 +99,8 @@ void StatusLog::FreeExpiredPage() {
   const std::string key(cursor.GetEntry().key);
   const auto page_id = Load<page::PageId>(cursor.GetEntry().value.data());
   const TransactionId end_id = (LoadBigEndian<uint32_t>(key.data()) + 1) * kIdsPerPage;
-  // The last entry tells a successor where to continue. The page's last id was handed out before the next
-  // page was created, which may be long after its last commit.
-  if (!cursor.Next() || end_id > RootPage::Read(pool_).finished_limit) return;
-  for (const page::PageId timed_page : {page_id, Load<page::PageId>(cursor.GetEntry().value.data())}) {
-    char time_bytes[sizeof(int64_t)];
-    pool_.ReadBytes(timed_page, kCommitTimeOffset, time_bytes, buffer::AccessHint::kScan);
-    if (clock_.GetWallTimeUs() - Load<int64_t>(time_bytes) < kRetentionUs) return;
-  }
+  // The last entry tells a successor where to continue.
+  if (end_id > expired_limit_ || !cursor.Next() || end_id > RootPage::Read(pool_).finished_limit) return;
   CountRarePath("transaction.status_page_expired");
   btree::EntryEditor editor(directory, key);
   editor.GetMiniTransaction().FreePage(page_id);

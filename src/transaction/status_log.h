@@ -56,6 +56,11 @@ class StatusLog {
   std::atomic<Range> range_;
   std::atomic<Lsn> reservation_lsn_{0};
   io::FiberMutex directory_mutex_;
+  // Guarded by directory_mutex_. The ids below aging_limit_ had ended by aging_start_ns_, and those below
+  // expired_limit_ more than the retention time ago.
+  TransactionId expired_limit_ = 0;
+  TransactionId aging_limit_ = 0;
+  int64_t aging_start_ns_ = 0;
   alignas(64) std::atomic<Lsn> newest_commit_lsn_{0};
 };
 

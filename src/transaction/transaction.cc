@@ -292,6 +292,7 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   CountRarePath("transaction.savepoint_rollback");
   if (wait_ != nullptr) SettleWait();
   if (statement_ != nullptr) statement_->attempt_.covered_ranges.clear();
+  if (has_unrecorded_read_) read_set_.Invalidate();
   UndoWrites(savepoint.first_command, /*were_reported=*/true);
   if (lock_tree_ != 0) {
     core_.spilled_locks.RollBack(id_, savepoint.first_lock_sequence);

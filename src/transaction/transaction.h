@@ -20,6 +20,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -125,6 +126,8 @@ class Transaction {
   void SetIsolationLevel(IsolationLevel level);
   void CheckInterruption() const { session_.CheckInterruption(); }
 
+  // True until it writes, or locks a table in a mode above kAccessShare.
+  bool IsPlainReader() const { return id_ == 0 && !has_write_lock_; }
   // Zero until the first write.
   TransactionId GetIdIfAssigned() const { return id_; }
   // For pg_current_xact_id() and for storing in the catalog. Raises the dependency LSN to the id's
@@ -178,6 +181,9 @@ class Transaction {
   TreeId CreateTree();
   // The pages are freed after the commit, once no snapshot needs them.
   void DropTree(TreeId tree);
+  // Declares that from this transaction's commit on, `tree` no longer shows the changes of what was read from
+  // it. Earlier readers then cannot advance. DropTree includes this.
+  void RetireTree(TreeId tree);
   void DropSequence(SequenceId sequence);
 
   // Reads. See cursor.h for ranges.
@@ -194,6 +200,15 @@ class Transaction {
   // Moves the snapshot to the newest appended commit if that needs no rerun and changes nothing that has been
   // read. Always succeeds under READ COMMITTED, where the statement must have no open cursor.
   bool TryAdvanceSnapshot();
+
+  // If a commit after the transaction's snapshot has written this entry, advances the snapshot past it and
+  // returns true, or throws 40001. Returns false under READ COMMITTED.
+  bool AdvanceToLatestVersion(TreeId tree, std::string_view key);
+  // Call it before throwing an error that reports the entry's latest version. If a savepoint lets the
+  // transaction outlive the error, its snapshot then agrees with the error.
+  void PrepareToReport(TreeId tree, std::string_view key) {
+    if (has_savepoint_) AdvanceToLatestVersion(tree, key);
+  }
 
   // Early replies. The holder of a hot row would otherwise keep its lock through the flush of the previous
   // holder's commit.
@@ -248,7 +263,8 @@ class Transaction {
   bool LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait,
                  bool is_explicit = false);
   // Waits for the transactions that now hold a lock that conflicts with `mode`, without blocking new ones.
-  // For CREATE INDEX CONCURRENTLY.
+  // First waits until the session's commits are durable, so that new ones see them. For CREATE INDEX
+  // CONCURRENTLY.
   void WaitForTableLockHolders(uint32_t table_id, TableLockMode mode);
   // For a table that the transaction has locked exclusively: advances the snapshot past its earlier writers,
   // or throws 40001.
@@ -307,6 +323,7 @@ class Transaction {
   Visibility GetLockVisibility(const RowLockOptions& options, RegisteredSnapshot& latest_snapshot);
   bool IsRowVisible(TreeId tree, std::string_view key, const RowLockOptions& options);
   void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
+  void RecordProtectedRead(TreeId tree, std::string_view key, ColumnMask columns);
   RowStatus ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options);
   LockGrant AcquireRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
                            RowStatus& status);
@@ -317,6 +334,7 @@ class Transaction {
                      RowBuffer& row, VersionTrail trail);
   void RecordLockedRead(TreeId tree, std::string_view key, const RowLockOptions& options, ColumnMask columns);
   void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
+  void VisitRecentRowLocks(TreeId tree, std::string_view key, absl::FunctionRef<void(LockRequest&)> visit);
   void MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode);
   WriteOrigin GetWriteOrigin();
   const std::string& CoverRange(TreeId tree);
@@ -351,6 +369,8 @@ class Transaction {
   IsolationLevel level_;
   bool has_taken_snapshot_ = false;
   bool has_savepoint_ = false;
+  bool has_unrecorded_read_ = false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
+  bool has_write_lock_ = false;
   bool has_unclaimed_session_locks_ = false;
   bool is_finished_ = false;
 };

@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kMaxStacklessReadCount = 4096;
 constexpr uint32_t kMaxStacklessWriteCount = 64;
 constexpr size_t kMaxRerunnableSessionLockCount = 256;
+constexpr int64_t kInterruptionIntervalNs = 100 * kMillisecond;
 
 LockName GetName(const AdvisoryLock& lock) {
   return {lock.key, lock.is_key_pair ? LockKind::kAdvisoryPair : LockKind::kAdvisory};
@@ -207,6 +208,7 @@ void Transaction::WaitForTransaction(TransactionId holder) {
 
 bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy, bool is_explicit) {
   const Statement& statement = GetStatement();
+  has_write_lock_ |= mode != TableLockMode::kAccessShare;
   const uint32_t held_sequence = TableLocks::FindSequence(table_locks_, table_id, mode);
   if (held_sequence != 0 && held_sequence < statement.start_.first_lock_sequence) return true;
   TableLockSet::Hold hold{nullptr, table_id, next_lock_sequence_, static_cast<uint8_t>(mode), is_explicit};
@@ -248,6 +250,14 @@ void Transaction::RequireTableWritersVisible(uint32_t table_id) {
 
 void Transaction::WaitForTableLockHolders(uint32_t table_id, TableLockMode mode) {
   ForbidRerun();  // A rerun would wait for the holders of its own time, and so on.
+  while (!core_.volume.WaitForCommitPoint(session_.GetDependencyLsn(),
+                                          io::GetMonotonicNs() + kInterruptionIntervalNs)) {
+    CheckInterruption();
+    const volume::QuorumState state = core_.volume.GetQuorumState();
+    if (state == volume::QuorumState::kLost || state == volume::QuorumState::kFenced) {
+      ThrowError(sqlstate::kSystemError, "too few storage nodes confirmed a step of the schema change");
+    }
+  }
   core_.table_locks.BeginRequest(table_id, mode);
   if (core_.locks.StartBarrier({session_, {table_id, LockKind::kTable}, static_cast<uint8_t>(mode)},
                                NewWait())) {

@@ -17,7 +17,8 @@ constexpr uint32_t kMinYieldingWriteCount = 32;
 
 // Whether versions with these header flags conflict with a lock in `mode`.
 bool DoVersionsConflict(RowLockMode mode, uint8_t flags) {
-  return mode != RowLockMode::kKeyShare || (flags & VersionHeader::kChangesKey) != 0;
+  return mode != RowLockMode::kKeyShare ||
+         (flags & (VersionHeader::kChangesKey | VersionHeader::kLockedForUpdate)) != 0;
 }
 
 bool IsChanged(RowLockMode mode, const VersionTrail& trail) {
@@ -75,19 +76,35 @@ void Transaction::RecordKeyRead(TreeId tree, std::string_view key, ColumnMask co
   if (statement.snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns);
 }
 
+// For a read that a lock keeps true, or that only an error reports. Without a savepoint, the lock stays and
+// the error ends the transaction.
+void Transaction::RecordProtectedRead(TreeId tree, std::string_view key, ColumnMask columns) {
+  if (has_savepoint_ && GetStatement().snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns);
+}
+
 bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const ReadOptions& options) {
   CheckInterruption();
   ScopedSnapshot latest_snapshot(core_.snapshots);
   VersionTrail trail;
   const bool is_found =
       FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), options.columns, row, trail);
-  if (options.view == ReadView::kLatest) return is_found;
-  if (options.is_skip_locked) {
+  if (options.view == ReadView::kLatest) {
+    RecordProtectedRead(tree, key, options.columns);
+  } else if (options.is_skip_locked) {
     statement_->attempt_.has_read = statement_->attempt_.has_scanned = true;
   } else {
     RecordKeyRead(tree, key, options.columns);
   }
   return is_found;
+}
+
+bool Transaction::AdvanceToLatestVersion(TreeId tree, std::string_view key) {
+  if (GetStatement().snapshot_ != &snapshot_) return false;
+  RowBuffer row;
+  VersionTrail trail;
+  FindVersion(tree, key, {&snapshot_, id_}, /*columns=*/0, row, trail);
+  if (trail.has_newer_commit) AdvanceSnapshot(trail.newer_commit_lsn);
+  return trail.has_newer_commit;
 }
 
 bool Transaction::FindDurableVersion(TreeId tree, std::string_view key, RowBuffer& row) {
@@ -114,7 +131,11 @@ void Transaction::ReplyEarly(Lsn required_lsn) {
 }
 
 RowStatus Transaction::ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options) {
-  if (options.view != ReadView::kLatest) RecordKeyRead(tree, key, /*columns=*/0);
+  if (options.view == ReadView::kLatest) {
+    RecordProtectedRead(tree, key, /*columns=*/0);
+  } else {
+    RecordKeyRead(tree, key, /*columns=*/0);
+  }
   return RowStatus::kNotFound;
 }
 
@@ -170,7 +191,10 @@ bool Transaction::AdvanceForRowLock(TreeId tree, std::string_view key, const Row
   if (!is_changed && stamp == 0) return false;
   const Lsn min_lsn = std::max(is_changed ? trail.newer_commit_lsn : 0, stamp);
   session_.RaiseDependencyLsn(min_lsn);
-  if (options.view == ReadView::kLatest) return is_changed;
+  if (options.view == ReadView::kLatest) {
+    if (stamp != 0 && options.honors_stamp && statement.snapshot_ == &snapshot_) AdvanceSnapshot(stamp);
+    return is_changed;
+  }
   if (statement.snapshot_ != &snapshot_ && statement.attempt_.has_read) return false;
   const bool can_recheck =
       options.can_recheck && !statement.attempt_.has_scanned && read_set_.HasStatementReadOnly(tree, key);
@@ -197,11 +221,10 @@ bool Transaction::FindSuccessor(TreeId tree, std::string_view key, const RowLock
 // A lock keeps the row as it was read, unless it is kKeyShare or a rollback to a savepoint releases it.
 void Transaction::RecordLockedRead(TreeId tree, std::string_view key, const RowLockOptions& options,
                                    ColumnMask columns) {
-  if (options.view == ReadView::kLatest) return;
-  if (columns != 0 && options.mode == RowLockMode::kKeyShare) {
+  if (columns != 0 && options.mode == RowLockMode::kKeyShare && options.view != ReadView::kLatest) {
     RecordKeyRead(tree, key, columns);
-  } else if (has_savepoint_ && statement_->snapshot_ == &snapshot_) {
-    read_set_.AddKey(tree, key, columns);
+  } else {
+    RecordProtectedRead(tree, key, columns);
   }
 }
 
@@ -263,18 +286,25 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
   }
 }
 
-void Transaction::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
-  // The lock is nearly always among the newest. Missing it costs only a needless stamp or spill.
+// The lock of a row that is being written is nearly always among the newest. Missing it costs only a needless
+// stamp or spill.
+void Transaction::VisitRecentRowLocks(TreeId tree, std::string_view key,
+                                      absl::FunctionRef<void(LockRequest&)> visit) {
   constexpr int kMaxSearchCount = 16;
   const LockName name = GetRowLockName(tree, key);
   LockRequest* request = requests_;
   for (int count = 0; request != nullptr && count < kMaxSearchCount; ++count, request = request->owner_next) {
-    if (request->head->name != name) continue;
-    request->is_written = true;
-    // A lock from before a savepoint must outlive the rollback of the write.
-    request->is_implicit |= request->mode <= static_cast<uint8_t>(implied_mode) &&
-                            request->sequence >= statement_->start_.first_lock_sequence;
+    if (request->head->name == name) visit(*request);
   }
+}
+
+void Transaction::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
+  VisitRecentRowLocks(tree, key, [&](LockRequest& request) {
+    request.is_written = true;
+    // A lock from before a savepoint must outlive the rollback of the write.
+    request.is_implicit |= request.mode <= static_cast<uint8_t>(implied_mode) &&
+                           request.sequence >= statement_->start_.first_lock_sequence;
+  });
 }
 
 WriteOrigin Transaction::GetWriteOrigin() {
@@ -328,7 +358,12 @@ bool Transaction::Insert(TreeId tree, std::string_view key, RowView row, RowBuff
                         .row = row.GetBytes(),
                         .snapshot = snapshot})
              .kind != WriteResult::Kind::kWritten) {
-    if (duplicate == nullptr || Get(tree, key, *duplicate, {.view = ReadView::kLatest})) return false;
+    if (has_savepoint_ && snapshot != nullptr && !IsMutationEnabled("duplicate_is_no_read")) {
+      // The transaction may outlive the caller's error, so the entry must be in its snapshot, and stay there.
+      if (FindDuplicate(tree, key, duplicate)) return false;
+    } else if (duplicate == nullptr || Get(tree, key, *duplicate, {.view = ReadView::kLatest})) {
+      return false;
+    }
   }
   return true;
 }
@@ -370,8 +405,15 @@ bool Transaction::IsWrittenByCurrentStatement(TreeId tree, std::string_view key)
 }
 
 void Transaction::Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column) {
-  Write({WriteRequest::Kind::kPut, tree, key, row.GetBytes(),
-         changes_unique_column ? VersionHeader::kChangesKey : uint8_t{0}, /*is_locked=*/true});
+  uint8_t flags = changes_unique_column ? VersionHeader::kChangesKey : 0;
+  // A written row's locks leave no stamp, so the version has to conflict with all that they conflict with.
+  VisitRecentRowLocks(tree, key, [&](const LockRequest& request) {
+    if (static_cast<RowLockMode>(request.mode) == RowLockMode::kUpdate &&
+        !IsMutationEnabled("version_omits_update_lock")) {
+      flags |= VersionHeader::kLockedForUpdate;
+    }
+  });
+  Write({WriteRequest::Kind::kPut, tree, key, row.GetBytes(), flags, /*is_locked=*/true});
   MarkRowWritten(tree, key, changes_unique_column ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate);
 }
 
@@ -415,6 +457,12 @@ TreeId Transaction::CreateTree() {
 void Transaction::DropTree(TreeId tree) {
   TUSKER_CHECK(tree >= buffer::kFirstAllocatedPage);
   core_.garbage.AddDrop(GetWriteOrigin(), GarbageItem::Kind::kDroppedTree, tree);
+  RetireTree(tree);
+}
+
+void Transaction::RetireTree(TreeId tree) {
+  if (id_ == 0) AssignId();
+  core_.retired_trees.Add(tree, id_);
 }
 
 void Transaction::DropSequence(SequenceId sequence) {

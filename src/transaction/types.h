@@ -1,6 +1,7 @@
 // Identifiers and options shared by the transaction layer and its users.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <string_view>
 
@@ -31,7 +32,9 @@ enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kExp
 enum class ReadView : uint8_t {
   kStatement,  // The snapshot, and this transaction's writes before the current statement.
   kCurrent,    // The snapshot, and all writes of this transaction.
-  kLatest,     // Every appended commit, and all writes of this transaction. Not recorded as a read.
+  // Every appended commit, and all writes of this transaction. The caller's locks keep the result true, or
+  // its error ends the transaction, so it is recorded as a read only once there is a savepoint.
+  kLatest,
 };
 
 struct ReadOptions {
@@ -77,6 +80,8 @@ struct AdvisoryLock {
   bool is_key_pair = false;  // The (int4, int4) form, with the first number in the high half of `key`.
   bool is_shared = false;
   bool is_session_level = false;
+
+  auto operator<=>(const AdvisoryLock&) const = default;
 };
 
 enum class RowStatus : uint8_t {
@@ -95,6 +100,8 @@ struct RowLockOptions {
   bool can_recheck = false;
   // False for an internal lock that protects nothing but the row itself, such as that of an index build.
   bool leaves_stamp = true;
+  // False if the transaction need not see the commits of earlier holders, as in a check at its commit.
+  bool honors_stamp = true;
 };
 
 // Why the current statement ends early. Later values take precedence.

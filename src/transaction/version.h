@@ -30,6 +30,8 @@ struct VersionHeader {
   static constexpr uint8_t kChangesKey =
       4;  // This or an earlier write of its transaction conflicts with kKeyShare.
   static constexpr uint8_t kMoved = 8;  // Deleted by an update of the primary key.
+  // Its writer held kUpdate on the row, so it conflicts with kKeyShare although the key is unchanged.
+  static constexpr uint8_t kLockedForUpdate = 16;
 
   static VersionHeader Decode(const char* source) {
     return {Load<uint8_t>(source), LoadUint48(source + 1), LoadUint48(source + 7)};

@@ -26,7 +26,7 @@ struct WriteRequest {
   TreeId tree;
   std::string_view key;
   std::string_view row;
-  uint8_t flags = 0;        // VersionHeader::kChangesKey and kMoved.
+  uint8_t flags = 0;        // VersionHeader::kChangesKey, kMoved and kLockedForUpdate.
   bool is_locked = false;   // The caller holds the row lock, so the newest committed version cannot change.
   bool is_covered = false;  // A range record covers the key, so a new entry needs no record of its own.
   const Snapshot* snapshot = nullptr;  // For kInsert: a delete that this does not see is a conflict.

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "sql/catalog/estimates.h"
 #include "sql/catalog/stored_catalog.h"
 
@@ -21,46 +23,71 @@ int64_t EstimateMemoryBytes(const CatalogSnapshot& snapshot) {
   return bytes;
 }
 
+struct CachedVersion : Catalog::CommittedVersion {
+  uint64_t number = 0;
+  bool is_durable = false;  // Spares loading the commit point, which changes all the time.
+};
+
+// Not inlined, so that the address is computed again after the fiber has parked.
+[[gnu::noinline]] CachedVersion& GetThreadCachedVersion() {
+  thread_local CachedVersion cached;
+  return cached;
+}
+
 }  // namespace
 
 Catalog::Catalog(transaction::Engine& engine, memory::Accountant& accountant)
     : engine_(engine), accountant_(accountant), reservation_(accountant, memory::Consumer::kCatalog) {
-  Publish(CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, virtual_tables_)));
-  version_ = snapshot_->GetVersion();
+  Publish({CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, virtual_tables_))});
+  version_ = versions_.back().snapshot->GetVersion();
 }
 
-uint64_t Catalog::GetVersion() {
-  const uint64_t version = version_.load(std::memory_order_acquire);
-  if (version != kPublishing) return version;
-  const std::lock_guard lock(mutex_);
-  return snapshot_->GetVersion();
-}
-
-std::shared_ptr<const CatalogSnapshot> Catalog::GetSnapshot() {
+const Catalog::CommittedVersion& Catalog::FindVersion(uint64_t max_lsn) {
+  if (CachedVersion& cached = GetThreadCachedVersion();
+      cached.snapshot != nullptr && cached.number == version_.load(std::memory_order_acquire)) {
+    cached.is_durable = cached.is_durable || cached.commit_lsn <= engine_.GetCommitPoint();
+    if (cached.is_durable || cached.commit_lsn <= max_lsn) return cached;
+  }
+  const CommittedVersion found = SearchVersions(std::max(max_lsn, engine_.GetCommitPoint()));
   // Each thread wraps the shared pointer in one with a reference count of its own.
-  thread_local std::shared_ptr<const CatalogSnapshot> cached;
-  if (cached != nullptr && cached->GetVersion() == version_.load(std::memory_order_acquire)) return cached;
-  const std::lock_guard lock(mutex_);
-  cached = {std::make_shared<std::shared_ptr<const CatalogSnapshot>>(snapshot_), snapshot_.get()};
-  return cached;
+  const auto owner = std::make_shared<std::shared_ptr<const CatalogSnapshot>>(found.snapshot);
+  return GetThreadCachedVersion() = {{{owner, found.snapshot.get()}, found.commit_lsn},
+                                     found.snapshot->GetVersion()};
+}
+
+Catalog::CommittedVersion Catalog::SearchVersions(uint64_t max_lsn) {
+  if (version_ == kPublishing && max_lsn > publishing_lsn_) {
+    const std::lock_guard wait_for_commit(commit_mutex_);
+  }
+  const std::lock_guard lock(versions_mutex_);
+  // The commit point may have moved since the caller read it, so the first version is used whatever its LSN.
+  return *std::find_if(versions_.rbegin(), versions_.rend() - 1,
+                       [&](const CommittedVersion& version) { return version.commit_lsn <= max_lsn; });
 }
 
 uint64_t Catalog::CommitAndPublish(std::span<const CatalogChange> changes,
                                    absl::FunctionRef<uint64_t()> commit) {
-  const std::lock_guard lock(mutex_);
-  std::shared_ptr<const CatalogSnapshot> next = snapshot_->Apply(changes);
-  // The commit releases the locks. Whoever gets one of them then waits for mutex_ to learn the version.
+  const std::lock_guard lock(commit_mutex_);
+  std::shared_ptr<const CatalogSnapshot> next = versions_.back().snapshot->Apply(changes);
+  // The commit releases the locks. Whoever gets one of them then waits for commit_mutex_ to learn the
+  // version.
+  publishing_lsn_ = engine_.GetAppendedLsn();
   version_ = kPublishing;
-  const absl::Cleanup restore_version = [this] { version_ = snapshot_->GetVersion(); };
+  const absl::Cleanup restore_version = [this] { version_ = versions_.back().snapshot->GetVersion(); };
   const uint64_t lsn = commit();
-  commit_lsn_ = lsn;
-  Publish(std::move(next));
+  Publish({std::move(next), lsn});
   return lsn;
 }
 
-void Catalog::Publish(std::shared_ptr<const CatalogSnapshot> snapshot) {
-  snapshot_ = std::move(snapshot);
-  const int64_t growth_bytes = EstimateMemoryBytes(*snapshot_) - reservation_.GetBytes();
+void Catalog::Publish(CommittedVersion version) {
+  const int64_t growth_bytes = EstimateMemoryBytes(*version.snapshot) - reservation_.GetBytes();
+  {
+    const std::lock_guard lock(versions_mutex_);
+    versions_.push_back(std::move(version));
+    while (versions_.size() > 1 && versions_[1].commit_lsn <= engine_.GetCommitPoint()) {
+      versions_.erase(versions_.begin());
+    }
+  }
   if (growth_bytes > 0) reservation_.ForceGrow(growth_bytes);
   if (growth_bytes < 0) reservation_.Shrink(-growth_bytes);
 }

@@ -5,7 +5,9 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
+#include <vector>
 
 #include "io/sync.h"
 #include "memory/accountant.h"
@@ -21,6 +23,11 @@ namespace tusker::sql {
 // The committed catalog of a database. Thread-safe. Statements use it through a CatalogTransaction.
 class Catalog {
  public:
+  struct CommittedVersion {
+    std::shared_ptr<const CatalogSnapshot> snapshot;
+    uint64_t commit_lsn = 0;
+  };
+
   // Reads the stored catalog, so it may park. Both arguments outlive the catalog.
   Catalog(transaction::Engine& engine, memory::Accountant& accountant);
 
@@ -31,10 +38,12 @@ class Catalog {
 
   VirtualTableRegistry& GetVirtualTables() { return virtual_tables_; }
 
-  // The version of the latest committed snapshot. One atomic load, unless a schema change is committing.
-  uint64_t GetVersion();
-  // Writes no cache line that another thread uses.
-  std::shared_ptr<const CatalogSnapshot> GetSnapshot();
+  // The newest version that is durable or was committed by `max_lsn`. Valid until the fiber parks or calls
+  // this again. Unless a schema change is in flight, it writes no cache line that another thread uses.
+  const CommittedVersion& FindVersion(uint64_t max_lsn);
+  // The latest committed version, which may not be durable yet.
+  std::shared_ptr<const CatalogSnapshot> GetSnapshot() { return FindVersion(UINT64_MAX).snapshot; }
+  std::shared_ptr<const CatalogSnapshot> GetDurableSnapshot() { return FindVersion(0).snapshot; }
 
   transaction::Engine& GetEngine() { return engine_; }
   memory::Accountant& GetAccountant() { return accountant_; }
@@ -45,17 +54,20 @@ class Catalog {
   static constexpr uint64_t kPublishing = 0;
 
   uint64_t CommitAndPublish(std::span<const CatalogChange> changes, absl::FunctionRef<uint64_t()> commit);
-  void Publish(std::shared_ptr<const CatalogSnapshot> snapshot);
+  void Publish(CommittedVersion version);
+  CommittedVersion SearchVersions(uint64_t max_lsn);
 
   transaction::Engine& engine_;
   memory::Accountant& accountant_;
   VirtualTableRegistry virtual_tables_;
 
-  std::atomic<uint64_t> version_{kPublishing};
-  std::atomic<uint64_t> commit_lsn_{0};  // Of the latest version. Stored before version_.
-  io::FiberMutex mutex_;
-  std::shared_ptr<const CatalogSnapshot> snapshot_;  // Guarded by mutex_.
-  memory::Reservation reservation_;                  // Guarded by mutex_.
+  std::atomic<uint64_t> version_{kPublishing};  // The number of the latest.
+  std::atomic<uint64_t> publishing_lsn_{0};     // The commit that is being published lies above it.
+  io::FiberMutex commit_mutex_;
+  memory::Reservation reservation_;  // Guarded by commit_mutex_.
+  // From a durable one to the latest. Changed under both mutexes, since a commit may park for a long time.
+  std::mutex versions_mutex_;
+  std::vector<CommittedVersion> versions_;
 };
 
 }  // namespace tusker::sql

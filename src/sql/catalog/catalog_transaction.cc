@@ -15,23 +15,27 @@ constexpr transaction::SequenceId kRowIdCounter = 2;
 
 }  // namespace
 
-void CatalogTransaction::DependOnLatestVersion() {
-  transaction_.GetSession().RaiseDependencyLsn(GetLatestVersionLsn());
+// A reader of a table that the skipped versions have changed gets the stamp of their lock, which raises its
+// dependency LSN. A writer may be affected by changes whose locks do not conflict with its own.
+const Catalog::CommittedVersion& CatalogTransaction::FindBaseVersion() {
+  transaction::SessionState& session = transaction_.GetSession();
+  const Catalog::CommittedVersion& version =
+      catalog_.FindVersion(transaction_.IsPlainReader() ? session.GetDependencyLsn() : UINT64_MAX);
+  session.RaiseDependencyLsn(version.commit_lsn);
+  return version;
 }
 
 uint64_t CatalogTransaction::GetVersion() {
   if (!changes_.empty()) return GetSnapshot()->GetVersion();
-  const uint64_t version = catalog_.GetVersion();
-  DependOnLatestVersion();
-  return version;
+  return FindBaseVersion().snapshot->GetVersion();
 }
 
 const std::shared_ptr<const CatalogSnapshot>& CatalogTransaction::GetSnapshot() {
-  if (snapshot_ == nullptr || base_version_ != catalog_.GetVersion()) {
-    snapshot_ = catalog_.GetSnapshot();
+  if (const auto& base = FindBaseVersion().snapshot;
+      snapshot_ == nullptr || base_version_ != base->GetVersion()) {
+    snapshot_ = base;
     base_version_ = snapshot_->GetVersion();
     applied_count_ = 0;
-    DependOnLatestVersion();
   }
   if (applied_count_ < changes_.size()) {
     snapshot_ = snapshot_->Apply(std::span(changes_).subspan(applied_count_));

@@ -22,7 +22,8 @@ struct SequencePosition {
   bool is_called = false;
 };
 
-// A transaction's view of the catalog: its own uncommitted changes over the latest committed version.
+// A transaction's view of the catalog: its own uncommitted changes over the latest committed version. A plain
+// reader passes over the versions that are not durable, unless its session depends on them anyway.
 // Construction allocates nothing. Destruction without Commit discards the changes. Not thread-safe.
 //
 // To run a statement: bind and plan against GetSnapshot(), lock the plan's tables, and start again if
@@ -45,7 +46,8 @@ class CatalogTransaction {
   Catalog& GetCatalog() const { return catalog_; }
   transaction::Transaction& GetTransaction() const { return transaction_; }
 
-  uint64_t GetLatestVersionLsn() const { return catalog_.commit_lsn_.load(std::memory_order_relaxed); }
+  // The commit of the newest version that this transaction may use.
+  uint64_t GetLatestVersionLsn() { return FindBaseVersion().commit_lsn; }
   // Both make the session's output wait until the version is durable.
   uint64_t GetVersion();
   // The current version. Copy the pointer to use descriptors after the next call on this object.
@@ -100,7 +102,7 @@ class CatalogTransaction {
   std::unique_ptr<Attachment> attachment;
 
  private:
-  void DependOnLatestVersion();
+  const Catalog::CommittedVersion& FindBaseVersion();
   void CompareWithPinned(const Table& table);
   void Record(CatalogChange change);
 

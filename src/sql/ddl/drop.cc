@@ -67,6 +67,7 @@ void DropIndexConcurrently(SchemaChange& change, Oid table_oid, Oid index_oid) {
     if (table.FindIndex(index_oid) == nullptr) return;
     Index& index = GetByOid(table.indexes, index_oid);
     index.is_ready = index.is_valid;  // It stays ready only if REINDEX has rebuilt it meanwhile.
+    if (!index.is_ready) change.GetTransaction().RetireTree(index.tree_id);
   });
   wait_for_users();
   transaction::TreeId tree = 0;

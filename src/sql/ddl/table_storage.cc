@@ -49,6 +49,9 @@ void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {
   RequireReadable(change.GetContext().catalog, table);
   change.GetTransaction().RequireTableWritersVisible(table.oid);
   table.rewriter_transaction_id = change.GetTransaction().GetOrAssignId();
+  // The names under which others have read these trees may mean other data from now on.
+  change.GetTransaction().RetireTree(table.tree_id);
+  for (const Index& index : table.indexes) change.GetTransaction().RetireTree(index.tree_id);
 }
 
 void DropTrees(const SchemaChange& change, const Table& table) {

@@ -12,6 +12,7 @@
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/session/startup_options.h"
 #include "sql/session/utility_statements.h"
@@ -102,7 +103,8 @@ void Session::Open(std::string_view user_name,
   Database& database = data_.database;
   UpdateCharge();
   SettingsPointer settings = database.GetSettingsInterner().Intern(
-      MakeInitialSettings(user_name, database.GetCatalog().GetSnapshot()->GetDatabaseSettings(), parameters),
+      MakeInitialSettings(user_name, database.GetCatalog().GetDurableSnapshot()->GetDatabaseSettings(),
+                          parameters),
       {});
   data_.settings = std::move(settings);
   database.AddSession(data_);
@@ -231,7 +233,7 @@ void Session::Parse(std::string_view name, std::string_view text, std::span<cons
     data_.unnamed_statement = std::move(statement);
   } else {
     ValidateUtf8(name);
-    data_.statements.Add(data_.database.GetPlanCache(), name, std::move(statement), /*is_from_sql=*/false);
+    data_.AddStatement(name, std::move(statement), /*is_from_sql=*/false);
   }
 }
 
@@ -317,7 +319,7 @@ void Session::CloseStatement(std::string_view name) {
   if (name.empty()) {
     data_.unnamed_statement.reset();
   } else {
-    data_.statements.Remove(data_.database.GetPlanCache(), name);
+    data_.RemoveStatement(name);
   }
 }
 
@@ -453,9 +455,16 @@ OutputRequirements Session::TakeOutputRequirements() {
           std::exchange(data_.has_read_data, false), std::exchange(data_.has_committed, false)};
 }
 
-void Session::AbandonDependency(uint64_t commit_point) {
-  // A held cursor may have stored rows that are not durable.
-  if (data_.active != nullptr) CloseCursor(*data_.active, "");
+void Session::AbandonOutput(uint64_t commit_point) {
+  if (ActiveSession* session = data_.active) {
+    // The snapshot may be above `commit_point`, and the client does not know which savepoints exist.
+    session->block.FailWithSavepoints();
+    // A held cursor may have stored rows that are not durable.
+    CloseCursor(*session, "");
+  }
+  const SettingsPointer discarded_settings = data_.settings;
+  SessionUndo::Apply(data_);
+  ReportSettings(discarded_settings.get());
   data_.engine_state.ResetDependencyLsn(commit_point);
   data_.has_read_data = data_.has_committed = false;
 }

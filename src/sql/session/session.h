@@ -82,8 +82,9 @@ class Session {
   char BecomeReady();
 
   OutputRequirements TakeOutputRequirements();
-  // The output since the commit point was `commit_point` has been discarded. Call HandleError too.
-  void AbandonDependency(uint64_t commit_point);
+  // The output that the client has not sent yet has been discarded. Undoes its effects on the session and
+  // aborts the transaction, so that nothing depends on the log above `commit_point`. Call HandleError first.
+  void AbandonOutput(uint64_t commit_point);
   // The FATAL error with which the session has to end, if any. Thread-safe.
   std::optional<Error> GetTerminationError() const;
 

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -14,6 +15,13 @@
 #include "sql/types/value.h"
 
 namespace tusker::sql {
+
+class SessionUndo;
+
+struct SessionUndoDeleter {
+  void operator()(SessionUndo* undo) const;
+};
+using SessionUndoPointer = std::unique_ptr<SessionUndo, SessionUndoDeleter>;
 
 struct ResultColumn {
   std::string name;
@@ -66,6 +74,9 @@ class SessionClient {
   // A statement that is rerun discards what it has sent during the current call.
   virtual size_t GetOutputMark() = 0;
   virtual void DiscardOutput(size_t mark) = 0;
+  // A client that may discard output after the call that produced it keeps this pointer beside that output,
+  // and resets it when it sends the output. See Session::AbandonOutput.
+  virtual SessionUndoPointer* GetUndoSlot() { return nullptr; }
   virtual bool IsOutputFull() = 0;
 
   // These run on any thread, and must only schedule work.

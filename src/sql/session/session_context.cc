@@ -7,6 +7,7 @@
 #include "io/fiber.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
 
@@ -95,6 +96,7 @@ void SessionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_calle
 }
 
 void SessionContext::RememberSequenceValue(Oid sequence, int64_t value) {
+  SessionUndo::SaveSequenceValues(session_.data);
   std::vector<SequenceValue>& values = session_.data.sequence_values;
   std::erase_if(values, [&](const SequenceValue& entry) { return entry.sequence == sequence; });
   values.reserve(values.size() + 1);
@@ -124,15 +126,22 @@ int64_t SessionContext::GetLastSequenceValue() {
 }
 
 bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) {
-  return session_.block.GetScope().transaction.LockAdvisory(
-      {static_cast<uint64_t>(key.key), key.is_pair, mode.is_shared, !mode.is_transaction_level},
-      should_wait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip);
+  const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, mode.is_shared,
+                                       !mode.is_transaction_level};
+  const bool is_acquired = session_.block.GetScope().transaction.LockAdvisory(
+      lock, should_wait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip);
+  if (is_acquired && lock.is_session_level) SessionUndo::NoteLockAcquired(session_.data, lock);
+  return is_acquired;
 }
 
 bool SessionContext::ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) {
   transaction::Transaction& transaction = session_.block.GetScope().transaction;
   transaction.ForbidRerun();
-  if (transaction.UnlockAdvisory({static_cast<uint64_t>(key.key), key.is_pair, is_shared, true})) return true;
+  const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, is_shared, true};
+  if (transaction.UnlockAdvisory(lock)) {
+    SessionUndo::NoteLockReleased(session_.data, lock);
+    return true;
+  }
   session_.SendWarning(sqlstate::kWarning, fmt::format("you don't own a lock of type {}",
                                                        is_shared ? "ShareLock" : "ExclusiveLock"));
   return false;

@@ -5,6 +5,7 @@
 #include "io/clock.h"
 #include "io/fiber.h"
 #include "sql/session/database.h"
+#include "sql/session/session_undo.h"
 #include "transaction/engine.h"
 
 namespace tusker::sql {
@@ -25,6 +26,22 @@ SessionData::~SessionData() {
 void SessionData::ReplaceSettings(SettingsPointer new_settings) {
   const std::lock_guard lock(activity.lock);
   settings.swap(new_settings);
+}
+
+void SessionData::AddStatement(std::string_view name, std::shared_ptr<PreparedStatement> statement,
+                               bool is_from_sql) {
+  SessionUndo::SaveStatement(*this, name);
+  statements.Add(database.GetPlanCache(), name, std::move(statement), is_from_sql);
+}
+
+void SessionData::RemoveStatement(std::string_view name) {
+  SessionUndo::SaveStatement(*this, name);
+  statements.Remove(database.GetPlanCache(), name);
+}
+
+void SessionData::RemoveAllStatements() {
+  for (const NamedStatement* named : statements.GetAll()) SessionUndo::SaveStatement(*this, named->name);
+  statements.Clear(database.GetPlanCache());
 }
 
 void SessionData::Terminate(TerminationReason reason) {

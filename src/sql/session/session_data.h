@@ -56,6 +56,10 @@ struct SessionData {
   void Terminate(TerminationReason reason);
   // Arms the timeout, unless `timeout_ns` is zero. The caller holds activity.lock.
   void SetDeadline(int64_t timeout_ns);
+  // These change `statements` as its own methods do, in a way that can be undone.
+  void AddStatement(std::string_view name, std::shared_ptr<PreparedStatement> statement, bool is_from_sql);
+  void RemoveStatement(std::string_view name);
+  void RemoveAllStatements();
 
   Database& database;
   SessionClient& client;

@@ -5,8 +5,7 @@
 namespace tusker::sql {
 namespace {
 
-// PostgreSQL compares only this much of a name.
-std::string_view TruncateName(std::string_view name) { return name.substr(0, 63); }
+std::string_view TruncateName(std::string_view name) { return name.substr(0, StatementTable::kMaxNameBytes); }
 
 }  // namespace
 

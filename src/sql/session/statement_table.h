@@ -14,6 +14,8 @@ namespace tusker::sql {
 class StatementTable {
  public:
   static constexpr size_t kMaxStatementCount = 65536;
+  // PostgreSQL compares only this much of a name.
+  static constexpr size_t kMaxNameBytes = 63;
 
   // Null if there is no such statement.
   const NamedStatement* Find(std::string_view name) const;

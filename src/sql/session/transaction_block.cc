@@ -4,6 +4,7 @@
 #include "io/fiber.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/session_undo.h"
 #include "sql/table/table_writer.h"
 
 namespace tusker::sql {
@@ -197,6 +198,7 @@ void TransactionBlock::End(bool is_committed) {
   session_.transaction_start_us.store(0, std::memory_order_relaxed);
   if (settings_at_start_ == nullptr) return;
   if (is_committed && settings_after_commit_ != settings_at_start_) {
+    SessionUndo::SaveSettings(session_.data, settings_at_start_);
     settings_at_start_ = session_.data.database.GetSettingsInterner().Intern(
         settings_after_commit_->GetResetValues(), settings_after_commit_->GetValues());
   }
@@ -216,6 +218,12 @@ void TransactionBlock::Fail() {
       // The engine now refuses to commit, unless a later ROLLBACK TO succeeds.
     }
   }
+  if (is_explicit) state_ = State::kFailed;
+}
+
+void TransactionBlock::FailWithSavepoints() {
+  const bool is_explicit = IsExplicit();
+  Rollback();
   if (is_explicit) state_ = State::kFailed;
 }
 

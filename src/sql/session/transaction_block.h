@@ -72,6 +72,8 @@ class TransactionBlock {
   // After an error: releases the work and the locks since the last savepoint. An explicit block becomes
   // kFailed. Does not throw.
   void Fail();
+  // Like Fail, but rolls back all of the transaction.
+  void FailWithSavepoints();
 
  private:
   struct SettingsState {

@@ -7,6 +7,7 @@
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
 
@@ -130,11 +131,13 @@ void ExecuteDiscard(ActiveSession& session, ast::DiscardStatement::Scope scope) 
     }
     CloseCursor(session, "");
     ResetAllSettings(session);
-    session.data.statements.Clear(session.data.database.GetPlanCache());
+    session.data.RemoveAllStatements();
     session.context.ReleaseAllAdvisoryLocks();
   }
-  if (scope == Scope::kAll || scope == Scope::kSequences)
+  if (scope == Scope::kAll || scope == Scope::kSequences) {
+    SessionUndo::SaveSequenceValues(session.data);
     session.data.sequence_values = std::vector<SequenceValue>();
+  }
 }
 
 void ExecutePrepare(ActiveSession& session, Portal& portal) {
@@ -148,17 +151,16 @@ void ExecutePrepare(ActiveSession& session, Portal& portal) {
   }
   std::shared_ptr<PreparedStatement> prepared = PrepareStatement(session, statement.query_text, types);
   if (prepared->kind != PreparedStatement::Kind::kQuery) ThrowNotSupported("PREPARE of a utility statement");
-  session.data.statements.Add(session.data.database.GetPlanCache(), statement.name, std::move(prepared),
-                              /*is_from_sql=*/true);
+  session.data.AddStatement(statement.name, std::move(prepared),
+                            /*is_from_sql=*/true);
 }
 
 void ExecuteDeallocate(ActiveSession& session, std::string_view name) {
-  PlanCache& cache = session.data.database.GetPlanCache();
   if (name.empty()) {
-    session.data.statements.Clear(cache);
+    session.data.RemoveAllStatements();
   } else {
     session.data.statements.Get(name);
-    session.data.statements.Remove(cache, name);
+    session.data.RemoveStatement(name);
   }
 }
 

@@ -40,16 +40,6 @@ DeferredConstraints& GetDeferredConstraints(ExecutionContext& context) {
   return static_cast<DeferredConstraints&>(*attachment);
 }
 
-bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
-  if (!constraint.is_deferrable) return false;
-  if (context.catalog.attachment == nullptr) return constraint.is_initially_deferred;
-  const std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
-  const auto mode = std::find_if(modes.rbegin(), modes.rend(), [&](const DeferredConstraints::Mode& each) {
-    return each.constraint_oid == 0 || each.constraint_oid == constraint.oid;
-  });
-  return mode == modes.rend() ? constraint.is_initially_deferred : mode->is_deferred;
-}
-
 // One event, with the descriptors that it names.
 class EventHandler {
  public:
@@ -67,7 +57,7 @@ class EventHandler {
       GetDeferredConstraints(context_).has_written_keys = true;
       return GetDeferredConstraints(context_).events.Append(record_);
     }
-    const ReferentialAction action = event_.kind == Kind::kParentMissing   ? ReferentialAction::kNoAction
+    const ReferentialAction action = event_.kind == Kind::kChildWritten    ? ReferentialAction::kNoAction
                                      : event_.kind == Kind::kParentDeleted ? constraint_->on_delete
                                                                            : constraint_->on_update;
     if (action == ReferentialAction::kNoAction && IsDeferred(context_, *constraint_)) {
@@ -82,8 +72,17 @@ class EventHandler {
     }
   }
 
-  void CheckIf(absl::FunctionRef<bool(const Constraint&)> is_due) {
-    if (constraint_ != nullptr && is_due(*constraint_)) Check();
+  // An empty `constraint_oids` means all.
+  void CheckIfListed(std::span<const Oid> constraint_oids) {
+    if (constraint_ != nullptr &&
+        (constraint_oids.empty() ||
+         std::count(constraint_oids.begin(), constraint_oids.end(), constraint_->oid) > 0)) {
+      Check();
+    }
+  }
+
+  void CheckAtCommit() {
+    if (constraint_ != nullptr) Check(/*is_at_commit=*/true);
   }
 
  private:
@@ -112,21 +111,24 @@ class EventHandler {
 
   const Table& GetParent() const { return *snapshot_->FindTable(constraint_->referenced_table_oid); }
 
-  void Check() {
+  void Check(bool is_at_commit = false) {
     if (event_.kind == Kind::kKeyWritten)
       return CheckDeferrableKey(context_, *child_, *constraint_, event_.key);
     ParentLookup lookup;
     lookup.Open(context_, *constraint_);
+    if (is_at_commit && lookup.LockLatestParent(key_)) return;
     if (!lookup.LockParent(key_)) RequireNoChildren();
   }
 
   void RequireNoChildren() {
-    LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kKeyShare, [&](auto, auto) -> bool {
-      if (event_.kind == Kind::kParentMissing) {
-        throw MakeMissingParentError(context_, *child_, *constraint_, GetParent(), key_);
-      }
-      throw MakeStillReferencedError(context_, *child_, *constraint_, GetParent(), key_);
-    });
+    LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kKeyShare,
+                  [&](std::string_view child_key, auto) -> bool {
+                    context_.transaction.PrepareToReport(child_->tree_id, child_key);
+                    if (event_.kind == Kind::kChildWritten) {
+                      throw MakeMissingParentError(context_, *child_, *constraint_, GetParent(), key_);
+                    }
+                    throw MakeStillReferencedError(context_, *child_, *constraint_, GetParent(), key_);
+                  });
   }
 
   void ChangeChildren(ReferentialAction action, ConstraintEventQueue& queue) {
@@ -182,11 +184,6 @@ class EventHandler {
   std::vector<Value> key_;
 };
 
-void CheckDeferredEvents(ExecutionContext& context, absl::FunctionRef<bool(const Constraint&)> is_due) {
-  GetDeferredConstraints(context).events.VisitRecords(
-      [&](std::string_view record) { EventHandler(context, record).CheckIf(is_due); });
-}
-
 }  // namespace
 
 uint64_t GetKeyLayout(const Table& table, std::span<const int> columns) {
@@ -194,6 +191,20 @@ uint64_t GetKeyLayout(const Table& table, std::span<const int> columns) {
   for (const int column : columns)
     layout = 31 * layout + static_cast<uint64_t>(GetRepresentation(table.columns[column].type_oid));
   return layout;
+}
+
+bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
+  if (!constraint.is_deferrable) return false;
+  if (context.catalog.attachment == nullptr) return constraint.is_initially_deferred;
+  const std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
+  const auto mode = std::find_if(modes.rbegin(), modes.rend(), [&](const DeferredConstraints::Mode& each) {
+    return each.constraint_oid == 0 || each.constraint_oid == constraint.oid;
+  });
+  return mode == modes.rend() ? constraint.is_initially_deferred : mode->is_deferred;
+}
+
+void DeferEvent(ExecutionContext& context, const ConstraintEvent& event) {
+  GetDeferredConstraints(context).events.Append(Encode(event));
 }
 
 void ConstraintEventQueue::Add(ExecutionContext& context, const ConstraintEvent& event) {
@@ -209,16 +220,15 @@ void ConstraintEventQueue::Process(ExecutionContext& context) {
 
 void CheckDeferredConstraints(ExecutionContext& context) {
   if (GetDeferredConstraints(context).has_written_keys) LockDeferrableKeys(context);
-  CheckDeferredEvents(context, [](const Constraint&) { return true; });
+  GetDeferredConstraints(context).events.VisitRecords(
+      [&](std::string_view record) { EventHandler(context, record).CheckAtCommit(); });
 }
 
 void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constraint_oids, bool is_deferred) {
   // The events stay queued: a rollback to a savepoint may undo what satisfies them now.
   if (!is_deferred) {
-    CheckDeferredEvents(context, [&](const Constraint& constraint) {
-      return constraint_oids.empty() ||
-             std::count(constraint_oids.begin(), constraint_oids.end(), constraint.oid) > 0;
-    });
+    GetDeferredConstraints(context).events.VisitRecords(
+        [&](std::string_view record) { EventHandler(context, record).CheckIfListed(constraint_oids); });
   }
   std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
   for (const Oid constraint_oid : constraint_oids) modes.push_back({constraint_oid, is_deferred});

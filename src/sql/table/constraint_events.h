@@ -14,9 +14,9 @@ namespace tusker::sql {
 // Checking an event compares the current rows of its key, so an event whose change was
 // rolled back is harmless, and savepoints need not remove any.
 struct ConstraintEvent {
-  enum class Kind : uint8_t { kParentMissing, kParentDeleted, kParentUpdated, kKeyWritten };
+  enum class Kind : uint8_t { kChildWritten, kParentDeleted, kParentUpdated, kKeyWritten };
 
-  Kind kind = Kind::kParentMissing;
+  Kind kind = Kind::kChildWritten;
   Oid table_oid = 0;  // The constraint's.
   Oid constraint_oid = 0;
   // Stored rows with the constraint's columns, in its order. `new_key` is for kParentUpdated. For
@@ -29,6 +29,11 @@ struct ConstraintEvent {
 
 // Changes with the representation of one of `columns`. ALTER TABLE then checks all rows itself.
 uint64_t GetKeyLayout(const Table& table, std::span<const int> columns);
+
+// Whether the checks of `constraint` wait for the commit, by its definition or by SET CONSTRAINTS.
+bool IsDeferred(ExecutionContext& context, const Constraint& constraint);
+// Hands the event of a deferred constraint to the transaction.
+void DeferEvent(ExecutionContext& context, const ConstraintEvent& event);
 
 // The events of one statement. It allocates nothing while it is empty.
 class ConstraintEventQueue {

@@ -17,6 +17,7 @@ void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Con
   const WriteProgram& program = WriteProgram::Get(context, table);
   const IndexProgram& index = program.GetIndexProgram(constraint.index_oid);
   std::string previous_key;
+  std::string previous_table_key;
   transaction::Cursor cursor;
   cursor.Open(context.transaction, index.index->tree_id, {key, transaction::GetPrefixUpperBound(key)},
               kLatest);
@@ -25,6 +26,7 @@ void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Con
     const std::string_view index_key = cursor.GetKey().substr(0, cursor.GetKey().size() - table_key.size());
     if (index_key != previous_key) {
       previous_key = index_key;
+      previous_table_key = table_key;
       continue;
     }
     transaction::RowBuffer stored_row;
@@ -33,7 +35,10 @@ void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Con
     }
     std::vector<Value> row(table.columns.size());
     program.DecodeRow(stored_row.GetRow(), row);
-    if (index.IsKeyConstrained(row)) ThrowUniqueViolation(context, table, index, row);
+    if (!index.IsKeyConstrained(row)) continue;
+    context.transaction.PrepareToReport(table.tree_id, previous_table_key);
+    context.transaction.PrepareToReport(table.tree_id, table_key);
+    ThrowUniqueViolation(context, table, index, row);
   }
 }
 

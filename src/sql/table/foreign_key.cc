@@ -158,18 +158,33 @@ bool ParentLookup::LockParent(KeyValues values) {
   EncodeKeyPrefix(*index_, constraint_->referenced_columns, values, key_);
   if (key_ == found_key_) return true;
   if (key_.size() > kMaxKeyBytes) return false;
-  const bool is_snapshot = transaction_->GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
   const transaction::RowLockOptions options{.mode = RowLockMode::kKeyShare,
-                                            .view = is_snapshot ? ReadView::kCurrent : ReadView::kLatest};
-  const bool is_found = index_->is_primary ? IsLocked(transaction_->LockRow(parent_->tree_id, key_, options))
-                                           : LockThroughIndex(options);
-  if (is_found) found_key_.swap(key_);
-  return is_found;
+                                            .view = GetLockView(*transaction_)};
+  while (!LockKey(options)) {
+    // An index that is newer than the snapshot names rows that the snapshot does not see.
+    const bool has_advanced = table_key_.empty()
+                                  ? transaction_->AdvanceToLatestVersion(index_->tree_id, key_)
+                                  : transaction_->AdvanceToLatestVersion(parent_->tree_id, table_key_);
+    if (!has_advanced) return false;
+  }
+  found_key_.swap(key_);
+  return true;
+}
+
+bool ParentLookup::LockLatestParent(KeyValues values) {
+  EncodeKeyPrefix(*index_, constraint_->referenced_columns, values, key_);
+  return key_.size() <= kMaxKeyBytes &&
+         LockKey({.mode = RowLockMode::kKeyShare, .view = ReadView::kLatest, .honors_stamp = false});
+}
+
+bool ParentLookup::LockKey(const transaction::RowLockOptions& options) {
+  table_key_.clear();
+  return index_->is_primary ? IsLocked(transaction_->LockRow(parent_->tree_id, key_, options))
+                            : LockThroughIndex(options);
 }
 
 bool ParentLookup::LockThroughIndex(const transaction::RowLockOptions& options) {
   const ReadView view = CanReadIndex(*transaction_, *index_) ? options.view : ReadView::kLatest;
-  table_key_.clear();
   // The row's key may change while the lock is awaited, so the entry must still name the row afterwards.
   for (bool is_locked = false; transaction_->Get(index_->tree_id, key_, entry_, {.view = view});) {
     const std::string_view table_key = GetTableKey(key_, entry_.GetRow().GetColumn(kLocatorField));
@@ -193,22 +208,26 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
                               transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
   const transaction::TreeId table_tree = child.table.tree_id;
   transaction::RowBuffer row;
+  transaction::ColumnMask columns = is_secondary ? transaction::kAllColumns : 0;
+  for (const int column : constraint.columns) columns |= transaction::GetColumnBit(column);
 
   // Returns false if a child has changed since the cursor's snapshot. It may live on under another key.
   const auto scan_children = [&] {
     bool is_complete = true;
     transaction::Cursor cursor;
     cursor.Open(transaction, is_secondary ? index->tree_id : table_tree,
-                {prefix, transaction::GetPrefixUpperBound(prefix)}, {.view = ReadView::kLatest});
+                {prefix, transaction::GetPrefixUpperBound(prefix)},
+                {.columns = columns, .view = ReadView::kLatest});
     while (cursor.Next()) {
       if (!is_secondary && !HasKeyValues(child, constraint, cursor.GetRow(), values)) continue;
       const std::string_view key =
           is_secondary ? GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField))
                        : cursor.GetKey();
       // FOR SHARE, unlike FOR KEY SHARE, waits for an update that may point the row at another parent.
-      const RowLockMode row_mode = std::max(mode, RowLockMode::kShare);
-      if (!IsLocked(
-              transaction.LockRow(table_tree, key, {.mode = row_mode, .view = ReadView::kLatest}, &row)) ||
+      const transaction::RowLockOptions options{.mode = std::max(mode, RowLockMode::kShare),
+                                                .view = ReadView::kLatest,
+                                                .honors_stamp = needs_snapshot};
+      if (!IsLocked(transaction.LockRow(table_tree, key, options, &row)) ||
           !HasKeyValues(child, constraint, row.GetRow(), values)) {
         is_complete = false;
         continue;

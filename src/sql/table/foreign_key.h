@@ -1,7 +1,8 @@
 // Lookups on both sides of a foreign key. The child table references the parent table.
 //
-// A child row holds FOR KEY SHARE on its parent, and deleting a parent or changing its key takes FOR UPDATE.
-// So once a parent is locked, every child that refers to it is in the latest committed state.
+// A child's writer holds FOR KEY SHARE on the parent when it commits, and deleting a parent or changing its
+// key takes FOR UPDATE. So once a parent is locked, no child that is missing from the latest committed state
+// can commit.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -26,6 +27,13 @@ using KeyValues = std::span<const Value>;
 const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transaction::TableLockMode mode,
                               std::shared_ptr<const CatalogSnapshot>& snapshot);
 
+// The view in which a row lock conflicts with all that the isolation level must not overwrite.
+inline transaction::ReadView GetLockView(const transaction::Transaction& transaction) {
+  return transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot
+             ? transaction::ReadView::kCurrent
+             : transaction::ReadView::kLatest;
+}
+
 // Finds parent rows. Reuse one: it keeps its buffers.
 class ParentLookup {
  public:
@@ -34,12 +42,16 @@ class ParentLookup {
   void Close();
   bool IsOpen() const { return parent_ != nullptr; }
 
-  // Returns false if there is no such row. A key that it has just found is not looked up again.
+  // Returns false if there is no such row. A key that it has just found is not looked up again. Under
+  // snapshot isolation, a parent that was inserted or deleted after the snapshot advances it or throws 40001.
   bool LockParent(KeyValues values);
+  // For the commit, after which the snapshot does not matter: looks in the latest committed state.
+  bool LockLatestParent(KeyValues values);
 
   const Table& GetParent() const { return *parent_; }
 
  private:
+  bool LockKey(const transaction::RowLockOptions& options);
   bool LockThroughIndex(const transaction::RowLockOptions& options);
 
   transaction::Transaction* transaction_ = nullptr;

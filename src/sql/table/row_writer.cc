@@ -35,11 +35,13 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   old_values_.resize(table.columns.size());
   if (parent_lookups_.size() < program_->foreign_keys.size()) {
     parent_lookups_.resize(program_->foreign_keys.size());
+    deferred_keys_.resize(program_->foreign_keys.size());
   }
 }
 
 bool RowWriter::Close() {
   for (ParentLookup& lookup : parent_lookups_) lookup.Close();
+  for (std::string& key : deferred_keys_) key.clear();
   own_events_.Clear();
   loader_ = nullptr;
   snapshot_ = nullptr;
@@ -201,7 +203,11 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
     }
     if (is_arbiter(*duplicate)) continue;
     for (const IndexProgram& index : program_->indexes) {
-      if (is_arbiter(index) && FindConflict(index, row)) return false;
+      if (!is_arbiter(index)) continue;
+      if (FindConflict(index, row)) return false;
+      // The error also tells that the arbiter's key is free, so that has to count as read.
+      context_->transaction.Get(index.index->tree_id, &index == program_->primary_index ? key_ : entry_.key,
+                                found_row_, {.columns = 0, .view = ReadView::kLatest});
     }
     ThrowUniqueViolation(*context_, program_->table, *duplicate, row);
   }
@@ -234,9 +240,8 @@ std::optional<transaction::Entry> RowWriter::LockConflictingRow() {
                 "ON CONFLICT DO UPDATE command cannot affect row a second time")
         .WithHint("Remove the rows of this command that have the same constrained values.");
   }
-  const bool is_snapshot = transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
-  const RowStatus status = transaction.LockRow(
-      tree, conflict_table_key_, {.view = is_snapshot ? ReadView::kCurrent : ReadView::kLatest}, &found_row_);
+  const RowStatus status =
+      transaction.LockRow(tree, conflict_table_key_, {.view = GetLockView(transaction)}, &found_row_);
   if (status == RowStatus::kNotFound) return std::nullopt;
   if (conflict_index_ != program_->primary_index) {
     program_->DecodeRow(found_row_.GetRow(), old_values_);
@@ -298,7 +303,7 @@ void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
       });
   key_ = key;
   if (changes_unique_column) {
-    transaction.LockRow(tree, key, {.mode = RowLockMode::kUpdate, .view = ReadView::kLatest});
+    transaction.LockRow(tree, key, {.mode = RowLockMode::kUpdate, .view = GetLockView(transaction)});
     if (program_->primary_index != nullptr) PrepareKey(new_row);
   }
   const bool is_moved = key_ != key;
@@ -364,20 +369,31 @@ void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> 
                            GetKeyLayout(program_->table, constraint.columns)});
 }
 
-// The parent nearly always exists already. Only a key without one waits for the end of the statement.
+// The parent nearly always exists already. Only a key without one waits for the end of the statement. A
+// deferred constraint must not lock the parent yet: transactions that go on to take FOR UPDATE on it would
+// deadlock.
 void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row) {
   const Constraint& constraint = *program_->foreign_keys[foreign_key_index];
   const std::span<Value> values = arena_.NewArray<Value>(constraint.columns.size());
   if (!GetChildKey(*context_, program_->table, constraint, row, values)) return;
-  ParentLookup& lookup = parent_lookups_[foreign_key_index];
-  if (!lookup.IsOpen()) lookup.Open(*context_, constraint);
-  if (lookup.LockParent(values)) return;
-  events_->Add(*context_, {ConstraintEvent::Kind::kParentMissing,
-                           program_->table.oid,
-                           constraint.oid,
-                           EncodeColumns(constraint.columns, row, entry_.builder),
-                           {},
-                           GetKeyLayout(program_->table, constraint.columns)});
+  const bool is_deferred = IsDeferred(*context_, constraint);
+  if (!is_deferred) {
+    ParentLookup& lookup = parent_lookups_[foreign_key_index];
+    if (!lookup.IsOpen()) lookup.Open(*context_, constraint);
+    if (lookup.LockParent(values)) return;
+  }
+  const ConstraintEvent event{ConstraintEvent::Kind::kChildWritten,
+                              program_->table.oid,
+                              constraint.oid,
+                              EncodeColumns(constraint.columns, row, entry_.builder),
+                              {},
+                              GetKeyLayout(program_->table, constraint.columns)};
+  if (!is_deferred) {
+    events_->Add(*context_, event);
+  } else if (deferred_keys_[foreign_key_index] != event.key) {
+    deferred_keys_[foreign_key_index] = event.key;
+    DeferEvent(*context_, event);
+  }
 }
 
 // `new_row` is empty for a delete.

@@ -82,6 +82,7 @@ class RowWriter {
   std::optional<int64_t> failed_row_number_;
 
   std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.
+  std::vector<std::string> deferred_keys_;    // Likewise: the key of this statement's last deferred check.
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;
 };

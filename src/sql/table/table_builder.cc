@@ -175,7 +175,8 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
         {.mode = transaction::RowLockMode::kShare,
          .wait_policy = row_count == 0 ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip,
          .view = ReadView::kLatest,
-         .leaves_stamp = false},
+         .leaves_stamp = false,
+         .honors_stamp = false},
         &row);
     if (status == transaction::RowStatus::kBusy) return true;
     if (status == transaction::RowStatus::kNotFound || !encoder.Encode(next_key, row.GetRow())) continue;
