@@ -56,6 +56,12 @@ class SeedRun:
             self.differences.append(difference)
         return difference is None
 
+    def check_tables(self, last_change: str) -> bool:
+        """Compares the rows of every table, and the entries of every index."""
+        scans = [f"SELECT * FROM {table.name}" for table in self.tables]
+        scans += [index.format_scan(table.name) for table in self.tables for index in table.indexes]
+        return all(self.check_text(f"{scan} /* after: {last_change} */") for scan in scans)
+
     def check_read(self, root: Node, template: Request) -> None:
         difference = self.servers.compare(render_request(root, template))
         if difference is None or is_reference_limitation(difference):
@@ -115,8 +121,7 @@ class SeedRun:
             is_undone = self.random.random() < 0.2
             if block_end is not None and (is_undone or self.servers.error_count > error_count):
                 self.check_text("ROLLBACK TO s")
-            comment = f"/* after: {request.text} {request.parameters} */"
-            if not all(self.check_text(f"SELECT * FROM {table.name} {comment}") for table in self.tables):
+            if not self.check_tables(f"{request.text} {request.parameters}"):
                 return False
         return block_end is None or self.check_text(block_end)
 
@@ -130,7 +135,8 @@ class SeedRun:
         if not self.check_text(text):
             return False
         if self.servers.error_count == error_count:
-            self.check_text(f"SELECT * FROM {', '.join(table.name for table in self.tables[2:])}")
+            if not self.check_tables(text):
+                return False
             if not is_undone:
                 update_model()
         self.check_text("ROLLBACK" if is_undone else "COMMIT")

@@ -39,6 +39,7 @@ OPERATIONS: dict[str, list[tuple[str, ...]]] = {
         ("(% = %)", "bpchar", "text"), ("(% < %)", "timestamp", "timestamptz"),
         ("((%, %) < (%, %))", "int8", "text", "int8", "text"),
         ("((%, %) >= (%, %))", "int8", "int8", "int8", "int8"),
+        ("((% AND %) OR (% AND %))", "bool", "bool", "bool", "bool"),
     ],
     "date": [("(% + (% ~~ 40)::int4)", "date", "int8"), ("%::date", "timestamp")],
     "timestamp": [
@@ -83,6 +84,7 @@ class QueryGenerator:
         self.alias_count = 0
         self.uses_large_table = False  # Once per statement, which bounds the size of joins.
         self.remaining_item_count = 5
+        self.table_probability = generator.choice([0.65, 0.65, 0.65, 0.2])  # Of each item of FROM.
 
     def is_chosen(self, probability: float) -> bool:
         return self.random.random() < probability
@@ -140,6 +142,12 @@ class QueryGenerator:
 
         if depth > 0 and self.remaining_item_count > 0 and self.is_chosen(0.3):
             return self.generate_subquery_predicate(operand, scope, depth - 1)
+        if len(scope) > 2 and self.is_chosen(0.05):
+            return self.generate_row_comparison(scope)
+        if family != "int4[]" and self.is_chosen(0.06):
+            elements = join_parts(make_literal(self.random, family) for _ in range(self.random.randint(1, 3)))
+            quantifier = self.random.choice(["= ANY", "= ANY", "<> ALL"])
+            return make_node(f"(% {quantifier} (ARRAY[%]))", operand, elements, family="bool")
         if family == "text" and self.is_chosen(0.3):
             pattern = Literal("text", LIKE_PATTERNS, self.random.choice(LIKE_PATTERNS), is_untyped=True)
             operator = self.random.choice(["LIKE", "LIKE", "ILIKE"])
@@ -155,6 +163,12 @@ class QueryGenerator:
         )
         others = [generate_other() for _ in range(template.count("%") - 1)]
         return make_node(template, operand, *others, family="bool")
+
+    def generate_row_comparison(self, scope: list[Column]) -> Node:
+        columns = self.random.sample(scope[:4], self.random.choice([2, 2, 3]))
+        names = ", ".join(column.name for column in columns)
+        values = join_parts(make_literal(self.random, column.family) for column in columns)
+        return make_node(f"(({names}) {self.random.choice(COMPARISONS[4:])} (%))", values, family="bool")
 
     def generate_subquery_predicate(self, operand: Node, scope: list[Column], depth: int) -> Node:
         assert operand.family is not None
@@ -233,7 +247,7 @@ class QueryGenerator:
     def generate_from_item(
         self, outer: list[Column], lateral: list[Column], depth: int
     ) -> tuple[Part, list[Column]]:
-        if depth <= 0 or self.remaining_item_count <= 0 or self.is_chosen(0.65):
+        if depth <= 0 or self.remaining_item_count <= 0 or self.is_chosen(self.table_probability):
             return self.generate_table()
         alias = self.make_alias()
         families = ["int8"] + self.random.choices(WEIGHTED_FAMILIES, k=self.random.randint(0, 2))
@@ -241,14 +255,7 @@ class QueryGenerator:
         if self.is_chosen(0.12):
             self.remaining_item_count -= 1
             families = ["int8", "int8"]
-            source = self.random.choice(
-                [
-                    make_node(
-                        "generate_series(0, % ~~ 4) WITH ORDINALITY", self.generate_leaf("int8", lateral)
-                    ),
-                    make_node("unnest(%) WITH ORDINALITY", self.generate_leaf("int4[]", lateral)),
-                ]
-            )
+            source = make_node("% WITH ORDINALITY", self.generate_set_call(lateral))
         elif self.is_chosen(0.12):
             self.remaining_item_count -= 1
             rows = [
@@ -256,7 +263,11 @@ class QueryGenerator:
                 for _ in range(3)
             ]
             source = make_node("(VALUES %)", join_parts(rows))
-        elif lateral and self.is_chosen(0.4):
+        elif self.is_chosen(0.15):
+            self.remaining_item_count -= 1
+            values = join_parts(self.generate_leaf(family, lateral) for family in families)
+            source = make_node("LATERAL (SELECT %)", values)
+        elif lateral and self.is_chosen(0.5):
             source = make_node("LATERAL (%)", self.generate_query(families, outer + lateral, depth - 1))
         else:
             source = make_node("(%)", self.generate_query(families, outer, depth - 1))
@@ -337,6 +348,11 @@ class QueryGenerator:
             )
         return outputs, Node([make_node(" GROUP BY %", join_parts(keys)) if keys else "", having])
 
+    def generate_set_call(self, scope: list[Column]) -> Node:
+        if self.is_chosen(0.6):
+            return make_node("generate_series(0, % ~~ 3)", self.generate_leaf("int8", scope))
+        return make_node("unnest(%)", self.generate_leaf("int4[]", scope))
+
     def generate_select(self, families: list[str], outer: list[Column], depth: int) -> Node:
         source, columns = self.generate_from(outer, depth)
         where = self.generate_where(columns, outer, depth)
@@ -349,12 +365,13 @@ class QueryGenerator:
             ]
             if self.is_chosen(0.12):
                 outputs[-1] = self.generate_window_call(families[-1], columns)
+            if families[0] == "int8" and self.is_chosen(0.06):
+                outputs[0] = self.generate_set_call(columns)
         distinct: Part = make_optional("DISTINCT ") if self.is_chosen(0.12) else ""
         return make_node("SELECT %% FROM %%%", distinct, join_parts(outputs), source, where, grouping)
 
-    def generate_total_order(self, column_count: int, first_position: int = 0) -> str:
+    def generate_total_order(self, column_count: int) -> str:
         positions = self.random.sample(range(1, column_count + 1), column_count)
-        positions.sort(key=lambda position: position != first_position)
         return " ORDER BY " + ", ".join(
             f"{position}{self.random.choice(DIRECTIONS)}" for position in positions
         )
@@ -379,10 +396,21 @@ class QueryGenerator:
 
     def generate_query(self, families: list[str], outer: list[Column], depth: int) -> Node:
         query = self.generate_unordered_query(families, outer, depth)
+        alias = self.make_alias()
+        declaration = f"{alias}({', '.join(f'x{index}' for index in range(len(families)))})"
+        if self.is_chosen(0.06):
+            columns = [Column(f"{alias}.x{index}", family) for index, family in enumerate(families)]
+            outputs: list[Part] = [column.name for column in columns]
+            if families[-1] == "int8" and self.is_chosen(0.4):
+                outputs[-1] = self.generate_set_call(columns)
+            order = ", ".join(column.name + self.random.choice(DIRECTIONS) for column in columns)
+            template = f"SELECT DISTINCT ON ({alias}.x0) % FROM (%) {declaration} ORDER BY {order}"
+            return make_node(template, join_parts(outputs), query)
         if self.is_chosen(0.04):
-            names = ", ".join(f"x{index}" for index in range(len(families)))
-            order = self.generate_total_order(len(families), first_position=1)
-            return make_node(f"SELECT DISTINCT ON (1) * FROM (%) {self.make_alias()}({names}){order}", query)
+            second_reader = self.random.choice(["", f" INTERSECT ALL TABLE {alias}"])
+            return make_node(f"WITH {declaration} AS MATERIALIZED (%) TABLE {alias}{second_reader}", query)
+        if self.is_chosen(0.03):
+            return Node([query, self.generate_total_order(len(families))])
         if self.is_chosen(0.15):
             return Node([query, self.generate_total_order(len(families)), self.generate_limit()])
         return query

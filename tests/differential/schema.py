@@ -50,10 +50,27 @@ class Column:
 
 
 @dataclasses.dataclass
+class Index:
+    columns: list[Column]  # Those of the keys and of the predicate.
+    keys: list[str]
+    ordered_keys: list[str]  # With their directions.
+    where_clause: str
+    is_unique: bool
+
+    def format_scan(self, table_name: str) -> str:
+        """Reads every entry: a limit that the planner cannot evaluate makes it prefer the index's order."""
+        return (
+            f"SELECT {', '.join(self.keys)} FROM {table_name}{self.where_clause} "
+            f"ORDER BY {', '.join(self.ordered_keys)} LIMIT (SELECT 1000000)"
+        )
+
+
+@dataclasses.dataclass
 class Table:
     name: str
     columns: list[Column]  # The first is "id", which is unique among the initial rows.
     primary_key: list[str]
+    indexes: list[Index] = dataclasses.field(default_factory=list)
 
 
 def make_literal(
@@ -76,26 +93,33 @@ def generate_column(generator: random.Random, name: str, family: str) -> Column:
     return column
 
 
+def generate_index_predicate(generator: random.Random, column: Column) -> str:
+    first, second = (make_literal(generator, column.family, True, False).format_text() for _ in range(2))
+    tests = ["IS NOT NULL", "IS NULL"]
+    if column.family in ("int8", "text", "bool", "state", "numeric"):
+        tests += [f"{operator} {first}" for operator in ("=", ">", "<=", "<>")]
+        tests += [f"IN ({first}, {second})", f"NOT IN ({first}, {second})"]
+    return f"{column.name} {generator.choice(tests)}"
+
+
 def generate_index(generator: random.Random, table: Table, allows_unique: bool = True) -> str:
+    """Adds the index to `table`. If the statement fails, its scans simply read the table."""
     columns = generator.sample(table.columns, generator.choice([1, 1, 2, 3]))
+    is_unique = allows_unique and generator.random() < (0.4 if table.columns[0] in columns else 0.1)
     keys = []
     for column in columns:
-        key = column.name
-        if column.family == "text" and generator.random() < 0.2:
-            key = f"lower({key})"
-        keys.append(key + generator.choice(["", "", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"]))
-    predicate = ""
-    if generator.random() < 0.25:
-        column = generator.choice(table.columns)
-        literal = make_literal(generator, column.family, True, False).format_text()
-        tests = ["IS NOT NULL", "IS NULL"]
-        if column.family in ("int8", "text", "bool"):
-            tests += [f"= {literal}", f"> {literal}", f"<> {literal}"]
-        predicate = f" WHERE {column.name} {generator.choice(tests)}"
-    is_unique = allows_unique and generator.random() < 0.1
-    for column in columns:
         column.is_unique |= is_unique
-    return f"CREATE {'UNIQUE ' if is_unique else ''}INDEX ON {table.name} ({', '.join(keys)}){predicate}"
+        is_expression = column.family == "text" and generator.random() < 0.2
+        keys.append(f"lower({column.name})" if is_expression else column.name)
+    directions = ["", "", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
+    ordered_keys = [key + generator.choice(directions) for key in keys]
+    where_clause = ""
+    if generator.random() < 0.25:
+        columns.append(generator.choice(table.columns))
+        where_clause = " WHERE " + generate_index_predicate(generator, columns[-1])
+    table.indexes.append(Index(columns, keys, ordered_keys, where_clause, is_unique))
+    kind = "UNIQUE INDEX" if is_unique else "INDEX"
+    return f"CREATE {kind} ON {table.name} ({', '.join(ordered_keys)}){where_clause}"
 
 
 def generate_rows(generator: random.Random, table: Table, row_count: int) -> str:

@@ -39,6 +39,13 @@ class WriteGenerator(QueryGenerator):
             assignments.append(make_node(f"{column.name} = %", value))
         return join_parts(assignments)
 
+    def get_conflict_targets(self) -> list[str]:
+        targets = [f"({', '.join(self.target.primary_key)})"] if self.target.primary_key else []
+        for index in self.target.indexes:
+            if index.is_unique:
+                targets.append(f"({', '.join(index.keys)}){index.where_clause}".replace("%", "~~"))
+        return targets
+
     def generate_insert(self) -> Node:
         columns = [column for column in self.target.columns if not column.is_nullable or self.is_chosen(0.8)]
         self.random.shuffle(columns)
@@ -60,12 +67,12 @@ class WriteGenerator(QueryGenerator):
         conflict: Part = ""
         if self.is_chosen(0.3):
             conflict = make_optional(" ON CONFLICT DO NOTHING")
-        elif self.target.primary_key and self.is_chosen(0.6):
+        elif self.get_conflict_targets() and self.is_chosen(0.6):
             scope = self.target_columns + [
                 Column(f"excluded.{column.name}", column.family) for column in columns
             ]
             conflict = make_optional(
-                f" ON CONFLICT ({', '.join(self.target.primary_key)}) DO UPDATE SET %%",
+                f" ON CONFLICT {self.random.choice(self.get_conflict_targets())} DO UPDATE SET %%",
                 self.generate_assignments(scope),
                 self.generate_where(scope, [], 0),
             )
@@ -83,8 +90,42 @@ class WriteGenerator(QueryGenerator):
         equality = self.generate_equality(self.target_columns, columns)
         return make_node(f" {keyword} % WHERE % AND %", source, equality, condition)
 
+    def generate_overlapping_writes(self) -> Node:
+        """A CTE that changes the row of the outer write. That write has one row, so the order is defined."""
+        name = self.target.name
+        row_id = self.random.choice(ROW_IDS[:12])
+        condition = f"t.id {self.random.choice(['=', '=', '>=', '<>'])} {row_id} AND t.id < {row_id} + 2"
+        inner: Part = f"DELETE FROM {name} t"
+        if self.is_chosen(0.75):
+            inner = make_node(f"UPDATE {name} t SET %", self.generate_assignments(self.target_columns))
+        assignment = "c1 = (SELECT count(*) FROM w)"
+        values = join_parts([row_id, *(self.generate_value(column) for column in self.target.columns[1:])])
+        upsert = make_node(f"INSERT INTO {name} VALUES (%) ON CONFLICT (id) DO UPDATE SET ", values)
+        outer_writes: list[Part] = [
+            f"UPDATE {name} SET {assignment} WHERE id = {row_id}",
+            f"UPDATE {name} SET c1 = 'a' WHERE id = {row_id}",
+            f"DELETE FROM {name} WHERE id = {row_id} AND EXISTS (SELECT count(*) FROM w HAVING count(*) > 0)",
+            Node([upsert, assignment]),
+            Node([upsert, "c1 = 'b' WHERE (SELECT count(*) FROM w) > 0"]),
+        ]
+        outer = self.random.choice(outer_writes)
+        return make_node(f"WITH w AS (% WHERE {condition} RETURNING t.id) % RETURNING *", inner, outer)
+
+    def generate_row_move(self) -> Node:
+        name = self.target.name
+        others = ", ".join(column.name for column in self.target.columns[1:])
+        return make_node(
+            f"WITH w AS (DELETE FROM {name} t WHERE id ~~ 7 = % RETURNING *) "
+            f"INSERT INTO {name} SELECT id + {self.random.choice([0, 7, -7])}, {others} FROM w ORDER BY 1",
+            make_literal(self.random, "int8"),
+        )
+
     def generate_write(self) -> Node:
         name = self.target.name
+        if self.target.primary_key == ["id"] and self.is_chosen(0.2):
+            return self.generate_overlapping_writes()
+        if self.is_chosen(0.04):
+            return self.generate_row_move()
         if self.is_chosen(0.45):
             write = self.generate_insert()
         elif self.is_chosen(0.8):

@@ -11,6 +11,14 @@ constexpr int kMaxNonScalarCallCount = 5000;  // Each is compared with those bef
 constexpr std::string_view kMakeIntervalParameters[] = {"years", "months", "weeks", "days",
                                                         "hours", "mins",   "secs"};
 
+void CheckVariadicArgument(const ast::Expression& syntax, const Function& function) {
+  if (syntax.variadic_position == 0 ||
+      (function.is_variadic && function.argument_count == syntax.variadic_position))
+    return;
+  ThrowAt(syntax.location, sqlstate::kUndefinedFunction,
+          "function {} with VARIADIC argument {} does not exist", function.name, syntax.variadic_position);
+}
+
 void CheckPlainCall(const ast::Expression& syntax) {
   const ast::CallOptions* options = syntax.call;
   if (options == nullptr) return;
@@ -107,6 +115,7 @@ BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
     }
   }
   ResolvedCall call = ResolveCall(name, std::move(arguments), syntax.location);
+  CheckVariadicArgument(syntax, *call.resolved.function);
   const FunctionKind kind = call.resolved.function->kind;
   if (kind != FunctionKind::kScalar && ++scope_->non_scalar_call_count > kMaxNonScalarCallCount) {
     ThrowError(sqlstate::kStatementTooComplex,
@@ -151,7 +160,9 @@ BoundExpression* StatementBinder::BindAggregate(const ast::Expression& syntax, R
     for (const BoundExpression* argument : inputs) CheckComparable(*argument, "equality");
     for (BoundSortKey& key : aggregate.order_by) {
       const auto argument = std::find_if(inputs.begin(), inputs.end(), [&](const auto* input) {
-        return IsEquivalent(input, key.expression);
+        const bool is_converted = input->kind == Kind::kCast && !input->is_explicit;
+        return IsEquivalent(input, key.expression) ||
+               (is_converted && IsEquivalent(input->arguments[0], key.expression));
       });
       if (argument == inputs.end()) {
         ThrowAt(key.expression->location, sqlstate::kInvalidColumnReference,

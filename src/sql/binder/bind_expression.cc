@@ -63,6 +63,7 @@ void StatementBinder::RejectSetCalls(const BoundExpression& expression, std::str
 BoundExpression* StatementBinder::MakeNullTest(BoundExpression* operand, bool is_negated) {
   const Kind kind = is_negated ? Kind::kIsNotNull : Kind::kIsNull;
   const BoundExpression* shape = FindRecordShape(*operand);
+  if (shape != nullptr && shape->arguments.empty() && !is_negated) return MakeInteger(oid::kBool, 1);
   if (shape == nullptr || shape->arguments.empty())
     return MakeNode(kind, oid::kBool, {AcceptAnyType(operand)});
   Bindings bindings;
@@ -144,7 +145,9 @@ BoundExpression* StatementBinder::BindArray(const ast::Expression& syntax, std::
   bool is_nested = false;
   for (const ast::Expression* element : syntax.arguments) {
     elements.push_back(element->kind == Syntax::kArray ? BindArray(*element, target) : Bind(*element));
-    is_nested |= IsArrayType(elements.back()->type.oid);
+    // oidvector and int2vector have array types of their own, so they are elements.
+    const Oid element_oid = elements.back()->type.oid;
+    is_nested |= IsArrayType(element_oid) && GetArrayType(element_oid) == oid::kInvalid;
   }
   Type type;
   if (target) {

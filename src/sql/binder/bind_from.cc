@@ -112,7 +112,8 @@ VisibleRelation StatementBinder::MakeVisible(BoundFrom& item, ast::NameList colu
     columns[visible_count++] = {table != nullptr ? table->columns[index].name : statement_.columns[id].name,
                                 id};
   }
-  VisibleRelation relation{.name = item.alias, .columns = columns.first(visible_count), .from = &item};
+  VisibleRelation relation{
+      .name = item.alias, .columns = columns.first(visible_count), .from = &item, .row_type = item.table};
   relation.has_alias = item.table == nullptr || item.alias != item.table->name;
   ApplyColumnAliases(relation, column_aliases, arena_);
   return relation;

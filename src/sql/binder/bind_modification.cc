@@ -40,12 +40,6 @@ bool IsPlainValues(const ast::Query& source) {
          source.limit == nullptr && source.offset == nullptr && source.locking.empty();
 }
 
-std::span<BoundExpression* const> GetConjuncts(BoundExpression* const& condition) {
-  if (condition == nullptr) return {};
-  if (condition->kind == ExpressionKind::kAnd) return condition->arguments;
-  return {&condition, 1};
-}
-
 bool ContainsAll(std::span<BoundExpression* const> set, std::span<BoundExpression* const> members) {
   return std::all_of(members.begin(), members.end(), [&](const BoundExpression* member) {
     return std::any_of(set.begin(), set.end(),
@@ -201,11 +195,19 @@ void StatementBinder::BindInsertSource(const ast::Query& syntax, const Modificat
 // SET (a, b) = (SELECT ...) evaluates the subquery once for each column.
 BoundExpression* StatementBinder::BindAssignedValue(const ast::Assignment& assignment) {
   if (assignment.source_index < 0) return Bind(*assignment.value);
-  BoundQuery* query = WrapQuery(BindSubqueryBody(*assignment.value));
-  if (query->visible_count != static_cast<uint32_t>(assignment.source_count)) {
+  const auto check_value_count = [&](size_t value_count) {
+    if (value_count == static_cast<size_t>(assignment.source_count)) return;
     ThrowAt(assignment.value->location, sqlstate::kSyntaxError,
             "number of columns does not match number of values");
+  };
+  if (assignment.value->kind ==
+      ast::ExpressionKind::kRow) {  // It has a *, whose width the parser cannot know.
+    const Expressions fields = BindExpandingStars(assignment.value->arguments);
+    check_value_count(fields.size());
+    return fields[assignment.source_index];
   }
+  BoundQuery* query = WrapQuery(BindSubqueryBody(*assignment.value));
+  check_value_count(query->visible_count);
   if (assignment.source_count > 1 && IsVolatile(*query)) {
     ThrowNotSupported("a volatile function in the subquery of a multiple-column assignment");
   }
@@ -275,7 +277,7 @@ std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast:
   return CopyArray(bound);
 }
 
-// An index qualifies if it has exactly the given keys, and each term of its predicate is one of the clause's.
+// An index qualifies if it has exactly the given keys.
 std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& syntax, BoundFrom& target) {
   const Table& table = *target.table;
   if (!syntax.constraint_name.empty()) {
@@ -304,7 +306,7 @@ std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& 
       ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "column \"{}\" does not exist", element.column);
     keys.push_back(ResolveUnknown(key));
   }
-  BoundExpression* const predicate = BindCondition(Clause::kIndexPredicate, syntax.index_predicate, "WHERE");
+
   const auto bind_stored = [&](const std::string& text, ExpressionUsage usage) {
     return BindStandalone(*ParseExpression(text, syntax_arena_, context_.accountant),
                           {usage, &table, target.first_column});
@@ -315,19 +317,12 @@ std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& 
       index_keys.push_back(key.column_index >= 0 ? MakeReference(target.first_column + key.column_index)
                                                  : bind_stored(key.expression, ExpressionUsage::kIndexKey));
     }
-    if (!index.is_valid || !ContainsAll(keys, index_keys) || !ContainsAll(index_keys, keys)) return false;
-    if (index.predicate.empty()) return true;
-    BoundExpression* const index_predicate = bind_stored(index.predicate, ExpressionUsage::kIndexPredicate);
-    return ContainsAll(GetConjuncts(predicate), GetConjuncts(index_predicate));
+    return index.is_valid && ContainsAll(keys, index_keys) && ContainsAll(index_keys, keys);
   };
   std::vector<const Index*> arbiters;
   for (const Index& index : table.indexes) {
     if ((index.is_unique || index.is_primary) && (keys.empty() || is_match(index)))
       arbiters.push_back(&index);
-  }
-  if (arbiters.empty() && !keys.empty()) {
-    ThrowError(sqlstate::kInvalidColumnReference,
-               "there is no unique or exclusion constraint matching the ON CONFLICT specification");
   }
   return arbiters;
 }
@@ -340,6 +335,8 @@ BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax,
   }
   auto* conflict = arena_.New<BoundOnConflict>();
   conflict->arbiters = CopyArray(InferArbiters(syntax, *target.item));
+  conflict->has_target = !syntax.index_elements.empty() || !syntax.constraint_name.empty();
+  conflict->index_predicate = BindCondition(Clause::kIndexPredicate, syntax.index_predicate, "WHERE");
   conflict->is_update = syntax.is_update;
   if (!syntax.is_update) return conflict;
   BoundFrom* excluded = MakeTableItem(*target.item->table, "excluded");

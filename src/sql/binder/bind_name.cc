@@ -183,9 +183,38 @@ BoundExpression* StatementBinder::MakeWholeRow(const VisibleRelation& relation, 
     return UseColumn(relation.columns[0], location);
   }
   std::vector<BoundOutput> fields;
-  for (const VisibleColumn& column : relation.columns)
-    fields.push_back({column.name, UseColumn(column, location)});
-  return PropagateOuterJoinNull(relation, MakeRow(fields));
+  if (relation.row_type == nullptr) {
+    for (const VisibleColumn& column : relation.columns)
+      fields.push_back({column.name, UseColumn(column, location)});
+    return PropagateOuterJoinNull(relation, MakeRow(fields));
+  }
+  for (uint32_t index = 0; index < relation.row_type->columns.size(); ++index) {
+    const Column& column = relation.row_type->columns[index];
+    if (column.is_dropped) continue;
+    const ColumnId id = relation.from->first_column + index;
+    const ScopedAssignment restores_flag(statement_.columns[id].is_named, false);
+    fields.push_back({column.name, MakeReference(id, location)});
+  }
+  BoundExpression* row = MakeRow(fields);
+  whole_rows_.push_back({views_.empty() ? nullptr : views_.back(), row->field_names, relation.columns});
+  return PropagateOuterJoinNull(relation, row);
+}
+
+std::vector<std::string_view> StatementBinder::GetSelectableFieldNames(const BoundExpression& shape) const {
+  for (const WholeRowFields& row : whole_rows_) {
+    if (row.view != (views_.empty() ? nullptr : views_.back()) || row.field_names != shape.field_names)
+      continue;
+    std::vector<std::string_view> names;
+    for (const VisibleColumn& column : row.columns) names.push_back(column.name);
+    return names;
+  }
+  return {shape.field_names, shape.field_names + shape.arguments.size()};
+}
+
+BoundExpression* StatementBinder::SelectNamedField(BoundExpression* record, const BoundExpression& shape,
+                                                   size_t index) {
+  VisitColumns(*shape.arguments[index], [&](ColumnId id) { statement_.columns[id].is_named = true; });
+  return MakeField(record, shape, index);
 }
 
 BoundExpression* StatementBinder::BindColumn(const ast::Expression& syntax) {
@@ -220,8 +249,9 @@ bool StatementBinder::ExpandStar(const ast::Expression& syntax, std::vector<Boun
       ThrowAt(syntax.location, sqlstate::kWrongObjectType, "type {} is not composite",
               GetTypeName(record->type.oid));
     }
-    for (size_t index = 0; index < shape->arguments.size(); ++index) {
-      outputs.push_back({shape->field_names[index], MakeField(record, *shape, index)});
+    const std::vector<std::string_view> names = GetSelectableFieldNames(*shape);
+    for (size_t index = 0; index < names.size(); ++index) {
+      outputs.push_back({names[index], SelectNamedField(record, *shape, index)});
     }
     return true;
   }
@@ -282,8 +312,11 @@ BoundExpression* StatementBinder::BindField(const ast::Expression& syntax) {
             GetTypeName(record->type.oid));
   }
   if (const BoundExpression* shape = FindRecordShape(*record)) {
-    for (size_t index = 0; index < shape->arguments.size(); ++index) {
-      if (shape->field_names[index] == syntax.text) return MakeField(record, *shape, index);
+    using Names = std::span<const std::string_view>;
+    const std::vector<std::string_view> selectable_names = GetSelectableFieldNames(*shape);
+    for (const Names names : {Names(selectable_names), Names(shape->field_names, shape->arguments.size())}) {
+      const auto name = std::find(names.begin(), names.end(), syntax.text);
+      if (name != names.end()) return SelectNamedField(record, *shape, name - names.begin());
     }
   }
   ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",

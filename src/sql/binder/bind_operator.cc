@@ -81,6 +81,13 @@ BoundExpression* StatementBinder::MakeOperator(std::string_view name, BoundExpre
           : MakeNode(Kind::kFunction, resolved.result_type,
                      {convert(left, resolved.argument_types[0]), convert(right, resolved.argument_types[1])});
   result->function = resolved.function;
+  // text || anything is a cast and a concatenation of texts. So it is immutable whenever that cast is.
+  if (left != nullptr && name == "||" && result->type.oid == oid::kText &&
+      resolved.argument_types[0] != resolved.argument_types[1]) {
+    for (BoundExpression*& operand : result->arguments)
+      operand = Convert(operand, oid::kText, CastContext::kExplicit);
+    result->function = FindOperator(name, oid::kText, oid::kText, location).function;
+  }
   return result;
 }
 

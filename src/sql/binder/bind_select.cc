@@ -317,6 +317,11 @@ BoundQuery* StatementBinder::BindQuery(const ast::Query& syntax, const QueryOpti
     BindGroupBy(syntax, query);
     BindDistinct(syntax, order_by, query);
     query.order_by = CopyArray(order_by);
+    query.defers_set_calls =
+        !scope_->set_calls.empty() && !syntax.order_by.empty() && !query.is_distinct &&
+        std::none_of(order_by.begin(), order_by.end(), [&](const BoundOutputKey& key) {
+          return UsesColumn(*scope_->outputs[key.output_index].expression, *scope_, ColumnRole::kSetCall);
+        });
     BindLimit(syntax, query);
   }
   FinishQuery(query, options.keeps_unknown);

@@ -167,8 +167,11 @@ struct BoundAssignment {
 };
 
 struct BoundOnConflict {
-  // The unique indexes to probe. For DO NOTHING without a target, all of them.
+  // The unique indexes that have the target's keys. Without a target, all of them. The planner removes the
+  // partial ones whose predicates `index_predicate` does not imply.
   std::span<const Index*> arbiters;
+  bool has_target = false;
+  BoundExpression* index_predicate = nullptr;
   bool is_update = false;
   // DO UPDATE: the target's columns are the existing row, and the ids from here, parallel to them, are
   // EXCLUDED.
@@ -209,6 +212,7 @@ struct BoundQuery {
   std::span<BoundWindow> windows;
   // Set-returning functions of the select list. They run in step, the shorter ones padded with nulls.
   std::span<BoundSetCall> set_calls;
+  bool defers_set_calls = false;  // They run after ORDER BY and DISTINCT ON instead.
 
   // The first `visible_count` are the result. The rest exist for `order_by` and `distinct_on`.
   std::span<BoundOutput> outputs;

@@ -91,11 +91,20 @@ struct VisibleRelation {
   BoundFrom* from = nullptr;  // Null for a join.
   bool has_alias = false;
   bool shows_columns = true;
-  bool is_lateral_only = false;  // While the rest of FROM is being bound.
-  bool allows_lateral = true;    // False on the left of a RIGHT or FULL join, and for UPDATE's target.
-  bool is_nullable = false;      // An outer join may extend it with nulls.
+  bool is_lateral_only = false;     // While the rest of FROM is being bound.
+  bool allows_lateral = true;       // False on the left of a RIGHT or FULL join, and for UPDATE's target.
+  bool is_nullable = false;         // An outer join may extend it with nulls.
+  const Table* row_type = nullptr;  // The table or view whose columns make up its whole row.
 };
 using Namespace = std::vector<VisibleRelation>;
+
+// A whole row has the current columns of its table. The text that names it selects fields by their aliases,
+// or, in a view, by the names and the count that they had when the view was defined.
+struct WholeRowFields {
+  const Table* view;                    // Null outside views.
+  const std::string_view* field_names;  // Identifies the row and its copies.
+  std::span<const VisibleColumn> columns;
+};
 
 struct CteEntry {
   enum class State : uint8_t { kUnbound, kBinding, kInRecursiveTerm, kBound };

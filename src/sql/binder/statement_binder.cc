@@ -114,7 +114,8 @@ BoundExpression* StatementBinder::MakeNode(Kind kind, Type type,
 BoundExpression* StatementBinder::MakeReference(ColumnId id, int location) {
   // What the planner binds, to compare it with the query's expressions, does not make the query read a
   // column.
-  if (statement_.query == nullptr) statement_.columns[id].is_referenced = true;
+  if (statement_.query == nullptr)
+    statement_.columns[id].is_referenced = statement_.columns[id].is_named = true;
   BoundExpression* column = MakeColumn(arena_, statement_.columns[id].type, id);
   column->location = location;
   return column;

@@ -151,6 +151,8 @@ class StatementBinder {
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
   BoundExpression* MakeField(BoundExpression* record, const BoundExpression& shape, size_t index);
   BoundExpression* BindField(const ast::Expression& syntax);
+  std::vector<std::string_view> GetSelectableFieldNames(const BoundExpression& shape) const;
+  BoundExpression* SelectNamedField(BoundExpression* record, const BoundExpression& shape, size_t index);
 
   // bind_expression.cc
   BoundExpression* Bind(const ast::Expression& syntax);
@@ -299,6 +301,7 @@ class StatementBinder {
   std::vector<ColumnOrigin> origins_;  // By ColumnId.
   std::vector<std::pair<const BoundQuery*, const ast::Query*>> subquery_syntax_;
   std::vector<const BoundExpression*> untyped_parameters_;  // Where nothing suggested a type.
+  std::vector<WholeRowFields> whole_rows_;
   std::vector<std::pair<const Column*, BoundExpression*>> defaults_;
 };
 

@@ -96,8 +96,10 @@ struct Index {
   // not know the index yet would leave them behind.
   bool is_ready = true;
   std::string comment;
+  std::vector<std::string> storage_options;  // "name=value". They have no effect.
+  bool is_replica_identity = false;
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
-                is_nulls_not_distinct, is_valid, comment, is_ready)
+                is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity)
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;
@@ -208,8 +210,9 @@ struct Table {
   std::vector<std::string> storage_options;  // "name=value". They have no effect.
   std::string comment;
   std::vector<uint32_t> retired_tree_ids;  // Of indexes that DROP INDEX CONCURRENTLY has not freed yet.
+  char replica_identity = 'd';             // As in pg_class.relreplident. It has no effect.
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
-                view, storage_options, comment, retired_tree_ids)
+                view, storage_options, comment, retired_tree_ids, replica_identity)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.

@@ -1,11 +1,15 @@
 #include <algorithm>
+#include <map>
 
+#include "sql/ddl/column_retyper.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/table/table_writer.h"
 
 namespace tusker::sql {
 namespace {
@@ -14,7 +18,8 @@ using Action = ast::AlterTableAction;
 using Kind = ast::AlterTableAction::Kind;
 
 TableLockMode GetLockMode(const Action& action) {
-  if (action.kind == Kind::kValidateConstraint || action.kind == Kind::kStorageHint) {
+  if (action.kind == Kind::kValidateConstraint || action.kind == Kind::kStorageHint ||
+      action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions) {
     return TableLockMode::kShareUpdateExclusive;
   }
   if (action.kind == Kind::kAddConstraint && action.constraint->kind == ast::ConstraintKind::kForeignKey) {
@@ -24,7 +29,9 @@ TableLockMode GetLockMode(const Action& action) {
 }
 
 // PostgreSQL runs the actions of one statement in this order, whatever order they are written in.
-int GetPass(const Action& action) {
+enum class Pass : uint8_t { kDrop, kSetType, kAddColumn, kSetNotNull, kAddKey, kAddOther, kRemaining };
+
+Pass GetPass(const Action& action) {
   switch (action.kind) {
     case Kind::kDropColumn:
     case Kind::kDropConstraint:
@@ -32,19 +39,26 @@ int GetPass(const Action& action) {
     case Kind::kDropNotNull:
     case Kind::kDropIdentity:
     case Kind::kDropExpression:
-      return 0;
+      return Pass::kDrop;
     case Kind::kSetType:
-      return 1;
+      return Pass::kSetType;
     case Kind::kAddColumn:
-      return 2;
+      return Pass::kAddColumn;
     case Kind::kSetNotNull:
-      return 3;
+      return Pass::kSetNotNull;
     case Kind::kAddConstraint:
-      return action.constraint->kind <= ast::ConstraintKind::kUnique ? 4 : 5;
+      return action.constraint->kind <= ast::ConstraintKind::kUnique ? Pass::kAddKey : Pass::kAddOther;
+    case Kind::kSetDefault:
+    case Kind::kAddIdentity:
+      return Pass::kAddOther;
     default:
-      return 5;
+      return Pass::kRemaining;
   }
 }
+
+using ActionQueue = std::multimap<Pass, Action>;
+
+void EnqueueAction(const Action& action, ActionQueue& queue) { queue.emplace(GetPass(action), action); }
 
 [[noreturn]] void ThrowColumnError(SqlState state, const Table& table, const Column& column,
                                    std::string_view problem) {
@@ -161,12 +175,32 @@ void AlterConstraint(const SchemaChange& change, const Table& table, const Actio
   });
 }
 
+// A transaction must not escape a deferred check by dropping its constraint. PostgreSQL refuses the drop if
+// any check is pending. A check that passes needs no refusal.
+void RunPendingChecks(const SchemaChange& change, const Table& table, const Constraint& constraint) {
+  if (!constraint.is_deferrable) return;
+  try {
+    SetConstraintMode(change.GetContext(), {&constraint.oid, 1}, /*is_deferred=*/false);
+  } catch (const Error& error) {
+    if (error.sqlstate != sqlstate::kForeignKeyViolation && error.sqlstate != sqlstate::kUniqueViolation)
+      throw;
+    ThrowError(sqlstate::kObjectInUse,
+               "cannot ALTER TABLE \"{}\" because a deferred check of constraint \"{}\" is pending",
+               table.name, constraint.name);
+  }
+}
+
 void DropMember(const SchemaChange& change, const Table& table, const Action& action) {
   ObjectDropper dropper(change, action.is_cascade);
   const bool is_column = action.kind == Kind::kDropColumn;
   if (is_column && table.FindColumn(action.name) >= 0) {
+    for (const Constraint& constraint : table.constraints) {
+      if (Contains(constraint.columns, table.FindColumn(action.name)))
+        RunPendingChecks(change, table, constraint);
+    }
     dropper.DropColumn(table.oid, table.FindColumn(action.name));
   } else if (!is_column && table.FindConstraint(action.name) != nullptr) {
+    RunPendingChecks(change, table, *table.FindConstraint(action.name));
     dropper.DropConstraint(table.oid, table.FindConstraint(action.name)->oid);
   } else {
     change.ThrowOrSkip(action.is_conditional,
@@ -176,10 +210,36 @@ void DropMember(const SchemaChange& change, const Table& table, const Action& ac
   }
 }
 
-void RunAction(const SchemaChange& change, const Table& table, const Action& action) {
+template <typename Relation>
+void ChangeStorageOptions(const Action& action, Relation& relation) {
+  if (action.kind == Kind::kSetOptions) return SetStorageOptions(action.options, relation);
+  ResetStorageOptions(action.options, relation.storage_options);
+}
+
+// ALTER TABLE accepts every kind of relation. ALTER VIEW, INDEX and SEQUENCE accept only their own.
+void RequireObjectKind(const ast::AlterTableStatement& statement, ast::ObjectKind actual_kind) {
+  if (statement.object_kind == ast::ObjectKind::kTable || statement.object_kind == actual_kind) return;
+  ThrowError(sqlstate::kWrongObjectType, "{} cannot be applied to relation \"{}\"", statement.command_tag,
+             statement.table.name);
+}
+
+void RunIndexAction(const SchemaChange& change, Oid table_oid, const Index& index, const Action& action) {
+  if (action.kind == Kind::kSetOwner) return RequireOwnerRole(change, action.name);
+  if (action.kind == Kind::kStorageHint) return;
+  if (action.kind != Kind::kSetOptions && action.kind != Kind::kResetOptions)
+    ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a table", index.name);
+  change.EditTable(table_oid,
+                   [&](Table& edited) { ChangeStorageOptions(action, GetByOid(edited.indexes, index.oid)); });
+}
+
+void RunAction(const SchemaChange& change, const Table& table, const Action& action, ActionQueue& queue) {
   if (action.kind == Kind::kSetOwner) return RequireOwnerRole(change, action.name);
   if (action.kind == Kind::kStorageHint) {
     if (!action.name.empty()) table.GetColumnIndex(action.name);
+    return;
+  }
+  if (action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions) {
+    change.EditTable(table.oid, [&](Table& edited) { ChangeStorageOptions(action, edited); });
     return;
   }
   if (table.kind == TableKind::kView &&
@@ -190,9 +250,14 @@ void RunAction(const SchemaChange& change, const Table& table, const Action& act
     ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   switch (action.kind) {
     case Kind::kAddColumn:
-      return AddColumn(change, table, action);
-    case Kind::kSetType:
-      return ChangeColumnType(change, table, action);
+      if (!AddColumn(change, table, action)) return;
+      // A column's constraint may name a column or a key that a later action adds.
+      for (ast::Constraint& constraint : action.column->constraints)
+        EnqueueAction({.kind = Kind::kAddConstraint, .constraint = &constraint}, queue);
+      return;
+    case Kind::kSetReplicaIdentity:
+      change.EditTable(table.oid, [&](Table& edited) { SetReplicaIdentity(action, edited); });
+      return;
     case Kind::kAddConstraint:
       return AddConstraint(change, table.oid, *action.constraint);
     case Kind::kAlterConstraint:
@@ -210,22 +275,36 @@ void RunAction(const SchemaChange& change, const Table& table, const Action& act
 
 void AlterTable(SchemaChange& change, const ast::AlterTableStatement& statement) {
   TableLockMode mode = TableLockMode::kShareUpdateExclusive;
-  std::vector<const Action*> actions;
-  for (const Action& action : statement.actions) {
-    mode = std::max(mode, GetLockMode(action));
-    actions.push_back(&action);
+  for (const Action& action : statement.actions) mode = std::max(mode, GetLockMode(action));
+  const Oid oid = change.LockRelation(statement.table, mode);
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  if (const auto [table, index] = catalog->FindIndex(oid); index != nullptr) {
+    RequireObjectKind(statement, ast::ObjectKind::kIndex);
+    for (const Action& action : statement.actions) RunIndexAction(change, table->oid, *index, action);
+    return;
   }
-  const bool only_hints = std::all_of(actions.begin(), actions.end(), [](const Action* action) {
-    return action->kind == Kind::kStorageHint || action->kind == Kind::kSetOwner;
-  });
-  const Oid index_oid = only_hints ? change.LockRelation(statement.table, mode) : 0;
-  if (change.GetCatalog()->FindIndex(index_oid).index != nullptr) return;
   const TablePointer table = change.OpenRelation(statement.table, mode, statement.if_exists);
   if (table == nullptr) return;
+  RequireObjectKind(statement, table->kind == TableKind::kView       ? ast::ObjectKind::kView
+                               : table->kind == TableKind::kSequence ? ast::ObjectKind::kSequence
+                                                                     : ast::ObjectKind::kTable);
 
-  std::stable_sort(actions.begin(), actions.end(),
-                   [](const Action* left, const Action* right) { return GetPass(*left) < GetPass(*right); });
-  for (const Action* action : actions) RunAction(change, *change.FindTable(table->oid), *action);
+  ColumnRetyper retyper(change, table);
+  ActionQueue queue;
+  for (const Action& action : statement.actions) {
+    if (action.kind == Kind::kSetType && table->kind == TableKind::kTable) {
+      retyper.AddAction(action);
+    } else {
+      EnqueueAction(action, queue);
+    }
+  }
+  const auto run_through = [&](Pass last_pass) {
+    while (!queue.empty() && queue.begin()->first <= last_pass)
+      RunAction(change, *change.FindTable(table->oid), queue.extract(queue.begin()).mapped(), queue);
+  };
+  run_through(Pass::kDrop);
+  retyper.Apply();
+  run_through(Pass::kRemaining);
 }
 
 }  // namespace tusker::sql

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
-#include "sql/ddl/constraints.h"
-#include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
-#include "sql/ddl/views.h"
 #include "sql/expression/compiled_expression.h"
-#include "sql/functions/cast.h"
 #include "sql/table/table_builder.h"
 #include "sql/types/stored.h"
 
@@ -27,115 +23,14 @@ Oid FindSerialType(const ast::TypeName& type) {
   return integer_type;
 }
 
+}  // namespace
+
 void RequireStorableType(std::string_view column_name, Oid type) {
   const Oid element_type = IsArrayType(type) ? GetElementType(type) : type;
   if (GetTypeCategory(element_type) != 'P' && element_type != oid::kUnknown) return;
   ThrowError(sqlstate::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column_name,
              FormatTypeName(type));
 }
-
-// Whether every value of `source` has the same stored form and meaning in `target`.
-bool IsWidening(Type source, Type target) {
-  const auto is_string = [](Oid type) { return type == oid::kText || type == oid::kVarchar; };
-  if (source == target) return true;
-  if (is_string(source.oid) && is_string(target.oid)) {
-    return target.typmod < 0 || (source.typmod >= 0 && source.typmod <= target.typmod);
-  }
-  return IsIntegerType(source.oid) && IsIntegerType(target.oid) &&
-         GetTypeLength(source.oid) <= GetTypeLength(target.oid);
-}
-
-void RequireTypeChangeable(const SchemaChange& change, const Table& table, int column_index) {
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  if (!FindDependentViews(*catalog, table.oid, column_index).empty()) {
-    ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used by a view or rule");
-  }
-  for (const Column& column : table.columns) {
-    if (Contains(FindReferences(*catalog, column.generation_expression).column_names,
-                 table.columns[column_index].name)) {
-      ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used by a generated column");
-    }
-  }
-}
-
-// Returns true if an index expression or predicate reads the column, so that its entries may change.
-bool RetypeIndexes(const SchemaChange& change, Table& definition, int column_index) {
-  const Column& column = definition.columns[column_index];
-  const auto reads_column = [&](const std::string& text) {
-    return Contains(FindReferences(*change.GetCatalog(), text).column_names, column.name);
-  };
-  bool is_read = false;
-  for (Index& index : definition.indexes) {
-    is_read |= reads_column(index.predicate);
-    for (IndexKey& key : index.keys) {
-      if (key.column_index == column_index) {
-        if (GetRepresentation(key.type_oid) != GetRepresentation(column.type_oid)) key.operator_class.clear();
-        key.type_oid = column.type_oid;
-      } else if (reads_column(key.expression)) {
-        is_read = true;
-        key.type_oid =
-            RebindExpression(change, key.expression, {ExpressionUsage::kIndexKey, &definition}).oid;
-      }
-      RequireComparable(change, key.type_oid);
-    }
-  }
-  return is_read;
-}
-
-void CheckDefaultFitsType(const SchemaChange& change, const Column& column) {
-  const BindContext context = change.MakeBindContext();
-  try {
-    BindColumnDefault(column, context, *MakeExpressionStatement(nullptr, context));
-  } catch (const Error& error) {
-    if (error.sqlstate != sqlstate::kDatatypeMismatch) throw;
-    ThrowError(sqlstate::kDatatypeMismatch,
-               "default for column \"{}\" cannot be cast automatically to type {}", column.name,
-               FormatTypeName(column.type_oid, &context.functions));
-  }
-}
-
-// Checks the constraints on both sides of a column whose type or values have changed.
-void RecheckConstraints(const SchemaChange& change, const Table& table, int column_index,
-                        bool has_new_values) {
-  const auto recheck = [&](const Table& child, const Constraint& constraint) {
-    if (constraint.kind == ConstraintKind::kForeignKey) {
-      CheckForeignKeyTypes(
-          change, child, constraint,
-          *change.LockTable(constraint.referenced_table_oid, TableLockMode::kAccessExclusive));
-    } else if (constraint.kind == ConstraintKind::kCheck) {
-      RebindExpression(change, constraint.check_expression, {ExpressionUsage::kCheck, &child});
-    }
-    if (has_new_values && constraint.is_validated) VerifyConstraint(change, child, constraint);
-  };
-  for (const Constraint& constraint : table.constraints) {
-    if (Contains(constraint.columns, column_index)) recheck(table, constraint);
-  }
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  for (const ForeignKeyReference& reference : catalog->GetReferences(table.oid)) {
-    const TablePointer child = change.LockTable(reference.table_oid, TableLockMode::kAccessExclusive);
-    const Constraint* constraint = child->FindConstraint(reference.constraint_oid);
-    if (constraint != nullptr && Contains(constraint->referenced_columns, column_index))
-      recheck(*child, *constraint);
-  }
-}
-
-// Rewrites the table with column `column_index` computed from the old row.
-TablePointer RewriteWithColumn(const SchemaChange& change, const Table& table, Table definition,
-                               int column_index, const BoundExpression& expression) {
-  ExecutionContext& context = change.GetContext();
-  memory::Arena code_arena;
-  const CompiledExpression* compiled = CompileExpression(expression, code_arena);
-  memory::Arena row_arena(context.accountant, memory::Consumer::kOperators);
-  return RewriteTable(change, table, std::move(definition),
-                      [&](std::span<const Value> old_row, std::span<Value> new_row) {
-                        row_arena.Reset();
-                        EvaluationState state{context.functions, &row_arena, old_row.data()};
-                        std::copy(old_row.begin(), old_row.end(), new_row.begin());
-                        new_row[column_index] = compiled->Evaluate(state);
-                      });
-}
-
-}  // namespace
 
 void AppendColumn(Table& table, Column column) {
   if (table.FindColumn(column.name) >= 0) {
@@ -218,12 +113,13 @@ Oid ResolveCollation(const SchemaChange& change, std::string_view name, Oid type
   ThrowNotSupported(fmt::format("the collation \"{}\"", name));
 }
 
-void AddColumn(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action) {
+bool AddColumn(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action) {
   const ast::ColumnDefinition& added = *action.column;
   if (table.FindColumn(added.name) >= 0) {
-    return change.ThrowOrSkip(
+    change.ThrowOrSkip(
         action.is_conditional, sqlstate::kDuplicateColumn,
         fmt::format("column \"{}\" of relation \"{}\" already exists", added.name, table.name));
+    return false;
   }
   Table definition = table;
   const int column_index = static_cast<int>(table.columns.size());
@@ -237,7 +133,7 @@ void AddColumn(const SchemaChange& change, const Table& table, const ast::AlterT
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(nullptr, context);
   const BoundExpression& initial_value = *BindColumnDefault(column, context, *statement);
   if (added.generated != nullptr || IsVolatile(initial_value)) {
-    RewriteWithColumn(change, table, std::move(definition), column_index, initial_value);
+    RewriteTable(change, table, std::move(definition), {{column_index, &initial_value}});
   } else {
     const Value value = EvaluateOnce(initial_value, context.functions, statement->arena);
     StoredBuffer buffer;
@@ -247,45 +143,7 @@ void AddColumn(const SchemaChange& change, const Table& table, const ast::AlterT
     const TablePointer altered = change.PutTable(std::move(definition));
     if (needs_empty_table) VerifyNotNull(change, *altered, column_index);
   }
-  for (const ast::Constraint& constraint : added.constraints) AddConstraint(change, table.oid, constraint);
-}
-
-void ChangeColumnType(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action) {
-  const int column_index = table.GetColumnIndex(action.name);
-  const Type old_type = table.columns[column_index].GetType();
-  const Type type = change.OpenType(action.column->type);
-  RequireStorableType(action.name, type.oid);
-  RequireTypeChangeable(change, table, column_index);
-
-  const BindContext context = change.MakeBindContext();
-  const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(&table, context);
-  std::string_view column_name = action.name;
-  const ast::Expression column_reference{.kind = ast::ExpressionKind::kColumn, .names = {&column_name, 1}};
-  const BoundExpression* transform =
-      BindExpression(action.expression != nullptr ? *action.expression : column_reference,
-                     {ExpressionUsage::kTransform, &table, 0, type, column_name}, context, *statement);
-  const BoundExpression* operand = transform;
-  while (operand->kind == ExpressionKind::kCast && IsWidening(operand->arguments[0]->type, operand->type)) {
-    operand = operand->arguments[0];
-  }
-  const bool keeps_values = operand->kind == ExpressionKind::kColumn &&
-                            static_cast<int>(operand->index) == column_index && IsWidening(old_type, type);
-
-  Table definition = table;
-  Column& column = definition.columns[column_index];
-  column.type_oid = type.oid;
-  column.typmod = type.typmod;
-  column.collation_oid = ResolveCollation(change, action.column->collation, type.oid);
-  if (column.identity != IdentityKind::kNone)
-    ChangeSequence(change, column.default_sequence_oid, {}, type.oid);
-  CheckDefaultFitsType(change, column);
-  const bool changes_entries = RetypeIndexes(change, definition, column_index) && old_type.oid != type.oid;
-  const TablePointer altered =
-      keeps_values && !changes_entries
-          ? change.PutTable(std::move(definition))
-          : RewriteWithColumn(change, table, std::move(definition), column_index, *transform);
-  if (!keeps_values) change.GetContext().catalog.Remove(CatalogChange::Kind::kStatistics, table.oid);
-  RecheckConstraints(change, *altered, column_index, !keeps_values);
+  return true;
 }
 
 void VerifyNotNull(const SchemaChange& change, const Table& table, int column_index) {

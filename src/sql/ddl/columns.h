@@ -21,9 +21,12 @@ void MakeIdentity(const SchemaChange& change, Table& table, int column_index, as
 // Returns the collation's OID, or 0 for an empty name or the default. Throws 0A000 unless it orders like "C".
 Oid ResolveCollation(const SchemaChange& change, std::string_view name, Oid type);
 
-// The actions of ALTER TABLE that may rewrite the table.
-void AddColumn(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action);
-void ChangeColumnType(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action);
+// Throws 42P16 for a pseudo-type, such as record.
+void RequireStorableType(std::string_view column_name, Oid type);
+
+// ALTER TABLE ... ADD COLUMN, without the constraints other than NOT NULL. May rewrite the table. Returns
+// false if IF NOT EXISTS skips it.
+bool AddColumn(const SchemaChange& change, const Table& table, const ast::AlterTableAction& action);
 
 // Throws 23502 if the column is NULL in some row.
 void VerifyNotNull(const SchemaChange& change, const Table& table, int column_index);

@@ -6,6 +6,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/functions/cast.h"
 #include "sql/table/deferrable_key.h"
@@ -51,6 +52,7 @@ Index MakeKeyIndex(const SchemaChange& change, const Table& table, const ast::Co
               .included_columns = ResolveIndexColumns(table, definition.included_columns),
 
               .is_nulls_not_distinct = definition.nulls_not_distinct};
+  SetStorageOptions(definition.storage_options, index);
   for (const std::string_view name : definition.columns) {
     const int column = table.FindColumn(name);
     if (column < 0) ThrowError(sqlstate::kUndefinedColumn, "column \"{}\" named in key does not exist", name);

@@ -6,6 +6,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/storage_options.h"
 #include "sql/ddl/views.h"
 #include "sql/executor/execution.h"
 #include "sql/table/query_locks.h"
@@ -25,18 +26,6 @@ std::optional<Table> StartTable(const SchemaChange& change, const ast::Qualified
   change.Lock(table.oid, TableLockMode::kAccessExclusive);
   table.tree_id = change.GetTransaction().CreateTree();
   return table;
-}
-
-// The options have no effect, but pg_dump hands them back to PostgreSQL.
-void CheckStorageOption(const ast::Option& option) {
-  constexpr std::string_view kPrefixes[] = {"fillfactor",         "autovacuum_", "vacuum_",
-                                            "log_autovacuum_",    "toast",       "parallel_workers",
-                                            "user_catalog_table", "oids"};
-  if (std::none_of(std::begin(kPrefixes), std::end(kPrefixes),
-                   [&](std::string_view prefix) { return option.name.starts_with(prefix); })) {
-    ThrowError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", option.name);
-  }
-  if (option.name == "oids" && GetBooleanOption(option)) ThrowNotSupported("a table WITH OIDS");
 }
 
 // For definitions that were copied from another table or from a query.
@@ -166,14 +155,10 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
   std::optional<Table> table =
       StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
   if (!table.has_value()) return;
-  if (statement.on_commit != ast::CreateTableStatement::OnCommit::kPreserveRows) {
+  if (statement.has_on_commit) {
     ThrowError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
   }
-  for (const ast::Option& option : statement.storage_options) {
-    CheckStorageOption(option);
-    table->storage_options.push_back(
-        fmt::format("{}={}", option.name, option.has_value ? option.value : "true"));
-  }
+  SetStorageOptions(statement.storage_options, *table);
   std::vector<LikeSource> sources;
   for (size_t position = 0; position <= statement.columns.size(); ++position) {
     for (const ast::LikeClause& clause : statement.like_clauses) {
@@ -212,6 +197,7 @@ std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatemen
   std::optional<Table> definition =
       StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
   if (!definition.has_value()) return "CREATE TABLE AS";
+  SetStorageOptions(statement.storage_options, *definition);
   AppendOutputColumns(*query, statement.column_names, *definition);
   LockReferencedObjects(change, *definition);
   const TablePointer table = change.PutTable(std::move(*definition));

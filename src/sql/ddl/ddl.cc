@@ -7,6 +7,7 @@ namespace tusker::sql {
 namespace {
 
 void CreateSchema(SchemaChange& change, const ast::CreateSchemaStatement& statement) {
+  RequireOwnerRole(change, statement.owner);
   if (!ClaimSchemaName(change, statement.name, statement.if_not_exists)) return;
   change.GetContext().catalog.PutSchema({.oid = change.AllocateOid(), .name = std::string(statement.name)});
 }

@@ -4,6 +4,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
 #include "sql/parser/parser.h"
@@ -37,6 +38,7 @@ IndexKey MakeKey(const SchemaChange& change, const Table& table, const ast::Inde
   } else {
     StoredExpression stored =
         StoreExpression(change, *element.expression, {ExpressionUsage::kIndexKey, &table});
+    RequireStorableType(InferColumnName(*element.expression), stored.type.oid);
     RequireComparable(change, stored.type.oid);
     key = element.expression->kind == ast::ExpressionKind::kColumn && stored.columns.size() == 1
               ? MakeColumnKey(change, table, stored.columns[0])
@@ -60,6 +62,7 @@ Index MakeIndex(const SchemaChange& change, const Table& table, const ast::Creat
               .is_nulls_not_distinct = statement.nulls_not_distinct};
   for (const ast::IndexElement& element : statement.elements)
     index.keys.push_back(MakeKey(change, table, element));
+  SetStorageOptions(statement.storage_options, index);
   if (statement.predicate != nullptr) {
     index.predicate =
         StoreExpression(change, *statement.predicate, {ExpressionUsage::kIndexPredicate, &table}).text;

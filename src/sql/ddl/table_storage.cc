@@ -1,6 +1,7 @@
 #include "sql/ddl/table_storage.h"
 
 #include "sql/catalog/table_access.h"
+#include "sql/expression/compiled_expression.h"
 
 namespace tusker::sql {
 namespace {
@@ -68,10 +69,24 @@ TablePointer EmptyTable(const SchemaChange& change, const Table& table) {
 }
 
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition,
-                          RowConverter convert) {
+                          const std::vector<ComputedColumn>& computed_columns) {
+  ExecutionContext& context = change.GetContext();
+  memory::Arena code_arena;
+  std::vector<const CompiledExpression*> expressions;
+  for (const ComputedColumn& column : computed_columns)
+    expressions.push_back(CompileExpression(*column.expression, code_arena));
+  memory::Arena row_arena(context.accountant, memory::Consumer::kOperators);
+  const auto convert = [&](std::span<const Value> old_row, std::span<Value> new_row) {
+    row_arena.Reset();
+    EvaluationState state{context.functions, &row_arena, old_row.data()};
+    for (size_t index = 0; index < old_row.size(); ++index)
+      new_row[index] = definition.columns[index].is_dropped ? Value::Null() : old_row[index];
+    for (size_t index = 0; index < expressions.size(); ++index)
+      new_row[computed_columns[index].column_index] = expressions[index]->Evaluate(state);
+  };
   for (Column& column : definition.columns) column.missing_value.reset();
-  return MoveRows(change, table, std::move(definition),
-                  [&](const Table& target) { ConvertRows(change.GetContext(), table, target, convert); });
+  return MoveRows(change, table, definition,
+                  [&](const Table& target) { ConvertRows(context, table, target, convert); });
 }
 
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition) {

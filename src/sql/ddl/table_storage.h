@@ -15,11 +15,16 @@ void ExcludeOlderSnapshots(const SchemaChange& change, Table& table);
 
 void DropTrees(const SchemaChange& change, const Table& table);
 
+struct ComputedColumn {
+  int column_index;
+  const BoundExpression* expression;  // Reads the old row.
+};
+
 // These require ACCESS EXCLUSIVE, and return the new descriptor.
 TablePointer EmptyTable(const SchemaChange& change, const Table& table);
 // Stores `definition`, an edited copy of `table`, and copies the rows into new trees.
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition,
-                          RowConverter convert);
+                          const std::vector<ComputedColumn>& computed_columns);
 // The same, for a `definition` with the same columns.
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition);
 

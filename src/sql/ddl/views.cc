@@ -131,7 +131,7 @@ ViewDefinition DefineView(const SchemaChange& change, const ast::Query& query,
     ViewDependency dependency{relation.table->oid, static_cast<int>(relation.table->columns.size())};
     for (ColumnId id = 0; id < statement.columns.size(); ++id) {
       const BoundColumn& column = statement.columns[id];
-      if (column.is_referenced && column.from != nullptr && column.from->table == relation.table) {
+      if (column.is_named && column.from != nullptr && column.from->table == relation.table) {
         dependency.used_columns.push_back(id - column.from->first_column);
       }
     }

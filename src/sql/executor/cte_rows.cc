@@ -115,21 +115,30 @@ CteRows::CteRows(ExecutionState& state, const CtePlan& plan)
     : state_(state),
       plan_(plan),
       correlation_(plan.outer_columns),
+      outer_row_(state, plan.outer_columns),
       rows_(state.GetContext().spill_space, state.GetAccountant()) {}
+
+// A suspended plan may keep pointers to outer values, and may resume under a later row with the same values.
+template <typename Action>
+void CteRows::RunWithOuterCopies(Action action) {
+  outer_row_.Save();
+  correlation_.LoadCopies(state_.GetSlots());
+  action();
+  outer_row_.Restore();
+}
 
 void CteRows::Open() {
   if (!correlation_.HasChanged(state_.GetSlots())) return;
   if (root_ == nullptr) root_ = state_.MakeOperator(*plan_.root);
   rows_.Clear();
   is_exhausted_ = false;
-  root_->Open();
-  // A suspended plan could keep pointers to the bytes of an outer row that is gone when it resumes.
-  if (!plan_.outer_columns.empty()) EnsureRow(std::numeric_limits<uint64_t>::max());
+  RunWithOuterCopies([&] { root_->Open(); });
+  if (plan_.is_eager) EnsureRow(std::numeric_limits<uint64_t>::max());
 }
 
 bool CteRows::EnsureRow(uint64_t row_index) {
   while (row_index >= rows_.GetRecordCount()) {
-    is_exhausted_ = is_exhausted_ || !root_->Next();
+    if (!is_exhausted_) RunWithOuterCopies([&] { is_exhausted_ = !root_->Next(); });
     if (is_exhausted_) return false;
     EncodeColumns(plan_.outputs, state_.GetSlots(), record_);
     rows_.Append(record_);

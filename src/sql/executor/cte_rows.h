@@ -22,10 +22,14 @@ class CteRows {
   RowStore* work_table = nullptr;  // Of a recursive CTE: the previous iteration's rows.
 
  private:
+  template <typename Action>
+  void RunWithOuterCopies(Action action);
+
   ExecutionState& state_;
   const CtePlan& plan_;
   Operator* root_ = nullptr;
   CorrelationTracker correlation_;
+  SlotBackup outer_row_;
   RowStore rows_;
   std::string record_;
   bool is_exhausted_ = false;

@@ -143,8 +143,10 @@ const Value* ExecutionState::Next() {
 }
 
 void ExecutionState::Complete() {
-  for (const CtePlan* cte : tree_.ctes) {
-    if (cte->cte->query->modification != nullptr) GetCte(*cte).RunToEnd();
+  // PostgreSQL's order, last to first, which decides between two changes of one row.
+  for (size_t index = tree_.ctes.size(); index-- > 0;) {
+    const CtePlan& cte = *tree_.ctes[index];
+    if (cte.cte->query->modification != nullptr) GetCte(cte).RunToEnd();
   }
   for (TableWriter* writer : writers_) writer->Finish();
   DestroyObjects();

@@ -8,6 +8,8 @@ namespace {
 
 using transaction::RowStatus;
 
+constexpr SqlState kTriggeredDataChangeViolation{"27000"};
+
 // An INSERT that is expected to have this many rows writes them in sorted batches.
 constexpr double kMinBatchedRowCount = 500;
 
@@ -87,9 +89,23 @@ class ModifyOperator : public Operator {
     return *writer_;
   }
 
-  void Update(std::string_view key, transaction::RowView old_row, const Assignments& assignments) {
+  // Returns false if nothing was written.
+  bool Update(std::string_view key, transaction::RowView old_row, const Assignments& assignments) {
     Assign(assignments);
+    if (IsLockedVersionObsolete(key)) return false;
     GetWriter().Update(key, old_row, row_, assignments.column_indexes);
+    return true;
+  }
+
+  // Evaluating an expression may have changed the row since it was locked. Writing from the locked version
+  // would then restore a deleted row or leave index entries behind. As in PostgreSQL, the first change wins.
+  bool IsLockedVersionObsolete(std::string_view key) {
+    if (!node_.may_run_modifying_cte && !node_.may_call_volatile_function) return false;
+    if (!state_.GetTransaction().IsWrittenByCurrentStatement(node_.modification->target->table->tree_id, key))
+      return false;
+    if (node_.may_run_modifying_cte) return true;
+    ThrowError(kTriggeredDataChangeViolation,
+               "the row to be changed was already modified by a function that the statement called");
   }
 
   // Every expression sees the old row.
@@ -157,8 +173,7 @@ class InsertOperator final : public ModifyOperator {
       std::copy(row_.begin(), row_.end(), slots_ + on_conflict_->first_excluded_column);
       LoadFields(node_.conflict_loads, existing->row, slots_);
       if (!state_.Test(node_.conflict_condition, arena_)) return false;
-      Update(existing->key, existing->row, node_.conflict_assignments);
-      break;
+      return Update(existing->key, existing->row, node_.conflict_assignments);
     }
     return true;
   }
@@ -177,21 +192,28 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
   void Open() override { input_.Open(); }
 
   bool Next() override {
-    if (!input_.Next()) return false;
-    arena_.Reset();
-    if (node_.modification->kind == ModificationKind::kUpdate) {
-      const bool replies_early = node_.can_reply_early && CanUpdateDurableVersion();
-      Update(input_.GetKey(0), input_.GetRow(0), node_.assignments);
-      if (replies_early)
-        state_.GetTransaction().ReplyEarly(state_.GetContext().catalog.GetLatestVersionLsn());
-    } else {
-      GetWriter().Delete(input_.GetKey(0), input_.GetRow(0));
-    }
+    do {
+      if (!input_.Next()) return false;
+      arena_.Reset();
+    } while (!(node_.modification->kind == ModificationKind::kUpdate ? UpdateRow() : DeleteRow()));
     CountRow();
     return true;
   }
 
  private:
+  bool UpdateRow() {
+    const bool replies_early = node_.can_reply_early && CanUpdateDurableVersion();
+    if (!Update(input_.GetKey(0), input_.GetRow(0), node_.assignments)) return false;
+    if (replies_early) state_.GetTransaction().ReplyEarly(state_.GetContext().catalog.GetLatestVersionLsn());
+    return true;
+  }
+
+  bool DeleteRow() {
+    if (IsLockedVersionObsolete(input_.GetKey(0))) return false;
+    GetWriter().Delete(input_.GetKey(0), input_.GetRow(0));
+    return true;
+  }
+
   // Whether the statement would also update the row, without an error, if the commits that its reply has to
   // wait for were lost.
   bool CanUpdateDurableVersion() {

@@ -71,6 +71,9 @@ class CorrelationTracker {
     return true;
   }
 
+  // Points the outer slots to copies of their values, which are valid until HasChanged returns true.
+  void LoadCopies(Value* slots) const { DecodeColumns(outer_columns_, previous_.data(), slots); }
+
  private:
   ColumnList outer_columns_;
   bool is_known_ = false;

@@ -1,11 +1,13 @@
 #include "sql/executor/window_frame.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/error.h"
 #include "sql/functions/function.h"
 #include "sql/types/compare.h"
 #include "sql/types/format.h"
+#include "sql/types/numeric.h"
 
 namespace tusker::sql {
 namespace {
@@ -14,6 +16,11 @@ namespace {
 constexpr int64_t kMaxOffset = int64_t{1} << 60;
 // Reading a few rows ahead saves switching the slots between the input and the stored rows.
 constexpr int64_t kReadAheadCount = 16;
+
+bool IsNotANumber(Oid type, Value value) {
+  return type == oid::kNumeric ? GetNumericKind(value) == NumericKind::kNan
+                               : type == oid::kFloat8 && std::isnan(value.GetFloat());
+}
 
 }  // namespace
 
@@ -44,8 +51,10 @@ void WindowPartition::EvaluateOffset(Edge& edge, std::string_view name) {
   if (offset.IsNull()) ThrowError(sqlstate::kNullValueNotAllowed, "frame {} offset must not be null", name);
   const Oid type = edge.plan.offset.bound->type.oid;
   if (CompareValues(GetRepresentation(type), offset,
-                    ParseText(type, "0", state_.GetContext().functions, arena_)) < 0) {
-    ThrowError(sqlstate::kInvalidPrecedingOrFollowingSize, "frame {} offset must not be negative", name);
+                    ParseText(type, "0", state_.GetContext().functions, arena_)) < 0 ||
+      IsNotANumber(type, offset)) {
+    ThrowError(sqlstate::kInvalidPrecedingOrFollowingSize, "frame {} offset must not be negative or NaN",
+               name);
   }
   if (node_.window->frame_mode == FrameMode::kRange) return;
   edge.offset = std::min(offset.GetInteger(), kMaxOffset) *
@@ -152,10 +161,15 @@ void WindowPartition::MoveRangeEdge(Edge& edge, bool is_end) {
     return;
   }
   arena_.Reset();
-  const Value limit = state_.Evaluate(edge.plan.range_limit, arena_).CopyTo(arena_);
+  Value limit = state_.Evaluate(edge.plan.range_limit, arena_).CopyTo(arena_);
+  const bool is_upper_limit = is_end != key.order.is_descending;
+  const Oid limit_type = edge.plan.range_limit.bound->type.oid;
+  // Infinity minus an infinite offset excludes no number.
+  if (IsNotANumber(limit_type, limit) && !IsNotANumber(limit_type, key_slot))
+    limit = ParseText(limit_type, is_upper_limit ? "Infinity" : "-Infinity", state_.GetContext().functions,
+                      arena_);
   // The start passes the rows before the limit, and the end passes all that are not after it.
-  const Function* comparison =
-      is_end != key.order.is_descending ? edge.plan.edge->range_greater : edge.plan.edge->range_less;
+  const Function* comparison = is_upper_limit ? edge.plan.edge->range_greater : edge.plan.edge->range_less;
   const Type types[] = {node_.window->order_by[0].expression->type, edge.plan.range_limit.bound->type};
   for (; HasRow(edge.position); ++edge.position) {
     LoadRow(edge.reader, edge.position);

@@ -34,6 +34,7 @@ struct Constraint {
   NameList included_columns;
   bool nulls_not_distinct = false;
   std::string_view using_index;
+  std::span<Option> storage_options;
 
   // kForeignKey.
   QualifiedName referenced_table;
@@ -71,10 +72,9 @@ struct LikeClause {
 };
 
 struct CreateTableStatement : StatementOf<StatementKind::kCreateTable> {
-  enum class OnCommit : uint8_t { kPreserveRows, kDeleteRows, kDrop };
   QualifiedName table;
   Persistence persistence = Persistence::kPermanent;
-  OnCommit on_commit = OnCommit::kPreserveRows;
+  bool has_on_commit = false;
   bool if_not_exists = false;
   std::span<ColumnDefinition> columns;
   std::span<Constraint> constraints;  // Of columns and of the table, in the order written.
@@ -90,6 +90,7 @@ struct CreateTableAsStatement : StatementOf<StatementKind::kCreateTableAs> {
   NameList column_names;
   Query* query = nullptr;
   bool with_data = true;
+  std::span<Option> storage_options;
 };
 
 struct CreateIndexStatement : StatementOf<StatementKind::kCreateIndex> {
@@ -116,6 +117,7 @@ struct CreateViewStatement : StatementOf<StatementKind::kCreateView> {
 
 struct CreateSchemaStatement : StatementOf<StatementKind::kCreateSchema> {
   std::string_view name;
+  std::string_view owner;  // AUTHORIZATION. Empty for CURRENT_USER.
   bool if_not_exists = false;
 };
 
@@ -166,8 +168,11 @@ struct AlterTableAction {
     kValidateConstraint,  // `name`.
     kDropConstraint,      // `name`; `is_conditional`, `is_cascade`.
     kSetOwner,            // `name` is the role; empty for CURRENT_USER.
-    // A physical hint that cannot change a result: storage options, SET STATISTICS, SET STORAGE, CLUSTER ON,
-    // SET LOGGED, REPLICA IDENTITY. `name` is the column, if it has one.
+    kSetOptions,          // `options`.
+    kResetOptions,        // `options`.
+    kSetReplicaIdentity,  // `replica_identity`; `name` is the index of USING INDEX.
+    // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, CLUSTER ON, SET LOGGED.
+    // `name` is the column, if it has one.
     kStorageHint,
   };
   Kind kind = Kind::kStorageHint;
@@ -175,6 +180,7 @@ struct AlterTableAction {
   bool is_conditional = false;  // IF EXISTS or IF NOT EXISTS.
   bool is_cascade = false;
   Identity identity = Identity::kNone;
+  char replica_identity = 0;  // As in pg_class.relreplident.
   ColumnDefinition* column = nullptr;
   Constraint* constraint = nullptr;
   Expression* expression = nullptr;

@@ -119,6 +119,7 @@ enum class ExpressionKind : uint8_t {
 struct Expression {
   ExpressionKind kind = ExpressionKind::kNull;
   bool is_negated = false;
+  uint8_t variadic_position = 0;  // kCall: where the elements of VARIADIC ARRAY[...] start, from 1; or 0.
   int location = -1;
   ExpressionList arguments;
   NameList names;

@@ -98,6 +98,7 @@ ast::Constraint Converter::ConvertConstraint(const Constraint& raw) {
       constraint.included_columns = ConvertNames(raw.including);
       constraint.nulls_not_distinct = raw.nulls_not_distinct;
       constraint.using_index = CopyString(raw.indexname);
+      constraint.storage_options = ConvertOptions(raw.options);
       break;
     case CONSTR_FOREIGN:
       constraint.kind = ast::ConstraintKind::kForeignKey;
@@ -183,9 +184,7 @@ ast::Statement* Converter::ConvertCreateTable(const CreateStmt& raw) {
   statement->persistence = GetPersistence(*raw.relation);
   statement->if_not_exists = raw.if_not_exists;
   statement->storage_options = ConvertOptions(raw.options);
-  using OnCommit = ast::CreateTableStatement::OnCommit;
-  if (raw.oncommit == ONCOMMIT_DELETE_ROWS) statement->on_commit = OnCommit::kDeleteRows;
-  if (raw.oncommit == ONCOMMIT_DROP) statement->on_commit = OnCommit::kDrop;
+  statement->has_on_commit = raw.oncommit != ONCOMMIT_NOOP;
 
   std::vector<ast::ColumnDefinition> columns;
   std::vector<ast::Constraint> constraints;
@@ -225,6 +224,7 @@ ast::Statement* Converter::ConvertCreateTableAs(const IntoClause& into, ast::Que
   statement->column_names = ConvertNames(into.colNames);
   statement->query = query;
   statement->with_data = !into.skipData;
+  statement->storage_options = ConvertOptions(into.options);
   return statement;
 }
 
@@ -350,11 +350,16 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
     case AT_SetLogged:
     case AT_SetUnLogged:
     case AT_DropOids:
-    case AT_SetRelOptions:
-    case AT_ResetRelOptions:
-    case AT_ReplicaIdentity:
       action.name = {};
       return with_kind(Kind::kStorageHint);
+    case AT_SetRelOptions:
+    case AT_ResetRelOptions:
+      action.options = ConvertOptions(&CastNode<List>(raw.def));
+      return with_kind(raw.subtype == AT_SetRelOptions ? Kind::kSetOptions : Kind::kResetOptions);
+    case AT_ReplicaIdentity:
+      action.replica_identity = CastNode<ReplicaIdentityStmt>(raw.def).identity_type;
+      action.name = CopyString(CastNode<ReplicaIdentityStmt>(raw.def).name);
+      return with_kind(Kind::kSetReplicaIdentity);
     case AT_AttachPartition:
     case AT_DetachPartition:
     case AT_DetachPartitionFinalize:
@@ -496,6 +501,7 @@ ast::Statement* Converter::ConvertSchemaChange(const Node* node) {
       if (raw.schemaname == nullptr) RefuseFeature("CREATE SCHEMA without a name");
       auto* statement = NewStatement<ast::CreateSchemaStatement>("CREATE SCHEMA");
       statement->name = CopyString(raw.schemaname);
+      if (raw.authrole != nullptr) statement->owner = CopyString(raw.authrole->rolename);
       statement->if_not_exists = raw.if_not_exists;
       return statement;
     }

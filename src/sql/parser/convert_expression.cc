@@ -241,7 +241,10 @@ ast::Expression* Converter::ConvertCall(const FuncCall& raw) {
   ast::Expression* call = NewExpression(Kind::kCall, raw.location);
   call->names = ConvertNames(raw.funcname);
   call->arguments = ConvertExpressions(raw.args);
-  if (raw.func_variadic) call->arguments = SpreadVariadicArgument(call->arguments);
+  if (raw.func_variadic) {
+    call->variadic_position = static_cast<uint8_t>(std::min<size_t>(call->arguments.size(), UINT8_MAX));
+    call->arguments = SpreadVariadicArgument(call->arguments);
+  }
   call->call = nullptr;
   if (raw.agg_star || raw.agg_distinct || raw.agg_order != nullptr || raw.agg_filter != nullptr ||
       raw.over != nullptr) {

@@ -203,7 +203,14 @@ std::span<ast::Assignment> Converter::ConvertAssignments(const List* list) {
     const auto& reference = CastNode<MultiAssignRef>(raw->val);
     if (reference.colno == 1) shared_source = ConvertExpression(reference.source);
     TUSKER_CHECK(shared_source != nullptr);
-    if (shared_source->kind == ast::ExpressionKind::kScalarSubquery) {
+    const bool is_row_with_star =
+        shared_source->kind == ast::ExpressionKind::kRow &&
+        std::any_of(shared_source->arguments.begin(), shared_source->arguments.end(),
+                    [](const ast::Expression* field) {
+                      return field->kind == ast::ExpressionKind::kStar ||
+                             (field->kind == ast::ExpressionKind::kField && field->text.empty());
+                    });
+    if (shared_source->kind == ast::ExpressionKind::kScalarSubquery || is_row_with_star) {
       assignment.value = shared_source;
       assignment.source_index = reference.colno - 1;
       assignment.source_count = reference.ncolumns;

@@ -114,6 +114,8 @@ std::span<ast::Option> Converter::ConvertOptions(const List* list) {
     ast::Option option{.name = CopyString(raw->defname),
                        .has_value = raw->arg != nullptr,
                        .location = GetLocation(raw->location)};
+    if (raw->defnamespace != nullptr)
+      option.name = arena_.Copy(fmt::format("{}.{}", raw->defnamespace, option.name));
     if (raw->arg == nullptr) return option;
     if (IsA(raw->arg, List)) {
       option.names = ConvertNames(&CastNode<List>(raw->arg));

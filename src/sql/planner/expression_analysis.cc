@@ -197,6 +197,9 @@ bool ImpliesPredicate(PlanningContext& context, BoundExpression* condition, Boun
   if (MatchesIndexExpression(context, condition, predicate)) return true;
   const auto is_implied = [&](BoundExpression* part) { return ImpliesPredicate(context, condition, part); };
   const auto implies = [&](BoundExpression* part) { return ImpliesPredicate(context, part, predicate); };
+  if (predicate->kind == ExpressionKind::kAnd) {
+    return std::all_of(predicate->arguments.begin(), predicate->arguments.end(), is_implied);
+  }
   if (condition->kind == ExpressionKind::kOr) {
     return std::all_of(condition->arguments.begin(), condition->arguments.end(), implies);
   }

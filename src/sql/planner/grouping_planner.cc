@@ -167,7 +167,8 @@ OrderedPlan PlanGrouping(PlanningContext& context, BoundQuery& query, const Join
     calls.push_back(MakeAggregateCall(context, aggregate));
   OrderedPlan plan;
   if (query.group_keys.empty()) {
-    PlanNode* input = TryPlanExtremeRows(context, group, calls);
+    // Without keys or aggregates, the only group does not depend on the input.
+    PlanNode* input = calls.empty() ? MakeSingleRow(context) : TryPlanExtremeRows(context, group, calls);
     if (input == nullptr) input = BuildJoinPlan(context, ChooseJoinPlan(context, group, {}));
     plan = {AddAggregate(context, input, {}, calls, /*is_hashed=*/false, 1), true};
   } else {

@@ -359,15 +359,18 @@ class GroupBuilder {
     io::CheckStackDepth();
     ReduceOuterJoins(group, conditions);
     PropagateConstants(context_, group);
-    bool has_inner_item = false;
     for (JoinItem& item : group.items) {
-      has_inner_item |= item.type == JoinType::kInner;
       ColumnSet other_columns = group.columns;
       other_columns.Remove(item.columns);
       if (item.group != nullptr) {
+        // A lateral subquery runs for each outer row anyway. With the join conditions inside, it can use an
+        // index or a hash table.
+        const bool has_lateral_subquery =
+            std::any_of(item.group->items.begin(), item.group->items.end(), [&](const JoinItem& nested) {
+              return nested.subquery != nullptr && nested.outer_columns.Intersects(other_columns);
+            });
         std::erase_if(item.conditions, [&](BoundExpression* condition) {
-          const bool is_local = !other_columns.IsUsedBy(*condition);
-          if (!is_local) return false;
+          if (!has_lateral_subquery && other_columns.IsUsedBy(*condition)) return false;
           item.group->conjuncts.push_back(condition);
           item.outer_columns.AddColumnsOf(*condition);
           return true;
@@ -378,6 +381,9 @@ class GroupBuilder {
       if (item.plan != nullptr && item.plan->kind == PlanKind::kVirtualScan) RestrictVirtualScan(group, item);
       if (item.subquery == nullptr) continue;
       const BoundExpression* lookup = FindLookupCondition(context_, group, item);
+      for (const JoinItem& other : group.items) {
+        if (item.outer_columns.Intersects(other.columns)) other_columns.Remove(other.columns);
+      }
       std::erase_if(group.conjuncts, [&](BoundExpression* conjunct) {
         const bool is_pushed = item.columns.IsUsedBy(*conjunct) &&
                                (!other_columns.IsUsedBy(*conjunct) || conjunct == lookup) &&
@@ -388,7 +394,11 @@ class GroupBuilder {
       item.outer_columns.Remove(item.columns);
       item.plan = PlanSubqueryItem(context_, *std::exchange(item.subquery, nullptr));
     }
-    if (!has_inner_item) AddItem(group, {.plan = MakeSingleRow(context_)});
+    const auto can_be_first = [&](const JoinItem& item) {
+      return item.type == JoinType::kInner && !item.outer_columns.Intersects(group.columns);
+    };
+    if (std::none_of(group.items.begin(), group.items.end(), can_be_first))
+      AddItem(group, {.plan = MakeSingleRow(context_)});
   }
 
   PlanningContext& context_;

@@ -88,7 +88,9 @@ class PlanCompiler {
 
   void CompileCte(CtePlan& cte) {
     if (std::exchange(cte.is_compiled, true)) return;
+    const int earlier_scan_count = shared_correlated_scan_count_;
     cte.outer_columns = CompileRoot(cte.root, cte.outputs, !cte.cte->query->outer_columns.empty());
+    cte.is_eager = !cte.outer_columns.empty() && shared_correlated_scan_count_ > earlier_scan_count;
   }
 
   ColumnList ToList(const ColumnSet& columns) { return context_.CopyArray(columns.ToVector()); }
@@ -232,6 +234,8 @@ class PlanCompiler {
     } else {
       CompileCte(*node.cte);
       used.Add(node.cte->outer_columns);
+      if (!node.cte->outer_columns.empty() && node.cte->cte->reference_count > 1)
+        ++shared_correlated_scan_count_;
     }
     Footprint footprint;
     footprint.written.AddRange(node.from->first_column, node.from->column_count);
@@ -390,10 +394,27 @@ class PlanCompiler {
            });
   }
 
+  void FindInterveningWriters(ModifyNode& node) const {
+    const bool has_modifying_cte =
+        std::any_of(context_.ctes.begin(), context_.ctes.end(), [](const CtePlan* cte) {
+          return cte->cte->query->modification != nullptr && cte->cte->reference_count > 0;
+        });
+    const auto inspect = [&](const PlanExpression& expression) {
+      if (expression.bound == nullptr) return;
+      node.may_run_modifying_cte |= has_modifying_cte && ContainsExpression(*expression.bound, IsSubquery);
+      node.may_call_volatile_function |= IsVolatile(*expression.bound);
+    };
+    for (const Assignments* assignments : {&node.assignments, &node.conflict_assignments})
+      std::for_each(assignments->values.begin(), assignments->values.end(), inspect);
+    inspect(node.conflict_condition);
+    inspect(node.locks.recheck);
+  }
+
   Footprint VisitModify(ModifyNode& node, const ColumnSet& needed, ColumnSet& used) {
     const BoundModification& modification = *node.modification;
     const BoundFrom& target = *modification.target;
     const bool is_repeated = node.inputs[0]->estimate.row_count > 1;
+    FindInterveningWriters(node);
     CompileExpressions(node.assignments.values, used, is_repeated);
     if (modification.kind != ModificationKind::kInsert) {
       Footprint footprint = VisitLockedInput(node, node.locks, needed, used);
@@ -415,7 +436,8 @@ class PlanCompiler {
   ExpressionCompiler expressions_;
   std::vector<const ScanNode*> scans_;
   uint32_t node_count_ = 0;
-  bool is_reopened_ = false;  // The current subtree may be opened many times in one execution.
+  int shared_correlated_scan_count_ = 0;  // Of CTEs with outer columns and several readers.
+  bool is_reopened_ = false;              // The current subtree may be opened many times in one execution.
 };
 
 }  // namespace

@@ -172,6 +172,8 @@ struct CtePlan {
   // on an outer column.
   ColumnId iteration_column = kNoColumn;
   ColumnList outer_columns;  // Compiled.
+  // Compiled. It reads a correlated CTE that another reader may restart, so it cannot stay suspended.
+  bool is_eager = false;
   bool is_compiled = false;
 };
 
@@ -361,6 +363,9 @@ struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   // Compiled. The whole statement is an UPDATE of one key without RETURNING, and its reply is a function of
   // that row alone. See Transaction::ReplyEarly.
   bool can_reply_early = false;
+  // Compiled. What else may write a row between its lock and its change, while expressions are evaluated.
+  bool may_run_modifying_cte = false;
+  bool may_call_volatile_function = false;
   Assignments assignments;
   RowLocks locks;  // UPDATE and DELETE.
   Assignments conflict_assignments;

@@ -22,22 +22,6 @@ double GetTableRowCount(PlanningContext& context, const Table& table) {
   return row_count;
 }
 
-BoundExpression* BindIndexExpression(PlanningContext& context, const BoundFrom& from, std::string_view text,
-                                     ExpressionUsage usage) {
-  // Binding marks columns as referenced, which would hide that an index covers the query.
-  std::vector<bool> was_referenced(from.column_count);
-  for (uint32_t index = 0; index < from.column_count; ++index) {
-    was_referenced[index] = context.statement.columns[from.first_column + index].is_referenced;
-  }
-  BoundExpression* expression =
-      BindExpression(text, {.usage = usage, .table = from.table, .first_column = from.first_column},
-                     context.bind_context, context.statement);
-  for (uint32_t index = 0; index < from.column_count; ++index) {
-    context.statement.columns[from.first_column + index].is_referenced = was_referenced[index];
-  }
-  return Simplify(context, expression);
-}
-
 IndexSource MakeIndexSource(PlanningContext& context, const BoundFrom& from, const Index& index) {
   IndexSource source{&index};
   const auto add_keys = [&](const Index& keyed_index, bool is_part_of_key) {
@@ -48,8 +32,8 @@ IndexSource MakeIndexSource(PlanningContext& context, const BoundFrom& from, con
       }
       if (!is_part_of_key) continue;
       source.parts.push_back({key.column_index >= 0 ? context.MakeColumnReference(column)
-                                                    : BindIndexExpression(context, from, key.expression,
-                                                                          ExpressionUsage::kIndexKey),
+                                                    : context.BindIndexExpression(from, key.expression,
+                                                                                  ExpressionUsage::kIndexKey),
                               GetKeyOrder(key)});
     }
   };
@@ -61,13 +45,29 @@ IndexSource MakeIndexSource(PlanningContext& context, const BoundFrom& from, con
   for (const int column_index : index.included_columns)
     source.stored_columns.Add(from.first_column + column_index);
   if (!index.predicate.empty()) {
-    SplitConjuncts(BindIndexExpression(context, from, index.predicate, ExpressionUsage::kIndexPredicate),
+    SplitConjuncts(context.BindIndexExpression(from, index.predicate, ExpressionUsage::kIndexPredicate),
                    source.predicate);
   }
   return source;
 }
 
 }  // namespace
+
+BoundExpression* PlanningContext::BindIndexExpression(const BoundFrom& from, std::string_view text,
+                                                      ExpressionUsage usage) {
+  // Binding marks columns as referenced, which would hide that an index covers the query.
+  std::vector<bool> was_referenced(from.column_count);
+  for (uint32_t index = 0; index < from.column_count; ++index) {
+    was_referenced[index] = statement.columns[from.first_column + index].is_referenced;
+  }
+  BoundExpression* expression =
+      BindExpression(text, {.usage = usage, .table = from.table, .first_column = from.first_column},
+                     bind_context, statement);
+  for (uint32_t index = 0; index < from.column_count; ++index) {
+    statement.columns[from.first_column + index].is_referenced = was_referenced[index];
+  }
+  return Simplify(*this, expression);
+}
 
 const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
   if (const auto known = table_sources.find(&from); known != table_sources.end()) return *known->second;

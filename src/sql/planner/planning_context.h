@@ -75,6 +75,8 @@ struct PlanningContext {
   std::vector<CtePlan*> ctes;
 
   const TableSource& GetTableSource(const BoundFrom& from);
+  // A stored index key or predicate over the columns of `from`, simplified.
+  BoundExpression* BindIndexExpression(const BoundFrom& from, std::string_view text, ExpressionUsage usage);
   // The stored table of which `column` is a column or a copy, or null. Sets `column_index`.
   const TableSource* FindOrigin(ColumnId column, size_t& column_index) const;
 

@@ -1,5 +1,6 @@
 #include "sql/planner/query_planner.h"
 
+#include "common/error.h"
 #include "io/fiber.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/planner/expression_analysis.h"
@@ -29,6 +30,24 @@ Assignments MakeAssignments(PlanningContext& context, std::span<const BoundAssig
   return {context.CopyArray(column_indexes), SimplifyAll(context, values)};
 }
 
+void RemoveUnimpliedArbiters(PlanningContext& context, const BoundFrom& target, BoundOnConflict& conflict) {
+  if (!conflict.has_target) return;
+  BoundExpression* condition = Simplify(context, conflict.index_predicate);
+  const auto end =
+      std::remove_if(conflict.arbiters.begin(), conflict.arbiters.end(), [&](const Index* index) {
+        return !index->predicate.empty() &&
+               (condition == nullptr ||
+                !ImpliesPredicate(
+                    context, condition,
+                    context.BindIndexExpression(target, index->predicate, ExpressionUsage::kIndexPredicate)));
+      });
+  conflict.arbiters = {conflict.arbiters.begin(), end};
+  if (conflict.arbiters.empty()) {
+    ThrowError(sqlstate::kInvalidColumnReference,
+               "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+}
+
 PlanNode* PlanModification(PlanningContext& context, const BoundQuery& query, const JoinGroup& group) {
   const BoundModification& modification = *query.modification;
   auto* node = context.MakeNode<ModifyNode>({BuildJoinPlan(context, ChooseJoinPlan(context, group, {}))});
@@ -42,6 +61,7 @@ PlanNode* PlanModification(PlanningContext& context, const BoundQuery& query, co
                                       : transaction::RowLockMode::kNoKeyUpdate;
   }
   if (modification.on_conflict != nullptr) {
+    RemoveUnimpliedArbiters(context, *modification.target, *modification.on_conflict);
     node->conflict_assignments = MakeAssignments(context, modification.on_conflict->assignments);
     node->conflict_condition.bound = Simplify(context, modification.on_conflict->condition);
   }
@@ -66,8 +86,9 @@ class ClausePlanner {
     PlanInput(group, row_limit);
     if (query_.is_distinct) RemoveDuplicates();
     const bool has_locks = !group.locked_tables.empty();
-    if (!is_ordered_ && !query_.order_by.empty()) Sort(/*is_limited=*/!has_locks);
+    if (!is_ordered_ && !query_.order_by.empty()) Sort(/*is_limited=*/!has_locks && !query_.defers_set_calls);
     if (query_.distinct_on_count > 0) KeepFirstOfAdjacentRows(query_.distinct_on_count);
+    if (query_.defers_set_calls) node_ = MakeSetCalls(context_, node_, query_.set_calls);
     if (has_locks) LockRows(group);
 
     QueryPlan plan;
@@ -119,13 +140,14 @@ class ClausePlanner {
       goal = {order, can_stop_early ? row_limit : cost::kNoRowLimit};
     }
     const auto is_volatile = [](const BoundSortKey& key) { return IsVolatile(*key.expression); };
-    if (!query_.set_calls.empty() || std::any_of(order.begin(), order.end(), is_volatile)) goal = {};
+    const bool expands_sets = !query_.set_calls.empty() && !query_.defers_set_calls;
+    if (expands_sets || std::any_of(order.begin(), order.end(), is_volatile)) goal = {};
 
     const OrderedPlan plan =
         query_.is_grouped ? PlanGrouping(context_, query_, group, goal) : PlanJoins(group, goal);
     if (!plan.is_ordered || goal.order.empty()) order.clear();
     node_ = PlanWindows(context_, query_, plan.node, order);
-    if (!query_.set_calls.empty()) node_ = MakeSetCalls(context_, node_, query_.set_calls);
+    if (expands_sets) node_ = MakeSetCalls(context_, node_, query_.set_calls);
     is_ordered_ = SatisfiesOrder(order, output_order);
   }
 

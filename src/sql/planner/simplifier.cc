@@ -26,6 +26,10 @@ bool IsImmutable(const Function* function) {
   return function == nullptr || function->volatility == Volatility::kImmutable;
 }
 
+bool IsNullConstant(const BoundExpression* expression) {
+  return expression->kind == ExpressionKind::kConstant && expression->value.IsNull();
+}
+
 bool IsFoldable(const BoundExpression& expression) {
   for (const BoundExpression* argument : expression.arguments) {
     if (argument->kind != ExpressionKind::kConstant) return false;
@@ -70,6 +74,10 @@ class Simplifier {
     ExpressionList arguments;
     for (BoundExpression* argument : expression->arguments) arguments.push_back(Visit(argument));
     if (IsSubquery(*expression)) return VisitSubquery(*expression, arguments);
+    if (expression->kind == ExpressionKind::kFunction && expression->function->is_strict &&
+        std::any_of(arguments.begin(), arguments.end(), IsNullConstant)) {
+      return MakeConstant(context_.arena, expression->type, Value::Null());
+    }
     if (expression->kind == ExpressionKind::kNot) {
       if (BoundExpression* negation = TryNegate(*arguments[0])) return negation;
     }

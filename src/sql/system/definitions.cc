@@ -101,6 +101,13 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
                             : FormatQualifiedName(catalog_, table.schema_oid, table.name),
                   fmt::join(keys, ", "), FormatIncludeClause(table, index),
                   index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
+  std::vector<std::string> options;
+  for (const std::string_view option : index.storage_options) {
+    const size_t name_bytes = option.find('=');
+    options.push_back(
+        fmt::format("{}={}", option.substr(0, name_bytes), QuoteLiteral(option.substr(name_bytes + 1))));
+  }
+  if (!options.empty()) text += fmt::format(" WITH ({})", fmt::join(options, ", "));
   if (index.predicate.empty()) return text;
   const std::string predicate = FormatExpression(index.predicate);
   return fmt::format("{} WHERE {}", text, is_pretty ? StripOuterParentheses(predicate) : predicate);

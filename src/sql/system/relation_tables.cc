@@ -49,7 +49,7 @@ void ProduceClasses(SystemScan& scan) {
                      {"relhasrules", kind == 'v'},
                      {"relhastriggers", HasForeignKeys(scan, table)},
                      {"relispopulated", true},
-                     {"relreplident", table.kind == TableKind::kTable ? 'd' : 'n'},
+                     {"relreplident", table.kind == TableKind::kTable ? table.replica_identity : 'n'},
                      {"reloptions", scan.MakeTextArray(table.storage_options)}});
         for (const Index& index : table.indexes) {
           scan.AddRow({{"oid", index.oid},
@@ -63,7 +63,8 @@ void ProduceClasses(SystemScan& scan) {
                        {"relkind", 'i'},
                        {"relnatts", index.keys.size() + index.included_columns.size()},
                        {"relispopulated", true},
-                       {"relreplident", 'n'}});
+                       {"relreplident", 'n'},
+                       {"reloptions", scan.MakeTextArray(index.storage_options)}});
         }
       },
       /*includes_system=*/true);
@@ -159,6 +160,7 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
                {"indisprimary", key != nullptr && key->kind == ConstraintKind::kPrimaryKey},
                {"indimmediate", key == nullptr || !key->is_deferrable},
                {"indisvalid", index.is_valid},
+               {"indisreplident", index.is_replica_identity},
                {"indisready", index.is_ready},
                {"indislive", true},
                {"indkey", scan.MakeIntegerVector(oid::kInt2, column_numbers)},

@@ -1,0 +1,21 @@
+CREATE TABLE venue (id int, city text);
+INSERT INTO venue VALUES (1, 'Bern');
+SELECT row_to_json(v), (v).b, (v).* FROM venue v(a, b);
+-- In a view, a whole row follows its table, and a selected field does not.
+CREATE VIEW documents AS SELECT to_jsonb(v) FROM venue v;
+CREATE VIEW fields AS SELECT (v).*, (v).id AS again FROM venue v;
+ALTER TABLE venue ADD capacity int DEFAULT 80;
+ALTER TABLE venue RENAME id TO venue_id;
+SELECT * FROM documents, fields;
+ALTER TABLE venue DROP city;
+DROP VIEW fields;
+ALTER TABLE venue DROP city, ALTER capacity TYPE text;
+SELECT * FROM documents;
+CREATE VIEW base AS SELECT 'x'::text AS first;
+CREATE VIEW derived AS SELECT row_to_json(base)::text FROM base;
+CREATE OR REPLACE VIEW base AS SELECT 'x'::text AS first, 2 AS second;
+SELECT * FROM derived;
+CREATE TABLE no_columns ();
+INSERT INTO no_columns DEFAULT VALUES;
+SELECT ROW() IS NULL, ROW() IS NOT NULL, n IS NULL, n IS NOT NULL FROM no_columns n;
+SELECT n IS NULL, n IS NOT NULL FROM venue LEFT JOIN no_columns n ON false;
