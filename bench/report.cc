@@ -15,8 +15,7 @@ using nlohmann::ordered_json;
 
 constexpr int kWindowSeconds = 5;
 
-double Round(double value) { return std::round(value * 1000) / 1000; }
-double ConvertToMib(int64_t bytes) { return Round(static_cast<double>(bytes) / kMiB); }
+double ConvertToMib(int64_t bytes) { return RoundFigure(static_cast<double>(bytes) / kMiB); }
 
 ordered_json DescribeLatencies(const Histogram& latencies) {
   return {{"count", latencies.GetCount()},
@@ -28,7 +27,7 @@ ordered_json DescribeLatencies(const Histogram& latencies) {
 
 ordered_json DescribeCpu(const ServerSecond& server) {
   ordered_json cores = ordered_json::object();
-  for (const auto& [tier, core_count] : server.cpu_cores) cores[tier] = Round(core_count);
+  for (const auto& [tier, core_count] : server.cpu_cores) cores[tier] = RoundFigure(core_count);
   return cores;
 }
 
@@ -48,7 +47,7 @@ ordered_json DescribeSecond(const Second& second) {
           {"working_set_mib", ConvertToMib(server.working_set_bytes)},
           {"memory_mib", ConvertToMib(server.max_memory_bytes)},
           {"memory_cap_mib", ConvertToMib(server.memory_cap_bytes)},
-          {"hit_percent", Round(GetHitPercent(server))},
+          {"hit_percent", RoundFigure(GetHitPercent(server))},
           {"page_misses", server.page_miss_count},
           {"resize_state", server.resize_state},
           {"resize_reason", server.resize_reason},
@@ -74,6 +73,8 @@ void WriteFile(const std::filesystem::path& path, const std::string& contents) {
 
 }  // namespace
 
+double RoundFigure(double value) { return std::round(value * 1000) / 1000; }
+
 Report::Report(const std::string& scenario_name)
     : document_{{"scenario", scenario_name},
                 {"figures", ordered_json::object()},
@@ -81,7 +82,7 @@ Report::Report(const std::string& scenario_name)
                 {"timeline", ordered_json::array()}} {}
 
 void Report::AddFigure(const std::string& name, ordered_json value) {
-  document_["figures"][name] = value.is_number_float() ? ordered_json(Round(value)) : std::move(value);
+  document_["figures"][name] = value.is_number_float() ? ordered_json(RoundFigure(value)) : std::move(value);
 }
 
 void Report::AddLatencies(const std::string& name, const Histogram& latencies) {
@@ -132,8 +133,8 @@ void Report::AddLoad(const LoadResult& result) {
          {"transactions_per_second", phase.completed_count / (end - first)},
          {"p50_ms", phase.GetAllLatencies().GetQuantileMs(0.5)},
          {"p99_ms", phase.GetAllLatencies().GetQuantileMs(0.99)},
-         {"mean_units", Round(phase.server.unit_seconds / (end - first))},
-         {"hit_percent", Round(GetHitPercent(phase.server))},
+         {"mean_units", RoundFigure(phase.server.unit_seconds / (end - first))},
+         {"hit_percent", RoundFigure(GetHitPercent(phase.server))},
          {"cpu_cores", DescribeCpu(phase.server)}});
   }
   for (const Second& second : result.seconds) document_["timeline"].push_back(DescribeSecond(second));

@@ -7,6 +7,9 @@
 
 namespace tusker::bench {
 
+// To three decimals.
+double RoundFigure(double value);
+
 // What a scenario found: figures, checks and a timeline.
 class Report {
  public:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <map>
 #include <optional>
 #include <string>
@@ -25,7 +27,9 @@ struct BenchOptions {
   int ramp_seconds = 0;
   int peak_seconds = 0;
   int64_t data_bytes = 0;       // Replaces the 4 GB of the full scale. The hot set stays the same.
-  bool uses_pipelines = false;  // See OnSaleWorkload.
+  std::string style = "interactive";  // See kApplicationStyles.
+  int machine_count = 1;
+  std::optional<absl::Time> start_time;
   std::string variant;          // Each scenario names its own.
   std::vector<std::string> resize_options;  // NAME=VALUE, for tusker_set_resize_option.
 

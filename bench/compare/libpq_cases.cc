@@ -39,9 +39,10 @@ double RunOnSaleAtRate(const Comparison& comparison, const System& system, doubl
                        {"peak", comparison.GetRunSeconds(), rate, rate, session_count}},
                       ChooseProcessCount(options, session_count, rate)};
   const Dataset dataset =
-      PrepareDataset(system.url, DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+      PrepareDataset(system.url, DatasetShape::ForOptions(options),
                      plan.GetExpectedTransactionCount());
-  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
+  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
+  workload.PrepareDatabase(system.url);
   const LoadResult result = RunLoad(Target(options), plan, workload);
   return result.errors.empty() ? result.FindWorstWindow(5, warm_up_seconds).first : INFINITY;
 }
@@ -84,7 +85,7 @@ void CompareBulkWork(Comparison& comparison) {
 void CompareOnSale(Comparison& comparison) {
   const BenchOptions& options = comparison.GetOptions();
   comparison.Prepare([&](const System& system) {
-    PrepareDataset(system.url, DatasetShape::ForScale(options.is_full_scale, options.data_bytes), 1);
+    PrepareDataset(system.url, DatasetShape::ForOptions(options), 1);
   });
   for (const SystemKind kind : {kTusker, kPeer}) {
     const System system = comparison.Select(kind);

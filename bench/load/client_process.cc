@@ -20,6 +20,7 @@ constexpr int64_t kPollDurationNs = 200 * kMicrosecond;
 constexpr int64_t kOverdueDelayNs = 3 * kSecond;
 constexpr int64_t kConnectorPollIntervalNs = 20 * kMillisecond;
 constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
+constexpr double kProbesPerTransaction = 0.01;
 
 // Of the CPUs that the user has set aside for the clients, each process takes one for its transactions. Linux
 // would otherwise often wake two on the same CPU. If enough CPUs are left over, sessions are opened there.
@@ -48,7 +49,9 @@ class ClientProcess {
   explicit ClientProcess(const ClientAssignment& assignment)
       : assignment_(assignment),
         cpus_(assignment.process_index, assignment.plan.process_count),
-        random_(assignment.process_index + 1) {}
+        share_index_(assignment.plan.machine_index * assignment.plan.process_count + assignment.process_index),
+        share_count_(assignment.plan.machine_count * assignment.plan.process_count),
+        random_(share_index_ + 1) {}
 
   [[noreturn]] void Run() {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -72,6 +75,10 @@ class ClientProcess {
     bool is_idle = false;
     bool is_used = false;
   };
+  struct Arrival {
+    int64_t time_ns;
+    bool is_probe;
+  };
 
   double GetTimeSeconds(int64_t time_ns) const {
     const int64_t start_ns = assignment_.control.start_ns;
@@ -85,8 +92,7 @@ class ClientProcess {
   int GetTargetSessionCount(int64_t delay_ns = 0) const {
     const int total_count =
         assignment_.plan.GetSessionCount(std::max(0.0, GetTimeSeconds(io::GetMonotonicNs() - delay_ns)));
-    return (total_count + assignment_.plan.process_count - 1 - assignment_.process_index) /
-           assignment_.plan.process_count;
+    return (total_count + share_count_ - 1 - share_index_) / share_count_;
   }
 
   // SCRAM costs libpq 4 to 7 ms of CPU, which must not delay the transactions of other sessions. Only
@@ -149,14 +155,16 @@ class ClientProcess {
     const LoadPlan& plan = assignment_.plan;
     double max_rate = 1000;
     for (const Phase& phase : plan.phases) max_rate = std::max({max_rate, phase.start_rate, phase.end_rate});
-    std::exponential_distribution<double> gap_seconds(max_rate / plan.process_count);
+    const double probe_ratio = assignment_.workload.HasProbes() ? kProbesPerTransaction : 0;
+    std::exponential_distribution<double> gap_seconds(max_rate * (1 + probe_ratio) / share_count_);
+    std::bernoulli_distribution is_probe(probe_ratio / (1 + probe_ratio));
     for (double time = 0;
          (time += gap_seconds(random_)) < plan.GetDurationSeconds() && !assignment_.control.is_stopping;) {
       const bool arrives = std::uniform_real_distribution<double>(0, max_rate)(random_) < plan.GetRate(time);
       const int64_t arrival_ns = assignment_.control.start_ns + static_cast<int64_t>(time * kSecond);
       const int64_t delay_ns = arrival_ns - io::GetMonotonicNs();
       if (delay_ns > (arrives ? 0 : 10 * kMillisecond)) io::SleepFor(delay_ns);
-      if (arrives) Dispatch(arrival_ns);
+      if (arrives) Dispatch({arrival_ns, is_probe(random_)});
     }
     for (; running_count_ > 0 || !arrivals_.empty() || !assignment_.control.is_stopping;
          io::SleepFor(kPollIntervalNs)) {
@@ -165,9 +173,9 @@ class ClientProcess {
     loop_.Stop();
   }
 
-  void Dispatch(int64_t arrival_ns) {
-    GetSecond(arrival_ns).dispatch_delays.Add(io::GetMonotonicNs() - arrival_ns);
-    arrivals_.push_back(arrival_ns);
+  void Dispatch(Arrival arrival) {
+    GetSecond(arrival.time_ns).dispatch_delays.Add(io::GetMonotonicNs() - arrival.time_ns);
+    arrivals_.push_back(arrival);
     while (!idle_indexes_.empty()) {
       const size_t index = idle_indexes_.front();
       idle_indexes_.pop_front();
@@ -180,10 +188,11 @@ class ClientProcess {
 
   void ExpireArrivals() {
     const int64_t max_delay_ns = assignment_.plan.max_queue_delay_ns;
-    for (; !arrivals_.empty() && io::GetMonotonicNs() - arrivals_.front() > max_delay_ns;
+    for (; !arrivals_.empty() && io::GetMonotonicNs() - arrivals_.front().time_ns > max_delay_ns;
          arrivals_.pop_front()) {
-      GetSecond(arrivals_.front()).reads.Add(max_delay_ns);
-      ++GetSecond(arrivals_.front()).error_count;
+      if (arrivals_.front().is_probe) continue;
+      GetSecond(arrivals_.front().time_ns).reads.Add(max_delay_ns);
+      ++GetSecond(arrivals_.front().time_ns).error_count;
       CountError("not_started", "no session became free in time");
     }
   }
@@ -192,11 +201,10 @@ class ClientProcess {
     ++running_count_;
     Connection& connection = *sessions_[index].connection;
     while (!arrivals_.empty() && connection.IsOpen()) {
-      const int64_t arrival_ns = arrivals_.front();
+      const Arrival arrival = arrivals_.front();
       arrivals_.pop_front();
       assignment_.report.used_session_count += !std::exchange(sessions_[index].is_used, true);
-      RunTransaction({connection, random_, index, GetTimeSeconds(arrival_ns), assignment_.process_index},
-                     arrival_ns);
+      RunTransaction({connection, random_, index, GetTimeSeconds(arrival.time_ns), assignment_.process_index}, arrival);
     }
     --running_count_;
     if (!connection.IsOpen()) return DropSession(index);
@@ -204,10 +212,10 @@ class ClientProcess {
     idle_indexes_.push_back(index);
   }
 
-  void RunTransaction(TransactionContext context, int64_t arrival_ns) {
+  void RunTransaction(TransactionContext context, Arrival arrival) {
     bool has_succeeded = false;
     try {
-      assignment_.workload.RunTransaction(context);
+      arrival.is_probe ? assignment_.workload.RunProbe(context) : assignment_.workload.RunTransaction(context);
       has_succeeded = true;
     } catch (const SqlError& error) {
       CountError(error.sqlstate, error.what());
@@ -215,9 +223,13 @@ class ClientProcess {
       CountError("wrong_answer", error.what());
     }
     const int64_t end_ns = io::GetMonotonicNs();
-    ClientSecond& second = GetSecond(arrival_ns);
-    (context.is_write ? second.writes : second.reads).Add(end_ns - arrival_ns);
-    ++(has_succeeded ? GetSecond(end_ns).completed_count : second.error_count);
+    ClientSecond& second = GetSecond(arrival.time_ns);
+    if (arrival.is_probe) {
+      second.probes.Add(end_ns - arrival.time_ns);
+    } else {
+      (context.is_write ? second.writes : second.reads).Add(end_ns - arrival.time_ns);
+      ++(has_succeeded ? GetSecond(end_ns).completed_count : second.error_count);
+    }
     try {
       if (context.connection.IsInTransaction()) context.connection.Execute("ROLLBACK");
     } catch (const SqlError& error) {
@@ -239,12 +251,14 @@ class ClientProcess {
 
   const ClientAssignment& assignment_;
   const CpuPlan cpus_;
+  const int share_index_;  // Among the client processes of all machines.
+  const int share_count_;
   io::SystemLoop loop_;
   std::mt19937_64 random_;
   std::atomic<int> claimed_session_count_{0};  // Open, or being opened.
   std::vector<Session> sessions_;
   std::deque<size_t> idle_indexes_;  // Used in turn, so that every session takes part.
-  std::deque<int64_t> arrivals_;
+  std::deque<Arrival> arrivals_;
   int running_count_ = 0;
 };
 

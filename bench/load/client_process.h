@@ -14,6 +14,7 @@ struct ClientSecond {
   Histogram reads;
   Histogram writes;
   Histogram dispatch_delays;
+  Histogram probes;
   uint32_t error_count;
   uint32_t completed_count;  // Successes by the second of their end.
 };

@@ -1,13 +1,35 @@
 #include "bench/load/connection.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <atomic>
+#include <span>
 
 namespace tusker::bench {
 namespace {
 
 constexpr size_t kCopyBatchBytes = size_t{256} << 10;
+
+using ParameterValues = absl::InlinedVector<const char*, 8>;
+
+ParameterValues ListValues(std::span<const std::string> parameters) {
+  ParameterValues values;
+  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  return values;
+}
+
+// libpq tries a URL's hosts in order, and only version 16 can balance sessions over them.
+std::string RotateHosts(std::string url) {
+  static std::atomic<size_t> connection_count{0};
+  const size_t start_offset = url.find('@') + 1;
+  if (start_offset == 0 || !url.starts_with("postgres")) return url;
+  const size_t length = url.find_first_of("/?", start_offset) - start_offset;
+  std::vector<std::string> hosts = absl::StrSplit(url.substr(start_offset, length), ',');
+  std::rotate(hosts.begin(), hosts.begin() + static_cast<int>(connection_count++ % hosts.size()), hosts.end());
+  return url.replace(start_offset, length, absl::StrJoin(hosts, ","));
+}
 
 // As between Tusker's nodes, TLS is for links that leave loopback, and for servers that insist on it.
 const char* ChooseSslMode(const std::string& url, bool has_server_required_tls) {
@@ -20,9 +42,10 @@ const char* ChooseSslMode(const std::string& url, bool has_server_required_tls) 
 PGconn* ConnectToServer(const std::string& url) {
   // Saves later connections the refused attempt that "allow" starts with.
   static std::atomic<bool> has_used_tls{false};
+  const std::string rotated_url = RotateHosts(url);
   // Settings in the URL override those before it.
   const char* const keywords[] = {"sslmode", "gssencmode", "connect_timeout", "dbname", nullptr};
-  const char* const values[] = {ChooseSslMode(url, has_used_tls), "disable", "30", url.c_str(), nullptr};
+  const char* const values[] = {ChooseSslMode(url, has_used_tls), "disable", "30", rotated_url.c_str(), nullptr};
   PGconn* const connection = PQconnectdbParams(keywords, values, /*expand_dbname=*/1);
   if (PQstatus(connection) == CONNECTION_OK && PQsslInUse(connection) != 0) has_used_tls = true;
   return connection;
@@ -91,13 +114,17 @@ QueryResult Connection::Execute(const std::string& sql) {
   return ReceiveResult(PQsendQuery(connection_.get(), sql.c_str()));
 }
 
+QueryResult Connection::ExecuteUnnamed(const std::string& sql, const std::vector<std::string>& parameters) {
+  const ParameterValues values = ListValues(parameters);
+  return ReceiveResult(PQsendQueryParams(connection_.get(), sql.c_str(), static_cast<int>(values.size()), nullptr, values.data(), nullptr, nullptr, 0));
+}
+
 void Connection::Prepare(const std::string& name, const std::string& sql) {
   ReceiveResult(PQsendPrepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr));
 }
 
 int Connection::SendPrepared(const char* name, std::initializer_list<std::string> parameters) {
-  absl::InlinedVector<const char*, 8> values;
-  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  const ParameterValues values = ListValues(parameters);
   return PQsendQueryPrepared(connection_.get(), name, static_cast<int>(values.size()), values.data(), nullptr,
                              nullptr, 0);
 }

@@ -9,6 +9,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/sync.h"
 #include "io/system_loop.h"
@@ -40,7 +41,7 @@ class QueryResult {
 // Failures throw SqlError.
 class Connection final : private io::SystemLoop::Watcher {
  public:
-  // Blocks. On loopback, it uses TLS only if the URL, PGSSLMODE or the server asks for it.
+  // Blocks. On loopback, it uses TLS only if the URL, PGSSLMODE or the server asks for it. If the URL lists several hosts, connections start with each in turn.
   explicit Connection(const std::string& url);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -55,6 +56,8 @@ class Connection final : private io::SystemLoop::Watcher {
 
   // Returns the result of the last statement.
   QueryResult Execute(const std::string& sql);
+  // Parses, binds and executes the unnamed statement in one round trip.
+  QueryResult ExecuteUnnamed(const std::string& sql, const std::vector<std::string>& parameters);
   void Prepare(const std::string& name, const std::string& sql);
   // Sends any queued statements first, and throws the first error among them.
   QueryResult ExecutePrepared(const char* name, std::initializer_list<std::string> parameters = {});

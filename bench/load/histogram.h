@@ -5,6 +5,8 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 namespace tusker::bench {
 
@@ -14,8 +16,21 @@ class Histogram {
   void Add(int64_t latency_ns) {
     const uint64_t latency_us = std::clamp<int64_t>(latency_ns / 1000, 0, UINT32_MAX);
     const int shift = std::max(0, static_cast<int>(std::bit_width(latency_us)) - kPrecisionBits - 1);
-    ++counts_[(shift << kPrecisionBits) + (latency_us >> shift)];
-    ++total_count_;
+    AddToBucket((shift << kPrecisionBits) + (latency_us >> shift), 1);
+  }
+
+  void AddToBucket(size_t index, uint32_t count) {
+    counts_.at(index) += count;
+    total_count_ += count;
+  }
+
+  // The index and count of each bucket that is not empty.
+  std::vector<std::pair<size_t, uint32_t>> ListBuckets() const {
+    std::vector<std::pair<size_t, uint32_t>> buckets;
+    for (size_t index = 0; index < counts_.size(); ++index) {
+      if (counts_[index] > 0) buckets.emplace_back(index, counts_[index]);
+    }
+    return buckets;
   }
 
   void Merge(const Histogram& other) {

@@ -63,7 +63,7 @@ class Clients {
     }
   }
 
-  int64_t Start() { return control_->start_ns = io::GetMonotonicNs(); }
+  void Start(int64_t start_ns) { control_->start_ns = start_ns; }
 
   void Finish() {
     control_->is_stopping = true;
@@ -91,13 +91,14 @@ class Clients {
 
   // While the load runs, this misses the transactions that are still in flight.
   void ReadSecond(size_t second_index, Second& second) const {
-    second.reads = second.writes = second.dispatch_delays = {};
+    second.reads = second.writes = second.dispatch_delays = second.probes = {};
     second.completed_count = second.error_count = 0;
     for (size_t index = 0; index < reports_.size(); ++index) {
       const ClientSecond& client = seconds_[index * second_count_ + second_index];
       second.reads.Merge(client.reads);
       second.dispatch_delays.Merge(client.dispatch_delays);
       second.writes.Merge(client.writes);
+      second.probes.Merge(client.probes);
       second.completed_count += client.completed_count;
       second.error_count += client.error_count;
     }
@@ -150,6 +151,26 @@ Histogram Second::GetAllLatencies() const {
   return latencies;
 }
 
+void Second::AddTransactions(const Second& other) {
+  completed_count += other.completed_count;
+  error_count += other.error_count;
+  reads.Merge(other.reads);
+  writes.Merge(other.writes);
+  dispatch_delays.Merge(other.dispatch_delays);
+  probes.Merge(other.probes);
+}
+
+void LoadResult::AddMachine(const LoadResult& other) {
+  for (size_t index = 0; index < seconds.size(); ++index) {
+    seconds[index].session_count += other.seconds.at(index).session_count;
+    seconds[index].AddTransactions(other.seconds[index]);
+  }
+  for (const auto& [code, error] : other.errors) errors[code] = {errors[code].count + error.count, error.first_message};
+  disconnect_count += other.disconnect_count;
+  used_session_count += other.used_session_count;
+  connect_latencies.Merge(other.connect_latencies);
+}
+
 Second LoadResult::Merge(int first_second, int end_second) const {
   Second sum;
   first_second = std::max(first_second, 0);
@@ -157,11 +178,7 @@ Second LoadResult::Merge(int first_second, int end_second) const {
   for (int index = first_second; index < end_second; ++index) {
     const Second& second = seconds[index];
     sum.session_count = std::max(sum.session_count, second.session_count);
-    sum.completed_count += second.completed_count;
-    sum.error_count += second.error_count;
-    sum.reads.Merge(second.reads);
-    sum.dispatch_delays.Merge(second.dispatch_delays);
-    sum.writes.Merge(second.writes);
+    sum.AddTransactions(second);
     ServerSecond& server = sum.server;
     server.units = second.server.units;
     server.max_units = std::max(server.max_units, second.server.max_units);
@@ -202,8 +219,10 @@ LoadResult RunLoad(const Target& target, const LoadPlan& plan, Workload& workloa
   Clients clients(target, plan, workload);
   Monitor monitor(target, clients.GetPids());
   clients.WaitUntilReady();
+  const int64_t start_ns = plan.choose_start_ns ? plan.choose_start_ns() : io::GetMonotonicNs();
+  clients.Start(start_ns);
+  io::SleepFor(std::max<int64_t>(0, start_ns - io::GetMonotonicNs()));
   monitor.TakeSecond();
-  const int64_t start_ns = clients.Start();
 
   LoadResult result;
   for (int index = 0; index < plan.GetDurationSeconds(); ++index) {
@@ -224,6 +243,8 @@ LoadResult RunLoad(const Target& target, const LoadPlan& plan, Workload& workloa
 
 int ChooseProcessCount(const BenchOptions& options, int session_count, double rate) {
   if (options.process_count > 0) return options.process_count;
+  session_count /= options.machine_count;
+  rate /= options.machine_count;
   cpu_set_t cpus;
   sched_getaffinity(0, sizeof cpus, &cpus);
   const int desired_count =

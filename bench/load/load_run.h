@@ -23,8 +23,10 @@ struct Second {
   // How late the client noticed each arrival. It is part of the latencies, and is high when the client
   // saturates.
   Histogram dispatch_delays;
+  Histogram probes;  // See Workload::RunProbe.
   ServerSecond server;
 
+  void AddTransactions(const Second& other);
   Histogram GetAllLatencies() const;
 };
 
@@ -40,6 +42,8 @@ struct LoadResult {
   uint64_t used_session_count = 0;
   Histogram connect_latencies;
 
+  // Adds what the clients of another machine saw during the same seconds.
+  void AddMachine(const LoadResult& other);
   // Ranges of seconds exclude `end_second`, and are cut to the run.
   Second Merge(int first_second, int end_second) const;
   // The highest p99 of any `window_seconds` consecutive seconds, and the first of them.

@@ -1,6 +1,7 @@
 // What a scenario gives the load generator.
 #pragma once
 
+#include <functional>
 #include <random>
 #include <string>
 #include <utility>
@@ -24,9 +25,14 @@ struct Phase {
 
 struct LoadPlan {
   std::vector<Phase> phases;
-  int process_count = 1;
+  int process_count = 1;  // On each machine.
   // A transaction that has waited this long for a session is given up, and counts with this latency.
   int64_t max_queue_delay_ns = 30 * kSecond;
+  // The phases are those of the whole run, of which each machine runs an equal share.
+  int machine_index = 0;
+  int machine_count = 1;
+  // Called once the first sessions are open. Without it, the load starts at once.
+  std::function<int64_t()> choose_start_ns;
 
   int GetDurationSeconds() const;
   // The second at which the first phase of this name starts.
@@ -58,15 +64,22 @@ struct TransactionContext {
   bool DrawChance(double probability) { return std::bernoulli_distribution(probability)(random); }
 };
 
+using NamedStatements = std::vector<std::pair<std::string, std::string>>;
+
 // Each client process has its own copy, made by fork. State that they share lives in a SharedArray.
 class Workload {
  public:
   virtual ~Workload() = default;
 
   // Names and texts, prepared in every session.
-  virtual std::vector<std::pair<std::string, std::string>> ListStatements() const = 0;
+  virtual NamedStatements ListStatements() const = 0;
   // Runs on a fiber, and sets `context.is_write` first. After a SqlError, the generator rolls back.
   virtual void RunTransaction(TransactionContext& context) = 0;
+
+  // A probe has the round trips and the commit of a transaction of the mix, but does no work. Probes arrive in
+  // addition to the transactions, and their latencies are kept apart.
+  virtual bool HasProbes() const { return false; }
+  virtual void RunProbe(TransactionContext& /*context*/) {}
 };
 
 // Draws ranks from 0 to count - 1 with probability proportional to (rank + 1) ^ -exponent.

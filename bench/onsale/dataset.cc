@@ -52,7 +52,18 @@ constexpr const char* kConstraints[] = {
     "ALTER TABLE orders ADD FOREIGN KEY (customer_id) REFERENCES customers",
     "ALTER TABLE orders ADD FOREIGN KEY (section_id) REFERENCES sections",
     "ALTER TABLE tickets ADD FOREIGN KEY (order_id) REFERENCES orders",
-    "ALTER TABLE tickets ADD FOREIGN KEY (section_id, seat_number) REFERENCES seats"};
+    "ALTER TABLE tickets ADD FOREIGN KEY (section_id, seat_number) REFERENCES seats (section_id, seat_number)"};
+
+// The seats of --style surrogate-keys.
+constexpr char kSurrogateKeySchema[] = R"(
+DROP TABLE seats;
+CREATE TABLE seats (
+  id bigint PRIMARY KEY, section_id int NOT NULL, seat_number int NOT NULL, price_cents int NOT NULL,
+  is_sold bool NOT NULL, cart_id bigint, held_until timestamptz, label text NOT NULL, notes text NOT NULL,
+  UNIQUE (section_id, seat_number));
+CREATE INDEX unsold_seats ON seats (section_id, id) WHERE NOT is_sold;
+CREATE INDEX seats_by_cart ON seats (cart_id) WHERE cart_id IS NOT NULL;
+)";
 
 using RowWriter = std::function<void(int64_t, std::string&)>;
 
@@ -76,8 +87,10 @@ void AppendSection(int64_t id, bool is_sold_out, std::string& output) {
                  is_sold_out ? kSeatsPerSection : 0);
 }
 
-void AppendSeats(int64_t section_id, bool is_sold_out, std::string& output) {
+void AppendSeats(int64_t section_id, const DatasetShape& shape, std::string& output) {
+  const bool is_sold_out = section_id <= shape.past_section_count;
   for (int seat = 0; seat < kSeatsPerSection; ++seat) {
+    if (shape.has_surrogate_keys) output += fmt::format("{}\t", section_id * kSeatsPerSection + seat);
     fmt::format_to(std::back_inserter(output),
                    FMT_COMPILE("{}\t{}\t{}\t{}\t\\N\t\\N\tRow {}, seat {}\tGate {}, stairs {}, clear view\n"),
                    section_id, seat + 1, GetPriceCents(section_id), is_sold_out ? 't' : 'f', seat / 25 + 1,
@@ -128,7 +141,7 @@ void AddSections(Connection& connection, const DatasetShape& shape, int64_t old_
     AppendSection(id, id <= shape.past_section_count, output);
   });
   CopyTable(connection, "seats", old_last_id + 1, last_id, [&](int64_t id, std::string& output) {
-    AppendSeats(id, id <= shape.past_section_count, output);
+    AppendSeats(id, shape, output);
   });
   connection.Execute("COMMIT");
 }
@@ -136,6 +149,7 @@ void AddSections(Connection& connection, const DatasetShape& shape, int64_t old_
 void LoadTables(const std::string& url, const DatasetShape& shape, int64_t last_section_id) {
   Connection connection(url);
   connection.Execute(kSchema);
+  if (shape.has_surrogate_keys) connection.Execute(kSurrogateKeySchema);
   std::vector<std::future<void>> loads;
   const auto start_load = [&](const char* table, int64_t row_count, RowWriter append_row) {
     loads.push_back(std::async(std::launch::async, [=] {
@@ -164,7 +178,8 @@ void LoadTables(const std::string& url, const DatasetShape& shape, int64_t last_
 bool IsLoaded(Connection& connection, const DatasetShape& shape) {
   try {
     const QueryResult loaded = connection.Execute("SELECT * FROM onsale_dataset");
-    if (PQnfields(loaded.Get()) == 2 && loaded.GetInteger(0, 0) == shape.customer_count &&
+    const bool has_surrogate_keys = PQfnumber(connection.Execute("SELECT * FROM seats LIMIT 0").Get(), "id") >= 0;
+    if (PQnfields(loaded.Get()) == 2 && has_surrogate_keys == shape.has_surrogate_keys && loaded.GetInteger(0, 0) == shape.customer_count &&
         loaded.GetInteger(0, 1) == shape.past_section_count) {
       return true;
     }
@@ -172,7 +187,7 @@ bool IsLoaded(Connection& connection, const DatasetShape& shape) {
     if (error.sqlstate == "42P01") return false;
     throw;
   }
-  throw std::runtime_error("the database was loaded at another --scale, or by another version");
+  throw std::runtime_error("the database was loaded at another --scale, with the schema of another --style, or by another version");
 }
 
 }  // namespace
@@ -183,6 +198,12 @@ DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
   };
   if (is_full_scale) return {scale(5'000'000), scale(26'000), scale(14'000), 2'000, 450'000, 280'000};
   return {200'000, 600, 600, 400, 90'000, 56'000};
+}
+
+DatasetShape DatasetShape::ForOptions(const BenchOptions& options) {
+  DatasetShape shape = ForScale(options.is_full_scale, options.data_bytes);
+  shape.has_surrogate_keys = options.style == "surrogate-keys";
+  return shape;
 }
 
 Dataset PrepareDataset(const std::string& url, const DatasetShape& shape, double transaction_count) {
@@ -198,6 +219,7 @@ Dataset PrepareDataset(const std::string& url, const DatasetShape& shape, double
     fmt::print(stderr, "Loaded in {:.1f} s.\n",
                static_cast<double>(io::GetMonotonicNs() - start_ns) / kSecond);
   }
+  connection.Execute("CREATE TABLE IF NOT EXISTS onsale_probes (value int)");
   const auto get_maximum = [&](const char* column, const char* table) {
     return connection.Execute(fmt::format("SELECT coalesce(max({}), 0) FROM {}", column, table)).GetInteger();
   };

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string>
 
+#include "bench/target.h"
+
 namespace tusker::bench {
 
 inline constexpr int kSeatsPerSection = 500;
@@ -20,9 +22,12 @@ struct DatasetShape {
   int on_sale_section_count = 0;
   int64_t hot_customer_count = 0;
   int64_t hot_order_count = 0;
+  // Seats have an id as their primary key, and three secondary indexes.
+  bool has_surrogate_keys = false;
 
   // Full scale is 4 GB with a hot set of 300 MB. A nonzero `data_bytes` scales its cold rows.
   static DatasetShape ForScale(bool is_full_scale, int64_t data_bytes = 0);
+  static DatasetShape ForOptions(const BenchOptions& options);
   int64_t GetPastOrderCount() const { return past_section_count * kOrdersPerPastSection; }
 };
 

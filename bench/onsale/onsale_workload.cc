@@ -2,188 +2,163 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "io/fiber.h"
 
 namespace tusker::bench {
 namespace {
 
-using std::to_string;
+using enum OrderRecord::Outcome;
 
 constexpr double kZipfExponent = 0.8;
 constexpr double kColdAccessProbability = 0.01;
 constexpr int kSeatMapRowCount = 50;
 constexpr int kMaxSeatsPerHold = 6;
-constexpr int kHoldSeconds = 10;
 // A cart that has not been checked out by then is abandoned, and its hold expires.
 constexpr int64_t kAbandonDelayNs = 2 * kSecond;
-constexpr double kMinSuccessPercent = 80;
+constexpr int kIdleProbeCount = 25;
+constexpr char kProbeRead[] = "SELECT 1";
+constexpr char kProbeWrite[] = "INSERT INTO onsale_probes VALUES (1)";
 
 // Uniform over the last `hot_count` ids, except for the cold accesses.
 int64_t DrawId(TransactionContext& context, int64_t last_id, int64_t hot_count) {
-  return context.DrawUniform(context.DrawChance(kColdAccessProbability) ? 1 : last_id - hot_count + 1,
-                             last_id);
+  return context.DrawUniform(context.DrawChance(kColdAccessProbability) ? 1 : last_id - hot_count + 1, last_id);
 }
 
-std::string FormatFirstColumnAsArray(const QueryResult& result) {
-  std::string array = "{";
-  for (int row = 0; row < result.GetRowCount(); ++row)
-    array.append(row > 0 ? "," : "").append(result.GetText(row));
-  return array + "}";
+// For each new section, the one that takes its rank when it sells out, or zero. The sections are assigned in
+// the order in which the ranks are expected to need one. That depends on no event of the run, so all client
+// machines compete for the same sections without communicating.
+std::vector<int64_t> PlanSuccessors(const Dataset& dataset, const std::vector<double>& rank_probabilities) {
+  struct SellOut {
+    double expected_time;
+    int64_t section_id;
+    double duration;
+    auto operator<=>(const SellOut&) const = default;
+  };
+  std::set<SellOut> sell_outs;
+  int64_t next_id = dataset.first_new_section_id;
+  for (const double probability : rank_probabilities) sell_outs.insert({1 / probability, next_id++, 1 / probability});
+  std::vector<int64_t> successor_ids(dataset.last_section_id - dataset.first_new_section_id + 1);
+  for (; next_id <= dataset.last_section_id; ++next_id) {
+    const SellOut first = sell_outs.extract(sell_outs.begin()).value();
+    successor_ids[first.section_id - dataset.first_new_section_id] = next_id;
+    sell_outs.insert({first.expected_time + first.duration, next_id, first.duration});
+  }
+  return successor_ids;
 }
 
-std::vector<std::pair<std::string, std::string>> MakeStatements() {
-  const std::string expiry = fmt::format("now() + interval '{} seconds'", kHoldSeconds);
-  return {
-      {"begin", "BEGIN"},
-      {"commit", "COMMIT"},
-      {"seat_map",
-       "SELECT seat_number, label, price_cents, is_sold OR coalesce(held_until > now(), false) AS is_taken "
-       "FROM seats "
-       "WHERE section_id = $1 AND seat_number BETWEEN $2 AND $3 ORDER BY seat_number"},
-      {"order_lookup",
-       "SELECT o.ticket_count, o.total_cents, e.name, s.name, t.seat_number, t.barcode FROM orders o "
-       "JOIN sections s ON s.id = o.section_id JOIN events e ON e.id = s.event_id JOIN tickets t ON "
-       "t.order_id = o.id "
-       "WHERE o.id = $1"},
-      {"claim_seats",
-       "WITH free AS (SELECT seat_number FROM seats WHERE section_id = $1 AND NOT is_sold "
-       "AND (held_until IS NULL OR held_until < now()) ORDER BY seat_number LIMIT $2 FOR UPDATE SKIP LOCKED) "
-       "UPDATE seats SET cart_id = $3, held_until = " +
-           expiry +
-           " FROM free WHERE seats.section_id = $1 AND seats.seat_number = free.seat_number RETURNING "
-           "seats.seat_number"},
-      {"insert_cart", "INSERT INTO carts VALUES ($1, $2, $3, $4, " + expiry + ")"},
-      {"sell_seats",
-       "UPDATE seats SET is_sold = true WHERE section_id = $1 AND seat_number = ANY ($2::int[]) AND cart_id "
-       "= $3 "
-       "AND held_until > now() RETURNING seat_number, price_cents"},
-      {"insert_order",
-       "INSERT INTO orders (customer_id, section_id, ticket_count, total_cents, payment_reference) "
-       "VALUES ($1, $2, $3, $4, $5) RETURNING id"},
-      {"insert_tickets",
-       "INSERT INTO tickets SELECT $1, seat_number, $2, $3::text || seat_number FROM unnest($4::int[]) AS "
-       "seat_number"},
-      {"count_sale", "UPDATE sections SET sold = sold + $2 WHERE id = $1"}};
+double MeasureMedianMs(Connection& connection, const std::string& sql) {
+  Histogram latencies;
+  for (int index = 0; index < kIdleProbeCount; ++index) {
+    const int64_t start_ns = io::GetMonotonicNs();
+    connection.Execute(sql);
+    latencies.Add(io::GetMonotonicNs() - start_ns);
+  }
+  return latencies.GetQuantileMs(0.5);
 }
 
 }  // namespace
 
-OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count, bool uses_pipelines)
+OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count, const std::string& style)
     : dataset_(dataset),
-      uses_pipelines_(uses_pipelines),
-      statements_(MakeStatements()),
-      statement_latencies_(kMaxProcessCount),
+      style_(style),
+      application_(MakeApplication(style, latencies_)),
       on_sale_section_ids_(dataset.shape.on_sale_section_count),
       orders_(static_cast<size_t>(transaction_count) + 10000),
-      popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)) {
-  counters_->next_section_id = dataset.first_new_section_id;
-  counters_->last_cart_id = dataset.last_cart_id;
-  for (size_t rank = 0; rank < on_sale_section_ids_.size(); ++rank)
-    on_sale_section_ids_[rank] = counters_->next_section_id++;
+      popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)),
+      successor_ids_(PlanSuccessors(dataset, popularity_.probabilities())) {
+  for (int rank = 0; rank < dataset.shape.on_sale_section_count; ++rank) on_sale_section_ids_[rank] = dataset.first_new_section_id + rank;
 }
 
-QueryResult OnSaleWorkload::Execute(TransactionContext& context, Statement statement,
-                                    std::initializer_list<std::string> parameters) {
-  const int64_t start_ns = io::GetMonotonicNs();
-  QueryResult result = context.connection.ExecutePrepared(statements_[statement].first.c_str(), parameters);
-  statement_latencies_[context.process_index][statement].Add(io::GetMonotonicNs() - start_ns);
-  return result;
+void OnSaleWorkload::PrepareDatabase(const std::string& url) {
+  Connection connection(url);
+  application_->CreateSchemaObjects(connection);
+  idle_floor_ = {MeasureMedianMs(connection, kProbeRead), MeasureMedianMs(connection, kProbeWrite)};
 }
 
-void OnSaleWorkload::ExecuteOrQueue(TransactionContext& context, Statement statement,
-                                    std::initializer_list<std::string> parameters) {
-  if (uses_pipelines_)
-    return context.connection.QueuePrepared(statements_[statement].first.c_str(), parameters);
-  Execute(context, statement, parameters);
+void OnSaleWorkload::SetMachine(int machine_index, int machine_count) {
+  machine_index_ = machine_index;
+  machine_count_ = machine_count;
 }
 
-void OnSaleWorkload::AddStatementLatencies(Report& report) const {
-  for (size_t statement = 0; statement < kStatementCount; ++statement) {
-    Histogram latencies;
-    for (size_t process = 0; process < statement_latencies_.size(); ++process)
-      latencies.Merge(statement_latencies_[process][statement]);
-    if (latencies.GetCount() > 0) report.AddLatencies(statements_[statement].first, latencies);
-  }
+NamedStatements OnSaleWorkload::ListStatements() const {
+  NamedStatements statements = application_->ListStatements();
+  statements.insert(statements.end(), {{"probe_read", kProbeRead}, {"probe_write", kProbeWrite}});
+  return statements;
+}
+
+OnSaleWorkload::TransactionKind OnSaleWorkload::DrawKind(TransactionContext& context) {
+  const int64_t percentile = context.DrawUniform(0, 99);
+  context.is_write = percentile >= 75;
+  if (percentile < 60) return TransactionKind::kSeatMap;
+  if (percentile < 75) return TransactionKind::kOrderLookup;
+  return percentile < 90 ? TransactionKind::kHold : TransactionKind::kCheckout;
 }
 
 void OnSaleWorkload::RunTransaction(TransactionContext& context) {
-  const int64_t percentile = context.DrawUniform(0, 99);
-  context.is_write = percentile >= 75;
-  if (percentile < 60) return ShowSeatMap(context);
-  if (percentile < 75) return LookUpOrder(context);
-  if (percentile < 90) return HoldSeats(context);
-  CheckOut(context);
+  switch (DrawKind(context)) {
+    case TransactionKind::kSeatMap: return ShowSeatMap(context);
+    case TransactionKind::kOrderLookup: return LookUpOrder(context);
+    case TransactionKind::kHold: return HoldSeats(context);
+    case TransactionKind::kCheckout: return CheckOut(context);
+  }
+}
+
+void OnSaleWorkload::RunProbe(TransactionContext& context) {
+  const RoundTripCounts counts = application_->GetRoundTripCounts();
+  const int counts_by_kind[] = {counts.seat_map, counts.order_lookup, counts.hold, counts.checkout};
+  for (int remaining_count = counts_by_kind[static_cast<int>(DrawKind(context))]; remaining_count > 0; --remaining_count) {
+    const char* const name = context.is_write && remaining_count == 1 ? "probe_write" : "probe_read";
+    latencies_.Measure(context, name, [&] { return context.connection.ExecutePrepared(name); });
+  }
 }
 
 void OnSaleWorkload::ShowSeatMap(TransactionContext& context) {
   const int64_t section_id = context.DrawChance(kColdAccessProbability)
                                  ? context.DrawUniform(1, dataset_.last_section_id)
                                  : on_sale_section_ids_[popularity_(context.random)].load();
-  const int64_t first_seat =
-      context.DrawUniform(0, kSeatsPerSection / kSeatMapRowCount - 1) * kSeatMapRowCount + 1;
+  const int64_t first_seat = context.DrawUniform(0, kSeatsPerSection / kSeatMapRowCount - 1) * kSeatMapRowCount + 1;
   const int64_t last_seat = first_seat + kSeatMapRowCount - 1;
-  const QueryResult seats =
-      Execute(context, kSeatMap, {to_string(section_id), to_string(first_seat), to_string(last_seat)});
-  if (seats.GetRowCount() != kSeatMapRowCount || seats.GetInteger(0) != first_seat ||
-      seats.GetInteger(kSeatMapRowCount - 1) != last_seat) {
-    throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat,
-                                  seats.GetRowCount()));
+  const QueryResult seats = application_->ReadSeatMap(context, section_id, first_seat, last_seat);
+  if (seats.GetRowCount() != kSeatMapRowCount || seats.GetInteger(0) != first_seat || seats.GetInteger(kSeatMapRowCount - 1) != last_seat) {
+    throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat, seats.GetRowCount()));
   }
 }
 
 void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
   const auto own_order = unread_orders_.extract(context.session_index);
   counters_->own_order_lookup_count += !own_order.empty();
-  const Order order =
-      !own_order.empty()
-          ? own_order.mapped()
-          : Order{DrawId(context, dataset_.shape.GetPastOrderCount(), dataset_.shape.hot_order_count),
-                  kTicketsPerPastOrder};
-  const QueryResult tickets = Execute(context, kOrderLookup, {to_string(order.id)});
-  if (tickets.GetRowCount() != order.ticket_count || tickets.GetInteger() != order.ticket_count) {
-    throw WrongAnswer(fmt::format("{} order {} has {} tickets instead of {}",
-                                  own_order.empty() ? "past" : "the session's own", order.id,
-                                  tickets.GetRowCount(), order.ticket_count));
+  const OrderRecord order = !own_order.empty() ? own_order.mapped()
+          : OrderRecord{.id = DrawId(context, dataset_.shape.GetPastOrderCount(), dataset_.shape.hot_order_count), .ticket_count = kTicketsPerPastOrder};
+  const OrderContents contents = application_->ReadOrder(context, order.id);
+  if (contents.ticket_row_count != order.ticket_count || contents.recorded_ticket_count != order.ticket_count) {
+    throw WrongAnswer(fmt::format("{} order {} has {} tickets instead of {}", own_order.empty() ? "past" : "the session's own", order.id, contents.ticket_row_count, order.ticket_count));
   }
 }
 
 void OnSaleWorkload::HoldSeats(TransactionContext& context) {
   std::atomic<int64_t>& on_sale_id = on_sale_section_ids_[popularity_(context.random)];
-  Cart cart{.id = ++counters_->last_cart_id,
+  Cart cart{.id = dataset_.last_cart_id + 1 + counters_->hold_count++ * machine_count_ + machine_index_,
             .customer_id = DrawId(context, dataset_.shape.customer_count, dataset_.shape.hot_customer_count),
             .section_id = on_sale_id,
             .hold_start_ns = io::GetMonotonicNs()};
   const int64_t requested_count = context.DrawUniform(1, kMaxSeatsPerHold);
-  ++counters_->hold_count;
-
-  ExecuteOrQueue(context, kBegin);
-  const QueryResult seats = Execute(
-      context, kClaimSeats, {to_string(cart.section_id), to_string(requested_count), to_string(cart.id)});
-  cart.seat_count = seats.GetRowCount();
-  cart.seat_numbers = FormatFirstColumnAsArray(seats);
-  if (cart.seat_count > requested_count) {
-    throw WrongAnswer(fmt::format("a hold of {} seats got {}", requested_count, cart.seat_count));
-  }
-  if (cart.seat_count < requested_count && on_sale_id == cart.section_id) {
+  cart.seat_numbers = latencies_.Measure(context, "whole_hold", [&] { return application_->HoldSeats(context, cart, requested_count); });
+  const int64_t seat_count = std::ssize(cart.seat_numbers);
+  if (seat_count > requested_count) throw WrongAnswer(fmt::format("a hold of {} seats got {}", requested_count, seat_count));
+  if (const int64_t successor_id = successor_ids_[cart.section_id - dataset_.first_new_section_id]; seat_count < requested_count && successor_id != 0) {
     // The section has sold out, so a new one takes its rank.
-    const int64_t new_id = counters_->next_section_id++;
     int64_t expected_id = cart.section_id;
-    if (new_id <= dataset_.last_section_id) on_sale_id.compare_exchange_strong(expected_id, new_id);
+    on_sale_id.compare_exchange_strong(expected_id, successor_id);
   }
-  if (cart.seat_count > 0) {
-    ExecuteOrQueue(context, kInsertCart,
-                   {to_string(cart.id), to_string(cart.customer_id), to_string(cart.section_id),
-                    to_string(cart.seat_count)});
-  }
-  Execute(context, kCommit);
-  if (cart.seat_count == 0) return;
+  if (seat_count == 0) return;
   ++counters_->successful_hold_count;
   carts_.push_back(std::move(cart));
 }
 
-OnSaleWorkload::Cart OnSaleWorkload::TakeCart() {
-  while (carts_.size() > 1 && io::GetMonotonicNs() - carts_.front().hold_start_ns > kAbandonDelayNs)
-    carts_.pop_front();
+Cart OnSaleWorkload::TakeCart() {
+  while (carts_.size() > 1 && io::GetMonotonicNs() - carts_.front().hold_start_ns > kAbandonDelayNs) carts_.pop_front();
   if (carts_.empty()) return {};
   Cart cart = std::move(carts_.front());
   carts_.pop_front();
@@ -192,100 +167,43 @@ OnSaleWorkload::Cart OnSaleWorkload::TakeCart() {
 
 void OnSaleWorkload::CheckOut(TransactionContext& context) {
   const Cart cart = TakeCart();
-  const std::string section_id = to_string(cart.section_id);
   ++counters_->checkout_count;
-
-  ExecuteOrQueue(context, kBegin);
-  const QueryResult seats = Execute(context, kSellSeats, {section_id, cart.seat_numbers, to_string(cart.id)});
-  const int ticket_count = seats.GetRowCount();
-  if (ticket_count != cart.seat_count &&
-      io::GetMonotonicNs() - cart.hold_start_ns < (kHoldSeconds - 1) * kSecond) {
-    throw WrongAnswer(
-        fmt::format("cart {} holds {} seats instead of {}", cart.id, ticket_count, cart.seat_count));
-  }
-  if (ticket_count == 0) {
-    Execute(context, kCommit);
-    return;
-  }
-  const std::string reference = fmt::format("{:016x}{:012x}", context.random(), cart.id);
-  const int64_t order_id = Execute(context, kInsertOrder,
-                                   {to_string(cart.customer_id), section_id, to_string(ticket_count),
-                                    to_string(ticket_count * seats.GetInteger(0, 1)), reference})
-                               .GetInteger();
-  ExecuteOrQueue(context, kInsertTickets,
-                 {to_string(order_id), section_id, reference, FormatFirstColumnAsArray(seats)});
-  ExecuteOrQueue(context, kCountSale, {section_id, to_string(ticket_count)});
-
-  Order& order = orders_[counters_->order_count++];
-  order = {order_id, ticket_count, Outcome::kUnknown};
+  Checkout checkout{MakePaymentReference(context.random(), cart.id)};
+  const auto record_order = [&](OrderRecord::Outcome outcome) {
+    return orders_[counters_->order_count++] = {cart.id, checkout.order_id, checkout.ticket_count, outcome};
+  };
   try {
-    Execute(context, kCommit);
+    latencies_.Measure(context, "whole_checkout", [&] {
+      application_->CheckOut(context, cart, checkout);
+      return checkout.order_id;
+    });
   } catch (const SqlError& error) {
-    if (!error.sqlstate.starts_with("08") && !error.sqlstate.starts_with("57P"))
-      order.outcome = Outcome::kRefused;
+    if (checkout.is_commit_sent) record_order(error.sqlstate.starts_with("08") || error.sqlstate.starts_with("57P") ? kUnknown : kRefused);
     throw;
   }
-  order.outcome = Outcome::kAcknowledged;
-  unread_orders_[context.session_index] = order;
+  if (checkout.ticket_count > 0) unread_orders_[context.session_index] = record_order(kAcknowledged);
+  if (checkout.ticket_count != std::ssize(cart.seat_numbers) && io::GetMonotonicNs() - cart.hold_start_ns < (kHoldSeconds - 1) * kSecond) {
+    throw WrongAnswer(fmt::format("cart {} holds {} seats instead of {}", cart.id, checkout.ticket_count, cart.seat_numbers.size()));
+  }
 }
 
-void OnSaleWorkload::CheckOrders(Connection& connection, Report& report) const {
-  const QueryResult stored = connection.Execute(fmt::format(
-      "SELECT o.id, o.ticket_count, t.count FROM orders o LEFT JOIN (SELECT order_id, count(*) FROM tickets "
-      "WHERE order_id > {0} GROUP BY order_id) t ON t.order_id = o.id WHERE o.id > {0}",
-      dataset_.last_order_id));
-  std::unordered_map<int64_t, int64_t> stored_ticket_counts;
-  int64_t partial_count = 0;
-  for (int row = 0; row < stored.GetRowCount(); ++row) {
-    stored_ticket_counts[stored.GetInteger(row, 0)] = stored.GetInteger(row, 1);
-    partial_count += stored.GetInteger(row, 1) != stored.GetInteger(row, 2);
-  }
-  int64_t acknowledged_count = 0;
-  int64_t missing_count = 0;
-  for (size_t index = 0; index < counters_->order_count; ++index) {
-    const Order& order = orders_[index];
-    if (order.outcome == Outcome::kRefused) continue;
-    const auto stored_order = stored_ticket_counts.extract(order.id);
-    if (order.outcome == Outcome::kUnknown) continue;
-    ++acknowledged_count;
-    missing_count += stored_order.empty() || stored_order.mapped() != order.ticket_count;
-  }
-  report.AddCheck("the stored orders are exactly the acknowledged ones",
-                  missing_count == 0 && stored_ticket_counts.empty() && partial_count == 0,
-                  fmt::format("{} acknowledged, {} missing, {} unexpected, {} partial", acknowledged_count,
-                              missing_count, stored_ticket_counts.size(), partial_count));
+OnSaleRecords OnSaleWorkload::CollectRecords() const {
+  OnSaleRecords records{counters_->hold_count, counters_->successful_hold_count, counters_->checkout_count, counters_->own_order_lookup_count,
+                        {&orders_[0], &orders_[counters_->order_count]}, latencies_.MergeProcesses()};
+  records.Merge(other_machines_);
+  return records;
+}
 
-  const auto get_percent = [](int64_t part, int64_t whole) {
-    return 100.0 * static_cast<double>(part) / static_cast<double>(std::max<int64_t>(whole, 1));
-  };
-  const double hold_percent = get_percent(counters_->successful_hold_count, counters_->hold_count);
-  const double checkout_percent = get_percent(acknowledged_count, counters_->checkout_count);
-  report.AddFigure("holds_with_seats_percent", hold_percent);
-  report.AddFigure("checkouts_with_sales_percent", checkout_percent);
-  report.AddFigure("lookups_of_own_orders", counters_->own_order_lookup_count.load());
-  report.AddCheck("at least 80% of the holds and checkouts succeeded",
-                  std::min(hold_percent, checkout_percent) >= kMinSuccessPercent, "");
+void OnSaleWorkload::AddLatencyFigures(const LoadResult& result, Report& report) const {
+  OnSaleRecords records = CollectRecords();
+  for (const auto& [name, latencies] : records.latencies) report.AddLatencies(name, latencies);
+  const RoundTripCounts counts = application_->GetRoundTripCounts();
+  AddFloorFigures(result, std::move(records), counts, report);
+  if (idle_floor_) report.AddFigure("idle_floor", idle_floor_->Describe(counts));
 }
 
 void OnSaleWorkload::CheckResults(const std::string& url, Report& report) const {
-  Connection connection(url);
-  const std::string new_tickets = fmt::format("tickets WHERE order_id > {}", dataset_.last_order_id);
-  const auto check_no_rows = [&](const char* name, const std::string& query) {
-    const int64_t row_count =
-        connection.Execute("SELECT count(*) FROM (" + query + ") AS violations").GetInteger();
-    report.AddCheck(name, row_count == 0, fmt::format("{} violations", row_count));
-  };
-  check_no_rows("no seat was sold twice",
-                "SELECT 1 FROM " + new_tickets + " GROUP BY section_id, seat_number HAVING count(*) > 1");
-  check_no_rows(
-      "sold counters match the tickets and the sold seats",
-      fmt::format(
-          "SELECT 1 FROM sections s LEFT JOIN (SELECT section_id, count(*) FROM {0} GROUP BY section_id) t "
-          "ON t.section_id = s.id LEFT JOIN (SELECT section_id, count(*) FROM seats WHERE section_id >= {1} "
-          "AND is_sold GROUP BY section_id) x ON x.section_id = s.id "
-          "WHERE s.id >= {1} AND (s.sold <> coalesce(t.count, 0) OR s.sold <> coalesce(x.count, 0))",
-          new_tickets, dataset_.first_new_section_id));
-  CheckOrders(connection, report);
+  CheckOnSale(url, dataset_, CollectRecords(), report);
 }
 
 }  // namespace tusker::bench

@@ -1,7 +1,9 @@
+#include <absl/time/clock.h>
 #include <fmt/core.h>
 
 #include <future>
 
+#include "bench/onsale/distributed_run.h"
 #include "bench/onsale/disturbances.h"
 #include "bench/onsale/onsale_workload.h"
 #include "bench/scenarios/resize_control.h"
@@ -28,11 +30,16 @@ LoadPlan MakePlan(const BenchOptions& options) {
                  {"decay", scale(30, 5), rate, 0, session_count},
                  {"after", is_full ? 150 : 120, 0, 0, session_count}},
                 ChooseProcessCount(options, session_count, rate)};
+  plan.machine_count = options.machine_count;
   if (options.peak_seconds > 0) plan.phases[2].duration_seconds = options.peak_seconds;
   if (options.ramp_seconds > 0) plan.phases[1].duration_seconds = options.ramp_seconds;
   if (options.variant != "plain") {
     plan.phases[0].duration_seconds = 1;
     plan.phases.resize(3);
+  }
+  if (options.variant == "step") {
+    // The sessions open while nothing runs, and then the whole load arrives at once.
+    plan.phases[1].end_rate = 0;
   }
   if (options.variant == "overload") {
     // --rate is the capacity. The clients give up quickly, so that recovery is not that of their own queues.
@@ -51,6 +58,14 @@ LoadPlan MakePlan(const BenchOptions& options) {
     plan.max_queue_delay_ns = kOverloadQueueDelayNs;
   }
   return plan;
+}
+
+void WaitUntilStartTime(const BenchOptions& options) {
+  if (!options.start_time) return;
+  const absl::Duration delay = *options.start_time - absl::Now();
+  if (delay < absl::ZeroDuration())
+    throw std::runtime_error("the data was ready only " + absl::FormatDuration(-delay) + " after --start-at");
+  io::SleepFor(absl::ToInt64Nanoseconds(delay));
 }
 
 // Runs a disturbance on a thread of its own. The destructor undoes it.
@@ -111,10 +126,11 @@ Report MeasureThroughputBySize(const BenchOptions& options) {
                         kOverloadQueueDelayNs};
     target.SetBounds(max_units, max_units, /*waits=*/true);
     const Dataset dataset =
-        PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+        PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options),
                        plan.GetExpectedTransactionCount());
     target.SetBounds(units, units, /*waits=*/true);
-    OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
+    OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
+    workload.PrepareDatabase(target.GetUrl());
     LoadResult result = RunLoad(target, plan, workload);
     Second peak = result.Merge(step_seconds, INT32_MAX);
     rows.push_back({{"units", units},
@@ -140,12 +156,13 @@ Report RunOnSale(const BenchOptions& options) {
   if (options.variant.starts_with("kill-") || options.variant == "slow-node") target.GetLocalCluster();
   if (target.IsManaged()) target.SetBounds(1, 64, /*waits=*/false);
   const Dataset dataset =
-      PrepareDataset(target.GetUrl(), DatasetShape::ForScale(options.is_full_scale, options.data_bytes),
+      PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options),
                      plan.GetExpectedTransactionCount());
   Report report("onsale");
   report.AddFigure(
       "database_mib",
       Connection(target.GetUrl()).Execute("SELECT pg_database_size(current_database())").GetInteger() / kMiB);
+  if (options.variant == "load") return report;
   if (target.IsManaged()) {
     // The sale starts from a database that has long been idle, not from what the load left in its cache.
     target.SetBounds(1, kIdleUnits, /*waits=*/true);
@@ -164,14 +181,16 @@ Report RunOnSale(const BenchOptions& options) {
     if (fault && index + 1 == fault_second + peak_seconds / 3) fault->RequestStop();
     // The small run ends as soon as there is nothing left to watch.
     const bool is_settled = second.server.units <= std::max(kIdleUnits, options.fixed_units);
-    return options.is_full_scale || index < plan.GetStartSecond("after") + 2 || !is_settled;
+    return options.is_full_scale || plan.machine_count > 1 || index < plan.GetStartSecond("after") + 2 || !is_settled;
   };
-  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.uses_pipelines);
-  LoadResult result = RunLoad(target, plan, workload, observe_second);
+  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
+  workload.PrepareDatabase(target.GetUrl());
+  WaitUntilStartTime(options);
+  LoadResult result = plan.machine_count > 1 ? LeadOnSale(target, plan, workload, observe_second) : RunLoad(target, plan, workload, observe_second);
   if (fault) fault->Join();
 
   report.AddLoad(result);
-  workload.AddStatementLatencies(report);
+  workload.AddLatencyFigures(result, report);
   AddSizeFigures(plan, result, report);
   if (disturbance != nullptr) {
     report.AddFigure("worst_window_p99_ms_before_fault",

@@ -1,5 +1,7 @@
 #include "bench/scenarios/scenarios.h"
 
+#include "bench/onsale/distributed_run.h"
+
 namespace tusker::bench {
 
 std::vector<Scenario> ListScenarios() {
@@ -11,7 +13,8 @@ std::vector<Scenario> ListScenarios() {
       {"onsale",
        "A ticket on-sale: idle, ramp, peak, decay, idle",
        RunOnSale,
-       {"plain", "peak-only", "kill-zone", "kill-compute", "slow-node", "long-report", "overload", "sizes"}},
+       {"plain", "peak-only", "step", "kill-zone", "kill-compute", "slow-node", "long-report", "overload", "sizes", "load"}},
+      {"join", "A share of the on-sale that another machine runs with --machines", JoinOnSale, {}},
       {"fleet",
        "Many idle databases beside an on-sale",
        RunFleet,

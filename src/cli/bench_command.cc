@@ -1,8 +1,12 @@
 // tusker bench.
+#include <absl/time/clock.h>
+
 #include <CLI/CLI.hpp>
 
+#include "bench/onsale/application.h"
 #include "bench/scenarios/scenarios.h"
 #include "cli/context.h"
+#include "cli/time_flags.h"
 #include "common/units.h"
 
 namespace tusker::cli {
@@ -44,8 +48,14 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
       ->check(CLI::Range(768, 1 << 15));
   command->add_option("--ramp-seconds", options->ramp_seconds, "The length of the ramp of onsale")
       ->check(CLI::Range(1, 86400));
-  command->add_flag("--pipeline", options->uses_pipelines,
-                    "In the on-sale, send a statement whose result is not needed together with the next one");
+  command->add_option("--style", options->style, "How the application of onsale writes its transactions")
+      ->transform(CLI::IsMember(std::vector<std::string>(std::begin(bench::kApplicationStyles), std::end(bench::kApplicationStyles)), CLI::ignore_case));
+  command->add_flag_callback("--pipeline", [=] { options->style = "pipelined"; }, "The same as --style pipelined")->excludes("--style");
+  if (std::string_view(scenario.name) == "onsale") {
+    command->add_option("--machines", options->machine_count, "Client machines, with this one. Each other one runs \"tusker bench join\"")->check(CLI::Range(1, 1000));
+    command->add_option_function<std::string>("--start-at", [=](const std::string& text) { options->start_time = ParseTimeFlag(text, absl::Now(), absl::LocalTimeZone()); },
+        "When to start, so that the on-sales of several databases coincide");
+  }
   command->add_option("--resize-option", options->resize_options,
                       "NAME=VALUE for tusker_set_resize_option, during shrink, growth or oscillation");
   if (!scenario.variants.empty()) {
