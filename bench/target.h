@@ -26,11 +26,11 @@ struct BenchOptions {
   double time_scale = 1;  // Multiplies the duration of each phase.
   int ramp_seconds = 0;
   int peak_seconds = 0;
-  int64_t data_bytes = 0;       // Replaces the 4 GB of the full scale. The hot set stays the same.
+  int64_t data_bytes = 0;             // Replaces the 4 GB of the full scale. The hot set stays the same.
   std::string style = "interactive";  // See kApplicationStyles.
   int machine_count = 1;
   std::optional<absl::Time> start_time;
-  std::string variant;          // Each scenario names its own.
+  std::string variant;                      // Each scenario names its own.
   std::vector<std::string> resize_options;  // NAME=VALUE, for tusker_set_resize_option.
 
   admin::ApiClient* api = nullptr;                   // Null with --url.

@@ -39,8 +39,7 @@ double RunOnSaleAtRate(const Comparison& comparison, const System& system, doubl
                        {"peak", comparison.GetRunSeconds(), rate, rate, session_count}},
                       ChooseProcessCount(options, session_count, rate)};
   const Dataset dataset =
-      PrepareDataset(system.url, DatasetShape::ForOptions(options),
-                     plan.GetExpectedTransactionCount());
+      PrepareDataset(system.url, DatasetShape::ForOptions(options), plan.GetExpectedTransactionCount());
   OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
   workload.PrepareDatabase(system.url);
   const LoadResult result = RunLoad(Target(options), plan, workload);
@@ -84,9 +83,8 @@ void CompareBulkWork(Comparison& comparison) {
 // several numbers of sessions.
 void CompareOnSale(Comparison& comparison) {
   const BenchOptions& options = comparison.GetOptions();
-  comparison.Prepare([&](const System& system) {
-    PrepareDataset(system.url, DatasetShape::ForOptions(options), 1);
-  });
+  comparison.Prepare(
+      [&](const System& system) { PrepareDataset(system.url, DatasetShape::ForOptions(options), 1); });
   for (const SystemKind kind : {kTusker, kPeer}) {
     const System system = comparison.Select(kind);
     nlohmann::ordered_json figure = {{"highest_rate", 0}};

@@ -49,7 +49,8 @@ class ClientProcess {
   explicit ClientProcess(const ClientAssignment& assignment)
       : assignment_(assignment),
         cpus_(assignment.process_index, assignment.plan.process_count),
-        share_index_(assignment.plan.machine_index * assignment.plan.process_count + assignment.process_index),
+        share_index_(assignment.plan.machine_index * assignment.plan.process_count +
+                     assignment.process_index),
         share_count_(assignment.plan.machine_count * assignment.plan.process_count),
         random_(share_index_ + 1) {}
 
@@ -204,7 +205,8 @@ class ClientProcess {
       const Arrival arrival = arrivals_.front();
       arrivals_.pop_front();
       assignment_.report.used_session_count += !std::exchange(sessions_[index].is_used, true);
-      RunTransaction({connection, random_, index, GetTimeSeconds(arrival.time_ns), assignment_.process_index}, arrival);
+      RunTransaction({connection, random_, index, GetTimeSeconds(arrival.time_ns), assignment_.process_index},
+                     arrival);
     }
     --running_count_;
     if (!connection.IsOpen()) return DropSession(index);
@@ -215,7 +217,8 @@ class ClientProcess {
   void RunTransaction(TransactionContext context, Arrival arrival) {
     bool has_succeeded = false;
     try {
-      arrival.is_probe ? assignment_.workload.RunProbe(context) : assignment_.workload.RunTransaction(context);
+      arrival.is_probe ? assignment_.workload.RunProbe(context)
+                       : assignment_.workload.RunTransaction(context);
       has_succeeded = true;
     } catch (const SqlError& error) {
       CountError(error.sqlstate, error.what());

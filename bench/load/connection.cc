@@ -27,7 +27,8 @@ std::string RotateHosts(std::string url) {
   if (start_offset == 0 || !url.starts_with("postgres")) return url;
   const size_t length = url.find_first_of("/?", start_offset) - start_offset;
   std::vector<std::string> hosts = absl::StrSplit(url.substr(start_offset, length), ',');
-  std::rotate(hosts.begin(), hosts.begin() + static_cast<int>(connection_count++ % hosts.size()), hosts.end());
+  std::rotate(hosts.begin(), hosts.begin() + static_cast<int>(connection_count++ % hosts.size()),
+              hosts.end());
   return url.replace(start_offset, length, absl::StrJoin(hosts, ","));
 }
 
@@ -45,7 +46,8 @@ PGconn* ConnectToServer(const std::string& url) {
   const std::string rotated_url = RotateHosts(url);
   // Settings in the URL override those before it.
   const char* const keywords[] = {"sslmode", "gssencmode", "connect_timeout", "dbname", nullptr};
-  const char* const values[] = {ChooseSslMode(url, has_used_tls), "disable", "30", rotated_url.c_str(), nullptr};
+  const char* const values[] = {ChooseSslMode(url, has_used_tls), "disable", "30", rotated_url.c_str(),
+                                nullptr};
   PGconn* const connection = PQconnectdbParams(keywords, values, /*expand_dbname=*/1);
   if (PQstatus(connection) == CONNECTION_OK && PQsslInUse(connection) != 0) has_used_tls = true;
   return connection;
@@ -116,7 +118,8 @@ QueryResult Connection::Execute(const std::string& sql) {
 
 QueryResult Connection::ExecuteUnnamed(const std::string& sql, const std::vector<std::string>& parameters) {
   const ParameterValues values = ListValues(parameters);
-  return ReceiveResult(PQsendQueryParams(connection_.get(), sql.c_str(), static_cast<int>(values.size()), nullptr, values.data(), nullptr, nullptr, 0));
+  return ReceiveResult(PQsendQueryParams(connection_.get(), sql.c_str(), static_cast<int>(values.size()),
+                                         nullptr, values.data(), nullptr, nullptr, 0));
 }
 
 void Connection::Prepare(const std::string& name, const std::string& sql) {

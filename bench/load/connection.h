@@ -41,7 +41,8 @@ class QueryResult {
 // Failures throw SqlError.
 class Connection final : private io::SystemLoop::Watcher {
  public:
-  // Blocks. On loopback, it uses TLS only if the URL, PGSSLMODE or the server asks for it. If the URL lists several hosts, connections start with each in turn.
+  // Blocks. On loopback, it uses TLS only if the URL, PGSSLMODE or the server asks for it. If the URL lists
+  // several hosts, connections start with each in turn.
   explicit Connection(const std::string& url);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;

@@ -165,7 +165,8 @@ void LoadResult::AddMachine(const LoadResult& other) {
     seconds[index].session_count += other.seconds.at(index).session_count;
     seconds[index].AddTransactions(other.seconds[index]);
   }
-  for (const auto& [code, error] : other.errors) errors[code] = {errors[code].count + error.count, error.first_message};
+  for (const auto& [code, error] : other.errors)
+    errors[code] = {errors[code].count + error.count, error.first_message};
   disconnect_count += other.disconnect_count;
   used_session_count += other.used_session_count;
   connect_latencies.Merge(other.connect_latencies);

@@ -27,7 +27,10 @@ class MachineGroup {
 
  private:
   MachineGroup(std::string url, std::string run_id, int machine_index, std::string job)
-      : url_(std::move(url)), run_id_(std::move(run_id)), machine_index_(machine_index), job_(std::move(job)) {}
+      : url_(std::move(url)),
+        run_id_(std::move(run_id)),
+        machine_index_(machine_index),
+        job_(std::move(job)) {}
 
   std::string url_;
   std::string run_id_;  // Random, so that a straggler of an earlier run cannot take part in this one.

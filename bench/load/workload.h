@@ -76,8 +76,8 @@ class Workload {
   // Runs on a fiber, and sets `context.is_write` first. After a SqlError, the generator rolls back.
   virtual void RunTransaction(TransactionContext& context) = 0;
 
-  // A probe has the round trips and the commit of a transaction of the mix, but does no work. Probes arrive in
-  // addition to the transactions, and their latencies are kept apart.
+  // A probe has the round trips and the commit of a transaction of the mix, but does no work. Probes arrive
+  // in addition to the transactions, and their latencies are kept apart.
   virtual bool HasProbes() const { return false; }
   virtual void RunProbe(TransactionContext& /*context*/) {}
 };

@@ -8,17 +8,20 @@ namespace tusker::bench {
 using std::to_string;
 
 NamedStatements Application::ListReadStatements() {
-  return {{"seat_map",
-           "SELECT seat_number, label, price_cents, is_sold OR coalesce(held_until > now(), false) AS is_taken "
-           "FROM seats WHERE section_id = $1 AND seat_number BETWEEN $2 AND $3 ORDER BY seat_number"},
-          {"order_lookup",
-           "SELECT o.ticket_count, o.total_cents, e.name, s.name, t.seat_number, t.barcode FROM orders o "
-           "JOIN sections s ON s.id = o.section_id JOIN events e ON e.id = s.event_id "
-           "JOIN tickets t ON t.order_id = o.id WHERE o.id = $1"}};
+  return {
+      {"seat_map",
+       "SELECT seat_number, label, price_cents, is_sold OR coalesce(held_until > now(), false) AS is_taken "
+       "FROM seats WHERE section_id = $1 AND seat_number BETWEEN $2 AND $3 ORDER BY seat_number"},
+      {"order_lookup",
+       "SELECT o.ticket_count, o.total_cents, e.name, s.name, t.seat_number, t.barcode FROM orders o "
+       "JOIN sections s ON s.id = o.section_id JOIN events e ON e.id = s.event_id "
+       "JOIN tickets t ON t.order_id = o.id WHERE o.id = $1"}};
 }
 
-QueryResult Application::ReadSeatMap(TransactionContext& context, int64_t section_id, int64_t first_seat, int64_t last_seat) {
-  return ExecutePrepared(context, "seat_map", {to_string(section_id), to_string(first_seat), to_string(last_seat)});
+QueryResult Application::ReadSeatMap(TransactionContext& context, int64_t section_id, int64_t first_seat,
+                                     int64_t last_seat) {
+  return ExecutePrepared(context, "seat_map",
+                         {to_string(section_id), to_string(first_seat), to_string(last_seat)});
 }
 
 OrderContents Application::ReadOrder(TransactionContext& context, int64_t order_id) {
@@ -29,16 +32,23 @@ OrderContents Application::ReadOrder(TransactionContext& context, int64_t order_
 
 std::vector<int> Application::ReadSeatNumbers(const QueryResult& result) {
   std::vector<int> seat_numbers(result.GetRowCount());
-  for (int row = 0; row < result.GetRowCount(); ++row) seat_numbers[row] = static_cast<int>(result.GetInteger(row));
+  for (int row = 0; row < result.GetRowCount(); ++row)
+    seat_numbers[row] = static_cast<int>(result.GetInteger(row));
   return seat_numbers;
 }
 
-std::string Application::FormatArray(const std::vector<int>& values) { return "{" + absl::StrJoin(values, ",") + "}"; }
+std::string Application::FormatArray(const std::vector<int>& values) {
+  return "{" + absl::StrJoin(values, ",") + "}";
+}
 
-std::string Application::FormatHoldExpiry() { return fmt::format("now() + interval '{} seconds'", kHoldSeconds); }
+std::string Application::FormatHoldExpiry() {
+  return fmt::format("now() + interval '{} seconds'", kHoldSeconds);
+}
 
-QueryResult Application::ExecutePrepared(TransactionContext& context, const char* name, std::initializer_list<std::string> parameters) {
-  return latencies_.Measure(context, name, [&] { return context.connection.ExecutePrepared(name, parameters); });
+QueryResult Application::ExecutePrepared(TransactionContext& context, const char* name,
+                                         std::initializer_list<std::string> parameters) {
+  return latencies_.Measure(context, name,
+                            [&] { return context.connection.ExecutePrepared(name, parameters); });
 }
 
 std::unique_ptr<Application> MakeApplication(const std::string& style, NamedLatencies& latencies) {

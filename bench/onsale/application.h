@@ -14,7 +14,8 @@ namespace tusker::bench {
 inline constexpr int kHoldSeconds = 10;
 
 // The values of --style, the default first.
-inline constexpr const char* kApplicationStyles[] = {"interactive", "pipelined", "functions", "orm-literals", "orm-unnamed", "surrogate-keys"};
+inline constexpr const char* kApplicationStyles[] = {"interactive",  "pipelined",   "functions",
+                                                     "orm-literals", "orm-unnamed", "surrogate-keys"};
 
 struct Cart {
   int64_t id = 0;
@@ -57,7 +58,8 @@ class Application {
   virtual RoundTripCounts GetRoundTripCounts() const = 0;
 
   // The first column is the seat number.
-  virtual QueryResult ReadSeatMap(TransactionContext& context, int64_t section_id, int64_t first_seat, int64_t last_seat);
+  virtual QueryResult ReadSeatMap(TransactionContext& context, int64_t section_id, int64_t first_seat,
+                                  int64_t last_seat);
   virtual OrderContents ReadOrder(TransactionContext& context, int64_t order_id);
   // Each of these is a whole transaction. Returns the numbers of the seats that the cart got.
   virtual std::vector<int> HoldSeats(TransactionContext& context, const Cart& cart, int64_t seat_count) = 0;
@@ -71,7 +73,8 @@ class Application {
   static std::string FormatHoldExpiry();
 
   // Records the statement's latency under its name.
-  QueryResult ExecutePrepared(TransactionContext& context, const char* name, std::initializer_list<std::string> parameters = {});
+  QueryResult ExecutePrepared(TransactionContext& context, const char* name,
+                              std::initializer_list<std::string> parameters = {});
 
   NamedLatencies& latencies_;
 };

@@ -52,7 +52,8 @@ constexpr const char* kConstraints[] = {
     "ALTER TABLE orders ADD FOREIGN KEY (customer_id) REFERENCES customers",
     "ALTER TABLE orders ADD FOREIGN KEY (section_id) REFERENCES sections",
     "ALTER TABLE tickets ADD FOREIGN KEY (order_id) REFERENCES orders",
-    "ALTER TABLE tickets ADD FOREIGN KEY (section_id, seat_number) REFERENCES seats (section_id, seat_number)"};
+    "ALTER TABLE tickets ADD FOREIGN KEY (section_id, seat_number) REFERENCES seats (section_id, "
+    "seat_number)"};
 
 // The seats of --style surrogate-keys.
 constexpr char kSurrogateKeySchema[] = R"(
@@ -140,9 +141,8 @@ void AddSections(Connection& connection, const DatasetShape& shape, int64_t old_
   CopyTable(connection, "sections", old_last_id + 1, last_id, [&](int64_t id, std::string& output) {
     AppendSection(id, id <= shape.past_section_count, output);
   });
-  CopyTable(connection, "seats", old_last_id + 1, last_id, [&](int64_t id, std::string& output) {
-    AppendSeats(id, shape, output);
-  });
+  CopyTable(connection, "seats", old_last_id + 1, last_id,
+            [&](int64_t id, std::string& output) { AppendSeats(id, shape, output); });
   connection.Execute("COMMIT");
 }
 
@@ -178,8 +178,10 @@ void LoadTables(const std::string& url, const DatasetShape& shape, int64_t last_
 bool IsLoaded(Connection& connection, const DatasetShape& shape) {
   try {
     const QueryResult loaded = connection.Execute("SELECT * FROM onsale_dataset");
-    const bool has_surrogate_keys = PQfnumber(connection.Execute("SELECT * FROM seats LIMIT 0").Get(), "id") >= 0;
-    if (PQnfields(loaded.Get()) == 2 && has_surrogate_keys == shape.has_surrogate_keys && loaded.GetInteger(0, 0) == shape.customer_count &&
+    const bool has_surrogate_keys =
+        PQfnumber(connection.Execute("SELECT * FROM seats LIMIT 0").Get(), "id") >= 0;
+    if (PQnfields(loaded.Get()) == 2 && has_surrogate_keys == shape.has_surrogate_keys &&
+        loaded.GetInteger(0, 0) == shape.customer_count &&
         loaded.GetInteger(0, 1) == shape.past_section_count) {
       return true;
     }
@@ -187,7 +189,9 @@ bool IsLoaded(Connection& connection, const DatasetShape& shape) {
     if (error.sqlstate == "42P01") return false;
     throw;
   }
-  throw std::runtime_error("the database was loaded at another --scale, with the schema of another --style, or by another version");
+  throw std::runtime_error(
+      "the database was loaded at another --scale, with the schema of another --style, or by another "
+      "version");
 }
 
 }  // namespace

@@ -12,22 +12,32 @@ void from_json(const json& input, Histogram& histogram) {
   for (const json& bucket : input) histogram.AddToBucket(bucket.at(0), bucket.at(1));
 }
 // An array instead of an object, because a run has a million of them.
-void to_json(json& output, const OrderRecord& order) { output = {order.cart_id, order.id, order.ticket_count, order.outcome}; }
-void from_json(const json& input, OrderRecord& order) { order = {input.at(0), input.at(1), input.at(2), input.at(3)}; }
+void to_json(json& output, const OrderRecord& order) {
+  output = {order.cart_id, order.id, order.ticket_count, order.outcome};
+}
+void from_json(const json& input, OrderRecord& order) {
+  order = {input.at(0), input.at(1), input.at(2), input.at(3)};
+}
 // NOLINTEND(readability-identifier-naming)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, duration_seconds, start_rate, end_rate, end_session_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadPlan, phases, process_count, max_queue_delay_ns, machine_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetShape, customer_count, past_section_count, on_sale_section_count, hot_customer_count, hot_order_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Dataset, shape, first_new_section_id, last_section_id, last_cart_id, last_order_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, session_count, completed_count, error_count, reads, writes, dispatch_delays, probes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetShape, customer_count, past_section_count, on_sale_section_count,
+                                   hot_customer_count, hot_order_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Dataset, shape, first_new_section_id, last_section_id, last_cart_id,
+                                   last_order_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, session_count, completed_count, error_count, reads, writes,
+                                   dispatch_delays, probes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadResult::ErrorSummary, count, first_message)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadResult, seconds, errors, disconnect_count, used_session_count, connect_latencies)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OnSaleRecords, hold_count, successful_hold_count, checkout_count, own_order_lookup_count, orders, latencies)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadResult, seconds, errors, disconnect_count, used_session_count,
+                                   connect_latencies)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OnSaleRecords, hold_count, successful_hold_count, checkout_count,
+                                   own_order_lookup_count, orders, latencies)
 
 namespace {
 
-LoadResult RunShare(const Target& target, LoadPlan plan, const MachineGroup& group, OnSaleWorkload& workload, const SecondObserver& observer) {
+LoadResult RunShare(const Target& target, LoadPlan plan, const MachineGroup& group, OnSaleWorkload& workload,
+                    const SecondObserver& observer) {
   plan.machine_index = group.GetMachineIndex();
   plan.choose_start_ns = [&group] { return group.AgreeOnStart(); };
   workload.SetMachine(plan.machine_index, plan.machine_count);
@@ -36,7 +46,8 @@ LoadResult RunShare(const Target& target, LoadPlan plan, const MachineGroup& gro
 
 }  // namespace
 
-LoadResult LeadOnSale(const Target& target, LoadPlan plan, OnSaleWorkload& workload, const SecondObserver& observer) {
+LoadResult LeadOnSale(const Target& target, LoadPlan plan, OnSaleWorkload& workload,
+                      const SecondObserver& observer) {
   const json job = {{"plan", plan}, {"dataset", workload.GetDataset()}, {"style", workload.GetStyle()}};
   const MachineGroup group = MachineGroup::Lead(target.GetUrl(), plan.machine_count, job.dump());
   LoadResult result = RunShare(target, std::move(plan), group, workload, observer);

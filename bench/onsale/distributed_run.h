@@ -7,7 +7,8 @@
 namespace tusker::bench {
 
 // In place of RunLoad. Afterwards `workload` has the records of every machine.
-LoadResult LeadOnSale(const Target& target, LoadPlan plan, OnSaleWorkload& workload, const SecondObserver& observer);
+LoadResult LeadOnSale(const Target& target, LoadPlan plan, OnSaleWorkload& workload,
+                      const SecondObserver& observer);
 
 // `tusker bench join`: runs a share of the on-sale that another machine leads, and reports that share.
 Report JoinOnSale(const BenchOptions& options);

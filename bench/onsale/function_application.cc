@@ -70,12 +70,17 @@ class FunctionApplication final : public Application {
   RoundTripCounts GetRoundTripCounts() const override { return {}; }
 
   std::vector<int> HoldSeats(TransactionContext& context, const Cart& cart, int64_t seat_count) override {
-    return ReadSeatNumbers(ExecutePrepared(context, "hold_seats", {to_string(cart.id), to_string(cart.customer_id), to_string(cart.section_id), to_string(seat_count)}));
+    return ReadSeatNumbers(ExecutePrepared(context, "hold_seats",
+                                           {to_string(cart.id), to_string(cart.customer_id),
+                                            to_string(cart.section_id), to_string(seat_count)}));
   }
 
   void CheckOut(TransactionContext& context, const Cart& cart, Checkout& checkout) override {
     checkout.is_commit_sent = true;
-    const QueryResult order = ExecutePrepared(context, "check_out", {to_string(cart.id), to_string(cart.customer_id), to_string(cart.section_id), FormatArray(cart.seat_numbers), checkout.payment_reference});
+    const QueryResult order =
+        ExecutePrepared(context, "check_out",
+                        {to_string(cart.id), to_string(cart.customer_id), to_string(cart.section_id),
+                         FormatArray(cart.seat_numbers), checkout.payment_reference});
     checkout.order_id = order.GetInteger(0, 0);
     checkout.ticket_count = static_cast<int>(order.GetInteger(0, 1));
   }

@@ -16,7 +16,8 @@ double GetPercent(int64_t part, int64_t whole) {
   return 100.0 * static_cast<double>(part) / static_cast<double>(std::max<int64_t>(whole, 1));
 }
 
-void CheckOrders(Connection& connection, const Dataset& dataset, const OnSaleRecords& records, Report& report) {
+void CheckOrders(Connection& connection, const Dataset& dataset, const OnSaleRecords& records,
+                 Report& report) {
   const QueryResult stored = connection.Execute(fmt::format(
       "SELECT o.id, o.ticket_count, t.count, right(o.payment_reference, 12) FROM orders o "
       "LEFT JOIN (SELECT order_id, count(*) FROM tickets WHERE order_id > {0} GROUP BY order_id) t "
@@ -35,18 +36,21 @@ void CheckOrders(Connection& connection, const Dataset& dataset, const OnSaleRec
     const auto row = rows_by_cart_id.extract(order.cart_id);
     if (order.outcome == kUnknown) continue;
     ++acknowledged_count;
-    missing_count += row.empty() || stored.GetInteger(row.mapped(), 0) != order.id || stored.GetInteger(row.mapped(), 1) != order.ticket_count;
+    missing_count += row.empty() || stored.GetInteger(row.mapped(), 0) != order.id ||
+                     stored.GetInteger(row.mapped(), 1) != order.ticket_count;
   }
   report.AddCheck("the stored orders are exactly the acknowledged ones",
                   missing_count == 0 && rows_by_cart_id.empty() && partial_count == 0,
-                  fmt::format("{} acknowledged, {} missing, {} unexpected, {} partial", acknowledged_count, missing_count, rows_by_cart_id.size(), partial_count));
+                  fmt::format("{} acknowledged, {} missing, {} unexpected, {} partial", acknowledged_count,
+                              missing_count, rows_by_cart_id.size(), partial_count));
 
   const double hold_percent = GetPercent(records.successful_hold_count, records.hold_count);
   const double checkout_percent = GetPercent(acknowledged_count, records.checkout_count);
   report.AddFigure("holds_with_seats_percent", hold_percent);
   report.AddFigure("checkouts_with_sales_percent", checkout_percent);
   report.AddFigure("lookups_of_own_orders", records.own_order_lookup_count);
-  report.AddCheck("at least 80% of the holds and checkouts succeeded", std::min(hold_percent, checkout_percent) >= kMinSuccessPercent, "");
+  report.AddCheck("at least 80% of the holds and checkouts succeeded",
+                  std::min(hold_percent, checkout_percent) >= kMinSuccessPercent, "");
 }
 
 }  // namespace
@@ -64,7 +68,8 @@ std::string MakePaymentReference(uint64_t random_number, int64_t cart_id) {
   return fmt::format("{:016x}{:012x}", random_number, cart_id);
 }
 
-void CheckOnSale(const std::string& url, const Dataset& dataset, const OnSaleRecords& records, Report& report) {
+void CheckOnSale(const std::string& url, const Dataset& dataset, const OnSaleRecords& records,
+                 Report& report) {
   Connection connection(url);
   const std::string new_tickets = fmt::format("tickets WHERE order_id > {}", dataset.last_order_id);
   const auto check_no_rows = [&](const char* name, const std::string& query) {
@@ -92,7 +97,8 @@ nlohmann::ordered_json ProbedFloor::Describe(const RoundTripCounts& counts) cons
           {"checkout_ms", RoundFigure(GetWriteTransactionMs(counts.checkout))}};
 }
 
-void AddFloorFigures(const LoadResult& result, OnSaleRecords records, const RoundTripCounts& counts, Report& report) {
+void AddFloorFigures(const LoadResult& result, OnSaleRecords records, const RoundTripCounts& counts,
+                     Report& report) {
   const auto get_median_ms = [&](const char* name) { return records.latencies[name].GetQuantileMs(0.5); };
   const ProbedFloor floor{get_median_ms("probe_read"), get_median_ms("probe_write")};
   if (floor.write_ms == 0) return;  // The run was too short for a probe.
@@ -100,12 +106,14 @@ void AddFloorFigures(const LoadResult& result, OnSaleRecords records, const Roun
   // A tenth of the transactions are checkouts, so at the floor the p99 of the mix is that of a checkout.
   const double checkout_floor_ms = floor.GetWriteTransactionMs(counts.checkout);
   const auto [worst_p99_ms, worst_second] = result.FindWorstWindow(kWindowSeconds);
-  report.AddFigure("above_floor",
-                   {{"seat_map_p50_ms", RoundFigure(get_median_ms("seat_map") - floor.read_ms)},
-                    {"hold_p50_ms", RoundFigure(get_median_ms("whole_hold") - floor.GetWriteTransactionMs(counts.hold))},
-                    {"checkout_p50_ms", RoundFigure(get_median_ms("whole_checkout") - checkout_floor_ms)},
-                    {"worst_window_p99_ms", RoundFigure(worst_p99_ms - checkout_floor_ms)}});
-  report.AddFigure("probe_p99_ms_in_worst_window", result.Merge(worst_second, worst_second + kWindowSeconds).probes.GetQuantileMs(0.99));
+  report.AddFigure(
+      "above_floor",
+      {{"seat_map_p50_ms", RoundFigure(get_median_ms("seat_map") - floor.read_ms)},
+       {"hold_p50_ms", RoundFigure(get_median_ms("whole_hold") - floor.GetWriteTransactionMs(counts.hold))},
+       {"checkout_p50_ms", RoundFigure(get_median_ms("whole_checkout") - checkout_floor_ms)},
+       {"worst_window_p99_ms", RoundFigure(worst_p99_ms - checkout_floor_ms)}});
+  report.AddFigure("probe_p99_ms_in_worst_window",
+                   result.Merge(worst_second, worst_second + kWindowSeconds).probes.GetQuantileMs(0.99));
   report.AddLatencies("probe_transactions", result.Merge(0, INT32_MAX).probes);
 }
 

@@ -31,18 +31,22 @@ struct OnSaleRecords {
 // An order's payment reference names its cart, which identifies the order if its id never reached the client.
 std::string MakePaymentReference(uint64_t random_number, int64_t cart_id);
 
-void CheckOnSale(const std::string& url, const Dataset& dataset, const OnSaleRecords& records, Report& report);
+void CheckOnSale(const std::string& url, const Dataset& dataset, const OnSaleRecords& records,
+                 Report& report);
 
 // The medians of a statement that does no work, and of one that only commits a row.
 struct ProbedFloor {
   double read_ms = 0;
   double write_ms = 0;
 
-  double GetWriteTransactionMs(int round_trip_count) const { return (round_trip_count - 1) * read_ms + write_ms; }
+  double GetWriteTransactionMs(int round_trip_count) const {
+    return (round_trip_count - 1) * read_ms + write_ms;
+  }
   nlohmann::ordered_json Describe(const RoundTripCounts& counts) const;
 };
 
 // Adds the floor that the probes found during the load, and the time above it.
-void AddFloorFigures(const LoadResult& result, OnSaleRecords records, const RoundTripCounts& counts, Report& report);
+void AddFloorFigures(const LoadResult& result, OnSaleRecords records, const RoundTripCounts& counts,
+                     Report& report);
 
 }  // namespace tusker::bench

@@ -23,7 +23,8 @@ constexpr char kProbeWrite[] = "INSERT INTO onsale_probes VALUES (1)";
 
 // Uniform over the last `hot_count` ids, except for the cold accesses.
 int64_t DrawId(TransactionContext& context, int64_t last_id, int64_t hot_count) {
-  return context.DrawUniform(context.DrawChance(kColdAccessProbability) ? 1 : last_id - hot_count + 1, last_id);
+  return context.DrawUniform(context.DrawChance(kColdAccessProbability) ? 1 : last_id - hot_count + 1,
+                             last_id);
 }
 
 // For each new section, the one that takes its rank when it sells out, or zero. The sections are assigned in
@@ -38,7 +39,8 @@ std::vector<int64_t> PlanSuccessors(const Dataset& dataset, const std::vector<do
   };
   std::set<SellOut> sell_outs;
   int64_t next_id = dataset.first_new_section_id;
-  for (const double probability : rank_probabilities) sell_outs.insert({1 / probability, next_id++, 1 / probability});
+  for (const double probability : rank_probabilities)
+    sell_outs.insert({1 / probability, next_id++, 1 / probability});
   std::vector<int64_t> successor_ids(dataset.last_section_id - dataset.first_new_section_id + 1);
   for (; next_id <= dataset.last_section_id; ++next_id) {
     const SellOut first = sell_outs.extract(sell_outs.begin()).value();
@@ -68,7 +70,8 @@ OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count,
       orders_(static_cast<size_t>(transaction_count) + 10000),
       popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)),
       successor_ids_(PlanSuccessors(dataset, popularity_.probabilities())) {
-  for (int rank = 0; rank < dataset.shape.on_sale_section_count; ++rank) on_sale_section_ids_[rank] = dataset.first_new_section_id + rank;
+  for (int rank = 0; rank < dataset.shape.on_sale_section_count; ++rank)
+    on_sale_section_ids_[rank] = dataset.first_new_section_id + rank;
 }
 
 void OnSaleWorkload::PrepareDatabase(const std::string& url) {
@@ -98,17 +101,22 @@ OnSaleWorkload::TransactionKind OnSaleWorkload::DrawKind(TransactionContext& con
 
 void OnSaleWorkload::RunTransaction(TransactionContext& context) {
   switch (DrawKind(context)) {
-    case TransactionKind::kSeatMap: return ShowSeatMap(context);
-    case TransactionKind::kOrderLookup: return LookUpOrder(context);
-    case TransactionKind::kHold: return HoldSeats(context);
-    case TransactionKind::kCheckout: return CheckOut(context);
+    case TransactionKind::kSeatMap:
+      return ShowSeatMap(context);
+    case TransactionKind::kOrderLookup:
+      return LookUpOrder(context);
+    case TransactionKind::kHold:
+      return HoldSeats(context);
+    case TransactionKind::kCheckout:
+      return CheckOut(context);
   }
 }
 
 void OnSaleWorkload::RunProbe(TransactionContext& context) {
   const RoundTripCounts counts = application_->GetRoundTripCounts();
   const int counts_by_kind[] = {counts.seat_map, counts.order_lookup, counts.hold, counts.checkout};
-  for (int remaining_count = counts_by_kind[static_cast<int>(DrawKind(context))]; remaining_count > 0; --remaining_count) {
+  for (int remaining_count = counts_by_kind[static_cast<int>(DrawKind(context))]; remaining_count > 0;
+       --remaining_count) {
     const char* const name = context.is_write && remaining_count == 1 ? "probe_write" : "probe_read";
     latencies_.Measure(context, name, [&] { return context.connection.ExecutePrepared(name); });
   }
@@ -118,22 +126,31 @@ void OnSaleWorkload::ShowSeatMap(TransactionContext& context) {
   const int64_t section_id = context.DrawChance(kColdAccessProbability)
                                  ? context.DrawUniform(1, dataset_.last_section_id)
                                  : on_sale_section_ids_[popularity_(context.random)].load();
-  const int64_t first_seat = context.DrawUniform(0, kSeatsPerSection / kSeatMapRowCount - 1) * kSeatMapRowCount + 1;
+  const int64_t first_seat =
+      context.DrawUniform(0, kSeatsPerSection / kSeatMapRowCount - 1) * kSeatMapRowCount + 1;
   const int64_t last_seat = first_seat + kSeatMapRowCount - 1;
   const QueryResult seats = application_->ReadSeatMap(context, section_id, first_seat, last_seat);
-  if (seats.GetRowCount() != kSeatMapRowCount || seats.GetInteger(0) != first_seat || seats.GetInteger(kSeatMapRowCount - 1) != last_seat) {
-    throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat, seats.GetRowCount()));
+  if (seats.GetRowCount() != kSeatMapRowCount || seats.GetInteger(0) != first_seat ||
+      seats.GetInteger(kSeatMapRowCount - 1) != last_seat) {
+    throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat,
+                                  seats.GetRowCount()));
   }
 }
 
 void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
   const auto own_order = unread_orders_.extract(context.session_index);
   counters_->own_order_lookup_count += !own_order.empty();
-  const OrderRecord order = !own_order.empty() ? own_order.mapped()
-          : OrderRecord{.id = DrawId(context, dataset_.shape.GetPastOrderCount(), dataset_.shape.hot_order_count), .ticket_count = kTicketsPerPastOrder};
+  const OrderRecord order = !own_order.empty()
+                                ? own_order.mapped()
+                                : OrderRecord{.id = DrawId(context, dataset_.shape.GetPastOrderCount(),
+                                                           dataset_.shape.hot_order_count),
+                                              .ticket_count = kTicketsPerPastOrder};
   const OrderContents contents = application_->ReadOrder(context, order.id);
-  if (contents.ticket_row_count != order.ticket_count || contents.recorded_ticket_count != order.ticket_count) {
-    throw WrongAnswer(fmt::format("{} order {} has {} tickets instead of {}", own_order.empty() ? "past" : "the session's own", order.id, contents.ticket_row_count, order.ticket_count));
+  if (contents.ticket_row_count != order.ticket_count ||
+      contents.recorded_ticket_count != order.ticket_count) {
+    throw WrongAnswer(fmt::format("{} order {} has {} tickets instead of {}",
+                                  own_order.empty() ? "past" : "the session's own", order.id,
+                                  contents.ticket_row_count, order.ticket_count));
   }
 }
 
@@ -144,10 +161,13 @@ void OnSaleWorkload::HoldSeats(TransactionContext& context) {
             .section_id = on_sale_id,
             .hold_start_ns = io::GetMonotonicNs()};
   const int64_t requested_count = context.DrawUniform(1, kMaxSeatsPerHold);
-  cart.seat_numbers = latencies_.Measure(context, "whole_hold", [&] { return application_->HoldSeats(context, cart, requested_count); });
+  cart.seat_numbers = latencies_.Measure(
+      context, "whole_hold", [&] { return application_->HoldSeats(context, cart, requested_count); });
   const int64_t seat_count = std::ssize(cart.seat_numbers);
-  if (seat_count > requested_count) throw WrongAnswer(fmt::format("a hold of {} seats got {}", requested_count, seat_count));
-  if (const int64_t successor_id = successor_ids_[cart.section_id - dataset_.first_new_section_id]; seat_count < requested_count && successor_id != 0) {
+  if (seat_count > requested_count)
+    throw WrongAnswer(fmt::format("a hold of {} seats got {}", requested_count, seat_count));
+  if (const int64_t successor_id = successor_ids_[cart.section_id - dataset_.first_new_section_id];
+      seat_count < requested_count && successor_id != 0) {
     // The section has sold out, so a new one takes its rank.
     int64_t expected_id = cart.section_id;
     on_sale_id.compare_exchange_strong(expected_id, successor_id);
@@ -158,7 +178,8 @@ void OnSaleWorkload::HoldSeats(TransactionContext& context) {
 }
 
 Cart OnSaleWorkload::TakeCart() {
-  while (carts_.size() > 1 && io::GetMonotonicNs() - carts_.front().hold_start_ns > kAbandonDelayNs) carts_.pop_front();
+  while (carts_.size() > 1 && io::GetMonotonicNs() - carts_.front().hold_start_ns > kAbandonDelayNs)
+    carts_.pop_front();
   if (carts_.empty()) return {};
   Cart cart = std::move(carts_.front());
   carts_.pop_front();
@@ -178,18 +199,26 @@ void OnSaleWorkload::CheckOut(TransactionContext& context) {
       return checkout.order_id;
     });
   } catch (const SqlError& error) {
-    if (checkout.is_commit_sent) record_order(error.sqlstate.starts_with("08") || error.sqlstate.starts_with("57P") ? kUnknown : kRefused);
+    if (checkout.is_commit_sent)
+      record_order(error.sqlstate.starts_with("08") || error.sqlstate.starts_with("57P") ? kUnknown
+                                                                                         : kRefused);
     throw;
   }
   if (checkout.ticket_count > 0) unread_orders_[context.session_index] = record_order(kAcknowledged);
-  if (checkout.ticket_count != std::ssize(cart.seat_numbers) && io::GetMonotonicNs() - cart.hold_start_ns < (kHoldSeconds - 1) * kSecond) {
-    throw WrongAnswer(fmt::format("cart {} holds {} seats instead of {}", cart.id, checkout.ticket_count, cart.seat_numbers.size()));
+  if (checkout.ticket_count != std::ssize(cart.seat_numbers) &&
+      io::GetMonotonicNs() - cart.hold_start_ns < (kHoldSeconds - 1) * kSecond) {
+    throw WrongAnswer(fmt::format("cart {} holds {} seats instead of {}", cart.id, checkout.ticket_count,
+                                  cart.seat_numbers.size()));
   }
 }
 
 OnSaleRecords OnSaleWorkload::CollectRecords() const {
-  OnSaleRecords records{counters_->hold_count, counters_->successful_hold_count, counters_->checkout_count, counters_->own_order_lookup_count,
-                        {&orders_[0], &orders_[counters_->order_count]}, latencies_.MergeProcesses()};
+  OnSaleRecords records{counters_->hold_count,
+                        counters_->successful_hold_count,
+                        counters_->checkout_count,
+                        counters_->own_order_lookup_count,
+                        {&orders_[0], &orders_[counters_->order_count]},
+                        latencies_.MergeProcesses()};
   records.Merge(other_machines_);
   return records;
 }

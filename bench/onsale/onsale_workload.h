@@ -15,7 +15,8 @@ namespace tusker::bench {
 class OnSaleWorkload final : public Workload {
  public:
   // `style` is one of kApplicationStyles.
-  OnSaleWorkload(const Dataset& dataset, double transaction_count, const std::string& style = kApplicationStyles[0]);
+  OnSaleWorkload(const Dataset& dataset, double transaction_count,
+                 const std::string& style = kApplicationStyles[0]);
 
   const Dataset& GetDataset() const { return dataset_; }
   const std::string& GetStyle() const { return style_; }

@@ -125,9 +125,8 @@ Report MeasureThroughputBySize(const BenchOptions& options) {
                         ChooseProcessCount(options, session_count, rate),
                         kOverloadQueueDelayNs};
     target.SetBounds(max_units, max_units, /*waits=*/true);
-    const Dataset dataset =
-        PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options),
-                       plan.GetExpectedTransactionCount());
+    const Dataset dataset = PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options),
+                                           plan.GetExpectedTransactionCount());
     target.SetBounds(units, units, /*waits=*/true);
     OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
     workload.PrepareDatabase(target.GetUrl());
@@ -156,8 +155,7 @@ Report RunOnSale(const BenchOptions& options) {
   if (options.variant.starts_with("kill-") || options.variant == "slow-node") target.GetLocalCluster();
   if (target.IsManaged()) target.SetBounds(1, 64, /*waits=*/false);
   const Dataset dataset =
-      PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options),
-                     plan.GetExpectedTransactionCount());
+      PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options), plan.GetExpectedTransactionCount());
   Report report("onsale");
   report.AddFigure(
       "database_mib",
@@ -181,12 +179,14 @@ Report RunOnSale(const BenchOptions& options) {
     if (fault && index + 1 == fault_second + peak_seconds / 3) fault->RequestStop();
     // The small run ends as soon as there is nothing left to watch.
     const bool is_settled = second.server.units <= std::max(kIdleUnits, options.fixed_units);
-    return options.is_full_scale || plan.machine_count > 1 || index < plan.GetStartSecond("after") + 2 || !is_settled;
+    return options.is_full_scale || plan.machine_count > 1 || index < plan.GetStartSecond("after") + 2 ||
+           !is_settled;
   };
   OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
   workload.PrepareDatabase(target.GetUrl());
   WaitUntilStartTime(options);
-  LoadResult result = plan.machine_count > 1 ? LeadOnSale(target, plan, workload, observe_second) : RunLoad(target, plan, workload, observe_second);
+  LoadResult result = plan.machine_count > 1 ? LeadOnSale(target, plan, workload, observe_second)
+                                             : RunLoad(target, plan, workload, observe_second);
   if (fault) fault->Join();
 
   report.AddLoad(result);

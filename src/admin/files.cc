@@ -2,8 +2,11 @@
 
 #include <filesystem>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
+#include "common/crypto.h"
 #include "io/disk.h"
+#include "io/random.h"
 
 namespace tusker::admin {
 
@@ -16,6 +19,17 @@ std::string ReadTextFile(const std::string& path) {
 void WritePrivateFile(const std::string& path, std::string_view contents) {
   std::filesystem::create_directories(std::filesystem::path(path).parent_path());
   ThrowOnError(io::ReplaceFile(io::GetSystemDisk(), path, contents));
+}
+
+void CreateSecretFileIfMissing(const std::string& path) {
+  if (!std::filesystem::exists(path))
+    WritePrivateFile(path, EncodeHex(io::GetSystemRandom().GenerateBytes(kSha256Bytes)) + "\n");
+}
+
+std::string FormatConfigFile(const nlohmann::json& flags) {
+  std::string toml;  // JSON's strings, integers and arrays are valid TOML.
+  for (const auto& [key, value] : flags.items()) toml += key + " = " + value.dump() + "\n";
+  return toml;
 }
 
 }  // namespace tusker::admin

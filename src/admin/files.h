@@ -1,6 +1,7 @@
 // Blocking file access for command-line code, which reports failures as std::runtime_error.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -21,5 +22,9 @@ T ThrowOnError(absl::StatusOr<T> result) {
 std::string ReadTextFile(const std::string& path);
 // Atomic, with mode 0600. Creates missing directories.
 void WritePrivateFile(const std::string& path, std::string_view contents);
+// 32 random bytes in hexadecimal.
+void CreateSecretFileIfMissing(const std::string& path);
+// The TOML for a program's --config, from an object of its flags.
+std::string FormatConfigFile(const nlohmann::json& flags);
 
 }  // namespace tusker::admin

@@ -13,9 +13,9 @@
 
 #include "admin/files.h"
 #include "admin/process_info.h"
-#include "common/crypto.h"
 #include "control/assignment.h"
 #include "control/state_file.h"
+#include "io/certificate.h"
 #include "io/fiber.h"
 #include "service/process.h"
 #include "service/program.h"
@@ -135,20 +135,16 @@ LocalCluster LocalCluster::Configure(const std::string& directory, LocalSettings
 }
 
 void LocalCluster::WriteFiles() const {
-  for (const std::string& path : {directory_ + "/cluster.key", directory_ + "/token"}) {
-    if (!fs::exists(path))
-      WritePrivateFile(path, EncodeHex(io::GetSystemRandom().GenerateBytes(kSha256Bytes)) + "\n");
-  }
+  CreateSecretFileIfMissing(directory_ + "/cluster.key");
+  CreateSecretFileIfMissing(directory_ + "/token");
   for (const std::string& stem : {directory_ + "/etcd", directory_ + "/gateway"}) {
     if (!fs::exists(stem + ".crt"))
-      ThrowOnError(io::CreateSelfSignedCertificate("localhost", stem + ".crt", stem + ".key"));
+      ThrowOnError(io::CreateCertificate({"localhost", {"localhost", "127.0.0.1"}}, stem));
   }
   for (const LocalNode& node : nodes_) {
     fs::create_directories(node.directory);
     if (node.role == "etcd") continue;
-    std::string toml;  // JSON's strings, integers and arrays are valid TOML.
-    for (const auto& [key, value] : node.config.items()) toml += fmt::format("{} = {}\n", key, value.dump());
-    WriteFileIfChanged(node.directory + "/config.toml", toml);
+    WriteFileIfChanged(node.directory + "/config.toml", FormatConfigFile(node.config));
   }
   WriteFileIfChanged(GetSettingsPath(directory_), json(settings_).dump(2) + "\n");
 }

@@ -49,11 +49,23 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
   command->add_option("--ramp-seconds", options->ramp_seconds, "The length of the ramp of onsale")
       ->check(CLI::Range(1, 86400));
   command->add_option("--style", options->style, "How the application of onsale writes its transactions")
-      ->transform(CLI::IsMember(std::vector<std::string>(std::begin(bench::kApplicationStyles), std::end(bench::kApplicationStyles)), CLI::ignore_case));
-  command->add_flag_callback("--pipeline", [=] { options->style = "pipelined"; }, "The same as --style pipelined")->excludes("--style");
+      ->transform(CLI::IsMember(std::vector<std::string>(std::begin(bench::kApplicationStyles),
+                                                         std::end(bench::kApplicationStyles)),
+                                CLI::ignore_case));
+  command
+      ->add_flag_callback(
+          "--pipeline", [=] { options->style = "pipelined"; }, "The same as --style pipelined")
+      ->excludes("--style");
   if (std::string_view(scenario.name) == "onsale") {
-    command->add_option("--machines", options->machine_count, "Client machines, with this one. Each other one runs \"tusker bench join\"")->check(CLI::Range(1, 1000));
-    command->add_option_function<std::string>("--start-at", [=](const std::string& text) { options->start_time = ParseTimeFlag(text, absl::Now(), absl::LocalTimeZone()); },
+    command
+        ->add_option("--machines", options->machine_count,
+                     "Client machines, with this one. Each other one runs \"tusker bench join\"")
+        ->check(CLI::Range(1, 1000));
+    command->add_option_function<std::string>(
+        "--start-at",
+        [=](const std::string& text) {
+          options->start_time = ParseTimeFlag(text, absl::Now(), absl::LocalTimeZone());
+        },
         "When to start, so that the on-sales of several databases coincide");
   }
   command->add_option("--resize-option", options->resize_options,

@@ -45,6 +45,7 @@ class Context {
 
 // Each adds subcommands, whose callbacks throw std::exception on failure.
 void AddClusterCommands(CLI::App& app, Context& context);
+void AddConfigureCommand(CLI::App& app);
 void AddDatabaseCommands(CLI::App& app, Context& context);
 void AddUsageCommand(CLI::App& app, Context& context);
 void AddTopCommand(CLI::App& app, Context& context);

@@ -14,6 +14,7 @@ int main(int argument_count, char** arguments) {
   cli::Context context;
   context.AddFlags(app);
   cli::AddClusterCommands(app, context);
+  cli::AddConfigureCommand(app);
   cli::AddDatabaseCommands(app, context);
   cli::AddUsageCommand(app, context);
   cli::AddTopCommand(app, context);

@@ -1,7 +1,6 @@
 #include "io/tls.h"
 
 #include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -10,23 +9,15 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "common/encoding.h"
 #include "common/status.h"
 #include "io/buffered_stream.h"
-#include "io/disk.h"
-#include "io/random.h"
 
 namespace tusker::io {
 namespace {
 
 constexpr std::string_view kKeyIdentity = "tusker";
 constexpr size_t kRecordBytes = 16384;
-
-std::string TakeOpenSslError() {
-  char text[256];
-  ERR_error_string_n(ERR_get_error(), text, sizeof text);
-  ERR_clear_error();
-  return text;
-}
 
 // Returns the reason if `result` of a call on `ssl` ends the connection. Call it on the thread of that call.
 absl::Status ConvertResult(SSL* ssl, int result) {
@@ -270,28 +261,62 @@ absl::Status UseCertificate(SSL_CTX* context, const std::string& certificate_pat
   return absl::OkStatus();
 }
 
-bool AddHostNames(X509* certificate, const std::string& host_name) {
-  const std::string names = "DNS:" + host_name + ",IP:127.0.0.1";
-  const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension(
-      X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, names.c_str()), X509_EXTENSION_free);
-  return extension != nullptr && X509_add_ext(certificate, extension.get(), -1) == 1;
+// RFC 5929's tls-server-end-point. Empty if the signature algorithm has no digest, as with Ed25519.
+std::string HashCertificate(X509* certificate) {
+  int digest_id = NID_undef;
+  X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr);
+  const EVP_MD* const digest =
+      digest_id == NID_md5 || digest_id == NID_sha1 ? EVP_sha256() : EVP_get_digestbynid(digest_id);
+  unsigned char hash[EVP_MAX_MD_SIZE];
+  unsigned int length = 0;
+  if (digest == nullptr || X509_digest(certificate, digest, hash, &length) != 1) return "";
+  return {hash, hash + length};
 }
 
-absl::Status WritePemFile(const std::string& path, const std::function<int(BIO*)>& write) {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> bio(BIO_new(BIO_s_mem()), BIO_free);
-  if (write(bio.get()) == 0) return absl::InternalError(TakeOpenSslError());
-  char* text;
-  const size_t length = BIO_get_mem_data(bio.get(), &text);
-  return ReplaceFile(GetSystemDisk(), path, {text, length});
+// `protocol` is a null-terminated name, and `offered` a list of names that each follow their length.
+int SelectApplicationProtocol(SSL* /*ssl*/, const unsigned char** selected, unsigned char* selected_length,
+                              const unsigned char* offered, unsigned int offered_length, void* protocol) {
+  for (ByteReader names({reinterpret_cast<const char*>(offered), offered_length});
+       names.IsValid() && !names.IsAtEnd();) {
+    const std::string_view name = names.ReadBytes(names.Read<uint8_t>());
+    if (name != static_cast<const char*>(protocol)) continue;
+    *selected = static_cast<const unsigned char*>(protocol);
+    *selected_length = name.size();
+    return SSL_TLSEXT_ERR_OK;
+  }
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+int RequireApplicationProtocol(SSL* ssl, int* alert, void* /*argument*/) {
+  const unsigned char* extension = nullptr;
+  size_t length = 0;
+  if (SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_application_layer_protocol_negotiation, &extension,
+                                &length) == 1)
+    return SSL_CLIENT_HELLO_SUCCESS;
+  *alert = SSL_AD_NO_APPLICATION_PROTOCOL;
+  return SSL_CLIENT_HELLO_ERROR;
 }
 
 }  // namespace
 
+std::string TakeOpenSslError() {
+  char text[256];
+  ERR_error_string_n(ERR_get_error(), text, sizeof text);
+  ERR_clear_error();
+  return text;
+}
+
 absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certificate_path,
-                                                    const std::string& key_path) {
+                                                    const std::string& key_path,
+                                                    ApplicationProtocol protocol) {
   TlsCertificate certificate;
   certificate.context_.reset(CreateContext(TLS1_2_VERSION), SSL_CTX_free);
   TUSKER_RETURN_IF_ERROR(UseCertificate(certificate.context_.get(), certificate_path, key_path));
+  SSL_CTX* const context = certificate.context_.get();
+  certificate.end_point_hash_ = HashCertificate(SSL_CTX_get0_certificate(context));
+  if (protocol.name != nullptr)
+    SSL_CTX_set_alpn_select_cb(context, SelectApplicationProtocol, const_cast<char*>(protocol.name));
+  if (protocol.is_required) SSL_CTX_set_client_hello_cb(context, RequireApplicationProtocol, nullptr);
   return certificate;
 }
 
@@ -319,28 +344,6 @@ absl::StatusOr<TlsClient> TlsClient::Load(const std::string& authority_path,
 std::unique_ptr<Stream> TlsClient::Connect(EventLoop& loop, std::unique_ptr<Stream> stream,
                                            const std::string& host) const {
   return std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), false, "", host);
-}
-
-absl::Status CreateSelfSignedCertificate(const std::string& host_name, const std::string& certificate_path,
-                                         const std::string& key_path) {
-  constexpr long kValiditySeconds = 10L * 365 * 24 * 3600;
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
-  X509_NAME* const name = X509_get_subject_name(certificate.get());
-  const bool is_signed =
-      key != nullptr && X509_set_version(certificate.get(), X509_VERSION_3) &&
-      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), GetSystemRandom().GenerateUint64()) &&
-      X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0) &&
-      X509_gmtime_adj(X509_getm_notAfter(certificate.get()), kValiditySeconds) &&
-      X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_UTF8,
-                                 reinterpret_cast<const unsigned char*>(host_name.c_str()), -1, -1, 0) &&
-      X509_set_issuer_name(certificate.get(), name) && X509_set_pubkey(certificate.get(), key.get()) &&
-      AddHostNames(certificate.get(), host_name) && X509_sign(certificate.get(), key.get(), EVP_sha256());
-  if (!is_signed) return absl::InternalError("create a certificate: " + TakeOpenSslError());
-  TUSKER_RETURN_IF_ERROR(WritePemFile(key_path, [&](BIO* bio) {
-    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  }));
-  return WritePemFile(certificate_path, [&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
 }
 
 std::unique_ptr<Stream> StartSharedKeyTls(EventLoop& loop, std::unique_ptr<Stream> stream, std::string key,

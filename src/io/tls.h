@@ -10,11 +10,20 @@ struct ssl_ctx_st;
 
 namespace tusker::io {
 
+// For ALPN. A client that offers only other protocols is refused.
+struct ApplicationProtocol {
+  const char* name = nullptr;  // A string literal. Null disables ALPN.
+  bool is_required = false;    // Also refuses a client that offers none.
+};
+
 // A server's certificate and key. Streams keep using the one that they started with.
 class TlsCertificate {
  public:
-  static absl::StatusOr<TlsCertificate> Load(const std::string& certificate_path,
-                                             const std::string& key_path);
+  static absl::StatusOr<TlsCertificate> Load(const std::string& certificate_path, const std::string& key_path,
+                                             ApplicationProtocol protocol = {});
+
+  // The data of the channel binding tls-server-end-point, or empty if the certificate has none.
+  const std::string& GetEndPointHash() const { return end_point_hash_; }
 
   // Runs the server's side of the handshake on `stream`, which must have no unconsumed plaintext. Its
   // cryptography, which takes up to milliseconds, runs on `handshake_loop` if that is given. Such a stream
@@ -24,6 +33,7 @@ class TlsCertificate {
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
+  std::string end_point_hash_;
 };
 
 // The authorities that a client trusts, and optionally its own certificate.
@@ -42,9 +52,8 @@ class TlsClient {
   std::shared_ptr<ssl_ctx_st> context_;
 };
 
-// Writes a new P-256 key and a self-signed certificate for `host_name` and 127.0.0.1.
-absl::Status CreateSelfSignedCertificate(const std::string& host_name, const std::string& certificate_path,
-                                         const std::string& key_path);
+// Describes the oldest error in this thread's OpenSSL queue, and clears the queue.
+std::string TakeOpenSslError();
 
 // TLS 1.3 in which both ends authenticate by a shared key of 32 bytes, with forward secrecy.
 std::unique_ptr<Stream> StartSharedKeyTls(EventLoop& loop, std::unique_ptr<Stream> stream, std::string key,

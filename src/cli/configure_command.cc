@@ -1,0 +1,31 @@
+// tusker configure.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "admin/deployment.h"
+#include "cli/context.h"
+
+namespace tusker::cli {
+
+void AddConfigureCommand(CLI::App& app) {
+  struct Arguments {
+    std::string list_path, output_directory;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* const command =
+      app.add_subcommand("configure", "Write the configuration, keys and certificates of each machine");
+  command->add_option("FILE", arguments->list_path, "A TOML file that lists the machines")->required();
+  command->add_option("--output", arguments->output_directory, "The directory for the results")->required();
+  command->callback([arguments] {
+    const admin::MachineList list = admin::ParseMachineList(arguments->list_path);
+    admin::WriteDeployment(list, arguments->output_directory);
+    fmt::print(
+        stderr,
+        "Copy the files of {0}/machines/HOST to {1} on each of the {2} machines, and start their nodes.\n"
+        "Then run \"sh {0}/admin/register.sh\".\n",
+        arguments->output_directory, list.config_directory, list.machines.size());
+  });
+}
+
+}  // namespace tusker::cli
