@@ -21,7 +21,12 @@ groups:
         expr: tusker_controller_databases_without_spare_copy > 0
         for: 1m
         annotations:
-          summary: "{{ $value }} databases have at most four storage nodes up, and need four to commit."
+          summary: "{{ $value }} databases have at most four current copies, and need four to commit."
+      - alert: TuskerCopyLagging
+        expr: tusker_controller_copy_lag_bytes > 0
+        for: 5m
+        annotations:
+          summary: "The copy of {{ $labels.database }} on {{ $labels.node }} is {{ $value }} bytes of log behind."
       - alert: TuskerStorageDiskFull
         expr: tusker_storage_disk_full == 1
         annotations:

@@ -19,6 +19,16 @@ std::string FormatField(const std::string& name, const json& object) {
   const json value = object.value(name, json());
   if (value.is_null()) return "-";
   if (value.is_string()) return value;
+  if (name == "copies") {
+    std::string text;
+    for (const json& copy : value) {
+      text += fmt::format("{}{} {}", text.empty() ? "" : ", ", FormatField("node", copy),
+                          FormatField("state", copy));
+      if (copy["state"] != "current" && copy["state"] != "down")
+        text += fmt::format(" ({} behind)", FormatField("lag_bytes", copy));
+    }
+    return text;
+  }
   if (name.ends_with("_bytes")) return fmt::format("{:.1f} MiB", value.get<double>() / kMiB);
   if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
   return value.dump();

@@ -9,6 +9,7 @@
 
 #include "common/crypto.h"
 #include "common/status.h"
+#include "controller/copy_health.h"
 #include "io/parallel.h"
 #include "storage_protocol/copy_comparison.h"
 
@@ -355,7 +356,9 @@ Api::Result Api::CreateDatabase(const Call& call) {
 
 Api::Result Api::GetDatabase(const Call& call) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
-  return DescribeDatabase(record, true);
+  json description = DescribeDatabase(record, true);
+  description["copies"] = DescribeCopies(nodes_, record.assignment);
+  return description;
 }
 
 Api::Result Api::ResizeDatabase(const Call& call) {

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/status.h"
+#include "controller/copy_health.h"
 #include "io/fiber.h"
 
 namespace tusker::controller {
@@ -97,11 +98,9 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   double degraded_count = 0;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady) continue;
-    const std::vector<storage::Member>& members = record.assignment.members;
     changing_count += record.next_members.empty() ? 0 : 1;
-    const size_t up_count = std::count_if(members.begin(), members.end(),
-                                          [&](const auto& member) { return nodes_.IsUp(member.name); });
-    degraded_count += up_count <= storage::kWriteQuorum ? 1 : 0;
+    degraded_count += CountCurrentCopies(nodes_, record.assignment) <= storage::kWriteQuorum ? 1 : 0;
+    AddCopyLagSamples(nodes_, record.assignment, samples);
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});
   samples.push_back({"tusker_controller_databases_without_spare_copy", degraded_count});

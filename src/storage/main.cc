@@ -51,6 +51,14 @@ Flags ParseFlags(int argument_count, char** arguments) {
   AddMebibytesFlag(app, "--page-cache-mib", node.page_cache_bytes, 1, "Memory for stored pages");
   AddMebibytesFlag(app, "--journal-mib", node.journal.target_bytes, 64,
                    "The size at which the journal is recycled");
+  AddMebibytesFlag(app, "--retained-log-mib", node.retention.max_bytes, 0,
+                   "Disk space for checkpointed log, from which lagging copies catch up");
+  int64_t retained_log_seconds = node.retention.max_age_ns / kSecond;
+  app.add_option("--retained-log-seconds", retained_log_seconds, "How long that log is kept")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 365 * 24 * 3600));
+  AddMebibytesFlag(app, "--shared-log-mib-per-second", node.shared_log_bytes_per_second, 1,
+                   "The rate of one volume's log while others commit, or one of its copies catches up");
   AddMebibytesFlag(app, "--repair-mib-per-second", node.repair_bytes_per_second, 1,
                    "The rate of copying from peers");
   AddMebibytesFlag(app, "--scrub-mib-per-second", node.scrub_bytes_per_second, 1, "The rate of scrubbing");
@@ -66,7 +74,7 @@ Flags ParseFlags(int argument_count, char** arguments) {
   node.scrub_interval_ns = scrub_interval_hours * 3600 * kSecond;
   node.checkpoint_bytes = node.redo_memory_bytes / 3;
   node.early_frame_bytes = node.redo_memory_bytes / 6;
-  node.retained_log_bytes = node.redo_memory_bytes / 12;
+  node.retention.max_age_ns = retained_log_seconds * kSecond;
   return flags;
 }
 
@@ -83,9 +91,17 @@ absl::Status LockDataDirectory(const std::string& path) {
 
 std::vector<service::Sample> CollectSamples(const StorageNode& node) {
   NodeStatus status = node.GetStatus({});
+  uint64_t lagging_count = 0;
+  uint64_t max_lag_bytes = 0;
+  for (const LaggingCopy& copy : status.lagging_copies) {
+    lagging_count += copy.is_lagging && copy.has_writer ? 1 : 0;
+    max_lag_bytes = std::max(max_lag_bytes, copy.lag_bytes);
+  }
   status.counters.insert(status.counters.end(), {{"volumes", status.volume_count},
                                                  {"trusted_volumes", status.trusted_volume_count},
                                                  {"empty_volumes", status.empty_volume_count},
+                                                 {"lagging_volumes", lagging_count},
+                                                 {"max_lag_bytes", max_lag_bytes},
                                                  {"journal_bytes", status.journal_bytes},
                                                  {"stored_bytes", status.stored_bytes},
                                                  {"disk_full", status.is_disk_full}});

@@ -13,6 +13,7 @@ constexpr int64_t kVolumesPerDelay = 1000;
 }  // namespace
 
 void Maintenance::Start() {
+  is_review_scheduled_ = false;
   RequestReview();
   NoteActivity();
   if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
@@ -25,21 +26,22 @@ void Maintenance::RequestReview() {
     const int64_t delay_ns = context_.options.retry_delay_ns * (1 + std::ssize(replicas_) / kVolumesPerDelay);
     if (!context_.fibers.Sleep(delay_ns)) return;
     is_review_scheduled_ = false;
-    RelieveMemory();
-    RelieveJournal();
+    ReclaimRedoMemory();
+    ReclaimJournalSpace();
+    StartTrimmingRetainedLogs();
   });
 }
 
 void Maintenance::NoteActivity() {
   if (std::exchange(is_sweeping_, true)) return;
   context_.fibers.Start([this] {
-    while (context_.fibers.Sleep(context_.options.idle_timeout_ns) && SweepIdleVolumes()) {
-    }
+    while (context_.fibers.Sleep(context_.options.idle_timeout_ns) && SweepIdleVolumes())
+      RemoveExpiredLogFiles();
     is_sweeping_ = false;
   });
 }
 
-void Maintenance::RelieveMemory() {
+void Maintenance::ReclaimRedoMemory() {
   std::vector<std::pair<int64_t, VolumeId>> candidates;
   int64_t excess_bytes = context_.redo_bytes - context_.options.redo_memory_bytes / 2;
   for (const auto& [volume_id, replica] : replicas_) {
@@ -62,7 +64,7 @@ void Maintenance::RelieveMemory() {
   }
 }
 
-void Maintenance::RelieveJournal() {
+void Maintenance::ReclaimJournalSpace() {
   Journal& journal = *context_.journal;
   uint64_t oldest_batch_number = UINT64_MAX;
   for (const auto& [volume_id, replica] : replicas_) {
@@ -106,8 +108,48 @@ void Maintenance::RelieveJournal() {
   }
 }
 
+void Maintenance::StartTrimmingRetainedLogs() {
+  if (std::exchange(is_trimming_, true)) return;
+  context_.fibers.Start([this] {
+    while (const std::shared_ptr<Replica> replica = FindLargestRetainedLog())
+      replica->GetStored().GetRetainedLog().RemoveOldestFile(0);
+    is_trimming_ = false;
+  });
+}
+
+// The largest log gives way, so that a bulk load does not displace the log of its neighbors.
+std::shared_ptr<Replica> Maintenance::FindLargestRetainedLog() const {
+  if (context_.retention.file_bytes <= context_.options.retention.max_bytes) return nullptr;
+  std::shared_ptr<Replica> largest;
+  int64_t largest_bytes = 0;
+  for (const auto& [volume_id, replica] : replicas_) {
+    const RetainedLog& log = replica->GetStored().GetRetainedLog();
+    if (log.GetFileBytes() <= largest_bytes || !log.CanRemoveOldestFile(0)) continue;
+    largest = replica;
+    largest_bytes = log.GetFileBytes();
+  }
+  return largest;
+}
+
+void Maintenance::RemoveExpiredLogFiles() {
+  // The margin lets a busy volume recycle its files instead.
+  const int64_t min_age_ns = context_.options.retention.max_age_ns + context_.options.idle_timeout_ns;
+  VisitReplicas([&](Replica& replica) {
+    while (replica.GetStored().GetRetainedLog().RemoveOldestFile(min_age_ns)) {
+    }
+  });
+}
+
+void Maintenance::VisitReplicas(absl::FunctionRef<void(Replica&)> visit) {
+  for (auto position = replicas_.begin(); position != replicas_.end() && !context_.fibers.IsStopping();) {
+    const auto [volume_id, replica] = *position;
+    visit(*replica);
+    position = replicas_.upper_bound(volume_id);
+  }
+}
+
 bool Maintenance::SweepIdleVolumes() {
-  bool has_more_work = false;
+  bool has_more_work = context_.retention.file_bytes > 0;
   for (const auto& [volume_id, replica] : replicas_) {
     StoredVolume& stored = replica->GetStored();
     if (replica->TakeActivityFlag() || replica->IsCheckpointing()) {
@@ -128,13 +170,8 @@ void Maintenance::ScrubPeriodically() {
   const int64_t interval_ns = context_.options.scrub_interval_ns;
   // A random start keeps the nodes apart, and lets a node that restarts often still scrub.
   int64_t delay_ns = static_cast<int64_t>(context_.environment.random.GenerateUint64() % interval_ns);
-  for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns) {
-    for (auto position = replicas_.begin(); position != replicas_.end() && !context_.fibers.IsStopping();) {
-      const auto [volume_id, replica] = *position;
-      replica->Scrub();
-      position = replicas_.upper_bound(volume_id);
-    }
-  }
+  for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns)
+    VisitReplicas([](Replica& replica) { replica.Scrub(); });
 }
 
 }  // namespace tusker::storage

@@ -22,16 +22,24 @@ class Maintenance {
   void NoteActivity();
 
  private:
-  void RelieveMemory();
-  void RelieveJournal();
+  void ReclaimRedoMemory();
+  void ReclaimJournalSpace();
+  // Removes the files of retained log that exceed the node's limit.
+  void StartTrimmingRetainedLogs();
+  // Returns null if no file needs to be removed.
+  std::shared_ptr<Replica> FindLargestRetainedLog() const;
+  void RemoveExpiredLogFiles();
   // Returns true if a later sweep may find work.
   bool SweepIdleVolumes();
   void ScrubPeriodically();
+  // `visit` may park.
+  void VisitReplicas(absl::FunctionRef<void(Replica&)> visit);
 
   NodeContext& context_;
   const Replicas& replicas_;
-  bool is_review_scheduled_ = false;
+  bool is_review_scheduled_ = true;  // Holds reviews off until Start, which follows the recovery.
   bool is_sweeping_ = false;
+  bool is_trimming_ = false;
   int64_t last_copied_bytes_ = 0;
 };
 

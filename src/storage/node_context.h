@@ -7,6 +7,7 @@
 #include "io/environment.h"
 #include "storage/format/data_directory.h"
 #include "storage/journal/journal.h"
+#include "storage/log/retained_log.h"
 #include "storage/pages/page_store.h"
 #include "storage/replica/peer_pool.h"
 #include "storage/scheduling/checkpoint_queue.h"
@@ -38,10 +39,13 @@ struct NodeContext {
   // Memory, against the limits of the same names in `options`.
   int64_t redo_bytes = 0;
   int64_t early_frame_bytes = 0;
-  int64_t retained_log_bytes = 0;
   NodeCounters counters;
 
   FiberScope fibers{environment.loop};
+  WorkerPool page_workers{environment.loop, options.page_thread_count, "pages"};
+  WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
+  RetentionResources retention{environment.disk, background_workers, options.retention,
+                               GetLogDirectory(options.data_directory)};
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, GetPagesDirectory(options.data_directory),
                                  options.max_dirty_map_blocks};
@@ -54,6 +58,7 @@ struct NodeContext {
   RateLimiter checkpoint_rate{fibers, options.checkpoint_bytes_per_second};
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};
   RateLimiter scrub_rate{fibers, options.scrub_bytes_per_second};
+  SharingDetector log_sharing{kSecond};
   bool is_journal_short = false;
 
   // Has the node review its memory and its journal soon.

@@ -31,6 +31,14 @@ struct JournalOptions {
   int64_t trim_delay_ns = 10 * kSecond;
 };
 
+// The committed log that stays on the disk after a checkpoint. A copy that lags by more than this fetches the
+// pages that changed, which by then are fewer bytes than the log. See journal/storage-catch-up.md.
+struct RetentionOptions {
+  int64_t max_bytes = kGiB;  // Of all volumes together.
+  int64_t max_age_ns = 120 * kSecond;
+  int64_t file_bytes = 16 * kMiB;
+};
+
 struct StorageNodeOptions {
   std::string name;
   std::string listen_address;
@@ -39,14 +47,17 @@ struct StorageNodeOptions {
   // Called once, after a failed fsync or write. The node has then stopped answering. The default aborts.
   std::function<void(const absl::Status&)> on_failure;
 
+  // The caller's loop is the log thread. With zero threads, a role runs there too.
+  int page_thread_count = 0;
+  int background_thread_count = 0;
+
   JournalOptions journal;
+  RetentionOptions retention;
 
   // Redo that no checkpoint covers yet, with its index and folded images. Appends wait at this limit.
   int64_t redo_memory_bytes = 384 * kMiB;
   // Frames that wait for memory or for a gap before them to be filled. The oldest are dropped at this limit.
   int64_t early_frame_bytes = 64 * kMiB;
-  // Checkpointed log that is kept for peers that lag.
-  int64_t retained_log_bytes = 32 * kMiB;
   int64_t page_cache_bytes = 256 * kMiB;
 
   // A page is folded in memory at this many records or bytes.
@@ -62,7 +73,12 @@ struct StorageNodeOptions {
   int64_t max_dirty_map_blocks = 64;
   int64_t max_history_length = 32;
 
-  int64_t fetch_log_bytes = 512 * kKiB;
+  // The rate of one volume's log while other volumes commit, or while one of its copies catches up. A bulk
+  // load that fills the disk's bandwidth delays the former, and the latter could never gain on it. This is
+  // above the log of 150,000 transactions/s. See journal/storage-isolation.md.
+  int64_t shared_log_bytes_per_second = 48 * kMiB;
+
+  int64_t fetch_log_bytes = 512 * kKiB;  // In one reply to a peer, and in one chunk of retained log.
   int64_t repair_bytes_per_second = 256 * kMiB;
   int64_t scrub_bytes_per_second = 64 * kMiB;
   int64_t scrub_interval_ns = int64_t{24} * 3600 * kSecond;  // Zero: only on request.

@@ -298,7 +298,8 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
     status.stored_bytes += replica->GetStored().GetRecord().root.block_count * page::kPageBytes;
     const LaggingCopy copy{volume_id, replica->GetLagBytes(), replica->IsLagging(),
                            replica->GetWriterChannel() != nullptr};
-    if (copy.is_lagging || !copy.has_writer) status.lagging_copies.push_back(copy);
+    if (request.volume_ids.empty() && (copy.is_lagging || !copy.has_writer))
+      status.lagging_copies.push_back(copy);
     if (request.includes_all_volumes) status.volumes.push_back(replica->GetStatus());
   }
   for (const VolumeId volume_id : request.volume_ids) {
@@ -320,6 +321,8 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"fetched_pages_total", counters.fetched_page_count},
                      {"repaired_pages_total", counters.repaired_page_count},
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
+                     {"retained_log_written_bytes_total", context_.retention.written_bytes},
+                     {"retained_log_bytes", context_.retention.file_bytes},
                      {"redo_memory_bytes", context_.redo_bytes},
                      {"early_frame_bytes", context_.early_frame_bytes}};
   return status;

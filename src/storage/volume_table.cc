@@ -41,7 +41,21 @@ absl::Status VolumeTable::Recover() {
     if (is_damaged) replica->GetStored().CopyForward();
   }
   RemoveOrphanedPageFiles();
+  AdoptLogFiles();
   return absl::OkStatus();
+}
+
+void VolumeTable::AdoptLogFiles() {
+  for (const auto& [volume_id, files] :
+       ListLogFiles(context_.environment.disk, context_.retention.directory)) {
+    if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
+      replica->GetStored().GetRetainedLog().AdoptFiles(files);
+    } else {
+      RetainedLog orphaned_log(context_.retention, volume_id);
+      orphaned_log.AdoptFiles(files);
+      orphaned_log.Delete();
+    }
+  }
 }
 
 void VolumeTable::RemoveOrphanedPageFiles() {

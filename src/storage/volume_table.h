@@ -26,6 +26,7 @@ class VolumeTable {
 
  private:
   void RemoveOrphanedPageFiles();
+  void AdoptLogFiles();
 
   NodeContext& context_;
   Replicas replicas_;

@@ -72,9 +72,10 @@ struct VolumeStatus {
   uint64_t lag_bytes = 0;
   // The copy could not acknowledge the next commit promptly: it is not trusted, or it is far behind.
   bool is_lagging = false;
+  bool has_writer = true;  // The writer that holds the promise is connected.
   TUSKER_FIELDS(volume_id, database_name, trust, promised_epoch, flushed_lsn, commit_point, stored_bytes,
                 is_catching_up, members, is_membership_committed, damaged_page_count, is_scrubbing,
-                catalog_entry, lag_bytes, is_lagging)
+                catalog_entry, lag_bytes, is_lagging, has_writer)
 };
 
 // A copy that lags, or that cannot know whether it does because no writer is connected to it.
@@ -101,7 +102,7 @@ struct NodeStatus {
   // Of the data directory's file system. Zero if unknown.
   uint64_t disk_free_bytes = 0;
   uint64_t disk_total_bytes = 0;
-  std::vector<LaggingCopy> lagging_copies;  // Sorted by volume id.
+  std::vector<LaggingCopy> lagging_copies;  // Sorted by volume id. Empty if the request names volumes.
   TUSKER_FIELDS(name, boot_id, volume_count, trusted_volume_count, empty_volume_count,
                 max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes,
                 disk_free_bytes, disk_total_bytes, lagging_copies)

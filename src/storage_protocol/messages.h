@@ -73,9 +73,11 @@ struct AppendMessage {
   Lsn start_lsn = 0;
   Lsn commit_point = 0;
   uint64_t token = 0;  // The writer's clock. Acknowledgements echo it, which proves that they are fresh.
-  bool needs_reply = false;  // Acknowledge at once, not only after the next flush.
-  uint32_t checksum = 0;     // Of the frame, seeded with `start_lsn`.
-  TUSKER_FIELDS(volume_id, epoch, start_lsn, commit_point, token, needs_reply, checksum)
+  bool needs_reply = false;            // Acknowledge at once, not only after the next flush.
+  uint32_t checksum = 0;               // Of the frame, seeded with `start_lsn`.
+  bool is_member_catching_up = false;  // The node then limits the volume's rate, so that the member can gain.
+  TUSKER_FIELDS(volume_id, epoch, start_lsn, commit_point, token, needs_reply, checksum,
+                is_member_catching_up)
   // The frame follows the encoded struct.
 };
 
@@ -87,7 +89,8 @@ struct AcknowledgementMessage {
   Lsn received_lsn = 0;  // Gap-free.
   uint64_t token = 0;
   Trust trust = Trust::kEmpty;
-  TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust)
+  bool is_catching_up = false;
+  TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust, is_catching_up)
 };
 
 // Tells a writer that the node has promised a higher epoch.

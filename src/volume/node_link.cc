@@ -125,6 +125,7 @@ void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message)
   session_.flushed_lsn = std::max(session_.flushed_lsn, message.flushed_lsn);
   session_.received_lsn = message.received_lsn;
   session_.echoed_token = message.token;
+  session_.is_catching_up = message.is_catching_up;
   const bool has_trust_changed = std::exchange(session_.trust, message.trust) != message.trust;
   UpdateReadTarget();
   if (has_trust_changed) return owner_.OnLinkChange(*this);
@@ -164,7 +165,8 @@ void NodeLink::SendFrame(std::string_view frame) {
                                        .commit_point = stream_.commit_point,
                                        .token = stream_.TakeToken(),
                                        .needs_reply = std::exchange(needs_reply_, false),
-                                       .checksum = ComputeChecksum(frame, sent_lsn_)};
+                                       .checksum = ComputeChecksum(frame, sent_lsn_),
+                                       .is_member_catching_up = stream_.is_member_catching_up};
   channel_->Send(storage::AppendMessage::kType, Encode(message), frame);
   sent_lsn_ += frame.size();
   sent_commit_point_ = message.commit_point;

@@ -25,6 +25,7 @@ struct LogStream {
   const storage::Epoch epoch;
   Lsn released_lsn = 0;  // The log is sent through here.
   Lsn commit_point = 0;
+  bool is_member_catching_up = false;
   uint64_t last_token = 0;
   uint64_t required_token = 0;  // Every node is asked for a reply at least this fresh.
 };
@@ -57,6 +58,7 @@ class NodeLink final : public ReadLink {
     uint64_t echoed_token = 0;
     uint64_t attach_token = 0;  // Taken after the boot id was seen.
     bool is_admission_sent = false;
+    bool is_catching_up = false;
   };
 
   NodeLink(LogStream& stream, Owner& owner, storage::Member member);

@@ -92,6 +92,8 @@ void Replicator::OnLinkChange(NodeLink& link) {
 }
 
 void Replicator::OnAcknowledgement() {
+  stream_.is_member_catching_up =
+      std::ranges::any_of(links_, [](const auto& link) { return link->GetSession().is_catching_up; });
   UpdateFreshToken();
   AdmitNodes();
   UpdateCommitPoint();

@@ -68,6 +68,11 @@ def load(private_cluster):
     update_load.stop()
 
 
+def read_metrics(node):
+    with urllib.request.urlopen(f"http://{node['metrics_address']}/metrics") as response:
+        return response.read().decode()
+
+
 def verify_copies_and_rows(cluster, load, expects_repairs=False):
     """Compares the copies under load, then reads the table through a compute with a cold cache."""
     wait_until(lambda: all(node.get("trusted_volume_count") for node in cluster.get_nodes("storage")), 120)
@@ -103,6 +108,43 @@ def test_commits_go_on_while_two_nodes_are_paused(private_cluster, load):
     verify_copies_and_rows(private_cluster, load)
 
 
+def test_a_lagging_copy_is_reported_and_catches_up_under_load(start_cluster):
+    flags = ["--redo-memory-mib=8", "--repair-mib-per-second=2"]
+    cluster = start_cluster("--gateways", "1", *(f"--node-flag=storage:{flag}" for flag in flags))
+    url = cluster.create_database(DATABASE_NAME)
+    stopped_names = ["storage-3", "storage-4"]
+
+    def get_copies(state):
+        copies = cluster.get_database_status(DATABASE_NAME)["copies"]
+        return {copy["node"]: copy["lag_bytes"] for copy in copies if copy["state"] == state}
+
+    def has_metric(pattern):
+        return any(re.search(pattern, read_metrics(node), re.M) for node in cluster.get_nodes("controller"))
+
+    for name in stopped_names:
+        cluster.run("node", "stop", name)
+    load = UpdateLoad(url)
+    try:
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("create table filler (value text)")
+            connection.execute("insert into filler select repeat('x', 1000) from generate_series(1, 8000)")
+        assert sorted(get_copies("down")) == stopped_names
+        for name in stopped_names:
+            cluster.run("node", "start", name)
+        wait_until(lambda: sum(lag_bytes > 2**20 for lag_bytes in get_copies("lagging").values()) == 2)
+        for name in stopped_names:
+            wait_until(lambda: has_metric(rf'^tusker_controller_copy_lag_bytes.*"{name}".* [1-9]'))
+        assert has_metric(r"^tusker_controller_databases_without_spare_copy 1")
+
+        wait_until(lambda: len(get_copies("current")) == 6, 60)
+        wait_until(lambda: has_metric(r"^tusker_controller_databases_without_spare_copy 0"))
+        for name in ("storage-5", "storage-6"):
+            cluster.run("node", "stop", name)
+        load.wait_for_commits()
+    finally:
+        load.stop()
+
+
 def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_path):
     directories = {name: private_cluster.get_node(name)["data_dir"] for name in ("storage-3", "storage-4")}
     for restores_snapshot in (False, True):
@@ -127,9 +169,8 @@ def test_damaged_pages_are_repaired(private_cluster, load):
             file.write(b"damage")
     private_cluster.run("node", "start", "storage-6")
     verify_copies_and_rows(private_cluster, load, expects_repairs=True)
-    metrics_address = private_cluster.get_node("storage-6")["metrics_address"]
-    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
-        assert re.search(r"^\w*repaired_pages_total [1-9]", response.read().decode(), re.MULTILINE)
+    metrics = read_metrics(private_cluster.get_node("storage-6"))
+    assert re.search(r"^\w*repaired_pages_total [1-9]", metrics, re.MULTILINE)
 
 
 def test_a_compute_paused_beyond_commit_timeout_reports_no_error(start_cluster):

@@ -177,6 +177,15 @@ void Cluster::VerifyWriteQuorum(const Writer& writer) const {
   ReportViolation("too few copies: LSN {} is committed, but only {} nodes have flushed it", lsn, copy_count);
 }
 
+void Cluster::RequireCatchUp(const Writer& writer, const Node& node) {
+  page::Lsn commit_point = writer.volume->GetCommitPoint();
+  RequireProgress("node " + node.member.name + " catches up under load", [&] {
+    const page::Lsn required_lsn = std::exchange(commit_point, writer.volume->GetCommitPoint());
+    const std::optional<storage::VolumeStatus> status = GetStatus(node, writer.options.volume_id);
+    return status.has_value() && !status->is_lagging && status->flushed_lsn >= required_lsn;
+  });
+}
+
 void Cluster::VerifyCopies(Writer& writer, const std::vector<storage::Member>& members) {
   const storage::VolumeId volume_id = writer.options.volume_id;
   const page::Lsn lsn = writer.volume->GetCommitPoint();

@@ -104,6 +104,8 @@ class Cluster {
   void RunAsAdministrator(absl::FunctionRef<void(const io::Environment&, rpc::ChannelPool&)> body);
   // Requires that four nodes have flushed the writer's log through its commit point. May run in any process.
   void VerifyWriteQuorum(const Writer& writer) const;
+  // Waits until the copy on `node` does not lag, and has all that `writer` had committed a moment before.
+  void RequireCatchUp(const Writer& writer, const Node& node);
   // Waits until each of `members` is trusted and has the writer's log, and requires that their pages are
   // equal.
   void VerifyCopies(Writer& writer, const std::vector<storage::Member>& members);

@@ -9,9 +9,9 @@ ClusterOptions MakeSmallClusterOptions() {
                                .prewrite_after_batch_count = 4,
                                .disk_full_retry_ns = 10 * kMillisecond,
                                .trim_delay_ns = 20 * kMillisecond},
+                   .retention = {.max_bytes = 16 * kKiB, .file_bytes = 8 * kKiB},
                    .redo_memory_bytes = 512 * kKiB,
                    .early_frame_bytes = 256 * kKiB,
-                   .retained_log_bytes = 8 * kKiB,
                    .page_cache_bytes = 64 * kKiB,
                    .fold_record_count = 16,
                    .checkpoint_bytes = 128 * kKiB,
@@ -51,7 +51,9 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   node.redo_memory_bytes = draw_kib({96, 256, 1024});
   node.checkpoint_bytes = node.redo_memory_bytes / 3;
   node.early_frame_bytes = draw_kib({32, 256});
-  node.retained_log_bytes = draw_kib({0, 8, 64});
+  node.retention.max_bytes = draw_kib({0, 16, 96, 1024});
+  node.retention.max_age_ns = generator.DrawFrom({50, 5000}) * kMillisecond;
+  node.retention.file_bytes = draw_kib({8, 32});
   node.page_cache_bytes = draw_kib({32, 128});
   node.fold_record_count = generator.DrawFrom({4, 32});
   node.copy_forward_bytes = draw_kib({1, 4, 32});
@@ -74,6 +76,8 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.network.max_latency_ns = generator.DrawFrom({100, 400, 1500}) * kMicrosecond;
   options.network.window_bytes = draw_kib({16, 256});
   options.max_disk_latency_ns = generator.DrawFrom({100, 500, 2000}) * kMicrosecond;
+  // As in production, the limit is below what a node with this disk can take.
+  node.shared_log_bytes_per_second = 512 * kSecond / std::max(options.max_disk_latency_ns, kMillisecond);
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
   return options;

@@ -40,6 +40,7 @@ FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> contro
       {"fault.roll_back_disks", &FaultInjector::RollBackDisks},
       {"fault.flip_journal_bit", &FaultInjector::FlipJournalBit},
       {"fault.flip_page_bits", &FaultInjector::FlipPageBits},
+      {"fault.flip_retained_log_bit", &FaultInjector::FlipRetainedLogBit},
       {"fault.change_members", &FaultInjector::ChangeMembers},
       {"fault.destroy_three_nodes", &FaultInjector::DestroyThreeNodes},
       {"fault.suspend_workload", &FaultInjector::SuspendWorkload}};
@@ -429,6 +430,11 @@ void FaultInjector::FlipPageBits() {
   Trace("damaging the pages of node {}", node.member.name);
   for (int64_t count = generator_.DrawUniform(1, 4); count > 0; --count)
     GetDamage(node).has_damaged_pages |= node.disk.FlipRandomBit("/pages/");
+}
+
+// No promise depends on the retained log, so any number of nodes may lose it.
+void FaultInjector::FlipRetainedLogBit() {
+  for (Node& node : cluster_.GetNodes()) node.disk.FlipRandomBit("/retained/");
 }
 
 void FaultInjector::ChangeMembers() {

@@ -78,6 +78,7 @@ class FaultInjector {
   void RollBackDisks();
   void FlipJournalBit();
   void FlipPageBits();
+  void FlipRetainedLogBit();
   void ChangeMembers();
   void DestroyThreeNodes();
   void SuspendWorkload();

@@ -57,6 +57,12 @@ void RequireCommit(Cluster& cluster, ControlPlane& control_plane, FaultInjector&
     }
     return false;
   });
+}
+
+// The load continues meanwhile: a copy that converges only on an idle volume is no spare.
+void RequireCatchUp(Cluster& cluster, ControlPlane& control_plane) {
+  for (const char name : control_plane.GetMemberNames())
+    cluster.RequireCatchUp(control_plane.GetWriter(), cluster.GetNode(name));
   control_plane.GetWorkload().SetSuspended(true);
 }
 
@@ -108,6 +114,7 @@ void RunRandomFaults(uint64_t seed) {
   }
   injector.EndAllFaults();
   for (ControlPlane* control_plane : control_planes) RequireCommit(cluster, *control_plane, injector);
+  for (ControlPlane* control_plane : control_planes) RequireCatchUp(cluster, *control_plane);
   for (ControlPlane* control_plane : control_planes) VerifyVolume(cluster, *control_plane);
   VerifyThatDamageWasInjected();
 }

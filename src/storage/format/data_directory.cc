@@ -100,6 +100,7 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
 
   io::Disk& disk = environment.disk;
   absl::Status status = disk.CreateDirectories(GetJournalDirectory(path));
+  if (status.ok()) status = disk.CreateDirectories(GetLogDirectory(path));
   if (status.ok()) status = disk.CreateDirectories(GetPagesDirectory(path));
   if (!status.ok()) return status;
   // This creates the file, or repairs a damaged copy.

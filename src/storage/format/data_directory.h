@@ -2,6 +2,7 @@
 //
 //   identity                  format version, node name and journal salt, in three copies
 //   journal/NNNNNN.segment
+//   retained/VOLUME_ID-START_LSN.log
 //   pages/VOLUME_ID.pages
 #pragma once
 
@@ -15,6 +16,7 @@ namespace tusker::storage {
 inline std::string GetJournalDirectory(const std::string& data_directory) {
   return data_directory + "/journal";
 }
+inline std::string GetLogDirectory(const std::string& data_directory) { return data_directory + "/retained"; }
 inline std::string GetPagesDirectory(const std::string& data_directory) { return data_directory + "/pages"; }
 inline std::string GetPageFileName(VolumeId volume_id) { return std::to_string(volume_id) + ".pages"; }
 

@@ -11,22 +11,12 @@
 #include <vector>
 
 #include "storage/journal/journal_recovery.h"
+#include "storage/log/shared_bytes.h"
 #include "storage/options.h"
 #include "storage/scheduling/fiber_scope.h"
 #include "storage/scheduling/sharing_detector.h"
 
 namespace tusker::storage {
-
-// Immutable bytes that several owners share.
-struct SharedBytes {
-  std::shared_ptr<const std::string> owner;
-  std::string_view view;
-
-  static SharedBytes Take(std::string bytes) {
-    auto owner = std::make_shared<const std::string>(std::move(bytes));
-    return {owner, *owner};
-  }
-};
 
 class Journal {
  public:

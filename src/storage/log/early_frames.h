@@ -6,8 +6,9 @@
 
 #include <optional>
 
-#include "storage/journal/journal.h"
+#include "common/fault_injection.h"
 #include "storage/scheduling/memory_charge.h"
+#include "storage_protocol/log_format.h"
 
 namespace tusker::storage {
 
@@ -17,6 +18,8 @@ class EarlyFrames {
 
   bool IsEmpty() const { return frames_.empty(); }
   Lsn GetFirstLsn() const { return frames_.begin()->first; }
+
+  Lsn GetFirstEndLsn() const { return GetFirstLsn() + frames_.begin()->second.size(); }
 
   void Add(Lsn start_lsn, std::string_view frame) {
     std::string& stored = frames_[start_lsn];
@@ -30,6 +33,17 @@ class EarlyFrames {
     frames_.erase(frames_.begin());
     charge_.Add(-static_cast<int64_t>(frame.size()) - kEntryBytes);
     return frame;
+  }
+
+  // Takes the first frame, which must not start after `lsn`, and returns its part from `lsn` on, if any.
+  std::string TakeFirstFrom(Lsn lsn) {
+    const size_t overlap_bytes = lsn - GetFirstLsn();
+    std::string frame = TakeFirst();
+    if (overlap_bytes == 0) return frame;
+    if (overlap_bytes >= frame.size()) return {};
+    CountRarePath("overlapping_frame_trimmed");
+    frame.erase(0, overlap_bytes);
+    return IsWellFormedFrame(lsn, frame) ? frame : std::string();
   }
 
   void Clear() {

@@ -14,15 +14,12 @@ std::deque<Frame>::const_iterator FindFirstEndingAfter(const std::deque<Frame>& 
 
 }  // namespace
 
-FrameLog::FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes, int64_t& retained_total_bytes)
-    : pending_charge_(pending_total_bytes), retained_charge_(retained_total_bytes) {
+FrameLog::FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes)
+    : pending_charge_(pending_total_bytes) {
   Reset(checkpoint);
 }
 
-Lsn FrameLog::GetFirstLsn() const {
-  if (!retained_.empty()) return retained_.front().start_lsn;
-  return pending_.empty() ? end_lsn_ : pending_.front().start_lsn;
-}
+Lsn FrameLog::GetFirstLsn() const { return pending_.empty() ? end_lsn_ : pending_.front().start_lsn; }
 
 LogSummary FrameLog::Summarize(Lsn lsn) const {
   LogSummary summary{.end_lsn = lsn, .history = history_};
@@ -85,8 +82,6 @@ bool FrameLog::AdvanceCheckpoint(const LogSummary& checkpoint, size_t max_count)
   for (; !pending_.empty() && pending_.front().GetEndLsn() <= checkpoint.end_lsn; --max_count) {
     if (max_count == 0) return false;
     pending_charge_.Add(-pending_.front().GetMemoryBytes());
-    retained_charge_.Add(pending_.front().GetMemoryBytes());
-    retained_.push_back(std::move(pending_.front()));
     pending_.pop_front();
     --flushed_count_;
   }
@@ -99,17 +94,8 @@ bool FrameLog::AdvanceCheckpoint(const LogSummary& checkpoint, size_t max_count)
   return true;
 }
 
-bool FrameLog::DropOldestRetainedFrame() {
-  if (retained_.empty()) return false;
-  retained_charge_.Add(-retained_.front().GetMemoryBytes());
-  retained_.pop_front();
-  return true;
-}
-
 void FrameLog::Reset(const LogSummary& checkpoint) {
-  retained_.clear();
   pending_.clear();
-  retained_charge_.Add(-retained_charge_.GetBytes());
   pending_charge_.Add(-pending_charge_.GetBytes());
   flushed_count_ = 0;
   end_lsn_ = checkpoint.end_lsn;
@@ -118,17 +104,16 @@ void FrameLog::Reset(const LogSummary& checkpoint) {
   configurations_ = {{checkpoint.configuration_lsn, checkpoint.configuration}};
 }
 
-std::string FrameLog::Read(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) const {
-  std::string bytes;
-  for (const std::deque<Frame>* frames : {&retained_, &pending_}) {
-    for (auto frame = FindFirstEndingAfter(*frames, start_lsn); frame != frames->end(); ++frame) {
-      const Lsn position = start_lsn + bytes.size();
-      if (bytes.size() >= max_bytes || position >= end_lsn) return bytes;
-      // A long frame that this node fetched is passed on whole.
-      bytes += frame->bytes.view.substr(position - frame->start_lsn, end_lsn - position);
-    }
+std::vector<SharedBytes> FrameLog::Read(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) const {
+  std::vector<SharedBytes> parts;
+  Lsn lsn = start_lsn;
+  for (auto frame = FindFirstEndingAfter(pending_, start_lsn);
+       frame != pending_.end() && lsn - start_lsn < max_bytes && lsn < end_lsn; ++frame) {
+    // A long frame that this node fetched is passed on whole.
+    parts.push_back({frame->bytes.owner, frame->bytes.view.substr(lsn - frame->start_lsn, end_lsn - lsn)});
+    lsn += parts.back().view.size();
   }
-  return bytes;
+  return parts;
 }
 
 }  // namespace tusker::storage

@@ -1,5 +1,4 @@
-// The part of one volume's log that a node holds in memory: every frame after the checkpoint, and a few
-// before it for peers that lag. Never parks.
+// The part of one volume's log that a node holds in memory: every frame after the checkpoint. Never parks.
 #pragma once
 
 #include <deque>
@@ -24,7 +23,7 @@ struct Frame {
 
 class FrameLog {
  public:
-  FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes, int64_t& retained_total_bytes);
+  FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes);
 
   Lsn GetEndLsn() const { return end_lsn_; }
   Lsn GetFlushedLsn() const { return flushed_lsn_; }
@@ -39,31 +38,25 @@ class FrameLog {
   // The end of the last pending frame that ends at or before `lsn`, or zero.
   Lsn FindFrameBoundary(Lsn lsn) const;
   int64_t GetPendingBytes() const { return pending_charge_.GetBytes(); }
-  bool HasRetainedFrames() const { return !retained_.empty(); }
 
   // `bytes` must be well formed.
   const Frame& Append(SharedBytes bytes);
   // Frames are flushed in order. Ignores a frame that has been cut since.
   void MarkFlushed(uint64_t sequence, uint64_t batch_number);
   void Truncate(Lsn end_lsn);
-  // Moves up to `max_count` pending frames through `checkpoint` to the retained ones. Returns false if more
-  // remain.
+  // Drops up to `max_count` frames through `checkpoint`. Returns false if more remain.
   bool AdvanceCheckpoint(const LogSummary& checkpoint, size_t max_count);
-  // Returns false if no frame is retained.
-  bool DropOldestRetainedFrame();
   // Discards everything, and continues from `checkpoint`.
   void Reset(const LogSummary& checkpoint);
 
   // Whole entries from `start_lsn`: about `max_bytes`, and none past `end_lsn`. Both must be entry
   // boundaries.
-  std::string Read(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) const;
+  std::vector<SharedBytes> Read(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) const;
 
  private:
   void IndexControlEntries(const Frame& frame);
 
   MemoryCharge pending_charge_;
-  MemoryCharge retained_charge_;
-  std::deque<Frame> retained_;
   std::deque<Frame> pending_;
   size_t flushed_count_ = 0;  // Of `pending_`.
   uint64_t last_sequence_ = 0;

@@ -69,38 +69,59 @@ bool NeedsLog(Replica& replica) {
   return !replica.IsShuttingDown() && replica.GetGapEnd() > replica.GetStored().GetLog().GetEndLsn();
 }
 
-// Returns true if the log grew.
-bool CopyLog(Replica& replica, const Member& peer) {
+// Returns false if the gap has closed meanwhile.
+bool WaitForRoom(Replica& replica) {
   NodeContext& context = replica.GetContext();
+  for (int wait_count = 0; NeedsLog(replica); ++wait_count) {
+    if (replica.HasRoomForFrames()) return true;
+    context.request_maintenance();
+    // Thousands of volumes can wait for memory at once.
+    context.fibers.Sleep(context.options.retry_delay_ns / 8
+                         << std::min(wait_count / 8, kMaxRoomBackoffShift));
+  }
+  return false;
+}
+
+// Returns verified entries of the current writer's log, or an empty string.
+std::string FetchLog(Replica& replica, const Member& peer, Lsn start_lsn) {
+  NodeContext& context = replica.GetContext();
+  const FetchLogRequest request{replica.MakePeerCredentials(), start_lsn,
+                                static_cast<uint32_t>(context.options.fetch_log_bytes)};
+  auto reply = CallPeer(context, peer, request);
+  const bool is_valid = reply.ok() && context.background_workers.Call([&] {
+    return ComputeChecksum(reply->frame, start_lsn) == reply->checksum &&
+           IsWellFormedFrame(start_lsn, reply->frame);
+  });
+  if (!is_valid || replica.IsShuttingDown() || request.credentials.epoch != replica.GetPromisedEpoch())
+    return {};
+  CountRarePath("log_fetched_from_peer");
+  context.counters.fetched_log_bytes += reply->frame.size();
+  replica.GetStored().RaiseCommitPoint(reply->committed.end_lsn);
+  return std::move(reply->frame);
+}
+
+// Appends what `read` returns for the log's end, until that is empty. Returns true if the log grew.
+bool ExtendLog(Replica& replica, absl::FunctionRef<std::string(Lsn)> read) {
   StoredVolume& stored = replica.GetStored();
   bool has_progressed = false;
-  for (int wait_count = 0; NeedsLog(replica);) {
-    if (!replica.HasRoomForFrames()) {
-      context.request_maintenance();
-      // Thousands of volumes can wait for memory at once.
-      context.fibers.Sleep(context.options.retry_delay_ns / 8
-                           << std::min(wait_count++ / 2, kMaxRoomBackoffShift));
-      continue;
-    }
-    wait_count = 0;
-    const FetchLogRequest request{replica.MakePeerCredentials(), stored.GetLog().GetEndLsn(),
-                                  static_cast<uint32_t>(context.options.fetch_log_bytes)};
-    auto reply = CallPeer(context, peer, request);
-    if (!reply.ok() || reply->frame.empty() || replica.IsShuttingDown()) break;
-    if (request.credentials.epoch != replica.GetPromisedEpoch()) break;
-    if (request.start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
-    if (ComputeChecksum(reply->frame, request.start_lsn) != reply->checksum ||
-        !IsWellFormedFrame(request.start_lsn, reply->frame)) {
-      break;
-    }
-    CountRarePath("log_fetched_from_peer");
-    const size_t frame_bytes = reply->frame.size();
-    context.counters.fetched_log_bytes += frame_bytes;
-    stored.RaiseCommitPoint(reply->committed.end_lsn);
-    replica.AppendFrame(std::move(reply->frame));
+  // The rate limit applies to the closing of the gap. The writer's own rate comes on top, or a copy could
+  // never catch up with a writer that is faster than the limit.
+  Lsn exempt_bytes = 0;
+  Lsn commit_point = stored.GetKnownCommitPoint();
+  while (WaitForRoom(replica)) {
+    const Lsn start_lsn = stored.GetLog().GetEndLsn();
+    std::string frame = read(start_lsn);
+    if (frame.empty() || !NeedsLog(replica)) break;
+    if (start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
+    const Lsn frame_bytes = frame.size();
+    replica.AppendFrame(std::move(frame));
     replica.Advance();
     has_progressed = true;
-    context.repair_rate.Pace(frame_bytes);
+
+    exempt_bytes += stored.GetKnownCommitPoint() - std::exchange(commit_point, stored.GetKnownCommitPoint());
+    const Lsn unpaced_bytes = std::min(exempt_bytes, frame_bytes);
+    exempt_bytes -= unpaced_bytes;
+    replica.GetContext().repair_rate.Pace(static_cast<int64_t>(frame_bytes - unpaced_bytes));
   }
   return has_progressed;
 }
@@ -222,9 +243,11 @@ bool CopyPages(Replica& replica, std::vector<Source> sources) {
           stored.GetRecord().checkpoint.end_lsn, target.end_lsn);
   stored.RaiseCommitPoint(target.end_lsn);
   replica.SetCopyingPages(true);
+  replica.GetSpool().Start(target.end_lsn);
   absl::Status status = PageCopy(replica, std::move(sources), target.end_lsn).Run();
   if (status.ok()) status = stored.SkipTo(target);
   replica.SetCopyingPages(false);
+  if (!status.ok()) replica.GetSpool().Stop();
   if (!status.ok() && !IsRecoverableStoreError(status)) replica.GetContext().fail(status);
   replica.NoteActivity();
   replica.GetContext().request_maintenance();
@@ -232,13 +255,24 @@ bool CopyPages(Replica& replica, std::vector<Source> sources) {
   return status.ok();
 }
 
+// An attached copy's log is a prefix of its writer's, so committed log always continues it.
+bool ReplaySpooledLog(Replica& replica) {
+  RetainedLog& retained_log = replica.GetStored().GetRetainedLog();
+  if (!retained_log.GetRange().Contains(replica.GetStored().GetLog().GetEndLsn())) return false;
+  CountRarePath("spooled_log_replayed");
+  return ExtendLog(replica, [&](Lsn lsn) { return retained_log.Read(lsn).value_or(""); });
+}
+
 bool FillGap(Replica& replica) {
+  if (ReplaySpooledLog(replica) || !NeedsLog(replica)) return true;
+  replica.GetSpool().Stop();
   const Epoch epoch = replica.GetPromisedEpoch();
   const Lsn end_lsn = replica.GetStored().GetLog().GetEndLsn();
   std::vector<Source> sources = FindSources(replica, end_lsn);
   if (epoch != replica.GetPromisedEpoch() || end_lsn != replica.GetStored().GetLog().GetEndLsn()) return true;
   for (const Source& source : sources) {
-    if (source.HasLogAt(end_lsn)) return CopyLog(replica, source.peer);
+    if (source.HasLogAt(end_lsn))
+      return ExtendLog(replica, [&](Lsn lsn) { return FetchLog(replica, source.peer, lsn); });
   }
   return !sources.empty() && CopyPages(replica, std::move(sources));
 }
@@ -287,6 +321,18 @@ void CatchUp(Replica& replica) {
       SleepAfterFailure(replica.GetContext(), failure_count);
     }
   }
+}
+
+void SpoolLog(Replica& replica) {
+  replica.GetSpool().WriteChunks([&](Lsn lsn) {
+    for (const Source& source : FindSources(replica, lsn)) {
+      if (!source.HasLogAt(lsn) || !replica.IsAttached()) continue;
+      std::string frame = FetchLog(replica, source.peer, lsn);
+      frame.resize(std::min<size_t>(frame.size(), replica.GetStored().GetKnownCommitPoint() - lsn));
+      return frame;
+    }
+    return std::string();
+  });
 }
 
 void RepairDamagedPages(Replica& replica) {

@@ -10,6 +10,9 @@ class Replica;
 // recycled that, from the committed images of the pages that changed.
 void CatchUp(Replica& replica);
 
+// Fills the replica's LogSpool.
+void SpoolLog(Replica& replica);
+
 void RepairDamagedPages(Replica& replica);
 
 }  // namespace tusker::storage

@@ -1,6 +1,7 @@
 #include "storage/replica/peer_service.h"
 
 #include "common/checksum.h"
+#include "common/status.h"
 
 namespace tusker::storage {
 namespace {
@@ -26,15 +27,17 @@ Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
 }  // namespace
 
 absl::StatusOr<FetchLogReply> ServeFetchLog(StoredVolume& stored, const FetchLogRequest& request) {
-  if (absl::Status status = CheckEpoch(stored, request.credentials); !status.ok()) return status;
-  const FrameLog& log = stored.GetLog();
-  FetchLogReply reply{.first_lsn = log.GetFirstLsn(), .end_lsn = MatchLog(stored, request.credentials)};
-  reply.committed = log.Summarize(stored.GetPages().GetFoldLimit());
-  if (request.start_lsn >= reply.first_lsn) {
-    reply.frame =
-        log.Read(request.start_lsn, reply.end_lsn, std::min<size_t>(request.max_bytes, kMaxFetchLogBytes));
-    reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
-  }
+  FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn()};
+  // Nothing parks between this check and the read of log that is not committed.
+  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
+  reply.end_lsn = MatchLog(stored, request.credentials);
+  reply.committed = stored.GetLog().Summarize(stored.GetPages().GetFoldLimit());
+  if (request.start_lsn < reply.first_lsn || request.max_bytes == 0) return reply;
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<SharedBytes> parts,
+                          stored.ReadLog(request.start_lsn, reply.end_lsn,
+                                         std::min<size_t>(request.max_bytes, kMaxFetchLogBytes)));
+  for (const SharedBytes& part : parts) reply.frame += part.view;
+  reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
   return reply;
 }
 

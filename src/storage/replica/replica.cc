@@ -17,6 +17,10 @@ constexpr int64_t kMaxRedoPerFreeByte = 4;
 // limit.
 constexpr int64_t kGuaranteedShareDivisor = 1024;
 constexpr int64_t kSmallCheckpointDivisor = 128;
+constexpr int64_t kUncommittedFrameLimitFactor = 6;
+// Lets the backlog of a short stall, or one large transaction, pass the rate limit undelayed.
+constexpr int64_t kLogBurstNs = 250 * kMillisecond;
+constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
 
 }  // namespace
 
@@ -27,7 +31,8 @@ Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replay
                .on_damage = [this] { StartBackgroundTask(is_repairing_, RepairDamagedPages); }}),
       is_admitted_(is_admitted),
       needs_scrub_(stored_.GetRecord().is_empty && stored_.GetRecord().root.page_id_limit > 0),
-      early_frames_(context.early_frame_bytes) {
+      early_frames_(context.early_frame_bytes),
+      log_rate_(context.options.shared_log_bytes_per_second, kLogBurstNs) {
   ChooseCheckpointThreshold();
 }
 
@@ -63,7 +68,8 @@ VolumeStatus Replica::GetStatus() const {
           .is_scrubbing = is_scrubbing_,
           .catalog_entry = {stored_.GetRecord().catalog_entry.version},
           .lag_bytes = GetLagBytes(),
-          .is_lagging = IsLagging()};
+          .is_lagging = IsLagging(),
+          .has_writer = GetWriterChannel() != nullptr};
 }
 
 uint64_t Replica::GetLagBytes() const {
@@ -131,16 +137,28 @@ void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::
   token_ = std::max(token_, message.token);
   stream_end_lsn_ = std::max(stream_end_lsn_, message.start_lsn + frame.size());
   stored_.RaiseCommitPoint(message.commit_point);
+  is_member_catching_up_ = message.is_member_catching_up;
+  if (!frame.empty()) context_.log_sharing.RecordUse(message.volume_id, context_.fibers.GetNowNs());
 
   if (message.start_lsn + frame.size() > stored_.GetLog().GetEndLsn() && !frame.empty()) {
     early_frames_.Add(message.start_lsn, frame);
   }
   Advance();
-  while (context_.early_frame_bytes > context_.options.early_frame_bytes && !early_frames_.IsEmpty()) {
+  if (message.needs_reply) ScheduleAcknowledgement();
+  DropExcessEarlyFrames();
+}
+
+// A peer can supply a committed frame again. If all six nodes dropped an uncommitted one, commits would stall
+// until the writer resends it. So those get more room; each writer's log buffer bounds them too.
+void Replica::DropExcessEarlyFrames() {
+  while (!early_frames_.IsEmpty()) {
+    const bool is_committed = early_frames_.GetFirstEndLsn() <= stored_.GetKnownCommitPoint();
+    const int64_t limit_bytes =
+        context_.options.early_frame_bytes * (is_committed ? 1 : kUncommittedFrameLimitFactor);
+    if (context_.early_frame_bytes <= limit_bytes) return;
     CountRarePath("early_frame_dropped");
     early_frames_.TakeFirst();
   }
-  if (message.needs_reply) ScheduleAcknowledgement();
 }
 
 void Replica::Admit(const AdmitMessage& message) {
@@ -224,6 +242,8 @@ void Replica::Advance() {
 
   Materializer& pages = stored_.GetPages();
   if (GetGapEnd() > stored_.GetLog().GetEndLsn()) StartBackgroundTask(is_catching_up_, CatchUp);
+  spool_.ReleaseReplayedLog();
+  if (spool_.HasFullChunk()) StartBackgroundTask(is_spooling_, SpoolLog);
   if (!pages.GetDamagedPages().empty()) StartBackgroundTask(is_repairing_, RepairDamagedPages);
   // Folding takes memory and reads. Thousands of small volumes that fold would hold up the checkpoints that
   // free it.
@@ -238,18 +258,34 @@ void Replica::Advance() {
 
 void Replica::AppendEarlyFrames() {
   while (!early_frames_.IsEmpty() && !is_copying_pages_) {
-    const Lsn start_lsn = early_frames_.GetFirstLsn();
     const Lsn end_lsn = stored_.GetLog().GetEndLsn();
-    if (start_lsn > end_lsn || !HasRoomForFrames()) return;
-    std::string frame = early_frames_.TakeFirst();
-    if (start_lsn + frame.size() <= end_lsn) continue;
-    if (start_lsn < end_lsn) {
-      CountRarePath("overlapping_frame_trimmed");
-      frame.erase(0, end_lsn - start_lsn);
-      if (!IsWellFormedFrame(end_lsn, frame)) continue;
-    }
-    AppendFrame(std::move(frame));
+    if (early_frames_.GetFirstLsn() > end_lsn || !HasRoomForFrames() || ThrottleNextFrame()) return;
+    if (std::string frame = early_frames_.TakeFirstFrom(end_lsn); !frame.empty())
+      AppendFrame(std::move(frame));
   }
+}
+
+bool Replica::ThrottleNextFrame() {
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  if (!is_member_catching_up_ && !context_.log_sharing.IsShared(now_ns)) return false;
+  // Holding back log that has committed would only make this copy lag. It still counts, up to a small debt,
+  // or six nodes that take turns in the quorum would pass one and a half times the limit.
+  const int64_t debt_ns = log_rate_.GetReadyTimeNs() - now_ns;
+  const Lsn end_lsn = early_frames_.GetFirstEndLsn();
+  if (debt_ns <= 0 || end_lsn <= stored_.GetKnownCommitPoint()) {
+    if (debt_ns < kMaxLogDebtNs)
+      log_rate_.Consume(static_cast<int64_t>(end_lsn - early_frames_.GetFirstLsn()), now_ns);
+    return false;
+  }
+  if (std::exchange(is_throttled_, true)) return true;
+  CountRarePath("log_throttled");
+  context_.environment.loop.RunAt(log_rate_.GetReadyTimeNs(), [weak_replica = weak_from_this()] {
+    const auto replica = weak_replica.lock();
+    if (replica == nullptr) return;
+    replica->is_throttled_ = false;
+    replica->Advance();
+  });
+  return true;
 }
 
 void Replica::CompleteAdmission() {
@@ -280,7 +316,8 @@ void Replica::SendAcknowledgement() {
   if (channel == nullptr || IsShuttingDown()) return;
   const FrameLog& log = stored_.GetLog();
   acknowledged_lsn_ = log.GetFlushedLsn();
-  channel->Send(AcknowledgementMessage{acknowledged_lsn_, log.GetEndLsn(), token_, GetTrust()});
+  channel->Send(AcknowledgementMessage{acknowledged_lsn_, log.GetEndLsn(), token_, GetTrust(),
+                                       GetGapEnd() > log.GetEndLsn()});
   channel->Flush();
 }
 

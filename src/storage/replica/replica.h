@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "rpc/channel.h"
-#include "storage/log/early_frames.h"
+#include "storage/replica/log_spool.h"
 #include "storage/replica/stored_volume.h"
+#include "storage/scheduling/token_bucket.h"
 
 namespace tusker::storage {
 
@@ -47,6 +48,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::vector<Member> GetPeers() const;
   PeerCredentials MakePeerCredentials() const;
   bool HasRoomForFrames() const;
+  LogSpool& GetSpool() { return spool_; }
   // `frame` must be well formed, and continue the log of the attached writer.
   void AppendFrame(std::string frame);
   // Holds off appends and checkpoints while page images replace the log.
@@ -70,7 +72,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
  private:
   // Runs `body` on a fiber unless `is_running` says that it already does.
   void StartBackgroundTask(bool& is_running, void (*body)(Replica&));
+  void DropExcessEarlyFrames();
   void AppendEarlyFrames();
+  // Returns true if the rate limit holds the next frame back. Advance then runs when it allows more.
+  bool ThrottleNextFrame();
   void CompleteAdmission();
   void ScheduleAcknowledgement();
   void SendAcknowledgement();
@@ -93,15 +98,20 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::vector<Member> peers_;
   Lsn stream_end_lsn_ = 0;
   uint64_t token_ = 0;
+  bool is_member_catching_up_ = false;
   std::optional<Lsn> admission_lsn_;
   EarlyFrames early_frames_;
+  LogSpool spool_{context_, stored_, early_frames_};
 
+  TokenBucket log_rate_;
+  bool is_throttled_ = false;
   Lsn acknowledged_lsn_ = 0;
   bool is_acknowledgement_scheduled_ = false;
   int64_t checkpoint_threshold_bytes_ = 0;
   bool was_active_ = false;
   bool is_copying_pages_ = false;
   bool is_catching_up_ = false;
+  bool is_spooling_ = false;
   bool is_checkpointing_ = false;
   bool is_folding_ = false;
   bool is_repairing_ = false;

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/fault_injection.h"
+#include "common/status.h"
 
 namespace tusker::storage {
 namespace {
@@ -17,7 +18,8 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
       volume_id_(volume_id),
       callbacks_(std::move(callbacks)),
       record_(*std::move(replayed.record)),
-      log_(record_.checkpoint, context.redo_bytes, context.retained_log_bytes),
+      log_(record_.checkpoint, context.redo_bytes),
+      retained_log_(context.retention, volume_id),
       pages_(context, volume_id, record_, callbacks_.on_damage),
       known_commit_point_(record_.checkpoint.end_lsn),
       record_batch_number_(replayed.record_batch_number) {
@@ -37,6 +39,19 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
 Lsn StoredVolume::FindMatchingEnd(const History& history) const {
   // Pruned histories may share no epoch, but the committed log is part of every later writer's.
   return std::max(GetCommitPoint(), FindCommonPrefix(log_.GetHistory(), log_.GetEndLsn(), history));
+}
+
+Lsn StoredVolume::FindFirstReadableLsn() {
+  const RetainedLog::Range range = retained_log_.GetRange();
+  const Lsn lsn = log_.GetFirstLsn();
+  return range.end_lsn >= lsn ? std::min(range.first_lsn, lsn) : lsn;
+}
+
+absl::StatusOr<std::vector<SharedBytes>> StoredVolume::ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) {
+  if (start_lsn >= std::min(end_lsn, log_.GetFirstLsn())) return log_.Read(start_lsn, end_lsn, max_bytes);
+  TUSKER_ASSIGN_OR_RETURN(std::string bytes, retained_log_.Read(start_lsn));
+  bytes.resize(std::min<size_t>(bytes.size(), end_lsn - start_lsn));
+  return std::vector{SharedBytes::Take(std::move(bytes))};
 }
 
 void StoredVolume::SaveRecord() { JournalMetadata(RecordType::kVolume, Encode(record_)); }
@@ -158,29 +173,33 @@ void StoredVolume::CopyForward() {
   context_.counters.copied_forward_bytes += context_.journal->GetQueuedBytes() - queued_bytes_before;
 }
 
-void StoredVolume::ReleaseIdleResources() {
-  while (log_.DropOldestRetainedFrame()) {
-  }
-  pages_.GetStore().Unload();
-}
+void StoredVolume::ReleaseIdleResources() { pages_.GetStore().Unload(); }
 
 absl::Status StoredVolume::Checkpoint() {
   const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(pages_.GetFoldLimit()));
-  absl::Status status = pages_.WritePagesThrough(lsn);
+  absl::Status status = RetainFrames(lsn);
+  if (status.ok() || absl::IsResourceExhausted(status)) status = pages_.WritePagesThrough(lsn);
   if (status.ok()) status = Publish(log_.Summarize(lsn));
   if (!status.ok()) return status;
 
-  ReleaseFrames(record_.checkpoint, context_.options.retained_log_bytes);
+  ReleaseFrames(record_.checkpoint);
   ++context_.counters.checkpoint_count;
   return absl::OkStatus();
 }
 
-void StoredVolume::ReleaseFrames(const LogSummary& checkpoint, int64_t max_retained_bytes) {
-  while (!log_.AdvanceCheckpoint(checkpoint, kReleasesPerStep)) context_.fibers.YieldToForeground();
-  for (size_t dropped_count = 1;
-       context_.retained_log_bytes > max_retained_bytes && log_.DropOldestRetainedFrame(); ++dropped_count) {
-    if (dropped_count % kReleasesPerStep == 0) context_.fibers.YieldToForeground();
+absl::Status StoredVolume::RetainFrames(Lsn end_lsn) {
+  if (context_.options.retention.max_bytes == 0) return absl::OkStatus();
+  for (Lsn lsn = record_.checkpoint.end_lsn; lsn < end_lsn && !context_.fibers.IsStopping();) {
+    std::vector<SharedBytes> frames = log_.Read(lsn, end_lsn, context_.options.fetch_log_bytes);
+    const Lsn start_lsn = lsn;
+    for (const SharedBytes& frame : frames) lsn += frame.view.size();
+    TUSKER_RETURN_IF_ERROR(retained_log_.Append(start_lsn, std::move(frames)));
   }
+  return retained_log_.Sync();
+}
+
+void StoredVolume::ReleaseFrames(const LogSummary& checkpoint) {
+  while (!log_.AdvanceCheckpoint(checkpoint, kReleasesPerStep)) context_.fibers.YieldToForeground();
 }
 
 absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
@@ -217,10 +236,11 @@ void StoredVolume::Delete() {
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);
   pages_.GetStore().DeleteFile();
+  retained_log_.Delete();
   if (context_.fibers.IsStopping()) return;
   // No read is in progress any more. The destructor would free all of this in one iteration of the loop.
   while (!pages_.GetIndex().DropPages(kReleasesPerStep)) context_.fibers.YieldToForeground();
-  ReleaseFrames({.end_lsn = log_.GetFlushedLsn()}, 0);
+  ReleaseFrames({.end_lsn = log_.GetFlushedLsn()});
 }
 
 }  // namespace tusker::storage

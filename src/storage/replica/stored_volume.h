@@ -24,6 +24,7 @@ class StoredVolume {
   VolumeId GetId() const { return volume_id_; }
   const VolumeRecord& GetRecord() const { return record_; }
   const FrameLog& GetLog() const { return log_; }
+  RetainedLog& GetRetainedLog() { return retained_log_; }
   Materializer& GetPages() { return pages_; }
   const Materializer& GetPages() const { return pages_; }
   Lsn GetCommitPoint() const { return std::min(known_commit_point_, log_.GetEndLsn()); }
@@ -31,6 +32,15 @@ class StoredVolume {
   // The end of the part of the log that is also part of the log of `history`.
   Lsn FindMatchingEnd(const History& history) const;
   bool IsDeleted() const { return is_deleted_; }
+
+  // The reader's view of the log, on the disk and in memory. Both park. The log through GetCommitPoint never
+  // changes.
+
+  // The log is readable from here to its end.
+  Lsn FindFirstReadableLsn();
+  // Whole entries from `start_lsn`: about `max_bytes`, and none past `end_lsn`. Both must be entry
+  // boundaries. Fails with kOutOfRange if `start_lsn` is no longer retained.
+  absl::StatusOr<std::vector<SharedBytes>> ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes);
 
   // These take effect in memory at once. The first four are durable when IsMetadataDurable is true.
   void SaveRecord();
@@ -58,7 +68,7 @@ class StoredVolume {
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
 
-  bool HoldsIdleResources() const { return log_.HasRetainedFrames() || pages_.GetStore().IsLoaded(); }
+  bool HoldsIdleResources() const { return pages_.GetStore().IsLoaded(); }
   void ReleaseIdleResources();
 
   // Grants the page store's writer role, which the calls below need. They park.
@@ -75,8 +85,9 @@ class StoredVolume {
   void JournalFrame(const Frame& frame, Journal::DurableCallback on_durable);
   void JournalMetadata(RecordType type, std::string payload);
   absl::Status Publish(LogSummary checkpoint);
-  // Parks. Keeps frames before `checkpoint` only while the node retains at most `max_retained_bytes`.
-  void ReleaseFrames(const LogSummary& checkpoint, int64_t max_retained_bytes);
+  // These two park.
+  absl::Status RetainFrames(Lsn end_lsn);
+  void ReleaseFrames(const LogSummary& checkpoint);
   void UpdateFoldLimit();
 
   NodeContext& context_;
@@ -84,6 +95,7 @@ class StoredVolume {
   const Callbacks callbacks_;
   VolumeRecord record_;
   FrameLog log_;
+  RetainedLog retained_log_;
   Materializer pages_;
   Lsn known_commit_point_;
   bool is_deleted_ = false;

@@ -33,13 +33,15 @@ int ReservePort(uint16_t& port) {
 }  // namespace
 
 StorageNodeOptions MakeSmallNodeOptions() {
-  return {.journal = {.segment_bytes = 256 * kKiB,
+  return {.page_thread_count = 2,
+          .background_thread_count = 2,
+          .journal = {.segment_bytes = 256 * kKiB,
                       .target_bytes = 2 * kMiB,
                       .max_batch_bytes = 64 * kKiB,
                       .trim_delay_ns = 20 * kMillisecond},
+          .retention = {.max_bytes = 256 * kKiB, .file_bytes = 64 * kKiB},
           .redo_memory_bytes = 4 * kMiB,
           .early_frame_bytes = kMiB,
-          .retained_log_bytes = 128 * kKiB,
           .page_cache_bytes = 512 * kKiB,
           .checkpoint_bytes = 512 * kKiB,
           .pages_per_transfer = 16,

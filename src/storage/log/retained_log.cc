@@ -1,0 +1,230 @@
+#include "storage/log/retained_log.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "common/status.h"
+#include "io/fiber.h"
+#include "io/parallel.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr size_t kConcurrentOpenCount = 16;
+
+}  // namespace
+
+LogFilesByVolume ListLogFiles(io::Disk& disk, const std::string& directory) {
+  const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
+  LogFilesByVolume volumes;
+  io::ForEachConcurrently(names.size(), kConcurrentOpenCount, [&](size_t index) {
+    const std::vector<std::string> parts = absl::StrSplit(names[index], absl::ByAnyChar("-."));
+    VolumeId volume_id = 0;
+    LogFileInfo info;
+    if (parts.size() != 3 || parts[2] != "log" || !absl::SimpleAtoi(parts[0], &volume_id) ||
+        !absl::SimpleAtoi(parts[1], &info.start_lsn)) {
+      return;
+    }
+    if (const auto file = disk.Open(directory + "/" + names[index], {}); file.ok())
+      info.size_bytes = (*file)->GetSize().value_or(0);
+    volumes[volume_id].push_back(info);
+  });
+  for (auto& [volume_id, files] : volumes) std::ranges::sort(files, {}, &LogFileInfo::start_lsn);
+  return volumes;
+}
+
+void RetainedLog::AdoptFiles(const std::vector<LogFileInfo>& files) {
+  for (const LogFileInfo& info : files) {
+    files_.push_back({info, io::GetMonotonicNs()});
+    AddFileBytes(static_cast<int64_t>(info.size_bytes));
+  }
+}
+
+std::string RetainedLog::GetPath(Lsn start_lsn) const {
+  return fmt::format("{}/{}-{:020}.log", resources_.directory, volume_id_, start_lsn);
+}
+
+void RetainedLog::AddFileBytes(int64_t byte_count) {
+  file_bytes_ += byte_count;
+  resources_.file_bytes += byte_count;
+}
+
+RetainedLog::Range RetainedLog::GetRange() {
+  const std::lock_guard lock(mutex_);
+  return LoadRange();
+}
+
+RetainedLog::Range RetainedLog::LoadRange() {
+  if (files_.empty()) return {};
+  IndexChunks(files_.back());
+  return {files_.front().start_lsn, files_.back().GetEndLsn()};
+}
+
+void RetainedLog::IndexChunks(File& file) {
+  if (file.chunks.has_value()) return;
+  file.chunks = resources_.workers.Call([&] {
+    std::vector<Chunk> chunks;
+    const auto input = resources_.disk.Open(GetPath(file.start_lsn), {.direct = true});
+    const io::AlignedBuffer buffer(io::kDirectIoAlignment);
+    Lsn lsn = file.start_lsn;
+    for (uint64_t offset = 0; input.ok() && offset < file.size_bytes;) {
+      const size_t read_bytes = (*input)->Read(offset, {buffer.data(), buffer.size()}).value_or(0);
+      const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id_, lsn);
+      if (!header.has_value()) break;
+      chunks.push_back({*header, offset});
+      offset += header->GetChunkBytes();
+      lsn = header->GetEndLsn();
+    }
+    return chunks;
+  });
+}
+
+absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn) {
+  const std::lock_guard lock(mutex_);
+  if (LoadRange().Contains(start_lsn)) {
+    const auto next_file = std::ranges::upper_bound(files_, start_lsn, {}, &File::start_lsn);
+    if (std::optional<std::string> bytes = ReadChunk(*std::prev(next_file), start_lsn))
+      return *std::move(bytes);
+    CountRarePath("retained_log_unreadable");
+    LogWarning("volume {}: dropping the retained log through LSN {}, which is unreadable", volume_id_,
+               start_lsn);
+    RemoveFiles(next_file - files_.begin());
+  }
+  return absl::OutOfRangeError(fmt::format("LSN {} of volume {} is not retained", start_lsn, volume_id_));
+}
+
+std::optional<std::string> RetainedLog::ReadChunk(File& file, Lsn start_lsn) {
+  IndexChunks(file);
+  const auto chunk = std::ranges::partition_point(
+      *file.chunks, [&](const Chunk& candidate) { return candidate.header.GetEndLsn() <= start_lsn; });
+  if (chunk == file.chunks->end()) return std::nullopt;
+  return resources_.workers.Call([&]() -> std::optional<std::string> {
+    const auto input = resources_.disk.Open(GetPath(file.start_lsn), {.direct = true});
+    if (!input.ok()) return std::nullopt;
+    const io::AlignedBuffer buffer(chunk->header.GetChunkBytes());
+    const size_t read_bytes = (*input)->Read(chunk->offset, {buffer.data(), buffer.size()}).value_or(0);
+    const auto payload = ParseLogChunk({buffer.data(), read_bytes}, volume_id_, chunk->header.start_lsn);
+    if (!payload.has_value() || payload->size() != chunk->header.payload_bytes) return std::nullopt;
+    return std::string(payload->substr(start_lsn - chunk->header.start_lsn));
+  });
+}
+
+absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames) {
+  const std::lock_guard lock(mutex_);
+  if (is_deleted_) return absl::OkStatus();
+  const Range range = LoadRange();
+  if (range.Contains(start_lsn)) {
+    for (SharedBytes& frame : frames) {
+      const size_t retained_bytes = std::min<size_t>(frame.view.size(), range.end_lsn - start_lsn);
+      frame.view.remove_prefix(retained_bytes);
+      start_lsn += retained_bytes;
+    }
+  } else if (start_lsn != range.end_lsn) {
+    RemoveFiles(files_.size());
+  }
+  if (frames.empty() || frames.back().view.empty()) return absl::OkStatus();
+
+  absl::Status status = WriteChunk(start_lsn, frames);
+  // The journal and the pages need the space more.
+  if (absl::IsResourceExhausted(status)) RemoveFiles(files_.size());
+  return status;
+}
+
+absl::Status RetainedLog::WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames) {
+  if (!output_offset_.has_value() || std::cmp_greater_equal(*output_offset_, resources_.options.file_bytes))
+    TUSKER_RETURN_IF_ERROR(StartFile(start_lsn));
+  File& file = files_.back();
+  if (output_ == nullptr) {
+    TUSKER_ASSIGN_OR_RETURN(output_,
+                            resources_.disk.Open(GetPath(file.start_lsn), {.create = true, .direct = true}));
+  }
+  Chunk chunk{.offset = *output_offset_};
+  TUSKER_RETURN_IF_ERROR(resources_.workers.Call([&] {
+    const io::AlignedBuffer bytes = EncodeLogChunk(volume_id_, start_lsn, frames);
+    chunk.header = Load<LogChunkHeader>(bytes.data());
+    return output_->Write(chunk.offset, {bytes.data(), bytes.size()});
+  }));
+  file.chunks->push_back(chunk);
+  file.write_time_ns = io::GetMonotonicNs();
+  resources_.written_bytes += chunk.header.GetChunkBytes();
+  output_offset_ = chunk.offset + chunk.header.GetChunkBytes();
+  if (*output_offset_ > file.size_bytes) {
+    AddFileBytes(static_cast<int64_t>(*output_offset_ - file.size_bytes));
+    file.size_bytes = *output_offset_;
+  }
+  return absl::OkStatus();
+}
+
+// Freeing and allocating extents stalls the journal's writes, so a volume under steady load overwrites the
+// file that would be removed next.
+absl::Status RetainedLog::StartFile(Lsn start_lsn) {
+  TUSKER_RETURN_IF_ERROR(CloseOutput());
+  const RetentionOptions& options = resources_.options;
+  // A file ends with the chunk that takes it past `file_bytes`.
+  const bool has_room = resources_.file_bytes + 2 * options.file_bytes <= options.max_bytes;
+  File file{{start_lsn}, io::GetMonotonicNs(), std::vector<Chunk>()};
+  if (files_.size() > 1 && CanRemoveOldestFile(has_room ? options.max_age_ns : 0)) {
+    CountRarePath("retained_log_file_recycled");
+    const absl::Status status = resources_.disk.Rename(GetPath(files_.front().start_lsn), GetPath(start_lsn));
+    if (!absl::IsNotFound(status)) TUSKER_RETURN_IF_ERROR(status);
+    file.size_bytes = files_.front().size_bytes;
+    files_.pop_front();
+  }
+  files_.push_back(std::move(file));
+  output_offset_ = 0;
+  is_directory_sync_needed_ = true;
+  return absl::OkStatus();
+}
+
+absl::Status RetainedLog::CloseOutput() {
+  const std::unique_ptr<io::File> output = std::move(output_);
+  return output != nullptr ? output->Sync() : absl::OkStatus();
+}
+
+absl::Status RetainedLog::Sync() {
+  const std::lock_guard lock(mutex_);
+  TUSKER_RETURN_IF_ERROR(CloseOutput());
+  if (!std::exchange(is_directory_sync_needed_, false)) return absl::OkStatus();
+  return resources_.disk.SyncDirectory(resources_.directory);
+}
+
+bool RetainedLog::CanRemoveOldestFile(int64_t min_age_ns) const {
+  if (files_.empty()) return false;
+  const File& file = files_.front();
+  return io::GetMonotonicNs() - file.write_time_ns >= min_age_ns &&
+         (!file.chunks.has_value() || file.GetEndLsn() <= pinned_lsn_);
+}
+
+bool RetainedLog::RemoveOldestFile(int64_t min_age_ns) {
+  const std::lock_guard lock(mutex_);
+  if (!CanRemoveOldestFile(min_age_ns)) return false;
+  CountRarePath("retained_log_file_removed");
+  RemoveFiles(1);
+  return true;
+}
+
+void RetainedLog::Delete() {
+  const std::lock_guard lock(mutex_);
+  is_deleted_ = true;
+  RemoveFiles(files_.size());
+}
+
+// A file that survives a crash still holds committed log. The gap after it counts as damage.
+void RetainedLog::RemoveFiles(size_t count) {
+  if (count == files_.size()) {
+    output_ = nullptr;
+    output_offset_.reset();
+  }
+  for (; count > 0; --count) {
+    resources_.disk.Remove(GetPath(files_.front().start_lsn)).IgnoreError();
+    AddFileBytes(-static_cast<int64_t>(files_.front().size_bytes));
+    files_.pop_front();
+  }
+}
+
+}  // namespace tusker::storage

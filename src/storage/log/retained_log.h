@@ -1,0 +1,112 @@
+// The committed log of one volume that a node keeps on its disk after a checkpoint: one contiguous range of
+// LSNs, in files that are named by their first LSN. Copies that lag read it. Nothing depends on it for
+// durability, so any part that is damaged, or that a full disk refuses, is dropped with all log before it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <vector>
+
+#include "storage/log/log_chunk.h"
+#include "storage/options.h"
+#include "storage/scheduling/semaphore.h"
+#include "storage/scheduling/worker_pool.h"
+
+namespace tusker::storage {
+
+// What the retained logs of a node share.
+struct RetentionResources {
+  io::Disk& disk;
+  WorkerPool& workers;  // Copy and checksum the chunks.
+  RetentionOptions options;
+  std::string directory;
+  int64_t file_bytes = 0;  // Of all files.
+  uint64_t written_bytes = 0;
+};
+
+struct LogFileInfo {
+  Lsn start_lsn = 0;
+  uint64_t size_bytes = 0;
+};
+using LogFilesByVolume = absl::btree_map<VolumeId, std::vector<LogFileInfo>>;
+
+// The files of each volume, oldest first. Parks.
+LogFilesByVolume ListLogFiles(io::Disk& disk, const std::string& directory);
+
+// Log thread only. Every method that is not const parks, and any number of fibers may call them.
+class RetainedLog {
+ public:
+  struct Range {
+    Lsn first_lsn = 0;
+    Lsn end_lsn = 0;
+
+    bool Contains(Lsn lsn) const { return first_lsn <= lsn && lsn < end_lsn; }
+  };
+
+  RetainedLog(RetentionResources& resources, VolumeId volume_id)
+      : resources_(resources), volume_id_(volume_id) {}
+
+  // Takes over the files of an earlier boot, without reading them. Call it first. Never parks.
+  void AdoptFiles(const std::vector<LogFileInfo>& files);
+
+  Range GetRange();
+  // Whole entries from `start_lsn`, which must be an entry boundary, to the end of its chunk. Fails with
+  // kOutOfRange if that LSN is not retained, or no longer.
+  absl::StatusOr<std::string> Read(Lsn start_lsn);
+
+  // Writes consecutive committed frames as one chunk, except for the part that is already retained. If they
+  // do not touch the retained range, they replace it. Fails with kResourceExhausted on a full disk.
+  absl::Status Append(Lsn start_lsn, std::vector<SharedBytes> frames);
+  // Makes the appended log durable, and closes its file.
+  absl::Status Sync();
+
+  int64_t GetFileBytes() const { return file_bytes_; }
+  // Keeps the log after `lsn`, whatever its age and the node's total, until the next call or Unpin.
+  void PinFrom(Lsn lsn) { pinned_lsn_ = lsn; }
+  void Unpin() { pinned_lsn_ = UINT64_MAX; }
+  bool CanRemoveOldestFile(int64_t min_age_ns) const;
+  // Returns false unless CanRemoveOldestFile.
+  bool RemoveOldestFile(int64_t min_age_ns);
+  // Removes every file, and makes later appends do nothing.
+  void Delete();
+
+ private:
+  struct Chunk {
+    LogChunkHeader header;
+    uint64_t offset = 0;
+  };
+  struct File : LogFileInfo {
+    int64_t write_time_ns = 0;
+    std::optional<std::vector<Chunk>> chunks;  // Absent until a file of an earlier boot is first used.
+
+    Lsn GetEndLsn() const { return chunks->empty() ? start_lsn : chunks->back().header.GetEndLsn(); }
+  };
+
+  std::string GetPath(Lsn start_lsn) const;
+  void AddFileBytes(int64_t byte_count);
+
+  // These need `mutex_`.
+  Range LoadRange();
+  void IndexChunks(File& file);
+  std::optional<std::string> ReadChunk(File& file, Lsn start_lsn);
+  absl::Status WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames);
+  absl::Status StartFile(Lsn start_lsn);
+  absl::Status CloseOutput();
+  void RemoveFiles(size_t count);
+
+  RetentionResources& resources_;
+  const VolumeId volume_id_;
+  Semaphore mutex_{1};
+  std::deque<File> files_;
+  int64_t file_bytes_ = 0;
+  Lsn pinned_lsn_ = UINT64_MAX;
+  bool is_deleted_ = false;
+
+  // Of the next chunk in the last file. Absent if that is of an earlier boot, whose tail may be torn.
+  std::optional<uint64_t> output_offset_;
+  std::unique_ptr<io::File> output_;
+  bool is_directory_sync_needed_ = false;
+};
+
+}  // namespace tusker::storage

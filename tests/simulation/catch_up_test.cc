@@ -1,0 +1,64 @@
+// A zone returns while the load continues, and the load is faster than the limit on repairs.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/page_workload.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/runner.h"
+#include "tests/simulation/script.h"
+
+namespace tusker::simulation {
+namespace {
+
+constexpr std::string_view kReturningNames = "AB";
+
+void ReturnUnderLoad(uint64_t seed, int64_t retained_bytes, int64_t expected_page_copy_count) {
+  ClusterOptions options = MakeSmallClusterOptions();
+  options.node.retention = {.max_bytes = retained_bytes, .file_bytes = 64 * kKiB};
+  options.node.early_frame_bytes = 64 * kKiB;
+  options.node.repair_bytes_per_second = 256 * kKiB;
+  Cluster& cluster = Cluster::Start(seed, options);
+  auto& workload = *new PageWorkload(
+      cluster, {.page_count = 32, .max_write_bytes = 1000, .max_think_time_ns = 10 * kMillisecond});
+  Script script(cluster, workload);
+  cluster.CrashWriter(script.OpenWriter("ABCDEF"));
+  Writer& writer = workload.StartWriter(cluster.GetNetwork().AddHost(), cluster.MakeWriterOptions(1));
+  script.AttemptOpening(writer);
+
+  for (const char name : kReturningNames) cluster.CrashNode(cluster.GetNode(name), CrashKind::kProcess);
+  cluster.GetScheduler().RunFor(kSecond);
+  for (const char name : kReturningNames) cluster.StartNode(cluster.GetNode(name));
+  cluster.RequireProgress("node A reports its lag", [&] {
+    const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(cluster.GetNode('A'));
+    return status.has_value() && status->is_lagging && status->lag_bytes > 256 * kKiB;
+  });
+  for (const char name : kReturningNames) cluster.RequireCatchUp(writer, cluster.GetNode(name));
+  if (const int64_t count = GetRarePathCount("pages_fetched_from_peer"); count != expected_page_copy_count)
+    FailRun("the pages were copied {} times instead of {}", count, expected_page_copy_count);
+
+  for (const char name : {'C', 'D'}) cluster.CrashNode(cluster.GetNode(name), CrashKind::kProcess);
+  const page::Lsn lsn = workload.Append(writer);
+  cluster.GetScheduler().RunFor(options.writer.stall_threshold_ns);
+  if (writer.volume->GetCommitPoint() < lsn) FailRun("commits stalled without the second zone");
+  for (const char name : {'C', 'D'}) cluster.StartNode(cluster.GetNode(name));
+  script.Finish();
+}
+
+void RunCatchUpSeeds(int64_t retained_bytes, int64_t expected_page_copy_count) {
+  RunSeeds(
+      {.seed_count = 4, .job_count = 4},
+      [&](uint64_t seed) { ReturnUnderLoad(seed, retained_bytes, expected_page_copy_count); },
+      [](const RunResult& result) {
+        EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed) << "seed " << result.seed << "\n"
+                                                               << result.output;
+        return true;
+      });
+}
+
+TEST(CatchUpTest, AZoneCatchesUpFromTheRetainedLog) { RunCatchUpSeeds(16 * kMiB, 0); }
+
+TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfNoLogIsRetained) {
+  RunCatchUpSeeds(0, std::ssize(kReturningNames));
+}
+
+}  // namespace
+}  // namespace tusker::simulation
