@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from history.records import COUNTER_WORKLOADS, Fault, Round, Transaction, Violation
+from history.records import SIDE_WORKLOADS, Fault, Round, Transaction, Violation
 
 # The longest interval without a commit, outside the faults that may interrupt service.
 MAX_STALL_SECONDS = 5
@@ -11,6 +11,7 @@ MAX_STALL_SECONDS = 5
 TIMEOUT_MARGIN_SECONDS = 3
 
 CONFLICT_SQLSTATES = {"40001", "40P01"}
+CONFLICTING_WORKLOADS = {"list", "transfer", "recheck", "toggle", "ddl"}
 QUORUM_SQLSTATES = {"58000", "08007"}
 # None is a connection that closed without a message.
 CRASH_SQLSTATES = {"57P02", None}
@@ -25,7 +26,7 @@ def describe_fault(fault: Fault) -> str:
 def _get_fault_errors(record: Round) -> list[Transaction]:
     """Returns the failures that a conflict between transactions does not explain."""
     def is_conflict(transaction: Transaction) -> bool:
-        return (transaction.sqlstate in CONFLICT_SQLSTATES and transaction.workload in ("list", "transfer")
+        return (transaction.sqlstate in CONFLICT_SQLSTATES and transaction.workload in CONFLICTING_WORKLOADS
                 and (transaction.isolation == "repeatable read" or transaction.sqlstate == "40P01"))
 
     return [transaction for transaction in record.transactions
@@ -65,7 +66,7 @@ def get_stalls(record: Round) -> list[tuple[float, float]]:
     outages = [(fault.start, fault.end) for fault in record.faults or [] if fault.impact != "none"]
     times = [transaction.end for transaction in record.transactions
              if transaction.outcome == "acknowledged" and transaction.is_writer()
-             and transaction.end < record.end and transaction.workload not in COUNTER_WORKLOADS]
+             and transaction.end < record.end and transaction.workload not in SIDE_WORKLOADS]
     times = sorted([record.start, record.end, *times, *(time for outage in outages for time in outage)])
     return [(start, end) for start, end in pairwise(times)
             if not any(outage[0] <= start and end <= outage[1] for outage in outages)]
@@ -81,7 +82,7 @@ def _check_quorum_loss(record: Round, fault: Fault) -> Iterator[Violation]:
             if transaction.is_writer():
                 yield Violation("commit-without-quorum", transaction.describe() + context)
             read_count += (transaction.start > (fault.injected + fault.healing) / 2
-                           and transaction.workload not in COUNTER_WORKLOADS)
+                           and transaction.workload not in SIDE_WORKLOADS)
         # A request sent after the timeout has expired must fail at once.
         deadline = max(error_deadline, transaction.last_request_time + TIMEOUT_MARGIN_SECONDS)
         if transaction.is_writer() and deadline < min(transaction.end, fault.healing):

@@ -43,6 +43,14 @@ def check_identifiers(transactions: list[Transaction]) -> Iterator[Violation]:
                                 f"{name} {value} in {owner.describe()}\nand {transaction.describe()}")
 
 
+def check_caught_errors(transactions: list[Transaction]) -> Iterator[Violation]:
+    for transaction in transactions:
+        if len(set(transaction.presence_readings)) > 1:
+            yield Violation("non-repeatable-read", transaction.describe())
+        if transaction.session_states and transaction.session_states[0] != transaction.session_states[1]:
+            yield Violation("failed-statement-effect", transaction.describe())
+
+
 def check_xact_statuses(transactions: list[Transaction], committed_ids: set[int],
                         state: DatabaseState) -> Iterator[Violation]:
     """An outcome may be 'in progress' during the round, but not in the final state."""

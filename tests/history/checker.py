@@ -22,7 +22,8 @@ def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     """Also returns the ids of the committed transactions."""
     violations = [*check_errors(record), *check_availability(record), *check_read_durability(record),
                   *check_resources(record.resource_samples), *check_onsale(record),
-                  *check_state.check_identifiers(record.transactions)]
+                  *check_state.check_identifiers(record.transactions),
+                  *check_state.check_caught_errors(record.transactions)]
     if (state := record.final_state) is None:
         return [Violation("no-recovery", "the final state could not be read"), *violations], set()
     committed_ids, outcome_violations = check_state.resolve_outcomes(record.transactions, state)
@@ -78,7 +79,7 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
             counts[f"{transaction.outcome} writers"] += 1
             if transaction.outcome == "unknown" and transaction.id in committed_ids:
                 counts["unknown writers that committed"] += 1
-        if transaction.counter_reading:
+        if transaction.counter_reading or transaction.presence_readings[1:] or transaction.session_states:
             counts[f"{transaction.workload} readings"] += 1
         if transaction.error:
             fallback = "connect" if transaction.workload == "connect" else "disconnect"

@@ -15,6 +15,7 @@ import psycopg
 
 from history import schema
 from history.counter_workload import COUNTER_CLIENT_COUNT, CounterClient
+from history.error_workload import ERROR_CLIENT_COUNT, ErrorClient
 from history.onsale import OnSale
 from history.records import Round, get_history_path, read_transactions, write_round
 from history.session import run_with_retries
@@ -28,14 +29,15 @@ def _run_clients(options: WorkloadOptions, round_number: int, process_index: int
     parent_pid = os.getppid()
     start_barrier.wait(60)
     round_start = time.monotonic()
+    client_types = [*[Client] * options.client_count, *[CounterClient] * COUNTER_CLIENT_COUNT,
+                    *[ErrorClient] * ERROR_CLIENT_COUNT]
 
     def run_client(index: int) -> None:
         with gzip.open(get_history_path(round_directory, index), "wt", compresslevel=1) as output:
-            client_type = Client if index < options.client_count else CounterClient
-            client = client_type(options, round_number, index, round_start)
+            client = client_types[index](options, round_number, index, round_start)
             client.run(output, lambda: stop_event.is_set() or os.getppid() != parent_pid)
 
-    client_count = options.client_count + COUNTER_CLIENT_COUNT
+    client_count = len(client_types)
     with ThreadPoolExecutor(client_count) as executor:
         list(executor.map(run_client, range(process_index, client_count, options.process_count)))
 

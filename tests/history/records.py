@@ -18,7 +18,8 @@ Impact = Literal["none", "quorum-loss", "compute-crash", "unavailability"]
 
 ACCOUNTS_PER_BRANCH = 20
 TICKET_QUOTA = 5
-COUNTER_WORKLOADS = ("counter", "sale", "unlock")
+# Of the additional clients. The checks of availability require progress of the main ones.
+SIDE_WORKLOADS = ("counter", "sale", "unlock", "recheck", "toggle", "ddl", "session")
 
 
 @dataclass(slots=True)
@@ -37,7 +38,7 @@ class Statement:
 class Transaction:
     id: int
     # "list", "read" (of lists, without locks), "private" (on keys that no other client writes), "transfer",
-    # "audit", "status", "connect", or one of COUNTER_WORKLOADS.
+    # "audit", "status", "connect", or one of SIDE_WORKLOADS.
     workload: str
     start: float
     end: float = 0
@@ -64,6 +65,9 @@ class Transaction:
     # The time of a reply, and the least and the greatest value of the counter that agree with that reply.
     counter_reading: tuple[float, int, int | None] | None = None
     is_increment: bool = False
+    presence_readings: list[bool] = field(default_factory=list)  # Of one row, by queries and by errors.
+    # The expected and the actual setting, currval and number of advisory locks.
+    session_states: tuple[tuple[str, int, int], tuple[str, int, int]] | None = None
 
     def get_appends(self) -> list[tuple[int, int]]:
         """Returns the appends that a commit would save."""

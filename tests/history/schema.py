@@ -13,6 +13,7 @@ ROUND_STRIDE = 10**10
 RETAINED_ROUND_COUNT = 4
 FIRST_EVENT_KEY = ROUND_STRIDE // 2
 LOCK_ROW_COUNT = 8
+ITEM_COUNT = 3
 
 # Accounts take 1 KB each. The padding of a list changes its length with every append, and every 64th list
 # is larger than a page.
@@ -30,7 +31,8 @@ INDEX_DEFINITIONS = {
 }
 TABLES = f"""
     drop table if exists history_lists, history_accounts, history_receipts, history_probes,
-                         history_counters, history_tickets, history_locks, history_table_lock;
+                         history_counters, history_tickets, history_locks, history_table_lock,
+                         history_items, history_children;
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
     create table history_accounts (id int primary key, branch int not null, balance bigint not null,
@@ -44,6 +46,10 @@ TABLES = f"""
     create table history_locks (id int primary key);
     insert into history_locks select generate_series(0, {LOCK_ROW_COUNT - 1});
     create table history_table_lock (id int);
+    create table history_items (key int primary key, code int unique, version bigint not null);
+    insert into history_items values (0, 0, 0);
+    create table history_children (item int references history_items);
+    create sequence history_numbers owned by history_items.key;
     create table history_probes (id int primary key, probe_count bigint not null);
     insert into history_probes values (1, 0)
 """

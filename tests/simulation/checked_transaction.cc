@@ -6,6 +6,7 @@
 #include "common/fault_injection.h"
 #include "tests/simulation/report.h"
 #include "transaction/cursor.h"
+#include "transaction/lock_request.h"
 
 namespace tusker::simulation {
 namespace {
@@ -17,6 +18,7 @@ using transaction::RowStatus;
 using transaction::RowView;
 
 constexpr transaction::SequenceId kSequenceId = 1;
+constexpr uint32_t kTableId = 1;
 
 // New values for consecutive rows.
 struct SortedRows {
@@ -52,6 +54,7 @@ void CheckedTransaction::TraceStep(std::string_view description) const {
 }
 
 void CheckedTransaction::Execute(const std::string& description, absl::FunctionRef<void()> body) {
+  min_depth_ = read_groups_[0].min_depth;
   const Effects earlier_effects = effects_;
   const size_t earlier_group_count = read_groups_.size();
   const size_t earlier_read_count = read_groups_[0].reads.size();
@@ -80,9 +83,25 @@ void CheckedTransaction::Execute(const std::string& description, absl::FunctionR
   }
 }
 
+void CheckedTransaction::ExecuteOnTable(const std::string& description, absl::FunctionRef<void()> body) {
+  Execute(description, [&] {
+    transaction_.LockTable(kTableId, transaction::TableLockMode::kRowExclusive);
+    body();
+  });
+}
+
+transaction::TreeId CheckedTransaction::GetIndexTree() const {
+  return effects_.new_index_tree != 0 ? effects_.new_index_tree : database_.index_tree;
+}
+
+// Under READ COMMITTED, it applies from the next statement on.
+void CheckedTransaction::RaiseMinDepth(size_t depth) {
+  read_groups_[0].min_depth = std::max(read_groups_[0].min_depth, depth);
+}
+
 void CheckedTransaction::RecordRead(size_t row_number, ValueId value, bool is_latest) {
   if (const auto write = effects_.writes.find(row_number); write != effects_.writes.end()) {
-    if (write->second != value)
+    if (value == kAnyRow ? write->second == kNoRow : write->second != value)
       ReportViolation("own write not read: row {} has value {}, but {} is expected", row_number, value,
                       write->second);
   } else if (is_latest) {
@@ -94,7 +113,7 @@ void CheckedTransaction::RecordRead(size_t row_number, ValueId value, bool is_la
 
 ValueId CheckedTransaction::Get(size_t row_number) {
   ValueId value = kNoRow;
-  Execute(fmt::format("get {}", row_number), [&] {
+  ExecuteOnTable(fmt::format("get {}", row_number), [&] {
     RowBuffer row;
     const bool exists = transaction_.Get(database_.table_tree, database_.MakeRowKey(row_number), row);
     value = exists ? database_.ParseRow(row.GetRow()) : kNoRow;
@@ -109,10 +128,11 @@ void CheckedTransaction::Scan(size_t first_row, size_t end_row, bool uses_index,
       uses_index ? database_.MakeIndexKey(first_row, kNoRow) : database_.MakeRowKey(first_row);
   const std::string upper =
       uses_index ? database_.MakeIndexKey(end_row, kNoRow) : database_.MakeRowKey(end_row);
-  Execute(fmt::format("scan {} to {}", first_row, end_row), [&] {
+  ExecuteOnTable(fmt::format("scan {} to {}", first_row, end_row), [&] {
+    if (uses_index) transaction_.RequireVisible(database_.index_builder);
     std::vector<RowRead> rows;
     transaction::Cursor cursor;
-    cursor.Open(transaction_, uses_index ? database_.index_tree : database_.table_tree, {lower, upper},
+    cursor.Open(transaction_, uses_index ? GetIndexTree() : database_.table_tree, {lower, upper},
                 {.is_bulk = is_bulk}, direction);
     while (cursor.Next()) {
       rows.push_back(
@@ -146,6 +166,14 @@ ValueId CheckedTransaction::LockAndRead(size_t row_number, RowLockMode mode) {
       return kNoRow;
     }
   }
+  if (value != kNoRow) {
+    effects_.row_locks.emplace_back(row_number, mode);
+    const auto& depths = database_.row_lock_depths[row_number];
+    for (size_t other_mode = 0; other_mode < depths.size(); ++other_mode) {
+      if (DoModesConflict(transaction::LockKind::kRow, static_cast<uint8_t>(mode), other_mode))
+        RaiseMinDepth(depths[other_mode]);
+    }
+  }
   RecordRead(row_number, value, is_read_committed);
   return value;
 }
@@ -166,20 +194,39 @@ void CheckedTransaction::WriteRow(size_t row_number, bool deletes) {
   } else if (!transaction_.Insert(database_.table_tree, key, RowView(bytes), &row)) {
     return RecordRead(row_number, database_.ParseRow(row.GetRow()), true);
   }
-  if (exists) transaction_.Erase(database_.index_tree, database_.MakeIndexKey(row_number, old_value));
-  if (value != kNoRow) transaction_.Put(database_.index_tree, database_.MakeIndexKey(row_number, value), {});
+  RecordWrite(row_number, old_value, value);
+}
+
+void CheckedTransaction::RecordWrite(size_t row_number, ValueId old_value, ValueId value) {
+  if (old_value != kNoRow) transaction_.Erase(GetIndexTree(), database_.MakeIndexKey(row_number, old_value));
+  if (value != kNoRow) transaction_.Put(GetIndexTree(), database_.MakeIndexKey(row_number, value), {});
   effects_.overwritten_values.try_emplace(row_number, old_value);
   effects_.writes[row_number] = value;
 }
 
 void CheckedTransaction::Write(size_t first_row, size_t end_row, bool deletes) {
-  Execute(fmt::format("write {} to {}", first_row, end_row), [&] {
+  ExecuteOnTable(fmt::format("write {} to {}", first_row, end_row), [&] {
     for (size_t row_number = first_row; row_number < end_row; ++row_number) WriteRow(row_number, deletes);
   });
 }
 
+bool CheckedTransaction::Insert(size_t row_number) {
+  bool is_inserted = false;
+  ExecuteOnTable(fmt::format("insert {}", row_number), [&] {
+    const ValueId value = ++database_.record.last_value;
+    is_inserted = transaction_.Insert(database_.table_tree, database_.MakeRowKey(row_number),
+                                      RowView(database_.MakeRow(value)));
+    // An error that ends the transaction may report a row that is newer than the snapshot.
+    RecordRead(
+        row_number, is_inserted ? kNoRow : kAnyRow,
+        transaction_.GetIsolationLevel() == IsolationLevel::kReadCommitted || (!is_inserted && !savepoint_));
+    if (is_inserted) RecordWrite(row_number, kNoRow, value);
+  });
+  return is_inserted;
+}
+
 void CheckedTransaction::ScanAndWrite(size_t first_row, size_t end_row, bool deletes) {
-  Execute(fmt::format("scan and write {} to {}", first_row, end_row), [&] {
+  ExecuteOnTable(fmt::format("scan and write {} to {}", first_row, end_row), [&] {
     transaction::Cursor cursor;
     cursor.Open(transaction_, database_.table_tree,
                 {database_.MakeRowKey(first_row), database_.MakeRowKey(end_row)});
@@ -194,7 +241,7 @@ void CheckedTransaction::ScanAndWrite(size_t first_row, size_t end_row, bool del
 }
 
 void CheckedTransaction::ClaimRow(size_t first_row, size_t end_row) {
-  Execute(fmt::format("claim one of {} to {}", first_row, end_row), [&] {
+  ExecuteOnTable(fmt::format("claim one of {} to {}", first_row, end_row), [&] {
     transaction::Cursor cursor;
     cursor.Open(transaction_, database_.table_tree,
                 {database_.MakeRowKey(first_row), database_.MakeRowKey(end_row)}, {.is_skip_locked = true});
@@ -208,15 +255,11 @@ void CheckedTransaction::ClaimRow(size_t first_row, size_t end_row) {
 }
 
 void CheckedTransaction::Load(size_t first_row, size_t end_row) {
-  Execute(fmt::format("load {} to {}", first_row, end_row), [&] {
+  ExecuteOnTable(fmt::format("load {} to {}", first_row, end_row), [&] {
     const SortedRows rows(database_, first_row, end_row);
     const size_t inserted_count = transaction_.InsertSorted(database_.table_tree, rows.entries);
-    for (size_t index = 0; index < inserted_count; ++index) {
-      transaction_.Put(database_.index_tree, database_.MakeIndexKey(first_row + index, rows.values[index]),
-                       {});
-      effects_.overwritten_values.try_emplace(first_row + index, kNoRow);
-      effects_.writes[first_row + index] = rows.values[index];
-    }
+    for (size_t index = 0; index < inserted_count; ++index)
+      RecordWrite(first_row + index, kNoRow, rows.values[index]);
   });
 }
 
@@ -238,14 +281,36 @@ void CheckedTransaction::UseScratchTree(size_t row_count) {
   Execute("drop tree", [&] { transaction_.DropTree(tree); });
 }
 
+void CheckedTransaction::RebuildIndex() {
+  Execute("rebuild the index", [&] {
+    transaction_.LockTable(kTableId, transaction::TableLockMode::kAccessExclusive);
+    transaction_.RequireTableWritersVisible(kTableId);
+    transaction_.DropTree(GetIndexTree());
+    effects_.new_index_tree = transaction_.CreateTree();
+    transaction::Cursor cursor;
+    cursor.Open(transaction_, database_.table_tree, {}, {.view = transaction::ReadView::kLatest});
+    while (cursor.Next()) {
+      transaction_.Put(
+          GetIndexTree(),
+          database_.MakeIndexKey(database_.ParseRowKey(cursor.GetKey()), database_.ParseRow(cursor.GetRow())),
+          {});
+    }
+    database_.StoreTreeIds(transaction_, GetIndexTree());
+  });
+}
+
 void CheckedTransaction::LockRow(size_t row_number, RowLockMode mode) {
-  Execute(fmt::format("lock {}", row_number), [&] { LockAndRead(row_number, mode); });
+  ExecuteOnTable(fmt::format("lock {}", row_number), [&] { LockAndRead(row_number, mode); });
 }
 
 void CheckedTransaction::LockAdvisory(uint64_t key) {
   Execute(fmt::format("lock advisory {}", key), [&] { transaction_.LockAdvisory({key}); });
+  RequireAdvisoryHoldersVisible(key);
+}
+
+void CheckedTransaction::RequireAdvisoryHoldersVisible(uint64_t key) {
   effects_.advisory_locks.push_back(key);
-  min_depth_ = read_groups_[0].min_depth = std::max(min_depth_, database_.advisory_lock_depths[key]);
+  RaiseMinDepth(database_.advisory_lock_depths[key]);
 }
 
 void CheckedTransaction::DrawSequenceValue() {
@@ -293,6 +358,11 @@ void CheckedTransaction::Commit() {
     database_.delete_depths[row_number].push_back(database_.model.GetDepth());
   for (const uint64_t key : effects_.advisory_locks)
     database_.advisory_lock_depths[key] = database_.model.GetDepth();
+  for (const auto& [row_number, mode] : effects_.row_locks)
+    database_.row_lock_depths[row_number][static_cast<size_t>(mode)] = database_.model.GetDepth();
+  if (effects_.new_index_tree == 0) return;
+  database_.index_tree = effects_.new_index_tree;
+  database_.index_builder = id;
 }
 
 bool CheckedTransaction::ReleaseOutput() {

@@ -20,6 +20,8 @@ class CheckedTransaction {
             bool is_bulk = false);
   // Each row is updated, or deleted if `deletes`. One that does not exist is inserted.
   void Write(size_t first_row, size_t end_row, bool deletes = false);
+  // Inserts the row without reading it first. Returns false for a duplicate key, which is an error in SQL.
+  bool Insert(size_t row_number);
   // Updates or deletes the rows that a cursor finds.
   void ScanAndWrite(size_t first_row, size_t end_row, bool deletes);
   // Updates the first row that exists and is not locked.
@@ -28,9 +30,14 @@ class CheckedTransaction {
   void Load(size_t first_row, size_t end_row);
   // Creates a tree, fills it, reads it back, and drops it.
   void UseScratchTree(size_t row_count);
+  // Replaces the index's tree, as REINDEX does.
+  void RebuildIndex();
+  // Later reads must see every commit of the earlier holders of a conflicting mode.
   void LockRow(size_t row_number, transaction::RowLockMode mode);
   // Later reads must see every commit of the lock's earlier holders.
   void LockAdvisory(uint64_t key);
+  // For a lock that the session already holds.
+  void RequireAdvisoryHoldersVisible(uint64_t key);
   void DrawSequenceValue();
   void ShowTransactionId();
   void CreateSavepoint();
@@ -50,6 +57,8 @@ class CheckedTransaction {
     RowWrites overwritten_values;  // What the first write of each row replaced.
     std::vector<size_t> deleted_rows;
     std::vector<uint64_t> advisory_locks;
+    std::vector<std::pair<size_t, transaction::RowLockMode>> row_locks;
+    transaction::TreeId new_index_tree = 0;
   };
   // Reads that one snapshot must explain.
   struct ReadGroup {
@@ -60,9 +69,14 @@ class CheckedTransaction {
 
   void TraceStep(std::string_view description) const;
   void Execute(const std::string& description, absl::FunctionRef<void()> body);
+  // Locks the table first, as SQL does.
+  void ExecuteOnTable(const std::string& description, absl::FunctionRef<void()> body);
+  transaction::TreeId GetIndexTree() const;
+  void RaiseMinDepth(size_t depth);
   void RecordRead(size_t row_number, ValueId value, bool is_latest = false);
   ValueId LockAndRead(size_t row_number, transaction::RowLockMode mode);
   void WriteRow(size_t row_number, bool deletes);
+  void RecordWrite(size_t row_number, ValueId old_value, ValueId value);
   void VerifyOutput();
 
   Database& database_;

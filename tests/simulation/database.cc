@@ -156,15 +156,19 @@ void Database::OpenTrees(transaction::SessionState& session) {
   RunStatement(transaction, [&] {
     transaction::RowBuffer row;
     const bool exists = transaction.Get(engine->GetCatalogTree(), kTreeIdsKey, row);
-    transaction::RowBuilder builder;
     size_t column_index = 0;
     for (TreeId* tree : {&table_tree, &index_tree, &ledger_tree}) {
       *tree = exists ? ParseNumber(row.GetRow().GetColumn(column_index++)) : transaction.CreateTree();
-      builder.AddColumn(FormatNumber(*tree));
     }
-    if (!exists) transaction.Put(engine->GetCatalogTree(), kTreeIdsKey, builder.Finish());
+    if (!exists) StoreTreeIds(transaction, index_tree);
   });
   transaction.Commit();
+}
+
+void Database::StoreTreeIds(Transaction& transaction, TreeId new_index_tree) const {
+  transaction::RowBuilder builder;
+  for (const TreeId tree : {table_tree, new_index_tree, ledger_tree}) builder.AddColumn(FormatNumber(tree));
+  transaction.Put(engine->GetCatalogTree(), kTreeIdsKey, builder.Finish());
 }
 
 CommitId Database::FindHead(Transaction& transaction) {
@@ -282,6 +286,22 @@ bool Database::WaitForRelease(compute::OutputGate gate) {
     volume_changed_.WaitUntil(io::GetMonotonicNs() + writer.options.stall_threshold_ns);
   }
   CountRarePath("simulator.output_discarded");
+  return false;
+}
+
+bool Database::TryLockForSession(transaction::SessionState& session, uint64_t key) {
+  const transaction::AdvisoryLock lock{.key = key, .is_session_level = true};
+  const uint32_t hold_count = transaction::Engine::CountSessionLockHolds(session, lock);
+  Transaction transaction(*engine, session);
+  RunStatement(transaction, [&] { transaction.LockAdvisory(lock); });
+  transaction.Commit();
+  compute::OutputGate gate;
+  gate.AddRequirements(session.GetDependencyLsn(), /*needs_read_lease=*/true, /*has_commit=*/false);
+  if (WaitForRelease(gate)) return true;
+  CountRarePath("simulator.session_lock_discarded");
+  if (!IsMutationEnabled("keep_discarded_session_lock"))
+    engine->ReduceSessionLocks(session, [&](const transaction::AdvisoryLock&) { return hold_count; });
+  session.ResetDependencyLsn(writer.volume->GetCommitPoint());
   return false;
 }
 

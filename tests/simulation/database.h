@@ -1,6 +1,7 @@
 // A buffer pool and a transaction engine in one writer, with a table, its index and the table's model.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -65,11 +66,15 @@ class Database final : private volume::VolumeListener {
   ValueId ParseRow(transaction::RowView row) const;
   RowRead ParseIndexKey(std::string_view key) const;
 
+  void StoreTreeIds(transaction::Transaction& transaction, transaction::TreeId new_index_tree) const;
   // Call it directly after Transaction::Commit.
   CommitId RecordCommit(uint64_t ledger_number, page::Lsn lsn, DatabaseRecord::Commit commit);
   size_t GetDurableDepth() const;
   // Holds output as the compute does. Returns false if the gate discards it, or the writer is fenced.
   bool WaitForRelease(compute::OutputGate gate);
+  // Takes a session-level advisory lock in a transaction of its own, and holds the reply. Returns false if
+  // the reply is discarded, after doing what the session layer then does. Throws like a statement.
+  bool TryLockForSession(transaction::SessionState& session, uint64_t key);
   // Parks.
   void Resize(size_t frame_count);
 
@@ -81,11 +86,14 @@ class Database final : private volume::VolumeListener {
   std::unique_ptr<transaction::Engine> engine;
   transaction::TreeId table_tree = 0;
   transaction::TreeId index_tree = 0;
+  transaction::TransactionId index_builder = transaction::kFrozenTransactionId;
   transaction::TreeId ledger_tree = 0;
   RowModel model;
   std::vector<CommitId> path;  // This writer's branch, by depth.
   // For each advisory lock, the depth of the last commit that held it.
   std::map<uint64_t, size_t> advisory_lock_depths;
+  // The same for each row and RowLockMode.
+  std::map<size_t, std::array<size_t, 4>> row_lock_depths;
   // For each row, the depths of the commits that deleted it, even if they then inserted the key again.
   std::map<size_t, std::vector<size_t>> delete_depths;
 

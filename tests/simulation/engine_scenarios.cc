@@ -108,15 +108,66 @@ class EngineScript {
     CheckedTransaction late(database_, sessions_[1], kSnapshot);
     late.Get(0);
     CommitTransaction([](CheckedTransaction& transaction) { transaction.Write(0, 2); });
-    try {
-      late.Write(1, 2);
-    } catch (const Error& error) {
-      if (error.sqlstate != sqlstate::kSerializationFailure) throw;
-    }
+    WriteSecondRowAndRead(late);
+  }
+
+  void WriteAfterReadOfRebuiltIndex() {
+    CheckedTransaction late(database_, sessions_[1], kSnapshot);
+    late.CreateSavepoint();
+    late.Scan(0, 1, /*uses_index=*/true);
+    late.RollBackToSavepoint();
+    CommitTransaction([](CheckedTransaction& transaction) { transaction.RebuildIndex(); });
+    CommitTransaction([](CheckedTransaction& transaction) { transaction.Write(0, 2); });
+    WriteSecondRowAndRead(late);
+  }
+
+  void WriteAfterCaughtDuplicate() {
+    CheckedTransaction late(database_, sessions_[1], kSnapshot);
+    late.CreateSavepoint();
+    if (late.Insert(0)) ReportViolation("duplicate key: row 0 was inserted again");
+    late.RollBackToSavepoint();
+    CommitTransaction([](CheckedTransaction& transaction) { transaction.Write(0, 2, /*deletes=*/true); });
+    WriteSecondRowAndRead(late);
+  }
+
+  void ShareKeyAfterUpdateLock() {
+    CheckedTransaction late(database_, sessions_[1], kSnapshot);
+    late.Get(1);
+    CommitTransaction([](CheckedTransaction& transaction) {
+      transaction.LockRow(0, transaction::RowLockMode::kUpdate);
+      transaction.Write(0, 1);
+    });
+    late.LockRow(0, transaction::RowLockMode::kKeyShare);
     late.ReleaseOutput();
   }
 
+  void RetrySessionLockWithoutQuorum() {
+    CheckedTransaction holder(database_, sessions_[0], kSnapshot);
+    holder.LockAdvisory(0);
+    holder.Write(0, 1);
+    script_.SetReachable(writer_, "ABC");
+    holder.Commit();
+    if (database_.TryLockForSession(sessions_[1], 0) || database_.TryLockForSession(sessions_[1], 0)) {
+      CheckedTransaction read(database_, sessions_[1], kSnapshot);
+      read.RequireAdvisoryHoldersVisible(0);
+      read.Get(0);
+      read.ReleaseOutput();
+    }
+    script_.SetReachable(writer_, "ABCDEF");
+  }
+
  private:
+  // The write needs a snapshot advance, which must fail if it would change what was read of the first row.
+  static void WriteSecondRowAndRead(CheckedTransaction& transaction) {
+    try {
+      transaction.Write(1, 2);
+      transaction.Get(0);
+    } catch (const Error& error) {
+      if (error.sqlstate != sqlstate::kSerializationFailure) throw;
+    }
+    transaction.ReleaseOutput();
+  }
+
   void CommitTransaction(absl::FunctionRef<void(CheckedTransaction&)> body) {
     CheckedTransaction transaction(database_, sessions_[0], kSnapshot);
     body(transaction);
@@ -152,7 +203,15 @@ std::vector<Scenario> ListEngineScenarios() {
            MakeBody(&EngineScript::CancelCommitWithoutQuorum)},
           {"take_lock_after_snapshot", "ignore_lock_stamps", MakeBody(&EngineScript::TakeLockAfterSnapshot)},
           {"write_after_changed_read", "advance_without_read_check",
-           MakeBody(&EngineScript::WriteAfterChangedRead)}};
+           MakeBody(&EngineScript::WriteAfterChangedRead)},
+          {"write_after_read_of_rebuilt_index", "advance_past_retired_tree",
+           MakeBody(&EngineScript::WriteAfterReadOfRebuiltIndex)},
+          {"write_after_caught_duplicate", "duplicate_is_no_read",
+           MakeBody(&EngineScript::WriteAfterCaughtDuplicate)},
+          {"share_key_after_update_lock", "version_omits_update_lock",
+           MakeBody(&EngineScript::ShareKeyAfterUpdateLock)},
+          {"retry_session_lock_without_quorum", "keep_discarded_session_lock",
+           MakeBody(&EngineScript::RetrySessionLockWithoutQuorum)}};
 }
 
 }  // namespace tusker::simulation

@@ -18,7 +18,8 @@ ValueId RowModel::GetValue(size_t row_number, size_t depth) const {
 bool RowModel::HasSnapshot(std::span<const RowRead> reads, size_t min_depth, size_t max_depth) const {
   for (size_t depth = min_depth; depth <= max_depth; ++depth) {
     const auto is_explained = [&](const RowRead& read) {
-      return GetValue(read.row_number, depth) == read.value;
+      const ValueId value = GetValue(read.row_number, depth);
+      return read.value == kAnyRow ? value != kNoRow : value == read.value;
     };
     if (std::all_of(reads.begin(), reads.end(), is_explained)) return true;
   }

@@ -14,6 +14,8 @@ namespace tusker::simulation {
 // Identifies one write of one row, and determines its bytes. Never reused.
 using ValueId = uint64_t;
 inline constexpr ValueId kNoRow = 0;
+// In a read: the row exists, as a duplicate key shows.
+inline constexpr ValueId kAnyRow = UINT64_MAX;
 
 using RowWrites = std::map<size_t, ValueId>;  // By row number.
 

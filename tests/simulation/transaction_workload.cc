@@ -11,13 +11,15 @@ using transaction::RowLockMode;
 using transaction::ScanDirection;
 
 constexpr size_t kHotRowCount = 4;
+constexpr uint64_t kSessionLockKey = 0;  // Transactions lock it too.
 constexpr size_t kMinPoolFrameCount = 40;
 constexpr size_t kMaxPoolFrameCount = 96;
 
 void VerifyErrorIsExpected(const Error& error) {
   for (const SqlState expected :
        {sqlstate::kSerializationFailure, sqlstate::kDeadlockDetected, sqlstate::kLockNotAvailable,
-        sqlstate::kQueryCanceled, sqlstate::kSystemError, sqlstate::kCrashShutdown}) {
+        sqlstate::kQueryCanceled, sqlstate::kSystemError, sqlstate::kCrashShutdown,
+        sqlstate::kUniqueViolation}) {
     if (error.sqlstate == expected) return;
   }
   ReportViolation("unexpected error: {}", error.message);
@@ -95,6 +97,7 @@ void TransactionWorkload::RunClient(Database& database, transaction::SessionStat
 
     io::TimerId cancel_timer;
     session.ClearInterruption();
+    const bool has_session_lock = generator.DrawOneIn(8) && LockWithRetries(database, session);
     if (generator.DrawOneIn(8)) {
       cancel_timer = process.RunAfter(generator.DrawLogarithmic(10 * kMicrosecond, 10 * kMillisecond), [&] {
         database.engine->Interrupt(session, transaction::Interruption::kCancel);
@@ -107,15 +110,33 @@ void TransactionWorkload::RunClient(Database& database, transaction::SessionStat
                                     .is_rerunnable = !generator.DrawOneIn(8)});
     bool is_released = true;
     try {
-      is_released = RunTransaction(transaction, session);
+      if (has_session_lock) {
+        transaction.RequireAdvisoryHoldersVisible(kSessionLockKey);
+        transaction.Get(0);
+        is_released = transaction.ReleaseOutput();
+      }
+      is_released = is_released && RunTransaction(transaction, session);
     } catch (const Error& error) {
       VerifyErrorIsExpected(error);
     }
     transaction.Abort();
     if (!is_released || !transaction.ReleaseOutput())
       session.ResetDependencyLsn(database.writer.volume->GetCommitPoint());
+    database.engine->ReleaseSessionLocks(session);
     process.CancelTimer(cancel_timer);
   }
+}
+
+bool TransactionWorkload::LockWithRetries(Database& database, transaction::SessionState& session) {
+  try {
+    while (!database.writer.IsFenced() && !is_suspended_) {
+      if (database.TryLockForSession(session, kSessionLockKey)) return true;
+      io::SleepFor(options_.max_think_time_ns);
+    }
+  } catch (const Error& error) {
+    VerifyErrorIsExpected(error);
+  }
+  return false;
 }
 
 // Returns false if output was discarded.
@@ -144,13 +165,28 @@ bool TransactionWorkload::RunTransaction(CheckedTransaction& transaction,
   return true;
 }
 
+// Learns something in a savepoint, gives others time to change it, and then provokes a snapshot advance.
+void TransactionWorkload::ReadAroundSavepoint(CheckedTransaction& transaction) {
+  Generator& generator = cluster_.GetGenerator();
+  transaction.CreateSavepoint();
+  if (generator.DrawOneIn(2)) {
+    transaction.Scan(0, kHotRowCount, /*uses_index=*/true);
+  } else {
+    transaction.Insert(generator.DrawIndex(kHotRowCount));
+  }
+  transaction.RollBackToSavepoint();
+  io::SleepFor(generator.DrawUniform(0, 2 * options_.max_think_time_ns));
+  transaction.LockRow(generator.DrawIndex(kHotRowCount), RowLockMode::kShare);
+  transaction.Scan(0, kHotRowCount, /*uses_index=*/false);
+}
+
 void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bool is_read_only) {
   Generator& generator = cluster_.GetGenerator();
   const size_t row_count = options_.database.row_count;
   const size_t row_number = generator.DrawIndex(generator.DrawOneIn(2) ? row_count : kHotRowCount);
   const size_t end_row = std::min<size_t>(row_count, row_number + generator.DrawLogarithmic(2, 32));
   const auto direction = generator.DrawFrom({ScanDirection::kForward, ScanDirection::kBackward});
-  switch (generator.DrawIndex(is_read_only ? 4 : 25)) {
+  switch (generator.DrawIndex(is_read_only ? 4 : 29)) {
     case 0:
     case 1:
       transaction.Get(row_number);
@@ -162,7 +198,8 @@ void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bo
     case 4:
       return transaction.Write(row_number, end_row, generator.DrawOneIn(3));
     case 5:
-      return transaction.LockRow(row_number, generator.DrawFrom({RowLockMode::kShare, RowLockMode::kUpdate}));
+      return transaction.LockRow(row_number, generator.DrawFrom({RowLockMode::kKeyShare, RowLockMode::kShare,
+                                                                 RowLockMode::kUpdate}));
     case 6:
     case 7:
       transaction.LockAdvisory(generator.DrawIndex(2));
@@ -189,6 +226,16 @@ void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bo
       return transaction.ClaimRow(row_number, end_row);
     case 16:
       return transaction.CreateSavepoint();
+    case 17:
+      if (!transaction.Insert(row_number)) ThrowError(sqlstate::kUniqueViolation, "duplicate key");
+      return;
+    case 18:
+      return transaction.RebuildIndex();
+    case 19:
+      return ReadAroundSavepoint(transaction);
+    case 20:
+      transaction.LockRow(row_number, RowLockMode::kUpdate);
+      return transaction.Write(row_number, row_number + 1);
     default:
       return transaction.Write(row_number, row_number + 1, generator.DrawOneIn(4));
   }

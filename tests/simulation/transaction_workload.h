@@ -34,8 +34,10 @@ class TransactionWorkload final : public Workload {
   void StartClients(Writer& writer) override;
 
   void RunClient(Database& database, transaction::SessionState& session);
+  bool LockWithRetries(Database& database, transaction::SessionState& session);
   bool RunTransaction(CheckedTransaction& transaction, transaction::SessionState& session);
   void RunRandomStatement(CheckedTransaction& transaction, bool is_read_only);
+  void ReadAroundSavepoint(CheckedTransaction& transaction);
   void RunResizer(Database& database);
 
   const TransactionWorkloadOptions options_;
