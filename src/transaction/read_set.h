@@ -18,6 +18,13 @@ class ReadSet {
   static constexpr size_t kMaxBytes = 8192;
   static constexpr uint32_t kMaxEntryCount = 1 << 20;
 
+  // A prefix of the recorded reads.
+  struct Extent {
+    uint32_t entry_count = 0;
+    uint16_t byte_count = 0;
+    bool is_exceeded = false;
+  };
+
   void AddKey(TreeId tree, std::string_view key, ColumnMask columns);
   // `entry_count` is how many entries the range had, visible or not.
   void AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count);
@@ -27,6 +34,9 @@ class ReadSet {
   // The reads so far become those of earlier statements.
   void StartStatement() { earlier_ = current_; }
   void DiscardStatement();
+  // A nested statement restores the boundary that it has moved with StartStatement.
+  Extent GetEarlierExtent() const { return earlier_; }
+  void SetEarlierExtent(Extent extent) { earlier_ = extent; }
   bool HasEarlierReads() const { return earlier_.byte_count != 0 || earlier_.is_exceeded; }
   // True if the current statement has recorded reads, all of them of this key.
   bool HasStatementReadOnly(TreeId tree, std::string_view key) const;
@@ -46,11 +56,7 @@ class ReadSet {
  private:
   static constexpr size_t kInlineBytes = 48;
 
-  struct Extent {
-    uint32_t entry_count = 0;
-    uint16_t byte_count = 0;
-    bool is_exceeded = false;
-  };
+  
   // Followed by the bytes of the bounds.
   struct RecordHeader {
     ColumnMask columns;

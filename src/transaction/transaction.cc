@@ -8,6 +8,7 @@
 #include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
+#include "transaction/nested_statement.h"
 
 namespace tusker::transaction {
 namespace {
@@ -17,6 +18,10 @@ namespace {
 constexpr uint32_t kMaxAttemptCount = 10000;
 constexpr uint32_t kMaxLongAttemptCount = 8;
 constexpr uint32_t kMaxShortWriteCount = 1024;
+
+bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) {
+  return attempt_number < (write_count <= kMaxShortWriteCount ? kMaxAttemptCount : kMaxLongAttemptCount);
+}
 
 }  // namespace
 
@@ -132,9 +137,16 @@ void Transaction::AdvanceCommand() {
 
 bool Transaction::CanRerun() const {
   const Statement& statement = GetStatement();
-  const bool is_short = statement.attempt_.write_count <= kMaxShortWriteCount;
   return statement.options_.is_rerunnable &&
-         statement.attempt_number_ < (is_short ? kMaxAttemptCount : kMaxLongAttemptCount);
+         HasAttemptsLeft(nested_ != nullptr ? nested_->attempt_number_ : statement.attempt_number_,
+                         statement.attempt_.write_count);
+}
+
+bool Transaction::CanRerunOutermost() const {
+  if (nested_ == nullptr) return CanRerun();
+  return statement_->options_.is_rerunnable && nested_->are_enclosing_rerunnable_ &&
+         HasAttemptsLeft(statement_->attempt_number_,
+                         statement_->attempt_.write_count + nested_->enclosing_write_count_);
 }
 
 // Moves the snapshot to the commit point or to `min_lsn`, unless that would change what earlier statements
@@ -143,6 +155,7 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
   RegisteredSnapshot& snapshot = *GetStatement().snapshot_;
   const bool is_shared = &snapshot == &snapshot_;
   if (is_shared && open_statements_->next_open_ != nullptr) return MoveResult::kRefused;
+  if (is_shared && nested_ != nullptr && nested_->has_enclosing_scan_) return MoveResult::kRefused;
   min_lsn = std::max(min_lsn, session_.GetDependencyLsn());
   MoveResult result = MoveResult::kMoved;
   if (is_shared && (read_set_.HasEarlierReads() || checks_statement)) {
@@ -189,6 +202,7 @@ void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
     min_lsn = core_.GetNewestCommitLsn();
   const MoveResult result = TryMoveSnapshot(min_lsn, checks_statement);
   if (result == MoveResult::kRefused) {
+    if (nested_ != nullptr) nested_->TryRerunOutermost(min_lsn);
     ThrowSerializationFailure(
         open_statements_->next_open_ != nullptr
             ? "An open cursor keeps the transaction at its snapshot."
@@ -243,15 +257,19 @@ void Transaction::RequireVisible(TransactionId writer) {
 }
 
 bool Transaction::PrepareRerun() {
-  Statement& statement = GetStatement();
   CountRarePath("transaction.statement_rerun");
-  ++statement.attempt_number_;
+  ++GetStatement().attempt_number_;
+  UndoAttempt();
+  return wait_ == nullptr;
+}
+
+void Transaction::UndoAttempt() {
+  Statement& statement = GetStatement();
   for (const AdvisoryLock& lock : statement.attempt_.session_locks) UncountSessionLock(lock);
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};
   read_set_.DiscardStatement();
   if (has_written) UndoWrites(statement.start_.first_command, /*were_reported=*/false);
-  return wait_ == nullptr;
 }
 
 void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {

@@ -39,6 +39,7 @@
 
 namespace tusker::transaction {
 
+class NestedStatement;
 struct LockArguments;
 struct LockGrant;
 struct LockWait;
@@ -77,7 +78,10 @@ class Statement {
 
  private:
   friend class Cursor;
+  friend class NestedStatement;
   friend class Transaction;
+
+  static constexpr size_t kMaxRerunnableSessionLockCount = 256;
 
   // Inserts into `tree` from `lowest_key` on need no undo record.
   struct CoveredRange {
@@ -91,6 +95,7 @@ class Statement {
     uint8_t skipped_early_release_count = 0;
     bool has_read = false;     // From the snapshot, without a lock that keeps the result true.
     bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
+    bool has_nested_writes = false;
     std::vector<CoveredRange> covered_ranges;
     std::vector<AdvisoryLock> session_locks;  // One element for each acquisition.
   };
@@ -145,6 +150,8 @@ class Transaction {
   void EndStatement(Statement& statement);
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
   void ForbidRerun();
+  // True if a function or trigger that the current statement has called has written anything.
+  bool HasNestedWrites() const { return statement_->attempt_.has_nested_writes; }
   // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
   // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
   void AdvanceCommand();
@@ -221,6 +228,8 @@ class Transaction {
   // about those commits, except for the ones up to `required_lsn`. The output of anything later waits as
   // usual.
   void ReplyEarly(Lsn required_lsn);
+  // The current statement's reply depends on more than one row, because it has called a routine.
+  void ForbidEarlyReply() { GetStatement().options_.is_in_transaction_block = false; }
   // What the session's output so far must wait for: its dependency LSN, or less after ReplyEarly.
   Lsn GetOutputLsn() const {
     return early_reply_.dependency_lsn == session_.GetDependencyLsn() ? early_reply_.output_lsn
@@ -276,6 +285,8 @@ class Transaction {
  private:
   friend class Cursor;
 
+  friend class NestedStatement;
+
   enum class MoveResult : uint8_t { kRefused, kMoved, kMovedWithSameReads };
 
   // Applies until the session's dependency LSN rises, the next statement begins or the transaction ends.
@@ -290,6 +301,8 @@ class Transaction {
   void StartCommand();
   void LeaveStatement();
   bool CanRerun() const;
+  bool CanRerunOutermost() const;
+  void UndoAttempt();
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
   void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);
@@ -304,6 +317,7 @@ class Transaction {
   bool IsUnclaimed(const LockRequest& request) const;
   void ReleaseRequest(LockRequest*& link, Lsn stamp);
   void ReleaseUnclaimedRequest(const LockRequest* request);
+  void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
   void ReleaseUnclaimedRequests();
   void ReleaseLocks(uint32_t first_sequence, bool should_stamp);
   LockWait& NewWait();
@@ -346,6 +360,7 @@ class Transaction {
   SessionState& session_;
   Statement* statement_ = nullptr;  // The current one.
   Statement* open_statements_ = nullptr;
+  NestedStatement* nested_ = nullptr;  // The innermost one inside statement_.
   RegisteredSnapshot snapshot_;  // Under snapshot isolation.
   ReadSet read_set_;
   EarlyReply early_reply_;

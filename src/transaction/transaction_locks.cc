@@ -7,6 +7,7 @@
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
 #include "transaction/transaction.h"
+#include "transaction/nested_statement.h"
 
 namespace tusker::transaction {
 namespace {
@@ -14,7 +15,6 @@ namespace {
 // A statement that has done more than this keeps its stack, because repeating the work would cost more.
 constexpr uint32_t kMaxStacklessReadCount = 4096;
 constexpr uint32_t kMaxStacklessWriteCount = 64;
-constexpr size_t kMaxRerunnableSessionLockCount = 256;
 constexpr int64_t kInterruptionIntervalNs = 100 * kMillisecond;
 
 LockName GetName(const AdvisoryLock& lock) {
@@ -89,12 +89,15 @@ void Transaction::ReleaseUnclaimedRequest(const LockRequest* request) {
   ReleaseRequest(*link, /*stamp=*/0);
 }
 
-// Releases what only earlier attempts of the current statement needed.
-void Transaction::ReleaseUnclaimedRequests() {
-  for (LockRequest** link = &requests_;
-       *link != nullptr && (*link)->sequence >= statement_->start_.first_lock_sequence;) {
+void Transaction::ReleaseUnclaimedRequestsFrom(uint32_t first_sequence) {
+  for (LockRequest** link = &requests_; *link != nullptr && (*link)->sequence >= first_sequence;) {
     IsUnclaimed(**link) ? ReleaseRequest(*link, /*stamp=*/0) : void(link = &(*link)->owner_next);
   }
+}
+
+// Releases what only earlier attempts of the current statement needed.
+void Transaction::ReleaseUnclaimedRequests() {
+  ReleaseUnclaimedRequestsFrom(statement_->start_.first_lock_sequence);
   if (!std::exchange(has_unclaimed_session_locks_, false)) return;
   for (LockRequest** link = &session_.session_locks_; *link != nullptr;) {
     IsUnclaimed(**link) ? ReleaseRequest(*link, /*stamp=*/0) : void(link = &(*link)->owner_next);
@@ -128,9 +131,9 @@ void Transaction::AwaitLock() {
       std::max<int64_t>(4, (core_.accountant.GetCapBytes() - 48 * kMiB) / (2 * kMiB));
   const int64_t max_parked_count = std::min<int64_t>(core_.options.max_parked_lock_waiters, affordable_count);
   if (core_.parked_waiter_count.load(std::memory_order_relaxed) >= max_parked_count &&
-      statement.options_.allows_stackless_wait && CanRerun() &&
-      statement.attempt_.read_count <= kMaxStacklessReadCount &&
-      statement.attempt_.write_count <= kMaxStacklessWriteCount) {
+      statement.options_.allows_stackless_wait && CanRerunOutermost() &&
+      statement.attempt_.read_count + (nested_ != nullptr ? nested_->enclosing_read_count_ : 0) <= kMaxStacklessReadCount &&
+      statement.attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0) <= kMaxStacklessWriteCount) {
     CountRarePath("transaction.stackless_lock_wait");
     throw RerunStatement{};
   }
@@ -285,7 +288,7 @@ bool Transaction::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy)
   }
   ++grant.request->use_count;
   has_unclaimed_session_locks_ = had_unclaimed_session_locks;
-  if (statement.attempt_.session_locks.size() == kMaxRerunnableSessionLockCount) ForbidRerun();
+  if (statement.attempt_.session_locks.size() == Statement::kMaxRerunnableSessionLockCount) ForbidRerun();
   if (statement.options_.is_rerunnable) statement.attempt_.session_locks.push_back(lock);
   return true;
 }

@@ -88,7 +88,7 @@ class SetCallOperator final : public Operator {
     if (function == nullptr) return call_arena_.New<ScalarGenerator>(arguments[0]);
     if (has_null && function->is_strict) return nullptr;
     return function->open_set(
-        {state_.GetContext().functions, call_arena_, call.argument_types, call.result_type},
+        {state_.GetContext().functions, call_arena_, call.argument_types, call.result_type, function},
         arguments.data());
   }
 

@@ -14,12 +14,16 @@
 
 namespace tusker::sql {
 
+struct Function;
+struct RoutineSignature;
+
 // Everything about a call but its argument values. Cheap to build on the stack.
 struct FunctionCall {
   FunctionContext& context;
   memory::Arena& arena;                  // For the result.
   std::span<const Type> argument_types;  // One per argument, after the casts that resolution asked for.
   Type result_type;
+  const Function* function = nullptr;  // Set in calls of scalar and set-returning functions from expressions.
 };
 
 // The result may point into call.arena, into an argument's bytes or to constant data.
@@ -84,6 +88,7 @@ struct Function {
   SetFunction open_set = nullptr;
   // Of a set-returning function with named columns. With more than one, result_type is record.
   std::span<const OutputColumn> output_columns;
+  const RoutineSignature* routine = nullptr;  // Set for a call of a user-defined function.
 
   template <typename Field>
   constexpr Function With(Field Function::*field, std::type_identity_t<Field> value) const {

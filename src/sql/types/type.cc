@@ -66,6 +66,7 @@ constexpr BaseType kBaseTypes[] = {
     {oid::kAny, "_any", "\"any\"", kText, 'P', 4, 0},
     {oid::kAnyArray, "_anyarray", "anyarray", kArray, 'P', -1, 0},
     {oid::kVoid, "_void", "void", kText, 'P', 4, 0},
+    {oid::kTrigger, "_trigger", "trigger", kText, 'P', 4, 0},
     {oid::kAnyElement, "_anyelement", "anyelement", kText, 'P', 4, 0},
     {oid::kAnyNonArray, "_anynonarray", "anynonarray", kText, 'P', 4, 0},
     {oid::kUuid, "_uuid", "uuid", kBytes, 'U', 16, 2951},
@@ -152,7 +153,7 @@ bool IsUnsupportedTypeName(std::string_view name) {
       "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon pg_lsn pg_snapshot tid "
       "tsquery tsvector txid_snapshot xml jsonpath int4range int8range numrange tsrange tstzrange daterange "
       "int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange regconfig "
-      "regdictionary regcollation refcursor cstring trigger",
+      "regdictionary regcollation refcursor cstring event_trigger",
       name);
 }
 

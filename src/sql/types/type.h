@@ -50,6 +50,7 @@ inline constexpr Oid kRegclass = 2205;
 inline constexpr Oid kRegtype = 2206;
 inline constexpr Oid kRecord = 2249;
 inline constexpr Oid kVoid = 2278;
+inline constexpr Oid kTrigger = 2279;  // Only as the result type of a function.
 inline constexpr Oid kUuid = 2950;
 inline constexpr Oid kJsonb = 3802;
 inline constexpr Oid kRegnamespace = 4089;

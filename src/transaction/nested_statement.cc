@@ -1,0 +1,116 @@
+#include "transaction/nested_statement.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "common/fault_injection.h"
+#include "transaction/engine_core.h"
+
+namespace tusker::transaction {
+namespace {
+
+uint32_t AddCounts(uint32_t left, uint32_t right) {
+  return std::min<uint64_t>(uint64_t{left} + right, UINT32_MAX);
+}
+
+}  // namespace
+
+// The Statement keeps its attempt number and its first lock sequence. So a lock that an earlier attempt of the
+// outermost statement took is claimed again by the nested statement that needs it.
+NestedStatement::NestedStatement(Transaction& transaction, const StatementOptions& options)
+    : transaction_(transaction),
+      statement_(transaction.GetStatement()),
+      parent_(transaction.nested_),
+      first_(parent_ != nullptr ? parent_->first_ : *this),
+      saved_options_(statement_.options_),
+      saved_snapshot_(statement_.snapshot_),
+      saved_first_command_(statement_.start_.first_command),
+      saved_command_limit_(statement_.command_limit_),
+      saved_earlier_reads_(transaction.read_set_.GetEarlierExtent()),
+      first_lock_sequence_(transaction.next_lock_sequence_) {
+  transaction.StartCommand();  // First, because it may throw.
+  saved_attempt_ = std::exchange(statement_.attempt_, {});
+  if (parent_ != nullptr) {
+    enclosing_read_count_ = parent_->enclosing_read_count_;
+    enclosing_write_count_ = parent_->enclosing_write_count_;
+    has_enclosing_scan_ = parent_->has_enclosing_scan_;
+    are_enclosing_rerunnable_ = parent_->are_enclosing_rerunnable_;
+  }
+  enclosing_read_count_ += saved_attempt_.read_count;
+  enclosing_write_count_ += saved_attempt_.write_count;
+  has_enclosing_scan_ |= saved_attempt_.has_scanned;
+  are_enclosing_rerunnable_ &= saved_options_.is_rerunnable;
+
+  statement_.options_ = {.lock_timeout_ns = options.lock_timeout_ns,
+                         .allows_stackless_wait =
+                             options.allows_stackless_wait && saved_options_.allows_stackless_wait};
+  statement_.start_.first_command = statement_.command_limit_ = transaction.command_;
+  transaction.read_set_.StartStatement();
+  transaction.early_reply_ = {};
+  transaction.nested_ = this;
+  if (saved_snapshot_ != &transaction.snapshot_) {
+    transaction.core_.snapshots.Take(private_snapshot_, transaction.session_.GetDependencyLsn());
+    statement_.snapshot_ = &private_snapshot_;
+  }
+}
+
+NestedStatement::~NestedStatement() {
+  // While the outermost statement unwinds for a rerun, it keeps every lock.
+  if (attempt_number_ > 1 && transaction_.wait_ == nullptr && !first_.is_outermost_rerun_)
+    transaction_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
+  const Statement::Attempt nested = std::exchange(statement_.attempt_, std::move(saved_attempt_));
+  Statement::Attempt& enclosing = statement_.attempt_;
+  enclosing.read_count = AddCounts(enclosing.read_count, nested.read_count);
+  enclosing.write_count = AddCounts(enclosing.write_count, nested.write_count);
+  enclosing.has_nested_writes |= nested.write_count != 0;
+  // has_scanned stays as it was, because the closed cursors have recorded their ranges.
+  enclosing.has_read |= nested.has_read && saved_snapshot_ == &transaction_.snapshot_;
+  const bool is_rerunnable =
+      saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&
+      enclosing.session_locks.size() + nested.session_locks.size() <= Statement::kMaxRerunnableSessionLockCount;
+  if (is_rerunnable) {
+    enclosing.session_locks.insert(enclosing.session_locks.end(), nested.session_locks.begin(),
+                                   nested.session_locks.end());
+  }
+  statement_.options_ = saved_options_;
+  statement_.options_.is_rerunnable = is_rerunnable;
+  statement_.snapshot_ = saved_snapshot_;
+  statement_.start_.first_command = saved_first_command_;
+  statement_.command_limit_ = saved_command_limit_;
+  transaction_.read_set_.SetEarlierExtent(saved_earlier_reads_);
+  transaction_.nested_ = parent_;
+  transaction_.ForbidEarlyReply();
+  transaction_.core_.snapshots.Release(private_snapshot_);
+}
+
+void NestedStatement::PrepareRerun() {
+  // A pending lock wait is a stackless one, which needs the whole stack unwound.
+  if (transaction_.wait_ != nullptr || first_.is_outermost_rerun_) throw RerunStatement{};
+  CountRarePath("transaction.nested_statement_rerun");
+  ++attempt_number_;
+  for (LockRequest* request = transaction_.requests_;
+       request != nullptr && request->sequence >= first_lock_sequence_; request = request->owner_next) {
+    request->use_count = 0;
+  }
+  transaction_.UndoAttempt();
+}
+
+
+
+void NestedStatement::TryRerunOutermost(Lsn min_lsn) {
+  if (statement_.snapshot_ != &transaction_.snapshot_ || !transaction_.CanRerunOutermost()) return;
+  ReadSet& read_set = transaction_.read_set_;
+  const absl::Cleanup restore_nesting = [&, earlier_reads = read_set.GetEarlierExtent()] {
+    read_set.SetEarlierExtent(earlier_reads);
+    transaction_.nested_ = this;
+  };
+  read_set.SetEarlierExtent(first_.saved_earlier_reads_);
+  transaction_.nested_ = nullptr;
+  if (transaction_.TryMoveSnapshot(min_lsn) == Transaction::MoveResult::kRefused) return;
+  CountRarePath("transaction.outermost_statement_rerun");
+  first_.is_outermost_rerun_ = true;
+  throw RerunStatement{};
+}
+
+}  // namespace tusker::transaction
