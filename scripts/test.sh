@@ -73,6 +73,8 @@ run_fuzz() {
   rm -rf build/fuzz/bin/*.corpus
   mkdir build/fuzz/bin/sql_fuzzer.corpus
   cat tests/differential/scripts/*.sql | split --lines=1 - build/fuzz/bin/sql_fuzzer.corpus/
+  mkdir build/fuzz/bin/plpgsql_fuzzer.corpus
+  awk -v RS='[$][$]' 'NR % 2 == 0 { print > ("build/fuzz/bin/plpgsql_fuzzer.corpus/" NR) }' tests/differential/scripts/plpgsql.sql
   find build/fuzz/bin -name '*_fuzzer' | xargs -P "$(get_job_count)" -I FUZZER bash -c '
     mkdir -p FUZZER.corpus
     FUZZER -seed=1 -runs="$TUSKER_FUZZ_RUNS" -rss_limit_mb=2048 -malloc_limit_mb=512 -timeout=60 \

@@ -1,5 +1,6 @@
 #include "compute/result_encoder.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "pgwire/message.h"
@@ -125,8 +126,8 @@ void ResultEncoder::SendCommandComplete(std::string_view tag, std::optional<uint
 }
 
 void ResultEncoder::SendNotice(std::string_view severity, const Error& notice) {
-  pgwire::AppendErrorMessage(
-      *output_, severity == "NOTICE" ? pgwire::Severity::kNotice : pgwire::Severity::kWarning, notice);
+  const auto index = std::ranges::find(pgwire::kSeverityNames, severity) - pgwire::kSeverityNames;
+  pgwire::AppendErrorMessage(*output_, static_cast<pgwire::Severity>(index), notice);
 }
 
 void ResultEncoder::SendParameterStatus(std::string_view name, std::string_view value) {

@@ -24,7 +24,6 @@ std::string_view MessageReader::ReadString() {
 
 void AppendErrorMessage(std::string& output, Severity severity, const Error& error,
                         std::string_view query_text) {
-  constexpr std::string_view kSeverityNames[] = {"NOTICE", "WARNING", "ERROR", "FATAL"};
   MessageWriter writer(output, severity < Severity::kError ? 'N' : 'E');
   const auto add_field = [&](char code, std::string_view text) {
     if (!text.empty()) writer.AddByte(code).AddString(text);

@@ -81,7 +81,10 @@ class MessageWriter {
   const size_t length_offset_;
 };
 
-enum class Severity { kNotice, kWarning, kError, kFatal };
+enum class Severity { kDebug, kLog, kInfo, kNotice, kWarning, kError, kFatal };
+
+inline constexpr std::string_view kSeverityNames[] = {"DEBUG",   "LOG",   "INFO", "NOTICE",
+                                                      "WARNING", "ERROR", "FATAL"};
 
 // Appends a NoticeResponse or an ErrorResponse. `query_text` converts the error's byte offset to a position.
 void AppendErrorMessage(std::string& output, Severity severity, const Error& error,

@@ -16,8 +16,8 @@ uint32_t AddCounts(uint32_t left, uint32_t right) {
 
 }  // namespace
 
-// The Statement keeps its attempt number and its first lock sequence. So a lock that an earlier attempt of the
-// outermost statement took is claimed again by the nested statement that needs it.
+// The Statement keeps its attempt number and its first lock sequence. So a lock that an earlier attempt of
+// the outermost statement took is claimed again by the nested statement that needs it.
 NestedStatement::NestedStatement(Transaction& transaction, const StatementOptions& options)
     : transaction_(transaction),
       statement_(transaction.GetStatement()),
@@ -42,9 +42,9 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
   has_enclosing_scan_ |= saved_attempt_.has_scanned;
   are_enclosing_rerunnable_ &= saved_options_.is_rerunnable;
 
-  statement_.options_ = {.lock_timeout_ns = options.lock_timeout_ns,
-                         .allows_stackless_wait =
-                             options.allows_stackless_wait && saved_options_.allows_stackless_wait};
+  statement_.options_ = {
+      .lock_timeout_ns = options.lock_timeout_ns,
+      .allows_stackless_wait = options.allows_stackless_wait && saved_options_.allows_stackless_wait};
   statement_.start_.first_command = statement_.command_limit_ = transaction.command_;
   transaction.read_set_.StartStatement();
   transaction.early_reply_ = {};
@@ -63,12 +63,13 @@ NestedStatement::~NestedStatement() {
   Statement::Attempt& enclosing = statement_.attempt_;
   enclosing.read_count = AddCounts(enclosing.read_count, nested.read_count);
   enclosing.write_count = AddCounts(enclosing.write_count, nested.write_count);
+  enclosing.has_nested_statements = true;
   enclosing.has_nested_writes |= nested.write_count != 0;
   // has_scanned stays as it was, because the closed cursors have recorded their ranges.
   enclosing.has_read |= nested.has_read && saved_snapshot_ == &transaction_.snapshot_;
-  const bool is_rerunnable =
-      saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&
-      enclosing.session_locks.size() + nested.session_locks.size() <= Statement::kMaxRerunnableSessionLockCount;
+  const bool is_rerunnable = saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&
+                             enclosing.session_locks.size() + nested.session_locks.size() <=
+                                 Statement::kMaxRerunnableSessionLockCount;
   if (is_rerunnable) {
     enclosing.session_locks.insert(enclosing.session_locks.end(), nested.session_locks.begin(),
                                    nested.session_locks.end());
@@ -95,8 +96,6 @@ void NestedStatement::PrepareRerun() {
   }
   transaction_.UndoAttempt();
 }
-
-
 
 void NestedStatement::TryRerunOutermost(Lsn min_lsn) {
   if (statement_.snapshot_ != &transaction_.snapshot_ || !transaction_.CanRerunOutermost()) return;

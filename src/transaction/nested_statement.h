@@ -15,8 +15,8 @@
 
 namespace tusker::transaction {
 
-// While it exists, it takes the place of the transaction's current statement. It sees all earlier writes of the
-// transaction, and has a snapshot of its own under READ COMMITTED. Under snapshot isolation, what the
+// While it exists, it takes the place of the transaction's current statement. It sees all earlier writes of
+// the transaction, and has a snapshot of its own under READ COMMITTED. Under snapshot isolation, what the
 // enclosing statements have read counts as earlier reads. If those have changed, the outermost statement is
 // rerun instead of failing with 40001. Destroy its cursors first. Construction and destruction never park.
 class NestedStatement {
@@ -30,8 +30,6 @@ class NestedStatement {
   // After RerunStatement: undoes this statement's writes. Throws RerunStatement again if the outermost
   // statement has to be rerun.
   void PrepareRerun();
-
-  
 
  private:
   friend class Transaction;

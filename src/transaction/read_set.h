@@ -56,7 +56,6 @@ class ReadSet {
  private:
   static constexpr size_t kInlineBytes = 48;
 
-  
   // Followed by the bytes of the bounds.
   struct RecordHeader {
     ColumnMask columns;

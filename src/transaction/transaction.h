@@ -95,6 +95,7 @@ class Statement {
     uint8_t skipped_early_release_count = 0;
     bool has_read = false;     // From the snapshot, without a lock that keeps the result true.
     bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
+    bool has_nested_statements = false;
     bool has_nested_writes = false;
     std::vector<CoveredRange> covered_ranges;
     std::vector<AdvisoryLock> session_locks;  // One element for each acquisition.
@@ -150,7 +151,8 @@ class Transaction {
   void EndStatement(Statement& statement);
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
   void ForbidRerun();
-  // True if a function or trigger that the current statement has called has written anything.
+  // Whether a function or trigger that the current statement has called has run a statement, and has written.
+  bool HasNestedStatements() const { return statement_->attempt_.has_nested_statements; }
   bool HasNestedWrites() const { return statement_->attempt_.has_nested_writes; }
   // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
   // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
@@ -361,7 +363,7 @@ class Transaction {
   Statement* statement_ = nullptr;  // The current one.
   Statement* open_statements_ = nullptr;
   NestedStatement* nested_ = nullptr;  // The innermost one inside statement_.
-  RegisteredSnapshot snapshot_;  // Under snapshot isolation.
+  RegisteredSnapshot snapshot_;        // Under snapshot isolation.
   ReadSet read_set_;
   EarlyReply early_reply_;
   uint32_t charged_bytes_ = 0;

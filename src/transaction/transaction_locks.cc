@@ -6,8 +6,8 @@
 #include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
-#include "transaction/transaction.h"
 #include "transaction/nested_statement.h"
+#include "transaction/transaction.h"
 
 namespace tusker::transaction {
 namespace {
@@ -132,8 +132,10 @@ void Transaction::AwaitLock() {
   const int64_t max_parked_count = std::min<int64_t>(core_.options.max_parked_lock_waiters, affordable_count);
   if (core_.parked_waiter_count.load(std::memory_order_relaxed) >= max_parked_count &&
       statement.options_.allows_stackless_wait && CanRerunOutermost() &&
-      statement.attempt_.read_count + (nested_ != nullptr ? nested_->enclosing_read_count_ : 0) <= kMaxStacklessReadCount &&
-      statement.attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0) <= kMaxStacklessWriteCount) {
+      statement.attempt_.read_count + (nested_ != nullptr ? nested_->enclosing_read_count_ : 0) <=
+          kMaxStacklessReadCount &&
+      statement.attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0) <=
+          kMaxStacklessWriteCount) {
     CountRarePath("transaction.stackless_lock_wait");
     throw RerunStatement{};
   }

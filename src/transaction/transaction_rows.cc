@@ -6,8 +6,8 @@
 #include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
-#include "transaction/transaction.h"
 #include "transaction/nested_statement.h"
+#include "transaction/transaction.h"
 
 namespace tusker::transaction {
 namespace {
@@ -304,7 +304,8 @@ void Transaction::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode 
     request.is_written = true;
     // A lock from before a savepoint must outlive the rollback of the write.
     request.is_implicit |= request.mode <= static_cast<uint8_t>(implied_mode) &&
-                           request.sequence >= (nested_ != nullptr ? nested_->first_lock_sequence_ : statement_->start_.first_lock_sequence);
+                           request.sequence >= (nested_ != nullptr ? nested_->first_lock_sequence_
+                                                                   : statement_->start_.first_lock_sequence);
   });
 }
 

@@ -164,9 +164,10 @@ def run_seed(reference_url: str, subject_url: str, seed: int, statement_count: i
 
 
 def read_script(path: pathlib.Path) -> typing.Iterator[str]:
-    """A statement ends with a semicolon at the end of a line."""
+    """A statement ends with a semicolon at the end of a line, outside $$ quotes."""
     text = re.sub(r"^--.*\n", "", path.read_text(encoding="utf-8"), flags=re.MULTILINE)
-    return (statement.strip() for statement in text.split(";\n") if statement.strip())
+    statements = re.findall(r"((?:\$\$.*?\$\$|.)*?)(?:;\n|\Z)", text, flags=re.DOTALL)
+    return (statement.strip() for statement in statements if statement.strip())
 
 
 def make_script_request(text: str, protocol: Protocol) -> Request:

@@ -1,4 +1,5 @@
 // Calls of scalar functions, aggregates and set-returning functions.
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/functions/resolve.h"
 
@@ -12,7 +13,7 @@ constexpr std::string_view kMakeIntervalParameters[] = {"years", "months", "week
                                                         "hours", "mins",   "secs"};
 
 void CheckVariadicArgument(const ast::Expression& syntax, const Function& function) {
-  if (syntax.variadic_position == 0 ||
+  if (syntax.variadic_position == 0 || function.routine != nullptr ||
       (function.is_variadic && function.argument_count == syntax.variadic_position))
     return;
   ThrowAt(syntax.location, sqlstate::kUndefinedFunction,
@@ -21,7 +22,7 @@ void CheckVariadicArgument(const ast::Expression& syntax, const Function& functi
 
 void CheckPlainCall(const ast::Expression& syntax) {
   const ast::CallOptions* options = syntax.call;
-  if (options == nullptr) return;
+  if (options == nullptr || options->is_procedure) return;
   const std::string_view construct = options->over != nullptr     ? "OVER"
                                      : options->is_star           ? "*"
                                      : options->is_distinct       ? "DISTINCT"
@@ -103,6 +104,8 @@ BoundExpression* StatementBinder::BindValueFunction(const ast::Expression& synta
 }
 
 BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
+  if (std::optional<ResolvedCall> call = RoutineBinder(*this).ResolveCall(syntax))
+    return BindResolvedCall(syntax, std::move(*call));
   const std::string_view name = GetUnqualifiedName(syntax.names, syntax.location, "function");
   if (syntax.call != nullptr && syntax.call->is_within_group) ThrowNotSupported("an ordered-set aggregate");
   Expressions arguments = BindCallArguments(name, syntax);
@@ -114,7 +117,11 @@ BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
       if (BoundExpression* cast = TryConvert(arguments[0], type->oid, CastContext::kExplicit)) return cast;
     }
   }
-  ResolvedCall call = ResolveCall(name, std::move(arguments), syntax.location);
+  return BindResolvedCall(syntax, ResolveCall(name, std::move(arguments), syntax.location));
+}
+
+BoundExpression* StatementBinder::BindResolvedCall(const ast::Expression& syntax, ResolvedCall call) {
+  const std::string_view name = syntax.names.back();
   CheckVariadicArgument(syntax, *call.resolved.function);
   const FunctionKind kind = call.resolved.function->kind;
   if (kind != FunctionKind::kScalar && ++scope_->non_scalar_call_count > kMaxNonScalarCallCount) {
@@ -217,8 +224,9 @@ BoundSetCall StatementBinder::AddSetCallColumns(const ResolvedCall& call, Column
   BoundSetCall bound{&function, CopyArray(call.arguments), static_cast<ColumnId>(statement_.columns.size())};
   if (function.output_columns.empty()) AddColumn(function.name, call.resolved.result_type, role, from);
   for (const OutputColumn& column : function.output_columns) {
-    AddColumn(column.name, column.type == oid::kAnyElement ? call.resolved.element_type : column.type, role,
-              from);
+    AddColumn(column.name,
+              {column.type == oid::kAnyElement ? call.resolved.element_type : column.type, column.typmod},
+              role, from);
   }
   bound.column_count = static_cast<uint32_t>(statement_.columns.size() - bound.first_column);
   return bound;
@@ -235,12 +243,15 @@ BoundExpression* StatementBinder::BindSetCall(const ast::Expression& syntax, con
   }
   std::vector<BoundSetCall>& calls = scope_->set_calls;
   const auto existing = std::find_if(calls.begin(), calls.end(), [&](const BoundSetCall& other) {
-    return other.function == call.resolved.function && IsEquivalent(other.arguments, call.arguments);
+    return IsSameFunction(other.function, call.resolved.function) &&
+           IsEquivalent(other.arguments, call.arguments);
   });
   const BoundSetCall bound = existing != calls.end()
                                  ? *existing
                                  : calls.emplace_back(AddSetCallColumns(call, ColumnRole::kSetCall, nullptr));
-  if (bound.column_count == 1) return MakeReference(bound.first_column, syntax.location);
+  const RoutineSignature* routine = bound.function->routine;
+  if (bound.column_count == 1 && (routine == nullptr || routine->result_fields.empty()))
+    return MakeReference(bound.first_column, syntax.location);
   std::vector<BoundOutput> fields;
   for (ColumnId id = bound.first_column; id < bound.first_column + bound.column_count; ++id) {
     fields.push_back({statement_.columns[id].name, MakeReference(id, syntax.location)});

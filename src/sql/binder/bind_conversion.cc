@@ -1,6 +1,7 @@
 // Literals, parameters and conversions between types.
 #include <charconv>
 
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/format.h"
 
@@ -81,6 +82,7 @@ BoundExpression* StatementBinder::BindLiteral(const ast::Expression& syntax) {
 }
 
 BoundExpression* StatementBinder::BindParameter(const ast::Expression& syntax) {
+  if (BoundExpression* variable = RoutineBinder(*this).BindVariable(syntax)) return variable;
   if (!options_.allows_parameters || syntax.integer < 1 || syntax.integer > kMaxParameterCount) {
     ThrowAt(syntax.location, sqlstate::kUndefinedParameter, "there is no parameter ${}", syntax.integer);
   }

@@ -1,5 +1,6 @@
 // The items of FROM.
 #include "io/fiber.h"
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
 
@@ -179,7 +180,12 @@ BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace
   std::vector<std::string_view> call_names;
   for (const ast::Expression* call : syntax.calls) {
     const std::string_view name = InferColumnName(*call);
-    if (call->kind != ast::ExpressionKind::kCall || call->call != nullptr || !IsSetFunctionName(name)) {
+    const bool is_plain_call = call->kind == ast::ExpressionKind::kCall && call->call == nullptr;
+    std::optional<ResolvedCall> resolved =
+        is_plain_call ? RoutineBinder(*this).ResolveCall(*call, &syntax) : std::nullopt;
+    if (resolved && resolved->resolved.function->kind == FunctionKind::kSetReturning) {
+      calls.push_back(std::move(*resolved));
+    } else if (!is_plain_call || !IsSetFunctionName(name)) {
       calls.push_back({{}, {ResolveUnknown(Bind(*call))}});
     } else if (GetUnqualifiedName(call->names, call->location, "function") == "unnest" &&
                call->arguments.size() > 1) {
@@ -313,7 +319,9 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
     case ast::FromKind::kTable:
       return BindNamedItem(syntax, names);
     case ast::FromKind::kFunctions:
-      if (syntax.column_declarations.empty()) return BindFunctions(syntax, names);
+      if (syntax.column_declarations.empty() ||
+          !RoutineBinder(*this).FindCalledRoutines(*syntax.calls[0]).empty())
+        return BindFunctions(syntax, names);
       break;
     case ast::FromKind::kJoin:
       return BindJoin(syntax, names);

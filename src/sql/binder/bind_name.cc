@@ -1,4 +1,5 @@
 // References to columns, whole rows and the fields of records.
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/record.h"
 
@@ -218,6 +219,7 @@ BoundExpression* StatementBinder::SelectNamedField(BoundExpression* record, cons
 }
 
 BoundExpression* StatementBinder::BindColumn(const ast::Expression& syntax) {
+  if (BoundExpression* variable = RoutineBinder(*this).BindVariable(syntax)) return variable;
   const int location = syntax.location;
   if (scope_->clause == Clause::kDefault) {
     ThrowAt(location, sqlstate::kFeatureNotSupported, "cannot use column reference in DEFAULT expression");
@@ -242,8 +244,10 @@ BoundExpression* StatementBinder::BindColumn(const ast::Expression& syntax) {
 
 // Appends the columns of *, relation.* or (record).*. Returns false for any other expression.
 bool StatementBinder::ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs) {
-  if (syntax.kind == ast::ExpressionKind::kField && syntax.text.empty()) {
-    BoundExpression* record = Bind(*syntax.arguments[0]);
+  BoundExpression* record = nullptr;
+  if (syntax.kind == ast::ExpressionKind::kField && syntax.text.empty()) record = Bind(*syntax.arguments[0]);
+  if (syntax.kind == ast::ExpressionKind::kStar) record = RoutineBinder(*this).BindVariable(syntax);
+  if (record != nullptr) {
     const BoundExpression* shape = FindRecordShape(*record);
     if (shape == nullptr) {
       ThrowAt(syntax.location, sqlstate::kWrongObjectType, "type {} is not composite",
@@ -282,6 +286,9 @@ const BoundExpression* StatementBinder::FindRecordShape(const BoundExpression& e
       return &expression;
     case Kind::kColumn:
       return origins_[expression.index].record_shape;
+    case Kind::kParameter:
+    case Kind::kFunction:
+      return RoutineBinder(*this).FindRecordShape(expression);
     case Kind::kScalarSubquery:
       return FindRecordShape(*expression.subquery->outputs[0].expression);
     case Kind::kCase: {

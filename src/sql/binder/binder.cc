@@ -119,7 +119,8 @@ std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, cons
 
 BoundExpression* BindExpression(const ast::Expression& expression, const ExpressionRequest& request,
                                 const BindContext& context, BoundStatement& statement) {
-  BoundExpression* bound = StatementBinder(context, {}, statement).BindStandalone(expression, request);
+  BoundExpression* bound = StatementBinder(context, {.variables = request.variables}, statement)
+                               .BindStandalone(expression, request);
   statement.expressions.push_back(bound);
   return bound;
 }

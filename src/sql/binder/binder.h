@@ -14,6 +14,8 @@
 
 namespace tusker::sql {
 
+struct StatementVariables;
+
 struct BindContext {
   std::shared_ptr<const CatalogSnapshot> catalog;
   SearchPath search_path;
@@ -28,6 +30,7 @@ struct BindOptions {
   // What ScanLiterals found in the text that was parsed. They become parameters where that changes nothing;
   // see BoundStatement::literal_template. Must be empty if `allows_parameters`.
   std::span<const Literal> literals;
+  const StatementVariables* variables = nullptr;  // For a statement of a routine, in place of the above.
 };
 
 // Binds SELECT, VALUES, INSERT, UPDATE or DELETE.
@@ -59,6 +62,7 @@ struct ExpressionRequest {
   ColumnId first_column = 0;
   Type target_type;
   std::string_view column_name;
+  const StatementVariables* variables = nullptr;
 };
 BoundExpression* BindExpression(const ast::Expression& expression, const ExpressionRequest& request,
                                 const BindContext& context, BoundStatement& statement);

@@ -5,6 +5,7 @@
 
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/functions/routine_signature.h"
 #include "sql/types/compare.h"
 
 namespace tusker::sql {
@@ -19,8 +20,9 @@ class ExpressionComparison {
 
   bool Compare(const BoundExpression& left, const BoundExpression& right) {
     if (&left == &right) return true;
-    if (left.kind != right.kind || left.type != right.type || left.function != right.function ||
-        left.arguments.size() != right.arguments.size() || !ComparePayload(left, right)) {
+    if (left.kind != right.kind || left.type != right.type ||
+        !IsSameFunction(left.function, right.function) || left.arguments.size() != right.arguments.size() ||
+        !ComparePayload(left, right)) {
       return false;
     }
     if (!left.arguments.empty()) io::CheckStackDepth();
@@ -97,6 +99,11 @@ BoundExpression* MakeConjunction(memory::Arena& arena, std::span<BoundExpression
 bool CompareExpressions(const BoundExpression& left, const BoundExpression& right,
                         ExpressionComparison::Equivalence is_equivalent) {
   return ExpressionComparison(is_equivalent).Compare(left, right);
+}
+
+bool IsSameFunction(const Function* left, const Function* right) {
+  return left == right || (left != nullptr && right != nullptr && left->routine != nullptr &&
+                           right->routine != nullptr && left->routine->oid == right->routine->oid);
 }
 
 bool IsSameExpression(const BoundExpression& left, const BoundExpression& right) {

@@ -90,6 +90,9 @@ BoundExpression* MakeExpression(memory::Arena& arena, ExpressionKind kind, Type 
 // Flattens nested kAnd and skips null pointers. Returns null if no condition is left.
 BoundExpression* MakeConjunction(memory::Arena& arena, std::span<BoundExpression* const> conditions);
 
+// Either may be null. Each call of a user-defined function has a Function of its own.
+bool IsSameFunction(const Function* left, const Function* right);
+
 // Structural equality. Subqueries are equal only to themselves.
 bool IsSameExpression(const BoundExpression& left, const BoundExpression& right);
 

@@ -28,6 +28,11 @@ struct BoundRelation {
   int lock_mode = 1;  // PostgreSQL's numbering: 1 ACCESS SHARE, 2 ROW SHARE, 3 ROW EXCLUSIVE.
 };
 
+struct BoundRoutineCall {
+  Oid routine_oid = 0;
+  int location = -1;  // -1 inside a view or a default.
+};
+
 // Owns a bound tree, and points to nothing of the syntax tree or the text. The planner may change it and
 // allocate from its arena. After that it is immutable, and threads may share it.
 struct BoundStatement {
@@ -55,9 +60,11 @@ struct BoundStatement {
   uint32_t variable_count = 0;
   std::vector<Type> parameter_types;     // Of $n, or of the literals that became parameters.
   std::vector<BoundRelation> relations;  // Each once, with its strongest mode.
+  std::vector<BoundRoutineCall> routine_calls;
   LiteralTemplate literal_template;
 
-  bool has_modification = false;  // Also in a CTE.
+  const Function* procedure = nullptr;  // Of the query of a CALL.
+  bool has_modification = false;        // Also in a CTE.
   bool has_row_locks = false;
   // A constant depends on the session or the clock, as 'now'::timestamptz and '12:00'::timestamptz do. A
   // prepared statement keeps such a constant, but other sessions and later statements must not get its plan.

@@ -1,6 +1,7 @@
 #include "sql/binder/statement_binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/variables.h"
 #include "sql/parser/deparser.h"
 
 namespace tusker::sql {
@@ -51,6 +52,10 @@ void StatementBinder::BindStatement(const ast::Query& query) {
   TUSKER_CHECK(!options_.allows_parameters || options_.literals.empty());
   for (const Oid type : options_.parameter_types) {
     statement_.parameter_types.emplace_back(type == oid::kInvalid ? oid::kUnknown : type);
+  }
+  if (options_.variables != nullptr) {
+    for (const StatementVariable& variable : options_.variables->variables)
+      statement_.parameter_types.push_back(variable.type);
   }
   statement_.literal_template.Initialize(options_.literals);
   statement_.query = BindQuery(query);

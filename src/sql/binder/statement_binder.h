@@ -59,6 +59,8 @@ class StatementBinder {
   BoundExpression* BindDefault(const Column& column);
 
  private:
+  friend class RoutineBinder;
+
   using Expressions = std::vector<BoundExpression*>;
   using Kind = ExpressionKind;
 
@@ -196,6 +198,7 @@ class StatementBinder {
 
   // bind_call.cc
   BoundExpression* BindCall(const ast::Expression& syntax);
+  BoundExpression* BindResolvedCall(const ast::Expression& syntax, ResolvedCall call);
   BoundExpression* BindValueFunction(const ast::Expression& syntax);
   Expressions BindCallArguments(std::string_view name, const ast::Expression& syntax);
   ResolvedCall ResolveCall(std::string_view name, Expressions arguments, int location);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/estimates.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/stored_catalog.h"
 
 namespace tusker::sql {
@@ -12,6 +13,7 @@ namespace {
 
 int64_t EstimateMemoryBytes(const CatalogSnapshot& snapshot) {
   int64_t bytes = 0;
+  for (const auto& [oid, routine] : snapshot.GetRoutines()) bytes += routine->EstimateMemoryBytes();
   for (const auto& [oid, table] : snapshot.GetTables()) {
     bytes += table->EstimateMemoryBytes();
     const TableStatistics* statistics = snapshot.FindStatistics(oid);

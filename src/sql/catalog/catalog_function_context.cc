@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/routine.h"
 #include "sql/types/format.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 
@@ -24,7 +26,38 @@ const std::vector<EnumLabel>* CatalogFunctionContext::FindEnumLabels(Oid enum_ty
   return type == nullptr ? nullptr : &type->labels;
 }
 
+// `text` is name(type, ...).
+std::optional<Oid> CatalogFunctionContext::FindRoutineBySignature(std::string_view text) {
+  text = TrimSpace(text);
+  const size_t name_size = text.find('(');
+  const std::optional<std::vector<std::string>> parts = SplitIdentifiers(text.substr(0, name_size), '.');
+  if (name_size == std::string_view::npos || !text.ends_with(')') || !parts.has_value() || parts->empty())
+    ThrowInvalidSyntax("regprocedure", text);
+  std::vector<RoutineType> types;
+  memory::Arena arena;
+  for (std::string_view rest = text.substr(name_size + 1); !rest.empty() && TrimSpace(rest) != ")";) {
+    const size_t size = std::min(rest.find(','), rest.size() - 1);
+    const std::string_view type_name = TrimSpace(rest.substr(0, size));
+    const bool may_be_table =
+        type_name.find_first_of(" ([") == std::string_view::npos && FindBuiltinType(type_name) == nullptr;
+    if (const std::optional<Oid> table_oid =
+            may_be_table ? FindObjectOid(oid::kRegclass, type_name) : std::nullopt) {
+      types.push_back({oid::kRecord, *table_oid});
+    } else {
+      types.push_back({static_cast<Oid>(ParseText(oid::kRegtype, type_name, *this, arena).GetInteger())});
+    }
+    rest.remove_prefix(size + 1);
+  }
+  const std::string schema_name = parts->size() > 1 ? (*parts)[parts->size() - 2] : "";
+  for (const Routine* routine :
+       FindRoutines(GetCatalogSnapshot(), schema_name, parts->back(), GetSearchPathOids())) {
+    if (routine->GetInputTypes() == types) return routine->oid;
+  }
+  return std::nullopt;
+}
+
 std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::string_view name) {
+  if (alias_type == oid::kRegprocedure) return FindRoutineBySignature(name);
   const std::optional<std::vector<std::string>> parts = SplitIdentifiers(name, '.');
   if (!parts.has_value() || parts->empty()) ThrowError(sqlstate::kInvalidName, "invalid name syntax");
   if (parts->size() > 3) {
@@ -49,6 +82,12 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
     return kOwnerRoleOid;
   } else if (alias_type == oid::kRegproc && object_name == "array_in") {
     return kArrayInputFunctionOid;
+  } else if (alias_type == oid::kRegproc) {
+    const std::vector<const Routine*> routines =
+        FindRoutines(catalog, schema_name, object_name, GetSearchPathOids());
+    if (routines.size() > 1)
+      ThrowError(sqlstate::kAmbiguousFunction, "more than one function named \"{}\"", name);
+    if (!routines.empty()) return routines[0]->oid;
   }
   return std::nullopt;
 }
@@ -69,6 +108,10 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
     return QuoteIdentifier(GetUserName());
   } else if (alias_type == oid::kRegproc && object == kArrayInputFunctionOid) {
     return "array_in";
+  } else if (const Routine* routine = catalog.FindRoutine(object)) {
+    if (alias_type == oid::kRegproc) return FormatRoutineName(catalog, *routine, GetSearchPathOids());
+    if (alias_type == oid::kRegprocedure)
+      return FormatRoutineSignature(catalog, *routine, GetSearchPathOids());
   }
   return std::nullopt;
 }

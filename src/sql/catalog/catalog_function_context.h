@@ -7,9 +7,19 @@
 #include <vector>
 
 #include "sql/catalog/catalog_transaction.h"
+#include "sql/functions/function.h"
 #include "sql/functions/function_context.h"
 
 namespace tusker::sql {
+
+struct TriggerCall {
+  const Table& table;
+  const Trigger& trigger;
+  uint8_t event;  // One bit of trigger_type.
+  // NULL, or records of the columns that are not dropped.
+  Value old_row;
+  Value new_row;
+};
 
 // The part of a FunctionContext that the catalog answers. The session's context derives from it, and the
 // functions of sql/system downcast to it.
@@ -18,6 +28,12 @@ class CatalogFunctionContext : public FunctionContext {
   virtual CatalogTransaction& GetCatalogTransaction() = 0;
   // The value of the search_path setting.
   virtual std::string_view GetSearchPathSetting() = 0;
+
+  // Both run call.function->routine, as a ScalarFunction and as a SetFunction.
+  virtual Value CallRoutine(const FunctionCall& call, const Value* arguments) = 0;
+  virtual RowGenerator* OpenRoutine(const FunctionCall& call, const Value* arguments) = 0;
+  // For a BEFORE ROW trigger, returns NULL or a record in `arena` with the types of the table's columns.
+  virtual Value CallTrigger(const TriggerCall& call, memory::Arena& arena) = 0;
 
   // Valid until ReleaseSnapshots.
   const CatalogSnapshot& GetCatalogSnapshot();
@@ -37,6 +53,7 @@ class CatalogFunctionContext : public FunctionContext {
 
  private:
   const Table& GetSequence(Oid sequence);
+  std::optional<Oid> FindRoutineBySignature(std::string_view text);
 
   std::vector<std::shared_ptr<const CatalogSnapshot>> snapshots_;  // The last one is the newest.
 };

@@ -162,6 +162,8 @@ bool CatalogSnapshot::IsIdentitySequence(const Table& sequence) const {
   return column.identity != IdentityKind::kNone && column.default_sequence_oid == sequence.oid;
 }
 
+const Routine* CatalogSnapshot::FindRoutine(Oid oid) const { return FindIn(routines_, oid); }
+
 const TableStatistics* CatalogSnapshot::FindStatistics(Oid table_oid) const {
   return FindIn(statistics_, table_oid);
 }
@@ -185,6 +187,9 @@ std::shared_ptr<const CatalogSnapshot> CatalogSnapshot::Apply(std::span<const Ca
         break;
       case CatalogChange::Kind::kEnum:
         ApplyTo(next->enums_, change);
+        break;
+      case CatalogChange::Kind::kRoutine:
+        ApplyTo(next->routines_, change);
         break;
       case CatalogChange::Kind::kStatistics:
         ApplyTo(next->statistics_, change);

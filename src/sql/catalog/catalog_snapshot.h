@@ -15,6 +15,7 @@
 namespace tusker::sql {
 
 class VirtualTableRegistry;
+struct Routine;
 
 // Schema OIDs in lookup order. pg_catalog is searched first unless the path lists it.
 using SearchPath = std::span<const Oid>;
@@ -31,7 +32,7 @@ struct ForeignKeyReference {
 
 // Replaces, adds or removes one object.
 struct CatalogChange {
-  enum class Kind : uint8_t { kSchema, kTable, kEnum, kStatistics, kSetting };
+  enum class Kind : uint8_t { kSchema, kTable, kEnum, kStatistics, kSetting, kRoutine = 16 };
 
   Kind kind;
   Oid oid = 0;
@@ -76,6 +77,8 @@ class CatalogSnapshot {
   std::vector<Oid> FindOwnedSequences(Oid table_oid, int column_index = -1) const;
   bool IsIdentitySequence(const Table& sequence) const;
 
+  const Routine* FindRoutine(Oid oid) const;  // See routine.h for lookups by name.
+
   // From the last ANALYZE.
   const TableStatistics* FindStatistics(Oid table_oid) const;
   // The foreign keys that reference a table.
@@ -84,6 +87,7 @@ class CatalogSnapshot {
   const OidMap<Schema>& GetSchemas() const { return schemas_; }
   const OidMap<Table>& GetTables() const { return tables_; }  // Without the virtual ones.
   const OidMap<EnumType>& GetEnums() const { return enums_; }
+  const OidMap<Routine>& GetRoutines() const { return routines_; }
   const std::map<std::string, std::string>& GetDatabaseSettings() const { return settings_; }
   const VirtualTableRegistry& GetVirtualTables() const { return *virtual_tables_; }
 
@@ -102,6 +106,7 @@ class CatalogSnapshot {
   OidMap<Schema> schemas_;
   OidMap<Table> tables_;
   OidMap<EnumType> enums_;
+  OidMap<Routine> routines_;
   OidMap<TableStatistics> statistics_;
   std::map<std::string, std::string> settings_;
   NameMap relation_oids_;

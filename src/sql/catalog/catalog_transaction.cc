@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/error.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/stored_catalog.h"
 
 namespace tusker::sql {
@@ -150,6 +151,12 @@ void CatalogTransaction::PutSchema(Schema schema) {
 void CatalogTransaction::PutEnum(EnumType type) {
   const Oid oid = type.oid;
   Record({CatalogChange::Kind::kEnum, oid, "", std::make_shared<EnumType>(std::move(type))});
+}
+
+void CatalogTransaction::PutRoutine(Routine routine) {
+  const Oid oid = routine.oid;
+  reservation_.Grow(routine.EstimateMemoryBytes());
+  Record({CatalogChange::Kind::kRoutine, oid, "", std::make_shared<Routine>(std::move(routine))});
 }
 
 void CatalogTransaction::PutStatistics(TableStatistics statistics) {

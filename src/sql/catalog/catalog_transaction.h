@@ -74,6 +74,7 @@ class CatalogTransaction {
   }
   void RollbackTo(size_t mark);
   bool HasChanges() const { return !changes_.empty(); }
+  std::span<const CatalogChange> GetChanges() const { return changes_; }
 
   // Calls `commit`, which commits the transaction and returns its LSN, and publishes the changes before
   // anyone who waited for the transaction's locks can read the catalog. Returns the LSN.
@@ -94,6 +95,7 @@ class CatalogTransaction {
   void PutTable(Table table);
   void PutSchema(Schema schema);
   void PutEnum(EnumType type);
+  void PutRoutine(Routine routine);
   void PutStatistics(TableStatistics statistics);
   void Remove(CatalogChange::Kind kind, Oid oid);
   // Without a value, removes the default.

@@ -24,6 +24,7 @@ size_t Table::EstimateMemoryBytes() const {
   }
   for (const Constraint& constraint : constraints)
     bytes += 2 * (sizeof constraint + constraint.check_expression.size());
+  for (const Trigger& trigger : triggers) bytes += 2 * (sizeof trigger + trigger.condition.size());
   return bytes + (view.has_value() ? view->query.size() : 0);
 }
 

@@ -131,6 +131,19 @@ struct Constraint {
                 is_validated, comment, on_delete_columns)
 };
 
+struct Trigger {
+  Oid oid = 0;
+  std::string name;
+  Oid routine_oid = 0;
+  uint8_t type = 0;          // Bits of trigger_type.
+  char mode = 'O';           // As in pg_trigger.tgenabled. 'D' and 'R' never fire.
+  std::vector<int> columns;  // UPDATE OF.
+  std::string condition;     // WHEN. It names the columns as old.name and new.name.
+  std::vector<std::string> arguments;
+  std::string comment;
+  TUSKER_FIELDS(oid, name, routine_oid, type, mode, columns, condition, arguments, comment)
+};
+
 struct SequenceOptions {
   Oid type_oid = 0;
   int64_t start_value = 1;
@@ -211,8 +224,9 @@ struct Table {
   std::string comment;
   std::vector<uint32_t> retired_tree_ids;  // Of indexes that DROP INDEX CONCURRENTLY has not freed yet.
   char replica_identity = 'd';             // As in pg_class.relreplident. It has no effect.
+  std::vector<Trigger> triggers;           // Ordered by name, which is the order in which they fire.
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
-                view, storage_options, comment, retired_tree_ids, replica_identity)
+                view, storage_options, comment, retired_tree_ids, replica_identity, triggers)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.

@@ -1,6 +1,7 @@
 #include "sql/catalog/expression_references.h"
 
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/routine.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 
@@ -26,6 +27,10 @@ Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, cons
     if (parts.empty()) return 0;
     return catalog.FindRelationOid(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back(),
                                    search_path);
+  }
+  if (node.kind == Kind::kCall && node.names.size() == 2) {
+    const std::vector<const Routine*> overloads = FindRoutines(catalog, node.names[0], node.names[1], {});
+    return overloads.empty() ? 0 : overloads[0]->oid;
   }
   if (node.kind != Kind::kCast) return 0;
   const ast::QualifiedName& name = node.type->name;

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/error.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/virtual_table.h"
 #include "transaction/cursor.h"
 
@@ -29,6 +30,8 @@ std::string EncodeObject(const CatalogChange& change) {
       return Encode(GetObject<Schema>(change));
     case Kind::kTable:
       return Encode(GetObject<Table>(change));
+    case Kind::kRoutine:
+      return Encode(GetObject<Routine>(change));
     case Kind::kStatistics:
       return Encode(GetObject<TableStatistics>(change));
     case Kind::kSetting:
@@ -54,6 +57,8 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes,
   switch (kind) {
     case Kind::kSchema:
       return DecodeAs<Schema>(bytes);
+    case Kind::kRoutine:
+      return DecodeAs<Routine>(bytes);
     case Kind::kStatistics:
       return DecodeAs<TableStatistics>(bytes);
     case Kind::kSetting:

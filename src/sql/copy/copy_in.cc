@@ -37,6 +37,7 @@ class CopyIn::Implementation {
         expects_header_(options_.header != CopyHeader::kAbsent) {
     for (const int index : target_.columns) types_.push_back(target_.table->columns[index].GetType());
     CompileExpressions(statement.where);
+    writer_.BeginStatement(trigger_type::kInsert);
   }
 
   bool IsBinary() const { return options_.format == CopyFormat::kBinary; }
@@ -191,6 +192,7 @@ class CopyIn::Implementation {
       row_[column.column_index] = column.expression->Evaluate(state);
     if (filter_ != nullptr && !filter_->Evaluate(state).IsTrue()) return;
     step_ = Step::kWriting;
+    if (!writer_.FireBeforeInsert(row_)) return;
     writer_.InsertBatched(row_, reader_.GetLineNumber());
     ++row_count_;
   }

@@ -5,6 +5,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
@@ -255,6 +256,8 @@ void RunAction(const SchemaChange& change, const Table& table, const Action& act
       for (ast::Constraint& constraint : action.column->constraints)
         EnqueueAction({.kind = Kind::kAddConstraint, .constraint = &constraint}, queue);
       return;
+    case Kind::kSetTriggerMode:
+      return SetTriggerMode(change, table, action);
     case Kind::kSetReplicaIdentity:
       change.EditTable(table.oid, [&](Table& edited) { SetReplicaIdentity(action, edited); });
       return;

@@ -3,6 +3,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
@@ -24,6 +25,11 @@ bool IsWidening(Type source, Type target) {
 
 void RequireTypeChangeable(const SchemaChange& change, const Table& table, int column_index) {
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  for (const Trigger& trigger : table.triggers) {
+    if (DoesTriggerUseColumn(*catalog, table, trigger, column_index))
+      ThrowError(sqlstate::kFeatureNotSupported,
+                 "cannot alter type of a column used in a trigger definition");
+  }
   if (!FindDependentViews(*catalog, table.oid, column_index).empty()) {
     ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used by a view or rule");
   }

@@ -191,9 +191,10 @@ std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatemen
   ExecutionContext& context = change.GetContext();
   BindContext bind_context = change.MakeBindContext();
   const DdlSession::Parameters parameters = change.GetSession().GetParameters();
-  std::unique_ptr<BoundStatement> query =
-      BindAndLockQuery(context, *statement.query, bind_context,
-                       {.allows_parameters = !parameters.types.empty(), .parameter_types = parameters.types});
+  std::unique_ptr<BoundStatement> query = BindAndLockQuery(context, *statement.query, bind_context,
+                                                           {.allows_parameters = !parameters.types.empty(),
+                                                            .parameter_types = parameters.types,
+                                                            .variables = parameters.variables});
   std::optional<Table> definition =
       StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
   if (!definition.has_value()) return "CREATE TABLE AS";

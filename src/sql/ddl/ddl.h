@@ -16,6 +16,7 @@ struct Statement;
 }  // namespace ast
 
 struct ExecutionContext;
+struct StatementVariables;
 
 // What a schema change needs from its session.
 class DdlSession {
@@ -23,6 +24,7 @@ class DdlSession {
   struct Parameters {
     std::span<const Oid> types;
     std::span<const Value> values;
+    const StatementVariables* variables = nullptr;  // In a routine, in place of `types`.
   };
 
   // For CREATE TABLE AS.

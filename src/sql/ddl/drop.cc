@@ -4,6 +4,7 @@
 
 #include "io/fiber.h"
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
@@ -189,6 +190,8 @@ void ObjectDropper::DropUsesInExpressions(Oid object_oid, const std::string& dro
   for (const auto& entry : catalog->GetTables()) {
     const Table& table = *entry.second;
     if (targets_.contains(table.oid)) continue;
+    DropDependentTriggers(table, dropped,
+                          [&](const Trigger& trigger) { return names_object(trigger.condition); });
     for (int index = 0; index < static_cast<int>(table.columns.size()); ++index) {
       const Column& column = table.columns[index];
       const auto describe_column = [&] {
@@ -236,6 +239,7 @@ void ObjectDropper::DropRelation(Oid oid) {
   AddTarget(oid);
   const std::string description = Describe(*table);
   DropDependentViews(*table, description, [](const ViewDependency&) { return true; });
+  DropRoutinesWithType(oid, description);
   CatalogTransaction& catalog = change_.GetContext().catalog;
   if (table->kind == TableKind::kSequence) {
     DropUsesInExpressions(oid, description);
@@ -301,6 +305,9 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   const auto reads_column = [&](const std::string& text) {
     return Contains(FindReferences(*catalog, text).column_names, name);
   };
+  DropDependentTriggers(*table, description, [&](const Trigger& trigger) {
+    return DoesTriggerUseColumn(*catalog, *table, trigger, column_index);
+  });
   DropDependentViews(*table, description, [&](const ViewDependency& dependency) {
     return Contains(dependency.used_columns, column_index);
   });
@@ -346,6 +353,7 @@ void ObjectDropper::DropEnum(Oid oid) {
   const EnumType* type = catalog->FindEnum(oid);
   if (type == nullptr) return;
   const std::string description = "type " + FormatEnumName(*catalog, *type, change_.GetSearchPath());
+  DropRoutinesWithType(oid, description);
   for (const auto& [table_oid, table] : catalog->GetTables()) {
     if (table->view.has_value() && Contains(table->view->enum_oids, oid) &&
         change_.FindTable(table_oid) != nullptr) {
@@ -381,6 +389,7 @@ void ObjectDropper::DropSchema(Oid oid) {
     relation_oids.push_back(table_oid);
   }
   for (const Oid relation_oid : relation_oids) DropRelation(relation_oid);
+  DropDependentRoutines(description, [&](const Routine& routine) { return routine.schema_oid == oid; });
   for (const auto& [type_oid, type] : catalog->GetEnums()) {
     if (type->schema_oid != oid) continue;
     AllowCascade("type " + type->name, description);

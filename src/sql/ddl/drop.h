@@ -7,6 +7,8 @@
 
 namespace tusker::sql {
 
+struct RoutineUse;
+
 // Drops objects with their parts. An independent object that depends on one is dropped too with CASCADE, and
 // is otherwise an error (2BP01). Each method locks what it drops, and does nothing if that is already gone.
 class ObjectDropper {
@@ -21,6 +23,7 @@ class ObjectDropper {
   void DropConstraint(Oid table_oid, Oid constraint_oid);
   void DropColumn(Oid table_oid, int column_index);
   void DropEnum(Oid oid);
+  void DropRoutine(Oid oid);
   void DropSchema(Oid oid);
 
  private:
@@ -37,6 +40,14 @@ class ObjectDropper {
                       absl::FunctionRef<bool(const Constraint&)> is_affected);
   void DropOwnedSequences(Oid table_oid, int column_index);
   void DropUsesInExpressions(Oid object_oid, const std::string& dropped);
+
+  // drop_routines.cc
+  void DropDependentTriggers(const Table& table, const std::string& dropped,
+                             absl::FunctionRef<bool(const Trigger&)> is_dependent);
+  void DropDependentRoutines(const std::string& dropped,
+                             absl::FunctionRef<bool(const Routine&)> is_dependent);
+  void DropRoutinesWithType(Oid object_oid, const std::string& dropped);
+  void DropRoutineUse(const RoutineUse& use, const std::string& dropped);
 
   const SchemaChange& change_;
   const bool is_cascade_;

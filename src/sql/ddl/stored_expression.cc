@@ -1,6 +1,7 @@
 #include "sql/ddl/stored_expression.h"
 
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
@@ -35,6 +36,7 @@ bool EditDefinitions(Table& table, ExpressionEditor edit_expression, RelationEdi
     edit_text(column.generation_expression);
   }
   for (Constraint& constraint : table.constraints) edit_text(constraint.check_expression);
+  for (Trigger& trigger : table.triggers) edit_text(trigger.condition);
   for (Index& index : table.indexes) {
     edit_text(index.predicate);
     for (IndexKey& key : index.keys) edit_text(key.expression);
@@ -47,6 +49,18 @@ bool EditDefinitions(Table& table, ExpressionEditor edit_expression, RelationEdi
   return edit_count > 0;
 }
 
+bool EditParameterDefaults(Routine& routine, ExpressionEditor edit_expression) {
+  memory::Arena arena;
+  bool is_edited = false;
+  for (RoutineParameter& parameter : routine.parameters) {
+    if (parameter.default_expression.empty()) continue;
+    ast::Expression& root = *ParseExpression(parameter.default_expression, arena);
+    VisitExpression(root, [&](ast::Expression& node) { is_edited |= edit_expression(node, arena); });
+    parameter.default_expression = DeparseExpression(root);
+  }
+  return is_edited;
+}
+
 void EditAllDefinitions(const SchemaChange& change, ExpressionEditor edit_expression,
                         RelationEditor edit_relation) {
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
@@ -54,12 +68,27 @@ void EditAllDefinitions(const SchemaChange& change, ExpressionEditor edit_expres
   for (const auto& [oid, table] : catalog->GetTables()) {
     if (Table copy = *table; edit(copy)) change.EditTable(oid, edit);
   }
+  for (const auto& [oid, listed] : catalog->GetRoutines()) {
+    if (Routine copy = *listed; !EditParameterDefaults(copy, edit_expression)) continue;
+    change.Lock(oid, TableLockMode::kExclusive);
+    const std::shared_ptr<const CatalogSnapshot> current = change.GetCatalog();
+    if (current->FindRoutine(oid) == nullptr) continue;
+    Routine routine = *current->FindRoutine(oid);
+    EditParameterDefaults(routine, edit_expression);
+    change.GetContext().catalog.PutRoutine(std::move(routine));
+  }
 }
 
 bool KeepRelation(ast::FromItem& /*item*/) { return false; }
 
 // Returns whether the node had another name for the object.
 bool SetObjectName(const CatalogSnapshot& catalog, Oid oid, ast::Expression& node, memory::Arena& arena) {
+  if (const Routine* routine = catalog.FindRoutine(oid)) {
+    const ast::NameList names = arena.NewArray<std::string_view>(2);
+    names[0] = arena.Copy(catalog.FindSchema(routine->schema_oid)->name);
+    names[1] = arena.Copy(routine->name);
+    return !std::ranges::equal(std::exchange(node.names, names), names);
+  }
   if (ast::Expression* literal = FindRelationLiteral(node)) {
     const std::optional<RelationName> relation = FindRelationName(catalog, oid);
     if (!relation.has_value()) return false;
@@ -116,7 +145,9 @@ StoredExpression NormalizeExpression(const SchemaChange& change, const ast::Expr
   ast::Expression& copy =
       *ParseLocatedQuery("SELECT " + DeparseExpression(expression), arena).targets[0].expression;
   ExpressionNormalizer normalizer(change, arena);
+  statement->routine_calls.clear();  // Their locations are those of the original text.
   normalizer.AddConstants(*BindExpression(copy, request, context, *statement));
+  normalizer.AddCalls(*statement);
   if (copy.kind == Kind::kString && request.target_type.oid == oid::kBool) {
     copy = {.kind = Kind::kBoolean,
             .integer = ParseText(oid::kBool, copy.text, context.functions, arena).GetInteger()};
@@ -124,6 +155,7 @@ StoredExpression NormalizeExpression(const SchemaChange& change, const ast::Expr
     WrapInCast(copy, MakeTypeName(change, request.target_type.oid, arena), arena);
   }
   VisitExpression(copy, [&](ast::Expression& node) {
+    if (request.variables != nullptr) return normalizer.Normalize(node);  // OLD and NEW keep their names.
     if (node.kind == Kind::kColumn) node.names = node.names.last(1);
     const bool names_column = node.kind == Kind::kColumn && request.table->FindColumn(node.names[0]) >= 0;
     if (!names_column && (node.kind == Kind::kColumn || node.kind == Kind::kStar)) {
@@ -144,8 +176,15 @@ void ExpressionNormalizer::AddConstants(const BoundExpression& bound) {
         (!IsInputImmutable(node.type.oid) || node.type.oid >= kFirstUserObjectOid)) {
       constants_[node.location] = &node;
     }
+
     return false;
   });
+}
+
+void ExpressionNormalizer::AddCalls(const BoundStatement& statement) {
+  for (const BoundRoutineCall& call : statement.routine_calls) {
+    if (call.location >= 0) called_routines_[call.location] = call.routine_oid;
+  }
 }
 
 void ExpressionNormalizer::NormalizeLiteral(ast::Expression& node) {
@@ -165,6 +204,12 @@ void ExpressionNormalizer::NormalizeLiteral(ast::Expression& node) {
 void ExpressionNormalizer::Normalize(ast::Expression& node) {
   NormalizeLiteral(node);
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  if (const auto call = called_routines_.find(node.location);
+      node.kind == Kind::kCall && call != called_routines_.end()) {
+    change_.Lock(call->second, TableLockMode::kAccessShare);
+    if (catalog->FindRoutine(call->second) != nullptr) SetObjectName(*catalog, call->second, node, arena_);
+    return;
+  }
   const Oid oid = FindNamedObject(*catalog, change_.GetSearchPath(), node);
   if (oid == 0) return;
   change_.Lock(oid, TableLockMode::kAccessShare);

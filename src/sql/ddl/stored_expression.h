@@ -19,6 +19,8 @@ class ExpressionNormalizer {
 
   // Learns the types of literals from the tree's bound form, which must outlive this object.
   void AddConstants(const BoundExpression& bound);
+  // Learns which routines the statement's calls mean.
+  void AddCalls(const BoundStatement& statement);
   // Call it for each node, parents first.
   void Normalize(ast::Expression& node);
 
@@ -30,6 +32,7 @@ class ExpressionNormalizer {
   const SchemaChange& change_;
   memory::Arena& arena_;
   std::map<int, const BoundExpression*> constants_;  // By location.
+  std::map<int, Oid> called_routines_;               // By location.
   std::vector<Oid> named_objects_;
 };
 

@@ -1,6 +1,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_storage.h"
+#include "sql/table/trigger_runner.h"
 
 namespace tusker::sql {
 
@@ -28,12 +29,19 @@ void Truncate(SchemaChange& change, const ast::TruncateStatement& statement) {
       oids.push_back(change.LockTable(reference.table_oid, TableLockMode::kAccessExclusive)->oid);
     }
   }
+  TriggerRunner triggers(change.GetContext());
+  for (const Oid oid : oids) {
+    const TablePointer table = change.FindTable(oid);
+    if (!table->triggers.empty())
+      triggers.BeginStatement(WriteProgram::Get(change.GetContext(), *table), {trigger_type::kTruncate});
+  }
   for (const Oid oid : oids) {
     EmptyTable(change, *change.FindTable(oid));
     if (!statement.restarts_identity) continue;
     for (const Oid sequence_oid : change.GetCatalog()->FindOwnedSequences(oid))
       RestartSequence(change, sequence_oid);
   }
+  triggers.Finish();
 }
 
 }  // namespace tusker::sql

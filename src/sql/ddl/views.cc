@@ -73,6 +73,7 @@ std::string NormalizeQuery(const SchemaChange& change, const ast::Query& written
   ast::Query& query = ParseLocatedQuery(DeparseQuery(written), arena);
   const std::unique_ptr<BoundStatement> statement = BindQuery(query, change.MakeBindContext());
   ExpressionNormalizer normalizer(change, arena);
+  normalizer.AddCalls(*statement);
   VisitBoundQueries(*statement->query, [&](BoundQuery& bound) {
     VisitQueryExpressions(bound, [&](BoundExpression*& root) { normalizer.AddConstants(*root); });
   });

@@ -2,13 +2,12 @@
 #include "common/error.h"
 #include "sql/executor/operator.h"
 #include "sql/table/table_writer.h"
+#include "sql/table/violations.h"
 
 namespace tusker::sql {
 namespace {
 
 using transaction::RowStatus;
-
-constexpr SqlState kTriggeredDataChangeViolation{"27000"};
 
 // An INSERT that is expected to have this many rows writes them in sorted batches.
 constexpr double kMinBatchedRowCount = 500;
@@ -19,6 +18,8 @@ class LockRowsOperator final : public Operator {
   LockRowsOperator(ExecutionState& state, const PlanNode& node, const RowLocks& locks)
       : Operator(state),
         locks_(locks),
+        modifies_each_row_once_(node.kind == PlanKind::kModify && node.inputs[0]->kind == PlanKind::kScan &&
+                                state.GetTree().ctes.empty()),
         input_(state.MakeOperator(*node.inputs[0])),
         input_row_(state, locks.written_columns),
         rows_(locks.targets.size()) {}
@@ -58,6 +59,8 @@ class LockRowsOperator final : public Operator {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);
       }
+      if (status == RowStatus::kSelfModified && modifies_each_row_once_ && transaction.HasNestedWrites())
+        ThrowTriggeredDataChange();
       if (status != RowStatus::kLocked && status != RowStatus::kChanged) return false;
       has_changed |= status == RowStatus::kChanged;
       LoadFields(target.loads, GetRow(index), slots_);
@@ -69,6 +72,7 @@ class LockRowsOperator final : public Operator {
   }
 
   const RowLocks& locks_;
+  const bool modifies_each_row_once_;  // So only a routine can have changed a row before its turn.
   Operator* const input_;
   SlotBackup input_row_;
   absl::InlinedVector<transaction::RowBuffer, 1> rows_;  // Parallel to locks_.targets.
@@ -93,8 +97,13 @@ class ModifyOperator : public Operator {
   bool Update(std::string_view key, transaction::RowView old_row, const Assignments& assignments) {
     Assign(assignments);
     if (IsLockedVersionObsolete(key)) return false;
-    GetWriter().Update(key, old_row, row_, assignments.column_indexes);
-    return true;
+    return GetWriter().Update(key, old_row, row_, assignments.column_indexes);
+  }
+
+  // Statement triggers fire even if no row changes.
+  void BeginStatement(uint8_t event, std::span<const int> assigned_columns = {}) {
+    if (!node_.modification->target->table->triggers.empty())
+      GetWriter().BeginStatement(event, assigned_columns);
   }
 
   // Evaluating an expression may have changed the row since it was locked. Writing from the locked version
@@ -104,8 +113,7 @@ class ModifyOperator : public Operator {
     if (!state_.GetTransaction().IsWrittenByCurrentStatement(node_.modification->target->table->tree_id, key))
       return false;
     if (node_.may_run_modifying_cte) return true;
-    ThrowError(kTriggeredDataChangeViolation,
-               "the row to be changed was already modified by a function that the statement called");
+    ThrowTriggeredDataChange();
   }
 
   // Every expression sees the old row.
@@ -141,7 +149,12 @@ class InsertOperator final : public ModifyOperator {
         is_batched_(on_conflict_ == nullptr && !node.modification->has_returning && node.is_outermost &&
                     state.GetTree().ctes.empty() && node.estimate.row_count >= kMinBatchedRowCount) {}
 
-  void Open() override { input_->Open(); }
+  void Open() override {
+    BeginStatement(trigger_type::kInsert);
+    if (on_conflict_ != nullptr && on_conflict_->is_update)
+      BeginStatement(trigger_type::kUpdate, node_.conflict_assignments.column_indexes);
+    input_->Open();
+  }
 
   bool Next() override {
     while (input_->Next()) {
@@ -150,6 +163,7 @@ class InsertOperator final : public ModifyOperator {
       for (size_t index = 0; index < assignments.values.size(); ++index) {
         row_[assignments.column_indexes[index]] = state_.Evaluate(assignments.values[index], arena_);
       }
+      if (!GetWriter().FireBeforeInsert(row_)) continue;
       if (is_batched_) {
         GetWriter().InsertBatched(row_, ++row_number_);
       } else if (on_conflict_ == nullptr) {
@@ -189,7 +203,12 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
   UpdateOrDeleteOperator(ExecutionState& state, const ModifyNode& node)
       : ModifyOperator(state, node), input_(state, node, node.locks) {}
 
-  void Open() override { input_.Open(); }
+  void Open() override {
+    BeginStatement(
+        node_.modification->kind == ModificationKind::kUpdate ? trigger_type::kUpdate : trigger_type::kDelete,
+        node_.assignments.column_indexes);
+    input_.Open();
+  }
 
   bool Next() override {
     do {
@@ -210,8 +229,7 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
 
   bool DeleteRow() {
     if (IsLockedVersionObsolete(input_.GetKey(0))) return false;
-    GetWriter().Delete(input_.GetKey(0), input_.GetRow(0));
-    return true;
+    return GetWriter().Delete(input_.GetKey(0), input_.GetRow(0));
   }
 
   // Whether the statement would also update the row, without an error, if the commits that its reply has to

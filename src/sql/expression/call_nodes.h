@@ -18,7 +18,8 @@ struct CallSignature {
 
   // Requires that no argument is NULL if the function is strict.
   Value Call(EvaluationState& state, const Value* arguments) const {
-    return function->scalar({state.functions, *state.arena, argument_types, result_type, function}, arguments);
+    return function->scalar({state.functions, *state.arena, argument_types, result_type, function},
+                            arguments);
   }
   Value CallBinary(EvaluationState& state, Value left, Value right) const {
     if (function->is_strict && (left.IsNull() || right.IsNull())) return Value::Null();

@@ -58,6 +58,7 @@ using SetFunction = RowGenerator* (*)(const FunctionCall& call, const Value* arg
 struct OutputColumn {
   std::string_view name;
   Oid type;  // kAnyElement stands for ResolvedFunction::element_type.
+  int32_t typmod = -1;
 };
 
 // The executor implements kWindow functions, by name.

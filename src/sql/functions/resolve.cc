@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "sql/functions/cast.h"
+#include "sql/functions/routine_signature.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -26,6 +27,7 @@ bool IsImplicitlyCastable(Oid source, Oid target) {
 }
 
 Oid GetDeclaredType(const Function& function, size_t index) {
+  if (function.routine != nullptr) return function.routine->argument_types[index];
   return function.argument_types[std::min<size_t>(index, function.argument_count - 1)];
 }
 
@@ -115,8 +117,9 @@ ResolvedFunction Instantiate(const Function& function, std::span<const Oid> type
 
 const Function* FindExactMatch(const Candidates& candidates, std::span<const Oid> types) {
   for (const Function* function : candidates) {
-    if (!function->is_variadic && std::equal(types.begin(), types.end(), function->argument_types.begin()))
-      return function;
+    const Oid* declared_types = function->routine != nullptr ? function->routine->argument_types.data()
+                                                             : function->argument_types.data();
+    if (!function->is_variadic && std::equal(types.begin(), types.end(), declared_types)) return function;
   }
   return nullptr;
 }
@@ -224,13 +227,26 @@ Oid SelectCommonType(std::span<const Oid> types, Oid& conflict) {
 
 }  // namespace
 
+Oid SubstitutePolymorphicType(Oid type, std::span<const Oid> declared_types,
+                              std::span<const Oid> argument_types) {
+  if (!IsPolymorphicType(type)) return type;
+  const RoutineSignature signature{.argument_types = declared_types};
+  return Substitute(type,
+                    MatchArguments({.routine = &signature}, argument_types).value_or(PolymorphicTypes()));
+}
+
 ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> argument_types,
-                                 TypeContext* context) {
+                                 TypeContext* context, std::span<const Function* const> routines,
+                                 bool includes_builtins) {
   if (argument_types.size() > kMaxArgumentCount) {
     ThrowError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
                kMaxArgumentCount);
   }
-  Candidates candidates = FindCandidates(name, argument_types.size());
+  Candidates candidates = includes_builtins ? FindCandidates(name, argument_types.size()) : Candidates();
+  for (const Function* routine : routines) {
+    if (FindExactMatch(candidates, routine->routine->argument_types) == nullptr)
+      candidates.push_back(routine);
+  }
   SelectCandidates(candidates, argument_types);
   if (candidates.size() == 1) return Instantiate(*candidates[0], argument_types);
   if (ContainsWord(kUnsupportedFunctions, name)) ThrowNotSupported(fmt::format("function {}", name));

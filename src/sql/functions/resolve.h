@@ -24,8 +24,15 @@ struct ResolvedFunction {
 // These throw 42883 if nothing matches and 42725 if the call is ambiguous. `context` only names enums in
 // those errors. The parser's names for SQL syntax resolve too: "~~", "like_escape", "btrim", "extract",
 // "timezone".
+// `routines` are user-defined candidates with one parameter for each argument. Of candidates with the same
+// types, only the first counts.
 ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> argument_types,
-                                 TypeContext* context = nullptr);
+                                 TypeContext* context = nullptr,
+                                 std::span<const Function* const> routines = {},
+                                 bool includes_builtins = true);
+// What `type` stands for in a resolved call whose parameters have `declared_types`.
+Oid SubstitutePolymorphicType(Oid type, std::span<const Oid> declared_types,
+                              std::span<const Oid> argument_types);
 // `left` is oid::kInvalid for a prefix operator.
 ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, TypeContext* context = nullptr);
 

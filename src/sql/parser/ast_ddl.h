@@ -171,6 +171,7 @@ struct AlterTableAction {
     kSetOptions,          // `options`.
     kResetOptions,        // `options`.
     kSetReplicaIdentity,  // `replica_identity`; `name` is the index of USING INDEX.
+    kSetTriggerMode,      // `name`, which is empty for ALL and USER; `trigger_mode`.
     // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, CLUSTER ON, SET LOGGED.
     // `name` is the column, if it has one.
     kStorageHint,
@@ -181,6 +182,7 @@ struct AlterTableAction {
   bool is_cascade = false;
   Identity identity = Identity::kNone;
   char replica_identity = 0;  // As in pg_class.relreplident.
+  char trigger_mode = 'O';    // As in pg_trigger.tgenabled.
   ColumnDefinition* column = nullptr;
   Constraint* constraint = nullptr;
   Expression* expression = nullptr;

@@ -63,6 +63,7 @@ struct CallOptions {
   std::span<SortKey> order_by;
   Expression* filter = nullptr;
   Window* over = nullptr;
+  bool is_procedure = false;  // The call is that of a CALL statement, and has none of the above.
 };
 
 enum class ExpressionKind : uint8_t {

@@ -46,6 +46,13 @@ enum class StatementKind : uint8_t {
   kComment,
   kVacuum,
   kReindex,
+  // See ast_routine.h.
+  kCreateRoutine,
+  kAlterRoutine,
+  kDo,
+  kCall,
+  kCreateTrigger,
+  kAlterTrigger,
 };
 
 struct Statement {

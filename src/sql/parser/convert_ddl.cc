@@ -336,6 +336,17 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
       action.constraint = arena_.New<ast::Constraint>(ConvertConstraint(CastNode<Constraint>(raw.def)));
       action.name = action.constraint->name;
       return with_kind(raw.subtype == AT_AddConstraint ? Kind::kAddConstraint : Kind::kAlterConstraint);
+    case AT_EnableTrig:
+    case AT_EnableTrigAll:
+    case AT_EnableTrigUser:
+      return {.kind = Kind::kSetTriggerMode, .name = CopyString(raw.name)};
+    case AT_EnableAlwaysTrig:
+      return {.kind = Kind::kSetTriggerMode, .name = CopyString(raw.name), .trigger_mode = 'A'};
+    case AT_EnableReplicaTrig:
+      return {.kind = Kind::kSetTriggerMode, .name = CopyString(raw.name), .trigger_mode = 'R'};
+    case AT_DisableTrig:
+    case AT_DisableTrigUser:
+      return {.kind = Kind::kSetTriggerMode, .name = CopyString(raw.name), .trigger_mode = 'D'};
     case AT_ChangeOwner:
       action.name = CopyString(raw.newowner->rolename);
       return with_kind(Kind::kSetOwner);
@@ -371,7 +382,7 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
       RefuseFeature("TABLESPACE");
     default:
       if (raw.subtype >= AT_EnableTrig && raw.subtype <= AT_DisableRule) {
-        RefuseFeature("enabling or disabling a trigger or rule");
+        RefuseFeature("DISABLE TRIGGER ALL (use DISABLE TRIGGER USER), or enabling or disabling a rule");
       }
       if (raw.subtype >= AT_EnableRowSecurity && raw.subtype <= AT_NoForceRowSecurity) {
         RefuseFeature("row-level security");

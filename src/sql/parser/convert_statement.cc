@@ -16,11 +16,6 @@ struct FeatureName {
 
 constexpr FeatureName kUnsupportedStatements[] = {
     {T_MergeStmt, "MERGE"},
-    {T_DoStmt, "DO (PL/pgSQL)"},
-    {T_CallStmt, "CALL"},
-    {T_CreateFunctionStmt, "CREATE FUNCTION or PROCEDURE (PL/pgSQL and SQL routines)"},
-    {T_AlterFunctionStmt, "ALTER FUNCTION"},
-    {T_CreateTrigStmt, "CREATE TRIGGER"},
     {T_CreateEventTrigStmt, "CREATE EVENT TRIGGER"},
     {T_CreateExtensionStmt, "CREATE EXTENSION"},
     {T_AlterExtensionStmt, "ALTER EXTENSION"},
@@ -109,24 +104,26 @@ bool ast::GetBooleanOption(const Option& option) {
   ThrowError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.name);
 }
 
+ast::Option Converter::ConvertOption(const DefElem* raw) {
+  ast::Option option{.name = CopyString(raw->defname),
+                     .has_value = raw->arg != nullptr,
+                     .location = GetLocation(raw->location)};
+  if (raw->defnamespace != nullptr)
+    option.name = arena_.Copy(fmt::format("{}.{}", raw->defnamespace, option.name));
+  if (raw->arg == nullptr) return option;
+  if (IsA(raw->arg, List)) {
+    option.names = ConvertNames(&CastNode<List>(raw->arg));
+  } else if (IsA(raw->arg, TypeName)) {
+    option.type = arena_.New<ast::TypeName>(ConvertTypeName(CastNode<TypeName>(raw->arg)));
+    option.value = option.type->name.name;
+  } else {
+    option.value = arena_.Copy(FormatScalar(raw->arg));
+  }
+  return option;
+}
+
 std::span<ast::Option> Converter::ConvertOptions(const List* list) {
-  return ConvertList<DefElem>(list, [&](const DefElem* raw) {
-    ast::Option option{.name = CopyString(raw->defname),
-                       .has_value = raw->arg != nullptr,
-                       .location = GetLocation(raw->location)};
-    if (raw->defnamespace != nullptr)
-      option.name = arena_.Copy(fmt::format("{}.{}", raw->defnamespace, option.name));
-    if (raw->arg == nullptr) return option;
-    if (IsA(raw->arg, List)) {
-      option.names = ConvertNames(&CastNode<List>(raw->arg));
-    } else if (IsA(raw->arg, TypeName)) {
-      option.type = arena_.New<ast::TypeName>(ConvertTypeName(CastNode<TypeName>(raw->arg)));
-      option.value = option.type->name.name;
-    } else {
-      option.value = arena_.Copy(FormatScalar(raw->arg));
-    }
-    return option;
-  });
+  return ConvertList<DefElem>(list, [&](const DefElem* raw) { return ConvertOption(raw); });
 }
 
 ast::Statement* Converter::ConvertQueryStatement(const Node* node) {
@@ -359,6 +356,7 @@ ast::Statement* Converter::ConvertStatement(const Node* node) {
     default:
       break;
   }
+  if (ast::Statement* statement = ConvertRoutineStatement(node)) return statement;
   if (ast::Statement* statement = ConvertSchemaChange(node)) return statement;
   for (const FeatureName& feature : kUnsupportedStatements) {
     if (feature.tag == nodeTag(node)) RefuseFeature(feature.name);

@@ -6,7 +6,7 @@
 
 #include "common/error.h"
 #include "memory/arena.h"
-#include "sql/parser/ast_ddl.h"
+#include "sql/parser/ast_routine.h"
 #include "sql/parser/deparser.h"
 // PostgreSQL's headers come last.
 #include "sql/parser/raw_tree.h"
@@ -113,7 +113,18 @@ class Converter {
   ast::Statement* ConvertCursorStatement(const Node* node);
   std::string_view ConvertSettingValue(const Node* node);
   std::string_view ConvertSettingName(const char* name);
+  ast::Option ConvertOption(const DefElem* raw);
   std::span<ast::Option> ConvertOptions(const List* list);
+
+  // convert_routine.cc. ConvertRoutineStatement returns null for any other statement.
+  ast::Statement* ConvertRoutineStatement(const Node* node);
+  ast::Statement* ConvertCreateRoutine(const CreateFunctionStmt& raw);
+  ast::Statement* ConvertCreateTrigger(const CreateTrigStmt& raw);
+  ast::Statement* ConvertObjectAction(ObjectType type, ast::ObjectAction action, const Node* object,
+                                      const char* value, const DropStmt* drop = nullptr);
+  ast::RoutineType ConvertRoutineType(const TypeName& raw);
+  std::span<ast::RoutineParameter> ConvertRoutineParameters(const List* list);
+  ast::RoutineAttributes ConvertRoutineAttributes(const List* list);
 
   // convert_ddl.cc. ConvertSchemaChange returns null for any other statement.
   ast::Statement* ConvertSchemaChange(const Node* node);

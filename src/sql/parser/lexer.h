@@ -31,6 +31,7 @@ class Lexer {
 
   // Skips white space and comments.
   Token ReadToken();
+  std::string_view GetRemainingText() const { return {position_, end_}; }
 
  private:
   char Peek(int distance = 0) const { return distance < end_ - position_ ? position_[distance] : '\0'; }

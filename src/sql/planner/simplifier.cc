@@ -34,6 +34,8 @@ bool IsFoldable(const BoundExpression& expression) {
   for (const BoundExpression* argument : expression.arguments) {
     if (argument->kind != ExpressionKind::kConstant) return false;
   }
+  // A recursive routine would be planned again while it is being planned.
+  if (expression.function != nullptr && expression.function->routine != nullptr) return false;
   if (expression.kind != ExpressionKind::kCast) return IsImmutable(expression.function);
   const std::optional<Cast> cast =
       FindCast(expression.arguments[0]->type, expression.type, CastContext::kExplicit);

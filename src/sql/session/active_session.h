@@ -31,6 +31,7 @@ struct Script {
   size_t next_index = 0;
 };
 
+class RoutineCall;
 struct ActiveSessionSlot;
 
 struct ActiveSession {
@@ -39,9 +40,11 @@ struct ActiveSession {
   explicit ActiveSession(SessionData& session_data) : data(session_data), context(*this), block(*this) {}
 
   bool IsLockHolder() const { return block.HasRunStatement() || data.engine_state.HasSessionLocks(); }
-  // True after BEGIN, in a query string of several statements, and after the first statement of a pipeline.
+  // True after BEGIN, in a query string of several statements, after the first statement of a pipeline, and
+  // in a routine.
   bool IsInTransactionBlock() const {
-    return block.IsExplicit() || block.HasRunStatement() || (script && script->statements.size() > 1);
+    return block.IsExplicit() || block.HasRunStatement() || routine_call != nullptr ||
+           (script && script->statements.size() > 1);
   }
 
   void SendNotice(const Error& notice);
@@ -71,7 +74,8 @@ struct ActiveSession {
 
   // The statement that has started and not ended.
   Portal* running_portal = nullptr;
-  uint64_t row_limit = 0;  // Of its Execute message. Zero: none.
+  RoutineCall* routine_call = nullptr;  // The innermost one that it is running.
+  uint64_t row_limit = 0;               // Of its Execute message. Zero: none.
   uint64_t sent_row_count = 0;
   uint32_t last_statement_id = 0;
   bool is_statement_time_used = false;  // The next statement needs a new statement_start_us.

@@ -118,7 +118,8 @@ Portal& GetCursor(ActiveSession& session, std::string_view name) {
 
 Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch) {
   Portal& cursor = GetCursor(session, fetch.syntax->As<ast::FetchStatement>().name);
-  if (cursor.state == Portal::State::kReady && cursor.prepared != nullptr && cursor.prepared->returns_rows) {
+  if (cursor.state == Portal::State::kReady && cursor.prepared != nullptr && cursor.prepared->returns_rows &&
+      cursor.syntax == nullptr) {
     // A portal of the extended protocol that has not been executed yet.
     BeginEngineStatement(session, cursor, {.is_rerunnable = false});
     OpenCursor(session, cursor, AcquirePreparedPlan(session, *cursor.prepared));

@@ -49,15 +49,19 @@ Workspace& Portal::GetWorkspace(bool is_lock_holder) {
 void Portal::ReleaseExecution() {
   copy_in.reset();
   copy_out.reset();
-  if (workspace == nullptr) return;
+  if (workspace != nullptr) ReleaseWorkspace(workspace_pool, std::exchange(workspace, nullptr));
+}
+
+void ReleaseWorkspace(ObjectPool<Workspace>& pool, ObjectPool<Workspace>::Entry* workspace) {
   workspace->execution.reset();
   workspace->arena.Reset();
+  workspace->scratch_arena.Reset();
   workspace->is_scanned = false;
   if (workspace->scanned.key.capacity() > kMaxRetainedKeyBytes ||
       workspace->scanned.literals.capacity() > kMaxRetainedLiteralCount) {
     const ScannedStatement discarded = std::move(workspace->scanned);
   }
-  workspace_pool.Release(std::exchange(workspace, nullptr));
+  pool.Release(workspace);
 }
 
 const Value* StepPortal(Portal& portal, bool is_backward) {

@@ -21,13 +21,19 @@ namespace tusker::sql {
 
 // The large part of a running query. A portal that waits for a lock does not hold one.
 struct Workspace {
-  explicit Workspace(memory::Accountant& accountant) : arena(accountant, memory::Consumer::kOperators) {}
+  explicit Workspace(memory::Accountant& accountant)
+      : arena(accountant, memory::Consumer::kOperators),
+        scratch_arena(accountant, memory::Consumer::kOperators) {}
 
-  memory::Arena arena;  // Parameters made from literals, or from the arguments of EXECUTE.
+  memory::Arena arena;          // Parameters made from literals, or from the arguments of EXECUTE.
+  memory::Arena scratch_arena;  // Only a RoutineCall uses it.
   ScannedStatement scanned;
   bool is_scanned = false;
   std::optional<Execution> execution;
 };
+
+// Empties the workspace and returns it to the pool.
+void ReleaseWorkspace(ObjectPool<Workspace>& pool, ObjectPool<Workspace>::Entry* workspace);
 
 // Rows that are kept: those of SHOW and EXPLAIN, and of cursors that scroll or outlive their transaction.
 class StoredRows {

@@ -174,7 +174,9 @@ Progress RunPortal(ActiveSession& session) {
 }
 
 void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::StatementOptions options) {
-  if (portal.statement.IsOpen()) return;
+  // The portal of a routine's statement runs in a NestedStatement.
+  if (portal.statement.IsOpen() || (session.routine_call != nullptr && &portal != session.running_portal))
+    return;
   TransactionScope& scope = session.block.GetScope();
   options.lock_timeout_ns = session.data.settings->lock_timeout_ns;
   options.is_in_transaction_block = session.block.IsExplicit();
@@ -207,6 +209,8 @@ void StartExecution(ActiveSession& session, Portal& portal, std::shared_ptr<cons
 }
 
 BindOptions GetInnerBindOptions(const Portal& portal) {
+  if (portal.prepared != nullptr && portal.prepared->variables != nullptr)
+    return {.variables = portal.prepared->variables};
   if (portal.prepared == nullptr || portal.prepared->parameter_types.empty()) return {};
   return {.allows_parameters = true, .parameter_types = portal.prepared->parameter_types};
 }

@@ -16,6 +16,10 @@
 
 namespace tusker::sql {
 
+namespace plpgsql {
+struct Program;
+}  // namespace plpgsql
+
 std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement);
 
 // A plan with what a session needs to run it. Immutable.
@@ -67,6 +71,10 @@ class PreparedStatement {
   std::vector<ResultColumn> columns;  // kQuery.
   memory::Arena arena;
   const ast::Statement* syntax = nullptr;  // kUtility. In `arena`.
+  // Set for a statement of a routine, which has no description: its columns are those of its current plan.
+  const StatementVariables* variables = nullptr;
+  const plpgsql::Program* program =
+      nullptr;  // Set if this entry of the cache is a compiled routine. In `arena`.
 
   // The newest catalog version against which the description above is known to hold.
   std::atomic<uint64_t> described_version{0};

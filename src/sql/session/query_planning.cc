@@ -6,6 +6,7 @@
 #include "sql/parser/ast_ddl.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
+#include "sql/session/routines/routine_statements.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -58,6 +59,8 @@ const ast::Query* FindInnerQuery(const ast::Statement& statement) {
       return statement.As<ast::DeclareCursorStatement>().query;
     case ast::StatementKind::kCreateTableAs:
       return statement.As<ast::CreateTableAsStatement>().query;
+    case ast::StatementKind::kCall:
+      return statement.As<ast::CallStatement>().query;
     case ast::StatementKind::kExplain:
       return FindInnerQuery(*statement.As<ast::ExplainStatement>().statement);
     default:
@@ -87,6 +90,10 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
   for (const Type type : bound->parameter_types) prepared.parameter_types.push_back(type.oid);
   prepared.described_version = bind.context.catalog->GetVersion();
   prepared.is_private = bound->has_session_constants;
+  if (bound->procedure != nullptr) {
+    prepared.columns = DescribeRowFields(bound->procedure->routine->result_fields);
+    prepared.returns_rows = !prepared.columns.empty();
+  }
   if (statements[0]->kind != ast::StatementKind::kQuery) return;
   prepared.kind = PreparedStatement::Kind::kQuery;
   prepared.returns_rows = bound->query->modification == nullptr || bound->query->modification->has_returning;
@@ -128,6 +135,8 @@ std::shared_ptr<const CachedPlan> ParseAndBuildPlan(ActiveSession& session, std:
   memory::Arena arena(accountant, memory::Consumer::kParser);
   const auto statements = ParseStatements(text, arena, &accountant);
   if (statements.size() != 1) ThrowError(sqlstate::kSyntaxError, "syntax error: expected one statement");
+  if (statements[0]->kind == ast::StatementKind::kCall && options.variables != nullptr)
+    return BuildPlan(session, *FindInnerQuery(*statements[0]), options);
   if (statements[0]->kind != ast::StatementKind::kQuery) return nullptr;
   return BuildPlan(session, *statements[0]->As<ast::QueryStatement>().query, options);
 }
@@ -215,7 +224,7 @@ std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, 
 }
 
 std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement) {
-  if (statement.search_path != session.data.settings->search_path) {
+  if (statement.variables == nullptr && statement.search_path != session.data.settings->search_path) {
     const auto sibling = PrepareStatement(session, statement.text, statement.parameter_types);
     std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *sibling);
     RequireSameColumns(statement, *plan);
@@ -226,8 +235,10 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
   std::shared_ptr<const CachedPlan> plan = FindValidPlan(session, statement, {});
   if (plan != nullptr) return plan;
   plan = ParseAndBuildPlan(session, statement.text,
-                           {.allows_parameters = true, .parameter_types = statement.parameter_types});
-  RequireSameColumns(statement, *plan);
+                           {.allows_parameters = statement.variables == nullptr,
+                            .parameter_types = statement.parameter_types,
+                            .variables = statement.variables});
+  if (statement.variables == nullptr) RequireSameColumns(statement, *plan);
   if (!plan->is_for_one_snapshot &&
       (statement.is_private || !plan->plan.GetStatement().has_session_constants)) {
     statement.StorePlan(plan, {});

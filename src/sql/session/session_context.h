@@ -31,6 +31,11 @@ class SessionContext final : public CatalogFunctionContext {
   std::optional<std::string> FindSetting(std::string_view name) override;
   void SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) override;
 
+  // In routines/routine_functions.cc.
+  Value CallRoutine(const FunctionCall& call, const Value* arguments) override;
+  RowGenerator* OpenRoutine(const FunctionCall& call, const Value* arguments) override;
+  Value CallTrigger(const TriggerCall& call, memory::Arena& arena) override;
+
   int64_t AdvanceSequence(Oid sequence) override;
   int64_t GetCurrentSequenceValue(Oid sequence) override;
   int64_t GetLastSequenceValue() override;

@@ -7,6 +7,7 @@
 #include "sql/functions/function.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/routines/routine_call.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/array.h"
 #include "transaction/engine.h"
@@ -222,7 +223,13 @@ Value TerminateBackendAndWait(const FunctionCall& call, const Value* arguments) 
   return Value::FromBool(false);
 }
 
+Value GetTriggerDepth(const FunctionCall& call, const Value* /*arguments*/) {
+  const RoutineCall* routine = static_cast<SessionContext&>(call.context).GetSession().routine_call;
+  return Value::FromInteger(routine != nullptr ? routine->GetTriggerDepth() : 0);
+}
+
 constexpr Function kFunctions[] = {
+    DefineScalar("pg_trigger_depth", {}, oid::kInt4, GetTriggerDepth).Stable(),
     DefineScalar("pg_blocking_pids", {oid::kInt4}, oid::kInt4Array, GetBlockingPids).Volatile(),
     DefineScalar("pg_cancel_backend", {oid::kInt4}, oid::kBool, CancelBackend).Volatile(),
     DefineScalar("pg_terminate_backend", {oid::kInt4}, oid::kBool, TerminateBackend).Volatile(),

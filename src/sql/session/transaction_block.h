@@ -75,6 +75,12 @@ class TransactionBlock {
   // Like Fail, but rolls back all of the transaction.
   void FailWithSavepoints();
 
+  // A savepoint without a name, for a block with exception handlers. They end in reverse order, with or
+  // without a rollback.
+  void BeginSubtransaction() { CreateSavepoint(""); }
+  void RollbackSubtransaction() { RestoreSavepoint(savepoints_.back()); }
+  void EndSubtransaction() { savepoints_.pop_back(); }
+
  private:
   struct SettingsState {
     SettingsPointer current;

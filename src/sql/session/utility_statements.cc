@@ -7,6 +7,7 @@
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/routines/routine_statements.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
@@ -21,7 +22,8 @@ class SchemaChangeSession final : public DdlSession {
   SchemaChangeSession(ActiveSession& session, Portal& portal) : session_(session), portal_(portal) {}
 
   Parameters GetParameters() const override {
-    return {GetInnerBindOptions(portal_).parameter_types, portal_.parameters};
+    return {GetInnerBindOptions(portal_).parameter_types, portal_.parameters,
+            GetInnerBindOptions(portal_).variables};
   }
   bool IsInTransactionBlock() const override { return session_.IsInTransactionBlock(); }
   void SendNotice(Error notice) override { session_.SendNotice(notice); }
@@ -317,6 +319,10 @@ void StartUtilityStatement(ActiveSession& session, Portal& portal) {
     case Kind::kListen:
       if (statement.As<ast::ListenStatement>().action == ast::ListenStatement::Action::kUnlisten) return;
       ThrowNotSupported(statement.command_tag);
+    case Kind::kDo:
+      return ExecuteDo(session, portal);
+    case Kind::kCall:
+      return StartCall(session, portal);
     case Kind::kCheckpoint:
       return;  // Every acknowledged commit is already durable.
     case Kind::kCopy:

@@ -1,4 +1,5 @@
 // pg_depend, by which pg_dump orders objects, and pg_description.
+#include "sql/binder/routine_uses.h"
 #include "sql/catalog/expression_references.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
@@ -29,6 +30,7 @@ void AddDependency(SystemScan& scan, ObjectAddress dependent, ObjectAddress refe
 
 void AddExpressionDependencies(SystemScan& scan, ObjectAddress dependent, std::string_view text) {
   for (const Oid oid : FindReferences(scan.catalog, text).object_oids) {
+    if (scan.catalog.FindRoutine(oid) != nullptr) continue;  // Only binding tells which overload it is.
     AddDependency(scan, dependent, {scan.catalog.FindEnum(oid) != nullptr ? kPgTypeOid : kPgClassOid, oid},
                   kNormal);
   }
@@ -96,7 +98,38 @@ void AddSequenceDependency(SystemScan& scan, const Table& sequence) {
                 scan.catalog.IsIdentitySequence(sequence) ? kInternal : kAutomatic);
 }
 
+ObjectAddress GetAddress(const RoutineUse& use) {
+  switch (use.kind) {
+    case RoutineUse::Kind::kView:
+      return {kPgRewriteOid, GetRuleOid(use.table->oid)};
+    case RoutineUse::Kind::kConstraint:
+      return {kPgConstraintOid, use.table->constraints[use.index].oid};
+    case RoutineUse::Kind::kIndex:
+      return {kPgClassOid, use.table->indexes[use.index].oid};
+    case RoutineUse::Kind::kTrigger:
+      return {kPgTriggerOid, use.table->triggers[use.index].oid};
+    default:
+      return {kPgAttrdefOid, use.table->columns[use.index].default_oid};
+  }
+}
+
+void AddRoutineDependencies(SystemScan& scan, const Routine& routine) {
+  const ObjectAddress address{kPgProcOid, routine.oid};
+  AddDependency(scan, address, {kPgNamespaceOid, routine.schema_oid}, kNormal);
+  const auto add_type = [&](RoutineType type) {
+    if (type.table_oid != 0) AddDependency(scan, address, {kPgClassOid, type.table_oid}, kNormal);
+    if (type.oid >= kFirstUserObjectOid) AddDependency(scan, address, {kPgTypeOid, type.oid}, kNormal);
+  };
+  add_type(routine.result_type);
+  for (const RoutineParameter& parameter : routine.parameters) add_type(parameter.type);
+  const BindContext context{
+      scan.context.catalog.GetListedSnapshot(), {}, scan.context.functions, &scan.context.accountant};
+  for (const RoutineUse& use : FindRoutineUses(routine, context))
+    AddDependency(scan, GetAddress(use), address, kNormal);
+}
+
 void ProduceDependencies(SystemScan& scan) {
+  for (const auto& [oid, routine] : scan.catalog.GetRoutines()) AddRoutineDependencies(scan, *routine);
   for (const auto& [oid, type] : scan.catalog.GetEnums()) {
     AddDependency(scan, {kPgTypeOid, oid}, {kPgNamespaceOid, type->schema_oid}, kNormal);
     AddDependency(scan, {kPgTypeOid, GetArrayType(oid)}, {kPgTypeOid, oid}, kInternal);
@@ -121,11 +154,13 @@ void ProduceDescriptions(SystemScan& scan) {
   };
   for (const auto& [oid, schema] : scan.catalog.GetSchemas()) add({kPgNamespaceOid, oid}, schema->comment);
   for (const auto& [oid, type] : scan.catalog.GetEnums()) add({kPgTypeOid, oid}, type->comment);
+  for (const auto& [oid, routine] : scan.catalog.GetRoutines()) add({kPgProcOid, oid}, routine->comment);
   scan.VisitTables([&](const Table& table) {
     add({kPgClassOid, table.oid}, table.comment);
     int number = 0;
     for (const Column& column : table.columns) add({kPgClassOid, table.oid, ++number}, column.comment);
     for (const Index& index : table.indexes) add({kPgClassOid, index.oid}, index.comment);
+    for (const Trigger& trigger : table.triggers) add({kPgTriggerOid, trigger.oid}, trigger.comment);
     for (const Constraint& constraint : table.constraints)
       add({kPgConstraintOid, constraint.oid}, constraint.comment);
   });

@@ -22,8 +22,8 @@ int64_t CountConstraints(const Table& table, ConstraintKind kind) {
 }
 
 // PostgreSQL implements foreign keys as triggers, and psql lists them only for tables that have some.
-bool HasForeignKeys(const SystemScan& scan, const Table& table) {
-  return CountConstraints(table, ConstraintKind::kForeignKey) > 0 ||
+bool HasTriggers(const SystemScan& scan, const Table& table) {
+  return !table.triggers.empty() || CountConstraints(table, ConstraintKind::kForeignKey) > 0 ||
          !scan.catalog.GetReferences(table.oid).empty();
 }
 
@@ -47,7 +47,7 @@ void ProduceClasses(SystemScan& scan) {
                      {"relnatts", table.columns.size()},
                      {"relchecks", CountConstraints(table, ConstraintKind::kCheck)},
                      {"relhasrules", kind == 'v'},
-                     {"relhastriggers", HasForeignKeys(scan, table)},
+                     {"relhastriggers", HasTriggers(scan, table)},
                      {"relispopulated", true},
                      {"relreplident", table.kind == TableKind::kTable ? table.replica_identity : 'n'},
                      {"reloptions", scan.MakeTextArray(table.storage_options)}});
@@ -247,7 +247,7 @@ void ProduceTableList(SystemScan& scan) {
                      {"tablename", table.name},
                      {"tableowner", scan.owner_name},
                      {"hasindexes", !table.indexes.empty()},
-                     {"hastriggers", HasForeignKeys(scan, table)}});
+                     {"hastriggers", HasTriggers(scan, table)}});
       },
       /*includes_system=*/true);
 }

@@ -1,5 +1,6 @@
 #include "sql/system/system_catalog.h"
 
+#include "sql/system/routine_definitions.h"
 #include "sql/system/system_functions.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
@@ -9,7 +10,7 @@ namespace {
 
 VirtualRowProducer FindProducer(const TableLayout& layout) {
   for (const std::span<const SystemProducer> producers :
-       {GetRelationProducers(), GetDatabaseProducers(), GetDependencyProducers(),
+       {GetRelationProducers(), GetDatabaseProducers(), GetDependencyProducers(), GetRoutineProducers(),
         GetInformationSchemaProducers()}) {
     for (const SystemProducer& producer : producers) {
       if (producer.table_name != layout.name) continue;
@@ -43,6 +44,7 @@ void RegisterSystemCatalog(Catalog& catalog) {
   RegisterTables(catalog, kInformationSchemaOid, GetInformationSchemaLayouts());
   catalog.GetVirtualTables().SetSequenceRowProducer(ProduceSequenceRow);
   RegisterFunctions(GetSystemFunctions());
+  RegisterFunctions(GetRoutineDefinitionFunctions());
 }
 
 }  // namespace tusker::sql

@@ -6,6 +6,7 @@
 #include "page/page.h"
 #include "sql/catalog/object_names.h"
 #include "sql/system/definitions.h"
+#include "sql/system/routine_definitions.h"
 #include "sql/types/array.h"
 #include "sql/types/format.h"
 #include "transaction/transaction.h"
@@ -127,6 +128,9 @@ Value GetObjectDescription(const FunctionCall& call, const Value* arguments) {
   if (const EnumType* type = catalog.FindEnum(oid); type != nullptr && type->oid == oid) {
     return describe("pg_type", type->comment);
   }
+  if (const Routine* routine = catalog.FindRoutine(oid)) return describe("pg_proc", routine->comment);
+  if (const Trigger* trigger = FindTrigger(catalog, oid).second)
+    return describe("pg_trigger", trigger->comment);
   const Constraint* constraint = FindConstraint(catalog, oid).second;
   return constraint == nullptr ? Value() : describe("pg_constraint", constraint->comment);
 }
@@ -268,17 +272,10 @@ constexpr Function kFunctions[] = {
     Define("pg_get_partition_constraintdef", {kOid}, kText, ReturnNull),
     Define("pg_get_ruledef", {kOid}, kText, ReturnNull),
     Define("pg_get_ruledef", {kOid, kBool}, kText, ReturnNull),
-    Define("pg_get_triggerdef", {kOid}, kText, ReturnNull),
-    Define("pg_get_triggerdef", {kOid, kBool}, kText, ReturnNull),
     Define("pg_get_statisticsobjdef", {kOid}, kText, ReturnNull),
     Define("pg_get_statisticsobjdef_columns", {kOid}, kText, ReturnNull),
-    Define("pg_get_function_arguments", {kOid}, kText, ReturnNull),
-    Define("pg_get_function_identity_arguments", {kOid}, kText, ReturnNull),
-    Define("pg_get_function_result", {kOid}, kText, ReturnNull),
-    Define("pg_get_functiondef", {kOid}, kText, ReturnNull),
     Define("pg_table_is_visible", {kOid}, kBool, IsRelationVisible),
     Define("pg_type_is_visible", {kOid}, kBool, IsTypeVisible),
-    Define("pg_function_is_visible", {kOid}, kBool, ReturnNull),
     Define("pg_collation_is_visible", {kOid}, kBool, ReturnTrue),
     Define("pg_relation_is_publishable", {kRegclass}, kBool, ReturnTrue),
     Define("obj_description", {kOid}, kText, GetObjectDescription),

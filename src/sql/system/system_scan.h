@@ -70,6 +70,7 @@ struct SystemProducer {
 std::span<const SystemProducer> GetRelationProducers();
 std::span<const SystemProducer> GetDatabaseProducers();
 std::span<const SystemProducer> GetDependencyProducers();
+std::span<const SystemProducer> GetRoutineProducers();
 std::span<const SystemProducer> GetInformationSchemaProducers();
 
 inline Value MakeIntegerOrNull(std::optional<int64_t> integer) {

@@ -22,7 +22,9 @@ inline constexpr Oid kPgAttrdefOid = 2604;
 inline constexpr Oid kPgClassOid = 1259;
 inline constexpr Oid kPgConstraintOid = 2606;
 inline constexpr Oid kPgNamespaceOid = 2615;
+inline constexpr Oid kPgProcOid = 1255;
 inline constexpr Oid kPgRewriteOid = 2618;
+inline constexpr Oid kPgTriggerOid = 2620;
 inline constexpr Oid kPgTypeOid = 1247;
 
 inline constexpr Oid kHeapAccessMethodOid = 2;

@@ -136,6 +136,7 @@ class EventHandler {
     RowWriter writer;
     writer.Open(context_, *child_, &queue);
     if (is_delete && action == ReferentialAction::kCascade) {
+      writer.BeginStatement({trigger_type::kDelete});
       LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kUpdate,
                     [&](std::string_view key, transaction::RowView row) {
                       writer.Delete(key, row);
@@ -146,6 +147,7 @@ class EventHandler {
     const std::vector<int>& columns = is_delete && !constraint_->on_delete_columns.empty()
                                           ? constraint_->on_delete_columns
                                           : constraint_->columns;
+    writer.BeginStatement({trigger_type::kUpdate, columns});
     std::vector<Value> new_row(child_->columns.size());
     memory::Arena arena(context_.accountant, memory::Consumer::kOperators);
     LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kNoKeyUpdate,
@@ -216,6 +218,12 @@ void ConstraintEventQueue::Process(ExecutionContext& context) {
   while (const std::unique_ptr<RecordQueue> records = std::move(records_)) {
     records->VisitRecords([&](std::string_view record) { EventHandler(context, record).Run(*this); });
   }
+  if (triggers_ != nullptr) triggers_->Finish();
+}
+
+TriggerRunner& ConstraintEventQueue::GetTriggerRunner(ExecutionContext& context) {
+  if (triggers_ == nullptr) triggers_ = std::make_unique<TriggerRunner>(context);
+  return *triggers_;
 }
 
 void CheckDeferredConstraints(ExecutionContext& context) {

@@ -8,6 +8,7 @@
 
 #include "sql/catalog/descriptors.h"
 #include "sql/table/record_queue.h"
+#include "sql/table/trigger_runner.h"
 
 namespace tusker::sql {
 
@@ -38,16 +39,21 @@ void DeferEvent(ExecutionContext& context, const ConstraintEvent& event);
 // The events of one statement. It allocates nothing while it is empty.
 class ConstraintEventQueue {
  public:
-  bool IsEmpty() const { return records_ == nullptr; }
+  bool IsEmpty() const { return records_ == nullptr && triggers_ == nullptr; }
+  TriggerRunner& GetTriggerRunner(ExecutionContext& context);
   void Add(ExecutionContext& context, const ConstraintEvent& event);
-  void Clear() { records_ = nullptr; }
+  void Clear() {
+    records_ = nullptr;
+    triggers_ = nullptr;
+  }
 
   // Runs the actions and checks, and those that they cause in turn. Hands the checks of deferred constraints
-  // to the transaction.
+  // to the transaction. Then fires the AFTER triggers.
   void Process(ExecutionContext& context);
 
  private:
   std::unique_ptr<RecordQueue> records_;
+  std::unique_ptr<TriggerRunner> triggers_;
 };
 
 }  // namespace tusker::sql

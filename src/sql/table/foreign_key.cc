@@ -156,7 +156,7 @@ void ParentLookup::Close() {
 
 bool ParentLookup::LockParent(KeyValues values) {
   EncodeKeyPrefix(*index_, constraint_->referenced_columns, values, key_);
-  if (key_ == found_key_) return true;
+  if (key_ == found_key_ && !transaction_->HasNestedWrites()) return true;  // A trigger may have deleted it.
   if (key_.size() > kMaxKeyBytes) return false;
   const transaction::RowLockOptions options{.mode = RowLockMode::kKeyShare,
                                             .view = GetLockView(*transaction_)};

@@ -30,6 +30,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   context_ = &context;
   program_ = &WriteProgram::Get(context, table);
   events_ = events != nullptr ? events : &own_events_;
+  triggers_ = table.triggers.empty() ? nullptr : &events_->GetTriggerRunner(context);
   row_ids_.Reset();
   failed_row_number_.reset();
   old_values_.resize(table.columns.size());
@@ -142,6 +143,9 @@ void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_
 
 void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   if (loader_ == nullptr) {
+    // A routine that has run a query for the first row must see the earlier rows when it runs for a later
+    // one.
+    if (context_->transaction.HasNestedStatements()) return Insert(row);
     std::vector<transaction::TreeId> trees = {program_->table.tree_id};
     for (const IndexProgram& index : program_->secondary_indexes) trees.push_back(index.index->tree_id);
     loader_ = std::make_unique<TreeLoader>(*context_, trees, TreeLoader::Tagging::kTagged,
@@ -278,6 +282,7 @@ void RowWriter::CompleteUpdatedRow(RowView old_row, std::span<Value> new_row,
 
 bool RowWriter::CheckIsolatedUpdate(RowView old_row, std::span<Value> new_row,
                                     std::span<const int> assigned_columns) {
+  if (triggers_ != nullptr) return false;
   CompleteUpdatedRow(old_row, new_row, assigned_columns);
   return std::none_of(program_->indexes.begin(), program_->indexes.end(),
                       [&](const IndexProgram& index) { return IsAnyChanged(index.input_columns); }) &&
@@ -285,11 +290,34 @@ bool RowWriter::CheckIsolatedUpdate(RowView old_row, std::span<Value> new_row,
                       [&](const Constraint* key) { return IsAnyChanged(key->columns); });
 }
 
-void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> new_row,
+bool RowWriter::FireBeforeUpdate(const TriggerEvent& event, RowView old_row, std::span<Value> new_row) {
+  program_->DecodeRow(old_row, old_values_);
+  for (int column = 0; column < std::ssize(new_row); ++column) {
+    if (std::ranges::count(event.assigned_columns, column) == 0) new_row[column] = old_values_[column];
+  }
+  return triggers_->FireBeforeRow(*program_, event, old_values_, new_row);
+}
+
+// A trigger, or a function in a constraint, may have changed the locked row. Writing from `old_row` would
+// then leave wrong index entries.
+void RowWriter::RequireCurrentVersion(std::string_view key, RowView old_row) {
+  if (!context_->transaction.HasNestedWrites()) return;
+  transaction::RowBuffer current;
+  if (!context_->transaction.Get(program_->table.tree_id, key, current, {.view = ReadView::kLatest}) ||
+      current.GetRow().GetBytes() != old_row.GetBytes()) {
+    ThrowTriggeredDataChange();
+  }
+}
+
+bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> new_row,
                        std::span<const int> assigned_columns) {
   transaction::Transaction& transaction = context_->transaction;
   const transaction::TreeId tree = program_->table.tree_id;
-  CompleteUpdatedRow(old_row, new_row, assigned_columns);
+  const TriggerEvent event{trigger_type::kUpdate, assigned_columns};
+  if (triggers_ != nullptr && !FireBeforeUpdate(event, old_row, new_row)) return false;
+  CompleteUpdatedRow(old_row, new_row,
+                     triggers_ != nullptr ? program_->trigger_assigned_columns : assigned_columns);
+  RequireCurrentVersion(key, old_row);
   // A column that stays missing does not look changed to a transaction that wants to advance its snapshot.
   size_t column_count = new_row.size();
   while (column_count > old_row.GetColumnCount() && is_changed_[column_count - 1] == 0) --column_count;
@@ -324,6 +352,8 @@ void RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   for (size_t index = 0; index < program_->foreign_keys.size(); ++index) {
     if (IsAnyChanged(program_->foreign_keys[index]->columns)) CheckParent(index, new_row);
   }
+  if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, event, old_values_, new_row);
+  return true;
 }
 
 void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
@@ -341,12 +371,17 @@ void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
     ThrowUniqueViolation(*context_, program_->table, index, new_row);
 }
 
-void RowWriter::Delete(std::string_view key, RowView old_row) {
+bool RowWriter::Delete(std::string_view key, RowView old_row) {
   arena_.Reset();
   program_->DecodeRow(old_row, old_values_);
+  if (triggers_ != nullptr && !triggers_->FireBeforeRow(*program_, {trigger_type::kDelete}, old_values_, {}))
+    return false;
+  RequireCurrentVersion(key, old_row);
   context_->transaction.Delete(program_->table.tree_id, key);
   EraseEntries(program_->secondary_indexes, key, old_values_);
   QueueParentEvents({});
+  if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, {trigger_type::kDelete}, old_values_, {});
+  return true;
 }
 
 void RowWriter::CheckInsertedRow(std::span<const Value> row) {
@@ -354,6 +389,7 @@ void RowWriter::CheckInsertedRow(std::span<const Value> row) {
     if (index.deferrable_key != nullptr) QueueKeyCheck(index, row);
   }
   for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
+  if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, {trigger_type::kInsert}, {}, row);
 }
 
 void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> row) {

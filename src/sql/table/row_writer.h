@@ -23,16 +23,22 @@ class RowWriter {
   // Never parks or throws. Returns false if the buffers have grown too large to keep.
   bool Close();
 
+  void BeginStatement(const TriggerEvent& event) {
+    if (triggers_ != nullptr) triggers_->BeginStatement(*program_, event);
+  }
+  bool FireBeforeInsert(std::span<Value> row) {
+    return triggers_ == nullptr || triggers_->FireBeforeRow(*program_, {trigger_type::kInsert}, {}, row);
+  }
   void Insert(std::span<Value> row);
   void InsertBatched(std::span<Value> row, int64_t row_number);
   std::optional<int64_t> GetFailedRowNumber() const { return failed_row_number_; }
   bool InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters);
   std::optional<transaction::Entry> LockConflictingRow();
-  void Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
+  bool Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
               std::span<const int> assigned_columns);
   bool CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
                            std::span<const int> assigned_columns);
-  void Delete(std::string_view key, transaction::RowView old_row);
+  bool Delete(std::string_view key, transaction::RowView old_row);
   void Finish();
 
  private:
@@ -40,6 +46,8 @@ class RowWriter {
   void CompleteRow(std::span<Value> row);
   void CompleteUpdatedRow(transaction::RowView old_row, std::span<Value> new_row,
                           std::span<const int> assigned_columns);
+  bool FireBeforeUpdate(const TriggerEvent& event, transaction::RowView old_row, std::span<Value> new_row);
+  void RequireCurrentVersion(std::string_view key, transaction::RowView old_row);
   void EncodeRow(std::span<const Value> row);
   void PrepareKey(std::span<const Value> row);
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
@@ -85,6 +93,7 @@ class RowWriter {
   std::vector<std::string> deferred_keys_;    // Likewise: the key of this statement's last deferred check.
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;
+  TriggerRunner* triggers_ = nullptr;  // That of events_. Null if the table has no trigger.
 };
 
 }  // namespace tusker::sql

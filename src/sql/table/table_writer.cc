@@ -35,6 +35,12 @@ TableWriter::~TableWriter() {
   if (idle_writers.size() < kMaxIdleWriterCount) idle_writers.push_back(std::move(writer_));
 }
 
+void TableWriter::BeginStatement(uint8_t event, std::span<const int> assigned_columns) {
+  writer_->BeginStatement({event, assigned_columns});
+}
+
+bool TableWriter::FireBeforeInsert(std::span<Value> row) { return writer_->FireBeforeInsert(row); }
+
 void TableWriter::Insert(std::span<Value> row) { writer_->Insert(row); }
 
 void TableWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
@@ -49,9 +55,9 @@ bool TableWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const 
 
 std::optional<transaction::Entry> TableWriter::LockConflictingRow() { return writer_->LockConflictingRow(); }
 
-void TableWriter::Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
+bool TableWriter::Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
                          std::span<const int> assigned_columns) {
-  writer_->Update(key, old_row, new_row, assigned_columns);
+  return writer_->Update(key, old_row, new_row, assigned_columns);
 }
 
 bool TableWriter::CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
@@ -59,8 +65,8 @@ bool TableWriter::CheckIsolatedUpdate(transaction::RowView old_row, std::span<Va
   return writer_->CheckIsolatedUpdate(old_row, new_row, assigned_columns);
 }
 
-void TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
-  writer_->Delete(key, old_row);
+bool TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
+  return writer_->Delete(key, old_row);
 }
 
 void TableWriter::Finish() { writer_->Finish(); }

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/parser/routine_kinds.h"
 #include "sql/types/value.h"
 #include "transaction/transaction.h"
 
@@ -24,6 +25,14 @@ class TableWriter {
  public:
   TableWriter(ExecutionContext& context, const Table& table);
   ~TableWriter();
+
+  // Call it before the first change, even if none follows, for the statement triggers. `event` is a bit of
+  // trigger_type.
+  void BeginStatement(uint8_t event, std::span<const int> assigned_columns = {});
+
+  // Call it once for each row, before any of the insert methods. Returns false if a trigger cancels the
+  // insert. The values that triggers set stay valid until the next call.
+  bool FireBeforeInsert(std::span<Value> row);
 
   // Sets the generated columns of `row`, which stay valid until the next call.
   void Insert(std::span<Value> row);
@@ -44,18 +53,19 @@ class TableWriter {
 
   // `old_row` is what Transaction::LockRow returned, with at least kNoKeyUpdate. The writer takes kUpdate if
   // a unique column really changes. Only `assigned_columns` of `new_row` need to be set. The writer sets the
-  // generated ones, and may set others to their old values.
-  void Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
+  // generated ones, and may set others to their old values. Returns false if a trigger cancels the update.
+  bool Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
               std::span<const int> assigned_columns);
   // Changes nothing. Returns false if the outcome of that Update could depend on another row, through an
   // index or a foreign key. Otherwise throws what it would throw.
   bool CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
                            std::span<const int> assigned_columns);
-  // `old_row` is what Transaction::LockRow returned, with kUpdate.
-  void Delete(std::string_view key, transaction::RowView old_row);
+  // `old_row` is what Transaction::LockRow returned, with kUpdate. Returns false if a trigger cancels the
+  // delete.
+  bool Delete(std::string_view key, transaction::RowView old_row);
 
-  // Runs referential actions and the foreign key checks that had to wait for the end of the statement. Call
-  // it once, after every writer of the statement has written its last row.
+  // Runs referential actions and the foreign key checks that had to wait for the end of the statement, and
+  // then the AFTER triggers. Call it once, after every writer of the statement has written its last row.
   void Finish();
 
  private:

@@ -101,4 +101,10 @@ void ThrowUniqueViolation(ExecutionContext& context, const Table& table, const I
       DescribeIndexKey(context, table, program, row) + " already exists.");
 }
 
+void ThrowTriggeredDataChange() {
+  throw Error(sqlstate::kTriggeredDataChangeViolation,
+              "the row to be changed was already modified by a function or trigger that the statement called")
+      .WithHint("Use an AFTER trigger to change other rows of the same table.");
+}
+
 }  // namespace tusker::sql

@@ -26,4 +26,7 @@ std::string DescribeIndexKey(ExecutionContext& context, const Table& table, cons
 [[noreturn]] void ThrowUniqueViolation(ExecutionContext& context, const Table& table,
                                        const IndexProgram& program, std::span<const Value> row);
 
+// Throws 27000.
+[[noreturn]] void ThrowTriggeredDataChange();
+
 }  // namespace tusker::sql

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/error.h"
+#include "sql/binder/routine_uses.h"
 #include "sql/expression/execution_context.h"
 
 namespace tusker::sql {
@@ -32,6 +33,7 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
     const Column& column = table.columns[index];
     representations.push_back(GetRepresentation(column.type_oid));
     if (column.is_not_null) not_null_columns.push_back(index);
+    if (!table.triggers.empty()) trigger_assigned_columns.push_back(index);
     if (column.generation_expression.empty()) continue;
     const ExpressionRequest request{
         .usage = ExpressionUsage::kGenerated, .target_type = column.GetType(), .column_name = column.name};
@@ -49,6 +51,13 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
   for (const Index& index : table.indexes) indexes.push_back(CompileIndex(index, bind_context));
   if (table.GetPrimaryIndex() != nullptr) primary_index = indexes.data();
   secondary_indexes = std::span(indexes).subspan(primary_index == nullptr ? 0 : 1);
+  for (const Trigger& trigger : table.triggers) {
+    const CompiledExpression*& condition = trigger_conditions.emplace_back();
+    if (trigger.condition.empty()) continue;
+    condition = CompileExpression(*BindExpression(trigger.condition, TriggerRowVariables(table).MakeRequest(),
+                                                  bind_context, *statement_),
+                                  statement_->arena);
+  }
   statement_->catalog = nullptr;  // The snapshot owns the table, which owns this program.
 }
 

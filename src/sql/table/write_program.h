@@ -94,6 +94,9 @@ class WriteProgram : public DerivedState::Base {
   const IndexProgram* primary_index = nullptr;
   std::span<const IndexProgram> secondary_indexes;
   std::vector<const Constraint*> foreign_keys;
+  // Parallel to Table::triggers. Null without WHEN. The parameters are OLD and NEW.
+  std::vector<const CompiledExpression*> trigger_conditions;
+  std::vector<int> trigger_assigned_columns;  // Every column, if the table has a trigger.
 
  private:
   const CompiledExpression* Compile(std::string_view text, ExpressionRequest request,

@@ -1,0 +1,235 @@
+// Calls of user-defined functions and procedures.
+#include <algorithm>
+
+#include "sql/binder/routine_binder.h"
+#include "sql/catalog/catalog_function_context.h"
+#include "sql/parser/parser.h"
+#include "sql/types/record.h"
+
+namespace tusker::sql {
+namespace {
+
+// Only a session has a catalog with routines.
+Value CallRoutine(const FunctionCall& call, const Value* arguments) {
+  return static_cast<CatalogFunctionContext&>(call.context).CallRoutine(call, arguments);
+}
+
+RowGenerator* OpenRoutine(const FunctionCall& call, const Value* arguments) {
+  return static_cast<CatalogFunctionContext&>(call.context).OpenRoutine(call, arguments);
+}
+
+// A procedure may end the transaction, so it runs after the plan that computes its arguments.
+Value PackArguments(const FunctionCall& call, const Value* arguments) {
+  const std::span<RecordField> fields = call.arena.NewArray<RecordField>(call.argument_types.size());
+  for (size_t index = 0; index < fields.size(); ++index)
+    fields[index] = {"", call.argument_types[index].oid, arguments[index]};
+  return MakeRecord(fields, call.arena);
+}
+
+bool IsNamed(const ast::Expression* argument) {
+  return argument->kind == ast::ExpressionKind::kNamedArgument;
+}
+
+}  // namespace
+
+struct RoutineBinder::Candidate {
+  const Routine* routine;
+  std::vector<size_t> parameter_indexes;  // One for each argument of the call.
+  Function* function;
+  RoutineSignature* signature;
+};
+
+// Assigns the call's arguments to parameters, by position and by name.
+std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(const Routine& routine,
+                                                                      const ast::Expression& syntax,
+                                                                      std::span<const Oid> argument_types) {
+  const std::vector<RoutineParameter>& parameters = routine.parameters;
+  std::vector<size_t> passed;  // CALL also lists the output parameters.
+  for (size_t index = 0; index < parameters.size(); ++index) {
+    if (routine.is_procedure || IsInputMode(parameters[index].mode)) passed.push_back(index);
+  }
+  const bool is_variadic = !passed.empty() && parameters[passed.back()].mode == ParameterMode::kVariadic;
+  if (syntax.variadic_position != 0 && (!is_variadic || syntax.variadic_position != passed.size()))
+    return std::nullopt;
+  std::vector<size_t> indexes;
+  const std::span<Oid> types = arena_.NewArray<Oid>(argument_types.size());
+  for (size_t position = 0; position < types.size(); ++position) {
+    const ast::Expression* argument = syntax.arguments[position];
+    auto match = passed.begin() + static_cast<int>(std::min(position, passed.size() - (is_variadic ? 1 : 0)));
+    if (IsNamed(argument)) {
+      match = std::find_if(passed.begin(), passed.end(), [&](size_t index) {
+        return parameters[index].name == argument->text &&
+               parameters[index].mode != ParameterMode::kVariadic &&
+               std::count(indexes.begin(), indexes.end(), index) == 0;
+      });
+    }
+    if (match == passed.end()) return std::nullopt;
+    indexes.push_back(*match);
+    const Oid type = parameters[*match].type.oid;
+    types[position] = parameters[*match].mode != ParameterMode::kVariadic ? type
+                      : type == oid::kAnyArray                            ? oid::kAnyElement
+                      : type == oid::kAnyCompatibleArray                  ? oid::kAnyCompatible
+                                                                          : GetElementType(type);
+  }
+  for (const size_t index : passed) {
+    if (parameters[index].default_expression.empty() &&
+        std::count(indexes.begin(), indexes.end(), index) == 0)
+      return std::nullopt;
+  }
+  auto* signature = arena_.New<RoutineSignature>(RoutineSignature{routine.oid, types});
+  // The call itself checks STRICT, which may change while a table's compiled expressions stay in use.
+  auto* function = arena_.New<Function>(Function{.name = arena_.Copy(routine.name),
+                                                 .result_type = routine.result_type.oid,
+                                                 .argument_count = static_cast<uint8_t>(types.size()),
+                                                 .volatility = routine.volatility,
+                                                 .is_strict = false,
+                                                 .scalar = routine.is_procedure ? PackArguments : CallRoutine,
+                                                 .open_set = OpenRoutine,
+                                                 .routine = signature});
+  return Candidate{&routine, std::move(indexes), function, signature};
+}
+
+std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, const ResolvedFunction& resolved,
+                                                     const ast::FromItem* from_item) {
+  std::vector<RowField> fields;
+  if (routine.result_type.table_oid != 0) {
+    fields = GetRowFields(*binder_.context_.catalog->FindTable(routine.result_type.table_oid));
+  } else if (routine.result_type.oid == oid::kRecord) {
+    for (const RoutineParameter& parameter : routine.parameters) {
+      if (!IsOutputMode(parameter.mode)) continue;
+      const std::string name =
+          parameter.name.empty() ? fmt::format("column{}", fields.size() + 1) : parameter.name;
+      fields.push_back({arena_.Copy(name), SubstitutePolymorphicType(
+                                               parameter.type.oid, resolved.function->routine->argument_types,
+                                               resolved.argument_types)});
+    }
+    if (fields.size() == 1 && !routine.is_procedure) fields.clear();  // That parameter is itself the record.
+  }
+  if (from_item == nullptr) return fields;
+  const bool needs_declarations = resolved.result_type == oid::kRecord && fields.empty();
+  if (needs_declarations == from_item->column_declarations.empty()) {
+    ThrowError(sqlstate::kSyntaxError, "a column definition list is {} for functions returning \"record\"",
+               needs_declarations ? "required" : "only allowed");
+  }
+  for (const ast::ColumnDeclaration& column : from_item->column_declarations)
+    fields.push_back({column.name, BindTypeName(column.type, binder_.context_)});
+  return fields;
+}
+
+// The result has one argument for each input parameter, in their order.
+RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candidate,
+                                                         ResolvedFunction resolved,
+                                                         std::span<BoundExpression* const> written_arguments,
+                                                         const ast::FromItem* from_item) {
+  const Routine& routine = *candidate.routine;
+  std::vector<BoundExpression*> arguments;
+  std::vector<int> output_indexes;
+  std::string_view output_name;
+  for (size_t index = 0; index < routine.parameters.size(); ++index) {
+    const RoutineParameter& parameter = routine.parameters[index];
+    std::vector<BoundExpression*> values;
+    int argument_index = -1;
+    for (size_t position = 0; position < written_arguments.size(); ++position) {
+      if (candidate.parameter_indexes[position] != index) continue;
+      values.push_back(written_arguments[position]);
+      argument_index = static_cast<int>(position);
+    }
+    if (IsOutputMode(parameter.mode)) {
+      output_indexes.push_back(argument_index);
+      output_name = parameter.name;
+    }
+    if (!IsInputMode(parameter.mode)) continue;
+    const Oid type = SubstitutePolymorphicType(parameter.type.oid, candidate.signature->argument_types,
+                                               resolved.argument_types);
+    if (values.empty()) {
+      const ScopedAssignment search_path(binder_.context_.search_path, SearchPath());
+      const ast::Expression& value =
+          *ParseExpression(parameter.default_expression, binder_.syntax_arena_, binder_.context_.accountant);
+      arguments.push_back(
+          binder_.BindStandalone(value, {.usage = ExpressionUsage::kDefault, .target_type = type}));
+    } else if (parameter.mode == ParameterMode::kVariadic) {
+      arguments.push_back(MakeExpression(arena_, ExpressionKind::kArray, type, values));
+    } else {
+      arguments.push_back(values[0]);
+    }
+  }
+  const RowShape fields = CopyRowShape(GetResultFields(routine, resolved, from_item), arena_);
+  candidate.signature->result_fields = fields;
+  candidate.signature->output_argument_indexes = binder_.CopyArray(output_indexes);
+  if (routine.returns_set || from_item != nullptr) {
+    std::vector<OutputColumn> columns;
+    for (const RowField& field : fields) columns.push_back({field.name, field.type.oid, field.type.typmod});
+    if (columns.empty() && !output_name.empty())
+      columns.push_back({arena_.Copy(output_name), resolved.result_type});
+    candidate.function->kind = FunctionKind::kSetReturning;
+    candidate.function->output_columns = binder_.CopyArray(columns);
+  }
+  return {std::move(resolved), std::move(arguments)};
+}
+
+std::vector<const Routine*> RoutineBinder::FindCalledRoutines(const ast::Expression& syntax) const {
+  if (syntax.kind != ast::ExpressionKind::kCall) return {};
+  const ast::NameList names = syntax.names;
+  return FindRoutines(*binder_.context_.catalog, names.size() > 1 ? names[names.size() - 2] : "",
+                      names.back(), binder_.context_.search_path);
+}
+
+std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast::Expression& syntax,
+                                                                      const ast::FromItem* from_item) {
+  const std::vector<const Routine*> routines = FindCalledRoutines(syntax);
+  const bool is_procedure_call =
+      syntax.kind == ast::ExpressionKind::kCall && syntax.call != nullptr && syntax.call->is_procedure;
+  if (routines.empty() && !is_procedure_call) return std::nullopt;
+  if (!std::is_partitioned(syntax.arguments.begin(), syntax.arguments.end(), std::not_fn(IsNamed)))
+    ThrowAt(syntax.location, sqlstate::kSyntaxError, "positional argument cannot follow named argument");
+  std::vector<BoundExpression*> arguments;
+  std::vector<Oid> types;
+  for (const ast::Expression* argument : syntax.arguments) {
+    arguments.push_back(binder_.Bind(IsNamed(argument) ? *argument->arguments[0] : *argument));
+    types.push_back(arguments.back()->type.oid);
+  }
+
+  std::vector<Candidate> candidates;
+  std::vector<const Function*> functions;
+  for (const Routine* routine : routines) {
+    std::optional<Candidate> candidate = MatchArguments(*routine, syntax, types);
+    const auto hides_candidate = [&](const Candidate& earlier) {
+      return earlier.routine->schema_oid != routine->schema_oid &&
+             std::ranges::equal(earlier.signature->argument_types, candidate->signature->argument_types);
+    };
+    if (!candidate || std::any_of(candidates.begin(), candidates.end(), hides_candidate)) continue;
+    functions.push_back(candidate->function);
+    candidates.push_back(std::move(*candidate));
+  }
+  const std::string_view name = syntax.names.back();
+  const bool includes_builtins =
+      syntax.names.size() == 1 && (types.empty() || !IsNamed(syntax.arguments.back()));
+  ResolvedFunction resolved = RunAtLocation(syntax.location, [&] {
+    return ResolveFunction(name, types, &binder_.context_.functions, functions, includes_builtins);
+  });
+  for (size_t index = 0; index < arguments.size(); ++index)
+    arguments[index] =
+        binder_.AcceptAnyType(binder_.Convert(arguments[index], resolved.argument_types[index]));
+
+  const RoutineSignature* signature = resolved.function->routine;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return signature == nullptr ||
+           !std::ranges::equal(candidate.signature->argument_types, signature->argument_types);
+  });
+  if (candidates.size() > 1)
+    ThrowAt(syntax.location, sqlstate::kAmbiguousFunction, "function {} is not unique for these arguments",
+            name);
+  if (is_procedure_call != (!candidates.empty() && candidates[0].routine->is_procedure)) {
+    ThrowAt(syntax.location, sqlstate::kWrongObjectType, "{} is {}a procedure", name,
+            is_procedure_call ? "not " : "");
+  }
+  if (candidates.empty()) return ResolvedCall{std::move(resolved), std::move(arguments)};
+  if (resolved.result_type == oid::kTrigger)
+    ThrowAt(syntax.location, sqlstate::kFeatureNotSupported,
+            "trigger functions can only be called as triggers");
+  binder_.statement_.routine_calls.push_back({signature->oid, syntax.location});
+  if (is_procedure_call) binder_.statement_.procedure = resolved.function;
+  return BindCandidate(candidates[0], std::move(resolved), arguments, from_item);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,84 @@
+// References to the variables of the routine that runs the statement.
+#include "sql/binder/routine_binder.h"
+
+namespace tusker::sql {
+
+// The queries of views and the expressions of tables have a root scope of their own.
+bool RoutineBinder::AreVariablesVisible() const {
+  const Scope* root = binder_.scope_;
+  while (root->parent != nullptr) root = root->parent;
+  return root->depth == 0;
+}
+
+BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string_view name, int location) {
+  const std::span<const StatementVariable> variables = binder_.options_.variables->variables;
+  for (uint32_t index = 0; index < variables.size(); ++index) {
+    if (variables[index].label != label || variables[index].name != name) continue;
+    BoundExpression* parameter = binder_.MakeNode(ExpressionKind::kParameter, variables[index].type, {});
+    parameter->index = index;
+    parameter->location = location;
+    return parameter;
+  }
+  return nullptr;
+}
+
+bool RoutineBinder::IsColumn(const ast::Expression& syntax) {
+  const ast::NameList names = syntax.names;
+  if (syntax.kind == ast::ExpressionKind::kColumn && names.size() > 1) {
+    const VisibleRelation* relation = binder_.FindRelation(names.first(names.size() - 1), syntax.location);
+    return relation != nullptr &&
+           binder_.FindColumnInRelation(*relation, names.back(), syntax.location) != nullptr;
+  }
+  for (const Scope* scope = binder_.scope_; scope != nullptr && syntax.kind == ast::ExpressionKind::kColumn;
+       scope = scope->parent) {
+    if (binder_.FindColumnInScope(*scope, names[0], syntax.location) != nullptr) return true;
+  }
+  return binder_.FindRelation(names, syntax.location) != nullptr;
+}
+
+BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
+  if (binder_.options_.variables == nullptr || !AreVariablesVisible()) return nullptr;
+  const int location = syntax.location;
+  if (syntax.kind == ast::ExpressionKind::kParameter)
+    return FindVariable("", fmt::format("${}", syntax.integer), location);
+  const ast::NameList names = syntax.names;
+  if (names.empty()) return nullptr;
+  BoundExpression* variable = names.size() > 1 ? FindVariable(names[0], names[1], location) : nullptr;
+  const ast::NameList field_names = names.subspan(variable != nullptr ? 2 : 1);
+  if (variable == nullptr) variable = FindVariable("", names[0], location);
+  const bool needs_fields = !field_names.empty() || syntax.kind == ast::ExpressionKind::kStar;
+  if (variable == nullptr || field_names.size() > 1 || (needs_fields && variable->type.oid != oid::kRecord))
+    return nullptr;
+
+  const VariableConflict conflict = binder_.options_.variables->conflict;
+  if (conflict != VariableConflict::kUseVariable && IsColumn(syntax)) {
+    if (conflict == VariableConflict::kUseColumn) return nullptr;
+    throw Error(sqlstate::kAmbiguousColumn, fmt::format("column reference \"{}\" is ambiguous", names.back()))
+        .WithDetail("Both a PL/pgSQL variable and a table column have this name.");
+  }
+  if (!needs_fields) return variable;
+  const std::string_view record_name = names[names.size() - field_names.size() - 1];
+  const BoundExpression* shape = FindRecordShape(*variable);
+  if (shape == nullptr)
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", record_name);
+  if (field_names.empty()) return variable;
+  for (size_t index = 0; index < shape->arguments.size(); ++index) {
+    if (shape->field_names[index] == field_names[0]) return binder_.MakeField(variable, *shape, index);
+  }
+  ThrowError(sqlstate::kUndefinedColumn, "record \"{}\" has no field \"{}\"", record_name, field_names[0]);
+}
+
+const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& expression) {
+  RowShape fields;
+  if (expression.kind == ExpressionKind::kParameter && binder_.options_.variables != nullptr) {
+    fields = binder_.options_.variables->variables[expression.index].fields;
+  } else if (expression.kind == ExpressionKind::kFunction && expression.function->routine != nullptr) {
+    fields = expression.function->routine->result_fields;
+  }
+  std::vector<BoundOutput> outputs;
+  for (const RowField& field : fields)
+    outputs.push_back({arena_.Copy(field.name), MakeConstant(arena_, field.type, {})});
+  return outputs.empty() ? nullptr : binder_.MakeRow(outputs);
+}
+
+}  // namespace tusker::sql

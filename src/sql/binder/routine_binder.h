@@ -1,0 +1,53 @@
+// The parts of the binder that concern user-defined routines: their calls and their variables. Internal.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/binder/variables.h"
+#include "sql/catalog/routine.h"
+
+namespace tusker::sql {
+
+// Has no state of its own.
+class RoutineBinder {
+ public:
+  using ResolvedCall = StatementBinder::ResolvedCall;
+
+  explicit RoutineBinder(StatementBinder& binder) : binder_(binder), arena_(binder.arena_) {}
+
+  // bind_routine_call.cc
+
+  // Returns nothing, and binds nothing, if no user-defined routine has the call's name. Otherwise the result
+  // may still be a built-in function. In `from_item`, a routine is a set-returning function in any case.
+  std::optional<ResolvedCall> ResolveCall(const ast::Expression& syntax,
+                                          const ast::FromItem* from_item = nullptr);
+  std::vector<const Routine*> FindCalledRoutines(const ast::Expression& syntax) const;
+
+  // bind_variable.cc
+
+  // For a kColumn, kStar or kParameter. Returns null if it does not mean a variable.
+  BoundExpression* BindVariable(const ast::Expression& syntax);
+  // A kRow with the fields of a record variable or of a routine's result, or null.
+  const BoundExpression* FindRecordShape(const BoundExpression& expression);
+
+ private:
+  struct Candidate;
+
+  std::optional<Candidate> MatchArguments(const Routine& routine, const ast::Expression& syntax,
+                                          std::span<const Oid> argument_types);
+  ResolvedCall BindCandidate(const Candidate& candidate, ResolvedFunction resolved,
+                             std::span<BoundExpression* const> written_arguments,
+                             const ast::FromItem* from_item);
+  std::vector<RowField> GetResultFields(const Routine& routine, const ResolvedFunction& resolved,
+                                        const ast::FromItem* from_item);
+  bool AreVariablesVisible() const;
+  bool IsColumn(const ast::Expression& syntax);
+  BoundExpression* FindVariable(std::string_view label, std::string_view name, int location);
+
+  StatementBinder& binder_;
+  memory::Arena& arena_;
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,27 @@
+// The parameters and variables of a routine, as one of its statements sees them.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "sql/functions/routine_signature.h"
+
+namespace tusker::sql {
+
+struct StatementVariable {
+  std::string_view label;  // Not empty if the statement writes label.name.
+  std::string_view name;   // An identifier, or "$1".
+  Type type;
+  RowShape fields;  // Of a record. Empty if nothing has been assigned to it.
+};
+
+// What a name means that is both a variable and a column.
+enum class VariableConflict : uint8_t { kError, kUseVariable, kUseColumn };
+
+// Variable i becomes parameter i of the bound statement.
+struct StatementVariables {
+  std::span<const StatementVariable> variables;
+  VariableConflict conflict = VariableConflict::kError;
+};
+
+}  // namespace tusker::sql

@@ -1,0 +1,83 @@
+// The descriptor of a function or procedure. The rules at the top of descriptors.h apply.
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sql/catalog/catalog_snapshot.h"
+#include "sql/functions/function.h"
+#include "sql/functions/routine_signature.h"
+#include "sql/parser/routine_kinds.h"
+
+namespace tusker::sql {
+
+// A table's row type is record, with the table.
+struct RoutineType {
+  Oid oid = oid::kVoid;
+  Oid table_oid = 0;
+  TUSKER_FIELDS(oid, table_oid)
+
+  bool operator==(const RoutineType&) const = default;
+};
+
+struct RoutineParameter {
+  std::string name;
+  RoutineType type;
+  ParameterMode mode = ParameterMode::kIn;
+  std::string default_expression;
+  TUSKER_FIELDS(name, type, mode, default_expression)
+};
+
+enum class RoutineLanguage : uint8_t { kSql, kPlpgsql };
+
+struct Routine {
+  static constexpr double kDefaultCost = 100;
+  static constexpr double kDefaultRowCount = 1000;  // Of a set.
+
+  Oid oid = 0;
+  Oid schema_oid = 0;
+  std::string name;
+  Oid owner_oid = kOwnerRoleOid;
+  bool is_procedure = false;
+  RoutineLanguage language = RoutineLanguage::kPlpgsql;
+  std::vector<RoutineParameter> parameters;
+  RoutineType result_type;  // Record with several output parameters, or with any for a procedure.
+  bool returns_set = false;
+  std::string body;
+  Volatility volatility = Volatility::kVolatile;
+  bool is_strict = false;
+  bool is_security_definer = false;
+  std::vector<std::pair<std::string, std::string>> settings;  // They apply while it runs.
+  // These four have no effect.
+  bool is_leakproof = false;
+  char parallel_safety = 'u';
+  double cost = kDefaultCost;
+  double row_count = 0;
+  std::string comment;
+  TUSKER_FIELDS(oid, schema_oid, name, owner_oid, is_procedure, language, parameters, result_type,
+                returns_set, body, volatility, is_strict, is_security_definer, settings, is_leakproof,
+                parallel_safety, cost, row_count, comment)
+
+  std::vector<RoutineType> GetInputTypes() const;
+  // Whether a parameter or the result has the enum, an array of it, or the row type of the table.
+  bool UsesType(Oid object_oid) const;
+  size_t EstimateMemoryBytes() const;
+};
+
+// The columns that are not dropped. The names point into `table`.
+std::vector<RowField> GetRowFields(const Table& table);
+
+// The routines that a possibly qualified name can mean, in the order of the search path.
+std::vector<const Routine*> FindRoutines(const CatalogSnapshot& catalog, std::string_view schema_name,
+                                         std::string_view name, SearchPath search_path);
+
+// Whether its unqualified name and its input types find the routine.
+bool IsRoutineVisible(const CatalogSnapshot& catalog, const Routine& routine, SearchPath search_path);
+std::string FormatRoutineName(const CatalogSnapshot& catalog, const Routine& routine, SearchPath search_path);
+std::string FormatRoutineType(const CatalogSnapshot& catalog, RoutineType type, SearchPath search_path);
+// As regprocedure prints it: name(integer,text).
+std::string FormatRoutineSignature(const CatalogSnapshot& catalog, const Routine& routine,
+                                   SearchPath search_path);
+
+}  // namespace tusker::sql

@@ -1,0 +1,1 @@
+tusker_library(sql_plpgsql DEPENDS sql_executor)

@@ -1,0 +1,173 @@
+#include "sql/plpgsql/compiler.h"
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/functions/cast.h"
+#include "sql/functions/resolve.h"
+#include "sql/parser/parser.h"
+#include "sql/plpgsql/block_parser.h"
+
+namespace tusker::sql::plpgsql {
+namespace {
+
+// An offset into the body would be taken for one into the client's statement.
+template <typename Action>
+decltype(auto) RunWithoutOffset(Action action) {
+  try {
+    return action();
+  } catch (Error& error) {
+    error.query_offset = -1;
+    throw;
+  }
+}
+
+void DeclareParameters(const Routine& routine, std::span<const Type> argument_types,
+                       ProgramBuilder& builder) {
+  std::vector<Oid> declared_oids;
+  std::vector<Oid> argument_oids;
+  for (const RoutineType type : routine.GetInputTypes()) declared_oids.push_back(type.oid);
+  for (const Type type : argument_types) argument_oids.push_back(type.oid);
+  std::vector<Slot> input_slots;
+  std::vector<Slot> output_slots;
+  int position = 0;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    const bool is_input = IsInputMode(parameter.mode);
+    if (routine.language == RoutineLanguage::kSql && !is_input) continue;
+    const Oid table_oid = parameter.type.table_oid;
+    const Slot slot = builder.AddVariable(builder.MakeVariable(
+        parameter.name, SubstitutePolymorphicType(parameter.type.oid, declared_oids, argument_oids),
+        table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr));
+    builder.AddName(fmt::format("${}", ++position), slot);
+    if (!parameter.name.empty()) builder.AddName(parameter.name, slot);
+    if (is_input) input_slots.push_back(slot);
+    if (IsOutputMode(parameter.mode) && routine.language != RoutineLanguage::kSql)
+      output_slots.push_back(slot);
+  }
+  Program& program = builder.GetProgram();
+  program.input_slots = builder.CopyArray(input_slots);
+  program.output_slots = builder.CopyArray(output_slots);
+  program.result_type = SubstitutePolymorphicType(routine.result_type.oid, declared_oids, argument_oids);
+}
+
+void DeclareTriggerInputs(const Table* table, ProgramBuilder& builder) {
+  std::vector<Slot> slots;
+  for (const RowField& input : kTriggerInputs) {
+    slots.push_back(builder.DeclareVariable(
+        builder.MakeVariable(input.name, input.type, input.type.oid == oid::kRecord ? table : nullptr)));
+  }
+  builder.GetProgram().input_slots = builder.CopyArray(slots);
+  builder.GetProgram().result_type = oid::kRecord;
+}
+
+const Statement& CompileSqlBody(std::string_view body, ProgramBuilder& builder) {
+  const Program& program = builder.GetProgram();
+  memory::Arena syntax_arena = MakeSyntaxArena(builder.GetContext());
+  const std::span<ast::Statement*> parsed =
+      ParseStatements(body, syntax_arena, builder.GetContext().accountant);
+  std::vector<const Statement*> statements;
+  for (const ast::Statement* syntax : parsed) {
+    const bool gives_result = syntax == parsed.back() && program.result_type.oid != oid::kVoid;
+    const StatementKind kind = !gives_result         ? StatementKind::kPerform
+                               : program.returns_set ? StatementKind::kReturnQuery
+                                                     : StatementKind::kReturnFirstRow;
+    statements.push_back(builder.GetArena().New<Statement>(
+        Statement{.kind = kind, .query = {builder.MakeStatement(syntax->text)}}));
+  }
+  return *builder.GetArena().New<Statement>(Statement{.body = builder.CopyArray(statements)});
+}
+
+// The types that the last query of an SQL routine must be assignable to. Empty if any will do.
+std::vector<Type> GetExpectedColumnTypes(const Routine& routine, const CatalogSnapshot& catalog) {
+  if (routine.result_type.oid != oid::kRecord) return {routine.result_type.oid};
+  std::vector<Type> types;
+  if (routine.result_type.table_oid != 0) {
+    for (const RowField& field : GetRowFields(*catalog.FindTable(routine.result_type.table_oid)))
+      types.push_back(field.type);
+    return types;
+  }
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if (IsOutputMode(parameter.mode)) types.emplace_back(parameter.type.oid);
+  }
+  return types;
+}
+
+bool HasExpectedColumns(const BoundQuery& query, std::span<const Type> expected_types) {
+  if (query.modification != nullptr && !query.modification->has_returning) return false;
+  const std::span<const BoundOutput> outputs = query.outputs.first(query.visible_count);
+  return expected_types.empty() || (outputs.size() == 1 && outputs[0].expression->type.oid == oid::kRecord) ||
+         std::equal(outputs.begin(), outputs.end(), expected_types.begin(), expected_types.end(),
+                    [](const BoundOutput& output, Type type) {
+                      return FindCast(output.expression->type, type, CastContext::kAssignment).has_value();
+                    });
+}
+
+void ValidateSqlBody(const Routine& routine, const Program& program, const BindContext& context) {
+  std::unique_ptr<BoundStatement> last_query;
+  memory::Arena arena = MakeSyntaxArena(context);
+  for (const Statement* statement : program.block->body) {
+    arena.Reset();
+    const Fragment& fragment = *statement->query.fragment;
+    const ast::Statement& syntax = *ParseStatements(fragment.text, arena, context.accountant)[0];
+    const StatementVariables variables{fragment.variables, program.conflict};
+    last_query = syntax.kind == ast::StatementKind::kQuery
+                     ? BindQuery(*syntax.As<ast::QueryStatement>().query, context, {.variables = &variables})
+                     : nullptr;
+  }
+  if (routine.result_type.oid == oid::kVoid ||
+      (last_query != nullptr &&
+       HasExpectedColumns(*last_query->query, GetExpectedColumnTypes(routine, *context.catalog)))) {
+    return;
+  }
+  ThrowError(sqlstate::kInvalidFunctionDefinition, "return type mismatch in function declared to return {}",
+             FormatRoutineType(*context.catalog, routine.result_type, context.search_path));
+}
+
+}  // namespace
+
+const Program& CompileRoutine(const Routine& routine, std::span<const Type> argument_types,
+                              const Table* trigger_table, const BindContext& context, memory::Arena& arena) {
+  ProgramBuilder builder(routine.name, context, arena);
+  Program& program = builder.GetProgram();
+  program.is_sql = routine.language == RoutineLanguage::kSql;
+  program.description =
+      arena.Copy(program.is_sql ? fmt::format("SQL function \"{}\"", routine.name)
+                                : "PL/pgSQL function " +
+                                      FormatRoutineSignature(*context.catalog, routine, context.search_path));
+  if (program.is_sql) program.conflict = VariableConflict::kUseColumn;
+  program.returns_set = routine.returns_set;
+  program.is_strict = routine.is_strict;
+  program.is_volatile = routine.volatility == Volatility::kVolatile;
+  std::vector<std::pair<std::string_view, std::string_view>> settings;
+  for (const auto& [name, value] : routine.settings)
+    settings.emplace_back(arena.Copy(name), arena.Copy(value));
+  program.settings = builder.CopyArray(settings);
+  if (routine.result_type.oid == oid::kTrigger) {
+    DeclareTriggerInputs(trigger_table, builder);
+  } else {
+    DeclareParameters(routine, argument_types, builder);
+  }
+  return builder.Finish(RunWithoutOffset([&]() -> const Statement& {
+    return program.is_sql ? CompileSqlBody(routine.body, builder) : ParseBody(routine.body, builder);
+  }));
+}
+
+const Program& CompileAnonymousBlock(std::string_view body, const BindContext& context,
+                                     memory::Arena& arena) {
+  ProgramBuilder builder("inline_code_block", context, arena);
+  builder.GetProgram().description = "PL/pgSQL function inline_code_block";
+  return builder.Finish(RunWithoutOffset([&]() -> const Statement& { return ParseBody(body, builder); }));
+}
+
+void ValidateRoutine(const Routine& routine, const BindContext& context) {
+  std::vector<Type> argument_types;
+  for (const RoutineType type : routine.GetInputTypes()) {
+    if (IsPolymorphicType(type.oid)) return;  // Its variables have no types before a call.
+    argument_types.emplace_back(type.oid);
+  }
+  memory::Arena arena = MakeSyntaxArena(context);
+  const Program& program = CompileRoutine(routine, argument_types, nullptr, context, arena);
+  if (program.is_sql) RunWithoutOffset([&] { ValidateSqlBody(routine, program, context); });
+}
+
+}  // namespace tusker::sql::plpgsql

@@ -1,0 +1,186 @@
+#include "sql/plpgsql/frame.h"
+
+#include <algorithm>
+
+#include "sql/types/array.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql::plpgsql {
+
+Frame::Frame(const Program& program, Host& host)
+    : program_(program),
+      host_(host),
+      functions_(host.GetContext().functions),
+      arena_(host.GetVariableArena()),
+      scratch_(host.GetScratchArena()),
+      states_(arena_.NewArray<VariableState>(program.variables.size())) {
+  for (size_t slot = 0; slot < states_.size(); ++slot) {
+    states_[slot].type = program.variables[slot].type;
+    states_[slot].fields = program.variables[slot].fields;
+  }
+  SetFound(false);
+}
+
+void Frame::Initialize(Slot slot) {
+  const Variable& variable = program_.variables[slot];
+  states_[slot].fields = variable.fields;
+  states_[slot].value.Assign(Value::Null(), arena_);
+  if (variable.initializer != nullptr) Assign({slot}, Evaluate(*variable.initializer));
+}
+
+void Frame::Store(Slot slot, Value value) {
+  if (value.IsNull() && program_.variables[slot].is_not_null) {
+    ThrowError(sqlstate::kNullValueNotAllowed,
+               "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+               program_.variables[slot].name);
+  }
+  states_[slot].value.Assign(value, arena_);
+}
+
+RowShape Frame::InternShape(RowShape fields) {
+  for (const RowShape shape : shapes_) {
+    if (std::ranges::equal(shape, fields)) return shape;
+  }
+  return shapes_.emplace_back(CopyRowShape(fields, arena_));
+}
+
+void Frame::AssignRecord(Slot slot, const Row& row) {
+  const RowShape fields =
+      program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
+  const std::span<Value> values = scratch_.NewArray<Value>(fields.size());
+  for (size_t index = 0; index < std::min(fields.size(), row.fields.size()); ++index)
+    values[index] =
+        ConvertValue({row.values[index], row.fields[index].type}, fields[index].type, functions_, scratch_);
+  Store(slot, PackRecord(fields, values.data(), scratch_));
+  states_[slot].type = oid::kRecord;
+  states_[slot].fields = fields;
+}
+
+// `current` is the variable or field that `target` names. Returns its new value.
+Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedValue source) {
+  if (target.subscripts.empty()) return ConvertValue(source, current.type, functions_, scratch_);
+  const Oid element_type = GetElementType(current.type.oid);
+  if (element_type == oid::kInvalid) {
+    if (current.type.oid == oid::kJsonb) ThrowNotSupported("assignment to a subscript of jsonb");
+    ThrowError(sqlstate::kDatatypeMismatch, "cannot subscript type {}",
+               FormatTypeName(current.type, &functions_));
+  }
+  absl::InlinedVector<int64_t, kMaxArrayDimensions> subscripts;
+  for (const Fragment* expression : target.subscripts) {
+    const Value subscript = EvaluateAs(*expression, oid::kInt4);
+    if (subscript.IsNull())
+      ThrowError(sqlstate::kNullValueNotAllowed, "array subscript in assignment must not be null");
+    subscripts.push_back(subscript.GetInteger());
+  }
+  if (subscripts.size() > kMaxArrayDimensions)
+    ThrowError(sqlstate::kProgramLimitExceeded, "an array can have at most {} dimensions",
+               kMaxArrayDimensions);
+  return SetArrayElement(element_type, current.value, subscripts,
+                         ConvertValue(source, {element_type, current.type.typmod}, functions_, scratch_),
+                         scratch_);
+}
+
+void Frame::Assign(const Target& target, TypedValue source) {
+  const Variable& variable = program_.variables[target.slot];
+  VariableState& state = states_[target.slot];
+  if (!target.field.empty()) {
+    if (state.fields.empty())
+      ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", variable.name);
+    const auto field = std::find_if(state.fields.begin(), state.fields.end(), [&](const RowField& candidate) {
+      return candidate.name == target.field;
+    });
+    if (field == state.fields.end())
+      ThrowError(sqlstate::kUndefinedColumn, "record \"{}\" has no field \"{}\"", variable.name,
+                 target.field);
+    const std::span<Value> values = state.value.Get().IsNull()
+                                        ? scratch_.NewArray<Value>(state.fields.size())
+                                        : UnpackRecord(state.value.Get(), scratch_).values;
+    Value& value = values[field - state.fields.begin()];
+    value = ConvertForTarget(target, {value, field->type}, source);
+    Store(target.slot, PackRecord(state.fields, values.data(), scratch_));
+  } else if ((variable.type.oid != oid::kRecord && !variable.is_dynamic) || !target.subscripts.empty()) {
+    Store(target.slot, ConvertForTarget(target, GetVariable(target.slot), source));
+  } else if (source.type.oid == oid::kRecord && !source.value.IsNull()) {
+    AssignRecord(target.slot, UnpackRecord(source.value, scratch_));
+  } else if (variable.type.oid == oid::kRecord && !source.value.IsNull()) {
+    ThrowError(sqlstate::kDatatypeMismatch, "cannot assign a non-composite value to record variable \"{}\"",
+               variable.name);
+  } else {
+    Store(target.slot, source.value);
+    if (variable.type.oid != oid::kRecord) state.type = source.type;
+  }
+}
+
+void Frame::AssignRow(std::span<const Target> targets, const Row& row) {
+  if (targets.size() == 1 && targets[0].field.empty() &&
+      program_.variables[targets[0].slot].type.oid == oid::kRecord)
+    return AssignRecord(targets[0].slot, row);
+  for (size_t index = 0; index < targets.size(); ++index) {
+    Assign(targets[index], index < row.fields.size() ? TypedValue{row.values[index], row.fields[index].type}
+                                                     : TypedValue{Value::Null(), oid::kText});
+  }
+}
+
+std::span<const Value> Frame::GatherValues(const Fragment& fragment) {
+  const std::span<Value> values = scratch_.NewArray<Value>(fragment.slots.size());
+  for (size_t index = 0; index < values.size(); ++index)
+    values[index] = states_[fragment.slots[index]].value.Get();
+  return values;
+}
+
+TypedValue Frame::Evaluate(const Fragment& expression) {
+  if (expression.compiled != nullptr &&
+      functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version) {
+    EvaluationState state{functions_, &scratch_, nullptr, GatherValues(expression).data()};
+    return {expression.compiled->Evaluate(state), expression.compiled_type};
+  }
+  FirstRowSink sink(scratch_, 2);
+  Execute({&expression}, sink);
+  const Row& row = sink.GetRow();
+  if (row.fields.size() != 1)
+    ThrowError(sqlstate::kSyntaxError, "query returned {} columns", row.fields.size());
+  if (sink.GetRowCount() > 1) ThrowError(sqlstate::kCardinalityViolation, "query returned more than one row");
+  return {row.values[0], row.fields[0].type};
+}
+
+std::optional<std::string> Frame::EvaluateAsText(const Fragment& expression) {
+  const TypedValue result = Evaluate(expression);
+  if (result.value.IsNull()) return std::nullopt;
+  std::string text;
+  FormatText(result.type.oid, result.value, functions_, text);
+  return text;
+}
+
+StatementResult Frame::Execute(const Query& query, RowSink& sink) {
+  if (query.is_dynamic) return ExecuteDynamic(query, sink);
+  const Fragment& fragment = *query.fragment;
+  StatementRequest request{fragment.text, {fragment.variables, program_.conflict}, GatherValues(fragment)};
+  if (fragment.has_dynamic_variables) {
+    const std::span<StatementVariable> variables =
+        scratch_.NewArray<StatementVariable>(fragment.slots.size());
+    for (size_t index = 0; index < variables.size(); ++index) {
+      const VariableState& state = states_[fragment.slots[index]];
+      variables[index] = {fragment.variables[index].label, fragment.variables[index].name, state.type,
+                          state.fields};
+    }
+    request.variables.variables = variables;
+  }
+  return host_.Execute(request, sink);
+}
+
+StatementResult Frame::ExecuteDynamic(const Query& query, RowSink& sink) {
+  const Value text = EvaluateAs(*query.fragment, oid::kText);
+  if (text.IsNull()) ThrowError(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
+  const std::span<StatementVariable> variables = scratch_.NewArray<StatementVariable>(query.arguments.size());
+  const std::span<Value> values = scratch_.NewArray<Value>(variables.size());
+  for (size_t index = 0; index < variables.size(); ++index) {
+    const TypedValue argument = Evaluate(*query.arguments[index]);
+    values[index] = argument.value;
+    variables[index] = {.name = scratch_.Copy(fmt::format("${}", index + 1)), .type = argument.type};
+    if (argument.type.oid == oid::kRecord && !argument.value.IsNull())
+      variables[index].fields = UnpackRecord(argument.value, scratch_).fields;
+  }
+  return host_.Execute({text.GetBytes(), {variables}, values, /*is_dynamic=*/true}, sink);
+}
+
+}  // namespace tusker::sql::plpgsql

@@ -1,0 +1,59 @@
+// The variables of one call, and the evaluation of the SQL that uses them. Internal to this directory.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "sql/functions/owned_value.h"
+#include "sql/plpgsql/program.h"
+#include "sql/plpgsql/row_sinks.h"
+
+namespace tusker::sql::plpgsql {
+
+// A value that a method returns is valid until the scratch arena is reset or a variable is assigned.
+class Frame {
+ public:
+  Frame(const Program& program, Host& host);
+
+  memory::Arena& GetScratchArena() const { return scratch_; }
+  FunctionContext& GetFunctions() const { return functions_; }
+
+  TypedValue GetVariable(Slot slot) const { return {states_[slot].value.Get(), states_[slot].type}; }
+  void SetFound(bool is_found) { states_[kFoundSlot].value.Assign(Value::FromBool(is_found), arena_); }
+  // At the start of the variable's block.
+  void Initialize(Slot slot);
+  void Assign(const Target& target, TypedValue source);
+  // A single record takes the whole row. Targets past the row's end become NULL.
+  void AssignRow(std::span<const Target> targets, const Row& row);
+
+  TypedValue Evaluate(const Fragment& expression);
+  Value EvaluateAs(const Fragment& expression, Type type) {
+    return ConvertValue(Evaluate(expression), type, functions_, scratch_);
+  }
+  // Nothing for NULL.
+  std::optional<std::string> EvaluateAsText(const Fragment& expression);
+  StatementResult Execute(const Query& query, RowSink& sink);
+
+ private:
+  struct VariableState {
+    OwnedValue value;
+    Type type;
+    RowShape fields;  // A record that is not NULL has exactly these.
+  };
+
+  StatementResult ExecuteDynamic(const Query& query, RowSink& sink);
+  std::span<const Value> GatherValues(const Fragment& fragment);
+  void Store(Slot slot, Value value);
+  void AssignRecord(Slot slot, const Row& row);
+  Value ConvertForTarget(const Target& target, TypedValue current, TypedValue source);
+  RowShape InternShape(RowShape fields);
+
+  const Program& program_;
+  Host& host_;
+  CatalogFunctionContext& functions_;
+  memory::Arena& arena_;
+  memory::Arena& scratch_;
+  std::span<VariableState> states_;          // By slot.
+  absl::InlinedVector<RowShape, 4> shapes_;  // In arena_. A loop that alternates between shapes reuses them.
+};
+
+}  // namespace tusker::sql::plpgsql

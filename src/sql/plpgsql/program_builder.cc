@@ -1,0 +1,167 @@
+#include "sql/plpgsql/program_builder.h"
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/catalog/routine.h"
+#include "sql/parser/parser.h"
+#include "sql/plpgsql/token_stream.h"
+
+namespace tusker::sql::plpgsql {
+namespace {
+
+constexpr size_t kMaxVariableCount = 10'000;  // Lookups are linear.
+
+bool IsSingleExpression(const ast::Query& query) {
+  return query.kind == ast::QueryKind::kSelect && query.targets.size() == 1 && query.from.empty() &&
+         query.targets[0].expression->kind != ast::ExpressionKind::kStar && query.where == nullptr &&
+         query.group_by.empty() && query.having == nullptr && query.order_by.empty() &&
+         query.limit == nullptr && query.offset == nullptr;
+}
+
+}  // namespace
+
+ProgramBuilder::ProgramBuilder(std::string_view routine_name, const BindContext& context,
+                               memory::Arena& arena)
+    : context_(context),
+      arena_(arena),
+      syntax_arena_(MakeSyntaxArena(context)),
+      program_(*arena.New<Program>()),
+      expressions_(**arena.New<std::unique_ptr<BoundStatement>>(MakeExpressionStatement(nullptr, context))) {
+  program_.catalog_version = context.catalog->GetVersion();
+  expressions_.catalog = nullptr;  // Expressions without tables point to no descriptor.
+  OpenScope(routine_name);
+  AddVariable({.name = "found", .type = oid::kBool});
+}
+
+const Program& ProgramBuilder::Finish(const Statement& block) {
+  program_.variables = CopyArray(variables_);
+  program_.block = &block;
+  return program_;
+}
+
+const ProgramBuilder::Scope* ProgramBuilder::FindEnclosingScope(std::string_view label) const {
+  for (size_t index = scopes_.size() - 1; index > 0; --index) {
+    if (label.empty() ? scopes_[index].is_loop : scopes_[index].label == label) return &scopes_[index];
+  }
+  return nullptr;
+}
+
+Slot ProgramBuilder::AddVariable(Variable variable) {
+  if (variables_.size() == kMaxVariableCount)
+    ThrowError(sqlstate::kProgramLimitExceeded, "a routine can have at most {} variables", kMaxVariableCount);
+  variable.name = arena_.Copy(variable.name);
+  variables_.push_back(variable);
+  return static_cast<Slot>(variables_.size() - 1);
+}
+
+void ProgramBuilder::AddName(std::string_view name, Slot slot) {
+  auto& names = scopes_.back().names;
+  if (std::any_of(names.begin(), names.end(), [&](const auto& entry) { return entry.first == name; }))
+    ThrowError(sqlstate::kSyntaxError, "duplicate declaration at or near \"{}\"", name);
+  if (names.size() == kMaxVariableCount)
+    ThrowError(sqlstate::kProgramLimitExceeded, "a block can declare at most {} names", kMaxVariableCount);
+  names.emplace_back(arena_.Copy(name), slot);
+}
+
+Slot ProgramBuilder::DeclareVariable(const Variable& variable) {
+  const Slot slot = AddVariable(variable);
+  AddName(variable.name, slot);
+  return slot;
+}
+
+Slot ProgramBuilder::FindVariable(std::string_view label, std::string_view name) const {
+  for (auto scope = scopes_.rbegin(); scope != scopes_.rend(); ++scope) {
+    if (!label.empty() && scope->label != label) continue;
+    for (const auto& [declared_name, slot] : scope->names) {
+      if (declared_name == name) return slot;
+    }
+  }
+  return !program_.is_sql && label.empty() && name == "found" ? kFoundSlot : kNoSlot;
+}
+
+Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Table* table) const {
+  if (table == nullptr) return {.name = name, .type = type, .is_dynamic = type.oid == oid::kRecord};
+  return {.name = name, .type = oid::kRecord, .fields = CopyRowShape(GetRowFields(*table), arena_)};
+}
+
+// Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.
+Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
+  auto* fragment = arena_.New<Fragment>(Fragment{.text = arena_.Copy(text)});
+  std::vector<StatementVariable> variables;
+  std::vector<Slot> slots;
+  const auto add_variable = [&](std::string_view label, std::string_view name) {
+    const Slot slot = FindVariable(label, name);
+    if (slot == kNoSlot ||
+        std::any_of(variables.begin(), variables.end(), [&](const StatementVariable& added) {
+          return added.label == label && added.name == name;
+        })) {
+      return;
+    }
+    variables.push_back(
+        {arena_.Copy(label), arena_.Copy(name), variables_[slot].type, variables_[slot].fields});
+    slots.push_back(slot);
+    fragment->has_dynamic_variables |= variables_[slot].is_dynamic;
+  };
+  for (TokenStream tokens(text); !tokens.IsAtEnd();) {
+    if (!tokens.IsAtName()) {
+      tokens.Advance();
+      continue;
+    }
+    context_.functions.CheckInterrupts();
+    const std::string name = tokens.ReadName();
+    add_variable("", name);
+    if (tokens.Accept(".") && tokens.IsAtName()) add_variable(name, tokens.ReadName());
+  }
+  fragment->variables = CopyArray(variables);
+  fragment->slots = CopyArray(slots);
+  return fragment;
+}
+
+const ast::Statement& ProgramBuilder::ParseFragment(const Fragment& fragment) {
+  syntax_arena_.Reset();
+  const std::span<ast::Statement*> statements =
+      ParseStatements(fragment.text, syntax_arena_, context_.accountant);
+  if (statements.size() != 1) ThrowError(sqlstate::kSyntaxError, "syntax error: expected one SQL statement");
+  return *statements[0];
+}
+
+const Fragment* ProgramBuilder::MakeStatement(std::string_view text, const ast::Statement** syntax) {
+  const Fragment* fragment = MakeFragment(text);
+  const ast::Statement& statement = ParseFragment(*fragment);
+  if (syntax != nullptr) *syntax = &statement;
+  return fragment;
+}
+
+const Fragment* ProgramBuilder::MakeExpression(std::string_view text) {
+  Fragment* fragment = MakeFragment("SELECT " + std::string(text));
+  const ast::Statement& statement = ParseFragment(*fragment);
+  if (statement.kind == ast::StatementKind::kCreateTableAs)
+    ThrowError(sqlstate::kSyntaxError, "syntax error at or near \"INTO\"");
+  if (statement.kind == ast::StatementKind::kQuery)
+    CompileIfSimple(*statement.As<ast::QueryStatement>().query, *fragment);
+  return fragment;
+}
+
+void ProgramBuilder::CompileIfSimple(const ast::Query& query, Fragment& fragment) {
+  if (fragment.has_dynamic_variables || !IsSingleExpression(query)) return;
+  const StatementVariables variables{fragment.variables};
+  const BoundExpression* bound = nullptr;
+  expressions_.has_session_constants = false;
+  try {
+    bound = BindExpression(*query.targets[0].expression,
+                           {.usage = ExpressionUsage::kExecuteArgument, .variables = &variables}, context_,
+                           expressions_);
+  } catch (const Error&) {
+    return;  // It has a subquery, or names an object that may exist by the time that it runs.
+  }
+  const auto is_routine_call = [](const BoundExpression& node) {
+    return node.function != nullptr && node.function->routine != nullptr;
+  };
+  // A routine may read tables, so its call needs a statement, with that statement's snapshot.
+  if (expressions_.has_session_constants || ContainsExpression(*bound, is_routine_call)) return;
+  fragment.compiled = CompileExpression(*bound, arena_);
+  fragment.compiled_type = bound->type;
+}
+
+}  // namespace tusker::sql::plpgsql

@@ -1,0 +1,155 @@
+#include "sql/plpgsql/row_sinks.h"
+
+#include <algorithm>
+
+#include "sql/executor/row_codec.h"
+#include "sql/functions/cast.h"
+#include "sql/types/format.h"
+#include "sql/types/record.h"
+
+namespace tusker::sql::plpgsql {
+namespace {
+
+void AppendRow(std::span<const Value> row, std::string& buffer, RowStore& store) {
+  buffer.clear();
+  for (const Value value : row) AppendValue(value, buffer);
+  store.Append(buffer);
+}
+
+void DecodeRow(std::string_view record, std::span<Value> row) {
+  const char* input = record.data();
+  for (Value& value : row) input = ReadValue(input, value);
+}
+
+bool IsSingleRecord(RowShape fields) { return fields.size() == 1 && fields[0].type.oid == oid::kRecord; }
+
+[[noreturn]] void ThrowResultMismatch(std::string detail) {
+  throw Error(sqlstate::kDatatypeMismatch, "returned row does not match the function's result type")
+      .WithDetail(std::move(detail));
+}
+
+}  // namespace
+
+Row UnpackRecord(Value record, memory::Arena& arena) {
+  RecordReader reader(record);
+  const std::span<RowField> fields = arena.NewArray<RowField>(reader.GetFieldCount());
+  const std::span<Value> values = arena.NewArray<Value>(fields.size());
+  RecordField field;
+  for (size_t index = 0; index < fields.size() && reader.ReadField(field); ++index) {
+    fields[index] = {field.name.empty() ? arena.Copy(fmt::format("f{}", index + 1)) : field.name, field.type};
+    values[index] = field.value;
+  }
+  return {fields, values};
+}
+
+Value PackRecord(RowShape fields, const Value* values, memory::Arena& arena) {
+  const std::span<RecordField> record = arena.NewArray<RecordField>(fields.size());
+  for (size_t index = 0; index < fields.size(); ++index)
+    record[index] = {fields[index].name, fields[index].type.oid, values[index]};
+  return MakeRecord(record, arena);
+}
+
+Value ConvertValue(TypedValue source, Type target, FunctionContext& context, memory::Arena& arena) {
+  if (source.value.IsNull() || source.type == target || (source.type.oid == target.oid && target.typmod < 0))
+    return source.value;
+  if (FindCast(source.type, target, CastContext::kAssignment).has_value())
+    return CastValue(source.value, source.type, target, CastContext::kAssignment, context, arena);
+  std::string text;
+  FormatText(source.type.oid, source.value, context, text);
+  return ParseText(target, arena.Copy(text), context, arena);
+}
+
+std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape expected,
+                                  FunctionContext& context, memory::Arena& arena) {
+  const std::span<Value> row = arena.NewArray<Value>(expected.size());
+  if (IsSingleRecord(expected) && !IsSingleRecord(fields)) {
+    row[0] = PackRecord(fields, values, arena);
+    return row;
+  }
+  if (IsSingleRecord(fields) && !IsSingleRecord(expected)) {
+    if (values[0].IsNull()) return row;
+    const Row unpacked = UnpackRecord(values[0], arena);
+    fields = unpacked.fields;
+    values = unpacked.values.data();
+  }
+  if (fields.size() != expected.size())
+    ThrowResultMismatch(
+        fmt::format("The row has {} columns, but {} are expected.", fields.size(), expected.size()));
+  for (size_t index = 0; index < row.size(); ++index) {
+    const Type source = fields[index].type;
+    const Type target = expected[index].type;
+    if (source.oid != target.oid && !values[index].IsNull() &&
+        !FindCast(source, target, CastContext::kAssignment)) {
+      ThrowResultMismatch(fmt::format("Column {} has type {}, but type {} is expected.", index + 1,
+                                      FormatTypeName(source, &context), FormatTypeName(target, &context)));
+    }
+    row[index] = ConvertValue({values[index], source}, target, context, arena);
+  }
+  return row;
+}
+
+void FirstRowSink::Start(RowShape columns) {
+  row_ = {CopyRowShape(columns, arena_), arena_.NewArray<Value>(columns.size())};
+  row_count_ = 0;
+}
+
+bool FirstRowSink::AddRow(const Value* row) {
+  for (size_t index = 0; row_count_ == 0 && index < row_.values.size(); ++index)
+    row_.values[index] = row[index].CopyTo(arena_);
+  return ++row_count_ < max_row_count_;
+}
+
+void StoredResult::Start(RowShape columns) {
+  store_.Clear();
+  arena_.Reset();
+  row_ = {CopyRowShape(columns, arena_), arena_.NewArray<Value>(columns.size())};
+}
+
+bool StoredResult::AddRow(const Value* row) {
+  AppendRow({row, row_.values.size()}, record_, store_);
+  return true;
+}
+
+const Row& StoredResult::ReadRow(int64_t index) {
+  if (index >= 0 && index < GetRowCount()) {
+    DecodeRow(reader_.Read(index), row_.values);
+  } else {
+    std::fill(row_.values.begin(), row_.values.end(), Value::Null());
+  }
+  return row_;
+}
+
+ResultSet::ResultSet(ExecutionContext& context, RowShape fields, Type result_type)
+    : functions_(context.functions),
+      single_field_{"", result_type},
+      fields_(fields.empty() ? RowShape(&single_field_, 1) : fields),
+      arena_(context.accountant, memory::Consumer::kOperators),
+      store_(context.spill_space, context.accountant) {}
+
+void ResultSet::AddResult(RowShape fields, const Value* values) {
+  arena_.Reset();
+  AppendRow(ConvertResultRow(fields, values, fields_, functions_, arena_), record_, store_);
+}
+
+void ResultSet::Start(RowShape columns) {
+  query_columns_ = columns;
+  if (query_start_index_ == store_.GetRecordCount()) return;
+  discarded_ranges_.emplace_back(query_start_index_, store_.GetRecordCount());
+  BeginQuery();
+}
+
+bool ResultSet::AddRow(const Value* row) {
+  AddResult(query_columns_, row);
+  return true;
+}
+
+bool ResultSet::GenerateRow(memory::Arena& /*row_arena*/, Value* columns) {
+  while (next_range_index_ < discarded_ranges_.size() &&
+         discarded_ranges_[next_range_index_].first == next_row_index_)
+    next_row_index_ = discarded_ranges_[next_range_index_++].second;
+  if (next_row_index_ == store_.GetRecordCount()) return false;
+  DecodeRow(reader_.Read(next_row_index_++), {columns, fields_.size()});
+  return true;
+}
+
+}  // namespace tusker::sql::plpgsql

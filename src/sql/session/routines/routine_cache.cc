@@ -1,0 +1,107 @@
+#include "sql/session/routines/routine_cache.h"
+
+#include "sql/parser/parser.h"
+#include "sql/plpgsql/compiler.h"
+#include "sql/session/database.h"
+#include "sql/session/query_planning.h"
+
+namespace tusker::sql {
+namespace {
+
+// The last byte of a key keeps the kinds of entries apart.
+constexpr char kProgramKeySuffix = 'R';
+constexpr char kStatementKeySuffix = 'V';
+
+void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view search_path,
+                      std::string& key) {
+  key.clear();
+  AppendLengthPrefixed(key, request.text);
+  AppendLengthPrefixed(key, search_path);
+  key.push_back(static_cast<char>(request.variables.conflict));
+  for (const StatementVariable& variable : request.variables.variables) {
+    AppendLengthPrefixed(key, variable.label);
+    AppendLengthPrefixed(key, variable.name);
+    Append<Type>(key, variable.type);
+    AppendVarint(key, variable.fields.size());
+    for (const RowField& field : variable.fields) {
+      AppendLengthPrefixed(key, field.name);
+      Append<Type>(key, field.type);
+    }
+  }
+  key.push_back(kStatementKeySuffix);
+}
+
+const StatementVariables* CopyVariables(const StatementVariables& source, memory::Arena& arena) {
+  static constexpr StatementVariables kNoVariables;
+  if (source.variables.empty()) return &kNoVariables;
+  const std::span<StatementVariable> copies = arena.NewArray<StatementVariable>(source.variables.size());
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const StatementVariable& variable = source.variables[index];
+    copies[index] = {arena.Copy(variable.label), arena.Copy(variable.name), variable.type,
+                     CopyRowShape(variable.fields, arena)};
+  }
+  return arena.New<StatementVariables>(StatementVariables{copies, source.conflict});
+}
+
+}  // namespace
+
+std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
+                                                  std::span<const Type> argument_types,
+                                                  const Table* trigger_table, std::string& key_buffer) {
+  key_buffer.clear();
+  Append<Oid>(key_buffer, routine_oid);
+  Append<Oid>(key_buffer, trigger_table != nullptr ? trigger_table->oid : 0);
+  AppendLengthPrefixed(key_buffer, session.data.settings->search_path);
+  for (const Type type : argument_types) Append<Oid>(key_buffer, type.oid);
+  key_buffer.push_back(kProgramKeySuffix);
+  PlanCache& cache = session.data.database.GetPlanCache();
+  std::shared_ptr<PreparedStatement> entry = cache.Find(key_buffer);
+  if (entry != nullptr && entry->program->catalog_version == session.block.GetScope().catalog.GetVersion())
+    return entry;
+
+  const SessionBindContext bind(session);
+  const Routine* routine = bind.context.catalog->FindRoutine(routine_oid);
+  if (routine == nullptr)
+    ThrowError(sqlstate::kUndefinedFunction, "function with OID {} has been dropped", routine_oid);
+  entry = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), routine->name, "");
+  entry->program =
+      &plpgsql::CompileRoutine(*routine, argument_types, trigger_table, bind.context, entry->arena);
+  cache.Insert(key_buffer, entry);
+  return entry;
+}
+
+RoutineStatements PrepareRoutineStatements(ActiveSession& session, const plpgsql::StatementRequest& request,
+                                           std::string& key_buffer) {
+  PlanCache& cache = session.data.database.GetPlanCache();
+  const std::string_view search_path = session.data.settings->search_path;
+  // Dynamic text without USING has its values in the text, so it is unlikely to occur again.
+  const bool is_shareable = request.text.size() <= PlanCache::kMaxSharedTextBytes &&
+                            (!request.is_dynamic || !request.values.empty());
+  if (is_shareable) {
+    MakeStatementKey(request, search_path, key_buffer);
+    if (std::shared_ptr<PreparedStatement> cached = cache.Find(key_buffer)) {
+      RoutineStatements statements;
+      statements.push_back(std::move(cached));
+      return statements;
+    }
+  }
+  memory::Accountant& accountant = session.data.database.GetAccountant();
+  memory::Arena arena(accountant, memory::Consumer::kParser);
+  RoutineStatements statements;
+  for (const ast::Statement* syntax : ParseStatements(request.text, arena, &accountant)) {
+    PreparedStatement& statement =
+        *statements.emplace_back(std::make_shared<PreparedStatement>(accountant, syntax->text, search_path));
+    const bool is_query = syntax->kind == ast::StatementKind::kQuery;
+    statement.kind = is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
+    statement.is_private = true;
+    statement.variables = CopyVariables(request.variables, statement.arena);
+    if (!is_query) statement.syntax = ParseStatements(statement.text, statement.arena, &accountant)[0];
+  }
+  if (is_shareable && statements.size() == 1) {
+    statements[0]->is_private = false;
+    cache.Insert(key_buffer, statements[0]);
+  }
+  return statements;
+}
+
+}  // namespace tusker::sql

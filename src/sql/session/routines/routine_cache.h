@@ -1,0 +1,28 @@
+// Compiled routines and the statements inside them. Both are entries of the plan cache, so sessions share
+// them and the cache can reclaim them.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/plpgsql/host.h"
+#include "sql/session/active_session.h"
+
+namespace tusker::sql {
+
+// `key_buffer` is overwritten in both.
+
+// The result has a `program` for the transaction's catalog version. Throws 42883 if the routine has been
+// dropped.
+std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
+                                                  std::span<const Type> argument_types,
+                                                  const Table* trigger_table, std::string& key_buffer);
+
+// One entry for each statement of request.text. A CALL has kind kUtility, and a plan that computes its
+// arguments.
+using RoutineStatements = absl::InlinedVector<std::shared_ptr<PreparedStatement>, 1>;
+RoutineStatements PrepareRoutineStatements(ActiveSession& session, const plpgsql::StatementRequest& request,
+                                           std::string& key_buffer);
+
+}  // namespace tusker::sql

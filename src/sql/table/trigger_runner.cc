@@ -1,0 +1,154 @@
+#include "sql/table/trigger_runner.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/types/record.h"
+
+namespace tusker::sql {
+namespace {
+
+using trigger_type::kBefore;
+using trigger_type::kRow;
+
+struct QueuedCall {
+  Oid table_oid = 0;
+  Oid trigger_oid = 0;
+  uint8_t event = 0;
+  std::string_view old_row;  // Empty for NULL.
+  std::string_view new_row;
+  TUSKER_FIELDS(table_oid, trigger_oid, event, old_row, new_row)
+};
+
+std::string EncodeCall(const TriggerCall& call) {
+  const auto get_bytes = [](Value row) { return row.IsNull() ? std::string_view("") : row.GetBytes(); };
+  return Encode(QueuedCall{call.table.oid, call.trigger.oid, call.event, get_bytes(call.old_row),
+                           get_bytes(call.new_row)});
+}
+
+// `timing` is a combination of kBefore and kRow.
+bool DoesFire(const Trigger& trigger, uint8_t timing, const TriggerEvent& event) {
+  return (trigger.type & (kBefore | kRow | event.type)) == (timing | event.type) &&
+         (trigger.mode == 'O' || trigger.mode == 'A') &&
+         (event.type != trigger_type::kUpdate || trigger.columns.empty() ||
+          std::ranges::find_first_of(trigger.columns, event.assigned_columns) != trigger.columns.end());
+}
+
+bool DoesAnyFire(const Table& table, uint8_t timing, const TriggerEvent& event) {
+  return std::ranges::any_of(table.triggers,
+                             [&](const Trigger& trigger) { return DoesFire(trigger, timing, event); });
+}
+
+Value PackRow(const Table& table, std::span<const Value> row, memory::Arena& arena) {
+  if (row.empty()) return Value::Null();
+  const std::span<RecordField> fields = arena.NewArray<RecordField>(row.size());
+  size_t field_count = 0;
+  for (size_t index = 0; index < row.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (!column.is_dropped) fields[field_count++] = {column.name, column.type_oid, row[index]};
+  }
+  return MakeRecord(fields.first(field_count), arena);
+}
+
+void UnpackRow(const Table& table, Value record, std::span<Value> row) {
+  RecordReader reader(record);
+  for (size_t index = 0; index < row.size(); ++index) {
+    RecordField field;
+    TUSKER_CHECK(table.columns[index].is_dropped ||
+                 (reader.ReadField(field) && field.type == table.columns[index].type_oid));
+    row[index] = field.value;
+  }
+}
+
+}  // namespace
+
+TriggerRunner::TriggerRunner(ExecutionContext& context)
+    : context_(context),
+      scratch_arena_(context.accountant, memory::Consumer::kOperators),
+      insert_arena_(context.accountant, memory::Consumer::kOperators),
+      update_arena_(context.accountant, memory::Consumer::kOperators),
+      row_calls_(context.spill_space, context.accountant) {}
+
+bool TriggerRunner::IsConditionTrue(const WriteProgram& program, const TriggerCall& call) {
+  const CompiledExpression* condition =
+      program.trigger_conditions[&call.trigger - call.table.triggers.data()];
+  const Value rows[] = {call.old_row, call.new_row};
+  EvaluationState state{context_.functions, &scratch_arena_, nullptr, rows};
+  return condition == nullptr || condition->Evaluate(state).IsTrue();
+}
+
+void TriggerRunner::BeginStatement(const WriteProgram& program, const TriggerEvent& event) {
+  const std::pair<Oid, uint8_t> key(program.table.oid, event.type);
+  if (std::ranges::count(begun_events_, key) > 0) return;
+  begun_events_.push_back(key);
+  auto position = statement_calls_.begin();  // The event that begins last ends first.
+  for (const Trigger& trigger : program.table.triggers) {
+    const TriggerCall call{program.table, trigger, event.type};
+    if (!DoesFire(trigger, trigger.type & kBefore, event) || !IsConditionTrue(program, call)) continue;
+    if ((trigger.type & kBefore) != 0) {
+      context_.functions.CallTrigger(call, scratch_arena_);
+    } else {
+      position = statement_calls_.insert(position, EncodeCall(call)) + 1;
+    }
+  }
+}
+
+bool TriggerRunner::FireBeforeRow(const WriteProgram& program, const TriggerEvent& event,
+                                  std::span<const Value> old_row, std::span<Value> new_row) {
+  const Table& table = program.table;
+  if (!DoesAnyFire(table, kBefore | kRow, event)) return true;
+  memory::Arena& arena = event.type == trigger_type::kInsert ? insert_arena_ : update_arena_;
+  arena.Reset();
+  scratch_arena_.Reset();
+  for (const WriteProgram::GeneratedColumn& generated : program.generated_columns) {
+    if (!new_row.empty())
+      new_row[generated.column_index] = Value::Null();  // It is computed after the triggers.
+  }
+  const Value old_record = PackRow(table, old_row, arena);
+  Value new_record = PackRow(table, new_row, arena);
+  for (const Trigger& trigger : table.triggers) {
+    const TriggerCall call{table, trigger, event.type, old_record, new_record};
+    if (!DoesFire(trigger, kBefore | kRow, event) || !IsConditionTrue(program, call)) continue;
+    const Value result = context_.functions.CallTrigger(call, arena);
+    if (result.IsNull()) return false;
+    if (!new_row.empty()) new_record = result;
+  }
+  if (!new_row.empty()) UnpackRow(table, new_record, new_row);
+  return true;
+}
+
+void TriggerRunner::QueueAfterRow(const WriteProgram& program, const TriggerEvent& event,
+                                  std::span<const Value> old_row, std::span<const Value> new_row) {
+  const Table& table = program.table;
+  if (!DoesAnyFire(table, kRow, event)) return;
+  scratch_arena_.Reset();
+  const Value old_record = PackRow(table, old_row, scratch_arena_);
+  const Value new_record = PackRow(table, new_row, scratch_arena_);
+  for (const Trigger& trigger : table.triggers) {
+    const TriggerCall call{table, trigger, event.type, old_record, new_record};
+    if (DoesFire(trigger, kRow, event) && IsConditionTrue(program, call)) row_calls_.Append(EncodeCall(call));
+  }
+}
+
+// An earlier trigger may have dropped the table or the trigger.
+void TriggerRunner::FireQueued(std::string_view record) {
+  context_.functions.CheckInterrupts();
+  const QueuedCall queued = Decode<QueuedCall>(record).value();
+  const std::shared_ptr<const CatalogSnapshot> catalog = context_.catalog.GetSnapshot();
+  const Table* table = catalog->FindTable(queued.table_oid);
+  if (table == nullptr) return;
+  const auto trigger = std::ranges::find(table->triggers, queued.trigger_oid, &Trigger::oid);
+  if (trigger == table->triggers.end()) return;
+  const auto get_row = [](std::string_view bytes) {
+    return bytes.empty() ? Value::Null() : Value::FromBytes(bytes);
+  };
+  context_.functions.CallTrigger(
+      {*table, *trigger, queued.event, get_row(queued.old_row), get_row(queued.new_row)}, scratch_arena_);
+}
+
+void TriggerRunner::Finish() {
+  row_calls_.VisitRecords([this](std::string_view record) { FireQueued(record); });
+  for (const std::string& record : statement_calls_) FireQueued(record);
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,50 @@
+// Fires the triggers of one statement, on its own table and on those that its referential actions change.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/expression/execution_context.h"
+#include "sql/parser/routine_kinds.h"
+#include "sql/table/record_queue.h"
+#include "sql/table/write_program.h"
+
+namespace tusker::sql {
+
+// A kind of change to one table.
+struct TriggerEvent {
+  uint8_t type;                           // One of trigger_type's bits for events.
+  std::span<const int> assigned_columns;  // For UPDATE OF.
+};
+
+// A row has one value for each column of the table, or is empty if the event has no such row.
+class TriggerRunner {
+ public:
+  explicit TriggerRunner(ExecutionContext& context);
+
+  // Fires the BEFORE STATEMENT triggers, unless the statement has already had this event on the table.
+  void BeginStatement(const WriteProgram& program, const TriggerEvent& event);
+  // Returns false if a trigger cancels the change. Otherwise `new_row` has the triggers' values, which are
+  // valid until the next call for an event of the same type.
+  bool FireBeforeRow(const WriteProgram& program, const TriggerEvent& event, std::span<const Value> old_row,
+                     std::span<Value> new_row);
+  void QueueAfterRow(const WriteProgram& program, const TriggerEvent& event, std::span<const Value> old_row,
+                     std::span<const Value> new_row);
+  // Fires the AFTER ROW triggers in the order of their rows, and then the AFTER STATEMENT triggers.
+  void Finish();
+
+ private:
+  bool IsConditionTrue(const WriteProgram& program, const TriggerCall& call);
+  void FireQueued(std::string_view record);
+
+  ExecutionContext& context_;
+  memory::Arena scratch_arena_;
+  // ON CONFLICT DO UPDATE uses the result of the INSERT triggers while the UPDATE triggers run.
+  memory::Arena insert_arena_;
+  memory::Arena update_arena_;
+  std::vector<std::pair<Oid, uint8_t>> begun_events_;  // Tables and event types.
+  RecordQueue row_calls_;
+  std::vector<std::string> statement_calls_;
+};
+
+}  // namespace tusker::sql
