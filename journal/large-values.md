@@ -14,7 +14,7 @@ was not, so a value of 16 MiB could take several times that beside a cap of 56 M
 
 Neither of the first two was built.
 
-GMP and RE2 stay uncharged. A numeric has at most about 150,000 digits, and a thread keeps four regular expressions of
+GMP and RE2 (since replaced: regular-expressions.md) stay uncharged. A numeric has at most about 150,000 digits, and a thread keeps four regular expressions of
 at most 256 KiB each.
 
 ## Result

@@ -25,11 +25,13 @@ FUNCTIONS = """
     round rpad rtrim scale set_byte sha256 sign sin sinh split_part sqrt starts_with stddev stddev_pop
     string_agg string_to_array string_to_table strpos substr substring sum tan tanh timezone to_char to_hex
     to_json to_jsonb to_timestamp translate trim_array trim_scale trunc unnest upper var_pop variance
-    width_bucket
+    width_bucket abbrev broadcast family hostmask inet_same_family masklen netmask set_masklen sha224
+    sha384 sha512
 """.split()
-OPERATORS = (
-    "= <> < <= > >= + - * / % ^ @ & | # ~ << >> || |/ ~~ ~~* !~~ ~* !~ ^@ -> ->> #> #>> #- @> <@ && ? ?| ?&"
-).split()
+OPERATORS = """
+    = <> < <= > >= + - * / % ^ @ & | # ~ << >> || |/ ~~ ~~* !~~ ~* !~ ^@ -> ->> #> #>> #- @> <@ && ? ?| ?&
+    <<= >>=
+""".split()
 
 # Arguments that must come from a narrower list, by name and argument index.
 ARGUMENT_VALUES = {
@@ -116,7 +118,7 @@ def format_literal(text, type_name):
 
 def is_supported(name, types):
     """False for the overloads that Tusker lacks, and for those that read the clock."""
-    if not types or ("inet" in types and name not in ("host", "=", "<", "<=", ">", ">=", "<>", "min", "max")):
+    if not types:
         return False
     excluded = {
         ("age", "timestamp"),
@@ -127,7 +129,6 @@ def is_supported(name, types):
         ("width_bucket", "anycompatible", "anycompatiblearray"),
         ("array_to_json", "anyarray", "bool"),
         ("substring", "text", "text", "text"),
-        ("to_char", "float4", "text"),
         ("to_timestamp", "text", "text"),
     }
     known_types = {*samples.VALUES, "any", *POLYMORPHIC_ELEMENTS, *POLYMORPHIC_ARRAYS}
@@ -252,7 +253,7 @@ def generate_cases(postgres, seed, count_per_signature):
     for name in ("to_date", "to_timestamp"):
         cases += [Case("function", name, ("text", "text"), (row,)) for row in samples.TEMPLATE_INPUTS]
     # Operands of unrelated types test the choice among overloads.
-    operand_types = [name for name in samples.VALUES if name not in ("inet", "timetz")]
+    operand_types = [name for name in samples.VALUES if name != "timetz"]
     for _ in range(count_per_signature * 100):
         types = (generator.choice(operand_types), generator.choice(operand_types + ["unknown"] * 5))
         cases.append(
@@ -271,12 +272,23 @@ def is_binary_comparable(case):
     return case.kind == "cast" and case.name != "int2vector"
 
 
-def run_case(connection, case, is_binary=False):
+def run_statement(connection, statement, is_binary=False):
     """Returns the SQLSTATE, or the column types and the raw rows."""
-    result = connection.pgconn.exec_params(case.to_sql().encode(), [], result_format=int(is_binary))
+    result = connection.pgconn.exec_params(statement.encode(), [], result_format=int(is_binary))
     if sqlstate := result.error_field(ord("C")):
         return sqlstate.decode()
     columns = range(result.nfields)
     return [result.ftype(column) for column in columns], [
         [result.get_value(row, column) for column in columns] for row in range(result.ntuples)
     ]
+
+
+def list_differences(reference, connection, statements, is_binary=False):
+    """Runs `statements` on both connections, and describes each one whose outcomes differ."""
+    differences = []
+    for statement in statements:
+        expected = run_statement(reference, statement, is_binary)
+        actual = run_statement(connection, statement, is_binary)
+        if actual != expected:
+            differences.append(f"{statement}\n  expected {expected}\n  actual   {actual}")
+    return differences

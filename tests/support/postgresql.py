@@ -23,7 +23,8 @@ class PostgreSql:
         if self._user:
             shutil.chown(self._directory, self._user)
         self._run(
-            "initdb", "-D", "data", "-U", "tusker", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync"
+            "initdb", "-D", "data", "-U", "tusker", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync",
+            "--lc-ctype=C.UTF-8",
         )
         settings = f"-p {self.port} -h 127.0.0.1 -k {self._directory} -c fsync=off -c jit=off -c timezone=UTC"
         self._run("pg_ctl", "-D", "data", "-l", "log", "-o", settings, "-w", "start")

@@ -73,7 +73,11 @@ BoundExpression* StatementBinder::MakeOperator(std::string_view name, BoundExpre
     if (operand->kind == Kind::kRow) {
       for (BoundExpression*& field : operand->arguments) field = AcceptAnyType(field);
     }
-    return AcceptAnyType(Convert(operand, type));
+    BoundExpression* converted = AcceptAnyType(Convert(operand, type));
+    if (operand->type.oid == oid::kDate && converted != operand &&
+        resolved.function->comparison != Comparison::kNone)
+      converted->function = &GetSaturatingDateConversion();
+    return converted;
   };
   BoundExpression* result =
       left == nullptr

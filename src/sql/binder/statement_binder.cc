@@ -11,12 +11,26 @@ bool IsMutableNode(const BoundExpression& node) {
   const auto is_mutable = [](const Function* function) {
     return function != nullptr && function->volatility != Volatility::kImmutable;
   };
-  if (node.kind != ExpressionKind::kCast) return is_mutable(node.function);
+  if (node.kind != ExpressionKind::kCast || node.function == &GetImmutableIntervalConversion())
+    return is_mutable(node.function);
   const std::optional<Cast> cast = FindCast(node.arguments[0]->type, node.type, CastContext::kExplicit);
   return cast && is_mutable(cast->conversion);
 }
 
-void CheckImmutable(const BoundExpression& expression, std::string_view construct) {
+// PostgreSQL refuses these casts here, but tables of version 0.1 can have them.
+void PinIntervalStyle(BoundExpression& node) {
+  io::CheckStackDepth();
+  for (BoundExpression* argument : node.arguments) {
+    const Oid type = argument->type.oid;
+    if (node.kind == ExpressionKind::kCast &&
+        (type == oid::kInterval || GetElementType(type) == oid::kInterval))
+      node.function = &GetImmutableIntervalConversion();
+    PinIntervalStyle(*argument);
+  }
+}
+
+void CheckImmutable(BoundExpression& expression, std::string_view construct) {
+  PinIntervalStyle(expression);
   if (ContainsExpression(expression, IsMutableNode)) {
     ThrowError(sqlstate::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", construct);
   }

@@ -32,9 +32,27 @@ void ApplyTo(CatalogSnapshot::OidMap<T>& objects, const CatalogChange& change) {
 
 // Whether PostgreSQL has, or may have, a system table that Tusker lacks under this name.
 bool IsUnsupportedSystemTable(std::string_view schema_name, std::string_view name) {
-  constexpr std::string_view kPrefixes[] = {
-      "pg_stat",   "pg_timezone_", "pg_available_", "pg_replication_", "pg_authid",
-      "pg_shadow", "pg_group",     "pg_policies",   "pg_rules",        "pg_prepared_xacts"};
+  constexpr std::string_view kPrefixes[] = {"pg_stat",
+                                            "pg_timezone_",
+                                            "pg_available_",
+                                            "pg_replication_",
+                                            "pg_authid",
+                                            "pg_shadow",
+                                            "pg_group",
+                                            "pg_policies",
+                                            "pg_rules",
+                                            "pg_prepared_xacts",
+                                            "pg_file_settings",
+                                            "pg_hba_file_rules",
+                                            "pg_ident_file_mappings",
+                                            "pg_config",
+                                            "pg_shmem_allocations",
+                                            "pg_backend_memory_contexts",
+                                            "pg_user_mapping",
+                                            "pg_ts_config_map",
+                                            "pg_parameter_acl",
+                                            "pg_subscription_rel",
+                                            "pg_publication_tables"};
   return schema_name == "information_schema" ||
          ((schema_name.empty() || schema_name == "pg_catalog") &&
           std::any_of(std::begin(kPrefixes), std::end(kPrefixes),

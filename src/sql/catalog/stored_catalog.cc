@@ -4,6 +4,7 @@
 #include "common/error.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/virtual_table.h"
+#include "sql/types/character_locale.h"
 #include "transaction/cursor.h"
 
 namespace tusker::sql {
@@ -12,6 +13,10 @@ namespace {
 using Kind = CatalogChange::Kind;
 
 constexpr std::string_view kFormatVersion = "1";
+// Every entry of a database with the Unicode locale names it in this column, so that creating a database
+// writes nothing and concurrent schema changes share no row. Version 0.1 had only the C locale, and no such
+// column.
+constexpr int kLocaleColumn = 2;
 
 struct StoredEnum {
   EnumType type;
@@ -107,6 +112,7 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
   } else {
     row.AddColumn(EncodeObject(change));
   }
+  if (GetCharacterLocale() == CharacterLocale::kUnicode) row.AddColumn(GetCharacterLocaleName());
   transaction.Put(tree, key, row.Finish());
 }
 
@@ -119,7 +125,12 @@ std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine,
   std::vector<CatalogChange> changes;
   transaction::Cursor cursor;
   cursor.Open(transaction, engine.GetCatalogTree(), {}, {.view = transaction::ReadView::kLatest});
-  while (cursor.Next()) changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow(), virtual_tables));
+  bool has_locale = false;
+  while (cursor.Next()) {
+    changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow(), virtual_tables));
+    has_locale |= cursor.GetRow().GetColumnCount() > kLocaleColumn;
+  }
+  SetCharacterLocale(has_locale || changes.empty() ? CharacterLocale::kUnicode : CharacterLocale::kAscii);
   return changes;
 }
 

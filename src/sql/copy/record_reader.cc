@@ -126,27 +126,39 @@ bool RecordReader::SkipByteOrderMark() {
 }
 
 bool RecordReader::ReadLine() {
-  if (follows_carriage_return_ && !input_.empty()) {
-    follows_carriage_return_ = false;
-    if (input_.front() == '\n') input_.remove_prefix(1);
+  if (!follows_carriage_return_) {
+    const size_t length = FindLineEnd();
+    if (length == kNotFound) {
+      Buffer(input_.size());
+      if (!has_input_ended_ || buffer_.empty()) return false;
+      record_ = buffer_;
+      return true;
+    }
+    follows_carriage_return_ = input_[length] == '\r';
+    // The byte after a CR decides which line break it is, and may be in the next piece.
+    if (buffer_.empty() && (!follows_carriage_return_ || length + 1 < input_.size())) {
+      record_ = input_.substr(0, length);
+      input_.remove_prefix(length);
+    } else {
+      Buffer(length);
+      record_ = buffer_;
+    }
+    input_.remove_prefix(1);
   }
-  const size_t length = FindLineEnd();
-  if (length == kNotFound) {
-    Buffer(input_.size());
-    if (!has_input_ended_ || buffer_.empty()) return false;
-    record_ = buffer_;
-    return true;
-  }
-  if (buffer_.empty()) {
-    record_ = input_.substr(0, length);
-    input_.remove_prefix(length);
-  } else {
-    Buffer(length);
-    record_ = buffer_;
-  }
-  follows_carriage_return_ = input_.front() == '\r';
-  input_.remove_prefix(1);
-  return true;
+  if (follows_carriage_return_ && input_.empty() && !has_input_ended_) return false;
+  const bool is_bare_carriage_return =
+      std::exchange(follows_carriage_return_, false) && !ConsumePrefix(input_, "\n");
+  if (!uses_bare_carriage_returns_) uses_bare_carriage_returns_ = is_bare_carriage_return;
+  // Otherwise a CR inside a value would split its row in two.
+  if (uses_bare_carriage_returns_ == is_bare_carriage_return) return true;
+  const bool is_csv = options_.format == CopyFormat::kCsv;
+  throw Error(sqlstate::kBadCopyFileFormat,
+              fmt::format("{} {} found in data", is_csv ? "unquoted" : "literal",
+                          is_bare_carriage_return ? "carriage return" : "newline"))
+      .WithDetail(is_bare_carriage_return ? "The first line ends with a newline."
+                                          : "The first line ends with a carriage return alone.")
+      .WithHint(is_csv ? "Quote a value that contains a line break."
+                       : R"(Write a line break in a value as \r or \n.)");
 }
 
 // Returns the offset in the input of the first line break that is neither escaped nor quoted.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,8 +19,8 @@ struct CopyField {
 };
 
 // Splits COPY data into records and fields. The data may arrive in pieces of any size, and time is linear in
-// its length. In the text and CSV formats it skips a byte order mark, accepts LF, CRLF and CR, and checks
-// that fields are UTF-8.
+// its length. In the text and CSV formats it skips a byte order mark, accepts either LF and CRLF or only CR,
+// and checks that fields are UTF-8.
 //
 //   reader.Feed(piece);   while (reader.ReadRecord()) Use(reader.GetFields());   ...
 //   reader.FeedEnd();     while (reader.ReadRecord()) Use(reader.GetFields());
@@ -83,7 +84,8 @@ class RecordReader {
   bool is_escaped_ = false;
   bool is_quoted_ = false;
   bool follows_carriage_return_ = false;
-  bool is_ascii_ = true;  // The record has only bytes from 1 to 127.
+  std::optional<bool> uses_bare_carriage_returns_;  // The first line decides.
+  bool is_ascii_ = true;                            // The record has only bytes from 1 to 127.
 
   // The state of the binary format.
   size_t extension_bytes_ = 0;

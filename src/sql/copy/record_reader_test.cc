@@ -58,6 +58,15 @@ std::string GetErrorCode(const CopyOptions& options, std::string_view data) {
   return "none";
 }
 
+TEST(RecordReaderTest, BareCarriageReturnsDoNotMixWithNewlines) {
+  for (const std::string_view data : {"a\r\r\nb\r\r\n", "a\nb\rc\n", "a\r\nb\rc", "a\rb\n"}) {
+    EXPECT_EQ(GetErrorCode({}, data), "22P04");
+    EXPECT_EQ(GetErrorCode(MakeCsvOptions(), data), "22P04");
+    EXPECT_THROW(ReadInPieces({}, data, 1), Error);
+  }
+  ExpectRecords({}, "a\r\nb\nc\r\n", {{"a"}, {"b"}, {"c"}});
+}
+
 TEST(RecordReaderTest, AcceptsEveryLineEndingAndAByteOrderMark) {
   for (const std::string_view data : {"a\tb\nc\td\n", "a\tb\r\nc\td\r\n", "a\tb\rc\td\r", "a\tb\nc\td",
                                       "\uFEFFa\tb\r\nc\td\n", "a\tb\nc\td\n\\.\nignored"}) {

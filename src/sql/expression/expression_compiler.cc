@@ -108,7 +108,8 @@ const CompiledExpression* ExpressionCompiler::CompileCast(const BoundExpression&
       source, expression.type, expression.is_explicit ? CastContext::kExplicit : CastContext::kAssignment);
   TUSKER_CHECK(cast.has_value());
   const CompiledExpression* node = arguments[0];
-  for (const Function* step : {cast->conversion, cast->typmod_coercion}) {
+  for (const Function* step :
+       {expression.function != nullptr ? expression.function : cast->conversion, cast->typmod_coercion}) {
     if (step == nullptr) continue;
     const List operands = arena_.NewArray<const CompiledExpression*>(1);
     operands[0] = node;

@@ -1,1 +1,1 @@
-tusker_library(sql_functions DEPENDS sql_types re2)
+tusker_library(sql_functions DEPENDS sql_types)

@@ -13,6 +13,8 @@ namespace {
 
 using namespace oid;
 
+constexpr Value kZero = Value::FromDecimal(0, 0);
+
 struct Count {
   void Update(const FunctionCall&, const Value*) { ++count; }
   bool Remove(const FunctionCall&, const Value*) { return --count >= 0; }
@@ -220,26 +222,41 @@ struct NumericVariance {
     const Value value = call.argument_types[0].oid == kNumeric
                             ? arguments[0]
                             : Value::FromDecimal(arguments[0].GetInteger(), 0);
-    const Value square = MultiplyNumerics(value, value, scratch);
+    ++count;
+    if (value.GetExternalSize() > 0 && IsFiniteNumeric(value)) {
+      wide_sum.Assign(MultiplyAndAddExactly(value, Value::FromDecimal(1, 0), GetOrZero(wide_sum), scratch),
+                      call.arena);
+      wide_squares.Assign(MultiplyAndAddExactly(value, value, GetOrZero(wide_squares), scratch), call.arena);
+      return;
+    }
     values.Update(call, &value);
+    const Value square = MultiplyNumerics(value, value, scratch);
     squares.Update(call, &square);
   }
   Value Finalize(const FunctionCall& call) const {
-    if (values.count <= kIsSample) return Value::Null();
+    if (count <= kIsSample) return Value::Null();
     memory::Arena& arena = call.arena;
-    const Value sum = values.GetSum(arena);
-    const Value numerator =
-        SubtractNumerics(MultiplyNumerics(Value::FromDecimal(values.count, 0), squares.GetSum(arena), arena),
-                         MultiplyNumerics(sum, sum, arena), arena);
-    if (GetNumericSign(numerator) <= 0) return Value::FromDecimal(0, 0);
-    const Value denominator = MakeNumeric(Int128{values.count} * (values.count - kIsSample), 0, arena);
+    Value sum = values.GetSum(arena);
+    if (!IsFiniteNumeric(sum)) return MakeSpecialNumeric(NumericKind::kNan);
+    sum = MultiplyAndAddExactly(sum, Value::FromDecimal(1, 0), GetOrZero(wide_sum), arena);
+    const Value negated_sum = MultiplyAndAddExactly(sum, Value::FromDecimal(-1, 0), kZero, arena);
+    Value numerator = MultiplyAndAddExactly(negated_sum, sum, kZero, arena);
+    for (const Value part : {squares.GetSum(arena), GetOrZero(wide_squares)})
+      numerator = MultiplyAndAddExactly(Value::FromDecimal(count, 0), part, numerator, arena);
+    if (GetNumericSign(numerator) <= 0) return kZero;
+    const Value denominator = MakeNumeric(Int128{count} * (count - kIsSample), 0, arena);
     const Value variance = DivideNumerics(numerator, denominator, arena);
     return kIsDeviation ? ComputeNumericSquareRoot(variance, GetQuotientScale(numerator, denominator), arena)
                         : variance;
   }
+  static Value GetOrZero(const OwnedValue& value) { return value.Get().IsNull() ? kZero : value.Get(); }
 
+  int64_t count;
   NumericSum<false> values;
   NumericSum<false> squares;
+  // Of the values that are not inline. These sums may exceed the limits of a numeric.
+  OwnedValue wide_sum;
+  OwnedValue wide_squares;
 };
 
 struct StringConcatenation {

@@ -1,4 +1,4 @@
-// Hashes, encodings of bytea, and the functions of uuid and inet.
+// Hashes, encodings of bytea, and the functions of uuid.
 #include <openssl/evp.h>
 
 #include <bit>
@@ -7,6 +7,7 @@
 #include "io/random.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
+#include "sql/functions/digest.h"
 #include "sql/types/format.h"
 #include "sql/types/scalar_format.h"
 
@@ -16,19 +17,14 @@ namespace {
 using namespace oid;
 using Bytes = std::string_view;
 
-template <const EVP_MD* (*kGetAlgorithm)()>
-Bytes ComputeDigest(const FunctionCall& call, Bytes bytes) {
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  unsigned int size = 0;
-  if (EVP_Digest(bytes.data(), bytes.size(), digest, &size, kGetAlgorithm(), nullptr) != 1) {
-    ThrowError(sqlstate::kInternalError, "could not compute the digest");
-  }
-  return call.arena.Copy({reinterpret_cast<const char*>(digest), size});
+template <DigestAlgorithm kAlgorithm>
+Bytes ComputeDigestValue(const FunctionCall& call, Bytes bytes) {
+  return call.arena.Copy(ComputeDigest(kAlgorithm, {bytes}));
 }
 
 Bytes ComputeMd5(const FunctionCall& call, Bytes bytes) {
   std::string text;
-  AppendHex(ComputeDigest<EVP_md5>(call, bytes), text);
+  AppendHex(ComputeDigest(DigestAlgorithm::kMd5, {bytes}), text);
   return call.arena.Copy(text);
 }
 
@@ -152,26 +148,13 @@ std::string SetByte(Bytes bytes, int64_t index, int64_t byte) {
   return result;
 }
 
-std::string GenerateUuid() {
-  std::string bytes = io::GetSystemRandom().GenerateBytes(kUuidBytes);
-  bytes[6] = static_cast<char>((bytes[6] & 0x0f) | 0x40);  // Version 4.
-  bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);  // The variant of RFC 4122.
-  return bytes;
-}
-
-std::string FormatHost(Value address) {
-  std::string text;
-  FormatInet(address, InetPrefix::kNever, text);
-  return text;
-}
-
 constexpr Function kFunctions[] = {
     Define<ComputeMd5>("md5", {kText}, kText),
     Define<ComputeMd5>("md5", {kBytea}, kText),
-    Define<ComputeDigest<EVP_sha224>>("sha224", {kBytea}, kBytea),
-    Define<ComputeDigest<EVP_sha256>>("sha256", {kBytea}, kBytea),
-    Define<ComputeDigest<EVP_sha384>>("sha384", {kBytea}, kBytea),
-    Define<ComputeDigest<EVP_sha512>>("sha512", {kBytea}, kBytea),
+    Define<ComputeDigestValue<DigestAlgorithm::kSha224>>("sha224", {kBytea}, kBytea),
+    Define<ComputeDigestValue<DigestAlgorithm::kSha256>>("sha256", {kBytea}, kBytea),
+    Define<ComputeDigestValue<DigestAlgorithm::kSha384>>("sha384", {kBytea}, kBytea),
+    Define<ComputeDigestValue<DigestAlgorithm::kSha512>>("sha512", {kBytea}, kBytea),
     Define<HashText>("hashtext", {kText}, kInt4),
     Define<ComputeLookup3>("hashtextextended", {kText, kInt8}, kInt8),
     Define<HashSqlInteger>("hashint2", {kInt2}, kInt4),
@@ -186,11 +169,19 @@ constexpr Function kFunctions[] = {
     Define<ConvertEncoding>("convert_from", {kBytea, kName}, kText).Stable(),
     Define<GetByte>("get_byte", {kBytea, kInt4}, kInt4),
     Define<SetByte>("set_byte", {kBytea, kInt4, kInt4}, kBytea),
-    Define<GenerateUuid>("gen_random_uuid", {}, kUuid).Volatile(),
-    Define<FormatHost>("host", {kInet}, kText),
+    Define<GenerateRandomUuid>("gen_random_uuid", {}, kUuid).Volatile(),
 };
 
 }  // namespace
+
+std::string MakeUuid(std::string bytes, int version) {
+  bytes.resize(kUuidBytes);
+  bytes[6] = static_cast<char>((bytes[6] & 0x0f) | (version << 4));
+  bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);
+  return bytes;
+}
+
+std::string GenerateRandomUuid() { return MakeUuid(io::GetSystemRandom().GenerateBytes(kUuidBytes), 4); }
 
 std::span<const Function> GetBinaryFunctions() { return kFunctions; }
 

@@ -20,6 +20,7 @@ std::span<const Function> GetIntegerFunctions();
 std::span<const Function> GetJsonAccessFunctions();
 std::span<const Function> GetJsonBuildFunctions();
 std::span<const Function> GetJsonbFunctions();
+std::span<const Function> GetNetworkFunctions();
 std::span<const Function> GetNumberTemplateFunctions();
 std::span<const Function> GetNumericFunctions();
 std::span<const Function> GetPatternFunctions();
@@ -47,6 +48,13 @@ TimeZone ResolveTimeZone(std::string_view name);
 
 // A step of a JSON path as an array index. Empty unless it is an integer.
 std::optional<int64_t> ParseJsonIndex(std::string_view text);
+
+// The first 16 of `bytes` as a UUID of RFC 4122 with the given version.
+std::string MakeUuid(std::string bytes, int version);
+std::string GenerateRandomUuid();
+
+// lower(), in the database's character locale.
+std::string_view ConvertToLowerCase(const FunctionCall& call, std::string_view text);
 
 // The text format of argument `index`, which is not NULL.
 std::string FormatArgument(const FunctionCall& call, const Value* arguments, size_t index);

@@ -228,7 +228,8 @@ std::optional<Conversion> FindStringConversion(Oid source, Oid target) {
   if (!is_target_string) return {};
   if (source == kBool && target != kName) return Conversion{&kConversion<ConvertBoolToText>, kAssignment};
   if (source == kInet && target != kName) return Conversion{&kConversion<ConvertInetToText>, kAssignment};
-  const bool is_immutable = IsInputImmutable(source) && source != kRecord;
+  const bool is_immutable = IsInputImmutable(source) && source != kRecord && source != kInterval &&
+                            GetElementType(source) != kInterval;
   return Conversion{is_immutable ? &kConversion<ConvertThroughText> : &kStableConversion<ConvertThroughText>,
                     kAssignment};
 }
@@ -268,7 +269,33 @@ std::optional<Conversion> FindConversion(Oid source, Oid target) {
   return FindStringConversion(source, target);
 }
 
+Value ConvertDateSaturating(const FunctionCall& call, const Value* arguments) {
+  constexpr int64_t kTimestampEndDate = 106'751'983;  // 294277-01-01.
+  const int64_t date = arguments[0].GetInteger();
+  if (IsFiniteDate(date) && date >= kTimestampEndDate) return Value::FromInteger(INT64_MAX - 1);
+  const int64_t timestamp = ConvertDateToTimestamp(date);
+  return Value::FromInteger(call.result_type.oid == kTimestamp
+                                ? timestamp
+                                : ConvertLocalToUtc(timestamp, call.context.GetTimeZone()));
+}
+
+Value ConvertWithDefaultSettings(const FunctionCall& call, const Value* arguments) {
+  FunctionContext default_context;
+  return CastValue(arguments[0], call.argument_types[0], call.result_type.oid, kExplicit, default_context,
+                   call.arena);
+}
+
 }  // namespace
+
+const Function& GetSaturatingDateConversion() {
+  static constexpr Function kFunction = DefineScalar("cast", {kDate}, kAny, ConvertDateSaturating);
+  return kFunction;
+}
+
+const Function& GetImmutableIntervalConversion() {
+  static constexpr Function kFunction = DefineScalar("cast", {kAny}, kAny, ConvertWithDefaultSettings);
+  return kFunction;
+}
 
 std::optional<Cast> FindCast(Type source, Type target, CastContext context) {
   const std::optional<Conversion> conversion = FindConversion(source.oid, target.oid);

@@ -24,4 +24,10 @@ std::optional<Cast> FindCast(Type source, Type target, CastContext context);
 Value CastValue(Value value, Type source, Type target, CastContext cast_context, FunctionContext& context,
                 memory::Arena& arena);
 
+// Replacements for Cast::conversion, which the binder puts into a cast's node.
+// From date to timestamp[tz], for a comparison: a date beyond their range follows every finite timestamp.
+const Function& GetSaturatingDateConversion();
+// From intervals to strings, for an index or a generated column: it ignores the setting IntervalStyle.
+const Function& GetImmutableIntervalConversion();
+
 }  // namespace tusker::sql

@@ -294,7 +294,10 @@ constexpr auto kFunctions = JoinTables(
                [](int64_t left, int64_t right) { return Interval{left - right}; }),
         Define<AddIntervals>("+", {kInterval, kInterval}, kInterval),
         Define("-", {kInterval, kInterval}, kInterval,
-               [](Interval left, Interval right) { return AddIntervals(left, NegateInterval(right)); }),
+               [](Interval left, Interval right) {
+                 return CheckInterval(__int128{left.time_us} - right.time_us, int64_t{left.days} - right.days,
+                                      int64_t{left.months} - right.months);
+               }),
         Define<NegateInterval>("-", {kInterval}, kInterval),
         Define("*", {kInterval, kFloat8}, kInterval,
                [](Interval interval, double factor) {

@@ -1,9 +1,12 @@
 // What only jsonb has: containment, key tests and modification.
+#include <absl/container/flat_hash_set.h>
+
 #include "common/error.h"
 #include "io/fiber.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
 #include "sql/types/array.h"
+#include "sql/types/interruption.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
 
@@ -21,7 +24,9 @@ bool IsString(JsonbView value, Text text) {
 
 template <typename Predicate>
 bool HasChild(JsonbView container, Predicate predicate) {
+  InterruptionCounter interruption;
   for (size_t index = 0; index < container.GetSize(); ++index) {
+    interruption.AddSteps();
     if (predicate(container.GetChild(index))) return true;
   }
   return false;
@@ -58,9 +63,30 @@ bool HasKey(JsonbView value, Text key) {
   return IsString(value, key) || value.FindMember(key).has_value();
 }
 
+// Leaves out the NULLs.
+absl::flat_hash_set<Text> MakeKeySet(std::span<const Value> keys) {
+  ReserveScratchMemory(keys.size() * sizeof(Text));
+  absl::flat_hash_set<Text> set(keys.size());
+  InterruptionCounter interruption;
+  for (const Value key : keys) {
+    interruption.AddSteps();
+    if (!key.IsNull()) set.insert(key.GetBytes());
+  }
+  return set;
+}
+
 template <bool kNeedsAll>
 bool HasKeys(const FunctionCall& call, JsonbView value, const ArrayView& keys) {
+  if (IsArray(value)) {
+    absl::flat_hash_set<Text> missing_keys = MakeKeySet(keys.GetElements(call.arena));
+    if (missing_keys.empty()) return kNeedsAll;
+    return HasChild(value, [&](JsonbView child) {
+      return child.GetKind() == JsonKind::kString && missing_keys.erase(child.GetString()) > 0 &&
+             (!kNeedsAll || missing_keys.empty());
+    });
+  }
   for (const Value key : keys.GetElements(call.arena)) {
+    call.context.CheckInterrupts();
     if (!key.IsNull() && HasKey(value, key.GetBytes()) != kNeedsAll) return !kNeedsAll;
   }
   return kNeedsAll;
@@ -97,14 +123,13 @@ Value DeleteMembers(const FunctionCall& call, JsonbView value, Predicate is_dele
 }
 
 Value DeleteKeys(const FunctionCall& call, JsonbView value, Value argument) {
-  const std::span<Value> keys = call.argument_types[1].oid == kText
-                                    ? std::span(&argument, 1)
-                                    : ArrayView(argument).GetElements(call.arena);
+  const absl::flat_hash_set<Text> keys =
+      MakeKeySet(call.argument_types[1].oid == kText ? std::span(&argument, 1)
+                                                     : ArrayView(argument).GetElements(call.arena));
   return DeleteMembers(call, value, [&](size_t index) {
-    return std::any_of(keys.begin(), keys.end(), [&](Value key) {
-      return !key.IsNull() && (IsObject(value) ? value.GetKey(index) == key.GetBytes()
-                                               : IsString(value.GetChild(index), key.GetBytes()));
-    });
+    if (IsObject(value)) return keys.contains(value.GetKey(index));
+    return value.GetChild(index).GetKind() == JsonKind::kString &&
+           keys.contains(value.GetChild(index).GetString());
   });
 }
 

@@ -3,7 +3,7 @@
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
 #include "sql/functions/owned_value.h"
-#include "sql/functions/regular_expression.h"
+#include "sql/functions/regex/regular_expression.h"
 #include "sql/types/array.h"
 #include "sql/types/value_list.h"
 
@@ -17,7 +17,7 @@ using Groups = std::vector<Text>;
 bool IsLikeMetacharacter(char byte) { return byte == '%' || byte == '_' || byte == '\\'; }
 
 // On a mismatch, only the last % needs to take one more character, so there is no recursion.
-template <bool kIgnoresCase, bool kIsBinary>
+template <bool kIsBinary>
 bool MatchesLike(const FunctionCall& call, Text text, Text pattern) {
   const auto skip_character = [](Text& rest) { rest.remove_prefix(kIsBinary ? 1 : GetPrefixSize(rest, 1)); };
   std::optional<Text> retry_pattern;
@@ -41,26 +41,27 @@ bool MatchesLike(const FunctionCall& call, Text text, Text pattern) {
       if (pattern.empty())
         ThrowError(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
     }
-    if (!pattern.empty() &&
-        (kIgnoresCase ? ToLower(pattern[0]) == ToLower(text[0]) : pattern[0] == text[0])) {
+    if (pattern.starts_with(text[0])) {
       pattern.remove_prefix(1);
       text.remove_prefix(1);
       continue;
     }
     if (!retry_pattern) return false;
     skip_character(retry_text);
-    if constexpr (!kIgnoresCase) {
-      // The literal bytes after the % must occur next. They start with a whole character.
-      const Text literal(retry_pattern->begin(),
-                         std::find_if(retry_pattern->begin(), retry_pattern->end(), IsLikeMetacharacter));
-      const size_t offset = FindSubstring(retry_text, literal);
-      if (offset == Text::npos) return false;
-      retry_text.remove_prefix(offset);
-    }
+    // The literal bytes after the % must occur next. They start with a whole character.
+    const Text literal(retry_pattern->begin(),
+                       std::find_if(retry_pattern->begin(), retry_pattern->end(), IsLikeMetacharacter));
+    const size_t offset = FindSubstring(retry_text, literal);
+    if (offset == Text::npos) return false;
+    retry_text.remove_prefix(offset);
     text = retry_text;
     pattern = *retry_pattern;
   }
   return pattern.find_first_not_of('%') == Text::npos;
+}
+
+bool MatchesLikeIgnoringCase(const FunctionCall& call, Text text, Text pattern) {
+  return MatchesLike<false>(call, ConvertToLowerCase(call, text), ConvertToLowerCase(call, pattern));
 }
 
 template <bool kIgnoresCase>
@@ -95,14 +96,15 @@ std::string ConvertSimilarPattern(Text pattern, std::optional<Text> optional_esc
   const Text escape = optional_escape.value_or("\\");
   CheckEscape(escape);
   std::string result = "^(?:";
-  bool is_in_brackets = false;
+  int bracket_depth = 0;  // A class such as [:alpha:] nests.
+  size_t bracket_content_offset = 0;
   int separator_count = 0;
   for (; !pattern.empty(); pattern.remove_prefix(1)) {
     const char byte = pattern[0];
     if (!escape.empty() && pattern.starts_with(escape)) {
       pattern.remove_prefix(escape.size());
       if (pattern.empty()) break;
-      if (pattern[0] != '"' || is_in_brackets) {
+      if (pattern[0] != '"' || bracket_depth > 0) {
         result += {'\\', pattern[0]};
       } else if (++separator_count <= 2) {
         result += separator_count == 1 ? "){1,1}?(" : "){1,1}(?:";
@@ -110,11 +112,17 @@ std::string ConvertSimilarPattern(Text pattern, std::optional<Text> optional_esc
         ThrowError(sqlstate::kInvalidUseOfEscapeCharacter,
                    "a SIMILAR pattern can have at most two escaped double quotes");
       }
-    } else if (is_in_brackets || byte == '[') {
+    } else if (bracket_depth > 0) {
+      // A closing bracket that comes first is an ordinary character.
+      const Text content = Text(result).substr(bracket_content_offset);
+      bracket_depth += (byte == '[') - (byte == ']' && !content.empty() && content != "^");
       result.append(byte == '\\' ? 2 : 1, byte);
-      is_in_brackets = byte != ']';
+    } else if (byte == '[') {
+      result += byte;
+      bracket_depth = 1;
+      bracket_content_offset = result.size();
     } else if (byte == '%' || byte == '_') {
-      result += byte == '_' ? "." : (separator_count == 0 && pattern.find('"') != Text::npos ? ".*?" : ".*");
+      result += byte == '_' ? "." : ".*";
     } else if (byte == '(') {
       result += "(?:";
     } else {
@@ -292,10 +300,10 @@ int64_t CountMatches(const FunctionCall& call, Text text, Text pattern, Optional
 
 constexpr auto DefineOperators(Oid type) {
   return std::to_array({
-      Define<MatchesLike<false, false>>("~~", {type, kText}, kBool),
-      Define<MatchesLike<true, false>>("~~*", {type, kText}, kBool),
-      Define<DoesNotMatch<MatchesLike<false, false>>>("!~~", {type, kText}, kBool),
-      Define<DoesNotMatch<MatchesLike<true, false>>>("!~~*", {type, kText}, kBool),
+      Define<MatchesLike<false>>("~~", {type, kText}, kBool),
+      Define<MatchesLikeIgnoringCase>("~~*", {type, kText}, kBool),
+      Define<DoesNotMatch<MatchesLike<false>>>("!~~", {type, kText}, kBool),
+      Define<DoesNotMatch<MatchesLikeIgnoringCase>>("!~~*", {type, kText}, kBool),
       Define<MatchesExpression<false>>("~", {type, kText}, kBool),
       Define<MatchesExpression<true>>("~*", {type, kText}, kBool),
       Define<DoesNotMatch<MatchesExpression<false>>>("!~", {type, kText}, kBool),
@@ -313,8 +321,8 @@ constexpr auto kFunctions = JoinTables(
     DefineOptionalArguments<2>(
         Define<ReplaceOccurrence>("regexp_replace", {kText, kText, kText, kInt4, kInt4, kText}, kText)),
     std::to_array({
-        Define<MatchesLike<false, true>>("~~", {kBytea, kBytea}, kBool),
-        Define<DoesNotMatch<MatchesLike<false, true>>>("!~~", {kBytea, kBytea}, kBool),
+        Define<MatchesLike<true>>("~~", {kBytea, kBytea}, kBool),
+        Define<DoesNotMatch<MatchesLike<true>>>("!~~", {kBytea, kBytea}, kBool),
         Define<ConvertLikeEscape>("like_escape", {kText, kText}, kText),
         Define<ConvertSimilarPattern>("similar_to_escape", {kText}, kText),
         Define<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText),

@@ -26,8 +26,8 @@ const std::vector<const Function*>& GetBuiltinIndex() {
          {GetAggregateFunctions(), GetArrayFunctions(), GetBinaryFunctions(), GetComparisonFunctions(),
           GetDatetimeFieldFunctions(), GetDatetimeFunctions(), GetFloatFunctions(), GetIntegerFunctions(),
           GetDatetimeTemplateFunctions(), GetJsonAccessFunctions(), GetJsonBuildFunctions(),
-          GetJsonbFunctions(), GetNumberTemplateFunctions(), GetNumericFunctions(), GetPatternFunctions(),
-          GetSessionFunctions(), GetStringFunctions()}) {
+          GetJsonbFunctions(), GetNetworkFunctions(), GetNumberTemplateFunctions(), GetNumericFunctions(),
+          GetPatternFunctions(), GetSessionFunctions(), GetStringFunctions()}) {
       for (const Function& function : table) functions->push_back(&function);
     }
     std::stable_sort(functions->begin(), functions->end(),

@@ -5,22 +5,13 @@
 #include "common/error.h"
 #include "sql/functions/cast.h"
 #include "sql/functions/routine_signature.h"
+#include "sql/functions/unsupported_names.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
 
 using Candidates = std::vector<const Function*>;
-
-// Functions of PostgreSQL that applications use and Tusker lacks. They get 0A000 instead of 42883.
-constexpr std::string_view kUnsupportedFunctions =
-    "percentile_cont percentile_disc mode corr covar_pop covar_samp regr_slope regr_intercept setseed "
-    "normalize "
-    "to_tsvector to_tsquery plainto_tsquery websearch_to_tsquery ts_rank json_populate_record "
-    "jsonb_populate_record json_populate_recordset jsonb_populate_recordset json_to_record jsonb_to_record "
-    "json_to_recordset jsonb_to_recordset jsonb_path_query jsonb_path_query_array jsonb_path_query_first "
-    "jsonb_path_exists jsonb_path_match int4range int8range numrange daterange tsrange tstzrange pg_notify "
-    "pg_export_snapshot pg_current_snapshot txid_current_snapshot lo_create lo_creat lo_import";
 
 bool IsImplicitlyCastable(Oid source, Oid target) {
   return FindCast(source, target, CastContext::kImplicit).has_value();
@@ -249,7 +240,7 @@ ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> arg
   }
   SelectCandidates(candidates, argument_types);
   if (candidates.size() == 1) return Instantiate(*candidates[0], argument_types);
-  if (ContainsWord(kUnsupportedFunctions, name)) ThrowNotSupported(fmt::format("function {}", name));
+  if (candidates.empty()) RejectUnsupportedFunction(name);
   std::string names;
   for (const Oid type : argument_types) names += (names.empty() ? "" : ", ") + FormatTypeName(type, context);
   ThrowUnresolved(!candidates.empty(), fmt::format("function {}({}) {}", name, names,
@@ -267,6 +258,7 @@ ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, Typ
   }
   SelectCandidates(candidates, types);
   if (candidates.size() == 1) return Instantiate(*candidates[0], types);
+  if (candidates.empty()) RejectUnsupportedOperator(name, left);
   ThrowUnresolved(!candidates.empty(),
                   fmt::format("operator {}: {}{} {}", candidates.empty() ? "does not exist" : "is not unique",
                               types.size() == 2 ? FormatTypeName(left, context) + " " : "", name,

@@ -4,6 +4,7 @@
 #include "common/error.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
+#include "sql/functions/unsupported_names.h"
 #include "sql/types/array.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/value_list.h"
@@ -49,8 +50,7 @@ std::string_view Sleep(const FunctionCall& call, double seconds) {
 std::optional<std::string> GetSetting(const FunctionCall& call, std::string_view name,
                                       std::optional<bool> allow_missing) {
   std::optional<std::string> value = call.context.FindSetting(name);
-  if (!value && !allow_missing.value_or(false))
-    ThrowError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+  if (!value && !allow_missing.value_or(false)) ThrowUnknownSetting(name);
   return value;
 }
 

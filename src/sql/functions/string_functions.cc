@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include <charconv>
 
 #include "common/error.h"
@@ -6,7 +8,9 @@
 #include "sql/functions/cast.h"
 #include "sql/functions/owned_value.h"
 #include "sql/types/array.h"
+#include "sql/types/character_locale.h"
 #include "sql/types/format.h"
+#include "sql/types/interruption.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/value_list.h"
 
@@ -16,7 +20,6 @@ namespace {
 using namespace oid;
 using Text = std::string_view;
 
-// Linear in the worst case, which std::string_view::find is not.
 Text GetFirstCharacter(Text text) { return text.substr(0, GetPrefixSize(text, 1)); }
 
 Text Join(memory::Arena& arena, std::initializer_list<Text> parts) {
@@ -78,8 +81,10 @@ Text GetRight(Text text, int64_t count) {
 
 template <bool kTrimsLeft, bool kTrimsRight>
 Text Trim(const FunctionCall& call, Text text, std::optional<Text> characters) {
-  const auto is_trimmed = [&](Text character) {
-    return characters.value_or(" ").find(character) != Text::npos;
+  InterruptionCounter interruption;
+  const auto is_trimmed = [&, set = characters.value_or(" ")](Text character) {
+    interruption.AddSteps(set.size());
+    return FindSubstring(set, character) != Text::npos;
   };
   while (kTrimsLeft && !text.empty()) {
     const Text first = IsBinary(call) ? text.substr(0, 1) : GetFirstCharacter(text);
@@ -126,20 +131,6 @@ Text Replace(const FunctionCall& call, Text text, Text from, Text to) {
   return result.Get();
 }
 
-Text Translate(const FunctionCall& call, Text text, Text from, Text to) {
-  ArenaString result;
-  while (!text.empty()) {
-    Text character = GetFirstCharacter(text);
-    text.remove_prefix(character.size());
-    if (const size_t offset = from.find(character); offset != Text::npos) {
-      character = GetFirstCharacter(to.substr(GetPrefixSize(to, CountCharacters(from.substr(0, offset)))));
-    }
-    result.Append(character, call.arena);
-    if (from.size() > 256) call.context.CheckInterrupts();
-  }
-  return result.Get();
-}
-
 Text Reverse(const FunctionCall& call, Text text) {
   char* const bytes = call.arena.Allocate(text.size());
   for (Text rest = text; !rest.empty();) {
@@ -150,20 +141,46 @@ Text Reverse(const FunctionCall& call, Text text) {
   return {bytes, text.size()};
 }
 
-template <char (*kConvert)(char)>
+// Replaces each character by the result of `convert(code_point)`, or removes it if that is 0.
+template <typename Converter>
+Text ConvertCharacters(const FunctionCall& call, Text text, Converter convert) {
+  ArenaString result;
+  InterruptionCounter interruption;
+  for (std::string chunk; !text.empty(); chunk.clear()) {
+    while (!text.empty() && chunk.size() < 1024) {
+      interruption.AddSteps();
+      if (const uint32_t converted = convert(ConsumeCodePoint(text))) AppendCodePoint(converted, chunk);
+    }
+    result.Append(chunk, call.arena);
+  }
+  return result.Get();
+}
+
+template <char (*kConvertByte)(char), uint32_t (*kConvertCodePoint)(uint32_t)>
 Text ConvertCase(const FunctionCall& call, Text text) {
+  if (std::ranges::any_of(text, [](char byte) { return (byte & 0x80) != 0; }))
+    return ConvertCharacters(call, text, kConvertCodePoint);
   char* const bytes = call.arena.Allocate(text.size());
-  std::transform(text.begin(), text.end(), bytes, kConvert);
+  std::transform(text.begin(), text.end(), bytes, kConvertByte);
   return {bytes, text.size()};
 }
 
 Text CapitalizeWords(const FunctionCall& call, Text text) {
-  char* const bytes = call.arena.Allocate(text.size());
-  for (size_t index = 0; index < text.size(); ++index) {
-    const bool is_inside_word = index > 0 && (IsLetter(text[index - 1]) || IsDigit(text[index - 1]));
-    bytes[index] = is_inside_word ? ToLower(text[index]) : ToUpper(text[index]);
-  }
-  return {bytes, text.size()};
+  return ConvertCharacters(call, text, [is_inside_word = false](uint32_t code_point) mutable {
+    code_point = is_inside_word ? ToLowerCodePoint(code_point) : ToUpperCodePoint(code_point);
+    is_inside_word = IsInCharacterClass(code_point, CharacterClass::kAlnum);
+    return code_point;
+  });
+}
+
+Text Translate(const FunctionCall& call, Text text, Text from, Text to) {
+  absl::flat_hash_map<uint32_t, uint32_t> replacements;
+  for (InterruptionCounter interruption; !from.empty(); interruption.AddSteps())
+    replacements.emplace(ConsumeCodePoint(from), to.empty() ? 0 : ConsumeCodePoint(to));
+  return ConvertCharacters(call, text, [&](uint32_t code_point) {
+    const auto replacement = replacements.find(code_point);
+    return replacement == replacements.end() ? code_point : replacement->second;
+  });
 }
 
 // Without a delimiter, every character is a field.
@@ -358,8 +375,8 @@ constexpr auto kFunctions = JoinTables(
         Define<ConcatenateAny>("||", {kAnyNonArray, kText}, kText).Stable(),
         Define<GetSize>("length", {kBytea}, kInt4),
         Define<GetSize>("octet_length", {kBpchar}, kInt4),
-        Define<ConvertCase<ToLower>>("lower", {kText}, kText),
-        Define<ConvertCase<ToUpper>>("upper", {kText}, kText),
+        Define<ConvertToLowerCase>("lower", {kText}, kText),
+        Define<ConvertCase<ToUpper, ToUpperCodePoint>>("upper", {kText}, kText),
         Define<CapitalizeWords>("initcap", {kText}, kText),
         Define<FindPosition>("strpos", {kText, kText}, kInt4),
         Define<StartsWith>("starts_with", {kText, kText}, kBool),
@@ -399,6 +416,10 @@ constexpr auto kFunctions = JoinTables(
     }));
 
 }  // namespace
+
+std::string_view ConvertToLowerCase(const FunctionCall& call, std::string_view text) {
+  return ConvertCase<ToLower, ToLowerCodePoint>(call, text);
+}
 
 std::string FormatArgument(const FunctionCall& call, const Value* arguments, size_t index) {
   std::string text;

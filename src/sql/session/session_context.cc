@@ -21,6 +21,7 @@ constexpr int64_t kSleepSliceNs = 20 * kMillisecond;
 
 TimeZone SessionContext::GetTimeZone() { return session_.data.settings->time_zone; }
 int SessionContext::GetExtraFloatDigits() { return session_.data.settings->extra_float_digits; }
+IntervalStyle SessionContext::GetIntervalStyle() { return session_.data.settings->interval_style; }
 int64_t SessionContext::GetTransactionTimestamp() { return UnixUsToTimestamp(session_.block.GetStartUs()); }
 int64_t SessionContext::GetStatementTimestamp() { return UnixUsToTimestamp(session_.statement_start_us); }
 int64_t SessionContext::GetClockTimestamp() {
@@ -53,6 +54,7 @@ std::string_view SessionContext::GetSearchPathSetting() { return session_.data.s
 std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
   const std::string lower_name = ToLowerCase(name);
   if (lower_name == "transaction_read_only") return session_.block.IsReadOnly() ? "on" : "off";
+  if (lower_name == "transaction_deferrable") return session_.block.IsDeferrable() ? "on" : "off";
   if (lower_name == "transaction_isolation") {
     return std::string(GetIsolationLevelName(session_.block.GetIsolationLevel()));
   }
@@ -65,7 +67,8 @@ void SessionContext::SetSetting(std::string_view name, std::optional<std::string
   // The owner is the only role, so switching to it changes nothing.
   if ((lower_name == "role" || lower_name == "session_authorization") && value == GetUserName())
     value.reset();
-  if (lower_name == "transaction_isolation" || lower_name == "transaction_read_only") {
+  if (lower_name == "transaction_isolation" || lower_name == "transaction_read_only" ||
+      lower_name == "transaction_deferrable") {
     const std::string canonical_value =
         value ? CanonicalizeSettingValue(*FindSettingDefinition(lower_name), *value)
               : std::string(*session_.data.settings->Find("default_" + lower_name));
@@ -73,7 +76,8 @@ void SessionContext::SetSetting(std::string_view name, std::optional<std::string
     if (lower_name == "transaction_isolation") {
       modes.isolation = ParseIsolationLevel(canonical_value);
     } else {
-      modes.read_only = canonical_value == "on" ? ast::Choice::kYes : ast::Choice::kNo;
+      (lower_name == "transaction_read_only" ? modes.read_only : modes.deferrable) =
+          canonical_value == "on" ? ast::Choice::kYes : ast::Choice::kNo;
     }
     session_.block.SetModes(modes);
     return;

@@ -15,6 +15,7 @@ class SessionContext final : public CatalogFunctionContext {
 
   TimeZone GetTimeZone() override;
   int GetExtraFloatDigits() override;
+  IntervalStyle GetIntervalStyle() override;
   int64_t GetTransactionTimestamp() override;
   int64_t GetStatementTimestamp() override;
   int64_t GetClockTimestamp() override;

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "sql/types/datetime.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/text.h"
 #include "sql/types/time_zone.h"
@@ -37,6 +38,9 @@ constexpr SettingDefinition kDefinitions[] = {
     {"client_min_messages", kEnum, "notice", "The lowest severity sent to the client.", kWritable, false,
      kMessageLevels},
     {"constraint_exclusion", kEnum, "partition", kNoEffect, kWritable, false, "partition,on,off"},
+    {"cpu_index_tuple_cost", kReal, "0.005", kNoEffect},
+    {"cpu_operator_cost", kReal, "0.0025", kNoEffect},
+    {"cpu_tuple_cost", kReal, "0.01", kNoEffect},
     {"cursor_tuple_fraction", kReal, "0.1", kNoEffect},
     {"DateStyle", kString, "ISO, MDY", "The text format of dates.", kOnlyDefault, true},
     {"deadlock_timeout", kMilliseconds, "1s", kNoEffect},
@@ -51,31 +55,57 @@ constexpr SettingDefinition kDefinitions[] = {
     {"default_transaction_read_only", kBool, "off", "New transactions are read-only.", kWritable, true},
     {"default_with_oids", kBool, "off", "New tables have OIDs.", kOnlyDefault},
     {"effective_cache_size", kKilobytes, "4GB", kNoEffect},
+    {"effective_io_concurrency", kInteger, "1", kNoEffect},
+    {"enable_async_append", kBool, "on", kNoEffect},
     {"enable_bitmapscan", kBool, "on", kNoEffect},
+    {"enable_gathermerge", kBool, "on", kNoEffect},
     {"enable_hashagg", kBool, "on", kNoEffect},
     {"enable_hashjoin", kBool, "on", kNoEffect},
+    {"enable_incremental_sort", kBool, "on", kNoEffect},
     {"enable_indexonlyscan", kBool, "on", kNoEffect},
     {"enable_indexscan", kBool, "on", kNoEffect},
     {"enable_material", kBool, "on", kNoEffect},
+    {"enable_memoize", kBool, "on", kNoEffect},
     {"enable_mergejoin", kBool, "on", kNoEffect},
     {"enable_nestloop", kBool, "on", kNoEffect},
+    {"enable_parallel_append", kBool, "on", kNoEffect},
+    {"enable_parallel_hash", kBool, "on", kNoEffect},
+    {"enable_partition_pruning", kBool, "on", kNoEffect},
+    {"enable_partitionwise_aggregate", kBool, "off", kNoEffect},
+    {"enable_partitionwise_join", kBool, "off", kNoEffect},
     {"enable_seqscan", kBool, "on", kNoEffect},
     {"enable_sort", kBool, "on", kNoEffect},
+    {"enable_tidscan", kBool, "on", kNoEffect},
     {"escape_string_warning", kBool, "on", kNoEffect},
     {"extra_float_digits", kInteger, "1",
      "Digits of floating-point output; above 0, the shortest exact form.", kWritable, false, "", -15, 3},
+    {"force_parallel_mode", kEnum, "off", kNoEffect, kWritable, false, "regress,on,off"},
     {"from_collapse_limit", kInteger, "8", kNoEffect},
     {"fsync", kBool, "on", "Commits are flushed to disk.", kReadOnly},
+    {"geqo", kBool, "on", kNoEffect},
+    {"geqo_effort", kInteger, "5", kNoEffect},
+    {"geqo_generations", kInteger, "0", kNoEffect},
+    {"geqo_pool_size", kInteger, "0", kNoEffect},
+    {"geqo_seed", kReal, "0", kNoEffect},
+    {"geqo_selection_bias", kReal, "2", kNoEffect},
+    {"geqo_threshold", kInteger, "12", kNoEffect},
+    {"gin_pending_list_limit", kKilobytes, "4MB", kNoEffect},
+    {"hash_mem_multiplier", kReal, "2", kNoEffect},
     {"idle_in_transaction_session_timeout", kMilliseconds, "0",
      "Ends a session that is idle in a transaction for this long."},
     {"idle_session_timeout", kMilliseconds, "0",
      "Ends a session that is idle outside a transaction for this long."},
     {"in_hot_standby", kBool, "off", "The server is a read replica.", kReadOnly, true},
     {"integer_datetimes", kBool, "on", "Timestamps are integers.", kReadOnly, true},
-    {"IntervalStyle", kEnum, "postgres", "The text format of intervals.", kOnlyDefault, true,
+    {"IntervalStyle", kEnum, "postgres", "The text format of intervals.", kWritable, true,
      "postgres,postgres_verbose,sql_standard,iso_8601"},
     {"is_superuser", kBool, "off", "The user is a superuser.", kReadOnly, true},
     {"jit", kBool, "off", kNoEffect},
+    {"jit_above_cost", kReal, "100000", kNoEffect},
+    {"jit_expressions", kBool, "on", kNoEffect},
+    {"jit_inline_above_cost", kReal, "500000", kNoEffect},
+    {"jit_optimize_above_cost", kReal, "500000", kNoEffect},
+    {"jit_tuple_deforming", kBool, "on", kNoEffect},
     {"join_collapse_limit", kInteger, "8", kNoEffect},
     {"lc_collate", kString, "C", "The collation of the database.", kReadOnly},
     {"lc_ctype", kString, "C", "The character classification of the database.", kReadOnly},
@@ -86,20 +116,26 @@ constexpr SettingDefinition kDefinitions[] = {
     {"lock_timeout", kMilliseconds, "0", "Ends a statement that waits for one lock for this long."},
     {"log_min_duration_statement", kMilliseconds, "-1", "Logs statements that take at least this long.",
      kWritable, false, "", -1},
+    {"maintenance_io_concurrency", kInteger, "10", kNoEffect},
     {"maintenance_work_mem", kKilobytes, "64MB", kNoEffect},
     {"max_connections", kInteger, "100000", "The largest number of sessions.", kReadOnly},
     {"max_function_args", kInteger, "100", "The largest number of function arguments.", kReadOnly},
     {"max_identifier_length", kInteger, "63", "The longest identifier in bytes.", kReadOnly},
     {"max_index_keys", kInteger, "32", "The largest number of index columns.", kReadOnly},
     {"max_parallel_maintenance_workers", kInteger, "0", kNoEffect},
+    {"max_parallel_workers", kInteger, "8", kNoEffect},
     {"max_parallel_workers_per_gather", kInteger, "0", kNoEffect},
     {"max_prepared_transactions", kInteger, "0", "Two-phase commit is not supported.", kReadOnly},
+    {"parallel_leader_participation", kBool, "on", kNoEffect},
+    {"parallel_setup_cost", kReal, "1000", kNoEffect},
+    {"parallel_tuple_cost", kReal, "0.1", kNoEffect},
     {"password_encryption", kEnum, "scram-sha-256", "The password hash.", kOnlyDefault, false,
      "md5,scram-sha-256"},
     {"plan_cache_mode", kEnum, "auto", kNoEffect, kWritable, false,
      "auto,force_generic_plan,force_custom_plan"},
     {"quote_all_identifiers", kBool, "off", "Generated SQL quotes every identifier.", kOnlyDefault},
     {"random_page_cost", kReal, "4", kNoEffect},
+    {"recursive_worktable_factor", kReal, "10", kNoEffect},
     {"restrict_nonsystem_relation_kind", kString, "", kNoEffect},
     {"role", kString, "none", "The current role.", kOnlyDefault},
     {"row_security", kBool, "on", kNoEffect},
@@ -114,6 +150,7 @@ constexpr SettingDefinition kDefinitions[] = {
      "origin,replica,local"},
     {"standard_conforming_strings", kBool, "on", "Backslashes in '...' are literal.", kOnlyDefault, true},
     {"statement_timeout", kMilliseconds, "0", "Ends a statement that runs for this long."},
+    {"stats_fetch_consistency", kEnum, "cache", kNoEffect, kWritable, false, "none,cache,snapshot"},
     {"synchronize_seqscans", kBool, "on", kNoEffect},
     {"synchronous_commit", kEnum, "on", "Accepted for compatibility; every commit waits for the quorum.",
      kWritable, false, "local,remote_write,remote_apply,on,off"},
@@ -126,7 +163,18 @@ constexpr SettingDefinition kDefinitions[] = {
     {"transaction_isolation", kEnum, "repeatable read", "The isolation level of this transaction.", kWritable,
      false, kIsolationLevels},
     {"transaction_read_only", kBool, "off", "This transaction is read-only."},
+    {"transaction_timeout", kMilliseconds, "0", "Newer versions of pg_dump set it to 0.", kOnlyDefault},
     {"transform_null_equals", kBool, "off", "x = NULL means x IS NULL.", kOnlyDefault},
+    {"vacuum_cost_limit", kInteger, "200", kNoEffect},
+    {"vacuum_cost_page_dirty", kInteger, "20", kNoEffect},
+    {"vacuum_cost_page_hit", kInteger, "1", kNoEffect},
+    {"vacuum_cost_page_miss", kInteger, "2", kNoEffect},
+    {"vacuum_failsafe_age", kInteger, "1600000000", kNoEffect},
+    {"vacuum_freeze_min_age", kInteger, "50000000", kNoEffect},
+    {"vacuum_freeze_table_age", kInteger, "150000000", kNoEffect},
+    {"vacuum_multixact_failsafe_age", kInteger, "1600000000", kNoEffect},
+    {"vacuum_multixact_freeze_min_age", kInteger, "5000000", kNoEffect},
+    {"vacuum_multixact_freeze_table_age", kInteger, "150000000", kNoEffect},
     {"work_mem", kKilobytes, "4MB", "Accepted for compatibility; operator memory follows the size."},
     {"xmlbinary", kEnum, "base64", kNoEffect, kWritable, false, "base64,hex"},
     {"xmloption", kEnum, "content", kNoEffect, kWritable, false, "content,document"},
@@ -178,12 +226,23 @@ std::string CanonicalizeInteger(const SettingDefinition& definition, std::string
   return std::to_string(integer);
 }
 
-std::string CanonicalizeString(const SettingDefinition& definition, std::string_view value) {
-  if (definition.name == "TimeZone") {
-    std::string name;
-    if (!TimeZone::Find(value, &name)) ThrowInvalidValue(definition, value);
-    return name;
+std::string CanonicalizeTimeZone(const SettingDefinition& definition, std::string_view value) {
+  constexpr std::string_view kIntervalPrefix = "interval '";
+  std::string zone(value);
+  if (ToLowerCase(value).starts_with(kIntervalPrefix) && value.ends_with('\'')) {
+    const Interval offset =
+        ParseInterval(value.substr(kIntervalPrefix.size(), value.size() - kIntervalPrefix.size() - 1), -1);
+    if (offset.months != 0 || offset.days != 0 || std::abs(offset.time_us / kUsPerDay) >= 7)
+      ThrowInvalidValue(definition, value);
+    zone = TimeZone::FormatPosixName(static_cast<int32_t>(offset.time_us / kUsPerSecond));
   }
+  std::string name;
+  if (!TimeZone::Find(zone, &name)) ThrowInvalidValue(definition, value);
+  return name;
+}
+
+std::string CanonicalizeString(const SettingDefinition& definition, std::string_view value) {
+  if (definition.name == "TimeZone") return CanonicalizeTimeZone(definition, value);
   if (definition.name == "application_name") {
     std::string name(value.substr(0, 63));
     std::replace_if(
@@ -244,7 +303,9 @@ std::string CanonicalizeSettingValue(const SettingDefinition& definition, std::s
   if (definition.choices == kIsolationLevels && canonical_value == "serializable") {
     ThrowNotSupported("isolation level SERIALIZABLE");
   }
-  if (definition.access == kOnlyDefault && canonical_value != definition.default_value) {
+  const bool has_only_default = definition.access == kOnlyDefault ||
+                                (definition.name == "IntervalStyle" && canonical_value != "iso_8601");
+  if (has_only_default && canonical_value != definition.default_value) {
     ThrowNotSupported(fmt::format("{} = \"{}\"", definition.name, value));
   }
   return canonical_value;

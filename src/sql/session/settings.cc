@@ -5,7 +5,9 @@
 #include "common/codec.h"
 #include "common/error.h"
 #include "common/units.h"
+#include "sql/functions/unsupported_names.h"
 #include "sql/session/setting_definition.h"
+#include "sql/types/character_locale.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -34,9 +36,7 @@ std::optional<std::string_view> FindValue(const SettingValues& values, std::stri
 // Returns null for a custom setting, and throws for an unknown one.
 const SettingDefinition* ResolveName(std::string_view name) {
   const SettingDefinition* definition = FindSettingDefinition(name);
-  if (definition == nullptr && name.find('.') == std::string_view::npos) {
-    ThrowError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
-  }
+  if (definition == nullptr && name.find('.') == std::string_view::npos) ThrowUnknownSetting(name);
   return definition;
 }
 
@@ -53,8 +53,10 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
   time_zone = time_zone_name == "UTC" ? TimeZone() : TimeZone::Find(time_zone_name).value_or(TimeZone());
   search_path = *Find("search_path");
   extra_float_digits = std::stoi(std::string(*Find("extra_float_digits")));
+  interval_style = Find("intervalstyle") == "iso_8601" ? IntervalStyle::kIso8601 : IntervalStyle::kPostgres;
   default_isolation = ParseIsolationLevel(*Find("default_transaction_isolation"));
   is_default_read_only = Find("default_transaction_read_only") == "on";
+  is_default_deferrable = Find("default_transaction_deferrable") == "on";
   const std::string_view message_level = *Find("client_min_messages");
   sends_warnings = message_level != "error";
   sends_notices = sends_warnings && message_level != "warning";
@@ -107,6 +109,7 @@ std::optional<std::string_view> Settings::Find(std::string_view name) const {
 
 std::optional<std::string_view> Settings::FindResetValue(std::string_view name) const {
   if (const auto value = FindValue(reset_values_, ToLowerCase(name))) return value;
+  if (name == "lc_ctype") return GetCharacterLocaleName();
   if (const SettingDefinition* definition = FindSettingDefinition(name)) return definition->default_value;
   return std::nullopt;
 }

@@ -13,7 +13,7 @@
 
 #include "memory/accountant.h"
 #include "sql/parser/ast_statement.h"
-#include "sql/types/time_zone.h"
+#include "sql/types/type_context.h"
 
 namespace tusker::sql {
 
@@ -53,8 +53,10 @@ class Settings {
   TimeZone time_zone;
   std::string_view search_path;
   int extra_float_digits;
+  IntervalStyle interval_style;
   ast::IsolationLevel default_isolation;
   bool is_default_read_only;
+  bool is_default_deferrable;
   bool sends_notices;
   bool sends_warnings;
 

@@ -36,6 +36,7 @@ void TransactionBlock::BeginImplicit() {
   state_ = State::kImplicit;
   isolation_level_ = session_.data.settings->default_isolation;
   is_read_only_ = session_.data.settings->is_default_read_only;
+  is_deferrable_ = session_.data.settings->is_default_deferrable;
   session_.transaction_start_us.store(session_.statement_start_us, std::memory_order_relaxed);
 }
 
@@ -62,6 +63,11 @@ bool TransactionBlock::IsReadOnly() {
   return is_read_only_;
 }
 
+bool TransactionBlock::IsDeferrable() {
+  BeginIfNeeded();
+  return is_deferrable_;
+}
+
 void TransactionBlock::RequireWritable(std::string_view command) {
   if (IsReadOnly()) {
     ThrowError(sqlstate::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", command);
@@ -85,6 +91,7 @@ void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
     ThrowError(sqlstate::kActiveSqlTransaction, "transaction read-write mode must be set before any query");
   }
   if (modes.read_only != ast::Choice::kUnspecified) is_read_only_ = modes.read_only == ast::Choice::kYes;
+  if (modes.deferrable != ast::Choice::kUnspecified) is_deferrable_ = modes.deferrable == ast::Choice::kYes;
 }
 
 void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Settings&)> change,
@@ -117,6 +124,7 @@ std::string_view TransactionBlock::Execute(const ast::TransactionStatement& stat
       break;
     case Action::kRelease:
       if (!IsExplicit()) ThrowOutsideBlock("RELEASE SAVEPOINT");
+      is_read_only_ = savepoints_[FindSavepoint(statement.savepoint_name)].is_read_only;
       savepoints_.resize(FindSavepoint(statement.savepoint_name));
       break;
     case Action::kRollbackTo:
@@ -136,6 +144,7 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
   }
   const ast::IsolationLevel isolation_level = isolation_level_;
   const bool is_read_only = is_read_only_;
+  const bool is_deferrable = is_deferrable_;
   const bool is_commit = statement.action == Action::kCommit && state_ != State::kFailed;
   if (is_commit) {
     Commit();
@@ -147,6 +156,7 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
     state_ = State::kExplicit;
     isolation_level_ = isolation_level;
     is_read_only_ = is_read_only;
+    is_deferrable_ = is_deferrable;
   }
   return is_commit ? "COMMIT" : "ROLLBACK";
 }

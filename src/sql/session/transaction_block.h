@@ -58,6 +58,7 @@ class TransactionBlock {
   int64_t GetStartUs();
   ast::IsolationLevel GetIsolationLevel();
   bool IsReadOnly();
+  bool IsDeferrable();
   // Throws 25006 in a read-only transaction.
   void RequireWritable(std::string_view command);
   void SetModes(const ast::TransactionModes& modes);
@@ -107,6 +108,7 @@ class TransactionBlock {
   State state_ = State::kNone;
   ast::IsolationLevel isolation_level_ = ast::IsolationLevel::kRepeatableRead;
   bool is_read_only_ = false;
+  bool is_deferrable_ = false;  // It has no effect below SERIALIZABLE.
   bool has_run_statement_ = false;
   int64_t savepoint_serial_ = 0;
   std::vector<Savepoint> savepoints_;

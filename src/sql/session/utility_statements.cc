@@ -3,6 +3,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/executor/explain.h"
 #include "sql/expression/compiled_expression.h"
+#include "sql/functions/unsupported_names.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -64,7 +65,7 @@ void AddStoredRow(Portal& portal, std::initializer_list<std::string_view> texts)
 
 std::string GetSetting(ActiveSession& session, std::string_view name) {
   if (std::optional<std::string> value = session.context.FindSetting(name)) return *std::move(value);
-  ThrowError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+  ThrowUnknownSetting(name);
 }
 
 void WarnOutsideBlock(ActiveSession& session, std::string_view command) {
@@ -110,6 +111,10 @@ void ExecuteSetTransaction(ActiveSession& session, const ast::SetTransactionStat
   if (modes.read_only != ast::Choice::kUnspecified) {
     session.context.SetSetting("default_transaction_read_only",
                                modes.read_only == ast::Choice::kYes ? "on" : "off", false);
+  }
+  if (modes.deferrable != ast::Choice::kUnspecified) {
+    session.context.SetSetting("default_transaction_deferrable",
+                               modes.deferrable == ast::Choice::kYes ? "on" : "off", false);
   }
 }
 

@@ -1,6 +1,7 @@
 // The tables of pg_catalog that describe the database, its owner, schemas and types.
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
+#include "sql/types/character_locale.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -17,7 +18,7 @@ void ProduceDatabases(SystemScan& scan) {
                {"datconnlimit", -1},
                {"dattablespace", kDefaultTablespaceOid},
                {"datcollate", "C"},
-               {"datctype", "C"}});
+               {"datctype", GetCharacterLocaleName()}});
 }
 
 void ProduceDatabaseSettings(SystemScan& scan) {

@@ -214,7 +214,33 @@ void FormatDatetime(Oid type, int64_t value, TypeContext& context, DatetimeStyle
   if (civil.year <= 0) output += " BC";
 }
 
-void FormatInterval(Interval interval, std::string& output) {
+namespace {
+
+void FormatIsoDuration(Interval interval, std::string& output) {
+  const auto append_field = [&](int64_t count, char designator) {
+    if (count != 0) output += fmt::format("{}{}", count, designator);
+  };
+  output += 'P';
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.time_us == 0 && output.back() != 'P') return;
+  output += 'T';
+  append_field(interval.time_us / kUsPerHour, 'H');
+  append_field(interval.time_us / kUsPerMinute % 60, 'M');
+  const int64_t rest_us = interval.time_us % kUsPerMinute;
+  if (rest_us == 0 && interval.time_us != 0) return;
+  output += fmt::format("{}{}.{:06}", rest_us < 0 ? "-" : "", std::abs(rest_us) / kUsPerSecond,
+                        std::abs(rest_us) % kUsPerSecond);
+  output.resize(output.find_last_not_of('0') + 1);
+  if (output.back() == '.') output.pop_back();
+  output += 'S';
+}
+
+}  // namespace
+
+void FormatInterval(Interval interval, IntervalStyle style, std::string& output) {
+  if (style == IntervalStyle::kIso8601) return FormatIsoDuration(interval, output);
   const size_t start = output.size();
   bool is_after_negative = false;
   const auto begin_field = [&](bool is_negative) {

@@ -137,7 +137,7 @@ Interval ParseInterval(std::string_view text, int32_t typmod);
 enum class DatetimeStyle : uint8_t { kIso, kJson };
 void FormatDatetime(Oid type, int64_t value, TypeContext& context, DatetimeStyle style, std::string& output);
 void AppendZoneOffset(int32_t offset_seconds, DatetimeStyle style, std::string& output);
-void FormatInterval(Interval interval, std::string& output);
+void FormatInterval(Interval interval, IntervalStyle style, std::string& output);
 
 enum class TimeUnit : uint8_t {
   kMicrosecond,

@@ -253,7 +253,7 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
     case oid::kTimestamptz:
       return FormatDatetime(type, value.GetInteger(), context, DatetimeStyle::kIso, output);
     case oid::kInterval:
-      return FormatInterval(GetInterval(value), output);
+      return FormatInterval(GetInterval(value), context.GetIntervalStyle(), output);
     case oid::kJsonb:
       return FormatJsonb(JsonbView(value), output);
     case oid::kRecord:

@@ -24,8 +24,8 @@ class IntervalParser {
       ParseIsoDuration();
     } else {
       ParseFields();
+      if (seen_units_ == 0) FailSyntax();
     }
-    if (seen_units_ == 0) FailSyntax();
     const Interval interval = CheckInterval(time_us_, days_, months_);
     return is_ago_ ? NegateInterval(interval) : interval;
   }
@@ -186,20 +186,36 @@ class IntervalParser {
     constexpr TimeUnit kDateUnits[] = {TimeUnit::kYear, TimeUnit::kMonth, TimeUnit::kDay, TimeUnit::kWeek};
     constexpr TimeUnit kTimeUnits[] = {TimeUnit::kHour, TimeUnit::kMinute, TimeUnit::kSecond};
     bool is_time = false;
+    bool has_designator = false;
+    if (rest_.empty()) FailSyntax();
     while (!rest_.empty()) {
+      seen_units_ = 0;  // Repeated units add up.
       if (Consume('T')) {
+        has_designator = false;
         is_time = true;
         continue;
       }
       const TimeUnit* units = is_time ? kTimeUnits : kDateUnits;
+      const std::string_view digits = rest_.substr(rest_.starts_with('-'));
+      const size_t digit_count = std::ranges::find_if_not(digits, IsDigit) - digits.begin();
       const Quantity quantity = ReadSigned();
       if (const size_t index = std::string_view(is_time ? "HMS" : "YMDW").find(Peek());
           index != std::string_view::npos) {
         rest_.remove_prefix(1);
         Add(quantity, units[index]);
+        has_designator = true;
         continue;
       }
-      // The alternative format, P0001-02-03T04:05:06.
+      if (has_designator) FailSyntax();
+      if (digit_count == (is_time ? 6 : 8) && (rest_.empty() || Peek() == 'T')) {
+        // The basic format, P00010203T040506. PostgreSQL reads a fraction of its time as microseconds.
+        Add({quantity.whole / 10'000}, units[0]);
+        Add({quantity.whole / 100 % 100}, units[1]);
+        Add({quantity.whole % 100}, units[2]);
+        AddTime(0, quantity.fraction, is_time ? 1 : kUsPerDay);
+        continue;
+      }
+      // The extended format, P0001-02-03T04:05:06.
       Add(quantity, units[0]);
       for (int index = 1; index < 3 && Consume(is_time ? ':' : '-'); ++index) Add(ReadSigned(), units[index]);
       if (!rest_.empty() && Peek() != 'T') FailSyntax();

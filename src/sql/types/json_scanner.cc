@@ -26,7 +26,7 @@ uint32_t ConsumeCodeUnit(std::string_view& text) {
   return unit;
 }
 
-uint32_t ConsumeCodePoint(std::string_view& text) {
+uint32_t ConsumeUnicodeEscape(std::string_view& text) {
   const uint32_t first = ConsumeCodeUnit(text);
   if (first == 0) {
     throw Error(sqlstate::kUntranslatableCharacter, "unsupported Unicode escape sequence")
@@ -135,7 +135,7 @@ std::string_view JsonScanner::ReadString(std::string& buffer) {
   buffer.clear();
   while (!text.empty()) {
     if (text.starts_with("\\u")) {
-      AppendCodePoint(ConsumeCodePoint(text), buffer);
+      AppendCodePoint(ConsumeUnicodeEscape(text), buffer);
       continue;
     }
     const bool is_escape = text[0] == '\\';

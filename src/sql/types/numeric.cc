@@ -78,6 +78,10 @@ Value MakeNumeric(bool is_negative, std::string_view digits, int64_t scale, memo
       (!digits.empty() && static_cast<int64_t>(digits.size()) - scale > kMaxNumericMagnitude)) {
     ThrowError(sqlstate::kNumericValueOutOfRange, "value overflows numeric format");
   }
+  return MakeUnlimitedNumeric(is_negative, digits, scale, arena);
+}
+
+Value MakeUnlimitedNumeric(bool is_negative, std::string_view digits, int64_t scale, memory::Arena& arena) {
   const size_t zero_count = scale < 0 && !digits.empty() ? -scale : 0;
   scale = std::max<int64_t>(scale, 0);
   if (scale <= kMaxInlineScale && digits.size() + zero_count <= 19) {

@@ -52,6 +52,8 @@ Value MakeSpecialNumeric(NumericKind kind);
 // `scale` may be negative. Throws 22003 beyond 131,072 digits before the point or 16,383 after it.
 Value MakeNumeric(bool is_negative, std::string_view digits, int64_t scale, memory::Arena& arena);
 Value MakeNumeric(Int128 coefficient, int scale, memory::Arena& arena);
+// For intermediate results of up to twice those limits. `digits` has no leading zeros.
+Value MakeUnlimitedNumeric(bool is_negative, std::string_view digits, int64_t scale, memory::Arena& arena);
 
 NumericKind GetNumericKind(Value value);
 bool IsFiniteNumeric(Value value);
@@ -88,6 +90,8 @@ Value NegateNumeric(Value value, memory::Arena& arena);
 Value AddNumerics(Value left, Value right, memory::Arena& arena);
 Value SubtractNumerics(Value left, Value right, memory::Arena& arena);
 Value MultiplyNumerics(Value left, Value right, memory::Arena& arena);
+// left * right + addend, of finite values. The result is exact, and may exceed the limits of a numeric.
+Value MultiplyAndAddExactly(Value left, Value right, Value addend, memory::Arena& arena);
 // The scale of left / right: at least 16 significant digits.
 int GetQuotientScale(Value left, Value right);
 Value DivideNumerics(Value left, Value right, int scale, Rounding rounding, memory::Arena& arena);

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "common/error.h"
+#include "sql/types/interruption.h"
 #include "sql/types/numeric.h"
 
 namespace tusker::sql {
@@ -152,7 +153,9 @@ mpf_class ComputeExponential(mpf_class real) {
   real >>= halving_count;
   mpf_class sum(1, bits);
   mpf_class term(1, bits);
+  InterruptionCounter interruption;
   for (int index = 1; GetBinaryExponent(term) > -bits; ++index) {
+    interruption.AddSteps(bits);
     term *= real;
     term /= index;
     sum += term;
@@ -169,7 +172,9 @@ mpf_class ComputeLogarithm(mpf_class real) {
   mpf_class power((real - 1) / (real + 1), bits);
   const mpf_class square(power * power, bits);
   mpf_class sum(power, bits);
+  InterruptionCounter interruption;
   for (int index = 3; GetBinaryExponent(power) > -bits; index += 2) {
+    interruption.AddSteps(bits);
     power *= square;
     sum += power / index;
   }
@@ -293,6 +298,14 @@ Value MultiplyNumerics(Value left, Value right, memory::Arena& arena) {
   return MakeNumeric(product, std::min(scale, kMaxNumericScale), arena);
 }
 
+Value MultiplyAndAddExactly(Value left, Value right, Value addend, memory::Arena& arena) {
+  const int product_scale = GetScale(left) + GetScale(right);
+  const int scale = std::max(product_scale, GetScale(addend));
+  const mpz_class sum = GetCoefficient(left, scale - product_scale) * GetCoefficient(right) +
+                        GetCoefficient(addend, scale - GetScale(addend));
+  return MakeUnlimitedNumeric(sum < 0, sum == 0 ? "" : mpz_class(abs(sum)).get_str(), scale, arena);
+}
+
 int GetQuotientScale(Value left, Value right) {
   const LeadingGroup dividend = GetLeadingGroup(left);
   const LeadingGroup divisor = GetLeadingGroup(right);
@@ -403,19 +416,24 @@ Value ComputeNumericPower(Value base, Value exponent, memory::Arena& arena) {
 
   const auto compute_logarithm = [&](int digit_count) {
     const mp_bitcnt_t bits = GetPrecisionBits(
-        digit_count + std::clamp(NumericDigits(exponent).GetMagnitude(), 0, kMaxNumericScale));
+        std::max(digit_count, 0) + std::clamp(NumericDigits(exponent).GetMagnitude(), 0, kMaxNumericScale));
     return mpf_class(ComputeLogarithm(ConvertToReal(absolute, bits)) * ConvertToReal(exponent, bits), bits);
   };
   const mpf_class estimate = compute_logarithm(0);
   if (estimate >= kMaxExponentialArgument) ThrowOverflow();
   if (estimate <= -kMaxExponentialArgument) return sql::MakeNumeric(false, "", kMaxComputedScale, arena);
-  // PostgreSQL estimates with eight digits, which decides the scale when the result is a power of ten.
-  const int estimate_scale = std::clamp(8 - EstimateLogarithmExponent(absolute, arena), 0, kMaxComputedScale);
-  const Value logarithm = ConvertFromReal(
-      ComputeLogarithm(ConvertToReal(absolute, GetPrecisionBits(estimate_scale))), estimate_scale, arena);
-  const Value product = RoundNumeric(MultiplyNumerics(logarithm, exponent, arena), estimate_scale,
-                                     Rounding::kHalfAwayFromZero, arena);
-  const int result_exponent = static_cast<int>(ConvertToReal(product, 64).get_d() * M_LOG10E);
+  double rounded_estimate = estimate.get_d();
+  // PostgreSQL estimates with eight digits, which decides the scale when the result is a power of ten. A base
+  // that is nearer to 1 has so many digits that the result gets the largest scale anyway.
+  if (const int estimate_scale = std::max(8 - EstimateLogarithmExponent(absolute, arena), 0);
+      estimate_scale <= 2 * kMaxComputedScale) {
+    const Value logarithm = ConvertFromReal(
+        ComputeLogarithm(ConvertToReal(absolute, GetPrecisionBits(estimate_scale))), estimate_scale, arena);
+    const Value product = RoundNumeric(MultiplyNumerics(logarithm, exponent, arena), estimate_scale,
+                                       Rounding::kHalfAwayFromZero, arena);
+    rounded_estimate = ConvertToReal(product, 64).get_d();
+  }
+  const int result_exponent = static_cast<int>(rounded_estimate * M_LOG10E);
   const int scale = ChooseScale(result_exponent, base, exponent);
   const Value result =
       ConvertFromReal(ComputeExponential(compute_logarithm(result_exponent + scale)), scale, arena);

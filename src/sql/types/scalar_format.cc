@@ -31,26 +31,16 @@ double ParseFloatAs(std::string_view type_name, std::string_view text) {
   return value;
 }
 
-Value MakeInet(std::string_view address, int prefix_bits, memory::Arena& arena) {
-  std::string bytes(1, static_cast<char>(address.size()));
-  for (size_t index = 0; index < address.size(); ++index) {
-    bytes += static_cast<char>(address[index] & (0xff00 >> std::clamp<int>(prefix_bits - 8 * index, 0, 8)));
+// Reads up to four decimal octets, and returns the number of bits that they give, or 0.
+size_t ParseIpv4Prefix(std::string_view text, char* address) {
+  size_t count = 0;
+  for (uint8_t octet = 0; count < 4 && !text.empty(); address[count++] = static_cast<char>(octet)) {
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), octet);
+    text.remove_prefix(end - text.begin());
+    if (error != std::errc() || (!text.empty() && !ConsumePrefix(text, "."))) return 0;
   }
-  bytes += static_cast<char>(prefix_bits);
-  bytes += address;
-  return CopyBytes(arena, bytes);
+  return text.empty() ? 8 * count : 0;
 }
-
-struct InetParts {
-  explicit InetParts(Value value) {
-    const std::string_view bytes = value.GetBytes();
-    prefix_bits = static_cast<uint8_t>(bytes[1 + bytes[0]]);
-    address = bytes.substr(2 + bytes[0]);
-  }
-
-  size_t prefix_bits;
-  std::string_view address;
-};
 
 // Reads a type name as SQL spells it, such as "double precision", "varchar(20)[]" or "pg_catalog.int4".
 std::optional<Oid> FindTypeBySqlName(std::string_view text, TypeContext& context) {
@@ -62,7 +52,8 @@ std::optional<Oid> FindTypeBySqlName(std::string_view text, TypeContext& context
       open < close && close != std::string::npos) {
     name = std::string(TrimSpace(name.erase(open, close - open + 1)));
   }
-  if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
+  if (name.starts_with("pg_catalog.") || name.starts_with("\"pg_catalog\"."))
+    name.erase(0, name.find('.') + 1);
   constexpr std::pair<std::string_view, Oid> kAliases[] = {{"int", oid::kInt4},
                                                            {"decimal", oid::kNumeric},
                                                            {"dec", oid::kNumeric},
@@ -245,18 +236,36 @@ void FormatUuid(Value value, std::string& output) {
   }
 }
 
+Value MakeInet(std::string_view address, int prefix_bits, memory::Arena& arena) {
+  std::string bytes(1, static_cast<char>(address.size()));
+  for (size_t index = 0; index < address.size(); ++index) {
+    bytes += static_cast<char>(address[index] & (0xff00 >> std::clamp<int>(prefix_bits - 8 * index, 0, 8)));
+  }
+  bytes += static_cast<char>(prefix_bits);
+  bytes += address;
+  return CopyBytes(arena, bytes);
+}
+
+InetParts::InetParts(Value value) {
+  const std::string_view bytes = value.GetBytes();
+  prefix_bits = static_cast<uint8_t>(bytes[1 + bytes[0]]);
+  address = bytes.substr(2 + bytes[0]);
+}
+
 Value ParseInet(std::string_view text, memory::Arena& arena) {
   const std::string_view trimmed = TrimSpace(text);
   const std::string host(trimmed.substr(0, trimmed.find('/')));
   const size_t size = host.find(':') == std::string::npos ? 4 : 16;
-  char address[16];
-  if (inet_pton(size == 4 ? AF_INET : AF_INET6, host.c_str(), address) != 1) ThrowInvalidSyntax("inet", text);
+  char address[16] = {};
+  const size_t given_bits = size == 4 ? ParseIpv4Prefix(host, address)
+                                      : (inet_pton(AF_INET6, host.c_str(), address) == 1 ? 128 : 0);
   size_t prefix_bits = size * 8;
   if (host.size() < trimmed.size()) {
     const auto [end, error] = std::from_chars(trimmed.begin() + host.size() + 1, trimmed.end(), prefix_bits);
     if (error != std::errc() || end != trimmed.end() || prefix_bits > size * 8)
       ThrowInvalidSyntax("inet", text);
   }
+  if (given_bits == 0 || prefix_bits >= given_bits + 8) ThrowInvalidSyntax("inet", text);
   return MakeInet({address, size}, static_cast<int>(prefix_bits), arena);
 }
 

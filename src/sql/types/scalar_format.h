@@ -30,6 +30,13 @@ Value ParseUuid(std::string_view text, memory::Arena& arena);
 void FormatUuid(Value value, std::string& output);
 
 // An inet sorts by its bytes: the address length, the network, the prefix length and the address.
+Value MakeInet(std::string_view address, int prefix_bits, memory::Arena& arena);
+struct InetParts {
+  explicit InetParts(Value value);
+
+  size_t prefix_bits;
+  std::string_view address;  // 4 or 16 bytes, the most significant first.
+};
 Value ParseInet(std::string_view text, memory::Arena& arena);
 Value ParseInetBinary(std::string_view bytes, memory::Arena& arena);
 enum class InetPrefix : uint8_t { kNever, kUnlessHost, kAlways };

@@ -71,6 +71,18 @@ uint32_t DecodeCodePoint(std::string_view text) {
   return code_point;
 }
 
+uint32_t ConsumeCodePoint(std::string_view& text) {
+  const uint32_t code_point = DecodeCodePoint(text);
+  text.remove_prefix(GetPrefixSize(text, 1));
+  return code_point;
+}
+
+bool ConsumePrefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
 void AppendCodePoint(uint32_t code_point, std::string& output) {
   const int continuation_count = (code_point >= 0x80) + (code_point >= 0x800) + (code_point >= 0x10000);
   constexpr uint8_t kMarkers[] = {0x00, 0xc0, 0xe0, 0xf0};

@@ -52,6 +52,10 @@ size_t GetPrefixSize(std::string_view text, size_t character_count);
 std::string_view ClipToBytes(std::string_view text, size_t max_bytes);
 // Of the first character. Requires text that is not empty.
 uint32_t DecodeCodePoint(std::string_view text);
+// Removes the first character and returns it. Requires text that is not empty.
+uint32_t ConsumeCodePoint(std::string_view& text);
+// Removes `prefix` and returns true if `text` starts with it.
+bool ConsumePrefix(std::string_view& text, std::string_view prefix);
 void AppendCodePoint(uint32_t code_point, std::string& output);
 
 void AppendInteger(int64_t value, std::string& output);

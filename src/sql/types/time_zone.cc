@@ -24,6 +24,8 @@ struct TimeZone::Rules {
 namespace {
 
 constexpr char kZoneDirectory[] = "/usr/share/zoneinfo/";
+// tzdata still tells MSK from summer time, unlike the other abbreviations whose offset has changed.
+constexpr int32_t kMoscowStandardOffsetSeconds = 3 * 3600;
 constexpr size_t kMaxNameBytes = 64;
 constexpr int32_t kMaxPosixOffsetSeconds = 168 * 3600;
 
@@ -81,6 +83,11 @@ absl::Time ConvertToTime(int64_t timestamp) {
 
 }  // namespace
 
+std::string TimeZone::FormatPosixName(int32_t offset_seconds) {
+  const std::string text = FormatOffset(offset_seconds);
+  return fmt::format("<{}>{}{}", text, offset_seconds < 0 ? '+' : '-', text.substr(1));
+}
+
 std::optional<TimeZone> TimeZone::Find(std::string_view name, std::string* canonical_name) {
   const auto make_result = [canonical_name](TimeZone zone, std::string_view zone_name) {
     if (canonical_name != nullptr) *canonical_name = zone_name;
@@ -93,9 +100,7 @@ std::optional<TimeZone> TimeZone::Find(std::string_view name, std::string* canon
       error == std::errc() && end == name.end()) {
     if (!(std::abs(hours) * 3600 < kMaxPosixOffsetSeconds)) return {};
     const auto offset = static_cast<int32_t>(hours * 3600);
-    const std::string text = FormatOffset(offset);
-    return make_result(FromOffset(offset),
-                       fmt::format("<{}>{}{}", text, offset < 0 ? '+' : '-', text.substr(1)));
+    return make_result(FromOffset(offset), FormatPosixName(offset));
   }
 
   // Bounded by the number of files in tzdata.
@@ -118,48 +123,106 @@ std::optional<TimeZone> TimeZone::Find(std::string_view name, std::string* canon
 
 std::optional<TimeZone> TimeZone::FindAbbreviation(std::string_view abbreviation) {
   constexpr std::pair<int32_t, std::string_view> kAbbreviationsByMinutes[] = {
-      {0, "z zulu ut utc uct gmt wet"},
-      {60, "cet met mez bst wat wetdst"},
-      {120, "cest mest mesz eet sast ist cetdst"},
-      {180, "eest msk eat idt eetdst"},
-      {300, "pkt"},
-      {420, "ict"},
-      {480, "awst hkt sgt myt pht"},
-      {540, "jst kst"},
-      {570, "acst"},
-      {600, "aest"},
-      {630, "acdt"},
-      {660, "aedt"},
-      {720, "nzst nzt"},
-      {780, "nzdt"},
-      {-120, "brst"},
-      {-150, "ndt"},
-      {-180, "adt brt art"},
-      {-210, "nst"},
-      {-240, "edt ast"},
-      {-300, "est cdt cot"},
-      {-360, "cst mdt"},
+      {-600, "hst taht"},
+      {-570, "mart"},
+      {-540, "akst gamt"},
+      {-480, "akdt pst"},
       {-420, "mst pdt"},
-      {-480, "pst akdt"},
-      {-540, "akst"},
-      {-600, "hst"}};
+      {-360, "cst galt mdt"},
+      {-300, "act cdt cot est pet"},
+      {-240, "amt ast bot edt"},
+      {-210, "nft nst"},
+      {-180, "adt bra brt clst gft pmst pyst uyt wgt"},
+      {-150, "ndt"},
+      {-120, "brst fnt pmdt uyst wgst"},
+      {-60, "azot egt fnst"},
+      {0, "azost egst gmt uct ut utc wet z zulu"},
+      {60, "bst cet met mez wat wetdst"},
+      {120, "bdst cest cetdst eet ist mest mesz metdst sast"},
+      {180, "eat eest eetdst fet idt"},
+      {210, "irt"},
+      {240, "msd mut ret sct"},
+      {270, "aft"},
+      {300, "must mvt pkt tft tjt uzt"},
+      {345, "npt"},
+      {360, "almt bdt btt kgst pkst uzst xjt yekst"},
+      {390, "mmt"},
+      {420, "almst cxt ict wast"},
+      {480, "awst bnt bort cct hkt myt pht wadt"},
+      {525, "acwst"},
+      {540, "awsst jayt jst kst pwt ulast wdt"},
+      {570, "acst cast"},
+      {600, "aest chut ddut kdt ligt mpt pgt trut yapt"},
+      {630, "acdt acsst cadt lhst sadt"},
+      {660, "aedt aesst pont vut"},
+      {720, "fjt gilt mht nzst nzt tvt wakt wft"},
+      {765, "chast"},
+      {780, "fjst nzdt tot"},
+      {825, "chadt"}};
+  // Their offsets have changed over time.
+  constexpr std::pair<std::string_view, std::string_view> kAbbreviationsByZone[] = {
+      {"America/Argentina/Buenos_Aires", "arst art"},
+      {"America/Asuncion", "pyt"},
+      {"America/Caracas", "vet"},
+      {"America/Guyana", "gyt"},
+      {"America/Santiago", "clt"},
+      {"Antarctica/Davis", "davt"},
+      {"Antarctica/Mawson", "mawt"},
+      {"Asia/Anadyr", "anast anat"},
+      {"Asia/Ashgabat", "tmt"},
+      {"Asia/Baku", "azst azt"},
+      {"Asia/Bishkek", "kgt"},
+      {"Asia/Colombo", "lkt"},
+      {"Asia/Irkutsk", "irkst irkt"},
+      {"Asia/Kamchatka", "petst pett"},
+      {"Asia/Krasnoyarsk", "krast krat"},
+      {"Asia/Magadan", "magst magt"},
+      {"Asia/Novosibirsk", "novst novt"},
+      {"Asia/Omsk", "omsst omst"},
+      {"Asia/Singapore", "sgt"},
+      {"Asia/Tbilisi", "gest get"},
+      {"Asia/Ulaanbaatar", "ulat"},
+      {"Asia/Vladivostok", "vlast vlat"},
+      {"Asia/Yakutsk", "yakst yakt"},
+      {"Asia/Yekaterinburg", "yekt"},
+      {"Asia/Yerevan", "amst"},
+      {"Atlantic/Stanley", "fkst fkt"},
+      {"Australia/Lord_Howe", "lhdt"},
+      {"Europe/Moscow", "msk"},
+      {"Europe/Volgograd", "volt"},
+      {"Indian/Chagos", "iot"},
+      {"Pacific/Easter", "easst east"},
+      {"Pacific/Fakaofo", "tkt"},
+      {"Pacific/Kiritimati", "lint"},
+      {"Pacific/Kosrae", "kost"},
+      {"Pacific/Niue", "nut"},
+      {"Pacific/Rarotonga", "ckt"}};
   const std::string word = ToLowerCase(abbreviation);
   for (const auto& [minutes, words] : kAbbreviationsByMinutes) {
     if (ContainsWord(words, word)) return FromOffset(minutes * 60);
+  }
+  for (const auto& [name, words] : kAbbreviationsByZone) {
+    if (!ContainsWord(words, word)) continue;
+    std::optional<TimeZone> zone = Find(name);
+    if (zone && word == "msk") zone->offset_seconds_ = kMoscowStandardOffsetSeconds;
+    return zone;
   }
   return {};
 }
 
 int32_t TimeZone::GetOffsetSecondsAtUtc(int64_t utc_us) const {
-  return rules_ == nullptr ? offset_seconds_ : rules_->zone.At(ConvertToTime(utc_us)).offset;
+  if (rules_ == nullptr) return offset_seconds_;
+  const absl::TimeZone::CivilInfo info = rules_->zone.At(ConvertToTime(utc_us));
+  return offset_seconds_ == 0 || std::string_view(info.zone_abbr) == "MSK" ? info.offset : offset_seconds_;
 }
 
 int32_t TimeZone::GetOffsetSecondsAtLocal(int64_t local_us) const {
   if (rules_ == nullptr) return offset_seconds_;
   const int64_t seconds = DivideFloor(local_us, kUsPerSecond);
   const absl::TimeZone::TimeInfo info = rules_->zone.At(absl::CivilSecond(2000, 1, 1) + seconds);
-  return static_cast<int32_t>(seconds + kEpochUnixSeconds -
-                              absl::ToUnixSeconds(std::max(info.pre, info.post)));
+  const int64_t utc_seconds = absl::ToUnixSeconds(std::max(info.pre, info.post)) - kEpochUnixSeconds;
+  return offset_seconds_ == 0 ? static_cast<int32_t>(seconds - utc_seconds)
+                              : GetOffsetSecondsAtUtc(utc_seconds * kUsPerSecond);
 }
 
 std::string TimeZone::GetAbbreviationAtUtc(int64_t utc_us) const {

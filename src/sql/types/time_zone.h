@@ -17,6 +17,8 @@ class TimeZone {
   // The value of SET TIME ZONE: a tzdata name in any letter case, a number of hours, or a POSIX name without
   // daylight saving rules such as "UTC+3". Stores what SHOW prints in `canonical_name`, unless that is null.
   static std::optional<TimeZone> Find(std::string_view name, std::string* canonical_name = nullptr);
+  // The name of a fixed offset, such as "<+03>-03".
+  static std::string FormatPosixName(int32_t offset_seconds);
   // An abbreviation such as "CEST", in any letter case.
   static std::optional<TimeZone> FindAbbreviation(std::string_view abbreviation);
 
@@ -32,7 +34,8 @@ class TimeZone {
       : rules_(rules), offset_seconds_(offset_seconds) {}
 
   const Rules* rules_ = nullptr;
-  int32_t offset_seconds_ = 0;
+  int32_t offset_seconds_ =
+      0;  // With rules, set only for MSK: its offset while Moscow used another abbreviation.
 };
 
 }  // namespace tusker::sql

@@ -153,7 +153,11 @@ bool IsUnsupportedTypeName(std::string_view name) {
       "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon pg_lsn pg_snapshot tid "
       "tsquery tsvector txid_snapshot xml jsonpath int4range int8range numrange tsrange tstzrange daterange "
       "int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange regconfig "
-      "regdictionary regcollation refcursor cstring event_trigger",
+      "anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger "
+      "fdw_handler index_am_handler language_handler table_am_handler tsm_handler gtsvector internal "
+      "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_mcv_list "
+      "pg_ndistinct "
+      "regdictionary regcollation refcursor cstring",
       name);
 }
 

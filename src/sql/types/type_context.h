@@ -21,14 +21,17 @@ struct EnumLabel {
   std::string name;
 };
 
+enum class IntervalStyle : uint8_t { kPostgres, kIso8601 };
+
 // What the text and binary formats need from the session and the catalog. The defaults describe a session in
-// UTC without a catalog. Dates are always written in the ISO style and intervals in the postgres style.
+// UTC without a catalog. Dates are always written in the ISO style.
 class TypeContext {
  public:
   virtual ~TypeContext() = default;
 
   virtual TimeZone GetTimeZone() { return {}; }
   virtual int GetExtraFloatDigits() { return 1; }
+  virtual IntervalStyle GetIntervalStyle() { return IntervalStyle::kPostgres; }
   // now(), as a timestamptz.
   virtual int64_t GetTransactionTimestamp() { return 0; }
 

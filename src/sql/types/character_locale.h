@@ -1,0 +1,43 @@
+// Letter case and character classes of user text: the database's lc_ctype. Keywords use text.h instead.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tusker::sql {
+
+// Indexes on lower() and the like depend on it, so a database keeps the one with which it was created.
+enum class CharacterLocale : uint8_t { kAscii, kUnicode };
+
+// For the process, which serves one database. Set when the catalog is loaded. The default is kUnicode.
+void SetCharacterLocale(CharacterLocale locale);
+CharacterLocale GetCharacterLocale();
+// "C" or "C.UTF-8".
+std::string_view GetCharacterLocaleName();
+
+enum class CharacterClass : uint8_t {
+  kAlnum,
+  kAlpha,
+  kAscii,
+  kBlank,
+  kCntrl,
+  kDigit,
+  kGraph,
+  kLower,
+  kPrint,
+  kPunct,
+  kSpace,
+  kUpper,
+  kXdigit,
+  kWord
+};
+// Indexed by CharacterClass.
+inline constexpr std::string_view kCharacterClassNames[] = {"alnum", "alpha", "ascii",  "blank", "cntrl",
+                                                            "digit", "graph", "lower",  "print", "punct",
+                                                            "space", "upper", "xdigit", "word"};
+
+bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class);
+uint32_t ToLowerCodePoint(uint32_t code_point);
+uint32_t ToUpperCodePoint(uint32_t code_point);
+
+}  // namespace tusker::sql
