@@ -3,8 +3,12 @@ info:
   title: Tusker controller
   version: "1"
   description: >
-    Bodies and replies are JSON objects. Only the leading controller answers; the others reply 503, after which a
-    request can be repeated on any controller. After a 500, a change may or may not have been saved.
+    Bodies and replies are JSON objects. Only the leading controller answers; the others reply 503.
+
+    Send every request that changes something with an `Idempotency-Key` header that has a new random value, and
+    repeat it with the same value, on any controller, after a 503 or a lost reply. For at least an hour, the change
+    is then made once, and each reply has the same password or schedule id. Without the header, a change may or may
+    not have been saved after a 500 or a lost reply.
 security:
   - token: []
 paths:
@@ -57,7 +61,12 @@ paths:
             schema:
               type: object
               required: [name]
-              properties: {name: {type: string}, min_units: {type: integer}, max_units: {type: integer}}
+              properties:
+                name: {type: string}
+                min_units: {type: integer}
+                max_units: {type: integer}
+                storage_quota_mib: &quota {type: integer, description: Zero means none.}
+                isolation: {type: string, enum: [repeatable read, read committed]}
       responses: *responses
   /v1/databases/{name}:
     parameters: *name
@@ -65,11 +74,13 @@ paths:
       summary: Get the placement and the columns of tusker_status
       responses: *responses
     patch:
-      summary: Change the bounds of the size
+      summary: Change the bounds of the size, or the storage quota
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {min_units: {type: integer}, max_units: {type: integer}}}
+            schema:
+              type: object
+              properties: {min_units: {type: integer}, max_units: {type: integer}, storage_quota_mib: *quota}
       responses: *responses
     delete:
       summary: Drop the database
@@ -89,11 +100,27 @@ paths:
   /v1/databases/{name}/move:
     parameters: *name
     post:
-      summary: Try once to move the database. A reply with `waiting_for` means that nothing has changed.
+      summary: Try once to move the database. Repeat the request while the reply has `waiting_for`; it then serves there.
       requestBody:
         content:
           application/json:
             schema: {type: object, required: [host], properties: {host: {type: string}}}
+      responses: *responses
+  /v1/databases/{name}/rename:
+    parameters: *name
+    post:
+      summary: Try once to rename the database. A reply with `waiting_for` means that nothing has changed.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [name], properties: {name: {type: string}}}
+      responses: *responses
+  /v1/databases/{name}/log:
+    parameters: *name
+    get:
+      summary: Get the end of the compute's log, as `text`, and its `host`
+      parameters:
+        - {name: lines, in: query, schema: {type: integer, default: 100}}
       responses: *responses
   /v1/databases/{name}/recover:
     parameters: *name

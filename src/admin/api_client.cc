@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "admin/files.h"
+#include "common/crypto.h"
 #include "io/fiber.h"
 #include "io/sync.h"
 
@@ -16,6 +17,7 @@ using nlohmann::json;
 
 constexpr int64_t kRequestTimeoutNs = 30 * kSecond;
 constexpr int64_t kProbeTimeoutNs = 2 * kSecond;
+constexpr size_t kIdempotencyKeyBytes = 16;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 
 std::string EscapePathSegment(const std::string& text) {
@@ -39,6 +41,7 @@ ApiClient::ApiClient(ApiEndpoint endpoint) : endpoint_(std::move(endpoint)) {
   const io::TlsClient tls =
       uses_tls ? ThrowOnError(io::TlsClient::Load(endpoint_.authority_path)) : io::TlsClient();
   for (const std::string& url : endpoint_.urls) {
+    ThrowOnError(service::ValidateServerUrl(url));
     controllers_.emplace_back(io::MakeSystemEnvironment(thread_.GetLoop()), url, tls);
   }
 }
@@ -49,7 +52,9 @@ ApiClient::~ApiClient() {
 
 json ApiClient::Call(const std::string& method, const std::string& path, const json& body,
                      int64_t timeout_ns) {
-  const service::HttpRequest request{method, path, body.is_null() ? "" : body.dump(), endpoint_.token};
+  // Every attempt has the same key, so the controllers make the change once even if a reply is lost.
+  const service::HttpRequest request{method, path, body.is_null() ? "" : body.dump(), endpoint_.token,
+                                     EncodeHex(io::GetSystemRandom().GenerateBytes(kIdempotencyKeyBytes))};
   const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   absl::StatusOr<service::HttpResponse> response;
   io::RunOnFiber(thread_.GetLoop(), [&] {
@@ -113,8 +118,17 @@ std::string ApiClient::GetSavedUrl(const std::string& name) const {
 void ApiClient::DropDatabase(const std::string& name, bool purges) {
   Call("DELETE", GetDatabasePath(name) + (purges ? "?purge=true" : ""));
   std::error_code ignored;  // The URL may have been saved on another machine.
-  std::filesystem::rename(GetUrlPath(name), GetUrlPath(name, ".dropped"), ignored);
-  if (purges) std::filesystem::remove(GetUrlPath(name, ".dropped"), ignored);
+  if (!purges) return std::filesystem::rename(GetUrlPath(name), GetUrlPath(name, ".dropped"), ignored);
+  // A purge takes a dropped database only if no other has the name.
+  if (!std::filesystem::remove(GetUrlPath(name), ignored))
+    std::filesystem::remove(GetUrlPath(name, ".dropped"), ignored);
+}
+
+void ApiClient::RenameSavedUrl(const std::string& name, const std::string& new_name) {
+  if (!std::filesystem::exists(GetUrlPath(name))) return;
+  const std::string url = GetSavedUrl(name);
+  WritePrivateFile(GetUrlPath(new_name), url.substr(0, url.rfind('/') + 1) + new_name);
+  std::filesystem::remove(GetUrlPath(name));
 }
 
 void ApiClient::UndropDatabase(const std::string& name) {

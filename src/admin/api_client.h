@@ -36,6 +36,7 @@ class ApiClient {
   std::string GetSavedUrl(const std::string& name) const;
   void DropDatabase(const std::string& name, bool purges);
   void UndropDatabase(const std::string& name);
+  void RenameSavedUrl(const std::string& name, const std::string& new_name);
 
   // Both return the database's status. `on_status` sees each status that is not the last.
   using StatusObserver = std::function<void(const nlohmann::json&)>;

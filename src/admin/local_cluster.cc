@@ -181,7 +181,8 @@ std::vector<int> LocalCluster::ListComputePids(const LocalNode& agent) const {
   std::vector<int> pids;
   std::error_code ignored;  // The agent may never have run.
   for (const auto& entry : fs::directory_iterator(agent.data_directory + "/computes", ignored)) {
-    if (const int pid = control::FindAssignmentHolder(entry.path()); pid != 0) pids.push_back(pid);
+    if (const int pid = control::FindLockHolder(control::GetAssignmentLockPath(entry.path())); pid != 0)
+      pids.push_back(pid);
   }
   return pids;
 }

@@ -9,6 +9,7 @@
 
 #include "agent/host_budget.h"
 #include "agent/slot_limiter.h"
+#include "agent/storage_view.h"
 #include "agent/supervised_process.h"
 #include "agent/usage_reporter.h"
 #include "control/controller_client.h"
@@ -37,7 +38,7 @@ struct AgentOptions {
 // as its loop.
 class Agent {
  public:
-  Agent(io::SystemLoop& loop, AgentOptions options);
+  Agent(const io::Environment& environment, ProcessLauncher& launcher, AgentOptions options);
 
   // Both run on a fiber.
   absl::Status Start();
@@ -51,36 +52,64 @@ class Agent {
     control::ComputeReport report;
     int64_t earliest_start_ns = 0;
     int64_t shrink_request_ns = 0;
+
+    int start_attempt_count = 0;  // Since it last served.
+    std::string start_error;      // Of the last attempt, if it failed before the process was spawned.
+    int64_t start_time_ns = 0;
+    int64_t next_check_ns = 0;
+    int64_t page_access_count = 0;    // At the last check.
+    bool is_restart_blocked = false;  // It hangs, and this host cannot open its volume.
+    std::optional<int64_t> kill_time_ns;
   };
 
-  // The controller's latest word on a database, while calls that carry it are in progress.
+  // The controller's latest word on a database, until it has been applied.
   struct PendingUpdate {
     std::optional<control::Assignment> assignment;  // Nothing: remove the database.
     control::Handover handover;
     int call_count = 0;
+    std::string error;     // Of the last attempt.
     io::FiberMutex mutex;  // Serializes changes to the database's compute and files.
   };
 
   std::string GetComputesDirectory() const { return options_.data_directory + "/computes"; }
+  std::string GetComputeDirectory(control::DatabaseId id) const;
   Compute* FindCompute(control::DatabaseId id);
 
+  // In agent_assignments.cc.
+  absl::Status LoadAssignments();
+  absl::Status PrepareCompute(const control::Assignment& assignment);
+  [[noreturn]] void RetryFailedUpdatesPeriodically();
   absl::Status ApplyUpdate(const control::HostUpdate& update);
+  absl::Status ApplyPendingUpdates(const std::vector<control::DatabaseId>& ids);
   absl::Status ApplyPendingUpdate(control::DatabaseId id);
-  absl::Status ApplyAssignment(const control::Assignment& assignment, const control::Handover& handover);
+  absl::Status ApplyAssignment(const control::Assignment& assignment, PendingUpdate& pending);
   absl::StatusOr<std::string> ChooseListenAddress() const;
-  absl::Status SaveConfig(const control::ComputeConfig& config);
   void StartCompute(control::ComputeConfig config);
   bool PrepareStart(Compute& compute);
+  absl::Status ConfigureStart(Compute& compute);
   // After it succeeds, no compute of that assignment runs again.
   absl::Status RemoveCompute(control::DatabaseId id);
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
+  void AnswerControllerCall(rpc::Channel& channel, const rpc::Message& message);
   void HandleReport(rpc::Channel& channel, const control::ComputeReport& report);
   void HandleClose(rpc::Channel& channel);
   absl::StatusOr<control::ComputeDescription> DescribeCompute(const control::DescribeCompute& request);
   absl::StatusOr<control::Handover> HandOverSessions(const control::HandOverSessions& request);
   control::Heartbeat MakeHeartbeat(bool is_first);
   std::vector<storage::Member> ListStorageNodes() const;
+
+  // In agent_health.cc.
+  [[noreturn]] void CheckComputesPeriodically();
+  Compute* FindRunningCompute(control::DatabaseId id, int pid);
+  // Parks until the process answers or has been replaced. Returns true if the database is idle.
+  bool CheckCompute(control::DatabaseId id, int pid);
+  void KillHungCompute(Compute& compute, std::string_view reason);
+  void SendStorageShare(const Compute& compute) const;
+  static std::optional<control::ComputeFault> FindFault(const Compute& compute);
+  std::vector<control::ComputeFault> ListFaults() const;
+  // Why a database does not serve.
+  std::string DescribeWait(control::DatabaseId id);
 
   // In agent_budget.cc.
   void UpdateReservation(const control::Assignment& assignment);
@@ -93,9 +122,12 @@ class Agent {
   void SurveyNeighbors();
   void DescribeBudget(control::Heartbeat& heartbeat);
 
-  io::SystemLoop& loop_;
+  io::EventLoop& loop_;
+  ProcessLauncher& launcher_;
   const io::Environment environment_;
   const AgentOptions options_;
+  StorageView storage_;
+  uint64_t hung_compute_count_ = 0;
   std::unique_ptr<rpc::Server> server_;
   std::unique_ptr<control::ControllerClient> controller_;
   std::optional<UsageReporter> usage_;

@@ -28,6 +28,8 @@ std::vector<service::Sample> Agent::CollectMetrics() {
   add_host_sample("tusker_host_short_memory_bytes", shortage.bytes);
   add_host_sample("tusker_host_delayed_requests_total", delayed_request_count_);
   add_host_sample("tusker_host_computes", computes_.size());
+  add_host_sample("tusker_host_faulty_computes", ListFaults().size());
+  add_host_sample("tusker_host_hung_computes_total", hung_compute_count_);
   add_host_sample("tusker_host_queued_starts", start_limiter_.GetWaitingCount());
   add_host_sample("tusker_host_queued_cpu_requests", cpu_limiter_.GetWaitingCount());
   add_host_sample("tusker_host_unreported_usage_seconds", usage_->GetUnreportedNs() / kSecond);

@@ -1,36 +1,36 @@
-#include <sched.h>
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
 #include "agent/agent.h"
+#include "agent/host_limits.h"
 #include "control/state_file.h"
 #include "service/program.h"
 
 namespace tusker::agent {
 namespace {
 
-int64_t GetDefaultBudgetMemoryMib() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) * 3 / 4 / kMiB; }
-
-// As many units as the CPUs that this process may use, and three quarters of the memory, can back.
-int GetDefaultBudgetUnits() {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof cpus, &cpus);
+// Three quarters of the memory, and as many units as that and the CPUs can back.
+void SetDefaultBudget(AgentOptions& options) {
+  const HostLimits limits = ApplyCgroupLimits(GetMachineLimits());
+  options.budget_memory_mib = limits.memory_bytes * 3 / 4 / kMiB;
   const UnitScale scale;
   const int64_t bytes_per_unit = scale.GetMemoryCapBytes(3) - scale.GetMemoryCapBytes(2);
-  const int64_t memory_units = GetDefaultBudgetMemoryMib() * kMiB / bytes_per_unit;
-  return static_cast<int>(std::min<double>(CPU_COUNT(&cpus) / UnitScale::GetCpuCores(1), memory_units));
+  const int64_t memory_units = options.budget_memory_mib * kMiB / bytes_per_unit;
+  options.budget_units = std::max(
+      1, static_cast<int>(std::min<double>(limits.cpu_cores / UnitScale::GetCpuCores(1), memory_units)));
 }
 
-std::unique_ptr<SupervisedProcess> SuperviseGateway(io::SystemLoop& loop, const std::string& directory) {
+std::unique_ptr<SupervisedProcess> SuperviseGateway(io::EventLoop& loop, ProcessLauncher& launcher,
+                                                    const std::string& directory) {
   return std::make_unique<SupervisedProcess>(
-      loop, SupervisedProcess::Options{
-                .arguments = {service::GetSiblingProgram("tusker-gateway"), "--config",
-                              directory + "/config.toml", "--data-dir", directory},
-                .log_path = directory + "/log",
-                .find_lock_holder = [=] { return control::FindLockHolder(directory + "/lock"); },
-                .prepare_start = [=] { return !std::filesystem::exists(directory + "/stopped"); }});
+      loop, launcher,
+      SupervisedProcess::Options{
+          .description = "the gateway in " + directory,
+          .arguments = {service::GetSiblingProgram("tusker-gateway"), "--config", directory + "/config.toml",
+                        "--data-dir", directory},
+          .log_path = directory + "/log",
+          .lock_path = directory + "/lock",
+          .prepare_start = [=] { return !std::filesystem::exists(directory + "/stopped"); }});
 }
 
 }  // namespace
@@ -38,9 +38,8 @@ std::unique_ptr<SupervisedProcess> SuperviseGateway(io::SystemLoop& loop, const 
 
 int main(int argument_count, char** arguments) {
   using namespace tusker;
-  agent::AgentOptions options{.compute_program = service::GetSiblingProgram("tusker-compute"),
-                              .budget_units = agent::GetDefaultBudgetUnits(),
-                              .budget_memory_mib = agent::GetDefaultBudgetMemoryMib()};
+  agent::AgentOptions options{.compute_program = service::GetSiblingProgram("tusker-compute")};
+  agent::SetDefaultBudget(options);
   std::string cluster_key_path;
   service::MetricsOptions metrics_options;
   std::vector<int> compute_ports;
@@ -79,10 +78,11 @@ int main(int argument_count, char** arguments) {
   service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
 
   io::SystemLoop loop;
-  agent::Agent agent(loop, options);
+  agent::SystemProcessLauncher launcher(loop);
+  agent::Agent agent(io::MakeSystemEnvironment(loop), launcher, options);
   std::vector<std::unique_ptr<agent::SupervisedProcess>> gateways;
   for (const std::string& directory : gateway_directories)
-    gateways.push_back(agent::SuperviseGateway(loop, directory));
+    gateways.push_back(agent::SuperviseGateway(loop, launcher, directory));
   std::unique_ptr<io::Listener> metrics;
   loop.SpawnFiber([&] {
     service::ExitOnError(agent.Start());

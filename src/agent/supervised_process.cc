@@ -3,7 +3,6 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "common/units.h"
-#include "io/blocking.h"
 #include "io/fiber.h"
 
 namespace tusker::agent {
@@ -16,9 +15,9 @@ constexpr int64_t kMaxRestartDelayNs = 1 * kSecond;
 
 }  // namespace
 
-SupervisedProcess::SupervisedProcess(io::SystemLoop& loop, Options options)
-    : loop_(loop), options_(std::move(options)) {
-  fiber_.Spawn(loop_, [this] { Supervise(); });
+SupervisedProcess::SupervisedProcess(io::EventLoop& loop, ProcessLauncher& launcher, Options options)
+    : launcher_(launcher), options_(std::move(options)) {
+  fiber_.Spawn(loop, [this] { Supervise(); });
 }
 
 void SupervisedProcess::Restart() {
@@ -36,18 +35,18 @@ void SupervisedProcess::Supervise() {
   int64_t delay_ns = 0;
   do {
     const int64_t start_ns = io::GetMonotonicNs();
-    if (const int running_pid = options_.find_lock_holder(); running_pid != 0) {
+    if (const int running_pid = launcher_.FindLockHolder(options_.lock_path); running_pid != 0) {
       WaitForExit(running_pid);
       continue;
     }
     is_outdated_ = false;
     if (!stop_requested_.IsSet() && options_.prepare_start()) {
-      absl::StatusOr<int> pid;
-      io::RunBlocking([&] { pid = service::SpawnProcess(options_.arguments, options_.log_path); });
+      const absl::StatusOr<int> pid = launcher_.Spawn(options_.arguments, options_.log_path);
       if (pid.ok()) {
         WaitForExit(*pid);
       } else {
-        LogError("{}", GetStatusMessage(pid.status()));
+        last_failure_ = GetStatusMessage(pid.status());
+        LogError("{}: {}", options_.description, last_failure_);
       }
     }
     const bool was_healthy = is_outdated_ || io::GetMonotonicNs() - start_ns > kHealthyLifetimeNs;
@@ -57,10 +56,16 @@ void SupervisedProcess::Supervise() {
 
 void SupervisedProcess::WaitForExit(int pid) {
   io::Event exited;
-  process_ = std::make_unique<service::ProcessHandle>(loop_, pid, [&] { exited.Set(); });
+  process_ = launcher_.Watch(pid, [&](const std::string& cause) {
+    last_failure_ = fmt::format("process {} ended{}{}", pid, cause.empty() ? "" : " with ", cause);
+    LogInfo("{}: {}", options_.description, last_failure_);
+    exited.Set();
+  });
+  pid_ = pid;
   if (is_outdated_) process_->Kill();
   exited.Wait();
   process_.reset();
+  pid_ = 0;
   ++exit_count_;
 }
 

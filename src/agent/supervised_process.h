@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "agent/process_launcher.h"
 #include "io/sync.h"
-#include "service/process.h"
 
 namespace tusker::agent {
 
@@ -14,30 +14,36 @@ namespace tusker::agent {
 class SupervisedProcess {
  public:
   struct Options {
+    std::string description;  // For the agent's log.
     std::vector<std::string> arguments;
     std::string log_path;
-    std::function<int()> find_lock_holder;
+    std::string lock_path;
     // Runs on a fiber before each start. If it returns false, the start is tried again later.
     std::function<bool()> prepare_start;
   };
 
-  SupervisedProcess(io::SystemLoop& loop, Options options);
+  SupervisedProcess(io::EventLoop& loop, ProcessLauncher& launcher, Options options);
 
   // Kills the process, which is then restarted.
   void Restart();
   // Kills the process, and parks until it has exited. Required before destruction.
   void Stop();
 
-  int GetPid() const { return process_ != nullptr ? process_->GetPid() : 0; }
+  int GetPid() const { return pid_; }
+  bool IsRunnable() const { return process_ != nullptr && process_->IsRunnable(); }
+  // Why the last process ended or could not be spawned.
+  const std::string& GetLastFailure() const { return last_failure_; }
   uint64_t GetExitCount() const { return exit_count_; }
 
  private:
   void Supervise();
   void WaitForExit(int pid);
 
-  io::SystemLoop& loop_;
+  ProcessLauncher& launcher_;
   const Options options_;
   std::unique_ptr<service::ProcessHandle> process_;
+  int pid_ = 0;
+  std::string last_failure_;
   uint64_t exit_count_ = 0;
   bool is_outdated_ = false;
   io::Event stop_requested_;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxReportsPerCall = 4096;
 constexpr int64_t kCallTimeoutNs = 20 * kSecond;
+// Each report has the totals of every database, and a drain ends many computes a second.
+constexpr int64_t kMinReportIntervalNs = kSecond;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ UsageMeter::Time UsageReporter::GetTime() const {
 }
 
 UsageMeter::State UsageReporter::LoadState() const {
-  absl::StatusOr<UsageMeter::State> state = control::LoadState<UsageMeter::State>(path_);
+  absl::StatusOr<UsageMeter::State> state = control::LoadState<UsageMeter::State>(path_, environment_.disk);
   if (state.ok()) return *std::move(state);
   if (!absl::IsNotFound(state.status()))
     LogError("usage that was not yet reported is lost: {}", GetStatusMessage(state.status()));
@@ -36,10 +38,19 @@ UsageMeter::State UsageReporter::LoadState() const {
   return fresh;
 }
 
+void UsageReporter::ReportSoon() {
+  ++request_count_;
+  report_requested_.NotifyAll();
+}
+
 void UsageReporter::ReportPeriodically() {
   for (bool has_failed = false;;) {
-    io::SleepFor(interval_ns_);
+    const int64_t next_time_ns = io::GetMonotonicNs() + interval_ns_;
+    io::SleepFor(kMinReportIntervalNs);
+    if (!IsReportPending()) report_requested_.WaitUntil(next_time_ns);
+    const uint64_t request_count = request_count_;
     const absl::Status status = SaveAndReport();
+    if (status.ok()) reported_request_count_ = request_count;
     if (!std::exchange(has_failed, !status.ok()) && has_failed)
       LogWarning("cannot report usage yet: {}", GetStatusMessage(status));
   }

@@ -24,6 +24,10 @@ class UsageReporter {
   int64_t GetUnreportedNs() const { return GetTime().monotonic_ns - last_report_ns_; }
 
   [[noreturn]] void ReportPeriodically();
+  // Call it when a compute has ended. Its usage can no longer be recovered from its own counter.
+  void ReportSoon();
+  // True until the controller has acknowledged a report that began after the last ReportSoon.
+  bool IsReportPending() const { return reported_request_count_ != request_count_; }
 
  private:
   UsageMeter::State LoadState() const;
@@ -35,6 +39,9 @@ class UsageReporter {
   const std::function<std::shared_ptr<rpc::Channel>()> get_controller_;
   UsageMeter meter_;
   int64_t last_report_ns_;
+  uint64_t request_count_ = 1;  // The saved totals may not have been acknowledged.
+  uint64_t reported_request_count_ = 0;
+  io::ConditionVariable report_requested_;
 };
 
 }  // namespace tusker::agent

@@ -79,8 +79,10 @@ LatchedPage MiniTransaction::AllocatePage(page::PageType type, size_t level, Acc
     const auto allocated_count = Load<uint32_t>(allocator.data + kAllocatedCountOffset);
     TUSKER_CHECK(allocated_count < UINT32_MAX - kFirstAllocatedPage);
     WriteValue<uint32_t>(allocator, kAllocatedCountOffset, allocated_count + 1);
+    GetSpaceLimit(pool_).RecordGrowth(allocated_count + 1);
     return LatchAndFormat(kFirstAllocatedPage + allocated_count, type, level, hint);
   }
+  GetSpaceLimit(pool_).AddUsedPages(1);
   const LatchedPage list = Latch(page_id);
   TUSKER_CHECK(page::GetPageType(list.data) == page::PageType::kPageList);
   if (const auto listed_count = Load<uint32_t>(list.data + kListCountOffset); listed_count > 0) {
@@ -95,6 +97,7 @@ LatchedPage MiniTransaction::AllocatePage(page::PageType type, size_t level, Acc
 void MiniTransaction::FreePage(PageId page_id) {
   TUSKER_CHECK(page_id >= kFirstAllocatedPage);
   const LatchedPage allocator = Latch(kAllocatorPage);
+  GetSpaceLimit(pool_).AddUsedPages(-1);
   const auto head_page_id = Load<PageId>(allocator.data + kFreeListHeadOffset);
   if (head_page_id != page::kNoPage) {
     const LatchedPage list = Latch(head_page_id);

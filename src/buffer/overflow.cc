@@ -6,6 +6,7 @@
 
 #include "buffer/allocator_page.h"
 #include "buffer/pool_state.h"
+#include "buffer/space_limit.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
 
@@ -179,6 +180,12 @@ void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& re
   mini_transaction.WriteValue<PageId>(directory, kNextListOffset,
                                       Load<PageId>(allocator.data + kFreeListHeadOffset));
   mini_transaction.WriteValue<PageId>(allocator, kFreeListHeadOffset, reference.first_page);
+  for (size_t remaining_bytes = reference.byte_count; remaining_bytes > 0;) {
+    const DirectoryLayout layout(remaining_bytes);
+    GetSpaceLimit(mini_transaction.GetPool()).AddUsedPages(-1 - static_cast<int64_t>(layout.data_page_count));
+    remaining_bytes -=
+        std::min(remaining_bytes, layout.inline_bytes + layout.data_page_count * kDataPageBytes);
+  }
 }
 
 }  // namespace tusker::buffer

@@ -12,6 +12,7 @@
 #include "buffer/frame_table.h"
 #include "buffer/page_loader.h"
 #include "buffer/page_table.h"
+#include "buffer/space_limit.h"
 #include "buffer/uncommitted_pages.h"
 #include "common/check.h"
 
@@ -71,6 +72,7 @@ struct PoolState {
 
   SpinLock overflow_slot_lock;
   std::bitset<kPendingOverflowSlotCount> used_overflow_slots;  // Guarded by overflow_slot_lock.
+  alignas(64) SpaceLimit space_limit;
 };
 
 // Nobody else latches a frame that holds no page.

@@ -163,10 +163,14 @@ void DrainNode(Context& context, const std::string& name) {
   for (int reported_count = 0;; io::SleepFor(200 * kMillisecond)) {
     const json reply = context.GetApi().Call("GET", "/v1/nodes");
     int database_count = 0;
-    for (const json& node : reply.at("nodes"))
-      database_count += node.at("name") == name ? node.value("database_count", 0) : 0;
-    if (database_count == 0) return;
-    if (std::exchange(reported_count, database_count) != database_count) {
+    bool has_unreported_usage = false;  // The operator may destroy a host as soon as it is drained.
+    for (const json& node : reply.at("nodes")) {
+      if (node.at("name") != name) continue;
+      database_count = node.value("database_count", 0);
+      has_unreported_usage = node.value("has_unreported_usage", false);
+    }
+    if (database_count == 0 && !has_unreported_usage) return;
+    if (database_count > 0 && std::exchange(reported_count, database_count) != database_count) {
       fmt::print(stderr, "{} still holds {} databases\n", name, database_count);
     }
   }

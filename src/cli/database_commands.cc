@@ -1,4 +1,6 @@
 // tusker db.
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 #include <fmt/core.h>
 
@@ -16,6 +18,16 @@ using admin::ApiClient;
 using nlohmann::json;
 
 constexpr int64_t kServingTimeoutNs = 30 * kSecond;
+constexpr int64_t kRebuildTimeoutNs = 24 * 3600 * kSecond;
+
+// Returns the value of default_transaction_isolation.
+std::string ParseIsolationFlag(const std::string& text) {
+  std::string level =
+      absl::StrReplaceAll(absl::AsciiStrToLower(absl::StripAsciiWhitespace(text)), {{"-", " "}, {"_", " "}});
+  if (level == "snapshot" || level == "repeatable read") return "repeatable read";
+  if (level == "read committed") return level;
+  throw CLI::ValidationError("--isolation", fmt::format("\"{}\" is not snapshot or read-committed", text));
+}
 
 class DatabaseCommands {
  public:
@@ -31,10 +43,18 @@ class DatabaseCommands {
     const auto add_bounds = [&](CLI::App* command) {
       command->add_option("--min-units", self->min_units_, "The smallest size");
       command->add_option("--max-units", self->max_units_, "The largest size");
+      command->add_option("--storage-quota-mib", self->storage_quota_mib_,
+                          "The limit of its data; 0 for none");
       return command;
     };
     add_bounds(add_command("create", "Create a database of 1 to 64 units, and print its URL",
                            &DatabaseCommands::Create));
+    add_command("rename", "Rename a database; its sessions stay open", &DatabaseCommands::Rename)
+        ->add_option("NEW_NAME", self->new_name_)
+        ->required();
+    add_command("logs", "Print the end of the compute's log", &DatabaseCommands::PrintLog)
+        ->add_option("-n,--lines", self->line_count_, "How many lines (100)")
+        ->check(CLI::Range(1, 1'000'000));
     add_command("url", "Print the saved URL", &DatabaseCommands::PrintUrl);
     add_command("password", "Replace the password, and print the new URL; sessions stay open",
                 &DatabaseCommands::RotatePassword);
@@ -86,6 +106,7 @@ class DatabaseCommands {
     json bounds = json::object();
     if (min_units_) bounds["min_units"] = *min_units_;
     if (max_units_) bounds["max_units"] = *max_units_;
+    if (storage_quota_mib_) bounds["storage_quota_mib"] = *storage_quota_mib_;
     return bounds;
   }
 
@@ -93,15 +114,17 @@ class DatabaseCommands {
     fmt::print("{}\n", context_.PrintsJson() ? json{{"url", url}}.dump() : url);
   }
 
-  void WaitUntilServing() {
-    const json status = GetApi().WaitUntilServing(name_, kServingTimeoutNs);
+  void WaitUntilServing(int64_t timeout_ns = kServingTimeoutNs) {
+    const json status = GetApi().WaitUntilServing(name_, timeout_ns);
     if (status.contains("waiting_for"))
-      fmt::print(stderr, "The database does not serve yet: {}\n", status.value("waiting_for", ""));
+      throw std::runtime_error("the change is saved, but the database does not serve yet: " +
+                               status.value("waiting_for", ""));
   }
 
   void Create() {
     json settings = GetBounds();
     settings["name"] = name_;
+    if (isolation_) settings["isolation"] = ParseIsolationFlag(*isolation_);
     PrintUrlText(GetApi().CreateDatabase(settings));
     WaitUntilServing();
   }
@@ -120,14 +143,26 @@ class DatabaseCommands {
     if (comparison.at("differing_page_count") != 0) throw std::runtime_error("the copies differ");
   }
 
-  void Move() {
+  void RepeatUntilHandedOver(const std::string& path, const json& body) {
     // Each attempt holds new transactions for a moment, so attempts become rare.
     for (int64_t delay_ns = 200 * kMillisecond;; delay_ns = std::min(2 * delay_ns, 5 * kSecond)) {
-      const json reply = GetApi().Call("POST", GetPath() + "/move", {{"host", host_}});
-      if (!reply.contains("waiting_for")) return WaitUntilServing();
+      const json reply = GetApi().Call("POST", path, body);
+      if (!reply.contains("waiting_for")) return;
       fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
       io::SleepFor(delay_ns);
     }
+  }
+  void Move() { RepeatUntilHandedOver(GetPath() + "/move", {{"host", host_}}); }
+  void Rename() {
+    RepeatUntilHandedOver(GetPath() + "/rename", {{"name", new_name_}});
+    GetApi().RenameSavedUrl(std::exchange(name_, new_name_), new_name_);
+    WaitUntilServing();
+  }
+
+  void PrintLog() {
+    const json reply = GetApi().Call("GET", fmt::format("{}/log?lines={}", GetPath(), line_count_));
+    if (context_.PrintsJson()) return context_.PrintFields(reply);
+    fmt::print("{}", reply.value("text", ""));
   }
 
   void Recover() {
@@ -149,7 +184,7 @@ class DatabaseCommands {
           "with old data. Start them instead, or confirm with --nodes-are-destroyed");
     }
     GetApi().Call("POST", GetPath() + "/rebuild");
-    WaitUntilServing();
+    WaitUntilServing(kRebuildTimeoutNs);
   }
 
   void List() {
@@ -163,8 +198,8 @@ class DatabaseCommands {
   }
 
   void Resize() {
-    if (!min_units_ && !max_units_ && !waits_)
-      throw std::runtime_error("give --min-units, --max-units or --wait");
+    if (!min_units_ && !max_units_ && !storage_quota_mib_ && !waits_)
+      throw std::runtime_error("give --min-units, --max-units, --storage-quota-mib or --wait");
     const json database = GetApi().Call("PATCH", GetPath(), GetBounds());
     if (!waits_) return;
     std::string printed_reason;
@@ -201,6 +236,10 @@ class DatabaseCommands {
   std::string name_;
   std::optional<int> min_units_;
   std::optional<int> max_units_;
+  std::optional<int> storage_quota_mib_;
+  std::optional<std::string> isolation_;
+  std::string new_name_;
+  int line_count_ = 100;
   bool purges_ = false;
   bool waits_ = false;
   bool accepts_data_loss_ = false;

@@ -1,6 +1,7 @@
 #include "cli/time_flags.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
@@ -10,6 +11,8 @@ namespace tusker::cli {
 
 absl::Duration ParseDurationFlag(const std::string& text) {
   const std::string normalized = absl::StrReplaceAll(absl::AsciiStrToLower(text), {{" ", ""},
+                                                                                   {"days", "d"},
+                                                                                   {"day", "d"},
                                                                                    {"hours", "h"},
                                                                                    {"hour", "h"},
                                                                                    {"minutes", "m"},
@@ -20,10 +23,17 @@ absl::Duration ParseDurationFlag(const std::string& text) {
                                                                                    {"second", "s"},
                                                                                    {"secs", "s"},
                                                                                    {"sec", "s"}});
+  // Abseil's largest unit is the hour.
+  const size_t days_end = normalized.find('d') + 1;
+  double day_count = 0;
   absl::Duration duration;
-  if (!absl::ParseDuration(normalized, &duration) || duration <= absl::ZeroDuration() ||
-      duration == absl::InfiniteDuration()) {
-    throw std::runtime_error(fmt::format("\"{}\" is not a duration such as 90s, 15m or 1h30m", text));
+  const bool is_parsed =
+      (days_end == 0 ||
+       (absl::SimpleAtod(normalized.substr(0, days_end - 1), &day_count) && day_count >= 0)) &&
+      (days_end == normalized.size() || absl::ParseDuration(normalized.substr(days_end), &duration));
+  if (is_parsed) duration += absl::Hours(24 * day_count);
+  if (!is_parsed || duration <= absl::ZeroDuration() || duration == absl::InfiniteDuration()) {
+    throw std::runtime_error(fmt::format("\"{}\" is not a duration such as 90s, 15m, 1h30m or 2d", text));
   }
   return duration;
 }
@@ -33,6 +43,9 @@ absl::Time ParseTimeFlag(const std::string& text, absl::Time now, absl::TimeZone
       absl::StrReplaceAll(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(text)), {{"UTC", "Z"}});
   if (normalized == "NOW") return now;
   if (normalized.starts_with('+')) return now + ParseDurationFlag(normalized.substr(1));
+  if (normalized.starts_with('-')) return now - ParseDurationFlag(normalized.substr(1));
+  if (absl::Time date; absl::ParseTime("%Y-%m-%d", normalized, &date, nullptr))
+    return absl::FromCivil(absl::ToCivilDay(date, absl::UTCTimeZone()), local_zone);
   for (const std::string date_format : {"%Y-%m-%dT", "%Y-%m-%d "}) {
     for (const std::string time_format : {"%H:%M:%E*S", "%H:%M"}) {
       absl::Time time;
@@ -45,7 +58,8 @@ absl::Time ParseTimeFlag(const std::string& text, absl::Time now, absl::TimeZone
     }
   }
   throw std::runtime_error(fmt::format(
-      "\"{}\" is not a time such as now, +10m, \"2027-03-01 10:00\" or 2027-03-01T10:00:00Z", text));
+      "\"{}\" is not a time such as now, +10m, -1h, 2027-03-01, \"2027-03-01 10:00\" or 2027-03-01T10:00:00Z",
+      text));
 }
 
 }  // namespace tusker::cli

@@ -7,11 +7,11 @@
 
 namespace tusker::cli {
 
-// "now", "+DURATION", or a date and time. One without an offset is in `local_zone`, and must exist exactly
-// once there.
+// "now", "+DURATION", "-DURATION", a date, or a date and time. One without an offset is in `local_zone`, and
+// must exist exactly once there.
 absl::Time ParseTimeFlag(const std::string& text, absl::Time now, absl::TimeZone local_zone);
 
-// Such as "90s", "15m", "1h30m" or "2 hours".
+// Such as "90s", "15m", "1h30m", "2d" or "2 hours".
 absl::Duration ParseDurationFlag(const std::string& text);
 
 }  // namespace tusker::cli

@@ -2,17 +2,19 @@
 
 #include <cstdlib>
 
+#include "buffer/space_limit.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "compute/prewarm_script.h"
 #include "io/environment.h"
 #include "io/fiber.h"
-#include "sql/session/local_session.h"
 #include "sql/system/system_catalog.h"
 
 namespace tusker::compute {
 namespace {
 
 constexpr int kFencedExitCode = 3;
+constexpr int64_t kMaxProbeIntervalNs = 5 * kSecond;
 constexpr int64_t kHotPageSaveTimeoutNs = 1 * kSecond;
 // Longer than the workers', because the acknowledgements of a batch arrive about 150 us apart.
 constexpr int64_t kVolumeMaxMeanIdleNs = 200 * kMicrosecond;
@@ -69,7 +71,8 @@ absl::Status ComputeNode::Start() {
   resizer_->Start();
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {
     ready_resizer_ = &*resizer_;
-    if (pending_assignment_) resizer_->SetAssignment(*std::exchange(pending_assignment_, std::nullopt));
+    buffer::GetSpaceLimit(*pool_).SetQuota(config_.assignment.storage_quota_bytes);
+    if (pending_assignment_) ApplyAssignment(*std::exchange(pending_assignment_, std::nullopt));
     if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
   });
   agent_->ReportServing(address);
@@ -109,6 +112,16 @@ void ComputeNode::ConnectToAgent() {
     return control::Handover{config_.assignment.database_id, ready_resizer_->GetStatus().units,
                              lock_holder_count};
   };
+  handlers.on_storage_share = [this](int64_t limit_bytes) {
+    if (ready_resizer_ != nullptr) buffer::GetSpaceLimit(*pool_).SetShare(limit_bytes);
+  };
+  handlers.check_prewarm_sql = [this](const std::string& sql) {
+    absl::Status status;
+    io::RunOnFiber(background_loop_,
+                   [&] { status = CheckPrewarmScript(*database_, config_.assignment.owner_name, sql); });
+    return status;
+  };
+  handlers.probe_worker = [this] { return ProbeWorker(); };
   handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
@@ -142,8 +155,22 @@ absl::Status ComputeNode::OpenVolume() {
 }
 
 void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
-  if (ready_resizer_ != nullptr) return ready_resizer_->SetAssignment(assignment);
-  pending_assignment_ = assignment;
+  if (ready_resizer_ == nullptr) {
+    pending_assignment_ = assignment;
+    return;
+  }
+  buffer::GetSpaceLimit(*pool_).SetQuota(assignment.storage_quota_bytes);
+  ready_resizer_->SetAssignment(assignment);
+}
+
+int64_t ComputeNode::ProbeWorker() {
+  const int64_t now_ns = io::GetMonotonicNs();
+  const int64_t interval_ns = now_ns - std::exchange(worker_probe_time_ns_, now_ns);
+  // A longer interval means that the whole process was paused, or that the agent was away.
+  if (is_worker_probe_queued_.exchange(true))
+    return worker_stall_ns_ += std::min(interval_ns, kMaxProbeIntervalNs);
+  scheduler_.GetFirstLoop().Post([this] { is_worker_probe_queued_ = false; });
+  return worker_stall_ns_ = 0;
 }
 
 resizing::CpuCounters ComputeNode::GetCpuCounters() {
@@ -164,12 +191,11 @@ void ComputeNode::ReleaseIdleMemory() {
 }
 
 void ComputeNode::RunPrewarmSql(const std::string& sql) {
-  sql::LocalSession session(*database_, config_.assignment.owner_name,
-                            {{"application_name", "prewarm"}, {"default_transaction_read_only", "on"}});
-  session.RunAndDiscard(sql);
+  RunPrewarmScript(*database_, config_.assignment.owner_name, sql);
 }
 
 void ComputeNode::OnQuorumState(volume::QuorumState state) {
+  agent_->ReportQuorum(state == volume::QuorumState::kAvailable);
   if (state != volume::QuorumState::kFenced) return;
   // The gateways see their links close, and send 57P02 to the clients.
   LogWarning("exiting: another writer has opened the volume");

@@ -37,6 +37,8 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void ConnectToAgent();
   absl::Status OpenVolume();
   void ApplyAssignment(const control::Assignment& assignment);
+  // Returns for how long the first worker has not run the task that an earlier call posted.
+  int64_t ProbeWorker();
 
   resizing::CpuCounters GetCpuCounters() override;
   void SetCpuCores(double cpu_cores) override;
@@ -64,6 +66,10 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   resizing::Resizer* ready_resizer_ = nullptr;
   std::optional<control::Assignment> pending_assignment_;
   std::optional<int> pending_grant_units_;
+  int64_t worker_probe_time_ns_ = 0;
+  int64_t worker_stall_ns_ = 0;
+
+  std::atomic<bool> is_worker_probe_queued_{false};
 
   std::optional<control::AgentClient> agent_;
   std::unique_ptr<volume::QuorumVolume> volume_;

@@ -6,11 +6,15 @@
 
 #include "common/error.h"
 #include "common/log.h"
+#include "common/log_rotation.h"
 #include "common/status.h"
 #include "compute/compute_node.h"
 
 namespace tusker::compute {
 namespace {
+
+// The database's owner decides how much is logged, and a host has thousands of databases.
+constexpr int64_t kMaxLogFileBytes = 1 * kMiB;
 
 // Other threads may be running, so nothing is destroyed.
 [[noreturn]] void ExitWithError(std::string_view message) {
@@ -25,6 +29,7 @@ namespace {
   if (const absl::Status status = control::LockAssignment(config->directory); !status.ok()) {
     ExitWithError(GetStatusMessage(status));
   }
+  EnableLogRotation(config->directory + "/log", kMaxLogFileBytes);
   io::SystemLoop loop;
   ComputeNode node(*std::move(config), loop);
   loop.SpawnFiber([&node] {

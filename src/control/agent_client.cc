@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/status.h"
 #include "rpc/server.h"
 
 namespace tusker::control {
@@ -25,7 +26,7 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
               .held_units = config.initial_units,
               .requested_units = config.initial_units,
               .held_memory_bytes = config.initial_memory_bytes},
-      connection_(environment, {config.agent_address}, config.cluster_key,
+      connection_(environment, config.agent_address, config.cluster_key,
                   {.on_message = std::bind_front(&AgentClient::OnMessage, this),
                    .on_ready = [this](rpc::Channel&) { SendReport(); },
                    .on_close = [this](rpc::Channel&, const absl::Status&) { GrantCpuSlot(); }}) {}
@@ -49,6 +50,12 @@ void AgentClient::ReportServing(std::string address) {
     report_.start_time_us = loop_.GetClock().GetWallTimeUs();
     accumulated_through_ns_ = loop_.GetClock().GetMonotonicNs();
     SendReport();
+  });
+}
+
+void AgentClient::ReportQuorum(bool has_quorum) {
+  loop_.Post([=, this] {
+    if (std::exchange(report_.lacks_quorum, !has_quorum) == has_quorum) SendReport();
   });
 }
 
@@ -182,6 +189,17 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
   } else if (message.type == ShrinkRequest::kType) {
     const auto request = Decode<ShrinkRequest>(message.payload);
     if (request && handlers_.on_shrink_request) handlers_.on_shrink_request(request->max_units);
+  } else if (message.type == StorageShare::kType) {
+    const auto share = Decode<StorageShare>(message.payload);
+    if (share && handlers_.on_storage_share) handlers_.on_storage_share(share->limit_bytes);
+  } else if (message.type == CheckPrewarmSql::kType) {
+    rpc::AnswerCall<CheckPrewarmSql>(
+        channel, message, [this](const CheckPrewarmSql& request) -> absl::StatusOr<Acknowledgement> {
+          if (report_.address.empty() || !handlers_.check_prewarm_sql)
+            return absl::AbortedError("the compute does not serve");
+          TUSKER_RETURN_IF_ERROR(handlers_.check_prewarm_sql(request.sql));
+          return Acknowledgement();
+        });
   } else if (message.type == HandOverSessions::kType) {
     rpc::AnswerCall<HandOverSessions>(channel, message,
                                       [this](const HandOverSessions&) -> absl::StatusOr<Handover> {
@@ -194,6 +212,7 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
     if (!report_.address.empty()) {
       const auto request = Decode<DescribeCompute>(message.payload);
       if (handlers_.get_status) description.status = handlers_.get_status();
+      if (handlers_.probe_worker) description.worker_stall_ns = handlers_.probe_worker();
       if (request && request->includes_history && handlers_.get_history)
         description.history = handlers_.get_history();
     }

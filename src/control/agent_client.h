@@ -25,8 +25,11 @@ class AgentClient {
     // Why RequestMemory or RequestCpuSlot is not granted yet, or nothing once they are.
     std::function<void(const std::string& shortage)> on_shortage;
     std::function<void(int max_units)> on_shrink_request;
-    // These are called only after ReportServing, the first on a fiber.
+    std::function<void(int64_t limit_bytes)> on_storage_share;
+    // These are called only after ReportServing, the first two on a fiber.
     std::function<absl::StatusOr<Handover>()> hand_over;
+    std::function<absl::Status(const std::string& sql)> check_prewarm_sql;
+    std::function<int64_t()> probe_worker;  // Returns ComputeDescription::worker_stall_ns.
     std::function<ComputeStatus()> get_status;
     std::function<std::vector<ResizeEvent>()> get_history;
   };
@@ -38,6 +41,7 @@ class AgentClient {
   void ReportWaiting(std::string waiting_for);
   // `address` is that of the listener for gateway links.
   void ReportServing(std::string address);
+  void ReportQuorum(bool has_quorum);
 
   // Replaces the previous call. The compute gives back its grant above `held_units`, which must not exceed
   // its last grant, and asks for `requested_units` if that is larger. on_grant answers, possibly in several

@@ -1,4 +1,4 @@
-// Messages that an agent exchanges with its computes (types 150-159) and with gateways.
+// Messages that an agent exchanges with its computes (types 150-169) and with gateways.
 #pragma once
 
 #include "control/assignment.h"
@@ -28,8 +28,9 @@ struct ComputeReport {
   bool needs_memory = false;  // More than held_memory_bytes.
   int64_t start_time_us = 0;  // When it began to serve. Identifies the process.
   double unit_seconds = 0;    // Since then.
+  bool lacks_quorum = false;  // It serves, and its commits are stalled.
   TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence,
-                held_memory_bytes, needs_memory, start_time_us, unit_seconds)
+                held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum)
 };
 
 // Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.
@@ -64,7 +65,8 @@ struct ComputeDescription {
   std::string waiting_for;  // Not empty if the compute does not serve.
   ComputeStatus status;
   std::vector<ResizeEvent> history;
-  TUSKER_FIELDS(pid, waiting_for, status, history)
+  int64_t worker_stall_ns = 0;  // For how long its first worker is known not to have run a task.
+  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns)
 };
 
 // Controller to agent, and agent to compute.
@@ -129,5 +131,42 @@ struct CpuSlotGrant {
   std::string shortage;  // Empty if the slot is granted.
   TUSKER_FIELDS(shortage)
 };
+
+// Agent to compute: the size past which the database would take too much of its storage nodes' free space.
+struct StorageShare {
+  static constexpr uint16_t kType = 160;
+
+  int64_t limit_bytes = 0;
+  TUSKER_FIELDS(limit_bytes)
+};
+
+// Controller to agent, and agent to compute. Analyzes the statements without running them, and fails with
+// kInvalidArgument if one has an error or is not read-only.
+struct CheckPrewarmSql {
+  static constexpr uint16_t kType = 161;
+  using Reply = Acknowledgement;
+
+  DatabaseId database_id = 0;
+  std::string sql;
+  TUSKER_FIELDS(database_id, sql)
+};
+
+struct LogLines {
+  std::string text;
+  TUSKER_FIELDS(text)
+};
+
+// Controller to agent: the last lines of a compute's log.
+struct ReadComputeLog {
+  static constexpr uint16_t kType = 162;
+  using Reply = LogLines;
+
+  DatabaseId database_id = 0;
+  uint32_t max_line_count = 0;
+  TUSKER_FIELDS(database_id, max_line_count)
+};
+
+// The calls of types 161, 162, 176 and 177 need a peer of this rpc::Channel::GetPeerVersion.
+inline constexpr uint16_t kReconcilingPeerVersion = 2;
 
 }  // namespace tusker::control

@@ -3,11 +3,6 @@
 #include "control/state_file.h"
 
 namespace tusker::control {
-namespace {
-
-std::string GetLockPath(const std::string& directory) { return directory + "/assignment.lock"; }
-
-}  // namespace
 
 int GetScheduledUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us) {
   int units = 0;
@@ -29,8 +24,10 @@ absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path) {
   return LoadState<ComputeConfig>(path);
 }
 
-absl::Status LockAssignment(const std::string& directory) { return LockFile(GetLockPath(directory)); }
+std::string GetAssignmentLockPath(const std::string& directory) { return directory + "/assignment.lock"; }
 
-int FindAssignmentHolder(const std::string& directory) { return FindLockHolder(GetLockPath(directory)); }
+absl::Status LockAssignment(const std::string& directory) {
+  return LockFile(GetAssignmentLockPath(directory));
+}
 
 }  // namespace tusker::control

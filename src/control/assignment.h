@@ -44,8 +44,12 @@ struct Assignment {
   int max_rollback_nodes = 2;
   // An operator's lower value, which the controller clears once the database serves.
   std::optional<int> opening_max_rollback_nodes;
+  int64_t storage_quota_bytes = 0;  // Zero if there is none.
+  // If not empty, default_transaction_isolation for sessions unless ALTER DATABASE has set it.
+  std::string default_isolation;
   TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
-                pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes)
+                pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes,
+                storage_quota_bytes, default_isolation)
 
   bool operator==(const Assignment&) const = default;
 };
@@ -93,8 +97,7 @@ absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path);
 
 // Takes the file lock in `directory` for the life of the process. Fails if another compute holds it.
 absl::Status LockAssignment(const std::string& directory);
-// The process that holds that lock, or 0.
-int FindAssignmentHolder(const std::string& directory);
+std::string GetAssignmentLockPath(const std::string& directory);
 
 // The columns of tusker_status.
 struct ComputeStatus {

@@ -3,11 +3,12 @@
 #include <functional>
 
 #include "control/controller_messages.h"
-#include "control/reconnecting_channel.h"
+#include "rpc/channel.h"
 
 namespace tusker::control {
 
-// An agent's or gateway's connection to whichever controller leads. Lives as long as its loop.
+// An agent's or gateway's connection to whichever controller leads. While a heartbeat is late it also asks
+// the other controllers, so it finds a new leader without giving up on a slow one. Lives as long as its loop.
 class ControllerClient {
  public:
   struct Handlers {
@@ -18,17 +19,29 @@ class ControllerClient {
     std::function<std::vector<storage::Member>()> list_storage_nodes;
   };
 
-  ControllerClient(const io::Environment& environment, std::vector<std::string> addresses,
+  ControllerClient(const io::Environment& environment, const std::vector<std::string>& addresses,
                    std::string cluster_key, RegisterNode registration, Handlers handlers);
 
   // Null while disconnected.
-  std::shared_ptr<rpc::Channel> GetChannel() const { return connection_.GetChannel(); }
+  std::shared_ptr<rpc::Channel> GetChannel() const { return channel_; }
+  void SendHeartbeatSoon();
 
  private:
+  // Runs for each controller.
+  [[noreturn]] void FollowController(const std::string& address);
+  // Returns when the channel has failed, or another controller leads.
   void SendHeartbeats(const std::shared_ptr<rpc::Channel>& channel);
+  void StartSearch();
 
+  const io::Environment environment_;
+  const std::string cluster_key_;
+  RegisterNode registration_;
   const Handlers handlers_;
-  ReconnectingChannel connection_;
+  std::shared_ptr<rpc::Channel> channel_;
+  std::optional<int64_t> search_start_ns_;  // Set while no controller is known to lead.
+  io::ConditionVariable search_started_;
+  bool is_heartbeat_due_ = false;
+  io::ConditionVariable heartbeat_due_;
 };
 
 }  // namespace tusker::control

@@ -33,6 +33,20 @@ struct ComputeSummary {
   TUSKER_FIELDS(database_id, address, granted_units)
 };
 
+// Why a database that is assigned to a host does not serve there.
+struct ComputeFault {
+  enum class Kind : uint8_t {
+    kCannotRun,  // The host cannot store the assignment, or start or end the process.
+    kNoQuorum,   // The cause may be the host's network, or the storage nodes.
+  };
+
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  Kind kind = Kind::kCannotRun;
+  std::string message;
+  TUSKER_FIELDS(database_id, generation, kind, message)
+};
+
 // Agent or gateway to controller.
 struct Heartbeat {
   static constexpr uint16_t kType = 171;
@@ -48,7 +62,11 @@ struct Heartbeat {
   // While the host is short: idle databases whose departure would help, the best first.
   std::vector<DatabaseId> movable_ids;
   int64_t budget_bytes = 0;
-  TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes)
+  std::vector<ComputeFault> faults;  // Always all of them, so that a lost report needs no repair.
+  bool has_unreported_usage = false;
+  std::vector<int64_t> movable_bytes;  // The memory grant of each of `movable_ids`.
+  TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes,
+                faults, has_unreported_usage, movable_bytes)
 };
 
 // What one database has used in one hour, as one meter has counted it so far.
@@ -80,7 +98,62 @@ struct HostUpdate {
   std::vector<Assignment> assignments;
   std::vector<DatabaseId> removed_database_ids;
   Handover handover;  // Of an assignment that has moved here.
-  TUSKER_FIELDS(is_complete, assignments, removed_database_ids, handover)
+  // A state that is too large for one message comes in several. The last names the databases of the others.
+  std::vector<DatabaseId> retained_database_ids;
+  TUSKER_FIELDS(is_complete, assignments, removed_database_ids, handover, retained_database_ids)
+};
+
+// Controller to agent, before a database leaves its host. Fails with kFailedPrecondition unless this host can
+// store the assignment, give the compute a port, and reach enough storage nodes to open the volume.
+struct PrepareCompute {
+  static constexpr uint16_t kType = 176;
+  using Reply = Acknowledgement;
+
+  Assignment assignment;
+  TUSKER_FIELDS(assignment)
+};
+
+enum class VolumeAccess : uint8_t {
+  kNone,
+  kReachable,  // A write quorum of its members answers.
+  kOpenable,   // And their copies are sufficient.
+};
+
+struct VolumeProbe {
+  DatabaseId database_id = 0;
+  std::vector<storage::Member> members;
+  int max_rollback_nodes = 0;
+  TUSKER_FIELDS(database_id, members, max_rollback_nodes)
+};
+
+inline VolumeProbe MakeVolumeProbe(const Assignment& assignment) {
+  return {assignment.database_id, assignment.members,
+          assignment.opening_max_rollback_nodes.value_or(assignment.max_rollback_nodes)};
+}
+
+struct AccessibleVolumes {
+  std::vector<DatabaseId> database_ids;
+  TUSKER_FIELDS(database_ids)
+};
+
+// Controller to agent. It answers when the host has the access to every volume, or after the timeout.
+struct ProbeVolumes {
+  static constexpr uint16_t kType = 177;
+  using Reply = AccessibleVolumes;
+
+  std::vector<VolumeProbe> volumes;
+  VolumeAccess access = VolumeAccess::kOpenable;
+  int64_t timeout_ns = 0;
+  TUSKER_FIELDS(volumes, access, timeout_ns)
+};
+
+// Controller to agent, periodically.
+struct StorageSpace {
+  static constexpr uint16_t kType = 178;
+
+  // What each storage node that answers can still give to volumes, by name.
+  std::vector<std::pair<std::string, int64_t>> available_bytes;
+  TUSKER_FIELDS(available_bytes)
 };
 
 struct Route {

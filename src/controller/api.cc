@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/crypto.h"
+#include "common/fault_injection.h"
 #include "common/status.h"
 #include "controller/copy_health.h"
 #include "io/parallel.h"
@@ -22,12 +23,17 @@ struct Api::Call {
   std::vector<std::string> arguments;  // The path's segments that match "*".
   json query;                          // An object of strings.
   json body;
+  Receipt receipt;
+  bool is_applied = false;  // An earlier attempt has made the change, and stored `receipt`.
+  std::string password;     // For a request that needs a new one. It is the same for every attempt.
 };
 
 namespace {
 
 constexpr int kMaxJsonDepth = 16;
 constexpr size_t kMaxFiberCount = 64;
+constexpr size_t kSecretBytes = 16;
+constexpr int64_t kLogTimeoutNs = 5 * kSecond;
 
 int GetHttpStatus(const absl::Status& status) {
   switch (status.code()) {
@@ -130,6 +136,16 @@ absl::StatusOr<json> MakeEmptyReply(const absl::Status& status) {
   return json::object();
 }
 
+absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
+  if (absl::IsAborted(status)) return json{{"waiting_for", GetStatusMessage(status)}};
+  return MakeEmptyReply(status);
+}
+
+DatabaseSettings ParseSettings(const json& body) {
+  return {GetOptionalInteger(body, "min_units"), GetOptionalInteger(body, "max_units"),
+          GetOptionalInteger(body, "storage_quota_mib")};
+}
+
 absl::Status MakeUnknownNodeError(const std::string& name) {
   return absl::NotFoundError(fmt::format("node \"{}\" does not exist", name));
 }
@@ -145,6 +161,9 @@ service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
   } catch (const std::invalid_argument& error) {
     result = absl::InvalidArgumentError(error.what());
   }
+  // With a key, a request whose outcome is unknown can be repeated.
+  if (absl::IsUnknown(result.status()) && !request.idempotency_key.empty())
+    result = absl::UnavailableError(GetStatusMessage(result.status()));
   const json body = result.ok() ? *result : json{{"error", GetStatusMessage(result.status())}};
   return {result.ok() ? 200 : GetHttpStatus(result.status()),
           body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
@@ -155,6 +174,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
     const char* method;
     const char* pattern;
     Result (Api::*handle)(const Call&);
+    bool has_reply = false;  // The handler of a change runs for a repeated request too, to build its reply.
   };
   static constexpr Route kRoutes[] = {
       {"GET", "/v1/leader", &Api::ConfirmLeader},
@@ -163,28 +183,30 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"PATCH", "/v1/nodes/*", &Api::DrainNode},
       {"DELETE", "/v1/nodes/*", &Api::RemoveNode},
       {"GET", "/v1/databases", &Api::ListDatabases},
-      {"POST", "/v1/databases", &Api::CreateDatabase},
+      {"POST", "/v1/databases", &Api::CreateDatabase, true},
       {"GET", "/v1/databases/*", &Api::GetDatabase},
-      {"PATCH", "/v1/databases/*", &Api::ResizeDatabase},
+      {"PATCH", "/v1/databases/*", &Api::ResizeDatabase, true},
       {"DELETE", "/v1/databases/*", &Api::DropDatabase},
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
+      {"POST", "/v1/databases/*/rename", &Api::RenameDatabase},
+      {"GET", "/v1/databases/*/log", &Api::GetLog},
       {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
       {"POST", "/v1/databases/*/rebuild", &Api::RebuildDatabase},
       {"GET", "/v1/databases/*/usage", &Api::GetHourlyUsage},
       {"GET", "/v1/usage", &Api::GetTotalUsage},
-      {"POST", "/v1/databases/*/password", &Api::RotatePassword},
+      {"POST", "/v1/databases/*/password", &Api::RotatePassword, true},
       {"GET", "/v1/databases/*/comparison", &Api::CompareCopies},
       {"GET", "/v1/databases/*/history", &Api::GetHistory},
       {"GET", "/v1/databases/*/schedules", &Api::ListSchedules},
-      {"POST", "/v1/databases/*/schedules", &Api::AddSchedule},
+      {"POST", "/v1/databases/*/schedules", &Api::AddSchedule, true},
       {"DELETE", "/v1/databases/*/schedules/*", &Api::RemoveSchedule},
   };
   if (!AreSecretsEqual(request.bearer_token, token_)) {
     return absl::UnauthenticatedError("the bearer token is missing or wrong");
   }
   auditor_.WaitForInventory();
-  if (!store_.IsLeader()) return MakeNotLeaderError();
+  if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   Call call;
   call.query = json::object();
@@ -198,11 +220,41 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
         return true;
       });
   for (const Route& route : kRoutes) {
-    if (request.method == route.method && MatchPath(route.pattern, target.first, call.arguments)) {
-      return (this->*route.handle)(call);
-    }
+    if (request.method != route.method || !MatchPath(route.pattern, target.first, call.arguments)) continue;
+    // A move names the state that it is to reach, so repeating it changes nothing.
+    if (request.method == "GET" || route.handle == &Api::MoveDatabase) return (this->*route.handle)(call);
+    // A repeated request waits for an earlier attempt that is still running.
+    std::optional<KeyedMutex::Lock> lock;
+    if (!request.idempotency_key.empty()) lock.emplace(request_mutex_, request.idempotency_key);
+    TUSKER_RETURN_IF_ERROR(LoadReceipt(request, call));
+    if (call.is_applied && !route.has_reply) return json::object();
+    return (this->*route.handle)(call);
   }
   return absl::NotFoundError(fmt::format("the API has no {} {}", request.method, target.first));
+}
+
+// Only the leader writes, so a receipt that is absent now cannot appear through an attempt on an earlier one.
+absl::Status Api::LoadReceipt(const service::HttpRequest& request, Call& call) {
+  call.receipt.salt = random_.GenerateBytes(kSecretBytes);
+  if (!request.idempotency_key.empty() && !IsMutationEnabled("ignore_idempotency_key")) {
+    call.receipt.key_hash = EncodeHex(ComputeSha256(request.idempotency_key));
+    call.receipt.request_hash =
+        ComputeSha256(fmt::format("{} {} {}", request.method, request.target, request.body));
+    const int64_t term = store_.GetTerm();
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<Receipt> stored, store_.FindReceipt(call.receipt.key_hash));
+    // A deposed leader would answer from records that lack its successor's changes.
+    TUSKER_RETURN_IF_ERROR(store_.GetElection().ConfirmLeadership());
+    if (term != store_.GetTerm()) return MakeNotLeaderError();
+    if (stored && stored->request_hash != call.receipt.request_hash)
+      return absl::InvalidArgumentError("the Idempotency-Key was used for another request");
+    if (stored) CountRarePath("controller.request_repeated");
+    call.is_applied = stored.has_value();
+    call.receipt = stored.value_or(call.receipt);
+  }
+  call.password =
+      EncodeHex(ComputeHmacSha256(cluster_key_, "password" + call.receipt.salt + request.idempotency_key)
+                    .substr(0, kSecretBytes));
+  return absl::OkStatus();
 }
 
 Api::Result Api::ConfirmLeader(const Call& /*call*/) {
@@ -226,7 +278,13 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
                                           {"state", nodes_.IsUp(name) ? "up" : "down"},
                                           {"is_draining", node.is_draining}});
     if (node.role != NodeRole::kGateway) entry["database_count"] = database_counts[name];
-    if (node.role == NodeRole::kAgent) entry["budget_units"] = node.budget_units;
+    if (node.role == NodeRole::kAgent) {
+      const control::Heartbeat& heartbeat = nodes_.GetLastHeartbeat(name);
+      entry.update({{"budget_units", node.budget_units},
+                    {"faulty_database_count", heartbeat.faults.size()},
+                    {"has_unreported_usage", nodes_.IsUp(name) && heartbeat.has_unreported_usage}});
+      if (nodes_.IsUnreachable(name)) entry["state"] = "unreachable";
+    }
     if (const storage::NodeStatus* status = nodes_.FindStorageStatus(name);
         status != nullptr && nodes_.IsUp(name)) {
       entry.update({{"trusted_volume_count", status->trusted_volume_count},
@@ -262,7 +320,7 @@ Api::Result Api::DrainNode(const Call& call) {
   if (stored == nullptr) return MakeUnknownNodeError(call.arguments[0]);
   if (stored->role == NodeRole::kGateway) return absl::InvalidArgumentError("SIGUSR1 drains a gateway");
   if (call.body.at("is_draining") && stored->role == NodeRole::kStorage) {
-    const std::vector<Candidate> candidates = fleet_.ListCandidates(NodeRole::kStorage);
+    const std::vector<Candidate> candidates = fleet_.GetStorageLoads().ListCandidates();
     const size_t other_count =
         std::count_if(candidates.begin(), candidates.end(), [&](const Candidate& other) {
           return other.node.zone == stored->zone && other.node.name != stored->name &&
@@ -276,7 +334,7 @@ Api::Result Api::DrainNode(const Call& call) {
   }
   NodeRecord node = *stored;
   node.is_draining = call.body.at("is_draining");
-  return MakeEmptyReply(store_.PutNode(node));
+  return MakeEmptyReply(store_.PutNode(node, call.receipt));
 }
 
 Api::Result Api::RemoveNode(const Call& call) {
@@ -293,7 +351,7 @@ Api::Result Api::RemoveNode(const Call& call) {
           "node \"{}\" still holds database \"{}\"; drain it first", name, record.assignment.database_name));
     }
   }
-  return MakeEmptyReply(store_.DeleteNode(name));
+  return MakeEmptyReply(store_.DeleteNode(name, call.receipt));
 }
 
 json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
@@ -306,6 +364,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
                       {"generation", assignment.generation},
                       {"min_units", assignment.min_units},
                       {"max_units", assignment.max_units}};
+  if (assignment.storage_quota_bytes != 0)
+    description["storage_quota_bytes"] = assignment.storage_quota_bytes;
   for (const storage::Member& member : assignment.members)
     description["storage_nodes"].push_back(member.name);
   if (record.state == DatabaseState::kDropped) description["drop_time"] = FormatTime(record.drop_time_us);
@@ -338,20 +398,18 @@ Api::Result Api::ListDatabases(const Call& call) {
   return json{{"databases", databases}};
 }
 
-Api::Result Api::MakeUrlReply(const std::string& name, const absl::StatusOr<std::string>& password) const {
-  TUSKER_RETURN_IF_ERROR(password.status());
+Api::Result Api::MakeUrlReply(const std::string& name, const std::string& password) const {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
-  return json{{"url", fmt::format("postgresql://{}:{}@{}/{}", record.assignment.owner_name, *password,
+  return json{{"url", fmt::format("postgresql://{}:{}@{}/{}", record.assignment.owner_name, password,
                                   client_address_, name)}};
 }
 
 Api::Result Api::CreateDatabase(const Call& call) {
   const std::string name = call.body.at("name");
-  const control::Assignment defaults;
-  const int min_units = GetOptionalInteger(call.body, "min_units").value_or(defaults.min_units);
-  const int max_units =
-      GetOptionalInteger(call.body, "max_units").value_or(std::max(min_units, defaults.max_units));
-  return MakeUrlReply(name, fleet_.CreateDatabase(name, min_units, max_units));
+  DatabaseSettings settings = ParseSettings(call.body);
+  if (!call.is_applied)
+    TUSKER_RETURN_IF_ERROR(fleet_.CreateDatabase(name, settings, call.password, call.receipt));
+  return MakeUrlReply(name, call.password);
 }
 
 Api::Result Api::GetDatabase(const Call& call) {
@@ -362,37 +420,57 @@ Api::Result Api::GetDatabase(const Call& call) {
 }
 
 Api::Result Api::ResizeDatabase(const Call& call) {
-  TUSKER_RETURN_IF_ERROR(fleet_.ResizeDatabase(call.arguments[0], GetOptionalInteger(call.body, "min_units"),
-                                               GetOptionalInteger(call.body, "max_units")));
+  if (!call.is_applied)
+    TUSKER_RETURN_IF_ERROR(fleet_.ChangeSettings(call.arguments[0], ParseSettings(call.body), call.receipt));
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
   return DescribeDatabase(record, false);
 }
 
 Api::Result Api::DropDatabase(const Call& call) {
-  return MakeEmptyReply(fleet_.DropDatabase(call.arguments[0], call.query.value("purge", "") == "true"));
+  return MakeEmptyReply(
+      fleet_.DropDatabase(call.arguments[0], call.query.value("purge", "") == "true", call.receipt));
 }
 
 Api::Result Api::UndropDatabase(const Call& call) {
-  return MakeEmptyReply(fleet_.UndropDatabase(call.arguments[0]));
+  return MakeEmptyReply(fleet_.UndropDatabase(call.arguments[0], call.receipt));
 }
 
 Api::Result Api::MoveDatabase(const Call& call) {
-  const absl::Status status = fleet_.MoveDatabase(call.arguments[0], call.body.at("host"));
-  if (absl::IsAborted(status)) return json{{"waiting_for", GetStatusMessage(status)}};
-  return MakeEmptyReply(status);
+  const std::string& name = call.arguments[0];
+  const absl::Status status = mover_.MoveDatabase(name, call.body.at("host"));
+  if (!status.ok()) return MakeHandoverReply(status);
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
+  return MakeHandoverReply(mover_.WaitUntilServing(name, record.host));
+}
+
+Api::Result Api::RenameDatabase(const Call& call) {
+  return MakeHandoverReply(mover_.RenameDatabase(call.arguments[0], call.body.at("name"), call.receipt));
+}
+
+Api::Result Api::GetLog(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  control::ReadComputeLog request{record.assignment.database_id};
+  if (!absl::SimpleAtoi(call.query.value("lines", "100"), &request.max_line_count))
+    return absl::InvalidArgumentError("lines must be a count");
+  const auto lines = nodes_.CallAgent(record.host, request, kLogTimeoutNs);
+  if (lines.ok()) return json{{"host", record.host}, {"text", lines->text}};
+  return absl::FailedPreconditionError(
+      fmt::format("cannot read the log on host {}: {}", record.host, GetStatusMessage(lines.status())));
 }
 
 Api::Result Api::RecoverDatabase(const Call& call) {
   return MakeEmptyReply(fleet_.StartRecovery(
-      call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1)));
+      call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1), call.receipt));
 }
 
 Api::Result Api::RebuildDatabase(const Call& call) {
-  return MakeEmptyReply(membership_.StartRebuild(call.arguments[0]));
+  return MakeEmptyReply(membership_.StartRebuild(call.arguments[0], call.receipt));
 }
 
 Api::Result Api::RotatePassword(const Call& call) {
-  return MakeUrlReply(call.arguments[0], fleet_.RotatePassword(call.arguments[0]));
+  if (!call.is_applied)
+    TUSKER_RETURN_IF_ERROR(fleet_.SetPassword(call.arguments[0], call.password, call.receipt));
+  return MakeUrlReply(call.arguments[0], call.password);
 }
 
 Api::Result Api::CompareCopies(const Call& call) {
@@ -440,19 +518,32 @@ Api::Result Api::GetTotalUsage(const Call& call) {
   const auto [first_hour, end_hour] = ParseHours(call.query);
   struct Total {
     UsageEntry usage;
-    uint64_t stored_byte_hours = 0;
+    int64_t last_hour = 0;
+    absl::btree_map<int64_t, uint64_t> stored_bytes_by_hour;
   };
-  std::map<std::pair<std::string, control::DatabaseId>, Total> totals;
-  TUSKER_RETURN_IF_ERROR(usage_.ReadUsage("", first_hour, end_hour, [&](int64_t, const UsageEntry& entry) {
-    Total& total = totals[{entry.database_name, entry.database_id}];
-    total.usage = {entry.database_id, entry.database_name,
-                   std::max(total.usage.stored_bytes, entry.stored_bytes),
-                   total.usage.unit_milliseconds + entry.unit_milliseconds};
-    total.stored_byte_hours += entry.stored_bytes;
-  }));
-  json databases = json::array();
-  for (const auto& [key, total] : totals)
-    databases.emplace_back(DescribeUsage(total.usage))["stored_byte_hours"] = total.stored_byte_hours;
+  // A renamed database has entries under both names, in one hour too. The total has the latest name.
+  std::map<control::DatabaseId, Total> totals;
+  TUSKER_RETURN_IF_ERROR(
+      usage_.ReadUsage("", first_hour, end_hour, [&](int64_t hour, const UsageEntry& entry) {
+        Total& total = totals[entry.database_id];
+        total.last_hour = std::max(total.last_hour, hour);
+        total.usage = {entry.database_id,
+                       hour == total.last_hour ? entry.database_name : total.usage.database_name,
+                       std::max(total.usage.stored_bytes, entry.stored_bytes),
+                       total.usage.unit_milliseconds + entry.unit_milliseconds};
+        uint64_t& stored_bytes = total.stored_bytes_by_hour[hour];
+        stored_bytes = std::max(stored_bytes, entry.stored_bytes);
+      }));
+  std::vector<json> databases;
+  for (auto& [id, total] : totals) {
+    if (const DatabaseRecord* record = store_.FindDatabase(id))
+      total.usage.database_name = record->assignment.database_name;
+    uint64_t stored_byte_hours = 0;
+    for (const auto& [hour, stored_bytes] : total.stored_bytes_by_hour) stored_byte_hours += stored_bytes;
+    databases.emplace_back(DescribeUsage(total.usage))["stored_byte_hours"] = stored_byte_hours;
+  }
+  std::stable_sort(databases.begin(), databases.end(),
+                   [](const json& left, const json& right) { return left.at("name") < right.at("name"); });
   return json{{"usage", databases}};
 }
 
@@ -467,12 +558,14 @@ Api::Result Api::ListSchedules(const Call& call) {
 }
 
 Api::Result Api::AddSchedule(const Call& call) {
-  TUSKER_ASSIGN_OR_RETURN(
-      const control::Schedule schedule,
-      fleet_.AddSchedule(call.arguments[0], {.start_time_us = ParseTimeUs(call.body, "start_time"),
-                                             .end_time_us = ParseTimeUs(call.body, "end_time"),
-                                             .units = GetOptionalInteger(call.body, "units").value_or(0),
-                                             .prewarm_sql = call.body.value("prewarm_sql", "")}));
+  control::Schedule schedule{.id = call.receipt.schedule_id,
+                             .start_time_us = ParseTimeUs(call.body, "start_time"),
+                             .end_time_us = ParseTimeUs(call.body, "end_time"),
+                             .units = GetOptionalInteger(call.body, "units").value_or(0),
+                             .prewarm_sql = call.body.value("prewarm_sql", "")};
+  if (!call.is_applied) {
+    TUSKER_ASSIGN_OR_RETURN(schedule.id, fleet_.AddSchedule(call.arguments[0], schedule, call.receipt));
+  }
   return DescribeSchedule(schedule);
 }
 
@@ -480,7 +573,7 @@ Api::Result Api::RemoveSchedule(const Call& call) {
   uint64_t id = 0;
   if (!absl::SimpleAtoi(call.arguments[1], &id))
     return absl::InvalidArgumentError("a schedule's id is an integer");
-  return MakeEmptyReply(fleet_.RemoveSchedule(call.arguments[0], id));
+  return MakeEmptyReply(fleet_.RemoveSchedule(call.arguments[0], id, call.receipt));
 }
 
 }  // namespace tusker::controller

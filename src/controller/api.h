@@ -7,6 +7,7 @@
 
 #include "controller/auditor.h"
 #include "controller/membership.h"
+#include "controller/mover.h"
 #include "service/http.h"
 
 namespace tusker::controller {
@@ -17,21 +18,26 @@ class Api {
     StateStore& store;
     NodeRegistry& nodes;
     Fleet& fleet;
+    Mover& mover;
     Auditor& auditor;
     Membership& membership;
     UsageLedger& usage;
   };
 
   // `client_address` is the host:port in the URLs of databases.
-  Api(const Components& components, std::string token, std::string client_address)
+  Api(const Components& components, std::string token, std::string client_address, std::string cluster_key,
+      io::Random& random)
       : store_(components.store),
         nodes_(components.nodes),
         fleet_(components.fleet),
+        mover_(components.mover),
         auditor_(components.auditor),
         membership_(components.membership),
         usage_(components.usage),
         token_(std::move(token)),
-        client_address_(std::move(client_address)) {}
+        client_address_(std::move(client_address)),
+        cluster_key_(std::move(cluster_key)),
+        random_(random) {}
 
   void SetToken(std::string token) { token_ = std::move(token); }
   service::HttpResponse HandleRequest(const service::HttpRequest& request);
@@ -41,6 +47,7 @@ class Api {
   struct Call;
 
   Result Dispatch(const service::HttpRequest& request);
+  absl::Status LoadReceipt(const service::HttpRequest& request, Call& call);
 
   Result ConfirmLeader(const Call& call);
   Result ListNodes(const Call& call);
@@ -54,6 +61,8 @@ class Api {
   Result DropDatabase(const Call& call);
   Result UndropDatabase(const Call& call);
   Result MoveDatabase(const Call& call);
+  Result RenameDatabase(const Call& call);
+  Result GetLog(const Call& call);
   Result RecoverDatabase(const Call& call);
   Result RebuildDatabase(const Call& call);
   Result RotatePassword(const Call& call);
@@ -65,17 +74,21 @@ class Api {
   Result AddSchedule(const Call& call);
   Result RemoveSchedule(const Call& call);
 
-  Result MakeUrlReply(const std::string& name, const absl::StatusOr<std::string>& password) const;
+  Result MakeUrlReply(const std::string& name, const std::string& password) const;
   nlohmann::json DescribeDatabase(const DatabaseRecord& record, bool includes_status);
 
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
+  Mover& mover_;
   Auditor& auditor_;
   Membership& membership_;
   UsageLedger& usage_;
   std::string token_;
   const std::string client_address_;
+  const std::string cluster_key_;
+  io::Random& random_;
+  KeyedMutex request_mutex_;  // By idempotency key.
 };
 
 }  // namespace tusker::controller

@@ -60,6 +60,14 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
   }
   Inventory inventory = TakeInventory(request, std::move(extra_nodes));
   if (term != store_.GetTerm()) return;
+  if (request.includes_all_volumes) {
+    std::map<control::DatabaseId, int64_t> stored_bytes;
+    for (const auto& [id, copies] : inventory.volumes) {
+      for (const Copy& copy : copies)
+        stored_bytes[id] = std::max(stored_bytes[id], static_cast<int64_t>(copy.status.stored_bytes));
+    }
+    fleet_.GetStorageLoads().SetStoredBytes(std::move(stored_bytes));
+  }
   AdoptNewerRecords(inventory);
 
   std::vector<control::DatabaseId> ids = request.volume_ids;
@@ -83,10 +91,9 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
     io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
       const DatabaseRecord* const record = store_.FindDatabase(ids[index]);
       if (record == nullptr || !store_.IsLeader()) return;
-      UsageEntry entry{ids[index], record->assignment.database_name};
-      for (const Copy& copy : volumes.at(ids[index]))
-        entry.stored_bytes = std::max(entry.stored_bytes, copy.status.stored_bytes);
-      entries.push_back(std::move(entry));
+      const VolumeDemand demand = fleet_.GetStorageLoads().GetDemand(*record, StorageLoads::Basis::kLasting);
+      entries.push_back(
+          {ids[index], record->assignment.database_name, static_cast<uint64_t>(demand.stored_bytes)});
       RepairCopies(ids[index], volumes.at(ids[index]));
     });
     const absl::Status status = usage_.RecordStoredBytes(entries);
@@ -103,6 +110,8 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
     io::ForEachConcurrently(nodes.size(), kMaxFiberCount, [&](size_t index) {
       const storage::Member& node = nodes[index];
       if (!inventory.polled_names.insert(node.name).second) return;
+      // Its timeout would delay the failover of the hosts in its zone. Its return causes a new inventory.
+      if (nodes_.WasSilentBeforeTerm(node.name)) return;
       absl::StatusOr<storage::NodeStatus> status =
           nodes_.GetChannels().Call(node.address, request, kCallTimeoutNs);
       if (!status.ok() || status->name != node.name) return;
@@ -214,9 +223,29 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
   return absl::OkStatus();
 }
 
+// A request that was delayed, or that came from a deposed leader, can change the membership after etcd has
+// recorded a later change. Drains and replacements would then overlook the real members.
+bool Auditor::ReissueMembership(const DatabaseRecord& record, const std::vector<Copy>& copies) {
+  if (copies.empty() || !record.next_members.empty() || record.state == DatabaseState::kPurging) return false;
+  const storage::VolumeStatus& newest =
+      std::ranges::max_element(copies, {}, [](const Copy& copy) {
+        return std::tuple(copy.status.trust == storage::Trust::kTrusted, copy.status.promised_epoch,
+                          copy.status.flushed_lsn);
+      })->status;
+  if (newest.trust != storage::Trust::kTrusted ||
+      std::ranges::is_permutation(record.assignment.members, newest.members, {}, &storage::Member::name,
+                                  &storage::Member::name)) {
+    return false;
+  }
+  LogWarning("the log of database {} has other storage nodes than etcd", record.assignment.database_name);
+  fleet_.StartMembershipChange(record, record.assignment.members);
+  return true;
+}
+
 void Auditor::RepairCopies(control::DatabaseId id, const std::vector<Copy>& copies) {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   if (record->state == DatabaseState::kCreating || !store_.IsAudited(id)) return;
+  if (ReissueMembership(*record, copies)) return;
   const std::vector<storage::Member>& members = record->assignment.members;
   size_t settled_count = 0;
   bool has_old_entry = false;

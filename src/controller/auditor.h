@@ -47,6 +47,8 @@ class Auditor {
   absl::Status AuditDatabase(control::DatabaseId id, const std::vector<Copy>& copies,
                              const std::set<std::string>& answering_names);
   void RepairCopies(control::DatabaseId id, const std::vector<Copy>& copies);
+  // Returns true if the volume's log has other members than its record.
+  bool ReissueMembership(const DatabaseRecord& record, const std::vector<Copy>& copies);
   std::set<uint64_t> ListBootIds() const;
 
   StateStore& store_;

@@ -12,16 +12,23 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       options_(std::move(options)),
       credentials_(std::move(credentials)),
       etcd_(environment, options_.etcd_urls, credentials_.etcd_tls),
+      election_(etcd_, options_.name),
       usage_(etcd_, environment.GetClock(), options_.usage_retention_days),
-      store_(etcd_, options_.name),
+      store_(etcd_, election_),
       nodes_(environment, store_, options_.cluster_key),
-      fleet_(environment, store_, nodes_, options_.fleet),
+      hosts_(environment.GetClock(), store_, nodes_),
+      storage_loads_(environment.GetClock(), store_, nodes_),
+      fleet_(environment, store_, nodes_, hosts_, storage_loads_, options_.fleet),
+      mover_(store_, nodes_, hosts_, fleet_),
       membership_(environment, store_, nodes_, fleet_, options_.cluster_key, options_.replace_delay_ns),
       auditor_(store_, nodes_, fleet_, membership_, usage_, options_.inventory_interval_ns),
-      failover_(store_, nodes_, fleet_),
-      rebalancer_(store_, nodes_, fleet_),
-      api_({store_, nodes_, fleet_, auditor_, membership_, usage_}, credentials_.api_token,
-           options_.client_address) {}
+      failover_(store_, nodes_, hosts_, fleet_),
+      reconciler_(store_, nodes_, hosts_, fleet_, mover_),
+      rebalancer_(store_, nodes_, hosts_, mover_),
+      storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
+                          options_.rebalance_delay_ns),
+      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_}, credentials_.api_token,
+           options_.client_address, options_.cluster_key, environment.random) {}
 
 absl::Status Controller::Start() {
   TUSKER_RETURN_IF_ERROR(nodes_.Listen(
@@ -32,15 +39,13 @@ absl::Status Controller::Start() {
                                                             std::bind_front(&Api::HandleRequest, &api_),
                                                             [this] { return credentials_.api_certificate; }));
   environment_.loop.SpawnFiber([this] {
-    store_.MaintainLeadership([this] {
-      nodes_.HandleLeadershipChange();
-      if (!store_.IsLeader()) return;
-      environment_.loop.SpawnFiber([this] { nodes_.PollStorageNodes(); });
-      environment_.loop.SpawnFiber([this] { auditor_.WaitForInventory(); });
-    });
+    election_.Run({.load_state = [this] { return store_.LoadRecords(); },
+                   .on_change = [this] { HandleLeadershipChange(); }});
   });
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
   RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
+  RunWhileLeading(50 * kMillisecond, [this] { reconciler_.StartRepairs(); });
+  RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
   RunWhileLeading(200 * kMillisecond, [this] { membership_.ReplaceMembers(); });
   RunWhileLeading(1 * kSecond, [this] { membership_.ChangeVolumesWithoutWriters(); });
@@ -49,6 +54,14 @@ absl::Status Controller::Start() {
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.EndFinishedRecoveries(); });
   return absl::OkStatus();
+}
+
+void Controller::HandleLeadershipChange() {
+  nodes_.HandleLeadershipChange();
+  if (!store_.IsLeader()) return;
+  LogInfo("leading, with {} databases and {} nodes", store_.GetDatabases().size(), store_.GetNodes().size());
+  environment_.loop.SpawnFiber([this] { nodes_.PollStorageNodes(); });
+  environment_.loop.SpawnFiber([this] { auditor_.WaitForInventory(); });
 }
 
 void Controller::SetCredentials(Credentials credentials) {
@@ -104,7 +117,8 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});
   samples.push_back({"tusker_controller_databases_without_spare_copy", degraded_count});
-  samples.push_back({"tusker_controller_failovers_total", static_cast<double>(failover_.GetFailoverCount())});
+  samples.push_back({"tusker_controller_failovers_total",
+                     static_cast<double>(failover_.GetFailoverCount() + reconciler_.GetFailoverCount())});
   for (const auto& [name, node] : store_.GetNodes()) {
     samples.push_back(
         {"tusker_node_up", static_cast<double>(nodes_.IsUp(name)), {{"node", name}, {"zone", node.zone}}});

@@ -8,6 +8,8 @@
 #include "controller/api.h"
 #include "controller/failover.h"
 #include "controller/rebalancer.h"
+#include "controller/reconciler.h"
+#include "controller/storage_rebalancer.h"
 #include "service/metrics.h"
 
 namespace tusker::controller {
@@ -28,6 +30,7 @@ struct ControllerOptions {
   std::string cluster_key;
   FleetOptions fleet;
   int64_t replace_delay_ns = 600 * kSecond;
+  int64_t rebalance_delay_ns = 60 * kSecond;
   int64_t inventory_interval_ns = 60 * kSecond;
   int usage_retention_days = 35;
 };
@@ -45,6 +48,7 @@ class Controller {
 
  private:
   void RunWhileLeading(int64_t interval_ns, std::function<void()> work);
+  void HandleLeadershipChange();
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void PurgeDatabases();
 
@@ -52,14 +56,20 @@ class Controller {
   const ControllerOptions options_;
   Credentials credentials_;
   EtcdClient etcd_;
+  Election election_;
   UsageLedger usage_;
   StateStore store_;
   NodeRegistry nodes_;
+  HostChooser hosts_;
+  StorageLoads storage_loads_;
   Fleet fleet_;
+  Mover mover_;
   Membership membership_;
   Auditor auditor_;
   Failover failover_;
+  Reconciler reconciler_;
   Rebalancer rebalancer_;
+  StorageRebalancer storage_rebalancer_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

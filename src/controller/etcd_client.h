@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "common/units.h"
+#include "io/sync.h"
 #include "service/http.h"
 
 namespace tusker::controller {
@@ -15,6 +17,7 @@ class EtcdClient {
     std::string key;
     std::string value;
     int64_t revision = 0;  // Of the last change.
+    int64_t lease_id = 0;
   };
   // Holds if `key` was last changed at `revision`, or does not exist and `revision` is 0.
   struct Guard {
@@ -27,31 +30,56 @@ class EtcdClient {
     int64_t lease_id = 0;
   };
 
+  struct RetryPolicy {
+    // After this long without a reply, the request is also sent to the next member.
+    int64_t hedge_delay_ns = 1 * kSecond;
+    // When etcd's leader hangs, no member answers until an election has ended.
+    int64_t timeout_ns = 10 * kSecond;
+  };
+
   EtcdClient(const io::Environment& environment, const std::vector<std::string>& urls,
              const io::TlsClient& tls);
+  // The result shares this client's connections, and its knowledge of which member answers.
+  EtcdClient WithPolicy(const RetryPolicy& policy) const;
 
   // For new connections.
   void SetTls(const io::TlsClient& tls);
 
-  // Linearizable. A range excludes `end_key`.
+  // Each page of keys is linearizable. A range excludes `end_key`, and is one key if that is empty.
   absl::StatusOr<std::vector<Entry>> ReadRange(const std::string& first_key, const std::string& end_key);
   absl::StatusOr<std::vector<Entry>> ReadPrefix(const std::string& prefix);
-  // Applies the change if every guard holds, and returns the new revision. Fails with kAborted otherwise.
-  // After any other error the outcome is unknown.
-  absl::StatusOr<int64_t> ApplyIfUnchanged(const std::vector<Guard>& guards, const Change& change);
+  // Applies the changes if every guard holds, and returns the new revision. Fails with kAborted otherwise,
+  // and with kResourceExhausted if etcd has no space. After any other error the outcome is unknown.
+  absl::StatusOr<int64_t> ApplyIfUnchanged(const std::vector<Guard>& guards,
+                                           const std::vector<Change>& changes);
   absl::Status DeleteRange(const std::string& first_key, const std::string& end_key);
   absl::StatusOr<int64_t> GrantLease(int ttl_seconds);
   // Fails with kAborted if the lease has expired.
   absl::Status RenewLease(int64_t lease_id);
+  // Deletes the lease's keys. Succeeds if it has expired already.
+  absl::Status RevokeLease(int64_t lease_id);
 
  private:
-  // Repeats the request on the other members for a few seconds if it fails, so it must be idempotent.
-  absl::StatusOr<std::string> Post(const std::string& path, const std::string& body);
-  absl::StatusOr<std::string> Post(const std::string& path, const std::string& body,
-                                   int64_t attempt_timeout_ns);
+  struct Outcome {
+    absl::StatusOr<std::string> body;
+    int unresolved_count = 0;  // Attempts that may still take effect.
+  };
 
-  std::vector<service::HttpClient> members_;
-  size_t member_index_ = 0;
+  // These repeat the request on other members, so it must be idempotent. Post also reclaims space.
+  Outcome Post(const std::string& path, const std::string& body);
+  Outcome PostToAnyMember(const std::string& path, const std::string& body);
+  // Discards etcd's history and clears its alarm, after which it accepts writes again if they fit.
+  absl::Status ReclaimSpace();
+
+  struct Members {
+    std::vector<service::HttpClient> clients;
+    size_t preferred_index = 0;  // Of the last one that answered.
+    io::FiberMutex reclaim_mutex;
+    int64_t next_reclaim_ns = 0;
+  };
+
+  RetryPolicy policy_;
+  std::shared_ptr<Members> members_ = std::make_shared<Members>();
 };
 
 }  // namespace tusker::controller

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int64_t kProbeTimeoutNs = 500 * kMillisecond;
 constexpr int64_t kProbeIntervalNs = 1 * kSecond;
+// The live agents find a new leader within this time of each other.
+constexpr int64_t kRegistrationSpreadNs = 200 * kMillisecond;
 constexpr size_t kMaxConcurrentMoveCount = 64;
 // A probe of a host that is cut off takes its whole timeout, so many run at once.
 constexpr size_t kMaxConcurrentProbeCount = 512;
@@ -37,7 +39,7 @@ void Failover::MoveDatabasesOffDeadHosts() {
       silent_hosts.insert(name);
       timeout_time_ns = std::max(timeout_time_ns, io::GetMonotonicNs() + remaining_ns);
     }
-    has_destination |= nodes_.IsUp(name) && !node.is_draining;
+    has_destination |= hosts_.CanTakeDatabases(node);
   }
   if (silent_hosts.empty() || !has_destination) return next_probe_times_ns_.clear();
 
@@ -64,7 +66,11 @@ void Failover::MoveDatabasesOffDeadHosts() {
 }
 
 int64_t Failover::GetSilenceNs(const std::string& host) const {
-  return std::min(nodes_.GetSilenceNs(host), io::GetMonotonicNs() - isolation_end_ns_);
+  // Gateways find computes through their agent's port.
+  if (nodes_.IsUnreachable(host)) return control::kHeartbeatTimeoutNs;
+  const int64_t credit_ns =
+      nodes_.WasSilentBeforeTerm(host) ? control::kHeartbeatTimeoutNs - kRegistrationSpreadNs : 0;
+  return std::min(nodes_.GetSilenceNs(host), io::GetMonotonicNs() - isolation_end_ns_ + credit_ns);
 }
 
 void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, int64_t timeout_time_ns) {
@@ -91,7 +97,7 @@ absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
         GetSilenceNs(record.host) < control::kHeartbeatTimeoutNs) {
       return absl::AbortedError("the database is no longer on the failed host");
     }
-    TUSKER_ASSIGN_OR_RETURN(const std::string host, fleet_.ChooseHost(record.assignment));
+    TUSKER_ASSIGN_OR_RETURN(const std::string host, hosts_.ChooseHost(record.assignment));
     LogWarning("host {} is dead: database {} fails over to {}", record.host, record.assignment.database_name,
                host);
     record.host = host;
@@ -103,7 +109,7 @@ absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
 }
 
 absl::Status Failover::ConfirmGeneration(const control::ConfirmGeneration& request) {
-  TUSKER_RETURN_IF_ERROR(store_.ConfirmLeadership());
+  TUSKER_RETURN_IF_ERROR(store_.GetElection().ConfirmLeadership());
   if (!store_.IsAudited(request.database_id)) return MakeUnauditedError();
   // A newer generation reaches an agent only after it is in this copy of the state.
   const DatabaseRecord* const record = store_.FindDatabase(request.database_id);

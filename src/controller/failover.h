@@ -11,8 +11,8 @@ namespace tusker::controller {
 // generations.
 class Failover {
  public:
-  Failover(StateStore& store, NodeRegistry& nodes, Fleet& fleet)
-      : store_(store), nodes_(nodes), fleet_(fleet) {}
+  Failover(StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Fleet& fleet)
+      : store_(store), nodes_(nodes), hosts_(hosts), fleet_(fleet) {}
 
   // Both park. The first is called periodically.
   void MoveDatabasesOffDeadHosts();
@@ -28,6 +28,7 @@ class Failover {
 
   StateStore& store_;
   NodeRegistry& nodes_;
+  HostChooser& hosts_;
   Fleet& fleet_;
   // Of the computes that answered although their agent does not.
   std::map<control::DatabaseId, int64_t> next_probe_times_ns_;

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "common/crypto.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/blocking.h"
@@ -16,22 +15,22 @@ constexpr int kMaxUnits = 1024;
 constexpr int kMaxCreateAttemptCount = 4;
 constexpr size_t kMaxScheduleCount = 100;
 constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd value is at most 1.5 MiB.
-constexpr size_t kSecretBytes = 16;
+constexpr size_t kSaltBytes = 16;
 constexpr int64_t kStorageCallTimeoutNs = 10 * kSecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 
-absl::Status ValidateName(const std::string& name) {
-  const bool is_valid = !name.empty() && name.size() <= kMaxNameBytes && name[0] != '-' &&
-                        std::all_of(name.begin(), name.end(), [](char character) {
-                          return absl::ascii_isalnum(character) || character == '_' || character == '-';
-                        });
-  if (is_valid) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format(
-      "a database name has 1 to {} ASCII letters, digits, \"_\" and \"-\", and does not start with \"-\"",
-      kMaxNameBytes));
-}
-
-absl::Status ValidateBounds(int min_units, int max_units) {
+absl::Status ApplySettings(const DatabaseSettings& settings, control::Assignment& assignment) {
+  if (settings.storage_quota_mib) {
+    if (*settings.storage_quota_mib < 0) return absl::InvalidArgumentError("storage_quota_mib is negative");
+    assignment.storage_quota_bytes = *settings.storage_quota_mib * kMiB;
+  }
+  if (settings.isolation) {
+    if (settings.isolation != "read committed" && settings.isolation != "repeatable read")
+      return absl::InvalidArgumentError(R"(isolation must be "read committed" or "repeatable read")");
+    assignment.default_isolation = *settings.isolation;
+  }
+  const int min_units = assignment.min_units = settings.min_units.value_or(assignment.min_units);
+  const int max_units = assignment.max_units = settings.max_units.value_or(assignment.max_units);
   if (1 <= min_units && min_units <= max_units && max_units <= kMaxUnits) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("min_units is {} and max_units is {}, but 1 <= min_units <= max_units <= {} is required",
@@ -44,50 +43,57 @@ absl::Status MakeNotFoundError(const std::string& name) {
 
 }  // namespace
 
-Fleet::NameLock::NameLock(Fleet& fleet, std::string name) : fleet_(fleet), name_(std::move(name)) {
-  while (!fleet_.locked_names_.insert(name_).second) fleet_.name_unlocked_.Wait();
+absl::Status ValidateDatabaseName(const std::string& name) {
+  const bool is_valid = !name.empty() && name.size() <= kMaxNameBytes && name[0] != '-' &&
+                        std::all_of(name.begin(), name.end(), [](char character) {
+                          return absl::ascii_isalnum(character) || character == '_' || character == '-';
+                        });
+  if (is_valid) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "a database name has 1 to {} ASCII letters, digits, \"_\" and \"-\", and does not start with \"-\"",
+      kMaxNameBytes));
 }
 
-Fleet::NameLock::~NameLock() {
-  fleet_.locked_names_.erase(name_);
-  fleet_.name_unlocked_.NotifyAll();
+pgwire::ScramVerifier Fleet::MakeVerifier(const std::string& password) const {
+  pgwire::ScramVerifier verifier;
+  io::RunBlocking(
+      [&] { verifier = pgwire::MakeScramVerifier(password, environment_.random.GenerateBytes(kSaltBytes)); });
+  return verifier;
 }
 
-std::string Fleet::SetNewPassword(DatabaseRecord& record) {
-  std::string password = EncodeHex(environment_.random.GenerateBytes(kSecretBytes));
-  io::RunBlocking([&] {
-    record.verifier = pgwire::MakeScramVerifier(password, environment_.random.GenerateBytes(kSecretBytes));
-  });
-  return password;
-}
-
-absl::StatusOr<std::string> Fleet::CreateDatabase(const std::string& name, int min_units, int max_units) {
-  TUSKER_RETURN_IF_ERROR(ValidateName(name));
-  TUSKER_RETURN_IF_ERROR(ValidateBounds(min_units, max_units));
-  const NameLock lock(*this, name);
-  if (store_.FindLiveDatabase(name) != nullptr)
-    return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
-
+absl::Status Fleet::CreateDatabase(const std::string& name, const DatabaseSettings& settings,
+                                   const std::string& password, const Receipt& receipt) {
+  TUSKER_RETURN_IF_ERROR(ValidateDatabaseName(name));
   DatabaseRecord record{.assignment = options_.defaults, .create_time_us = GetWallTimeUs()};
-  std::string password = SetNewPassword(record);
   control::Assignment& assignment = record.assignment;
+  assignment.max_units = std::max(assignment.max_units, settings.min_units.value_or(0));
+  TUSKER_RETURN_IF_ERROR(ApplySettings(settings, assignment));
+  const auto lock = LockName(name);
+  const auto check_name_is_free = [&] {
+    if (store_.FindLiveDatabase(name) == nullptr) return absl::OkStatus();
+    return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
+  };
+  TUSKER_RETURN_IF_ERROR(check_name_is_free());
+
+  record.verifier = MakeVerifier(password);
   assignment.database_id = environment_.random.GenerateUint64() | 1;
   assignment.database_name = name;
   assignment.generation = 1;
-  assignment.min_units = min_units;
-  assignment.max_units = max_units;
-  TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseMembers(ListCandidates(control::NodeRole::kStorage)));
-  TUSKER_ASSIGN_OR_RETURN(record.host, ChooseHost(assignment));
+  TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(),
+                                                                         assignment.database_id)));
+  TUSKER_ASSIGN_OR_RETURN(record.host, hosts_.ChooseHost(assignment));
 
-  TUSKER_RETURN_IF_ERROR(StoreAndPublish(record));
+  TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {}));
   store_.MarkAudited(assignment.database_id);
   TUSKER_RETURN_IF_ERROR(CreateVolume(assignment));
-  TUSKER_RETURN_IF_ERROR(UpdateLocked(assignment.database_id, [](DatabaseRecord& created) {
-    created.state = DatabaseState::kReady;
-    return absl::OkStatus();
+  TUSKER_RETURN_IF_ERROR(UpdateLocked(assignment.database_id, {receipt}, [&](DatabaseRecord& created) {
+    // The name's lock does not exclude a controller that led in between.
+    if (std::exchange(created.state, DatabaseState::kReady) != DatabaseState::kCreating)
+      return MakeNotLeaderError();
+    return check_name_is_free();
   }));
   LogInfo("created database {} on {}", name, record.host);
-  return password;
+  return absl::OkStatus();
 }
 
 absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
@@ -113,24 +119,23 @@ absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
                   storage::kWriteQuorum, failures));
 }
 
-absl::StatusOr<std::string> Fleet::RotatePassword(const std::string& name) {
-  std::string password;
-  TUSKER_RETURN_IF_ERROR(UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
-    password = SetNewPassword(record);
+absl::Status Fleet::SetPassword(const std::string& name, const std::string& password,
+                                const Receipt& receipt) {
+  return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
+    record.verifier = MakeVerifier(password);
     return absl::OkStatus();
-  }));
-  return password;
+  });
 }
 
-absl::Status Fleet::DropDatabase(const std::string& name, bool purges) {
-  const NameLock lock(*this, name);
+absl::Status Fleet::DropDatabase(const std::string& name, bool purges, const Receipt& receipt) {
+  const auto lock = LockName(name);
   const DatabaseRecord* record = store_.FindLiveDatabase(name);
   if (record == nullptr && purges) record = FindDroppedDatabase(name);
   if (record == nullptr) return MakeNotFoundError(name);
   const control::DatabaseId id = record->assignment.database_id;
   LogInfo("{} database {}", purges ? "purging" : "dropping", name);
-  if (purges) return PurgeLocked(id);
-  return UpdateLocked(id, [&](DatabaseRecord& dropped) {
+  if (purges) return PurgeLocked(id, receipt);
+  return UpdateLocked(id, {receipt}, [&](DatabaseRecord& dropped) {
     dropped.state = DatabaseState::kDropped;
     dropped.drop_time_us = GetWallTimeUs();
     return absl::OkStatus();
@@ -146,38 +151,39 @@ const DatabaseRecord* Fleet::FindDroppedDatabase(const std::string& name) const 
   return latest;
 }
 
-absl::Status Fleet::UndropDatabase(const std::string& name) {
-  const NameLock lock(*this, name);
+absl::Status Fleet::UndropDatabase(const std::string& name, const Receipt& receipt) {
+  const auto lock = LockName(name);
   if (store_.FindLiveDatabase(name) != nullptr) {
     return absl::AlreadyExistsError(fmt::format("database \"{}\" exists and is not dropped", name));
   }
   const DatabaseRecord* const record = FindDroppedDatabase(name);
   if (record == nullptr) return absl::NotFoundError(fmt::format("no dropped database is named \"{}\"", name));
-  return UpdateLocked(record->assignment.database_id, [&](DatabaseRecord& restored) -> absl::Status {
-    restored.state = DatabaseState::kReady;
-    restored.assignment.generation = MakeGeneration(restored);
-    TUSKER_ASSIGN_OR_RETURN(restored.host, ChooseHost(restored.assignment));
-    return absl::OkStatus();
-  });
+  return UpdateLocked(record->assignment.database_id, {receipt},
+                      [&](DatabaseRecord& restored) -> absl::Status {
+                        restored.state = DatabaseState::kReady;
+                        restored.assignment.generation = MakeGeneration(restored);
+                        TUSKER_ASSIGN_OR_RETURN(restored.host, hosts_.ChooseHost(restored.assignment));
+                        return absl::OkStatus();
+                      });
 }
 
 absl::Status Fleet::PurgeIfDue(control::DatabaseId id) {
   const DatabaseRecord* record = store_.FindDatabase(id);
-  if (record == nullptr || locked_names_.contains(record->assignment.database_name)) return absl::OkStatus();
+  if (record == nullptr || name_mutex_.IsLocked(record->assignment.database_name)) return absl::OkStatus();
   const bool is_in_grace_period =
       record->state == DatabaseState::kDropped &&
       GetWallTimeUs() - record->drop_time_us < options_.drop_grace_period_ns / kMicrosecond;
   if (record->state == DatabaseState::kReady || is_in_grace_period) return absl::OkStatus();
   // The record may predate the end of the creation, or an undrop.
   if (record->state != DatabaseState::kPurging && !store_.IsAudited(id)) return absl::OkStatus();
-  const NameLock lock(*this, record->assignment.database_name);
-  return PurgeLocked(id);
+  const auto lock = LockName(record->assignment.database_name);
+  return PurgeLocked(id, {});
 }
 
-absl::Status Fleet::PurgeLocked(control::DatabaseId id) {
+absl::Status Fleet::PurgeLocked(control::DatabaseId id, const Receipt& receipt) {
   DatabaseRecord record = *store_.FindDatabase(id);
   if (record.state != DatabaseState::kPurging) {
-    TUSKER_RETURN_IF_ERROR(UpdateLocked(id, [](DatabaseRecord& purged) {
+    TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [](DatabaseRecord& purged) {
       purged.state = DatabaseState::kPurging;
       return absl::OkStatus();
     }));
@@ -198,28 +204,40 @@ absl::Status Fleet::PurgeLocked(control::DatabaseId id) {
   return is_deleted ? store_.DeleteDatabase(id) : absl::OkStatus();
 }
 
-absl::Status Fleet::ResizeDatabase(const std::string& name, std::optional<int> min_units,
-                                   std::optional<int> max_units) {
-  return UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
+absl::Status Fleet::ChangeSettings(const std::string& name, const DatabaseSettings& settings,
+                                   const Receipt& receipt) {
+  return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     control::Assignment& assignment = record.assignment;
-    assignment.min_units = min_units.value_or(assignment.min_units);
-    assignment.max_units = max_units.value_or(assignment.max_units);
+    TUSKER_RETURN_IF_ERROR(ApplySettings(settings, assignment));
     for (const control::Schedule& schedule : assignment.schedules) {
       if (schedule.units > assignment.max_units && schedule.end_time_us > GetWallTimeUs()) {
         return absl::FailedPreconditionError(fmt::format("schedule {} needs {} units, more than max_units {}",
                                                          schedule.id, schedule.units, assignment.max_units));
       }
     }
-    return ValidateBounds(assignment.min_units, assignment.max_units);
+    return absl::OkStatus();
   });
 }
 
-absl::StatusOr<control::Schedule> Fleet::AddSchedule(const std::string& name, control::Schedule schedule) {
+absl::Status Fleet::CheckPrewarmSql(const std::string& name, const std::string& sql) {
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, GetReadyDatabase(name));
+  const bool is_old_agent = nodes_.IsUp(record.host) && !nodes_.CanReconcile(record.host);
+  if (sql.empty() || sql.size() > kMaxPrewarmBytes || is_old_agent) return absl::OkStatus();
+  const control::CheckPrewarmSql request{record.assignment.database_id, sql};
+  absl::Status status = nodes_.CallAgent(record.host, request, kStorageCallTimeoutNs).status();
+  if (status.ok() || absl::IsUnimplemented(status)) return absl::OkStatus();
+  if (absl::IsInvalidArgument(status)) return status;
+  return absl::UnavailableError("the prewarm statements cannot be checked: " + GetStatusMessage(status));
+}
+
+absl::StatusOr<uint64_t> Fleet::AddSchedule(const std::string& name, control::Schedule schedule,
+                                            const Receipt& receipt) {
   if (schedule.end_time_us <= std::max(schedule.start_time_us, GetWallTimeUs())) {
     return absl::InvalidArgumentError("the schedule ends before it starts, or in the past");
   }
+  TUSKER_RETURN_IF_ERROR(CheckPrewarmSql(name, schedule.prewarm_sql));
   const std::lock_guard lock(schedule_mutex_);
-  TUSKER_RETURN_IF_ERROR(UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
+  TUSKER_RETURN_IF_ERROR(UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     control::Assignment& assignment = record.assignment;
     if (schedule.units < 1 || schedule.units > assignment.max_units) {
       return absl::InvalidArgumentError(
@@ -237,13 +255,13 @@ absl::StatusOr<control::Schedule> Fleet::AddSchedule(const std::string& name, co
           fmt::format("a database has at most {} schedules, with {} bytes of prewarm statements",
                       kMaxScheduleCount, kMaxPrewarmBytes));
     }
-    return CheckHostHasRoom(record.host, assignment);
+    return hosts_.CheckHostHasRoom(record.host, assignment);
   }));
-  return schedule;
+  return schedule.id;
 }
 
-absl::Status Fleet::RemoveSchedule(const std::string& name, uint64_t schedule_id) {
-  return UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
+absl::Status Fleet::RemoveSchedule(const std::string& name, uint64_t schedule_id, const Receipt& receipt) {
+  return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     if (std::erase_if(record.assignment.schedules,
                       [&](const auto& schedule) { return schedule.id == schedule_id; }) > 0) {
       return absl::OkStatus();
@@ -252,39 +270,8 @@ absl::Status Fleet::RemoveSchedule(const std::string& name, uint64_t schedule_id
   });
 }
 
-absl::Status Fleet::MoveDatabase(const std::string& name, const std::string& host) {
-  const NameLock lock(*this, name);
-  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetReadyDatabase(name));
-  TUSKER_ASSIGN_OR_RETURN(const std::string new_host,
-                          host.empty() ? ChooseHost(current.assignment) : absl::StatusOr<std::string>(host));
-  if (new_host == current.host) return absl::OkStatus();
-  const NodeRecord* const destination = store_.FindNode(new_host);
-  if (destination == nullptr || destination->role != control::NodeRole::kAgent) {
-    return absl::NotFoundError(fmt::format("host \"{}\" does not exist", new_host));
-  }
-  if (!nodes_.IsUp(new_host) || destination->is_draining || !nodes_.IsUp(current.host)) {
-    return absl::FailedPreconditionError(
-        fmt::format("hosts {} and {} must be up, and the latter not draining", current.host, new_host));
-  }
-  TUSKER_RETURN_IF_ERROR(CheckHostHasRoom(new_host, current.assignment));
-
-  const control::DatabaseId id = current.assignment.database_id;
-  if (!store_.IsAudited(id)) return MakeUnauditedError();
-  control::Handover handover;
-  const auto hand_over = [&](DatabaseRecord& record) -> absl::Status {
-    TUSKER_ASSIGN_OR_RETURN(handover,
-                            nodes_.GetChannels().Call(store_.FindNode(record.host)->address,
-                                                      control::HandOverSessions{id}, kStorageCallTimeoutNs));
-    LogInfo("database {} moves from {} to {}", name, record.host, new_host);
-    handover.exited_generation = std::exchange(record.assignment.generation, MakeGeneration(record));
-    record.host = new_host;
-    return absl::OkStatus();
-  };
-  return UpdateLocked(id, hand_over, handover);
-}
-
-absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes) {
-  return UpdateReadyDatabase(name, [&](DatabaseRecord& record) {
+absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt) {
+  return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     if (max_rollback_nodes < 0 || max_rollback_nodes >= record.assignment.max_rollback_nodes) {
       return absl::InvalidArgumentError(
           fmt::format("max_rollback_nodes must be from 0 to {}", record.assignment.max_rollback_nodes - 1));
@@ -319,35 +306,36 @@ absl::StatusOr<DatabaseRecord> Fleet::GetReadyDatabase(const std::string& name) 
 }
 
 control::ComputeDescription Fleet::DescribeCompute(const DatabaseRecord& record, bool includes_history) {
-  const NodeRecord* const host = store_.FindNode(record.host);
-  if (host != nullptr) {
-    const control::DescribeCompute request{record.assignment.database_id, includes_history};
-    if (auto description = nodes_.GetChannels().Call(host->address, request, kDescribeTimeoutNs);
-        description.ok()) {
-      return *std::move(description);
-    }
-  }
+  const control::DescribeCompute request{record.assignment.database_id, includes_history};
+  if (auto description = nodes_.CallAgent(record.host, request, kDescribeTimeoutNs); description.ok())
+    return *std::move(description);
   return {.waiting_for = fmt::format("the agent of host {} does not answer", record.host)};
 }
 
-absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Mutation& mutate) {
-  const NameLock lock(*this, name);
+absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Receipt& receipt,
+                                        const Mutation& mutate) {
+  const auto lock = LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, GetReadyDatabase(name));
-  return UpdateLocked(record.assignment.database_id, mutate);
+  return UpdateLocked(record.assignment.database_id, {receipt}, mutate);
 }
 
 absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
                                    const control::Handover& handover) {
-  const DatabaseRecord* const record = store_.FindDatabase(id);
-  if (record == nullptr) return absl::NotFoundError("the database was purged");
-  const NameLock lock(*this, record->assignment.database_name);
-  return UpdateLocked(id, mutate, handover);
+  while (const DatabaseRecord* record = store_.FindDatabase(id)) {
+    const std::string name = record->assignment.database_name;
+    const auto lock = LockName(name);
+    // The lock's previous holder may have renamed the database.
+    record = store_.FindDatabase(id);
+    if (record != nullptr && record->assignment.database_name == name)
+      return UpdateLocked(id, {.handover = handover}, mutate);
+  }
+  return absl::NotFoundError("the database was purged");
 }
 
 absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
   const control::DatabaseId id = record.assignment.database_id;
   const std::string name = record.assignment.database_name;
-  const NameLock lock(*this, name);
+  const auto lock = LockName(name);
   if (const DatabaseRecord* stored = store_.FindDatabase(id); stored && stored->version >= record.version)
     return absl::OkStatus();
   const auto append_id_to_name = [&](DatabaseRecord& renamed) {
@@ -360,22 +348,28 @@ absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
   const DatabaseRecord* const other = store_.FindLiveDatabase(name);
   if (record.state == DatabaseState::kReady && other != nullptr && other->assignment.database_id != id) {
     if (other->version < record.version) {
-      TUSKER_RETURN_IF_ERROR(UpdateLocked(other->assignment.database_id, append_id_to_name));
+      TUSKER_RETURN_IF_ERROR(UpdateLocked(other->assignment.database_id, {}, append_id_to_name));
     } else {
       TUSKER_RETURN_IF_ERROR(append_id_to_name(record));
       ++record.version;
     }
   }
   LogWarning("restoring the record of database {} from its storage nodes", record.assignment.database_name);
-  return StoreAndPublish(record);
+  return StoreAndPublish(record, {});
 }
 
 uint64_t Fleet::MakeGeneration(const DatabaseRecord& record) const {
   return std::max<uint64_t>(record.GetMaxGeneration() + 1, std::max<int64_t>(GetWallTimeUs() / 1000, 0));
 }
 
-absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate,
-                                 const control::Handover& handover) {
+void Fleet::StartMembershipChange(const DatabaseRecord& planned, std::vector<storage::Member> next_members) {
+  UpdateDatabase(planned.assignment.database_id, [&, version = planned.version](DatabaseRecord& record) {
+    record.next_members = next_members;
+    return record.version == version ? absl::OkStatus() : absl::AbortedError("the record has changed");
+  }).IgnoreError();  // The caller's next round plans again.
+}
+
+absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, const Mutation& mutate) {
   const DatabaseRecord* const stored = store_.FindDatabase(id);
   if (stored == nullptr) return absl::NotFoundError("the database was purged");
   const int64_t term = store_.GetTerm();
@@ -385,85 +379,31 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Mutation& mutate,
   if (term != store_.GetTerm()) return MakeNotLeaderError();
   // A change to what may be an old backup must not outrank the changes that followed the backup.
   record.version = std::max<uint64_t>(record.version + 1, store_.IsAudited(id) ? GetWallTimeUs() : 0);
-  return StoreAndPublish(record, handover);
+  return StoreAndPublish(record, update);
 }
 
-absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const control::Handover& handover) {
+absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& update) {
   const control::DatabaseId id = record.assignment.database_id;
   const DatabaseRecord* const stored = store_.FindDatabase(id);
   const std::string previous_host = stored != nullptr ? stored->host : record.host;
-  std::vector<std::string> newly_used_nodes;
-  if (stored == nullptr || stored->host != record.host) newly_used_nodes.push_back(record.host);
-  for (const storage::Member& member : record.ListAllMembers()) {
-    if (stored == nullptr || FindMember(stored->ListAllMembers(), member.name) == nullptr)
-      newly_used_nodes.push_back(member.name);
-  }
-  for (const std::string& name : newly_used_nodes) ++pending_loads_[name];
-  absl::Status status = store_.PutDatabase(record);
-  for (const std::string& name : newly_used_nodes) --pending_loads_[name];
+  const bool is_new_host = stored == nullptr || stored->host != record.host;
+  const auto previous_members = stored != nullptr ? stored->ListAllMembers() : std::vector<storage::Member>();
+  const auto add_pending_loads = [&](int count) {
+    if (is_new_host) hosts_.AddPendingLoad(record.host, count);
+    for (const storage::Member& member : record.ListAllMembers()) {
+      if (FindMember(previous_members, member.name) == nullptr)
+        storage_loads_.AddPendingCopies(member.name, count);
+    }
+  };
+  add_pending_loads(1);
+  absl::Status status = store_.PutDatabase(record, update.receipt);
+  add_pending_loads(-1);
   if (!status.ok() || record.state == DatabaseState::kCreating) return status;
-  nodes_.PublishDatabase(id, previous_host, handover);
+  // An agent that refuses goes on trying, and reports the fault in its heartbeats.
+  const absl::Status refusal = nodes_.PublishDatabase(id, previous_host, update.handover);
+  if (update.agent_refusal != nullptr) *update.agent_refusal = refusal;
   nodes_.SaveCatalogEntry(record);
   return absl::OkStatus();
-}
-
-std::vector<Candidate> Fleet::ListCandidates(control::NodeRole role) const {
-  std::map<std::string, int64_t> loads = pending_loads_;
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    if (role == control::NodeRole::kStorage) {
-      for (const storage::Member& member :
-           record.next_members.empty() ? record.assignment.members : record.next_members)
-        ++loads[member.name];
-    } else if (record.state <= DatabaseState::kReady) {
-      loads[record.host] += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
-    }
-  }
-  std::vector<Candidate> candidates;
-  for (const auto& [name, node] : store_.GetNodes()) {
-    if (node.role == role) candidates.push_back({node, nodes_.IsUp(name), loads[name]});
-  }
-  return candidates;
-}
-
-absl::Status Fleet::CheckHostHasRoom(const std::string& host, const control::Assignment& assignment) const {
-  std::vector<const control::Assignment*> assignments = {&assignment};
-  int64_t database_count = 1;
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state > DatabaseState::kReady || id == assignment.database_id || record.host != host) continue;
-    ++database_count;
-    if (record.assignment.min_units > 1 || !record.assignment.schedules.empty())
-      assignments.push_back(&record.assignment);
-  }
-  const NodeRecord* const node = store_.FindNode(host);
-  const int budget_units = node != nullptr ? node->budget_units : 0;
-  if (const int peak_units = GetPeakReservedUnits(assignments, GetWallTimeUs()); peak_units > budget_units) {
-    return absl::ResourceExhaustedError(fmt::format(
-        "minimum sizes and schedules would need {} units of host {} at once, and its budget is {}",
-        peak_units, host, budget_units));
-  }
-  const int64_t budget_bytes = nodes_.GetLastHeartbeat(host).budget_bytes;  // Zero if it is not known.
-  const int64_t peak_bytes =
-      GetPeakScheduledBytes(assignments, GetWallTimeUs()) + database_count * control::kInitialMemoryBytes;
-  if (budget_bytes == 0 || peak_bytes <= budget_bytes) return absl::OkStatus();
-  return absl::ResourceExhaustedError(fmt::format(
-      "idle databases and schedules would need {} MiB of host {} at once, and its budget is {} MiB",
-      peak_bytes / kMiB, host, budget_bytes / kMiB));
-}
-
-absl::StatusOr<std::string> Fleet::ChooseHost(const control::Assignment& assignment) const {
-  std::optional<std::pair<bool, double>> best_rank;
-  std::string best_host;
-  for (const Candidate& candidate : ListCandidates(control::NodeRole::kAgent)) {
-    if (!candidate.is_up || candidate.node.is_draining) continue;
-    // Without room anywhere the database still runs, and shows its growth as delayed.
-    const std::pair rank(!CheckHostHasRoom(candidate.node.name, assignment).ok(),
-                         static_cast<double>(candidate.load) / std::max(candidate.node.budget_units, 1));
-    if (best_rank && *best_rank <= rank) continue;
-    best_rank = rank;
-    best_host = candidate.node.name;
-  }
-  if (!best_rank) return absl::UnavailableError("no compute host is up");
-  return best_host;
 }
 
 }  // namespace tusker::controller

@@ -2,12 +2,11 @@
 
 #include <functional>
 #include <optional>
-#include <set>
 #include <string>
 
-#include "controller/node_registry.h"
-#include "controller/placement.h"
-#include "controller/state_store.h"
+#include "controller/host_chooser.h"
+#include "controller/keyed_mutex.h"
+#include "controller/storage_loads.h"
 
 namespace tusker::controller {
 
@@ -17,32 +16,52 @@ struct FleetOptions {
   int64_t drop_grace_period_ns = 24 * 3600 * kSecond;
 };
 
-// The operations on databases. Each parks the calling fiber. Those on one name run one at a time.
+// A field without a value keeps its current one, or its default.
+struct DatabaseSettings {
+  std::optional<int> min_units;
+  std::optional<int> max_units;
+  std::optional<int> storage_quota_mib;
+  std::optional<std::string> isolation;  // Only for a new database.
+};
+
+absl::Status ValidateDatabaseName(const std::string& name);
+
+// The operations on databases. Each parks the calling fiber. Those on one name run one at a time. An
+// operation stores its receipt with the write that makes it take effect.
 class Fleet {
  public:
   using Mutation = std::function<absl::Status(DatabaseRecord&)>;
+  // What goes with the change of a record. A mutation may still fill it in.
+  struct Update {
+    Receipt receipt;
+    control::Handover handover;
+    absl::Status* agent_refusal = nullptr;  // Receives the result of NodeRegistry::PublishDatabase.
+  };
 
-  Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, FleetOptions options)
-      : environment_(environment), store_(store), nodes_(nodes), options_(std::move(options)) {}
+  Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
+        StorageLoads& storage_loads, FleetOptions options)
+      : environment_(environment),
+        store_(store),
+        nodes_(nodes),
+        hosts_(hosts),
+        storage_loads_(storage_loads),
+        options_(std::move(options)) {}
 
-  // Both return the owner's new password.
-  absl::StatusOr<std::string> CreateDatabase(const std::string& name, int min_units, int max_units);
-  absl::StatusOr<std::string> RotatePassword(const std::string& name);
-
-  absl::Status DropDatabase(const std::string& name, bool purges);
-  absl::Status UndropDatabase(const std::string& name);
-  absl::Status ResizeDatabase(const std::string& name, std::optional<int> min_units,
-                              std::optional<int> max_units);
-  // Returns the schedule with its id. Refuses one that the database's host could not honor.
-  absl::StatusOr<control::Schedule> AddSchedule(const std::string& name, control::Schedule schedule);
-  absl::Status RemoveSchedule(const std::string& name, uint64_t schedule_id);
-
-  // Moves the database with its sessions, to `host` or, if that is empty, the best other one. Fails with
-  // kAborted, having changed nothing, while a transaction stays open.
-  absl::Status MoveDatabase(const std::string& name, const std::string& host);
+  absl::Status CreateDatabase(const std::string& name, const DatabaseSettings& settings,
+                              const std::string& password, const Receipt& receipt);
+  absl::Status SetPassword(const std::string& name, const std::string& password, const Receipt& receipt);
+  absl::Status DropDatabase(const std::string& name, bool purges, const Receipt& receipt);
+  absl::Status UndropDatabase(const std::string& name, const Receipt& receipt);
+  absl::Status ChangeSettings(const std::string& name, const DatabaseSettings& settings,
+                              const Receipt& receipt);
+  // Returns its id. Refuses a schedule that the database's host could not honor, or whose statements are
+  // wrong.
+  absl::StatusOr<uint64_t> AddSchedule(const std::string& name, control::Schedule schedule,
+                                       const Receipt& receipt);
+  absl::Status RemoveSchedule(const std::string& name, uint64_t schedule_id, const Receipt& receipt);
 
   // Lets a database that does not serve open once while assuming fewer nodes with old copies.
-  absl::Status StartRecovery(const std::string& name, int max_rollback_nodes);
+  absl::Status StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt);
   void EndFinishedRecoveries();
 
   absl::StatusOr<DatabaseRecord> GetReadyDatabase(const std::string& name) const;
@@ -51,6 +70,12 @@ class Fleet {
   // Applies `mutate` to a copy of the current record, stores it and publishes it.
   absl::Status UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
                               const control::Handover& handover = {});
+  // The same, for a caller that holds the lock of the database's name.
+  absl::Status UpdateLocked(control::DatabaseId id, const Update& update, const Mutation& mutate);
+  StorageLoads& GetStorageLoads() const { return storage_loads_; }
+  KeyedMutex::Lock LockName(std::string name) { return {name_mutex_, std::move(name)}; }
+  // Does nothing if the record has changed since `planned` was read.
+  void StartMembershipChange(const DatabaseRecord& planned, std::vector<storage::Member> next_members);
   // Stores and publishes `record`, unless etcd has that version or a higher one. If two ready databases then
   // have one name, the one with the lower version gets its id appended.
   absl::Status AdoptRecord(DatabaseRecord record);
@@ -60,46 +85,25 @@ class Fleet {
   // Purges the database if its creation was interrupted, its grace period is over, or a purge is unfinished.
   absl::Status PurgeIfDue(control::DatabaseId id);
 
-  std::vector<Candidate> ListCandidates(control::NodeRole role) const;
-  // The host that is up, has room for the assignment's reservations, and is least loaded.
-  absl::StatusOr<std::string> ChooseHost(const control::Assignment& assignment) const;
-  absl::Status CheckHostHasRoom(const std::string& host, const control::Assignment& assignment) const;
-
  private:
-  // Excludes other operations on a name while it exists.
-  class NameLock {
-   public:
-    NameLock(Fleet& fleet, std::string name);
-    NameLock(const NameLock&) = delete;
-    NameLock& operator=(const NameLock&) = delete;
-    ~NameLock();
-
-   private:
-    Fleet& fleet_;
-    const std::string name_;
-  };
-
-  absl::Status UpdateReadyDatabase(const std::string& name, const Mutation& mutate);
-  // `mutate` may fill in `handover`, which is read afterwards.
-  absl::Status UpdateLocked(control::DatabaseId id, const Mutation& mutate,
-                            const control::Handover& handover = {});
-  absl::Status StoreAndPublish(const DatabaseRecord& record, const control::Handover& handover = {});
+  absl::Status UpdateReadyDatabase(const std::string& name, const Receipt& receipt, const Mutation& mutate);
+  absl::Status StoreAndPublish(const DatabaseRecord& record, const Update& update);
   absl::Status CreateVolume(const control::Assignment& assignment);
-  absl::Status PurgeLocked(control::DatabaseId id);
+  absl::Status CheckPrewarmSql(const std::string& name, const std::string& sql);
+  absl::Status PurgeLocked(control::DatabaseId id, const Receipt& receipt);
   // The most recently dropped database of this name, or null.
   const DatabaseRecord* FindDroppedDatabase(const std::string& name) const;
-  std::string SetNewPassword(DatabaseRecord& record);
+  pgwire::ScramVerifier MakeVerifier(const std::string& password) const;
   int64_t GetWallTimeUs() const { return environment_.GetClock().GetWallTimeUs(); }
 
   const io::Environment environment_;
   StateStore& store_;
   NodeRegistry& nodes_;
+  HostChooser& hosts_;
+  StorageLoads& storage_loads_;
   const FleetOptions options_;
-  std::set<std::string> locked_names_;
-  io::ConditionVariable name_unlocked_;
+  KeyedMutex name_mutex_;
   io::FiberMutex schedule_mutex_;  // Makes checking and storing a reservation atomic.
-  // Placements that are not stored yet, so that concurrent ones spread out.
-  std::map<std::string, int64_t> pending_loads_;
 };
 
 }  // namespace tusker::controller

@@ -4,24 +4,10 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/controller.h"
+#include "io/resolver.h"
 #include "io/system_loop.h"
 #include "service/program.h"
 #include "service/signals.h"
-
-namespace {
-
-bool IsLoopback(std::string_view address) {
-  return address.starts_with("127.") || address.starts_with("localhost:") || address.starts_with("[::1]:");
-}
-
-std::string CheckEtcdUrl(const std::string& url) {
-  constexpr std::string_view kPlaintextScheme = "http://";
-  const bool is_valid = url.starts_with("https://") || (url.starts_with(kPlaintextScheme) &&
-                                                        IsLoopback(url.substr(kPlaintextScheme.size())));
-  return is_valid ? "" : url + " must start with https://, or with http:// if it is on loopback";
-}
-
-}  // namespace
 
 int main(int argument_count, char** arguments) {
   using namespace tusker;
@@ -35,6 +21,7 @@ int main(int argument_count, char** arguments) {
   int64_t commit_timeout_ms = defaults.commit_timeout_ns / kMillisecond;
   int64_t drop_grace_seconds = options.fleet.drop_grace_period_ns / kSecond;
   int64_t replace_delay_seconds = options.replace_delay_ns / kSecond;
+  int64_t rebalance_delay_seconds = options.rebalance_delay_ns / kSecond;
   int64_t inventory_seconds = options.inventory_interval_ns / kSecond;
   CLI::App app(
       "Serves the HTTP API, places databases, and repairs the fleet. Its state is in etcd. SIGHUP reloads "
@@ -52,7 +39,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--tls-certificate", certificate_path,
                  "PEM file of the HTTP API; required unless it is on loopback");
   app.add_option("--tls-key", key_path, "PEM file");
-  app.add_option("--etcd", options.etcd_urls, "URL of each etcd member")->required()->check(CheckEtcdUrl);
+  app.add_option("--etcd", options.etcd_urls, "URL of each etcd member")
+      ->required()
+      ->check([](const std::string& url) { return GetStatusMessage(service::ValidateServerUrl(url)); });
   app.add_option("--etcd-ca", etcd_authority_path,
                  "PEM file of the authority that signed etcd's certificates");
   app.add_option("--etcd-certificate", etcd_certificate_path,
@@ -66,6 +55,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(0, 1 << 30));
   app.add_option("--replace-after-seconds", replace_delay_seconds,
                  "How long a storage node is down before its copies move to others of its zone")
+      ->check(CLI::Range(1, 1 << 30));
+  app.add_option("--rebalance-after-seconds", rebalance_delay_seconds,
+                 "How long the same storage nodes are up before copies move to even out their load")
       ->check(CLI::Range(1, 1 << 30));
   app.add_option(
          "--inventory-seconds", inventory_seconds,
@@ -81,6 +73,7 @@ int main(int argument_count, char** arguments) {
   defaults.commit_timeout_ns = commit_timeout_ms * kMillisecond;
   options.fleet.drop_grace_period_ns = drop_grace_seconds * kSecond;
   options.replace_delay_ns = replace_delay_seconds * kSecond;
+  options.rebalance_delay_ns = rebalance_delay_seconds * kSecond;
   options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
   options.inventory_interval_ns = inventory_seconds * kSecond;
   const auto load_credentials = [&]() -> absl::StatusOr<controller::Credentials> {
@@ -91,7 +84,7 @@ int main(int argument_count, char** arguments) {
     if (!certificate_path.empty()) {
       TUSKER_ASSIGN_OR_RETURN(credentials.api_certificate,
                               io::TlsCertificate::Load(certificate_path, key_path));
-    } else if (!IsLoopback(options.api_address)) {
+    } else if (!io::IsLoopbackAddress(options.api_address)) {
       return absl::InvalidArgumentError("--api-listen is not on loopback, so --tls-certificate is required");
     }
     return credentials;

@@ -31,8 +31,7 @@ std::optional<std::vector<storage::Member>> Membership::PlanReplacement(
     const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const {
   for (size_t index = 0; index < members.size(); ++index) {
     if (!MustLeave(members[index].name) || FindMember(kept_members, members[index].name) != nullptr) continue;
-    if (auto newcomer =
-            ChooseReplacement(fleet_.ListCandidates(control::NodeRole::kStorage), members, index)) {
+    if (auto newcomer = ChooseReplacement(fleet_.GetStorageLoads().ListCandidates(), members, index)) {
       std::vector<storage::Member> next_members = members;
       next_members[index] = *std::move(newcomer);
       return next_members;
@@ -131,24 +130,27 @@ absl::Status Membership::AdvanceChange(control::DatabaseId id) {
   return absl::UnavailableError("no storage node can take the copy, or no writer is attached to the volume");
 }
 
-absl::Status Membership::StartRebuild(const std::string& name) {
+absl::Status Membership::StartRebuild(const std::string& name, const Receipt& receipt) {
+  const auto lock = fleet_.LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
-  return fleet_.UpdateDatabase(current.assignment.database_id, [&](DatabaseRecord& record) -> absl::Status {
-    const std::vector<storage::Member>& members = record.assignment.members;
-    const size_t survivor_count = std::count_if(members.begin(), members.end(),
-                                                [&](const auto& member) { return nodes_.IsUp(member.name); });
-    if (survivor_count != storage::kReadQuorum) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{} of the 6 storage nodes of database \"{}\" are up, and a rebuild needs exactly {}: with more, "
-          "\"tusker node drain\" replaces the others; with fewer, acknowledged commits may be missing",
-          survivor_count, name, storage::kReadQuorum));
-    }
-    TUSKER_ASSIGN_OR_RETURN(record.next_members,
-                            ReplaceDownMembers(fleet_.ListCandidates(control::NodeRole::kStorage), members));
-    record.is_rebuilding = true;
-    LogWarning("rebuilding database {} from {} copies", name, survivor_count);
-    return absl::OkStatus();
-  });
+  return fleet_.UpdateLocked(
+      current.assignment.database_id, {receipt}, [&](DatabaseRecord& record) -> absl::Status {
+        const std::vector<storage::Member>& members = record.assignment.members;
+        const size_t survivor_count = std::count_if(
+            members.begin(), members.end(), [&](const auto& member) { return nodes_.IsUp(member.name); });
+        if (survivor_count != storage::kReadQuorum) {
+          return absl::FailedPreconditionError(fmt::format(
+              "{} of the 6 storage nodes of database \"{}\" are up, and a rebuild needs exactly {}: with "
+              "more, "
+              "\"tusker node drain\" replaces the others; with fewer, acknowledged commits may be missing",
+              survivor_count, name, storage::kReadQuorum));
+        }
+        TUSKER_ASSIGN_OR_RETURN(record.next_members,
+                                ReplaceDownMembers(fleet_.GetStorageLoads().ListCandidates(), members));
+        record.is_rebuilding = true;
+        LogWarning("rebuilding database {} from {} copies", name, survivor_count);
+        return absl::OkStatus();
+      });
 }
 
 bool Membership::AreCopiesTrusted(control::DatabaseId id, const std::vector<storage::Member>& members) {

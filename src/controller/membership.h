@@ -30,7 +30,7 @@ class Membership {
 
   // Stores the goal of replacing the three members that are down. The operator has confirmed that they are
   // destroyed.
-  absl::Status StartRebuild(const std::string& name);
+  absl::Status StartRebuild(const std::string& name, const Receipt& receipt);
 
  private:
   bool MustLeave(const std::string& node_name) const;

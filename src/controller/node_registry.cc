@@ -15,6 +15,9 @@ using control::NodeRole;
 constexpr int64_t kPublishTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollTimeoutNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 64;
+constexpr size_t kMaxUpdateBytes = 8 * kMiB;
+// Of a storage node's disk, for log that is not yet folded into pages and for the writes that free space.
+constexpr uint64_t kMaxReservedBytes = 2 * kGiB;
 // A storage node rewrites the entry with each checkpoint of the volume.
 constexpr size_t kMaxCatalogEntryBytes = 4 * kKiB;
 
@@ -31,10 +34,12 @@ NodeRegistry::NodeRegistry(const io::Environment& environment, StateStore& store
     : environment_(environment),
       store_(store),
       cluster_key_(cluster_key),
-      channels_(environment, cluster_key) {}
+      channels_(environment, cluster_key),
+      monitor_(environment, store, cluster_key) {}
 
 absl::Status NodeRegistry::Listen(const std::string& address, Handlers handlers) {
   handlers_ = std::move(handlers);
+  monitor_.Start();
   const auto on_close = [this](rpc::Channel& channel, const absl::Status&) {
     if (NodeState* state = FindState(channel)) state->is_answering = false;
   };
@@ -47,6 +52,7 @@ absl::Status NodeRegistry::Listen(const std::string& address, Handlers handlers)
 
 void NodeRegistry::HandleLeadershipChange() {
   leadership_start_ns_ = io::GetMonotonicNs();
+  inherited_silence_starts_ns_ = monitor_.ListSilentNodes();
   computes_.clear();
   for (const auto& [name, state] : std::exchange(states_, {})) {
     if (state.channel != nullptr) server_->CloseChannel(*state.channel);
@@ -71,9 +77,29 @@ bool NodeRegistry::IsUp(const std::string& name) const {
 
 int64_t NodeRegistry::GetSilenceNs(const std::string& name) const {
   if (registering_names_.contains(name)) return 0;
+  if (WasSilentBeforeTerm(name)) return io::GetMonotonicNs() - inherited_silence_starts_ns_.at(name);
   const auto entry = states_.find(name);
   return io::GetMonotonicNs() -
          std::max(leadership_start_ns_, entry == states_.end() ? 0 : entry->second.last_answer_ns);
+}
+
+bool NodeRegistry::WasSilentBeforeTerm(const std::string& name) const {
+  const auto entry = states_.find(name);
+  return inherited_silence_starts_ns_.contains(name) &&
+         monitor_.GetSilenceNs(name) > io::GetMonotonicNs() - leadership_start_ns_ &&
+         (entry == states_.end() || entry->second.last_answer_ns == 0);
+}
+
+bool NodeRegistry::IsUnreachable(const std::string& name) const {
+  return IsUp(name) && states_.at(name).channel != nullptr &&
+         std::min(monitor_.GetSilenceNs(name), io::GetMonotonicNs() - states_.at(name).registration_time_ns) >
+             2 * control::kHeartbeatTimeoutNs;
+}
+
+bool NodeRegistry::CanReconcile(const std::string& name) const {
+  const auto entry = states_.find(name);
+  return entry != states_.end() && entry->second.channel != nullptr &&
+         entry->second.channel->GetPeerVersion() >= control::kReconcilingPeerVersion;
 }
 
 const storage::NodeStatus* NodeRegistry::FindStorageStatus(const std::string& name) const {
@@ -86,9 +112,10 @@ control::ComputeSummary NodeRegistry::GetComputeSummary(control::DatabaseId id) 
   return entry == computes_.end() ? control::ComputeSummary() : entry->second;
 }
 
-control::Heartbeat NodeRegistry::GetLastHeartbeat(const std::string& name) const {
+const control::Heartbeat& NodeRegistry::GetLastHeartbeat(const std::string& name) const {
+  static const control::Heartbeat kEmpty;
   const auto entry = states_.find(name);
-  return entry == states_.end() ? control::Heartbeat() : entry->second.heartbeat;
+  return entry == states_.end() ? kEmpty : entry->second.heartbeat;
 }
 
 NodeRegistry::NodeState* NodeRegistry::FindState(const rpc::Channel& channel) {
@@ -109,7 +136,9 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
       const auto position = registering_names_.insert(request.name);
       const int64_t term = store_.GetTerm();
       handlers_.on_registration(request);
-      const absl::Status status = term == store_.GetTerm() ? Register(shared, request) : MakeNotLeaderError();
+      // A deposed leader's state would undo what its successor has told the node.
+      absl::Status status = store_.GetElection().ConfirmLeadership();
+      if (status.ok()) status = term == store_.GetTerm() ? Register(shared, request) : MakeNotLeaderError();
       registering_names_.erase(position);
       if (status.ok()) return shared->SetReading(true);
       LogWarning("cannot register {}: {}", request.name, GetStatusMessage(status));
@@ -157,18 +186,48 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   NodeState& state = states_[request.name];
   if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   state = {.channel = channel, .last_answer_ns = io::GetMonotonicNs(), .is_answering = true};
+  state.registration_time_ns = state.last_answer_ns;
+  state.heartbeat.has_unreported_usage = true;  // Until its first heartbeat says otherwise.
   if (request.role == NodeRole::kGateway) {
     SendWithoutWaiting(*channel, MakeRouteUpdate(true));
     return absl::OkStatus();
   }
+  SendAssignments(*channel, request.name);
+  return absl::OkStatus();
+}
+
+void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) const {
   // An etcd without storage nodes has lost its state, and none of the agent's storage nodes has answered.
   control::HostUpdate update{.is_complete = HasStorageNodes()};
+  size_t update_bytes = 0;
   for (const auto& [id, database] : store_.GetDatabases()) {
-    if (database.state == DatabaseState::kReady && database.host == request.name)
-      update.assignments.push_back(database.assignment);
+    if (database.state != DatabaseState::kReady || database.host != host) continue;
+    update.assignments.push_back(database.assignment);
+    update_bytes += Encode(database.assignment).size();
+    if (update_bytes < kMaxUpdateBytes) continue;
+    for (const control::Assignment& sent : update.assignments)
+      update.retained_database_ids.push_back(sent.database_id);
+    SendWithoutWaiting(channel, control::HostUpdate{.assignments = std::exchange(update.assignments, {})});
+    update_bytes = 0;
+    // An older agent would skip the retained ids, and remove those databases.
+    update.is_complete &= CanReconcile(host);
   }
-  SendWithoutWaiting(*channel, update);
-  return absl::OkStatus();
+  SendWithoutWaiting(channel, update);
+}
+
+void NodeRegistry::SendStorageSpace() const {
+  control::StorageSpace space;
+  for (const auto& [name, state] : states_) {
+    if (!state.is_answering || !state.storage_status || state.storage_status->disk_total_bytes == 0) continue;
+    const storage::NodeStatus& status = *state.storage_status;
+    const uint64_t reserved_bytes =
+        std::min({status.disk_total_bytes / 10, kMaxReservedBytes, status.disk_free_bytes});
+    space.available_bytes.emplace_back(name, status.disk_free_bytes - reserved_bytes);
+  }
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == NodeRole::kAgent && CanReconcile(name) && IsUp(name))
+      states_.at(name).channel->Send(space);
+  }
 }
 
 absl::Status NodeRegistry::AddHostIfUnknown(const std::string& name) {
@@ -215,8 +274,8 @@ control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) con
   return update;
 }
 
-void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& previous_host,
-                                   control::Handover handover) {
+absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& previous_host,
+                                           control::Handover handover) {
   // The new compute need not wait out the old one's read lease if the old agent will never start that again.
   if (handover.exited_generation != 0) {
     const std::shared_ptr<rpc::Channel> old_agent = states_[previous_host].channel;
@@ -229,16 +288,19 @@ void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& pr
   const bool is_served = record != nullptr && record->state == DatabaseState::kReady;
   io::Event answered;
   int pending_count = 0;
+  absl::Status refusal;
   // Sent without parking, so that updates reach each node in the order in which they were stored.
   const auto send_update = [&](const std::string& name, const auto& update) {
     const auto entry = states_.find(name);
     if (entry == states_.end() || entry->second.channel == nullptr) return;
     if (!IsUp(name)) return SendWithoutWaiting(*entry->second.channel, update);
     ++pending_count;
-    entry->second.channel->StartCall(update.kType, Encode(update), kPublishTimeoutNs,
-                                     [&](absl::StatusOr<std::string_view>) {
-                                       if (--pending_count == 0) answered.Set();
-                                     });
+    entry->second.channel->StartCall(
+        update.kType, Encode(update), kPublishTimeoutNs,
+        [&, is_host = is_served && name == record->host](absl::StatusOr<std::string_view> reply) {
+          if (is_host && absl::IsFailedPrecondition(reply.status())) refusal = reply.status();
+          if (--pending_count == 0) answered.Set();
+        });
   };
 
   control::RouteUpdate route_update = MakeRouteUpdate(false);
@@ -254,6 +316,7 @@ void NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& pr
     send_update(previous_host, control::HostUpdate{.removed_database_ids = {id}});
   }
   if (pending_count > 0) answered.Wait();
+  return refusal;
 }
 
 void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
@@ -323,6 +386,7 @@ void NodeRegistry::PollStorageNodes() {
     if (node.role == NodeRole::kStorage) names.push_back(name);
   }
   io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) { PollStorageNode(names[index]); });
+  SendStorageSpace();
 }
 
 }  // namespace tusker::controller

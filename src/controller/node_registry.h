@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "controller/reachability_monitor.h"
 #include "controller/state_store.h"
 #include "rpc/server.h"
 #include "storage_protocol/admin.h"
@@ -32,19 +33,26 @@ class NodeRegistry {
   // The time since the node last answered, or since this controller began to lead.
   int64_t GetSilenceNs(const std::string& name) const;
   bool IsUp(const std::string& name) const;
+  // The node was silent already before this controller began to lead, and has not answered since.
+  bool WasSilentBeforeTerm(const std::string& name) const;
+  // The agent sends heartbeats, but accepts no connection at the address that it has registered.
+  bool IsUnreachable(const std::string& name) const;
+  // False for an agent of release 0.1.0.
+  bool CanReconcile(const std::string& name) const;
   // Null if the node has never answered.
   const storage::NodeStatus* FindStorageStatus(const std::string& name) const;
   // The last report of the database's agent, or an empty one.
   control::ComputeSummary GetComputeSummary(control::DatabaseId id) const;
-  // Without `changed_computes`.
-  control::Heartbeat GetLastHeartbeat(const std::string& name) const;
+  // Without `changed_computes`. The reference does not survive a park.
+  const control::Heartbeat& GetLastHeartbeat(const std::string& name) const;
 
   // Stores a record for a host that has not registered with this etcd.
   absl::Status AddHostIfUnknown(const std::string& name);
   // Sends the stored record to its agent and the gateways, and parks until those that are up have applied it.
   // The others get it when they register. `previous_host` stops its compute if the database has moved.
-  void PublishDatabase(control::DatabaseId id, const std::string& previous_host,
-                       control::Handover handover = {});
+  // Fails only if the database's agent has answered that it cannot apply the record.
+  absl::Status PublishDatabase(control::DatabaseId id, const std::string& previous_host,
+                               control::Handover handover = {});
   // Copies the record to its storage nodes, and parks until a write quorum has it or a timeout has passed.
   void SaveCatalogEntry(const DatabaseRecord& record);
   // Asks one storage node, or all of them, for its status.
@@ -55,6 +63,13 @@ class NodeRegistry {
   bool Probe(const std::string& address, int64_t timeout_ns);
 
   rpc::ChannelPool& GetChannels() { return channels_; }
+  template <typename Request>
+  absl::StatusOr<typename Request::Reply> CallAgent(const std::string& host, const Request& request,
+                                                    int64_t timeout_ns) {
+    const NodeRecord* const node = store_.FindNode(host);
+    if (node == nullptr) return absl::UnavailableError("the host is not registered");
+    return channels_.Call(node->address, request, timeout_ns);
+  }
 
  private:
   struct NodeState {
@@ -63,10 +78,13 @@ class NodeRegistry {
     bool is_answering = false;
     std::optional<storage::NodeStatus> storage_status;
     control::Heartbeat heartbeat;
+    int64_t registration_time_ns = 0;
   };
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
+  void SendAssignments(rpc::Channel& channel, const std::string& host) const;
+  void SendStorageSpace() const;
   NodeState* FindState(const rpc::Channel& channel);
   control::Route MakeRoute(const DatabaseRecord& record) const;
   control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;
@@ -79,6 +97,8 @@ class NodeRegistry {
   Handlers handlers_;
   std::unique_ptr<rpc::Server> server_;
   rpc::ChannelPool channels_;
+  ReachabilityMonitor monitor_;
+  std::map<std::string, int64_t> inherited_silence_starts_ns_;  // From the monitor, when the term began.
   io::FiberMutex registration_mutex_;
   std::multiset<std::string> registering_names_;
   int64_t leadership_start_ns_ = 0;

@@ -5,13 +5,32 @@
 #include <algorithm>
 #include <map>
 
+#include "common/checksum.h"
+
 namespace tusker::controller {
 namespace {
+
+// A node counts as used up by 4,096 idle volumes, by a full disk, or by four on-sales of 64 units.
+constexpr int64_t kFullNodeWeight = 4096 * kIdleCopyWeight;
+constexpr int64_t kUnitWeight = kFullNodeWeight / 256;
+constexpr int64_t kScatterWeight = 2 * kIdleCopyWeight;
+// More than the differences that scattering leaves.
+constexpr int64_t kMinImbalance = 3 * kScatterWeight;
+constexpr int64_t kMinImbalancePercent = 10;
+// A node with less free disk gives copies away, to nodes that keep the larger share.
+constexpr int64_t kLowFreePercent = 10;
+constexpr int64_t kAmpleFreePercent = 20;
+
+bool HasFreeDisk(const Candidate& node, int64_t percent, int64_t added_bytes = 0) {
+  return node.disk_total_bytes == 0 ||
+         node.disk_free_bytes - added_bytes >= node.disk_total_bytes / 100 * percent;
+}
 
 void SortByPreference(std::vector<Candidate>& candidates) {
   std::erase_if(candidates, [](const Candidate& candidate) { return candidate.node.is_draining; });
   std::stable_sort(candidates.begin(), candidates.end(), [](const Candidate& left, const Candidate& right) {
-    return std::pair(!left.is_up, left.load) < std::pair(!right.is_up, right.load);
+    return std::tuple(!left.is_up, !HasFreeDisk(left, kLowFreePercent), left.load) <
+           std::tuple(!right.is_up, !HasFreeDisk(right, kLowFreePercent), right.load);
   });
 }
 
@@ -37,6 +56,34 @@ int64_t FindPeakSum(const std::vector<const control::Assignment*>& assignments, 
 }
 
 }  // namespace
+
+int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node) {
+  const double disk_share =
+      static_cast<double>(demand.stored_bytes) /
+      static_cast<double>(node.disk_total_bytes != 0 ? node.disk_total_bytes : 1024 * kGiB);
+  return kIdleCopyWeight + (demand.units - 1) * kUnitWeight +
+         static_cast<int64_t>(disk_share * kFullNodeWeight);
+}
+
+void AddCopies(Candidate& node, const VolumeDemand& demand, int count) {
+  node.load += count * GetCopyWeight(demand, node);
+  node.disk_free_bytes -= count * demand.stored_bytes;
+}
+
+std::vector<Candidate> ScatterLoads(std::vector<Candidate> storage_nodes, storage::VolumeId volume_id) {
+  for (Candidate& candidate : storage_nodes)
+    candidate.load +=
+        static_cast<int64_t>(HashInteger(volume_id ^ HashBytes(candidate.node.name)) % kScatterWeight);
+  return storage_nodes;
+}
+
+bool IsMoveWorthwhile(const VolumeDemand& demand, const Candidate& source, const Candidate& destination) {
+  if (!HasFreeDisk(destination, kAmpleFreePercent, demand.stored_bytes)) return false;
+  if (!HasFreeDisk(source, kLowFreePercent)) return true;
+  const int64_t imbalance = source.load - destination.load;
+  return imbalance >= std::max(kMinImbalance, source.load * kMinImbalancePercent / 100) &&
+         imbalance >= GetCopyWeight(demand, source) + GetCopyWeight(demand, destination);
+}
 
 absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate> storage_nodes) {
   SortByPreference(storage_nodes);

@@ -1,4 +1,4 @@
-// Chooses storage nodes and hosts. Pure functions of their arguments.
+// Chooses storage nodes, and sums the reservations of a host. Pure functions of their arguments.
 #pragma once
 
 #include <optional>
@@ -15,13 +15,36 @@ inline constexpr size_t kCopiesPerZone = 2;
 struct Candidate {
   NodeRecord node;
   bool is_up = false;
-  int64_t load = 0;  // Volumes on a storage node; databases and granted units on a host.
+  int64_t load = 0;  // The sum of GetCopyWeight over its volumes.
+  int64_t disk_free_bytes = 0;
+  int64_t disk_total_bytes = 0;  // Zero if it is not known.
 };
 
-// Two nodes from each of three zones, preferring those that are up and then the least loaded.
+struct VolumeDemand {
+  int64_t stored_bytes = 0;
+  int units = 1;  // Its database's size stands for the log and page reads that it causes.
+};
+
+inline constexpr int64_t kIdleCopyWeight = 1000;
+
+// How much of the node a copy of the volume takes.
+int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node);
+// Adds a copy's weight and bytes to the node, or removes them if `count` is -1.
+void AddCopies(Candidate& node, const VolumeDemand& demand, int count);
+
+// Adds a little to each load, differently for each volume. Nodes of about equal load are then combined at
+// random, so a failed node's volumes are rebuilt from many peers, and two busy volumes rarely share a quorum.
+std::vector<Candidate> ScatterLoads(std::vector<Candidate> storage_nodes, storage::VolumeId volume_id);
+
+// True if moving the copy frees a disk that is nearly full, or evens out loads that differ enough to be worth
+// the copying. Moving it back is then not worthwhile.
+bool IsMoveWorthwhile(const VolumeDemand& demand, const Candidate& source, const Candidate& destination);
+
+// Two nodes from each of three zones, preferring those that are up, then those with free disk, and then the
+// least loaded.
 absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate> storage_nodes);
 
-// The least loaded node that is up, in the zone of `members[index]`, and not a member.
+// The preferred node that is up, in the zone of `members[index]`, and not a member.
 std::optional<storage::Member> ChooseReplacement(std::vector<Candidate> storage_nodes,
                                                  const std::vector<storage::Member>& members, size_t index);
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace tusker::controller {
 namespace {
 
@@ -49,6 +51,42 @@ TEST(PlacementTest, AvoidsNodesThatAreDownOrDraining) {
   EXPECT_THAT(ListNames(ChooseMembers(candidates).value()),
               UnorderedElementsAre("a1", "a2", "b1", "b2", "c1", "c2"));
   EXPECT_FALSE(ChooseMembers(MakeCandidates({"a1", "a2", "a3", "b1", "b2", "c1"})).ok());
+}
+
+TEST(PlacementTest, ScattersVolumesInsteadOfFormingGroups) {
+  std::vector<std::string> names;
+  for (const char zone : {'a', 'b', 'c'}) {
+    for (char number = '1'; number <= '6'; ++number) names.push_back({zone, number});
+  }
+  std::vector<Candidate> candidates = MakeCandidates(names);
+  std::set<std::set<std::string>> groups;
+  for (storage::VolumeId id = 1; id <= 30; ++id) {
+    const std::vector<std::string> chosen = ListNames(ChooseMembers(ScatterLoads(candidates, id)).value());
+    groups.emplace(chosen.begin(), chosen.end());
+    for (Candidate& candidate : candidates)
+      AddCopies(candidate, {}, static_cast<int>(std::ranges::count(chosen, candidate.node.name)));
+  }
+  EXPECT_GE(groups.size(), 29);
+  const auto [lightest, heaviest] = std::ranges::minmax(candidates, {}, &Candidate::load);
+  EXPECT_FALSE(IsMoveWorthwhile({}, heaviest, lightest));
+}
+
+TEST(PlacementTest, WeighsBytesUnitsAndFreeDisk) {
+  std::vector<Candidate> nodes = MakeCandidates({"a0", "b0", "c0", "a1", "a2", "b1", "b2", "c1", "c2"});
+  for (Candidate& node : nodes) {
+    node.disk_free_bytes = node.disk_total_bytes = 1000 * kGiB;
+    if (!node.node.name.ends_with('0')) AddCopies(node, {}, 100);
+  }
+  AddCopies(nodes[0], {.stored_bytes = 400 * kGiB}, 1);
+  AddCopies(nodes[1], {.units = 64}, 1);
+  nodes[2].disk_free_bytes = 50 * kGiB;
+  EXPECT_THAT(ListNames(ChooseMembers(nodes).value()),
+              UnorderedElementsAre("a1", "a2", "b1", "b2", "c1", "c2"));
+
+  EXPECT_FALSE(IsMoveWorthwhile({.stored_bytes = 400 * kGiB}, nodes[0], nodes[3]));  // It would move back.
+  EXPECT_TRUE(IsMoveWorthwhile({}, nodes[0], nodes[3]));
+  EXPECT_TRUE(IsMoveWorthwhile({.stored_bytes = kGiB}, nodes[2], nodes[7]));
+  EXPECT_FALSE(IsMoveWorthwhile({}, nodes[7], nodes[2]));
 }
 
 TEST(PlacementTest, RebuildPrefersTheVolumesOwnZones) {

@@ -21,7 +21,7 @@ void Rebalancer::MoveDatabasesOffDrainingHosts() {
       names.push_back(record.assignment.database_name);
   }
   io::ForEachConcurrently(names.size(), kMaxConcurrentMoveCount,
-                          [&](size_t index) { fleet_.MoveDatabase(names[index], "").IgnoreError(); });
+                          [&](size_t index) { mover_.MoveDatabase(names[index], "").IgnoreError(); });
 }
 
 void Rebalancer::MoveIdleNeighbors() {
@@ -30,12 +30,14 @@ void Rebalancer::MoveIdleNeighbors() {
     if (node.role == control::NodeRole::kAgent && !node.is_draining && nodes_.IsUp(name))
       reports[name] = nodes_.GetLastHeartbeat(name);
   }
-  for (const auto& [name, report] : reports) RelieveHost(name, reports);
+  for (const auto& [name, report] : reports) MoveIdleDatabasesOff(name, reports);
 }
 
-void Rebalancer::RelieveHost(const std::string& host, std::map<std::string, control::Heartbeat>& reports) {
+void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
+                                      std::map<std::string, control::Heartbeat>& reports) {
   control::Heartbeat& source = reports[host];
-  for (const control::DatabaseId id : source.movable_ids) {
+  for (size_t index = 0; index < source.movable_ids.size(); ++index) {
+    const control::DatabaseId id = source.movable_ids[index];
     if (!IsShort(source)) return;
     const DatabaseRecord* const record = store_.FindDatabase(id);
     if (record == nullptr || record->state != DatabaseState::kReady || record->host != host) continue;
@@ -48,14 +50,15 @@ void Rebalancer::RelieveHost(const std::string& host, std::map<std::string, cont
     for (const auto& [name, report] : reports) {
       const bool has_room = !IsShort(report) && report.free_units >= needed_units &&
                             report.free_bytes >= needed_bytes &&
-                            fleet_.CheckHostHasRoom(name, record->assignment).ok();
+                            hosts_.CheckHostHasRoom(name, record->assignment).ok();
       if (has_room && (destination == nullptr || report.free_units > reports.at(*destination).free_units))
         destination = &name;
     }
     const std::string name = record->assignment.database_name;
-    if (destination == nullptr || !fleet_.MoveDatabase(name, *destination).ok()) continue;
+    if (destination == nullptr || !mover_.MoveDatabase(name, *destination).ok()) continue;
     LogInfo("moved idle database {} because host {} is short", name, host);
     source.short_units -= needed_units;
+    source.short_bytes -= index < source.movable_bytes.size() ? source.movable_bytes[index] : needed_bytes;
     reports.at(*destination).free_units -= needed_units;
     reports.at(*destination).free_bytes -= needed_bytes;
   }

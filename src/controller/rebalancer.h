@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/fleet.h"
+#include "controller/mover.h"
 
 namespace tusker::controller {
 
@@ -8,19 +8,20 @@ namespace tusker::controller {
 // functions park, and are called periodically: a move that fails is tried again in the next round.
 class Rebalancer {
  public:
-  Rebalancer(StateStore& store, NodeRegistry& nodes, Fleet& fleet)
-      : store_(store), nodes_(nodes), fleet_(fleet) {}
+  Rebalancer(StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Mover& mover)
+      : store_(store), nodes_(nodes), hosts_(hosts), mover_(mover) {}
 
   void MoveDatabasesOffDrainingHosts();
   // Only the idle databases that the host's agent names move. The busy one stays.
   void MoveIdleNeighbors();
 
  private:
-  void RelieveHost(const std::string& host, std::map<std::string, control::Heartbeat>& reports);
+  void MoveIdleDatabasesOff(const std::string& host, std::map<std::string, control::Heartbeat>& reports);
 
   StateStore& store_;
   NodeRegistry& nodes_;
-  Fleet& fleet_;
+  HostChooser& hosts_;
+  Mover& mover_;
 };
 
 }  // namespace tusker::controller

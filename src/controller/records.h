@@ -44,6 +44,15 @@ struct DatabaseRecord {
   }
 };
 
+// Proof that an API request has made its change. It is stored in the same transaction as the change.
+struct Receipt {
+  std::string key_hash;      // Of the Idempotency-Key. Empty if there was none: nothing is stored then.
+  std::string request_hash;  // Of the method, target and body.
+  std::string salt;          // Of a new password, which is derived again for a repeated request.
+  uint64_t schedule_id = 0;  // The database's last one after the change.
+  TUSKER_FIELDS(key_hash, request_hash, salt, schedule_id)
+};
+
 struct NodeRecord {
   std::string name;
   control::NodeRole role = control::NodeRole::kStorage;

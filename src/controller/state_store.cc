@@ -1,18 +1,17 @@
 #include "controller/state_store.h"
 
-#include "common/log.h"
+#include <fmt/core.h>
+
 #include "control/state_file.h"
 #include "io/fiber.h"
 
 namespace tusker::controller {
 namespace {
 
-constexpr char kLeaderKey[] = "/tusker/leader";
 constexpr char kDatabasePrefix[] = "/tusker/databases/";
 constexpr char kNodePrefix[] = "/tusker/nodes/";
-constexpr int kLeaseTtlSeconds = 3;
-constexpr int64_t kRenewIntervalNs = 500 * kMillisecond;
-constexpr int64_t kCampaignIntervalNs = 100 * kMillisecond;
+constexpr char kReceiptPrefix[] = "/tusker/receipts/";
+constexpr int kReceiptRetentionSeconds = 3600;
 
 std::string GetDatabaseKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kDatabasePrefix, id); }
 
@@ -31,53 +30,8 @@ const typename Map::mapped_type* FindValue(const Map& map, const typename Map::k
 
 }  // namespace
 
-absl::Status MakeNotLeaderError() {
-  return absl::UnavailableError("this controller does not lead: another one does, or etcd has no quorum");
-}
-
 absl::Status MakeUnauditedError() {
   return absl::UnavailableError("too few of the database's storage nodes have answered this controller");
-}
-
-void StateStore::MaintainLeadership(const std::function<void()>& on_change) {
-  on_change_ = on_change;
-  absl::Status last_status;
-  int64_t last_renewal_ns = 0;
-  while (true) {
-    const int64_t start_ns = io::GetMonotonicNs();
-    const absl::Status status = IsLeader() ? etcd_.RenewLease(lease_id_) : TryToLead();
-    if (status.ok()) {
-      last_renewal_ns = start_ns;
-    } else if (absl::IsAborted(status) ||
-               io::GetMonotonicNs() - last_renewal_ns > kLeaseTtlSeconds * kSecond) {
-      StepDown(status);
-    }
-    if (!status.ok() && status.code() != last_status.code()) LogInfo("{}", GetStatusMessage(status));
-    last_status = status;
-    io::SleepFor(status.ok() ? kRenewIntervalNs : kCampaignIntervalNs);
-  }
-}
-
-absl::Status StateStore::TryToLead() {
-  TUSKER_ASSIGN_OR_RETURN(const auto leaders, etcd_.ReadPrefix(kLeaderKey));
-  // Replacing its own earlier claim is safe, because that fails the writes that were conditional on it.
-  if (!leaders.empty() && leaders[0].value != controller_name_) {
-    return absl::FailedPreconditionError("standing by for " + leaders[0].value);
-  }
-  TUSKER_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTtlSeconds));
-  TUSKER_ASSIGN_OR_RETURN(const int64_t revision,
-                          etcd_.ApplyIfUnchanged({{kLeaderKey, leaders.empty() ? 0 : leaders[0].revision}},
-                                                 {kLeaderKey, controller_name_, lease_id_}));
-  if (absl::Status status = LoadRecords(); !status.ok()) {
-    LogError("cannot load the fleet's state: {}", GetStatusMessage(status));
-    // The lease expires meanwhile, so that a controller that can read the records gets to lead.
-    io::SleepFor(kSecond * 2 * kLeaseTtlSeconds);
-    return status;
-  }
-  leader_revision_ = revision;
-  LogInfo("leading, with {} databases and {} nodes", databases_.size(), nodes_.size());
-  on_change_();
-  return absl::OkStatus();
 }
 
 absl::Status StateStore::LoadRecords() {
@@ -88,6 +42,7 @@ absl::Status StateStore::LoadRecords() {
   audited_ids_.clear();
   nodes_.clear();
   key_revisions_.clear();
+  receipt_lease_id_ = 0;  // A restored etcd lacks it.
   for (const auto* entries : {&database_entries, &node_entries}) {
     for (const EtcdClient::Entry& entry : *entries) key_revisions_[entry.key] = entry.revision;
   }
@@ -102,32 +57,52 @@ absl::Status StateStore::LoadRecords() {
   return absl::OkStatus();
 }
 
-void StateStore::StepDown(const absl::Status& reason) {
-  if (std::exchange(leader_revision_, 0) == 0) return;
-  LogWarning("no longer leading: {}", GetStatusMessage(reason));
-  on_change_();
+absl::StatusOr<std::vector<NodeRecord>> StateStore::ReadNodes() {
+  TUSKER_ASSIGN_OR_RETURN(const auto entries, etcd_.ReadPrefix(kNodePrefix));
+  std::vector<NodeRecord> nodes;
+  for (const EtcdClient::Entry& entry : entries) {
+    TUSKER_ASSIGN_OR_RETURN(nodes.emplace_back(), DecodeEntry<NodeRecord>(entry));
+  }
+  return nodes;
 }
 
-absl::Status StateStore::ConfirmLeadership() {
-  const int64_t revision = leader_revision_;
-  TUSKER_ASSIGN_OR_RETURN(const auto leaders, etcd_.ReadPrefix(kLeaderKey));
-  const bool is_leader = !leaders.empty() && leaders[0].revision == revision && leader_revision_ == revision;
-  return is_leader ? absl::OkStatus() : MakeNotLeaderError();
+// The receipts of one period share a lease of two periods.
+absl::StatusOr<int64_t> StateStore::GetReceiptLease() {
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (receipt_lease_id_ == 0 || now_ns - receipt_lease_time_ns_ > kReceiptRetentionSeconds * kSecond) {
+    TUSKER_ASSIGN_OR_RETURN(receipt_lease_id_, etcd_.GrantLease(2 * kReceiptRetentionSeconds));
+    receipt_lease_time_ns_ = now_ns;
+  }
+  return receipt_lease_id_;
 }
 
-absl::Status StateStore::Write(EtcdClient::Change change) {
-  const int64_t revision = leader_revision_;
-  if (revision == 0) return MakeNotLeaderError();
+absl::StatusOr<std::optional<Receipt>> StateStore::FindReceipt(const std::string& key_hash) {
+  TUSKER_ASSIGN_OR_RETURN(const auto entries, etcd_.ReadRange(kReceiptPrefix + key_hash, ""));
+  if (entries.empty()) return std::optional<Receipt>();
+  TUSKER_ASSIGN_OR_RETURN(Receipt receipt, DecodeEntry<Receipt>(entries[0]));
+  return std::optional(std::move(receipt));
+}
+
+absl::Status StateStore::Write(const EtcdClient::Change& change, const Receipt& receipt) {
+  const int64_t term = GetTerm();
+  if (term == 0) return MakeNotLeaderError();
   // The key's own guard keeps a delayed attempt from overwriting a later change.
-  const absl::StatusOr<int64_t> result =
-      etcd_.ApplyIfUnchanged({{kLeaderKey, revision}, {change.key, key_revisions_[change.key]}}, change);
+  std::vector<EtcdClient::Guard> guards = {election_.GetGuard(), {change.key, key_revisions_[change.key]}};
+  std::vector<EtcdClient::Change> changes = {change};
+  if (!receipt.key_hash.empty()) {
+    TUSKER_ASSIGN_OR_RETURN(const int64_t lease_id, GetReceiptLease());
+    guards.push_back({kReceiptPrefix + receipt.key_hash, 0});
+    changes.push_back({guards.back().key, control::EncodeState(receipt), lease_id});
+  }
+  const absl::StatusOr<int64_t> result = etcd_.ApplyIfUnchanged(guards, changes);
   const absl::Status& status = result.status();
-  if (status.ok() && revision == leader_revision_) {
+  if (absl::IsResourceExhausted(status)) return status;
+  if (status.ok() && term == GetTerm()) {
     key_revisions_[change.key] = *result;
     if (!change.value) key_revisions_.erase(change.key);
     return status;
   }
-  if (revision == leader_revision_) StepDown(status);
+  if (term == GetTerm()) election_.StepDown(status);
   return absl::UnknownError("the change may or may not have been saved: " +
                             (status.ok() ? "the controller stopped leading" : GetStatusMessage(status)));
 }
@@ -151,9 +126,10 @@ void StateStore::CacheDatabase(DatabaseRecord record) {
   databases_[id] = std::move(record);
 }
 
-absl::Status StateStore::PutDatabase(DatabaseRecord record) {
+absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
+  receipt.schedule_id = record.last_schedule_id;
   TUSKER_RETURN_IF_ERROR(
-      Write({GetDatabaseKey(record.assignment.database_id), control::EncodeState(record)}));
+      Write({GetDatabaseKey(record.assignment.database_id), control::EncodeState(record)}, receipt));
   CacheDatabase(std::move(record));
   return absl::OkStatus();
 }
@@ -165,14 +141,14 @@ absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
   return absl::OkStatus();
 }
 
-absl::Status StateStore::PutNode(NodeRecord record) {
-  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + record.name, control::EncodeState(record)}));
+absl::Status StateStore::PutNode(NodeRecord record, const Receipt& receipt) {
+  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + record.name, control::EncodeState(record)}, receipt));
   nodes_[record.name] = record;
   return absl::OkStatus();
 }
 
-absl::Status StateStore::DeleteNode(const std::string& name) {
-  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + name}));
+absl::Status StateStore::DeleteNode(const std::string& name, const Receipt& receipt) {
+  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + name}, receipt));
   nodes_.erase(name);
   return absl::OkStatus();
 }

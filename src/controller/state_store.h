@@ -1,11 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <string>
 
-#include "controller/etcd_client.h"
+#include "controller/election.h"
 #include "controller/records.h"
 
 namespace tusker::controller {
@@ -15,16 +14,15 @@ namespace tusker::controller {
 // copy is never wrong. References into the maps do not survive a park.
 class StateStore {
  public:
-  StateStore(EtcdClient& etcd, std::string controller_name)
-      : etcd_(etcd), controller_name_(std::move(controller_name)) {}
+  StateStore(EtcdClient& etcd, Election& election) : etcd_(etcd), election_(election) {}
 
-  // Runs forever on the calling fiber. `on_change` is called after leadership was gained or lost.
-  void MaintainLeadership(const std::function<void()>& on_change);
-  bool IsLeader() const { return leader_revision_ != 0; }
-  // Differs for each period of leadership.
-  int64_t GetTerm() const { return leader_revision_; }
-  // Succeeds only if etcd says, after this call began, that this controller leads.
-  absl::Status ConfirmLeadership();
+  // Replaces the copy, before a term begins.
+  absl::Status LoadRecords();
+  // Reads etcd, so a standby can call it.
+  absl::StatusOr<std::vector<NodeRecord>> ReadNodes();
+  Election& GetElection() const { return election_; }
+  bool IsLeader() const { return GetTerm() != 0; }
+  int64_t GetTerm() const { return election_.GetTerm(); }
 
   const std::map<control::DatabaseId, DatabaseRecord>& GetDatabases() const { return databases_; }
   const std::map<std::string, NodeRecord>& GetNodes() const { return nodes_; }
@@ -38,23 +36,22 @@ class StateStore {
   bool IsAudited(control::DatabaseId id) const { return audited_ids_.contains(id); }
   void MarkAudited(control::DatabaseId id) { audited_ids_.insert(id); }
 
-  absl::Status PutDatabase(DatabaseRecord record);
+  absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});
   absl::Status DeleteDatabase(control::DatabaseId id);
-  absl::Status PutNode(NodeRecord record);
-  absl::Status DeleteNode(const std::string& name);
+  absl::Status PutNode(NodeRecord record, const Receipt& receipt = {});
+  absl::Status DeleteNode(const std::string& name, const Receipt& receipt);
+  // Reads etcd, which keeps a receipt for at least an hour.
+  absl::StatusOr<std::optional<Receipt>> FindReceipt(const std::string& key_hash);
 
  private:
-  absl::Status TryToLead();
-  absl::Status LoadRecords();
-  absl::Status Write(EtcdClient::Change change);
+  absl::Status Write(const EtcdClient::Change& change, const Receipt& receipt = {});
+  absl::StatusOr<int64_t> GetReceiptLease();
   void CacheDatabase(DatabaseRecord record);
-  void StepDown(const absl::Status& reason);
 
   EtcdClient& etcd_;
-  const std::string controller_name_;
-  std::function<void()> on_change_;
-  int64_t leader_revision_ = 0;
-  int64_t lease_id_ = 0;
+  Election& election_;
+  int64_t receipt_lease_id_ = 0;
+  int64_t receipt_lease_time_ns_ = 0;
   std::map<control::DatabaseId, DatabaseRecord> databases_;
   std::map<std::string, control::DatabaseId> live_database_ids_;
   std::set<control::DatabaseId> audited_ids_;
@@ -62,8 +59,6 @@ class StateStore {
   std::map<std::string, int64_t> key_revisions_;
 };
 
-// The error of an operation that another controller, or this one later, can perform.
-absl::Status MakeNotLeaderError();
 absl::Status MakeUnauditedError();
 
 }  // namespace tusker::controller

@@ -90,7 +90,7 @@ absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEn
   }
   const std::string value = control::EncodeState(record);
   if (!stored.empty() && stored[0].value == value) return absl::OkStatus();
-  return etcd_.ApplyIfUnchanged({{etcd_key, stored.empty() ? 0 : stored[0].revision}}, {etcd_key, value})
+  return etcd_.ApplyIfUnchanged({{etcd_key, stored.empty() ? 0 : stored[0].revision}}, {{etcd_key, value}})
       .status();
 }
 

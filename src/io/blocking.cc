@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/fault_injection.h"
 #include "io/fiber_set.h"
 
 namespace tusker::io {
@@ -54,7 +55,7 @@ class BlockingPool {
 
 void RunBlocking(absl::FunctionRef<void()> function) {
   Fiber* const fiber = Fiber::GetCurrent();
-  if (fiber == nullptr) return function();
+  if (fiber == nullptr || simulation_hooks != nullptr) return function();
   static auto* const pool = new BlockingPool;
   pool->Submit([function, fiber] {
     function();

@@ -9,6 +9,7 @@
 #include "common/status.h"
 #include "common/units.h"
 #include "io/fiber.h"
+#include "io/resolver.h"
 #include "io/sync.h"
 
 namespace tusker::service {
@@ -20,6 +21,10 @@ namespace {
 constexpr uint64_t kMaxRequestBodyBytes = 2 * kMiB;
 constexpr uint64_t kMaxResponseBodyBytes = 1 * kGiB;
 constexpr size_t kMaxUnparsedBytes = 1 * kMiB;
+// Beast limits the header and the body, but buffers a chunk's extensions and the trailer until they end.
+constexpr size_t kMaxIncompleteElementBytes = 16 * kKiB;
+constexpr int64_t kLingerTimeoutNs = 1 * kSecond;
+constexpr char kIdempotencyKeyField[] = "Idempotency-Key";
 constexpr int kMaxConnectionCount = 1000;
 constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
 constexpr std::string_view kBearerPrefix = "Bearer ";
@@ -49,16 +54,33 @@ class HttpConnection final : private io::StreamHandler {
     }
   }
 
+  // Closing a socket that has unread input resets it, which can destroy a response that the peer has not
+  // read.
+  void DiscardInputUntilClosed(int64_t deadline_ns) {
+    do {
+      input_.clear();
+      stream_->SetReading(true);
+    } while (IsOpen() && io::GetMonotonicNs() < deadline_ns && changed_.WaitUntil(deadline_ns));
+  }
+
   template <typename Parser>
   absl::Status Read(Parser& parser, int64_t deadline_ns) {
     parser.eager(true);
     while (true) {
       boost::beast::error_code error;
-      if (!input_.empty()) input_.erase(0, parser.put(boost::asio::buffer(input_), error));
+      // Beast throws on a field of 64 KiB, so it is never offered that much at once.
+      const size_t offered_bytes = std::min(input_.size(), kMaxIncompleteElementBytes);
+      const size_t parsed_bytes =
+          input_.empty() ? 0 : parser.put(boost::asio::buffer(input_.data(), offered_bytes), error);
+      input_.erase(0, parsed_bytes);
       stream_->SetReading(true);
       if (error && error != http::error::need_more) return absl::InvalidArgumentError(error.message());
       if (parser.is_done()) return absl::OkStatus();
-      if (!error && !input_.empty()) continue;
+      if (parsed_bytes > 0 && !input_.empty()) continue;
+      if (input_.size() >= kMaxIncompleteElementBytes) {
+        return absl::InvalidArgumentError("a chunk header or the trailer exceeds " +
+                                          std::to_string(kMaxIncompleteElementBytes) + " bytes");
+      }
       TUSKER_RETURN_IF_ERROR(close_reason_);
       if (!changed_.WaitUntil(deadline_ns)) return absl::DeadlineExceededError("timed out");
     }
@@ -99,7 +121,8 @@ void ServeConnection(HttpConnection& connection, const HttpHandler& handler) {
       const std::string authorization(message[http::field::authorization]);
       response = handler(
           {std::string(message.method_string()), std::string(message.target()), std::move(message.body()),
-           authorization.starts_with(kBearerPrefix) ? authorization.substr(kBearerPrefix.size()) : ""});
+           authorization.starts_with(kBearerPrefix) ? authorization.substr(kBearerPrefix.size()) : "",
+           std::string(message[kIdempotencyKeyField])});
     }
     http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
                                               std::move(response.body));
@@ -107,6 +130,7 @@ void ServeConnection(HttpConnection& connection, const HttpHandler& handler) {
     message.keep_alive(keeps_alive);
     connection.Write(message);
     connection.WaitUntilSent(io::GetMonotonicNs() + kIdleTimeoutNs);
+    if (!status.ok()) connection.DiscardInputUntilClosed(io::GetMonotonicNs() + kLingerTimeoutNs);
   }
 }
 
@@ -144,6 +168,16 @@ std::string DecodePercentEscapes(std::string_view text) {
     index += is_escape ? 2 : 0;
   }
   return decoded;
+}
+
+absl::Status ValidateServerUrl(const std::string& url) {
+  constexpr std::string_view kPlaintextScheme = "http://";
+  if (url.starts_with("https://")) return absl::OkStatus();
+  if (url.starts_with(kPlaintextScheme)) {
+    const std::string address = url.substr(kPlaintextScheme.size());
+    if (io::IsLoopbackAddress(address.substr(0, address.find_last_not_of('/') + 1))) return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(url + " must start with https://, or with http:// if it is on loopback");
 }
 
 HttpClient::HttpClient(const io::Environment& environment, std::string url, io::TlsClient tls)
@@ -184,6 +218,7 @@ absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_
   if (!request.bearer_token.empty()) {
     message.set(http::field::authorization, std::string(kBearerPrefix) + request.bearer_token);
   }
+  if (!request.idempotency_key.empty()) message.set(kIdempotencyKeyField, request.idempotency_key);
   connection->Write(message);
 
   http::response_parser<http::string_body> parser;

@@ -17,6 +17,7 @@ struct HttpRequest {
   std::string target;
   std::string body;
   std::string bearer_token;
+  std::string idempotency_key;
 };
 
 struct HttpResponse {
@@ -37,6 +38,9 @@ absl::StatusOr<std::unique_ptr<io::Listener>> ServeHttp(const io::Environment& e
 
 // Replaces each %XX of a URL's path segment or query value by its byte.
 std::string DecodePercentEscapes(std::string_view text);
+
+// Refuses a URL whose requests, with their secrets, would leave this machine unencrypted.
+absl::Status ValidateServerUrl(const std::string& url);
 
 class HttpConnection;
 

@@ -1,15 +1,17 @@
 #include "service/process.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 
 #include "common/check.h"
-#include "common/log.h"
 #include "common/status.h"
 
 namespace tusker::service {
@@ -39,35 +41,68 @@ absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, cons
   return pid;
 }
 
-ProcessHandle::ProcessHandle(io::SystemLoop& loop, int pid, std::function<void()> on_exit)
-    : loop_(loop),
-      pid_(pid),
-      descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))),
-      on_exit_(std::move(on_exit)) {
-  if (descriptor_ >= 0) {
-    loop_.Watch(descriptor_, EPOLLIN, this);
-  } else {
-    TUSKER_CHECK(errno == ESRCH);
-    exit_timer_ = loop_.RunAfter(0, [this] { OnReady(0); });
+namespace {
+
+class SystemProcessHandle final : public ProcessHandle, private io::SystemLoop::Watcher {
+ public:
+  SystemProcessHandle(io::SystemLoop& loop, int pid, ExitHandler on_exit)
+      : loop_(loop),
+        pid_(pid),
+        descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))),
+        on_exit_(std::move(on_exit)) {
+    if (descriptor_ >= 0) {
+      loop_.Watch(descriptor_, EPOLLIN, this);
+    } else {
+      TUSKER_CHECK(errno == ESRCH);
+      exit_timer_ = loop_.RunAfter(0, [this] { OnReady(0); });
+    }
   }
-}
 
-ProcessHandle::~ProcessHandle() {
-  loop_.CancelTimer(exit_timer_);
-  if (descriptor_ < 0) return;
-  loop_.Unwatch(descriptor_);
-  close(descriptor_);
-}
-
-void ProcessHandle::Kill() { syscall(SYS_pidfd_send_signal, descriptor_, SIGKILL, nullptr, 0); }
-
-void ProcessHandle::OnReady(uint32_t /*epoll_events*/) {
-  loop_.Unwatch(descriptor_);
-  if (int status = 0; waitpid(pid_, &status, WNOHANG) == pid_) {
-    LogInfo("process {} ended with {} {}", pid_, WIFSIGNALED(status) ? "signal" : "status",
-            WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
+  ~SystemProcessHandle() override {
+    loop_.CancelTimer(exit_timer_);
+    if (descriptor_ < 0) return;
+    loop_.Unwatch(descriptor_);
+    close(descriptor_);
   }
-  std::exchange(on_exit_, nullptr)();
+
+  void Kill() override { syscall(SYS_pidfd_send_signal, descriptor_, SIGKILL, nullptr, 0); }
+
+  bool IsRunnable() const override {
+    std::error_code error;
+    for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid_), error), end;
+         task != end; task.increment(error)) {
+      std::string line;
+      std::getline(std::ifstream(task->path() / "stat"), line);
+      // The state follows the thread's name, which is in parentheses.
+      const std::string_view state = std::string_view(line).substr(line.rfind(')') + 1);
+      if (state.starts_with(" R") || state.starts_with(" D")) return true;
+    }
+    return false;
+  }
+
+ private:
+  void OnReady(uint32_t /*epoll_events*/) override {
+    loop_.Unwatch(descriptor_);
+    std::string cause;
+    if (int status = 0; waitpid(pid_, &status, WNOHANG) == pid_) {
+      cause = WIFSIGNALED(status) ? fmt::format("signal {}", WTERMSIG(status))
+                                  : fmt::format("status {}", WEXITSTATUS(status));
+    }
+    std::exchange(on_exit_, nullptr)(cause);
+  }
+
+  io::SystemLoop& loop_;
+  const int pid_;
+  const int descriptor_;
+  ExitHandler on_exit_;
+  io::TimerId exit_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<ProcessHandle> WatchProcess(io::SystemLoop& loop, int pid,
+                                            ProcessHandle::ExitHandler on_exit) {
+  return std::make_unique<SystemProcessHandle>(loop, pid, std::move(on_exit));
 }
 
 }  // namespace tusker::service

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -15,26 +16,21 @@ namespace tusker::service {
 // is appended to `log_path`. Returns its pid.
 absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, const std::string& log_path);
 
-// Holds a process by descriptor, so that a reused pid is never signalled. The process need not be a child.
-class ProcessHandle final : private io::SystemLoop::Watcher {
+class ProcessHandle {
  public:
-  // `on_exit` runs once, as a task of `loop`, and may destroy the handle.
-  ProcessHandle(io::SystemLoop& loop, int pid, std::function<void()> on_exit);
-  ProcessHandle(const ProcessHandle&) = delete;
-  ProcessHandle& operator=(const ProcessHandle&) = delete;
-  ~ProcessHandle();
+  // Receives "status N" or "signal N", or an empty string if the process was not a child. Runs once, as a
+  // task of the loop, and may destroy the handle.
+  using ExitHandler = std::function<void(const std::string& cause)>;
 
-  int GetPid() const { return pid_; }
-  void Kill();
+  virtual ~ProcessHandle() = default;
 
- private:
-  void OnReady(uint32_t epoll_events) override;
-
-  io::SystemLoop& loop_;
-  const int pid_;
-  const int descriptor_;
-  std::function<void()> on_exit_;
-  io::TimerId exit_timer_;
+  virtual void Kill() = 0;
+  // True if one of its threads is using a CPU, or waiting for one or for a disk.
+  virtual bool IsRunnable() const = 0;
 };
+
+// Holds the process by descriptor, so that a reused pid is never signalled. It need not be a child.
+std::unique_ptr<ProcessHandle> WatchProcess(io::SystemLoop& loop, int pid,
+                                            ProcessHandle::ExitHandler on_exit);
 
 }  // namespace tusker::service

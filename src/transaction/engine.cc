@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "buffer/space_limit.h"
 #include "common/checksum.h"
 #include "common/error.h"
 #include "io/event_loop.h"
@@ -67,6 +68,8 @@ Engine::~Engine() {
 }
 
 TreeId Engine::GetCatalogTree() const { return kCatalogTree; }
+
+void Engine::RequireSpace() const { buffer::GetSpaceLimit(core_->pool).RequireSpace(); }
 
 Lsn Engine::GetNewestCommitLsn() const { return core_->GetNewestCommitLsn(); }
 

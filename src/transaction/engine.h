@@ -101,6 +101,8 @@ class Engine {
 
   // Exists from the start, initially empty, and is never dropped.
   TreeId GetCatalogTree() const;
+  // Throws 53100 if the database must not grow. Call it before adding or changing a row of a table.
+  void RequireSpace() const;
 
   // Reads a few pages. For the planner.
   TreeEstimate EstimateTree(TreeId tree);

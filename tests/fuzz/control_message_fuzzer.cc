@@ -32,7 +32,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::string input;
   Append<uint32_t>(input, size);
   CheckRoundTrips<ComputeReport, UnitGrant, AssignmentUpdate, ComputeDescription, RegisterNode, Heartbeat,
-                  HostUpdate, RouteUpdate, pgwire::OpenSession>(input.append(body));
+                  HostUpdate, RouteUpdate, ProbeVolumes, StorageSpace, pgwire::OpenSession>(
+      input.append(body));
   DecodeState<ComputeConfig>(body).IgnoreError();
   ByteReader batch(body);
   while (const auto record = pgwire::ReadRecord(batch)) TUSKER_CHECK(record->payload.size() < size);

@@ -53,14 +53,20 @@ def find_leader(cluster):
     )
 
 
+def make_api_caller(cluster):
+    address = find_leader(cluster)["address"]
+    headers = {"Authorization": f"Bearer {(cluster.data_directory / 'token').read_text().strip()}"}
+
+    def call_leader(method, path, body=None):
+        data = json.dumps(body or {}).encode()
+        request = urllib.request.Request(f"http://{address}{path}", data, headers, method=method)
+        return json.load(urllib.request.urlopen(request, timeout=60))
+
+    return call_leader
+
+
 def call_api(cluster, method, path, body=None):
-    request = urllib.request.Request(
-        f"http://{find_leader(cluster)['address']}{path}",
-        method=method,
-        data=json.dumps(body or {}).encode(),
-        headers={"Authorization": f"Bearer {(cluster.data_directory / 'token').read_text().strip()}"},
-    )
-    return json.load(urllib.request.urlopen(request, timeout=60))
+    return make_api_caller(cluster)(method, path, body)
 
 
 def stop_nodes(cluster, *names):

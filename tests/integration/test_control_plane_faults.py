@@ -152,11 +152,13 @@ def test_replacement_survives_a_dead_newcomer_and_frees_the_old_copy(start_clust
     cluster.run("up", "--storage-nodes", 10)
     controller = cluster.get_node("controller-1")
     # While the writer is paused, the change to storage-10, the first spare by name, cannot finish.
-    compute_pid = cluster.signal_compute("a", signal.SIGSTOP)
+    # Its agent is paused too, or it would replace the writer.
+    paused_pids = [cluster.get_node("agent-1")["pid"], cluster.get_database_status("a")["pid"]]
+    signal_all(paused_pids, signal.SIGSTOP)
     stop_nodes(cluster, "storage-1")
     wait_until(lambda: read_metric(controller, "tusker_controller_membership_changes") == 1)
     stop_nodes(cluster, "storage-10")
-    signal_all([compute_pid], signal.SIGCONT)
+    signal_all(paused_pids, signal.SIGCONT)
     wait_until(lambda: "storage-7" in cluster.get_database_status("a")["storage_nodes"])
 
     start_nodes(cluster, "storage-1")
@@ -230,3 +232,19 @@ def test_first_agent_to_reach_a_new_leader_does_not_get_the_other_hosts_database
     for connection in connections:
         connection.execute("INSERT INTO t VALUES (2)")
         connection.close()
+
+
+def test_copies_move_to_new_storage_nodes_and_then_stay(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--rebalance-after-seconds=2")
+    urls = [create_with_row(cluster, f"d{index}") for index in range(20)]
+
+    def list_copy_counts():
+        return [node["database_count"] for node in cluster.get_nodes("storage")]
+
+    with keep_committing(urls[0]):
+        cluster.run("up", "--storage-nodes", 12)
+        wait_until(lambda: min(list_copy_counts()) >= 5, timeout_seconds=90)
+        wait_until(lambda: list_copy_counts() == (time.sleep(3) or list_copy_counts()), timeout_seconds=90)
+    assert len({frozenset(status["storage_nodes"]) for status in list_databases(cluster).values()}) > 10
+    assert [query_value(url, "SELECT min(id) FROM t") for url in urls] == [1] * 20
+    assert cluster.run_json("db", "verify", "d0")["differing_page_count"] == 0

@@ -115,7 +115,11 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   }
 
   absl::Status Truncate(uint64_t size_bytes) override {
-    TUSKER_CHECK(size_bytes % kBlockBytes == 0);
+    // The rest of the last block reads as zeros if the file grows again.
+    if (const size_t used_bytes = size_bytes % kBlockBytes; used_bytes != 0) {
+      if (absl::Status status = Write(size_bytes, std::string(kBlockBytes - used_bytes, '\0')); !status.ok())
+        return status;
+    }
     disk_.WaitForChange();
     for (size_t index = CountBlocks(size_bytes); index < inode_->written.blocks.size(); ++index)
       inode_->dirty_blocks.insert(index);
@@ -207,11 +211,13 @@ absl::Status SimulatedDisk::CreateDirectories(const std::string& /*path*/) { ret
 
 absl::StatusOr<std::vector<std::string>> SimulatedDisk::ListDirectory(const std::string& path) {
   WaitForDevice();
-  std::vector<std::string> names;
+  std::set<std::string> names;
   for (const auto& [name, inode] : names_) {
-    if (IsInDirectory(name, path)) names.push_back(name.substr(path.size() + 1));
+    if (!name.starts_with(path + "/")) continue;
+    const std::string relative_path = name.substr(path.size() + 1);
+    names.insert(relative_path.substr(0, relative_path.find('/')));
   }
-  return names;
+  return std::vector(names.begin(), names.end());
 }
 
 absl::Status SimulatedDisk::Rename(const std::string& old_path, const std::string& new_path) {

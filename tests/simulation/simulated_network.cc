@@ -13,6 +13,8 @@ constexpr int64_t kMinLatencyNs = 20 * kMicrosecond;
 constexpr int64_t kMaxRetransmissionDelayNs = 5 * kMillisecond;
 constexpr size_t kSplitInterval = 16;
 
+int ParsePort(const std::string& address) { return std::stoi(address.substr(address.find(':') + 1)); }
+
 }  // namespace
 
 struct SimulatedNetwork::Segment {
@@ -28,6 +30,7 @@ struct SimulatedNetwork::Endpoint {
   HostId host;
   Process* process = nullptr;
   Endpoint* peer = nullptr;
+  int port = 0;  // Of the accepting end.
   SimulatedStream* stream = nullptr;
   std::list<Segment> outgoing_segments;
   int64_t unread_bytes = 0;  // Of those that it has sent.
@@ -98,7 +101,7 @@ class SimulatedNetwork::SimulatedStream final : public io::BufferedStream {
 class SimulatedNetwork::SimulatedListener final : public io::Listener {
  public:
   SimulatedListener(Host& host, std::string address) : host_(host), address_(std::move(address)) {}
-  ~SimulatedListener() override { host_.listening_process = nullptr; }
+  ~SimulatedListener() override { host_.ports.erase(ParsePort(address_)); }
 
   std::string GetAddress() const override { return address_; }
 
@@ -115,16 +118,22 @@ absl::StatusOr<std::unique_ptr<io::Listener>> SimulatedNetwork::Listen(io::Event
                                                                        io::ListenOptions /*options*/,
                                                                        AcceptHandler on_accept) {
   Host& host = hosts_[process_hosts_.at(&loop)];
-  TUSKER_CHECK(host.listening_process == nullptr && address == GetAddress(process_hosts_.at(&loop)));
-  host.listening_process = static_cast<Process*>(&loop);
-  host.on_accept = std::move(on_accept);
-  return std::make_unique<SimulatedListener>(host, address);
+  const int port = ParsePort(address) != 0 ? ParsePort(address) : ++host.last_assigned_port;
+  TUSKER_CHECK(std::stoul(address) == process_hosts_.at(&loop) && !host.ports.contains(port));
+  host.ports.emplace(port, Port{static_cast<Process*>(&loop), std::move(on_accept)});
+  return std::make_unique<SimulatedListener>(host, GetAddress(process_hosts_.at(&loop), port));
+}
+
+SimulatedNetwork::Port* SimulatedNetwork::FindPort(const Endpoint& endpoint) {
+  std::map<int, Port>& ports = hosts_[endpoint.host].ports;
+  const auto entry = ports.find(endpoint.port);
+  return entry == ports.end() ? nullptr : &entry->second;
 }
 
 std::unique_ptr<io::Stream> SimulatedNetwork::Connect(io::EventLoop& loop, const std::string& address) {
   auto* const client =
       new Endpoint{.host = process_hosts_.at(&loop), .process = static_cast<Process*>(&loop)};
-  client->peer = new Endpoint{.host = std::stoul(address), .peer = client};
+  client->peer = new Endpoint{.host = std::stoul(address), .peer = client, .port = ParsePort(address)};
   endpoints_.insert(endpoints_.end(), {client, client->peer});
   Send(*client, {Segment::Kind::kOpen});
   return std::make_unique<SimulatedStream>(*this, *client);
@@ -162,13 +171,14 @@ void SimulatedNetwork::Transfer(Endpoint& sender) {
 }
 
 void SimulatedNetwork::Receive(Endpoint& receiver, Segment segment) {
-  if (segment.kind == Segment::Kind::kOpen) receiver.process = hosts_[receiver.host].listening_process;
+  if (segment.kind == Segment::Kind::kOpen && FindPort(receiver) != nullptr)
+    receiver.process = FindPort(receiver)->process;
   if (receiver.is_closed || receiver.process == nullptr) return Close(receiver);
   receiver.process->Post([this, &receiver, segment = std::move(segment)] {
     if (segment.kind == Segment::Kind::kOpen) {
-      const Host& host = hosts_[receiver.host];
-      if (host.listening_process != receiver.process) return Close(receiver);
-      return host.on_accept(std::make_unique<SimulatedStream>(*this, receiver));
+      const Port* const port = FindPort(receiver);
+      if (port == nullptr || port->process != receiver.process) return Close(receiver);
+      return port->on_accept(std::make_unique<SimulatedStream>(*this, receiver));
     }
     Endpoint& sender = *receiver.peer;
     sender.unread_bytes -= std::ssize(segment.bytes);
@@ -196,7 +206,7 @@ void SimulatedNetwork::AddProcess(Process& process, HostId host) {
 
 void SimulatedNetwork::RemoveProcess(Process& process, bool is_power_loss) {
   Host& host = hosts_[process_hosts_.at(&process)];
-  if (host.listening_process == &process) host.listening_process = nullptr;
+  std::erase_if(host.ports, [&](const auto& entry) { return entry.second.process == &process; });
   if (is_power_loss) host.is_powered = false;
   for (Endpoint* endpoint : endpoints_) {
     if (endpoint->process != &process || endpoint->is_closed) continue;

@@ -33,8 +33,7 @@ class SimulatedNetwork final : public io::Network {
 
   HostId AddHost() { return host_count_++; }
   size_t GetHostCount() const { return host_count_; }
-  // The one address on which a process of the host can listen.
-  static std::string GetAddress(HostId host) { return fmt::format("{}:7400", host); }
+  static std::string GetAddress(HostId host, int port = 7400) { return fmt::format("{}:{}", host, port); }
   // Also powers the host on.
   void AddProcess(Process& process, HostId host);
   // For a crash. After a power loss the peers are told nothing until they send to the restarted host.
@@ -55,14 +54,19 @@ class SimulatedNetwork final : public io::Network {
   struct Endpoint;
   struct Segment;
 
+  struct Port {
+    Process* process;
+    AcceptHandler on_accept;
+  };
   struct Host {
     std::bitset<kMaxHostCount> blocked_targets;
     int64_t max_extra_delay_ns = 0;
     bool is_powered = true;
-    Process* listening_process = nullptr;
-    AcceptHandler on_accept;
+    std::map<int, Port> ports;
+    int last_assigned_port = 30000;
   };
 
+  Port* FindPort(const Endpoint& endpoint);
   void Send(Endpoint& sender, Segment segment);
   void ScheduleTransfer(Endpoint& sender);
   void Transfer(Endpoint& sender);

@@ -1,6 +1,7 @@
 #include "sql/table/spill_file.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "common/checksum.h"
 #include "common/encoding.h"
@@ -31,6 +32,18 @@ void ReserveBuffer(std::string& buffer, size_t size_bytes, memory::Reservation& 
   larger.reserve(size_bytes);
   larger.append(buffer);
   buffer.swap(larger);
+}
+
+// The computes of a host share a disk, and none takes more than it leaves free. So one alone gets half, n get
+// 1/(n+1) each, and the agent can always store assignments.
+constexpr int64_t kShareCheckBytes = 4 * kMiB;
+
+void RequireShareOfDisk(const SpillSpace& space) {
+  std::error_code error;
+  const uintmax_t free_bytes = std::filesystem::space(space.directory, error).available;
+  if (error || std::cmp_less_equal(space.used_bytes.load(), free_bytes)) return;
+  ThrowError(sqlstate::kConfigurationLimitExceeded,
+             "temporary files exceed the database's share of its host's disk ({} bytes)", free_bytes);
 }
 
 }  // namespace
@@ -79,6 +92,10 @@ void SpillFile::WriteBlock() {
   if ((space_.used_bytes += static_cast<int64_t>(block_.size())) > space_.quota_bytes) {
     ThrowError(sqlstate::kConfigurationLimitExceeded, "temporary files exceed the spill quota ({} bytes)",
                space_.quota_bytes);
+  }
+  if (const int64_t used_bytes = space_.used_bytes;
+      used_bytes / kShareCheckBytes != (used_bytes - std::ssize(block_)) / kShareCheckBytes) {
+    RequireShareOfDisk(space_);
   }
   ThrowIfFailed(file_->Write(offset, block_));
   block_.clear();

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "io/fiber.h"
+#include "sql/expression/execution_context.h"
 #include "sql/table/row_writer.h"
 
 namespace tusker::sql {
@@ -18,7 +19,8 @@ TUSKER_THREAD_LOCAL_ACCESSOR std::vector<std::unique_ptr<RowWriter>>& GetIdleWri
 
 }  // namespace
 
-TableWriter::TableWriter(ExecutionContext& context, const Table& table) {
+TableWriter::TableWriter(ExecutionContext& context, const Table& table)
+    : engine_(context.transaction.GetEngine()) {
   std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
   if (idle_writers.empty()) {
     writer_ = std::make_unique<RowWriter>();
@@ -41,15 +43,20 @@ void TableWriter::BeginStatement(uint8_t event, std::span<const int> assigned_co
 
 bool TableWriter::FireBeforeInsert(std::span<Value> row) { return writer_->FireBeforeInsert(row); }
 
-void TableWriter::Insert(std::span<Value> row) { writer_->Insert(row); }
+void TableWriter::Insert(std::span<Value> row) {
+  engine_.RequireSpace();
+  writer_->Insert(row);
+}
 
 void TableWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
+  engine_.RequireSpace();
   writer_->InsertBatched(row, row_number);
 }
 
 std::optional<int64_t> TableWriter::GetFailedRowNumber() const { return writer_->GetFailedRowNumber(); }
 
 bool TableWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
+  engine_.RequireSpace();
   return writer_->InsertUnlessConflicting(row, arbiters);
 }
 
@@ -57,6 +64,7 @@ std::optional<transaction::Entry> TableWriter::LockConflictingRow() { return wri
 
 bool TableWriter::Update(std::string_view key, transaction::RowView old_row, std::span<Value> new_row,
                          std::span<const int> assigned_columns) {
+  engine_.RequireSpace();
   return writer_->Update(key, old_row, new_row, assigned_columns);
 }
 

@@ -69,6 +69,7 @@ class TableWriter {
   void Finish();
 
  private:
+  const transaction::Engine& engine_;
   std::unique_ptr<RowWriter> writer_;
 };
 

@@ -80,6 +80,7 @@ void TreeLoader::FlushBatches() {
   for (size_t index = 0; index < batches_.size(); ++index) {
     Batch& batch = batches_[index];
     ListEntries(batch);
+    if (!entries_.empty()) transaction_.GetEngine().RequireSpace();
     const size_t inserted_count = transaction_.InsertSorted(batch.tree, entries_);
     if (inserted_count < entries_.size()) {
       report_duplicate_({index, entries_[inserted_count], batch.items[inserted_count].tag});

@@ -1,0 +1,149 @@
+// How the agent finds computes that hang, and the faults that it reports to the controller.
+#include "agent/agent.h"
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "io/fiber.h"
+
+namespace tusker::agent {
+namespace {
+
+using Kind = control::ComputeFault::Kind;
+
+constexpr int64_t kTickNs = 250 * kMillisecond;
+// Each check wakes two threads of the compute, and a host has thousands of idle ones.
+constexpr int64_t kIdleCheckIntervalNs = 5 * kSecond;
+constexpr int64_t kHangTimeoutNs = 2 * kSecond;
+// A process that is runnable may only lack a CPU or be paging, and a restart would add to the overload.
+constexpr int64_t kRunnableHangTimeoutNs = 15 * kSecond;
+// A worker also stalls in a long statement that does not yield, and then for its debt to the CPU limit.
+constexpr int64_t kWorkerHangTimeoutNs = 60 * kSecond;
+constexpr int64_t kExitTimeoutNs = 10 * kSecond;
+// Longer than the wait for a predecessor's read lease.
+constexpr int64_t kOpeningTimeoutNs = 1500 * kMillisecond;
+constexpr int kMaxStartAttemptCount = 3;
+
+}  // namespace
+
+void Agent::CheckComputesPeriodically() {
+  while (true) {
+    io::SleepFor(kTickNs);
+    const int64_t now_ns = io::GetMonotonicNs();
+    for (auto& [id, compute] : computes_) {
+      if (compute.next_check_ns > now_ns || compute.process->GetPid() == 0) continue;
+      compute.next_check_ns = io::kNoDeadline;
+      loop_.SpawnFiber([this, id = id, pid = compute.process->GetPid()] {
+        // The random part spreads the checks of computes that started together.
+        const int64_t idle_delay_ns =
+            kIdleCheckIntervalNs - static_cast<int64_t>(environment_.random.GenerateUint64() % kSecond);
+        const int64_t delay_ns = CheckCompute(id, pid) ? idle_delay_ns : 0;
+        if (Compute* checked = FindCompute(id)) checked->next_check_ns = io::GetMonotonicNs() + delay_ns;
+      });
+    }
+  }
+}
+
+Agent::Compute* Agent::FindRunningCompute(control::DatabaseId id, int pid) {
+  Compute* const compute = FindCompute(id);
+  return compute != nullptr && compute->process->GetPid() == pid ? compute : nullptr;
+}
+
+bool Agent::CheckCompute(control::DatabaseId id, int pid) {
+  struct Probe {
+    io::Event finished;
+    std::optional<control::ComputeDescription> description;
+  };
+  Compute* compute = FindRunningCompute(id, pid);
+  if (compute == nullptr) return false;
+  const auto probe = std::make_shared<Probe>();
+  const std::shared_ptr<rpc::Channel> channel = compute->channel;
+  if (channel != nullptr) {
+    SendStorageShare(*compute);
+    channel->StartCall(control::DescribeCompute::kType, Encode(control::DescribeCompute{id}),
+                       2 * kRunnableHangTimeoutNs, [probe](absl::StatusOr<std::string_view> reply) {
+                         if (reply.ok()) probe->description = Decode<control::ComputeDescription>(*reply);
+                         probe->finished.Set();
+                       });
+  }
+  const auto is_silent = [&] {
+    compute = FindRunningCompute(id, pid);
+    return compute != nullptr && compute->channel == channel && !probe->finished.IsSet();
+  };
+  // Counting ticks leaves out the time for which the agent itself, or its whole machine, was paused.
+  for (int64_t silence_ns = 0; is_silent(); silence_ns += kTickNs) {
+    if (silence_ns >= kRunnableHangTimeoutNs ||
+        (silence_ns >= kHangTimeoutNs && channel != nullptr && !compute->process->IsRunnable())) {
+      // A restart closes every session, so it waits until a successor could serve.
+      const bool can_open = storage_.CanOpenVolume(compute->config.assignment);
+      if (!is_silent()) break;
+      compute->is_restart_blocked = !can_open;
+      if (can_open) KillHungCompute(*compute, "it does not answer");
+    }
+    probe->finished.WaitUntil(io::GetMonotonicNs() + kTickNs);
+  }
+  if (compute == nullptr || !probe->description) return false;
+  compute->is_restart_blocked = false;
+  if (probe->description->worker_stall_ns >= kWorkerHangTimeoutNs)
+    KillHungCompute(*compute, "a worker hangs");
+  const control::ComputeStatus& status = probe->description->status;
+  const int64_t access_count = status.page_hits + status.page_misses;
+  return std::exchange(compute->page_access_count, access_count) == access_count && status.units == 1;
+}
+
+void Agent::KillHungCompute(Compute& compute, std::string_view reason) {
+  if (compute.kill_time_ns || IsMutationEnabled("keep_hung_compute")) return;
+  CountRarePath("agent.hung_compute_killed");
+  LogWarning("restarting the compute of database {}: {}", compute.config.assignment.database_name, reason);
+  compute.kill_time_ns = io::GetMonotonicNs();
+  compute.process->Restart();
+  ++hung_compute_count_;
+}
+
+void Agent::SendStorageShare(const Compute& compute) const {
+  if (const auto limit_bytes = storage_.GetShareBytes(compute.config.assignment.members))
+    compute.channel->Send(control::StorageShare{*limit_bytes});
+}
+
+std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
+  const auto make_fault = [&](Kind kind, std::string message) {
+    const control::Assignment& assignment = compute.config.assignment;
+    return control::ComputeFault{assignment.database_id, assignment.generation, kind, std::move(message)};
+  };
+  if (compute.start_attempt_count > kMaxStartAttemptCount) {
+    return make_fault(Kind::kCannotRun, "its compute cannot start: " +
+                                            (compute.start_error.empty() ? compute.process->GetLastFailure()
+                                                                         : compute.start_error));
+  }
+  if (compute.kill_time_ns && io::GetMonotonicNs() - *compute.kill_time_ns > kExitTimeoutNs)
+    return make_fault(Kind::kCannotRun, "its compute hangs, and has not exited after SIGKILL");
+  const bool is_opening_stalled =
+      !compute.report.waiting_for.empty() && io::GetMonotonicNs() - compute.start_time_ns > kOpeningTimeoutNs;
+  if (compute.report.lacks_quorum || compute.is_restart_blocked || is_opening_stalled)
+    return make_fault(Kind::kNoQuorum, "its compute has no write quorum");
+  return std::nullopt;
+}
+
+std::vector<control::ComputeFault> Agent::ListFaults() const {
+  std::vector<control::ComputeFault> faults;
+  for (const auto& [id, compute] : computes_) {
+    if (auto fault = FindFault(compute)) faults.push_back(*std::move(fault));
+  }
+  // A compute that runs is left alone, even if its latest assignment is not on the disk yet.
+  for (const auto& [id, pending] : pending_updates_) {
+    if (pending.assignment && !pending.error.empty() && !computes_.contains(id))
+      faults.push_back({id, pending.assignment->generation, Kind::kCannotRun, pending.error});
+  }
+  return faults;
+}
+
+std::string Agent::DescribeWait(control::DatabaseId id) {
+  if (const Compute* compute = FindCompute(id)) {
+    if (!compute->report.waiting_for.empty()) return compute->report.waiting_for;
+    if (const auto fault = FindFault(*compute)) return fault->message;
+  } else if (const auto pending = pending_updates_.find(id);
+             pending != pending_updates_.end() && !pending->second.error.empty()) {
+    return pending->second.error;
+  }
+  return "its compute is starting";
+}
+
+}  // namespace tusker::agent

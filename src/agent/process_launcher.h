@@ -1,0 +1,42 @@
+#pragma once
+
+#include "control/state_file.h"
+#include "io/blocking.h"
+#include "service/process.h"
+
+namespace tusker::agent {
+
+// How an agent reaches the processes of its host. The simulator substitutes it.
+class ProcessLauncher {
+ public:
+  virtual ~ProcessLauncher() = default;
+
+  // Parks. Returns the pid.
+  virtual absl::StatusOr<int> Spawn(const std::vector<std::string>& arguments,
+                                    const std::string& log_path) = 0;
+  // Returns 0 if no process holds the file lock.
+  virtual int FindLockHolder(const std::string& path) = 0;
+  virtual std::unique_ptr<service::ProcessHandle> Watch(int pid,
+                                                        service::ProcessHandle::ExitHandler on_exit) = 0;
+};
+
+class SystemProcessLauncher final : public ProcessLauncher {
+ public:
+  explicit SystemProcessLauncher(io::SystemLoop& loop) : loop_(loop) {}
+
+  absl::StatusOr<int> Spawn(const std::vector<std::string>& arguments, const std::string& log_path) override {
+    absl::StatusOr<int> pid;
+    io::RunBlocking([&] { pid = service::SpawnProcess(arguments, log_path); });
+    return pid;
+  }
+  int FindLockHolder(const std::string& path) override { return control::FindLockHolder(path); }
+  std::unique_ptr<service::ProcessHandle> Watch(int pid,
+                                                service::ProcessHandle::ExitHandler on_exit) override {
+    return service::WatchProcess(loop_, pid, std::move(on_exit));
+  }
+
+ private:
+  io::SystemLoop& loop_;
+};
+
+}  // namespace tusker::agent

@@ -1,0 +1,62 @@
+#include "compute/prewarm_script.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+#include "sql/session/database.h"
+#include "sql/session/local_session.h"
+
+namespace tusker::compute {
+namespace {
+
+namespace ast = sql::ast;
+
+sql::LocalSession OpenSession(sql::Database& database, const std::string& user_name) {
+  return sql::LocalSession(database, user_name,
+                           {{"application_name", "prewarm"}, {"default_transaction_read_only", "on"}});
+}
+
+bool IsReadOnly(const ast::Query& query) {
+  return query.target == nullptr && query.locking.empty() &&
+         std::ranges::all_of(query.ctes, [](const ast::Cte& cte) { return IsReadOnly(*cte.query); });
+}
+
+void CheckStatement(sql::LocalSession& session, const ast::Statement& statement) {
+  const bool is_read = statement.kind == ast::StatementKind::kExecute ||
+                       (statement.kind == ast::StatementKind::kQuery &&
+                        IsReadOnly(*static_cast<const ast::QueryStatement&>(statement).query));
+  // The others run, because later statements can depend on SET or PREPARE, and so that a write gets its
+  // error.
+  session.RunAndDiscard(fmt::format("{}{}", is_read ? "EXPLAIN " : "", statement.text));
+}
+
+}  // namespace
+
+void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script) {
+  OpenSession(database, user_name).RunAndDiscard(script);
+}
+
+absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user_name,
+                                const std::string& script) {
+  std::optional<size_t> statement_offset;
+  try {
+    memory::Arena arena(database.GetAccountant(), memory::Consumer::kParser);
+    sql::LocalSession session = OpenSession(database, user_name);
+    session.RunAndDiscard("SET statement_timeout = '2s'");
+    for (const ast::Statement* statement : sql::ParseStatements(script, arena, &database.GetAccountant())) {
+      statement_offset = script.find_first_not_of(" \t\r\n", statement->text.data() - script.data());
+      CheckStatement(session, *statement);
+    }
+  } catch (const Error& error) {
+    // A statement that is slow, or waits for a lock, is not wrong.
+    if (error.sqlstate == sqlstate::kQueryCanceled) return absl::OkStatus();
+    const std::string_view preceding_text =
+        std::string_view(script).substr(0, statement_offset.value_or(std::max(error.query_offset, 0)));
+    return absl::InvalidArgumentError(fmt::format("line {} of the prewarm statements: {}",
+                                                  1 + std::ranges::count(preceding_text, '\n'),
+                                                  error.message));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,87 @@
+#include "controller/host_chooser.h"
+
+#include <fmt/core.h>
+
+#include "controller/placement.h"
+
+namespace tusker::controller {
+namespace {
+
+constexpr int64_t kAvoidanceNs = 60 * kSecond;
+
+}  // namespace
+
+bool HostChooser::CanTakeDatabases(const NodeRecord& node) const {
+  return node.role == control::NodeRole::kAgent && !node.is_draining && nodes_.IsUp(node.name) &&
+         !nodes_.IsUnreachable(node.name);
+}
+
+void HostChooser::AvoidHost(const std::string& host) {
+  avoidance_ends_ns_[host] = clock_.GetMonotonicNs() + kAvoidanceNs;
+}
+
+bool HostChooser::IsAvoided(const std::string& host) const {
+  const auto entry = avoidance_ends_ns_.find(host);
+  return entry != avoidance_ends_ns_.end() && clock_.GetMonotonicNs() < entry->second;
+}
+
+std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::DatabaseId excluded_id) const {
+  std::map<std::string, HostLoad> loads;
+  for (const auto& [host, units] : pending_units_) loads[host].units = units;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state > DatabaseState::kReady || id == excluded_id) continue;
+    HostLoad& load = loads[record.host];
+    load.units += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
+    ++load.database_count;
+    if (record.assignment.min_units > 1 || !record.assignment.schedules.empty())
+      load.reserving_assignments.push_back(&record.assignment);
+  }
+  return loads;
+}
+
+absl::Status HostChooser::CheckHostHasRoom(const std::string& host,
+                                           const control::Assignment& assignment) const {
+  return CheckRoom(host, SumLoads(assignment.database_id)[host], assignment);
+}
+
+absl::Status HostChooser::CheckRoom(const std::string& host, HostLoad load,
+                                    const control::Assignment& assignment) const {
+  std::vector<const control::Assignment*>& assignments = load.reserving_assignments;
+  assignments.push_back(&assignment);
+  const NodeRecord* const node = store_.FindNode(host);
+  const int budget_units = node != nullptr ? node->budget_units : 0;
+  if (const int peak_units = GetPeakReservedUnits(assignments, clock_.GetWallTimeUs());
+      peak_units > budget_units) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "minimum sizes and schedules would need {} units of host {} at once, and its budget is {}",
+        peak_units, host, budget_units));
+  }
+  const int64_t budget_bytes = nodes_.GetLastHeartbeat(host).budget_bytes;  // Zero if it is not known.
+  const int64_t peak_bytes = GetPeakScheduledBytes(assignments, clock_.GetWallTimeUs()) +
+                             (load.database_count + 1) * control::kInitialMemoryBytes;
+  if (budget_bytes == 0 || peak_bytes <= budget_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "idle databases and schedules would need {} MiB of host {} at once, and its budget is {} MiB",
+      peak_bytes / kMiB, host, budget_bytes / kMiB));
+}
+
+absl::StatusOr<std::string> HostChooser::ChooseHost(
+    const control::Assignment& assignment, absl::FunctionRef<bool(const std::string&)> is_allowed) const {
+  std::map<std::string, HostLoad> loads = SumLoads(assignment.database_id);
+  std::vector<std::tuple<bool, double, std::string>> ranks;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (!CanTakeDatabases(node) || !is_allowed(name)) continue;
+    ranks.emplace_back(IsAvoided(name),
+                       static_cast<double>(loads[name].units) / std::max(node.budget_units, 1), name);
+  }
+  if (ranks.empty()) return absl::UnavailableError("no compute host is up");
+  std::sort(ranks.begin(), ranks.end());
+  for (const auto& [is_avoided, utilization, name] : ranks) {
+    if (is_avoided != std::get<bool>(ranks[0])) break;
+    if (CheckRoom(name, std::move(loads[name]), assignment).ok()) return name;
+  }
+  // Without room anywhere the database still runs, and shows its growth as delayed.
+  return std::get<std::string>(ranks[0]);
+}
+
+}  // namespace tusker::controller

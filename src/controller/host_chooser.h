@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "controller/node_registry.h"
+
+namespace tusker::controller {
+
+// Chooses compute hosts. No function parks, and each makes at most one pass over the databases.
+class HostChooser {
+ public:
+  HostChooser(io::Clock& clock, StateStore& store, NodeRegistry& nodes)
+      : clock_(clock), store_(store), nodes_(nodes) {}
+
+  // It is up, reachable and not draining.
+  bool CanTakeDatabases(const NodeRecord& node) const;
+  // Of the hosts that can take databases and that `is_allowed` accepts, it prefers those without a recent
+  // fault, then those with room for the assignment's reservations, and then the least loaded.
+  absl::StatusOr<std::string> ChooseHost(
+      const control::Assignment& assignment,
+      absl::FunctionRef<bool(const std::string&)> is_allowed = [](const std::string&) { return true; }) const;
+  absl::Status CheckHostHasRoom(const std::string& host, const control::Assignment& assignment) const;
+
+  // A host that has lost its databases to a fault is the least loaded, and reports no fault any more.
+  void AvoidHost(const std::string& host);
+  // Counts placements that are not stored yet, so that concurrent ones spread out.
+  void AddPendingLoad(const std::string& host, int units) { pending_units_[host] += units; }
+
+ private:
+  struct HostLoad {
+    int64_t units = 0;
+    int64_t database_count = 0;
+    std::vector<const control::Assignment*> reserving_assignments;
+  };
+
+  std::map<std::string, HostLoad> SumLoads(control::DatabaseId excluded_id) const;
+  absl::Status CheckRoom(const std::string& host, HostLoad load, const control::Assignment& assignment) const;
+  bool IsAvoided(const std::string& host) const;
+
+  io::Clock& clock_;
+  StateStore& store_;
+  NodeRegistry& nodes_;
+  std::map<std::string, int> pending_units_;
+  std::map<std::string, int64_t> avoidance_ends_ns_;
+};
+
+}  // namespace tusker::controller

@@ -1,0 +1,117 @@
+#include "controller/mover.h"
+
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "common/status.h"
+#include "io/fiber.h"
+
+namespace tusker::controller {
+namespace {
+
+constexpr int64_t kPrepareTimeoutNs = 5 * kSecond;
+constexpr int64_t kHandoverTimeoutNs = 10 * kSecond;
+constexpr int64_t kServingTimeoutNs = 5 * kSecond;
+constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
+
+absl::Status MakeDestinationError(const std::string& host, const absl::Status& cause) {
+  return absl::FailedPreconditionError(
+      fmt::format("host {} cannot run the database: {}", host, GetStatusMessage(cause)));
+}
+
+}  // namespace
+
+absl::Status Mover::PrepareHost(const std::string& host, const control::Assignment& assignment) {
+  if (!nodes_.CanReconcile(host)) return absl::OkStatus();
+  hosts_.AddPendingLoad(host, 1);
+  const auto reply = nodes_.CallAgent(host, control::PrepareCompute{assignment}, kPrepareTimeoutNs);
+  hosts_.AddPendingLoad(host, -1);
+  if (reply.ok()) return absl::OkStatus();
+  CountRarePath("controller.destination_refused");
+  hosts_.AvoidHost(host);
+  return MakeDestinationError(host, reply.status());
+}
+
+absl::Status Mover::CheckDestination(const DatabaseRecord& record, const std::string& host) {
+  const NodeRecord* const destination = store_.FindNode(host);
+  if (destination == nullptr || destination->role != control::NodeRole::kAgent)
+    return absl::NotFoundError(fmt::format("host \"{}\" does not exist", host));
+  if (!hosts_.CanTakeDatabases(*destination) || !nodes_.IsUp(record.host)) {
+    return absl::FailedPreconditionError(
+        fmt::format("hosts {} and {} must be up, and the latter not draining", record.host, host));
+  }
+  TUSKER_RETURN_IF_ERROR(hosts_.CheckHostHasRoom(host, record.assignment));
+  return PrepareHost(host, record.assignment);
+}
+
+absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover) {
+  const control::DatabaseId id = record.assignment.database_id;
+  if (!store_.IsAudited(id)) return MakeUnauditedError();
+  TUSKER_ASSIGN_OR_RETURN(handover,
+                          nodes_.CallAgent(record.host, control::HandOverSessions{id}, kHandoverTimeoutNs));
+  handover.exited_generation = std::exchange(record.assignment.generation, fleet_.MakeGeneration(record));
+  return absl::OkStatus();
+}
+
+absl::Status Mover::MoveDatabase(const std::string& name, const std::string& host) {
+  const auto lock = fleet_.LockName(name);
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  TUSKER_ASSIGN_OR_RETURN(const std::string new_host, host.empty() ? hosts_.ChooseHost(current.assignment)
+                                                                   : absl::StatusOr<std::string>(host));
+  if (new_host == current.host) return absl::OkStatus();
+  TUSKER_RETURN_IF_ERROR(CheckDestination(current, new_host));
+
+  const control::DatabaseId id = current.assignment.database_id;
+  absl::Status refusal;
+  Fleet::Update update{.agent_refusal = &refusal};
+  TUSKER_RETURN_IF_ERROR(fleet_.UpdateLocked(id, update, [&](DatabaseRecord& record) {
+    TUSKER_RETURN_IF_ERROR(HandOver(record, update.handover));
+    LogInfo("database {} moves from {} to {}", name, std::exchange(record.host, new_host), new_host);
+    return absl::OkStatus();
+  }));
+  if (refusal.ok()) return absl::OkStatus();
+
+  // The destination has failed since it was prepared. The sessions still wait at the gateways.
+  LogWarning("database {} returns to {}: {}", name, current.host, GetStatusMessage(refusal));
+  hosts_.AvoidHost(new_host);
+  update.agent_refusal = nullptr;
+  update.handover.exited_generation = 0;
+  TUSKER_RETURN_IF_ERROR(fleet_.UpdateLocked(id, update, [&](DatabaseRecord& record) {
+    record.host = current.host;
+    record.assignment.generation = fleet_.MakeGeneration(record);
+    return absl::OkStatus();
+  }));
+  return MakeDestinationError(new_host, refusal);
+}
+
+// A compute knows its database's name from its start, so the sessions move to a new one on the same host.
+absl::Status Mover::RenameDatabase(const std::string& name, const std::string& new_name,
+                                   const Receipt& receipt) {
+  TUSKER_RETURN_IF_ERROR(ValidateDatabaseName(new_name));
+  if (name == new_name) return absl::InvalidArgumentError("the new name is the current one");
+  // In one order, so that two renames cannot deadlock.
+  const auto first_lock = fleet_.LockName(std::min(name, new_name));
+  const auto second_lock = fleet_.LockName(std::max(name, new_name));
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  if (store_.FindLiveDatabase(new_name) != nullptr)
+    return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", new_name));
+  Fleet::Update update{receipt};
+  return fleet_.UpdateLocked(current.assignment.database_id, update, [&](DatabaseRecord& record) {
+    TUSKER_RETURN_IF_ERROR(HandOver(record, update.handover));
+    LogInfo("database {} is renamed to {}", name, new_name);
+    record.assignment.database_name = new_name;
+    return absl::OkStatus();
+  });
+}
+
+absl::Status Mover::WaitUntilServing(const std::string& name, const std::string& host) {
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + kServingTimeoutNs;; io::SleepFor(kPollIntervalNs)) {
+    TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
+    if (record.host != host)
+      return MakeDestinationError(host, absl::AbortedError("it has failed over to " + record.host));
+    const std::string waiting_for = fleet_.DescribeCompute(record, false).waiting_for;
+    if (waiting_for.empty()) return absl::OkStatus();
+    if (io::GetMonotonicNs() >= deadline_ns) return absl::AbortedError(waiting_for);
+  }
+}
+
+}  // namespace tusker::controller

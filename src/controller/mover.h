@@ -1,0 +1,34 @@
+#pragma once
+
+#include "controller/fleet.h"
+
+namespace tusker::controller {
+
+// Replaces a database's compute while its sessions stay open. Each function parks. The first two fail with
+// kAborted, having changed nothing, while the sessions cannot be handed over.
+class Mover {
+ public:
+  Mover(StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Fleet& fleet)
+      : store_(store), nodes_(nodes), hosts_(hosts), fleet_(fleet) {}
+
+  // To `host` or, if that is empty, the best one.
+  absl::Status MoveDatabase(const std::string& name, const std::string& host);
+  absl::Status RenameDatabase(const std::string& name, const std::string& new_name, const Receipt& receipt);
+  // Fails with kAborted if the compute is still starting after a few seconds, and with kFailedPrecondition if
+  // the database has failed over to another host.
+  absl::Status WaitUntilServing(const std::string& name, const std::string& host);
+  // Has `host` show that it could run the database.
+  absl::Status PrepareHost(const std::string& host, const control::Assignment& assignment);
+
+ private:
+  // Ends the record's compute, and gives the record the generation of its successor.
+  absl::Status HandOver(DatabaseRecord& record, control::Handover& handover);
+  absl::Status CheckDestination(const DatabaseRecord& record, const std::string& host);
+
+  StateStore& store_;
+  NodeRegistry& nodes_;
+  HostChooser& hosts_;
+  Fleet& fleet_;
+};
+
+}  // namespace tusker::controller

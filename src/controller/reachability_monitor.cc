@@ -1,0 +1,72 @@
+#include "controller/reachability_monitor.h"
+
+#include "io/fiber.h"
+
+namespace tusker::controller {
+namespace {
+
+constexpr int64_t kPingIntervalNs = 200 * kMillisecond;
+constexpr int64_t kMinSilenceNs = kSecond;
+constexpr int64_t kUpdateIntervalNs = kSecond;
+
+}  // namespace
+
+void ReachabilityMonitor::Start() {
+  environment_.loop.SpawnFiber([this] {
+    for (;; io::SleepFor(kUpdateIntervalNs)) UpdatePeers();
+  });
+  environment_.loop.SpawnFiber([this] {
+    for (;; io::SleepFor(kPingIntervalNs)) {
+      // Before the answers are collected, so that a pause of this process counts as isolation too.
+      if (IsIsolated()) isolation_end_ns_ = io::GetMonotonicNs();
+      for (auto& [name, peer] : peers_) PingPeer(peer);
+    }
+  });
+}
+
+void ReachabilityMonitor::UpdatePeers() {
+  const absl::StatusOr<std::vector<NodeRecord>> nodes = store_.ReadNodes();
+  if (!nodes.ok()) return;
+  std::map<std::string, Peer> previous_peers = std::exchange(peers_, {});
+  for (const NodeRecord& node : *nodes) {
+    if (node.role == control::NodeRole::kGateway || node.address.empty()) continue;
+    Peer& previous = previous_peers[node.name];
+    peers_[node.name] = previous.address == node.address
+                            ? std::move(previous)
+                            : Peer{.address = node.address, .answer_time_ns = io::GetMonotonicNs()};
+  }
+}
+
+void ReachabilityMonitor::PingPeer(Peer& peer) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (peer.channel != nullptr && peer.channel->IsReady() && !peer.channel->HasUnansweredPing()) {
+    peer.answer_time_ns = now_ns;
+    peer.channel->SendPing();
+  } else if (peer.channel == nullptr || peer.channel->IsClosed() ||
+             now_ns - std::max(peer.connect_time_ns, peer.answer_time_ns) > control::kHeartbeatTimeoutNs) {
+    peer.connect_time_ns = now_ns;
+    peer.channel = rpc::Channel::Connect(environment_, peer.address, cluster_key_, {});
+  }
+}
+
+bool ReachabilityMonitor::IsIsolated() const {
+  const auto is_silent = [this](const auto& entry) { return GetSilenceNs(entry.first) >= kMinSilenceNs; };
+  return 2 * std::count_if(peers_.begin(), peers_.end(), is_silent) >= std::ssize(peers_);
+}
+
+int64_t ReachabilityMonitor::GetSilenceNs(const std::string& name) const {
+  const auto entry = peers_.find(name);
+  return entry == peers_.end() ? 0 : io::GetMonotonicNs() - entry->second.answer_time_ns;
+}
+
+std::map<std::string, int64_t> ReachabilityMonitor::ListSilentNodes() const {
+  std::map<std::string, int64_t> start_times_ns;
+  if (IsIsolated()) return start_times_ns;
+  for (const auto& [name, peer] : peers_) {
+    const int64_t start_ns = std::max(peer.answer_time_ns, isolation_end_ns_);
+    if (io::GetMonotonicNs() - start_ns >= kMinSilenceNs) start_times_ns[name] = start_ns;
+  }
+  return start_times_ns;
+}
+
+}  // namespace tusker::controller

@@ -1,0 +1,1 @@
+tusker_library(fleet_simulation DEPENDS simulation agent controller gateway PROGRAM simulate_fleet)

@@ -1,0 +1,163 @@
+#include "tests/fleet_simulation/fleet_scenarios.h"
+
+#include "tests/fleet_simulation/simulated_fleet.h"
+#include "tests/simulation/report.h"
+
+namespace tusker::simulation {
+namespace {
+
+using nlohmann::json;
+
+// What docs/operations.md promises. Simulated processes take no time, so this bounds the timeouts' sum.
+constexpr int64_t kRecoveryTimeoutNs = 5 * kSecond;
+constexpr int64_t kLongFaultNs = 15 * kSecond;
+
+json MoveDatabase(SimulatedFleet& fleet, size_t zone) {
+  return fleet.RunApiCall("POST", "/v1/databases/a/move", {{"host", fleet.GetAgent(zone).GetName()}});
+}
+
+// One database, in the leading controller's zone, with a client in another.
+struct OneDatabase {
+  explicit OneDatabase(uint64_t seed) : fleet(SimulatedFleet::Start(seed)) {
+    fleet.CreateDatabaseWithClient("a", other_zone);
+    while (fleet.FindDatabaseZone("a") != zone) MoveDatabase(fleet, zone);
+    fleet.RunFor(fleet.GetGenerator().DrawUniform(6 * kSecond, 7 * kSecond));
+  }
+
+  void RequireFirstSessionCommits() const {
+    fleet.RequireCommits(kRecoveryTimeoutNs);
+    if (fleet.CountSessions() != 1) ReportViolation("the session was closed");
+  }
+
+  SimulatedFleet& fleet;
+  const size_t zone = fleet.FindLeaderZone();
+  const size_t other_zone = (zone + 1) % SimulatedFleet::kZoneCount;
+  Machine& host = fleet.GetAgent(zone);
+};
+
+void HangCompute(uint64_t seed) {
+  const OneDatabase setup(seed);
+  setup.host.ListComputes().at(0)->SetPaused(true);
+  setup.fleet.RequireCommits(kRecoveryTimeoutNs);
+}
+
+void CutHostFromStorage(uint64_t seed) {
+  const OneDatabase setup(seed);
+  std::vector<HostId> sources = {setup.host.GetHost()};
+  std::vector<HostId> targets = setup.fleet.ListStorageHosts();
+  if (setup.fleet.GetGenerator().DrawOneIn(2)) targets.resize(3);
+  if (setup.fleet.GetGenerator().DrawOneIn(2)) sources.swap(targets);
+  setup.fleet.SetBlocked(sources, targets, true);
+  setup.fleet.RequireCommits(kRecoveryTimeoutNs);
+}
+
+void CutOffLeadersZone(uint64_t seed) {
+  const OneDatabase setup(seed);
+  setup.fleet.SetZoneCutOff(setup.zone, true);
+  setup.fleet.GetEtcd().StartElection();
+  setup.fleet.RequireCommits(kRecoveryTimeoutNs);
+}
+
+void LoseQuorumForEveryHost(uint64_t seed) {
+  const OneDatabase setup(seed);
+  const auto set_paused = [&](bool is_paused) {
+    for (const char name : {'A', 'C', 'E'})
+      setup.fleet.GetCluster().GetNode(name).process->SetPaused(is_paused);
+  };
+  for (int round = 0; round < 4; ++round) {
+    set_paused(true);
+    setup.fleet.RunFor(setup.fleet.GetGenerator().DrawLogarithmic(200 * kMillisecond, kLongFaultNs));
+    set_paused(false);
+    setup.RequireFirstSessionCommits();
+  }
+}
+
+void MoveToFullDisk(uint64_t seed) {
+  const OneDatabase setup(seed);
+  setup.fleet.GetAgent(setup.other_zone).GetDisk().SetFull(true);
+  if (!MoveDatabase(setup.fleet, setup.other_zone).contains("error")) ReportViolation("the move succeeded");
+  setup.RequireFirstSessionCommits();
+}
+
+void FillDestinationDuringMove(uint64_t seed) {
+  const OneDatabase setup(seed);
+  SimulatedFleet& fleet = setup.fleet;
+  Machine& destination = fleet.GetAgent(setup.other_zone);
+  json reply;
+  fleet.GetOperator().SpawnFiber([&] {
+    reply = fleet.CallApi("POST", "/v1/databases/a/move", {{"host", destination.GetName()}});
+  });
+  fleet.RunUntil([&] { return setup.host.ListComputes().empty(); }, kLongFaultNs);
+  destination.GetDisk().SetFull(true);
+  if (!fleet.RunUntil([&] { return reply.contains("error"); }, kLongFaultNs))
+    ReportViolation("the move did not fail");
+  setup.RequireFirstSessionCommits();
+}
+
+void FillEveryHostsDisk(uint64_t seed) {
+  SimulatedFleet& fleet = SimulatedFleet::Start(seed);
+  // With no other host, only the agent's own retries can help.
+  for (const size_t zone : {1, 2}) fleet.GetAgent(zone).CrashService();
+  fleet.GetAgent(0).GetDisk().SetFull(true);
+  fleet.RunFor(kSecond);
+  fleet.AddClient(fleet.RunApiCall("POST", "/v1/databases", {{"name", "a"}}).at("url"), 0);
+  fleet.RunFor(kLongFaultNs);
+  fleet.GetAgent(0).GetDisk().SetFull(false);
+  fleet.RequireCommits(kRecoveryTimeoutNs);
+}
+
+void RepeatPurge(uint64_t seed) {
+  SimulatedFleet& fleet = SimulatedFleet::Start(seed);
+  fleet.RunApiCall("POST", "/v1/databases", {{"name", "a"}});
+  fleet.RunApiCall("DELETE", "/v1/databases/a");
+  // CallApi loses some of the replies.
+  for (int round = 0; round < 50; ++round) {
+    fleet.RunApiCall("POST", "/v1/databases", {{"name", "a"}});
+    fleet.RunApiCall("DELETE", "/v1/databases/a?purge=true");
+  }
+  if (fleet.RunApiCall("POST", "/v1/databases/a/undrop").contains("error"))
+    ReportViolation("a repeated purge destroyed the dropped database too");
+}
+
+void ChangeMembersWithoutEtcd(uint64_t seed) {
+  const OneDatabase setup(seed);
+  Cluster& cluster = setup.fleet.GetCluster();
+  const storage::VolumeId id =
+      std::stoull(setup.fleet.RunApiCall("GET", "/v1/databases/a").at("id").get<std::string>(), nullptr, 16);
+  cluster.AddNode("zone-0");
+  const auto wait_for_members = [&](std::string_view names) {
+    const auto has_members = [&] {
+      const auto status = Cluster::GetStatus(cluster.GetNode('B'), id);
+      return status && status->is_membership_committed &&
+             std::ranges::is_permutation(status->members, cluster.GetMembers(names));
+    };
+    if (!setup.fleet.RunUntil(has_members, 2 * kLongFaultNs))
+      ReportViolation("the members are not {}", names);
+  };
+  // As the delayed request of a deposed leader would.
+  cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+    channels
+        .Call(cluster.GetNode('B').member.address,
+              storage::ChangeMembersRequest{id, cluster.GetMembers("GBCDEF")}, kSecond)
+        .IgnoreError();
+  });
+  wait_for_members("GBCDEF");
+  wait_for_members("ABCDEF");
+  setup.RequireFirstSessionCommits();
+}
+
+}  // namespace
+
+std::vector<Scenario> ListFleetScenarios() {
+  return {{"hung_compute", "keep_hung_compute", HangCompute},
+          {"host_without_storage", "", CutHostFromStorage},
+          {"leaders_zone_cut_off", "", CutOffLeadersZone},
+          {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},
+          {"move_to_full_disk", "", MoveToFullDisk},
+          {"disk_fills_during_move", "", FillDestinationDuringMove},
+          {"only_host_is_full", "forget_failed_assignment", FillEveryHostsDisk},
+          {"repeated_purge", "ignore_idempotency_key", RepeatPurge},
+          {"log_disagrees_with_etcd", "", ChangeMembersWithoutEtcd}};
+}
+
+}  // namespace tusker::simulation

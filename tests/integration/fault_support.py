@@ -1,0 +1,79 @@
+"""Faults of one node's resolver, network paths and disk."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+
+class FaultShim:
+    """See fault_shim.c."""
+
+    def __init__(self, directory):
+        self._directory = directory
+        source = Path(__file__).with_name("fault_shim.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", directory / "shim.so", source], check=True)
+
+    def set_fault(self, name, value):
+        (self._directory / "new").write_text(str(value))
+        (self._directory / "new").rename(self._directory / name)
+
+    def get_environment(self):
+        return os.environ | {
+            "LD_PRELOAD": str(self._directory / "shim.so"),
+            "TUSKER_SHIM_DIR": str(self._directory),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
+        }
+
+    def restart_node(self, cluster, name):
+        """An agent's computes inherit the shim."""
+        cluster.run("node", "stop", name)
+        subprocess.run(cluster.make_command("node", "start", name), env=self.get_environment(), check=True)
+
+
+class Proxy:
+    """Forwards a loopback port. It holds all bytes while `is_open` is clear."""
+
+    def __init__(self, address):
+        self.target_port = int(address.rpartition(":")[2])
+        self.is_open = threading.Event()
+        self.is_open.set()
+        self.on_lost_reply = None  # If set, the next reply is dropped with its connection, and it is called.
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.port = self._listener.getsockname()[1]
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.is_open.set()
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self._serve, args=self._listener.accept()[:1], daemon=True).start()
+
+    def _serve(self, client):
+        with client, contextlib.suppress(OSError):
+            with socket.create_connection(("127.0.0.1", self.target_port)) as server:
+                replies = threading.Thread(target=self._copy_bytes, args=(server, client, True), daemon=True)
+                replies.start()
+                self._copy_bytes(client, server, False)
+                replies.join()
+
+    def _copy_bytes(self, source, destination, is_reply):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                self.is_open.wait()
+                if is_reply and (callback := self.on_lost_reply):
+                    self.on_lost_reply = None
+                    callback()
+                    break
+                destination.sendall(data)
+        with contextlib.suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)
