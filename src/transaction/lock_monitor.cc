@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <vector>
 
 #include "common/fault_injection.h"
@@ -13,12 +14,39 @@
 namespace tusker::transaction {
 namespace {
 
+using BucketSet = std::bitset<LockTable::kBucketCount>;
+
+// A deadlock is also a cycle of buckets, with an edge from each awaited lock to the locks that its holders await.
+// Returns the buckets that may lie on one. This visits no queue, so long queues without a cycle cost nothing.
+BucketSet FindCyclicBuckets(LockTable& locks, int64_t& visit_count) {
+  constexpr int64_t kVisitsPerHead = 64;  // Finding one takes cache misses on every lock of its bucket.
+  std::vector<std::pair<uint16_t, uint16_t>> edges;
+  locks.ForEachAwaitedHead([&](const LockHead& head) {
+    visit_count += kVisitsPerHead;
+    for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
+      ++visit_count;
+      if (const auto target = holder->session->GetWaitingBucket()) edges.emplace_back(head.bucket_index, *target);
+    }
+  });
+  while (true) {
+    BucketSet sources;
+    BucketSet targets;
+    for (const auto& [source, target] : edges) sources[source] = targets[target] = true;
+    if (std::erase_if(edges, [&](const auto& edge) { return !targets[edge.first] || !sources[edge.second]; }) == 0)
+      return sources;
+  }
+}
+
 // The graph of waits that began before its construction. Buckets are copied one at a time, so a cycle is real
 // only if all of its waits are still there afterwards: they then lasted through the whole copy.
 class WaitGraph {
  public:
   WaitGraph(LockTable& locks, uint64_t wait_id_limit) : locks_(locks), wait_id_limit_(wait_id_limit) {
-    locks.ForEachAwaitedHead([this](const LockHead& head) { AddHead(head); });
+    const BucketSet buckets = FindCyclicBuckets(locks, visit_count_);
+    if (buckets.none()) return;
+    locks.ForEachAwaitedHead([&](const LockHead& head) {
+      if (buckets[head.bucket_index]) AddHead(head);
+    });
     for (size_t index = 0; index < nodes_.size(); ++index) node_indexes_[nodes_[index].session] = index;
   }
 

@@ -42,6 +42,8 @@ struct LockGrant {
 // owner must pass every granted request to Release.
 class LockTable {
  public:
+  static constexpr size_t kBucketCount = 1024;
+
   explicit LockTable(ShardedReservation& memory);
   ~LockTable();
 
@@ -91,8 +93,6 @@ class LockTable {
   void MoveToFront(LockName name, uint64_t wait_id);
 
  private:
-  static constexpr size_t kBucketCount = 1024;
-
   using Callbacks = absl::InlinedVector<absl::AnyInvocable<void()>, 2>;
 
   struct Stamp {

@@ -1,6 +1,7 @@
 #include "transaction/purge_worker.h"
 
 #include <algorithm>
+#include <limits>
 #include <mutex>
 
 #include "common/fault_injection.h"
@@ -81,13 +82,25 @@ bool PurgeWorker::PrepareToSleep() {
   core_.snapshots.SetWakeLimit(has_backlog ? horizon_.lsn + 1 : 0);
   needs_commit_point_.store(has_backlog);
   if (!has_backlog) return true;
-  const Snapshot horizon = core_.snapshots.Collect().front();
+  const Snapshot horizon = core_.snapshots.FindHorizon();
   return horizon.lsn == horizon_.lsn && horizon.id_limit == horizon_.id_limit;
+}
+
+// Returns what SnapshotRegistry::Collect does, or a cheaper summary with lower LSNs. Thousands of lock waiters
+// have a snapshot each, and only the transaction table's overflow gains from visiting them all.
+std::vector<Snapshot> PurgeWorker::SummarizeSnapshots() {
+  const TransactionId next_id = core_.transactions.GetNextId();
+  if (next_id >= next_collection_id_) {
+    next_collection_id_ = next_id + core_.options.recent_transaction_count / 2;
+    return core_.snapshots.Collect();
+  }
+  const Snapshot horizon = core_.snapshots.FindHorizon();
+  return {horizon, {horizon.lsn, std::numeric_limits<TransactionId>::max()}};
 }
 
 // Returns true only if more can be done at once.
 bool PurgeWorker::RunPass() {
-  const std::vector<Snapshot> snapshots = core_.snapshots.Collect();
+  const std::vector<Snapshot> snapshots = SummarizeSnapshots();
   if (snapshots.front().lsn != horizon_.lsn) core_.retired_trees.Prune(snapshots.front());
   horizon_ = snapshots.front();
   core_.transactions.Prune(snapshots);

@@ -33,6 +33,7 @@ class PurgeWorker final : public volume::VolumeListener {
 
  private:
   // These return true if they changed anything.
+  std::vector<Snapshot> SummarizeSnapshots();
   bool RunPass();
   bool PurgeLog(size_t log_index);
   bool CollectGarbage();
@@ -44,6 +45,7 @@ class PurgeWorker final : public volume::VolumeListener {
   bool PrepareToSleep();
 
   EngineCore& core_;
+  TransactionId next_collection_id_ = 0;
   Snapshot horizon_;
   std::array<UndoCursor, kShardCount> cursors_;
   TransactionId stored_finished_limit_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "transaction/types.h"
 
@@ -40,6 +41,11 @@ class SessionState {
   void ClearInterruption();
 
   bool IsWaitingForLock() const { return waiting_bucket_.load(std::memory_order_relaxed) != kNoBucket; }
+  // The lock table's bucket of the awaited lock.
+  std::optional<uint16_t> GetWaitingBucket() const {
+    const uint16_t bucket_index = waiting_bucket_.load();
+    return bucket_index != kNoBucket ? std::optional(bucket_index) : std::nullopt;
+  }
   bool HasSessionLocks() const { return session_locks_ != nullptr; }
 
  private:

@@ -21,6 +21,7 @@ struct RegisteredSnapshot : Snapshot {
   RegisteredSnapshot* previous = nullptr;
   RegisteredSnapshot* next = nullptr;
   int32_t shard_index = -1;
+  bool is_at_commit_point = false;  // As of when it was taken, so that no later snapshot has a lower LSN.
 };
 
 }  // namespace tusker::transaction

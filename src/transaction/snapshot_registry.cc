@@ -13,28 +13,39 @@ void SnapshotRegistry::Take(RegisteredSnapshot& snapshot, Lsn min_lsn) {
   {
     // Reading under the lock means that Collect either sees this snapshot or has read older values.
     const std::lock_guard lock(shards_[shard_index].lock);
-    snapshot.lsn = std::max(volume_.GetCommitPoint(), min_lsn);
+    const Lsn commit_point = volume_.GetCommitPoint();
+    snapshot.lsn = std::max(commit_point, min_lsn);
+    snapshot.is_at_commit_point = snapshot.lsn == commit_point;
     snapshot.id_limit = transactions_.GetIdCeiling();
-    if (!was_registered) Link(snapshot, shard_index);
+    if (was_registered) Unlink(snapshot);
+    LinkBefore(snapshot, shards_[shard_index].head, shard_index);
   }
   if (was_registered) NotifyRelease(previous_lsn);
 }
 
-void SnapshotRegistry::Copy(RegisteredSnapshot& snapshot, const RegisteredSnapshot& source) {
+void SnapshotRegistry::Copy(RegisteredSnapshot& snapshot, RegisteredSnapshot& source) {
   Release(snapshot);
   // In the source's shard, so that Collect cannot miss both.
   const std::lock_guard lock(shards_[source.shard_index].lock);
   static_cast<Snapshot&>(snapshot) = source;
-  Link(snapshot, source.shard_index);
+  snapshot.is_at_commit_point = source.is_at_commit_point;
+  LinkBefore(snapshot, &source, source.shard_index);
 }
 
-void SnapshotRegistry::Link(RegisteredSnapshot& snapshot, size_t shard_index) {
-  RegisteredSnapshot*& head = shards_[shard_index].head;
+// `position` is null only if the list is empty.
+void SnapshotRegistry::LinkBefore(RegisteredSnapshot& snapshot, RegisteredSnapshot* position, size_t shard_index) {
+  Shard& shard = shards_[shard_index];
   snapshot.shard_index = shard_index;
-  snapshot.previous = nullptr;
-  snapshot.next = head;
-  if (head != nullptr) head->previous = &snapshot;
-  head = &snapshot;
+  snapshot.next = position;
+  snapshot.previous = position != nullptr ? position->previous : nullptr;
+  (snapshot.previous != nullptr ? snapshot.previous->next : shard.head) = &snapshot;
+  (position != nullptr ? position->previous : shard.tail) = &snapshot;
+}
+
+void SnapshotRegistry::Unlink(RegisteredSnapshot& snapshot) {
+  Shard& shard = shards_[snapshot.shard_index];
+  (snapshot.previous != nullptr ? snapshot.previous->next : shard.head) = snapshot.next;
+  (snapshot.next != nullptr ? snapshot.next->previous : shard.tail) = snapshot.previous;
 }
 
 void SnapshotRegistry::Release(RegisteredSnapshot& snapshot) {
@@ -42,8 +53,7 @@ void SnapshotRegistry::Release(RegisteredSnapshot& snapshot) {
   Shard& shard = shards_[snapshot.shard_index];
   {
     const std::lock_guard lock(shard.lock);
-    (snapshot.previous != nullptr ? snapshot.previous->next : shard.head) = snapshot.next;
-    if (snapshot.next != nullptr) snapshot.next->previous = snapshot.previous;
+    Unlink(snapshot);
   }
   snapshot.shard_index = -1;
   NotifyRelease(snapshot.lsn);
@@ -51,6 +61,18 @@ void SnapshotRegistry::Release(RegisteredSnapshot& snapshot) {
 
 void SnapshotRegistry::NotifyRelease(Lsn lsn) {
   if (lsn < wake_limit_lsn_.load()) purge_signal_.Notify();
+}
+
+Snapshot SnapshotRegistry::FindHorizon() {
+  Snapshot horizon{volume_.GetCommitPoint(), transactions_.GetIdCeiling()};
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    for (const RegisteredSnapshot* snapshot = shard.tail; snapshot != nullptr; snapshot = snapshot->previous) {
+      horizon = {std::min(horizon.lsn, snapshot->lsn), std::min(horizon.id_limit, snapshot->id_limit)};
+      if (snapshot->is_at_commit_point) break;
+    }
+  }
+  return horizon;
 }
 
 std::vector<Snapshot> SnapshotRegistry::Collect() {

@@ -13,7 +13,7 @@
 
 namespace tusker::transaction {
 
-// The snapshots in use. Thread-safe. Never parks, and everything but Collect takes constant time.
+// The snapshots in use. Thread-safe. Never parks, and everything but Collect and FindHorizon takes constant time.
 class SnapshotRegistry {
  public:
   SnapshotRegistry(const volume::Volume& volume, const TransactionTable& transactions,
@@ -24,7 +24,7 @@ class SnapshotRegistry {
   // Requires that `min_lsn` has been appended.
   void Take(RegisteredSnapshot& snapshot, Lsn min_lsn);
   // Registers `snapshot` with the value of `source`, which is registered.
-  void Copy(RegisteredSnapshot& snapshot, const RegisteredSnapshot& source);
+  void Copy(RegisteredSnapshot& snapshot, RegisteredSnapshot& source);
   // Does nothing if it is not registered.
   void Release(RegisteredSnapshot& snapshot);
 
@@ -32,6 +32,8 @@ class SnapshotRegistry {
   // the lowest LSN of all present and future snapshots with a higher id_limit. The front is the purge
   // horizon, and the back has the largest possible id_limit.
   std::vector<Snapshot> Collect();
+  // The front of Collect's result. It visits only the oldest snapshots, however many there are.
+  Snapshot FindHorizon();
   // Notifies the purge signal whenever a snapshot below `lsn` is released.
   void SetWakeLimit(Lsn lsn) {
     if (wake_limit_lsn_.load() != lsn) wake_limit_lsn_.store(lsn);
@@ -40,10 +42,12 @@ class SnapshotRegistry {
  private:
   struct alignas(64) Shard {
     SpinLock lock;
-    RegisteredSnapshot* head = nullptr;
+    RegisteredSnapshot* head = nullptr;  // The one that was taken last.
+    RegisteredSnapshot* tail = nullptr;
   };
 
-  void Link(RegisteredSnapshot& snapshot, size_t shard_index);
+  void LinkBefore(RegisteredSnapshot& snapshot, RegisteredSnapshot* position, size_t shard_index);
+  void Unlink(RegisteredSnapshot& snapshot);
   void NotifyRelease(Lsn lsn);
 
   const volume::Volume& volume_;
