@@ -16,8 +16,9 @@ namespace {
 
 using BucketSet = std::bitset<LockTable::kBucketCount>;
 
-// A deadlock is also a cycle of buckets, with an edge from each awaited lock to the locks that its holders await.
-// Returns the buckets that may lie on one. This visits no queue, so long queues without a cycle cost nothing.
+// A deadlock is also a cycle of buckets, with an edge from each awaited lock to the locks that its holders
+// await. Returns the buckets that may lie on one. This visits no queue, so long queues without a cycle cost
+// nothing.
 BucketSet FindCyclicBuckets(LockTable& locks, int64_t& visit_count) {
   constexpr int64_t kVisitsPerHead = 64;  // Finding one takes cache misses on every lock of its bucket.
   std::vector<std::pair<uint16_t, uint16_t>> edges;
@@ -25,14 +26,16 @@ BucketSet FindCyclicBuckets(LockTable& locks, int64_t& visit_count) {
     visit_count += kVisitsPerHead;
     for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
       ++visit_count;
-      if (const auto target = holder->session->GetWaitingBucket()) edges.emplace_back(head.bucket_index, *target);
+      if (const auto target = holder->session->GetWaitingBucket())
+        edges.emplace_back(head.bucket_index, *target);
     }
   });
   while (true) {
     BucketSet sources;
     BucketSet targets;
     for (const auto& [source, target] : edges) sources[source] = targets[target] = true;
-    if (std::erase_if(edges, [&](const auto& edge) { return !targets[edge.first] || !sources[edge.second]; }) == 0)
+    if (std::erase_if(edges,
+                      [&](const auto& edge) { return !targets[edge.first] || !sources[edge.second]; }) == 0)
       return sources;
   }
 }

@@ -86,8 +86,8 @@ bool PurgeWorker::PrepareToSleep() {
   return horizon.lsn == horizon_.lsn && horizon.id_limit == horizon_.id_limit;
 }
 
-// Returns what SnapshotRegistry::Collect does, or a cheaper summary with lower LSNs. Thousands of lock waiters
-// have a snapshot each, and only the transaction table's overflow gains from visiting them all.
+// Returns what SnapshotRegistry::Collect does, or a cheaper summary with lower LSNs. Thousands of lock
+// waiters have a snapshot each, and only the transaction table's overflow gains from visiting them all.
 std::vector<Snapshot> PurgeWorker::SummarizeSnapshots() {
   const TransactionId next_id = core_.transactions.GetNextId();
   if (next_id >= next_collection_id_) {

@@ -33,7 +33,8 @@ void SnapshotRegistry::Copy(RegisteredSnapshot& snapshot, RegisteredSnapshot& so
 }
 
 // `position` is null only if the list is empty.
-void SnapshotRegistry::LinkBefore(RegisteredSnapshot& snapshot, RegisteredSnapshot* position, size_t shard_index) {
+void SnapshotRegistry::LinkBefore(RegisteredSnapshot& snapshot, RegisteredSnapshot* position,
+                                  size_t shard_index) {
   Shard& shard = shards_[shard_index];
   snapshot.shard_index = shard_index;
   snapshot.next = position;
@@ -67,7 +68,8 @@ Snapshot SnapshotRegistry::FindHorizon() {
   Snapshot horizon{volume_.GetCommitPoint(), transactions_.GetIdCeiling()};
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.lock);
-    for (const RegisteredSnapshot* snapshot = shard.tail; snapshot != nullptr; snapshot = snapshot->previous) {
+    for (const RegisteredSnapshot* snapshot = shard.tail; snapshot != nullptr;
+         snapshot = snapshot->previous) {
       horizon = {std::min(horizon.lsn, snapshot->lsn), std::min(horizon.id_limit, snapshot->id_limit)};
       if (snapshot->is_at_commit_point) break;
     }

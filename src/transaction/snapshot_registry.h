@@ -13,7 +13,8 @@
 
 namespace tusker::transaction {
 
-// The snapshots in use. Thread-safe. Never parks, and everything but Collect and FindHorizon takes constant time.
+// The snapshots in use. Thread-safe. Never parks, and everything but Collect and FindHorizon takes constant
+// time.
 class SnapshotRegistry {
  public:
   SnapshotRegistry(const volume::Volume& volume, const TransactionTable& transactions,

@@ -1,6 +1,7 @@
 #include "sql/session/database.h"
 
 #include "sql/session/active_session.h"
+#include "sql/session/check_function.h"
 #include "sql/session/session_tables.h"
 
 namespace tusker::sql {
@@ -25,6 +26,7 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
       timeout_service_(*this, timer_loop) {
   RegisterSessionTables(catalog);
+  RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
 }
 

@@ -28,16 +28,6 @@ size_t CountMatchingKeys(const Index& index, std::span<const int> columns) {
   return other - index.keys.begin();
 }
 
-// Replaces `key` with the leading keys of `index` that are among `columns`, to which `values` is parallel.
-void EncodeKeyPrefix(const Index& index, std::span<const int> columns, KeyValues values, std::string& key) {
-  key.clear();
-  for (const IndexKey& part : index.keys) {
-    const auto column = std::find(columns.begin(), columns.end(), part.column_index);
-    if (column == columns.end()) return;
-    AppendKey(GetRepresentation(part.type_oid), values[column - columns.begin()], GetKeyOrder(part), key);
-  }
-}
-
 // A secondary index must cover the whole foreign key, so that its entries alone identify the children.
 const Index* ChooseChildIndex(const Table& child, const Constraint& constraint) {
   const Index* best = nullptr;
@@ -126,6 +116,15 @@ class SortedKeyProbe {
 };
 
 }  // namespace
+
+void EncodeKeyPrefix(const Index& index, std::span<const int> columns, KeyValues values, std::string& key) {
+  key.clear();
+  for (const IndexKey& part : index.keys) {
+    const auto column = std::find(columns.begin(), columns.end(), part.column_index);
+    if (column == columns.end()) return;
+    AppendKey(GetRepresentation(part.type_oid), values[column - columns.begin()], GetKeyOrder(part), key);
+  }
+}
 
 const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transaction::TableLockMode mode,
                               std::shared_ptr<const CatalogSnapshot>& snapshot) {

@@ -22,6 +22,9 @@ namespace tusker::sql {
 // The values of a foreign key's columns, in the constraint's order. None is NULL.
 using KeyValues = std::span<const Value>;
 
+// Replaces `key` with the leading keys of `index` that are among `columns`, to which `values` is parallel.
+void EncodeKeyPrefix(const Index& index, std::span<const int> columns, KeyValues values, std::string& key);
+
 // Locks a table and returns its current descriptor, which `snapshot` then keeps alive. Null if it was
 // dropped.
 const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transaction::TableLockMode mode,
