@@ -14,7 +14,8 @@
 namespace tusker::bench {
 namespace {
 
-constexpr int kConnectorThreadCount = 2;
+// Across a network, opening a session mostly waits for its 18 round trips.
+constexpr int kConnectorThreadCount = 8;
 constexpr int kMinConnectorCpuCount = 2;
 constexpr int64_t kPollDurationNs = 200 * kMicrosecond;
 constexpr int64_t kOverdueDelayNs = 3 * kSecond;

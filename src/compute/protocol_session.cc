@@ -103,7 +103,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
 ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint64_t commit_point,
                                                        std::string& output) {
   output_ = &output;
-  is_waiting_for_lock_ = false;
+  is_waiting_for_lock_ = is_begin_answered_ = false;
   size_t ready_count = 0;
   bool ends_inside_cycle = false;
   for (std::string_view rest = output; !rest.empty();
@@ -156,6 +156,7 @@ size_t ProtocolSession::FindMessage(std::string_view input) {
     case 'X':
     case 'c':
     case 'f':
+    case pgwire::kAnsweredBeginType:
       max_size_bytes = kMaxSmallMessageBytes;
       break;
     default:
@@ -205,6 +206,9 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
       body.ExpectEnd();
       session_.Sync();
       return SendReadyForQuery();
+    case pgwire::kAnsweredBeginType:
+      is_begin_answered_ = true;
+      return;
     default:
       ThrowNotSupported("the function call message");
   }
@@ -303,7 +307,8 @@ void ProtocolSession::HandleProgress(sql::Progress progress) {
 void ProtocolSession::ReportError(Error& error, std::string_view parsed_text) {
   const std::string_view session_text = session_.HandleError(error);
   const std::optional<Error> fatal_error = session_.GetTerminationError();
-  if (fatal_error || error.sqlstate == sqlstate::kCrashShutdown) {
+  // A client that was told of a transaction must not have its next statements commit one by one.
+  if (fatal_error || is_begin_answered_ || error.sqlstate == sqlstate::kCrashShutdown) {
     Terminate(fatal_error ? *fatal_error : error, *output_);
     return;
   }
@@ -315,7 +320,23 @@ void ProtocolSession::ReportError(Error& error, std::string_view parsed_text) {
   if (ends_with_ready_) SendReadyForQuery();
 }
 
+void ProtocolSession::FinishAnsweredBegin() {
+  if (session_.BecomeReady() != 'T')
+    ThrowError(sqlstate::kProtocolViolation, "the statement that the gateway answered was not BEGIN");
+  is_begin_answered_ = is_cycle_open_ = false;
+  constexpr std::string_view kAnsweredTypes = "12nC";
+  for (size_t offset = 0; offset < output_->size();) {
+    const size_t size_bytes = pgwire::GetMessageSize(std::string_view(*output_).substr(offset), SIZE_MAX);
+    if (kAnsweredTypes.find((*output_)[offset]) != std::string_view::npos) {
+      output_->erase(offset, size_bytes);
+    } else {
+      offset += size_bytes;
+    }
+  }
+}
+
 void ProtocolSession::SendReadyForQuery() {
+  if (is_begin_answered_) return FinishAnsweredBegin();
   const char message[] = {'Z', 0, 0, 0, 5, session_.BecomeReady()};
   output_->append(message, sizeof message);
   is_cycle_open_ = false;

@@ -79,6 +79,7 @@ class ProtocolSession : public ResultEncoder {
   // `parsed_text` is that of a failed Parse message.
   void ReportError(Error& error, std::string_view parsed_text = {});
   void SendReadyForQuery();
+  void FinishAnsweredBegin();
   void Close();
   Result MakeResult(size_t consumed_bytes);
 
@@ -88,6 +89,7 @@ class ProtocolSession : public ResultEncoder {
   bool is_cycle_open_ = false;    // A message has started since the last ReadyForQuery, and has not failed.
   bool is_waiting_for_lock_ = false;
   bool should_flush_ = false;
+  bool is_begin_answered_ = false;  // See pgwire::kAnsweredBeginType.
 };
 
 }  // namespace tusker::compute

@@ -27,6 +27,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
       stream_(std::move(stream)),
       handshake_(std::make_unique<Handshake>(gateway.GetHandshakePolicy(stream_->IsLoopback()),
                                              gateway.GetEnvironment().random)),
+      slot_(gateway.GetSlots(), id),
       id_(id) {
   stream_->LimitReadSize(kMinReadBytes);
   stream_->SetHandler(this);
@@ -51,6 +52,7 @@ size_t Client::OnData(std::string_view input) {
     return ContinueHandshake(input);
   } catch (const Error& error) {
     if (error.sqlstate == sqlstate::kInvalidPassword) ++gateway_.GetCounters().authentication_failure_count;
+    if (error.sqlstate == sqlstate::kTooManyConnections) ++gateway_.GetCounters().refused_count;
     Fail(error);
     return input.size();
   }
@@ -65,8 +67,9 @@ size_t Client::ContinueHandshake(std::string_view input) {
     stream_->Write(output);
   } while (step == Handshake::Step::kContinue);
 
-  if (step == Handshake::Step::kStartTls) {
-    stream_ = gateway_.StartTls(std::move(stream_));
+  if (step == Handshake::Step::kStartTls || step == Handshake::Step::kStartDirectTls) {
+    handshake_->SetCertificateHash(gateway_.GetCertificateHash());
+    stream_ = gateway_.StartTls(std::move(stream_), /*is_direct=*/step == Handshake::Step::kStartDirectTls);
     stream_->SetHandler(this);
   } else if (step == Handshake::Step::kCancel) {
     stream_->SetReading(false);
@@ -74,7 +77,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
   } else if (step == Handshake::Step::kAuthenticated) {
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
-    gateway_.CheckConnectionLimit();
+    slot_.AssignToDatabase(handshake_->GetDatabaseId());
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   }
   return input_bytes - input.size();
@@ -103,9 +106,29 @@ void Client::AttachToLink(Link& link) {
   UpdateReading();
 }
 
+bool Client::AnswerBegin(std::string_view input) {
+  if (pgwire::kMessageHeaderBytes + input.size() >= input_credit_bytes_ || !queued_output_.empty() ||
+      !link_->AcceptsAnsweredBegin())
+    return false;
+  const std::string reply = tracker_.PredictBeginReply(input);
+  if (reply.empty()) return false;
+  std::string request;
+  pgwire::MessageWriter(request, pgwire::kAnsweredBeginType).AddBytes({});
+  request.append(input);
+  input_credit_bytes_ -= request.size();
+  link_->SendLazily({pgwire::RecordKind::kData, id_, 0, request});
+  tracker_.TrackInput(input);
+  tracker_.TrackOutput(reply);
+  stream_->Write(reply);
+  ++gateway_.GetCounters().answered_begin_count;
+  return true;
+}
+
 size_t Client::ForwardInput(std::string_view input) {
+  if (AnswerBegin(input)) return input.size();
   const std::string_view payload = input.substr(0, input_credit_bytes_);
   if (!payload.empty()) {
+    tracker_.TrackInput(payload);
     input_credit_bytes_ -= payload.size();
     stream_->SetLowPriority(payload.size() >= kMinBulkInputBytes);
     const size_t credit_bytes = buffered_bytes_ == 0 ? std::exchange(due_output_credit_bytes_, 0) : 0;
@@ -152,6 +175,7 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   }
   if (record.payload.empty()) return;
   is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
+  tracker_.TrackOutput(record.payload);
   QueueOutput(record.payload);
 }
 

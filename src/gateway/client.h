@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "gateway/connection_slots.h"
 #include "gateway/handshake.h"
+#include "gateway/session_tracker.h"
 #include "io/network.h"
 #include "pgwire/link.h"
 
@@ -44,6 +46,8 @@ class Client final : private io::StreamHandler {
 
   size_t ContinueHandshake(std::string_view input);
   size_t ForwardInput(std::string_view input);
+  // Returns false unless `input` is a BEGIN that the gateway can answer without waiting for the compute.
+  bool AnswerBegin(std::string_view input);
   void QueueOutput(std::string_view output);
   void ContinueOnNextCompute();
   void UpdateReading();
@@ -56,6 +60,8 @@ class Client final : private io::StreamHandler {
   std::unique_ptr<Handshake> handshake_;  // Until the session is open.
   std::string handover_;                  // The session, while it is between two computes.
   std::string queued_output_;             // Waits for the session's turn in the SendQueue.
+  SessionTracker tracker_;
+  ConnectionSlots::Slot slot_;
   Link* link_ = nullptr;
   io::TimerId timer_;
   const pgwire::SessionId id_;

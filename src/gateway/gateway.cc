@@ -16,10 +16,9 @@ namespace {
 constexpr int kSessionNumberBits = 22;
 static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= uint64_t{1} << 31);
 
-// Connections beyond the limit that are kept long enough to be told why they are refused.
-constexpr size_t kRefusalSlotCount = 256;
 // Past this, output is sent as it arrives, so that the links are read no faster than the gateway can send.
 constexpr int64_t kMaxQueuedBytes = 16 * kMiB;
+constexpr char kApplicationProtocol[] = "postgresql";
 constexpr size_t kHandshakeThreadCount = 2;
 // On a busy CPU, handshakes get a tenth of what a gateway's loop or a compute's worker does.
 constexpr int kHandshakeNiceValue = 10;
@@ -44,8 +43,9 @@ absl::Status Gateway::Start() {
   TUSKER_ASSIGN_OR_RETURN(peer_server_,
                           rpc::Server::Listen(environment_, options_.peer_address, options_.cluster_key,
                                               {.on_message = on_message}));
-  TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(GetRoutesPath()));
-  if (const auto saved = control::LoadState<control::RouteUpdate>(GetRoutesPath()); saved.ok()) {
+  TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(GetRoutesPath(), environment_.disk));
+  if (const auto saved = control::LoadState<control::RouteUpdate>(GetRoutesPath(), environment_.disk);
+      saved.ok()) {
     ApplyRoutes(*saved);
   } else if (!absl::IsNotFound(saved.status())) {
     LogWarning("waiting for routes from the controller: {}", GetStatusMessage(saved.status()));
@@ -66,8 +66,14 @@ absl::Status Gateway::Start() {
 
 absl::Status Gateway::LoadCertificate() {
   if (options_.certificate_path.empty()) return absl::OkStatus();
-  TUSKER_ASSIGN_OR_RETURN(certificate_,
-                          io::TlsCertificate::Load(options_.certificate_path, options_.key_path));
+  TUSKER_ASSIGN_OR_RETURN(
+      io::TlsCertificate certificate,
+      io::TlsCertificate::Load(options_.certificate_path, options_.key_path, {kApplicationProtocol}));
+  // Without the SSL request, only ALPN shows that the client meant to reach this protocol.
+  TUSKER_ASSIGN_OR_RETURN(direct_certificate_,
+                          io::TlsCertificate::Load(options_.certificate_path, options_.key_path,
+                                                   {kApplicationProtocol, /*is_required=*/true}));
+  certificate_ = std::move(certificate);
   return absl::OkStatus();
 }
 
@@ -85,6 +91,7 @@ std::vector<service::Sample> Gateway::CollectMetrics() const {
           {"tusker_gateway_buffered_bytes", static_cast<double>(buffered_bytes_)},
           {"tusker_gateway_accepted_total", static_cast<double>(counters_.accepted_count)},
           {"tusker_gateway_refused_total", static_cast<double>(counters_.refused_count)},
+          {"tusker_gateway_answered_begins_total", static_cast<double>(counters_.answered_begin_count)},
           {"tusker_gateway_authentication_failures_total",
            static_cast<double>(counters_.authentication_failure_count)}};
 }
@@ -98,20 +105,21 @@ Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
           }};
 }
 
-std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream) {
+std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream, bool is_direct) {
   const size_t thread_index = tls_handshake_count_++ % kHandshakeThreadCount;
   if (thread_index == handshake_threads_.size()) {
     handshake_threads_.push_back(std::make_unique<io::LoopThread>("handshake"));
     handshake_threads_.back()->GetLoop().Post(
         [] { setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceValue); });
   }
-  return certificate_->Accept(GetLoop(), std::move(stream), &handshake_threads_[thread_index]->GetLoop());
+  return (is_direct ? direct_certificate_ : certificate_)
+      ->Accept(GetLoop(), std::move(stream), &handshake_threads_[thread_index]->GetLoop());
 }
 
 void Gateway::AcceptClient(std::unique_ptr<io::Stream> stream) {
-  if (clients_.size() >= options_.max_connection_count + kRefusalSlotCount) {
+  if (const std::optional<pgwire::SessionId> evicted_id = slots_.FindHandshakeToEvict()) {
     ++counters_.refused_count;
-    return;
+    RemoveClient(*evicted_id);
   }
   ++counters_.accepted_count;
   pgwire::SessionId id;
@@ -128,14 +136,6 @@ Client* Gateway::FindClient(pgwire::SessionId id) const {
 void Gateway::RemoveClient(pgwire::SessionId id) {
   clients_.extract(id);
   if (is_draining_ && clients_.empty()) std::_Exit(0);
-}
-
-void Gateway::CheckConnectionLimit() {
-  if (clients_.size() > options_.max_connection_count) {
-    ++counters_.refused_count;
-    ThrowError(sqlstate::kTooManyConnections, "too many connections: gateway {} holds at most {}",
-               options_.name, options_.max_connection_count);
-  }
 }
 
 void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id) {
@@ -204,6 +204,7 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
   for (const control::Route& route : update.routes) {
     std::shared_ptr<Database>& database = databases_[route.database_id];
     if (database == nullptr) database = std::make_shared<Database>(*this, route);
+    ForgetName(database->GetRoute());
     database->SetRoute(route);
     database_ids_[route.database_name] = route.database_id;
   }
@@ -214,10 +215,16 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
   routes_received_.Set();
 }
 
+void Gateway::ForgetName(const control::Route& route) {
+  // Another database may have taken the name in the same update.
+  const auto entry = database_ids_.find(route.database_name);
+  if (entry != database_ids_.end() && entry->second == route.database_id) database_ids_.erase(entry);
+}
+
 void Gateway::RemoveDatabase(control::DatabaseId database_id) {
   const auto node = databases_.extract(database_id);
   if (node.empty()) return;
-  database_ids_.erase(node.mapped()->GetRoute().database_name);
+  ForgetName(node.mapped()->GetRoute());
   node.mapped()->MarkDropped();
 }
 

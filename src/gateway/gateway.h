@@ -41,6 +41,7 @@ class Gateway {
     uint64_t accepted_count = 0;
     uint64_t refused_count = 0;
     uint64_t authentication_failure_count = 0;
+    uint64_t answered_begin_count = 0;
   };
 
   Gateway(const io::Environment& environment, GatewayOptions options);
@@ -58,14 +59,14 @@ class Gateway {
   io::EventLoop& GetLoop() const { return environment_.loop; }
   rpc::ChannelPool& GetPeers() { return peers_; }
   SendQueue& GetSendQueue() { return send_queue_; }
+  ConnectionSlots& GetSlots() { return slots_; }
   Counters& GetCounters() { return counters_; }
 
   Handshake::Policy GetHandshakePolicy(bool is_loopback);
-  std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream);
+  std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream, bool is_direct);
+  const std::string& GetCertificateHash() const { return certificate_->GetEndPointHash(); }
   Client* FindClient(pgwire::SessionId id) const;
   void RemoveClient(pgwire::SessionId id);
-  // Throws 53300 if the gateway is full.
-  void CheckConnectionLimit();
   // Throws if the database was dropped.
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
   // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
@@ -79,6 +80,7 @@ class Gateway {
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void ApplyRoutes(const control::RouteUpdate& update);
+  void ForgetName(const control::Route& route);
   void RemoveDatabase(control::DatabaseId database_id);
   void SaveRoutesSoon();
   void EvictStalledClients();
@@ -87,6 +89,7 @@ class Gateway {
   const io::Environment environment_;
   const GatewayOptions options_;
   std::optional<io::TlsCertificate> certificate_;
+  std::optional<io::TlsCertificate> direct_certificate_;            // For clients that skip the SSL request.
   std::vector<std::unique_ptr<io::LoopThread>> handshake_threads_;  // Started on first use.
   size_t tls_handshake_count_ = 0;
   rpc::ChannelPool peers_;
@@ -102,6 +105,7 @@ class Gateway {
   bool are_routes_unsaved_ = false;
   bool is_saving_routes_ = false;
 
+  ConnectionSlots slots_{options_.max_connection_count};
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<Client>> clients_;
   uint32_t last_session_number_;
   SendQueue send_queue_;

@@ -12,6 +12,8 @@ constexpr uint32_t kSslRequestCode = 80877103;
 constexpr uint32_t kGssRequestCode = 80877104;
 constexpr uint32_t kProtocolVersion = 3 << 16;
 constexpr size_t kNonceBytes = 18;
+// The first byte of a TLS connection. As that of a startup packet, it would mean a length of 352 MiB.
+constexpr char kTlsHandshakeRecordType = 0x16;
 
 enum AuthenticationCode : int32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
 
@@ -26,6 +28,11 @@ Handshake::Step Handshake::Advance(std::string_view& input, std::string& output)
     const std::string_view body = input.substr(0, size_bytes).substr(pgwire::kMessageHeaderBytes);
     input.remove_prefix(size_bytes);
     return HandleSaslMessage(body, output);
+  }
+  if (policy_.offers_tls && !session_.is_encrypted && negotiation_count_ == 0 &&
+      input.starts_with(kTlsHandshakeRecordType)) {
+    session_.is_encrypted = true;
+    return Step::kStartDirectTls;
   }
   if (input.size() < sizeof(uint32_t)) return Step::kNeedsInput;
   const auto size_bytes = LoadBigEndian<uint32_t>(input.data());
@@ -104,18 +111,19 @@ void Handshake::StartAuthentication(uint32_t version, std::string_view parameter
     ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
   database_id_ = route->database_id;
   is_owner_ = session_.user_name == route->owner_name;
-  exchange_.emplace(route->verifier, EncodeBase64(random_.GenerateBytes(kNonceBytes)));
-  pgwire::MessageWriter(output, 'R').AddInt32(kSasl).AddString(pgwire::kScramMechanism).AddByte('\0');
+  exchange_.emplace(route->verifier, EncodeBase64(random_.GenerateBytes(kNonceBytes)), certificate_hash_);
+  pgwire::MessageWriter offer(output, 'R');
+  offer.AddInt32(kSasl);
+  if (!certificate_hash_.empty()) offer.AddString(pgwire::kBoundScramMechanism);
+  offer.AddString(pgwire::kScramMechanism).AddByte('\0');
 }
 
 Handshake::Step Handshake::HandleSaslMessage(std::string_view body, std::string& output) {
   if (!std::exchange(has_sent_challenge_, true)) {
     pgwire::MessageReader reader(body);
-    if (reader.ReadString() != pgwire::kScramMechanism) {
-      ThrowError(sqlstate::kProtocolViolation, "client selected an invalid SASL authentication mechanism");
-    }
+    const std::string_view mechanism = reader.ReadString();
     const std::string challenge =
-        exchange_->AnswerFirstMessage(reader.ReadBytes(static_cast<uint32_t>(reader.ReadInt32())));
+        exchange_->AnswerFirstMessage(mechanism, reader.ReadBytes(static_cast<uint32_t>(reader.ReadInt32())));
     pgwire::MessageWriter(output, 'R').AddInt32(kSaslContinue).AddBytes(challenge);
     return Step::kContinue;
   }

@@ -15,7 +15,7 @@ namespace tusker::gateway {
 
 class Handshake {
  public:
-  enum class Step { kNeedsInput, kContinue, kStartTls, kCancel, kAuthenticated };
+  enum class Step { kNeedsInput, kContinue, kStartTls, kStartDirectTls, kCancel, kAuthenticated };
 
   struct Policy {
     bool offers_tls = false;
@@ -30,6 +30,8 @@ class Handshake {
   // error.
   Step Advance(std::string_view& input, std::string& output);
 
+  // After kStartTls or kStartDirectTls: what SCRAM binds the connection to.
+  void SetCertificateHash(std::string hash) { certificate_hash_ = std::move(hash); }
   // After kCancel.
   const control::ForwardCancel& GetCancelRequest() const { return cancel_request_; }
   // After kAuthenticated.
@@ -44,6 +46,7 @@ class Handshake {
   const Policy policy_;
   io::Random& random_;
   std::optional<pgwire::ScramExchange> exchange_;
+  std::string certificate_hash_;
   bool has_sent_challenge_ = false;
   bool is_owner_ = false;
   int negotiation_count_ = 0;

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kRetainedBatchBytes = 4 * kKiB;
 constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
+constexpr int64_t kMaxLazyDelayNs = 1 * kMillisecond;
 
 }  // namespace
 
@@ -37,6 +38,7 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const st
 }
 
 Link::~Link() {
+  loop_.CancelTimer(lazy_timer_);
   loop_.CancelTimer(idle_timer_);
   channel_->Close();
 }
@@ -57,9 +59,22 @@ void Link::StartIdleTimer() {
 }
 
 void Link::Send(const pgwire::LinkRecord& record) {
-  if (batch_.empty()) loop_.Defer([self = shared_from_this()] { self->FlushBatch(); });
+  if (batch_.empty() || lazy_timer_ != io::TimerId()) {
+    if (!batch_.empty()) loop_.CancelTimer(std::exchange(lazy_timer_, {}));
+    loop_.Defer([self = shared_from_this()] { self->FlushBatch(); });
+  }
   pgwire::AppendRecord(batch_, record);
   if (batch_.size() >= kMaxBatchBytes) FlushBatch();
+}
+
+void Link::SendLazily(const pgwire::LinkRecord& record) {
+  if (batch_.empty()) {
+    lazy_timer_ = loop_.RunAfter(kMaxLazyDelayNs, [this] {
+      lazy_timer_ = {};
+      FlushBatch();
+    });
+  }
+  pgwire::AppendRecord(batch_, record);
 }
 
 void Link::FlushBatch() {

@@ -26,12 +26,15 @@ class Link final : public std::enable_shared_from_this<Link> {
   bool IsOpen() const { return channel_->IsReady() && !is_paused_; }
   // The compute is handing its sessions over.
   bool IsPaused() const { return is_paused_; }
+  bool AcceptsAnsweredBegin() const { return channel_->GetPeerVersion() >= 2; }
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   size_t GetClientCount() const { return clients_.size(); }
 
   void AddClient(Client& client);
   void RemoveClient(Client& client);
   void Send(const pgwire::LinkRecord& record);
+  // For a record that nobody waits for: it leaves with the next one, or after a millisecond.
+  void SendLazily(const pgwire::LinkRecord& record);
   // Ends every session with `error`.
   void Close(const Error& error);
 
@@ -47,6 +50,7 @@ class Link final : public std::enable_shared_from_this<Link> {
   absl::flat_hash_map<pgwire::SessionId, Client*> clients_;
   std::string batch_;
   io::TimerId idle_timer_;
+  io::TimerId lazy_timer_;  // Set while the batch has only lazy records.
   control::DatabaseId database_id_ = 0;
   bool is_paused_ = false;
 };

@@ -50,6 +50,9 @@ class Stream {
   // Sends now instead of at the end of the iteration.
   virtual void Flush() = 0;
   virtual size_t GetUnsentBytes() const = 0;
+  // Keeps a fraction of the round trip between two sends, even after Flush, so that a busy stream between
+  // machines sends fewer and larger packets. Output after a pause still leaves at once. Advisory.
+  virtual void EnableCoalescing() {}
 
   // True if the traffic never leaves this machine. False until the peer is known.
   virtual bool IsLoopback() const = 0;
@@ -74,8 +77,7 @@ struct ListenOptions {
   // Lets several processes listen on one port. The others serve the connections of one that is paused.
   bool share_port = false;
   // A connection between machines normally fails once its peer has taken no data for 30 s. With this, a peer
-  // may stop reading for any time, and one that vanishes with data in flight is detected only by TCP's own
-  // limit.
+  // may stop reading for any time, as long as its kernel still answers.
   bool allows_stalled_peers = false;
   // Also listens on a Unix socket that is named after the address, for Network::ConnectPreferringLocal.
   bool adds_local_socket = false;

@@ -16,6 +16,7 @@
 #include "io/local_socket.h"
 #include "io/port_group.h"
 #include "io/system_loop.h"
+#include "io/tcp_state.h"
 
 namespace tusker::io {
 namespace {
@@ -25,6 +26,13 @@ constexpr size_t kReadBufferBytes = 128 * kKiB;
 constexpr size_t kDirectWriteBytes = 64 * kKiB;
 constexpr int kMaxAcceptsPerEvent = 8;
 constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
+constexpr int64_t kDeliveryCheckIntervalNs = 5 * kSecond;
+// See journal/round-trips.md.
+constexpr int kSendsPerRoundTrip = 4;
+constexpr int64_t kMaxSendIntervalNs = 1 * kMillisecond;
+// A timer is no more precise than this, and would cost more than the packets that it saves.
+constexpr int64_t kMinSendIntervalNs = 100 * kMicrosecond;
+constexpr int64_t kRoundTripRefreshNs = 1 * kSecond;
 
 class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
  public:
@@ -62,8 +70,12 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   }
 
   void Flush() override {
-    if (!is_blocked_ && GetUnsentBytes() > 0) SendOutput({});
+    if (!is_blocked_ && GetUnsentBytes() > 0 && !PostponeSend()) SendOutput({});
   }
+
+  void EnableCoalescing() override { coalescing_ = std::make_unique<Coalescing>(); }
+  // Stands in for TCP_USER_TIMEOUT, which also closes a connection whose peer has only stopped reading.
+  void EnableDeliveryChecks() { checks_delivery_ = true; }
 
   size_t GetUnsentBytes() const override { return output_.size() - sent_bytes_; }
   bool IsLoopback() const override { return is_loopback_; }
@@ -74,7 +86,7 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   }
 
   void DetachFromLoop() override {
-    Flush();
+    if (!is_blocked_ && GetUnsentBytes() > 0) SendOutput({});
     Unwatch();
     LeaveLoop();
   }
@@ -90,6 +102,13 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   struct PendingConnection {
     Connector connector;
     Task on_peer_known;
+  };
+
+  struct Coalescing {
+    int64_t interval_ns = 0;
+    int64_t next_refresh_ns = 0;
+    int64_t next_send_ns = 0;
+    TimerId timer;
   };
 
   SystemLoop& GetSystemLoop() const { return static_cast<SystemLoop&>(GetLoop()); }
@@ -136,6 +155,39 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
     return true;
   }
 
+  // Returns true if the last send was too recent, and a timer will flush instead.
+  bool PostponeSend() {
+    if (coalescing_ == nullptr) return false;
+    Coalescing& state = *coalescing_;
+    if (state.timer != TimerId()) return true;
+    const int64_t now_ns = GetLoop().GetClock().GetMonotonicNs();
+    if (now_ns < state.next_send_ns) {
+      state.timer = GetLoop().RunAt(state.next_send_ns, [this] {
+        coalescing_->timer = {};
+        Flush();
+        // The writer may have seen unsent bytes, and be waiting for them to leave.
+        if (descriptor_ >= 0 && GetUnsentBytes() == 0) DeliverDrain();
+      });
+      return true;
+    }
+    if (now_ns >= state.next_refresh_ns) {
+      const int64_t interval_ns = ReadMinRoundTripNs(descriptor_) / kSendsPerRoundTrip;
+      state.interval_ns = interval_ns < kMinSendIntervalNs ? 0 : std::min(interval_ns, kMaxSendIntervalNs);
+      state.next_refresh_ns = now_ns + kRoundTripRefreshNs;
+    }
+    state.next_send_ns = now_ns + state.interval_ns;
+    return false;
+  }
+
+  void ScheduleDeliveryCheck() {
+    delivery_timer_ = GetLoop().RunAfter(kDeliveryCheckIntervalNs, [this] {
+      delivery_timer_ = {};
+      const DeliveryState state = ReadDeliveryState(descriptor_);
+      if (state == DeliveryState::kPending) ScheduleDeliveryCheck();
+      if (state == DeliveryState::kPeerLost) Fail(std::strerror(ETIMEDOUT));
+    });
+  }
+
   // Sends the buffered output and then `tail`, and buffers what the socket does not take.
   void SendOutput(std::string_view tail) {
     iovec vectors[] = {{output_.data() + sent_bytes_, GetUnsentBytes()},
@@ -145,6 +197,7 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
                                ? send(descriptor_, vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL)
                                : sendmsg(descriptor_, &message, MSG_NOSIGNAL);
     if (result < 0 && errno != EAGAIN && errno != EINTR) return Fail(std::strerror(errno));
+    if (checks_delivery_ && delivery_timer_ == TimerId()) ScheduleDeliveryCheck();
 
     const size_t written_bytes = std::max<ssize_t>(result, 0);
     const size_t written_output_bytes = std::min(written_bytes, GetUnsentBytes());
@@ -166,6 +219,9 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   }
 
   void Unwatch() {
+    if (delivery_timer_ != TimerId()) GetLoop().CancelTimer(std::exchange(delivery_timer_, {}));
+    if (coalescing_ != nullptr && coalescing_->timer != TimerId())
+      GetLoop().CancelTimer(std::exchange(coalescing_->timer, {}));
     if (std::exchange(watched_events_, kNotWatched) != kNotWatched) GetSystemLoop().Unwatch(descriptor_);
   }
 
@@ -179,6 +235,9 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
   bool is_loopback_ = true;
   bool is_blocked_ = false;  // Waiting for the socket to connect or to have room.
   bool should_postpone_close_ = false;
+  bool checks_delivery_ = false;
+  TimerId delivery_timer_;
+  std::unique_ptr<Coalescing> coalescing_;
   std::string output_;
   size_t sent_bytes_ = 0;
   size_t max_read_bytes_ = kReadBufferBytes;
@@ -256,7 +315,13 @@ class SystemNetwork final : public Network {
     const int descriptor = CreateTcpSocket(local);
     if (descriptor < 0) return MakeErrnoStatus(errno, "create a socket");
     SetSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
-    if (options.allows_stalled_peers) SetSocketOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
+    if (options.allows_stalled_peers) {
+      SetSocketOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
+      on_accept = [on_accept = std::move(on_accept)](std::unique_ptr<Stream> stream) {
+        static_cast<SocketStream&>(*stream).EnableDeliveryChecks();
+        on_accept(std::move(stream));
+      };
+    }
     if (options.share_port) SetSocketOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
     if (bind(descriptor, local.GetPointer(), local.length) != 0 || listen(descriptor, UINT16_MAX) != 0 ||
         getsockname(descriptor, local.GetPointer(), &local.length) != 0) {

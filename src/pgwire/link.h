@@ -3,7 +3,7 @@
 // The gateway connects and sends LinkHello. After that both ends send only kLinkBatch messages, each a
 // sequence of records. A session stays on one link. When the link closes, its sessions end.
 //
-// The gateway does not parse what an authenticated client sends: kData is a byte stream, which may split a
+// kData is a byte stream, which may split a
 // message anywhere. Credit bounds the buffers in both directions. Sending n bytes of payload in kData or
 // kPartialData costs n credit, and the `credit_bytes` of any record adds to the other end's.
 //
@@ -34,6 +34,11 @@ namespace tusker::pgwire {
 inline constexpr uint16_t kLinkBatch = 101;
 inline constexpr uint32_t kInitialInputCreditBytes = 1024;
 inline constexpr uint32_t kInitialOutputCreditBytes = 128 * 1024;
+
+// The type of an empty frontend message, for computes of protocol version 2. It precedes a request for BEGIN
+// that the gateway has already answered. The compute runs the request without answering, and ends the session
+// if it fails. Being part of the byte stream, the message also survives a move.
+inline constexpr char kAnsweredBeginType = 'b';
 
 // Positive as an int32, unique in the cluster, and shown to the client as its backend process id.
 using SessionId = uint32_t;

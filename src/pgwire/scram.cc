@@ -39,12 +39,19 @@ ScramVerifier MakeScramVerifier(std::string_view password, std::string salt) {
           ComputeHmacSha256(salted_password, "Server Key")};
 }
 
-std::string ScramExchange::AnswerFirstMessage(std::string_view client_message) {
-  if (!client_message.starts_with("n,,") && !client_message.starts_with("y,,")) {
-    ThrowMalformed("channel binding and authorization identities are not offered");
-  }
-  channel_binding_header_ = client_message.substr(0, 3);
-  client_message.remove_prefix(3);
+std::string ScramExchange::AnswerFirstMessage(std::string_view mechanism, std::string_view client_message) {
+  const bool offers_binding = !certificate_hash_.empty();
+  const bool is_bound = offers_binding && mechanism == kBoundScramMechanism;
+  if (!is_bound && mechanism != kScramMechanism)
+    ThrowError(sqlstate::kProtocolViolation, "client selected an invalid SASL authentication mechanism");
+  // "y" says that the client saw no offer of binding. If there was one, it was removed on the path.
+  const std::string_view header = is_bound ? "p=tls-server-end-point,,"
+                                  : !offers_binding && client_message.starts_with('y') ? "y,,"
+                                                                                       : "n,,";
+  if (!client_message.starts_with(header))
+    ThrowMalformed(fmt::format("expected the channel binding header \"{}\"", header));
+  expected_binding_ = std::string(header) + (is_bound ? certificate_hash_ : "");
+  client_message.remove_prefix(header.size());
   transcript_ = client_message;
   TakeAttribute(client_message, 'n');  // The user name of the startup packet counts instead.
   nonce_.insert(0, TakeAttribute(client_message, 'r'));
@@ -61,8 +68,8 @@ std::optional<std::string> ScramExchange::AnswerFinalMessage(std::string_view cl
   if (!client_key || client_key->size() != kSha256Bytes)
     ThrowMalformed("the proof is not 32 bytes in base64");
   const std::string transcript = transcript_ + std::string(client_message.substr(0, proof_offset));
-  if (TakeAttribute(client_message, 'c') != EncodeBase64(channel_binding_header_)) {
-    ThrowMalformed("the channel binding differs from that of the first message");
+  if (TakeAttribute(client_message, 'c') != EncodeBase64(expected_binding_)) {
+    ThrowMalformed("the channel binding does not match the first message or the server's certificate");
   }
   if (TakeAttribute(client_message, 'r') != nonce_) ThrowMalformed("the nonce does not match");
 

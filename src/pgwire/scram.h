@@ -1,4 +1,4 @@
-// The server's side of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding.
+// The server's side of SCRAM-SHA-256 (RFC 5802 and 7677), with the channel binding tls-server-end-point.
 #pragma once
 
 #include <optional>
@@ -10,6 +10,7 @@
 namespace tusker::pgwire {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+inline constexpr std::string_view kBoundScramMechanism = "SCRAM-SHA-256-PLUS";
 
 // What the cluster stores instead of a password.
 struct ScramVerifier {
@@ -28,17 +29,21 @@ ScramVerifier MakeScramVerifier(std::string_view password, std::string salt);
 // One exchange. Both steps throw 08P01 for a malformed message.
 class ScramExchange {
  public:
-  ScramExchange(ScramVerifier verifier, std::string server_nonce)
-      : verifier_(std::move(verifier)), nonce_(std::move(server_nonce)) {}
+  // `certificate_hash` is empty unless the server offers kBoundScramMechanism.
+  ScramExchange(ScramVerifier verifier, std::string server_nonce, std::string certificate_hash)
+      : verifier_(std::move(verifier)),
+        nonce_(std::move(server_nonce)),
+        certificate_hash_(std::move(certificate_hash)) {}
 
-  std::string AnswerFirstMessage(std::string_view client_message);
+  std::string AnswerFirstMessage(std::string_view mechanism, std::string_view client_message);
   // Returns nothing if the password is wrong.
   std::optional<std::string> AnswerFinalMessage(std::string_view client_message) const;
 
  private:
   const ScramVerifier verifier_;
   std::string nonce_;
-  std::string channel_binding_header_;
+  const std::string certificate_hash_;
+  std::string expected_binding_;
   std::string transcript_;
 };
 

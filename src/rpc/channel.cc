@@ -69,6 +69,7 @@ Channel::~Channel() { Close(); }
 
 void Channel::StartHandshake(io::Random& random) {
   if (!stream_->IsLoopback()) {
+    stream_->EnableCoalescing();
     stream_ =
         io::StartSharedKeyTls(*loop_, std::move(stream_), ComputeHmacSha256(cluster_key_, "tls"), is_server_);
     stream_->SetHandler(this);
@@ -131,7 +132,7 @@ size_t Channel::OnData(std::string_view input) {
     }
     if (input.size() < kFrameHeaderBytes) break;
     const size_t payload_bytes = Load<uint32_t>(input.data());
-    if (payload_bytes > kMaxMessageBytes) {
+    if (payload_bytes > max_input_message_bytes_) {
       OnClose(absl::DataLossError("the peer sent a message of " + std::to_string(payload_bytes) + " bytes"));
       break;
     }

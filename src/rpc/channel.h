@@ -87,6 +87,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   size_t GetUnsentBytes() const;
   void Flush();
   void SetReading(bool is_reading);
+  // For a peer that is not trusted with memory. A longer message closes the channel.
+  void LimitInputMessageSize(size_t max_bytes) { max_input_message_bytes_ = max_bytes; }
 
   // See io::Stream. The channel must be ready, with no call in flight.
   void DetachFromLoop();
@@ -127,6 +129,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   std::string own_hello_;
   std::string peer_hello_;
   std::string early_output_;
+  size_t max_input_message_bytes_ = kMaxMessageBytes;
   uint32_t last_call_id_ = 0;
   uint32_t unanswered_ping_count_ = 0;
   absl::btree_map<uint32_t, PendingCall> pending_calls_;

@@ -14,13 +14,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const std::string& prefix : {""s, "\0\0\0\x10\0\3\0\0user\0a\0\0"s}) {
     Handshake handshake({.offers_tls = true, .find_route = [](const std::string&) { return &route; }},
                         tusker::io::GetSystemRandom());
+    if (size % 2 == 0) handshake.SetCertificateHash("hash");
     const std::string bytes = prefix + std::string(reinterpret_cast<const char*>(data), size);
     std::string_view input = bytes;
     std::string output;
     try {
       Handshake::Step step;
       do step = handshake.Advance(input, output);
-      while (step == Handshake::Step::kContinue || step == Handshake::Step::kStartTls);
+      while (step == Handshake::Step::kContinue || step == Handshake::Step::kStartTls ||
+             step == Handshake::Step::kStartDirectTls);
       TUSKER_CHECK(step != Handshake::Step::kAuthenticated);
     } catch (const tusker::Error& error) {
       TUSKER_CHECK(!error.message.empty());

@@ -1,14 +1,19 @@
-"""Gateways that share a port, and TLS handshakes that do not finish."""
+"""Gateways: a shared port, TLS, the limit of connections, and clients that vanish."""
 
+import contextlib
+import ctypes
 import signal
 import socket
 import ssl
 import struct
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 from support.cluster import wait_until
+from wire_client import WireClient, make_message, make_query
 
 # With two gateways, the chance that the kernel assigns none of these to a given one is 2^-30.
 CONNECTION_COUNT = 30
@@ -65,3 +70,98 @@ def test_abandoned_and_malformed_tls_handshakes_leave_the_gateways_serving(clust
         assert connection.execute("SELECT 1").fetchone() == (1,)
     open_sessions(database_url + "?sslmode=require")
     assert [node["pid"] for node in cluster.get_nodes("gateway")] == gateway_pids
+
+
+def make_tls_context(protocols):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.set_alpn_protocols(protocols)
+    return context
+
+
+def test_direct_tls_requires_alpn_and_offers_channel_binding(cluster, database_name):
+    for protocols in ([], ["h2"]):
+        with socket.create_connection(("127.0.0.1", cluster.port), timeout=60) as plain:
+            with pytest.raises(ssl.SSLError, match="no application protocol"):
+                make_tls_context(protocols).wrap_socket(plain)
+    plain = socket.create_connection(("127.0.0.1", cluster.port), timeout=60)
+    with make_tls_context(["h2", "postgresql"]).wrap_socket(plain) as client:
+        assert client.selected_alpn_protocol() == "postgresql"
+        client.sendall(make_message(b"", f"\0\3\0\0user\0tusker\0database\0{database_name}\0\0".encode()))
+        assert client.recv(1000).endswith(b"SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0")
+        # "y" claims that the server made no such offer.
+        client.sendall(make_message(b"p", b"SCRAM-SHA-256\0\0\0\0\x09y,,n=,r=a"))
+        assert b"C08P01" in client.recv(1000)
+
+
+def relay_with_another_certificate(listener, cluster):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.data_directory / "etcd.crt", cluster.data_directory / "etcd.key")
+    with listener.accept()[0] as client, socket.create_connection(("127.0.0.1", cluster.port)) as server:
+        server.sendall(client.recv(len(SSL_REQUEST)))
+        client.sendall(server.recv(1))
+        with context.wrap_socket(client, server_side=True) as front:
+            with make_tls_context([]).wrap_socket(server) as back:
+                for _ in ("startup packet", "first SCRAM message", "final SCRAM message"):
+                    back.sendall(front.recv(1000))
+                    front.sendall(back.recv(1000))
+
+
+def test_channel_binding_accepts_the_gateway_and_detects_a_relay(cluster, database_url):
+    with psycopg.connect(database_url, channel_binding="require") as connection:
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
+        relay = executor.submit(relay_with_another_certificate, listener, cluster)
+        with pytest.raises(psycopg.OperationalError, match="channel binding does not match"):
+            psycopg.connect(
+                database_url, port=listener.getsockname()[1], sslmode="require", channel_binding="require"
+            )
+        relay.result()
+
+
+def test_neither_one_database_nor_unauthenticated_sockets_fill_a_gateway(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "gateway:--max-connections=27")
+    busy_url, other_url = cluster.create_database("busy"), cluster.create_database("other")
+    with contextlib.ExitStack() as stack:
+        silent_sockets = [
+            stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port), timeout=30))
+            for _ in range(400)
+        ]
+        sessions = [stack.enter_context(psycopg.connect(busy_url)) for _ in range(24)]
+        assert silent_sockets[0].recv(1) == b""
+        with pytest.raises(psycopg.OperationalError, match="too many connections: the database has 24"):
+            psycopg.connect(busy_url)
+        for _ in range(3):
+            assert stack.enter_context(psycopg.connect(other_url)).execute("SELECT 1").fetchone() == (1,)
+        with pytest.raises(psycopg.OperationalError, match="too many connections"):
+            psycopg.connect(other_url)
+        for session in sessions[1:]:
+            session.close()
+        sessions[0].autocommit = True
+        wait_until(lambda: sessions[0].execute("SELECT count(*) FROM pg_stat_activity").fetchone() == (1,))
+        open_sessions(busy_url)
+
+
+def drop_incoming_packets(client_socket):
+    """To its peer, the socket then looks like one on a machine that has lost power."""
+    attach_filter_option, return_instruction = 26, 0x06
+    program = ctypes.create_string_buffer(struct.pack("HBBI", return_instruction, 0, 0, 0))
+    header = struct.pack("HP", 1, ctypes.addressof(program))
+    client_socket.setsockopt(socket.SOL_SOCKET, attach_filter_option, header)
+
+
+def test_vanished_client_loses_its_locks_and_a_stalled_one_keeps_its_session(database_url, connection):
+    with contextlib.ExitStack() as stack:
+        stalled, vanished = (
+            stack.enter_context(contextlib.closing(WireClient(database_url))) for _ in range(2)
+        )
+        stalled.send(make_query("SELECT repeat('x', 1000) FROM generate_series(1, 20000)"))
+        vanished.exchange(make_query("SELECT pg_advisory_lock(1)"))
+        drop_incoming_packets(vanished.socket)
+        vanished.send(make_query("SELECT 1"))
+        # Retransmissions of that query would be signs of life, so the socket gives up at once.
+        vanished.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1)
+        connection.execute("SET lock_timeout = '60s'")
+        assert connection.execute("SELECT true FROM pg_advisory_lock(1)").fetchone() == (True,)
+        assert stalled.receive().endswith("C(SELECT 20000) Z(I)")

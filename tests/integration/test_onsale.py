@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 SHORT_RUN = "--variant peak-only --rate 1500 --sessions 60 --ramp-seconds 2 --peak-seconds 3".split()
+STYLES_BY_SCHEMA = [["pipelined", "functions", "orm-literals", "orm-unnamed"], ["surrogate-keys"]]
 
 
 def test_small_onsale_grows_shrinks_and_answers_correctly(cluster, tmp_path):
@@ -36,7 +37,7 @@ def test_onsale_from_three_client_machines_merges_their_records(cluster, databas
     assert figures["idle_floor"]["checkout_ms"] > figures["idle_floor"]["round_trip_ms"] > 0
 
 
-@pytest.mark.parametrize("styles", [["pipelined", "orm-literals", "orm-unnamed"], ["surrogate-keys"]])
+@pytest.mark.parametrize("styles", STYLES_BY_SCHEMA)
 def test_each_style_passes_the_checks(cluster, database_url, styles):
     for style in styles:
         report = cluster.run_json("bench", "onsale", "--url", database_url, "--style", style, *SHORT_RUN)

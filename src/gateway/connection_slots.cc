@@ -1,0 +1,45 @@
+#include "gateway/connection_slots.h"
+
+#include "common/error.h"
+
+namespace tusker::gateway {
+namespace {
+
+// Handshakes may use the free slots and this many more, so that a full gateway can say why it refuses.
+constexpr size_t kExtraHandshakeCount = 256;
+// A fixed share would be too small for an on-sale or too large for 3,000 databases. With this ratio, one
+// database gets 8/9 of the slots, the next 8/9 of the rest, and so on.
+constexpr size_t kMaxSessionsPerFreeSlot = 8;
+
+}  // namespace
+
+ConnectionSlots::Slot::~Slot() {
+  if (!database_id_) {
+    slots_.handshakes_.erase(handshake_);
+    return;
+  }
+  ++slots_.free_count_;
+  if (--slots_.session_counts_[*database_id_] == 0) slots_.session_counts_.erase(*database_id_);
+}
+
+void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id) {
+  const auto entry = slots_.session_counts_.find(database_id);
+  const size_t session_count = entry == slots_.session_counts_.end() ? 0 : entry->second;
+  if (session_count >= kMaxSessionsPerFreeSlot * slots_.free_count_) {
+    ThrowError(
+        sqlstate::kTooManyConnections,
+        "too many connections: the database has {} on this gateway, which keeps its last {} for others",
+        session_count, slots_.free_count_);
+  }
+  ++slots_.session_counts_[database_id];
+  --slots_.free_count_;
+  slots_.handshakes_.erase(handshake_);
+  database_id_ = database_id;
+}
+
+std::optional<pgwire::SessionId> ConnectionSlots::FindHandshakeToEvict() const {
+  if (handshakes_.size() < free_count_ + kExtraHandshakeCount) return std::nullopt;
+  return handshakes_.front();
+}
+
+}  // namespace tusker::gateway

@@ -1,0 +1,46 @@
+// Divides a gateway's connections, so that neither one database nor unauthenticated sockets can take them
+// all.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <optional>
+
+#include "control/assignment.h"
+#include "pgwire/link.h"
+
+namespace tusker::gateway {
+
+class ConnectionSlots {
+ public:
+  // One connection. It starts as a handshake, which does not count toward the limit.
+  class Slot {
+   public:
+    Slot(ConnectionSlots& slots, pgwire::SessionId id)
+        : slots_(slots), handshake_(slots.handshakes_.insert(slots.handshakes_.end(), id)) {}
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot();
+
+    // Throws 53300 if the database has used its share.
+    void AssignToDatabase(control::DatabaseId database_id);
+
+   private:
+    ConnectionSlots& slots_;
+    const std::list<pgwire::SessionId>::iterator handshake_;  // Valid until there is a database.
+    std::optional<control::DatabaseId> database_id_;
+  };
+
+  explicit ConnectionSlots(size_t max_session_count) : free_count_(max_session_count) {}
+
+  // The oldest handshake, if it has to end to make room for a new connection.
+  std::optional<pgwire::SessionId> FindHandshakeToEvict() const;
+
+ private:
+  size_t free_count_;
+  std::list<pgwire::SessionId> handshakes_;  // The oldest first.
+  absl::flat_hash_map<control::DatabaseId, size_t> session_counts_;
+};
+
+}  // namespace tusker::gateway
