@@ -186,7 +186,8 @@ absl::Status Agent::ConfigureStart(Compute& compute) {
   TUSKER_ASSIGN_OR_RETURN(start_config.listen_address, ChooseListenAddress());
   const HostBudget::Share& share = budget_.GetShare(id);
   const HostBudget::Request request{
-      .held_units = std::min(share.held_units, assignment.max_units),
+      // Above max_units if a shrink was delayed. The state that delayed it may be loaded again.
+      .held_units = share.held_units,
       .requested_units = std::clamp(start_config.handover.units, assignment.min_units, assignment.max_units),
       .held_memory_bytes = share.held_memory_bytes == control::kWholeCap
                                ? control::kWholeCap

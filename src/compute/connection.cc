@@ -13,8 +13,12 @@ namespace {
 constexpr size_t kBaseWindowBytes = pgwire::kInitialInputCreditBytes;
 constexpr size_t kMaxPipelineWindowBytes = 32 << 10;
 constexpr size_t kCopyWindowBytes = 512 << 10;
-// Input of this size is charged when it arrives. More needs a reservation first.
-constexpr size_t kMaxUnreservedInputBytes = 16 << 10;
+// The window of a COPY whose share of the server's budget is spent.
+constexpr size_t kMinCopyWindowBytes = 16 << 10;
+// Only a client that has sent this much of a message gets a budget for all of it.
+constexpr size_t kFirstWindowBytes = 128 << 10;
+// The buffer and its predecessor, the statement's own copy, and the row that is made from that.
+constexpr int64_t kBudgetPerInputByte = 4;
 
 }  // namespace
 
@@ -67,6 +71,14 @@ void Connection::ScheduleLocked() {
   if (is_scheduled_) return;
   if (!IsRunnableLocked()) return ReleaseBuffersIfEmptyLocked();
   is_scheduled_ = true;
+  const bool only_ends =
+      is_terminating_ || is_peer_closed_ || status_ == Status::kClosed || link_.IsPausedLocked();
+  if (has_transaction_slot_) {
+    link_.GetTransactionQueueLocked().NoteProgress();
+  } else if (is_between_transactions_ && !is_lock_holder_ && !has_hold_expired_ && !only_ends) {
+    has_transaction_slot_ = true;
+    return link_.SubmitNewTransactionLocked(*this);
+  }
   link_.SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
 }
 
@@ -92,8 +104,17 @@ void Connection::WakeForTermination() {
 }
 
 void Connection::Run() {
-  const Work work = BeginTurn();
+  bool begins_transaction = false;
+  const Work work = BeginTurn(begins_transaction);
   ConnectionBuffers& buffers = *buffers_;
+  // It ends before the link's lock is taken, because a release of memory in it may wake other connections.
+  std::optional<memory::AccountScope> account_scope;
+  if (work != Work::kHandOver && work != Work::kDelete) {
+    const int64_t now_ms = io::GetMonotonicNs() / kMillisecond;
+    const uint32_t age_ms = begins_transaction ? 0 : static_cast<uint32_t>(now_ms) - transaction_start_ms_;
+    account_scope.emplace(link_.GetServer().GetAccountant(), buffers.account,
+                          (now_ms - age_ms) * kMillisecond);
+  }
   Result result;
   switch (work) {
     case Work::kHandOver:
@@ -102,6 +123,8 @@ void Connection::Run() {
     case Work::kDelete:
       GetSession().Close();
       buffers.undo = nullptr;
+      buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.
+      ReleaseTransactionSlot();
       link_.RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
       delete this;
       return;
@@ -122,12 +145,16 @@ void Connection::Run() {
   if (result.status == Status::kNeedsInput) {
     std::optional<Error> failure;
     try {
-      input_window_bytes = ReserveInputWindow();
+      const std::optional<size_t> window_bytes = ReserveInputWindow(*account_scope);
+      if (!window_bytes) result.status = Status::kWaitingForLock;
+      input_window_bytes = window_bytes.value_or(0);
     } catch (Error& error) {
       failure = std::move(error);
     }
     if (failure) result = Terminate(*failure, buffers.output);
   }
+  transaction_start_ms_ = static_cast<uint32_t>(account_scope->GetStartNs() / kMillisecond);
+  account_scope.reset();
   const sql::OutputRequirements requirements = GetSession().TakeOutputRequirements();
   if (work != Work::kReplaceOutput) {
     buffers.gate.AddRequirements(requirements.dependency_lsn, requirements.needs_read_lease,
@@ -137,8 +164,9 @@ void Connection::Run() {
   EndTurn(result, input_window_bytes);
 }
 
-Connection::Work Connection::BeginTurn() {
+Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   const std::lock_guard lock(link_.GetLock());
+  begins_transaction = is_between_transactions_ || is_opening_;
   ConnectionBuffers& buffers = GetBuffersLocked();
   has_lock_wait_ended_ = false;
   if (is_opening_) {
@@ -197,13 +225,21 @@ Connection::Result Connection::ProcessInput() {
   return result;
 }
 
-size_t Connection::ReserveInputWindow() {
+std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& account_scope) {
   ConnectionBuffers& buffers = *buffers_;
   const size_t message_bytes = pgwire::GetMessageSize(buffers.input, kMaxMessageBytes);
-  if (message_bytes <= kMaxUnreservedInputBytes) return message_bytes;
+  if (message_bytes <= (IsCopyingIn() ? kMinCopyWindowBytes : kBaseWindowBytes)) return message_bytes;
+  // The rest of the message stays in the gateway until its statement can probably run to its end.
+  const auto admitted_bytes = static_cast<int64_t>(
+      buffers.input.size() < kFirstWindowBytes ? std::min(message_bytes, kFirstWindowBytes) : message_bytes);
+  if (!account_scope.RequestBudget(
+          admitted_bytes, kBudgetPerInputByte * admitted_bytes,
+          {.is_interrupted = [this] { return GetSession().GetTerminationError().has_value(); },
+           .wake = [this] { WakeAfterLockWait(); }})) {
+    return std::nullopt;
+  }
   // The window doubles as the message arrives, so a client that only announces a length reserves little.
-  const size_t window_bytes =
-      std::min(message_bytes, std::max(kCopyWindowBytes / 4, 2 * buffers.input.size()));
+  const size_t window_bytes = std::min(message_bytes, std::max(kFirstWindowBytes, 2 * buffers.input.size()));
   if (!buffers.large_input)
     buffers.large_input.emplace(link_.GetServer().GetAccountant(), memory::Consumer::kLinks);
   if (window_bytes > buffers.input.capacity()) {
@@ -222,7 +258,7 @@ void Connection::ReserveLargeOutput(size_t size_bytes) {
 }
 
 void Connection::EndTurn(Result result, size_t input_window_bytes) {
-  const bool is_lock_holder = GetSession().IsLockHolder();
+  const bool is_lock_holder = GetSession().IsLockHolder() || buffers_->large_input.has_value();
   const bool is_between_transactions =
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_.GetLock());
@@ -230,6 +266,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   is_lock_holder_ = is_lock_holder;
   is_between_transactions_ = is_between_transactions;
   if (is_between_transactions) is_transaction_marked_ = false;
+  if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
   status_ = result.status;
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();
@@ -242,6 +279,16 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
     link_.SendLocked({pgwire::RecordKind::kCredit, GetId(), std::exchange(unsent_credit_bytes_, 0)});
   }
   ScheduleLocked();
+}
+
+void Connection::ReleaseTransactionSlot() {
+  const std::lock_guard lock(link_.GetLock());
+  ReleaseTransactionSlotLocked();
+}
+
+void Connection::ReleaseTransactionSlotLocked() {
+  if (has_transaction_slot_) link_.GetTransactionQueueLocked().Release();
+  has_transaction_slot_ = false;
 }
 
 void Connection::GrantInputCreditLocked(size_t required_window_bytes) {
@@ -260,7 +307,7 @@ void Connection::GrantInputCreditLocked(size_t required_window_bytes) {
   }
   const size_t window_bytes =
       std::max({kBaseWindowBytes + extra_window_bytes_, required_window_bytes + kBaseWindowBytes / 2,
-                IsCopyingIn() ? kMaxUnreservedInputBytes : 0});
+                IsCopyingIn() ? kMinCopyWindowBytes : 0});
   if (window_bytes <= committed_bytes) return;
   input_credit_bytes_ += window_bytes - committed_bytes;
   unsent_credit_bytes_ += window_bytes - committed_bytes;
@@ -290,7 +337,7 @@ ConnectionBuffers& Connection::GetBuffersLocked() {
 void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
-      buffers_->undo == nullptr) {
+      buffers_->undo == nullptr && buffers_->account.IsEmpty()) {
     link_.ReleaseBuffersLocked(std::move(buffers_));
   } else {
     link_.ChargeBuffersLocked(*buffers_);

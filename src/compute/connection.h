@@ -9,13 +9,14 @@
 #include "compute/job.h"
 #include "compute/output_gate.h"
 #include "compute/protocol_session.h"
+#include "memory/account.h"
 #include "memory/accountant.h"
 
 namespace tusker::compute {
 
 class Link;
 
-// Exists only while its connection has unprocessed input or unsent output.
+// Exists only while its connection has unprocessed input, unsent output or a large statement.
 struct ConnectionBuffers {
   std::string arrived;  // Guarded by the link's lock.
 
@@ -25,6 +26,7 @@ struct ConnectionBuffers {
   OutputGate gate;
   sql::SessionUndoPointer undo;  // For `output`.
   size_t charged_bytes = 0;      // Of the link's reservation.
+  memory::Account account;
   std::optional<memory::Reservation> large_input;
   std::optional<memory::Reservation> large_output;
 };
@@ -69,14 +71,18 @@ class Connection final : public ProtocolSession, public Job {
 
   ConnectionBuffers& GetBuffersLocked();
   bool IsRunnableLocked() const;
-  Work BeginTurn();
+  // Sets `begins_transaction` if no transaction is open.
+  Work BeginTurn(bool& begins_transaction);
   Result OpenOrRestore();
   void HandOver();
   Result ProcessInput();
-  // Returns how many bytes of input the connection can take, counted from the start of buffers_->input.
-  size_t ReserveInputWindow();
+  // Returns how many bytes of input the connection can take, counted from the start of buffers_->input, or
+  // nothing if it now waits for memory.
+  std::optional<size_t> ReserveInputWindow(memory::AccountScope& account_scope);
   void EndTurn(Result result, size_t input_window_bytes);
   void GrantInputCreditLocked(size_t window_bytes);
+  void ReleaseTransactionSlot();
+  void ReleaseTransactionSlotLocked();
   void SendOutputLocked();
   void ReleaseBuffersIfEmptyLocked();
 
@@ -92,11 +98,13 @@ class Connection final : public ProtocolSession, public Job {
   bool is_lock_holder_ : 1 = false;
   bool is_between_transactions_ : 1 = false;
   bool is_transaction_marked_ : 1 = false;
-  bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
+  bool has_transaction_slot_ : 1 = false;  // Or waits for one.
+  bool has_used_all_credit_ : 1 = false;   // The client may have more to send.
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
   uint32_t input_credit_bytes_ = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
-  uint32_t unsent_credit_bytes_ = 0;  // The part that the gateway has not been told.
-  uint32_t extra_window_bytes_ = 0;   // Taken from the server's budget.
+  uint32_t unsent_credit_bytes_ = 0;   // The part that the gateway has not been told.
+  uint32_t extra_window_bytes_ = 0;    // Taken from the server's budget.
+  uint32_t transaction_start_ms_ = 0;  // Belongs to the job. Wraps after 49 days.
   Link& link_;
   std::unique_ptr<ConnectionBuffers> buffers_;
 };

@@ -1,13 +1,31 @@
 #include "compute/fiber_budget.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "common/error.h"
+#include "common/units.h"
+#include "memory/account.h"
 
 namespace tusker::compute {
+namespace {
+
+constexpr int64_t kMaxOverdrawnStackCount = 1024;
+
+// A stack and its guard are two mappings, and a process that reaches vm.max_map_count cannot even allocate.
+// An eighth is left for the allocator and the background fibers.
+int64_t GetMaxStackCount() {
+  int64_t max_map_count = 0;
+  if (!(std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count)) max_map_count = 65530;
+  return std::max(max_map_count * 7 / 8 / 2 - kMaxOverdrawnStackCount, kMaxOverdrawnStackCount);
+}
+
+}  // namespace
 
 FiberBudget::FiberBudget(memory::Accountant& accountant)
-    : accountant_(accountant), reservation_(accountant, memory::Consumer::kStacks) {}
+    : accountant_(accountant),
+      max_stack_count_(GetMaxStackCount()),
+      reservation_(accountant, memory::Consumer::kStacks) {}
 
 void FiberBudget::AddParkedJob() {
   const std::lock_guard lock(mutex_);
@@ -27,6 +45,10 @@ void FiberBudget::RemoveParkedJob() {
 }
 
 void FiberBudget::Extend() {
+  if (base_limit_ + extension_ >= max_stack_count_) return;
+  // Each of the jobs may also reserve what a small statement can.
+  constexpr int64_t kStepBytes = kStepCount * (kStackChargeBytes + memory::AccountScope::kMaxSmallBytes);
+  if (!accountant_.HasRoomForNewWork(kStepBytes)) return accountant_.ReportNewWork(kStepBytes);
   if (is_extending_.exchange(true)) return;
   try {
     // Only proves that the room exists: AddParkedJob charges the stacks.
@@ -37,6 +59,12 @@ void FiberBudget::Extend() {
     // At the maximum size, new jobs wait for old ones to end.
   }
   is_extending_ = false;
+}
+
+bool FiberBudget::CanOverdraw() const {
+  // The size controller reclaims what a forced charge overdraws, so this fails for long only if nothing is
+  // left.
+  return parked_count_ < max_stack_count_ + kMaxOverdrawnStackCount && accountant_.GetFreeBytes() >= -kMiB;
 }
 
 }  // namespace tusker::compute

@@ -1,6 +1,7 @@
 // Bounds the number of jobs that hold a stack while they wait, and charges those stacks to the accountant.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -23,9 +24,10 @@ class FiberBudget {
 
   // Jobs of sessions that hold locks draw on a reserve above the limit.
   bool CanAdmit(bool is_lock_holder) const {
-    return parked_count_.load(std::memory_order_relaxed) < base_limit_.load(std::memory_order_relaxed) +
-                                                               extension_.load(std::memory_order_relaxed) +
-                                                               (is_lock_holder ? kHolderReserveCount : 0);
+    return parked_count_.load(std::memory_order_relaxed) <
+           std::min(base_limit_.load(std::memory_order_relaxed) + extension_.load(std::memory_order_relaxed),
+                    max_stack_count_) +
+               (is_lock_holder ? kHolderReserveCount : 0);
   }
   // A job has waited for the first time, or such a job has ended.
   void AddParkedJob();
@@ -35,15 +37,18 @@ class FiberBudget {
   // Cumulative count of RemoveParkedJob calls.
   int64_t GetProgressCount() const { return progress_count_.load(std::memory_order_relaxed); }
 
-  // Raises the limit by one step once the accountant has room for it. Parks the calling fiber until then.
-  // Does nothing if another call is in progress, or if the step cannot fit at the maximum size.
+  // Raises the limit by one step if the accountant has room for it, and otherwise asks for a larger size. May
+  // park. Does nothing if another call is in progress.
   void Extend();
+  // Whether one more job of a lock holder may start beyond every limit.
+  bool CanOverdraw() const;
 
  private:
   static constexpr int64_t kHolderReserveCount = 16;
   static constexpr int64_t kStepCount = 16;
 
   memory::Accountant& accountant_;
+  const int64_t max_stack_count_;
   std::atomic<int64_t> base_limit_{kStepCount};
   std::atomic<int64_t> extension_{0};
   std::atomic<int64_t> parked_count_{0};

@@ -18,13 +18,16 @@ constexpr size_t kMaxRetainedBufferBytes = 8 << 10;
 constexpr int64_t kChargeStepBytes = 64 << 10;
 // The precision of commit_timeout.
 constexpr int64_t kHoldCheckIntervalNs = 100 * kMillisecond;
+constexpr int64_t kGateRetryIntervalNs = 2 * kMillisecond;
 // A client may send its last statements and close without waiting. They get this long.
 constexpr int64_t kAbandonedSessionTimeoutNs = kSecond;
 
 }  // namespace
 
 Link::Link(LinkServer& server)
-    : server_(server), reservation_(server.GetAccountant(), memory::Consumer::kLinks) {}
+    : server_(server),
+      transaction_queue_(std::in_place, server.GetTransactionGate()),
+      reservation_(server.GetAccountant(), memory::Consumer::kLinks) {}
 
 void Link::Start(std::unique_ptr<io::Stream> stream) {
   loop_ = io::EventLoop::GetCurrent();
@@ -105,6 +108,7 @@ void Link::SignalSessions() {
 void Link::Close() {
   const std::shared_ptr<Link> self = shared_from_this();
   io::EventLoop::GetCurrent()->CancelTimer(hold_timer_);
+  io::EventLoop::GetCurrent()->CancelTimer(gate_timer_);
   server_.GetScheduler().RemoveResident(*this);
   std::exchange(channel_, nullptr)->Close();
   std::unique_lock lock(lock_);
@@ -115,7 +119,9 @@ void Link::Close() {
     connection->ReceiveCloseLocked();
   }
   RetryHeldOutputsLocked();
+  AdmitWaitingTransactionsLocked();
   const bool is_unused = connections_.empty();
+  if (is_unused) transaction_queue_.reset();
   lock.unlock();
   abandoned_sessions_ = sessions_to_terminate_;  // For those that are still opening.
   SignalSessions();
@@ -166,6 +172,7 @@ void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBu
   connections_.erase(connection.GetId());
   if (connections_.size() < connections_.capacity() / 8) connections_.rehash(0);
   const bool is_unused = is_closed_ && connections_.empty();
+  if (is_unused) transaction_queue_.reset();
   lock.unlock();
   if (is_unused) server_.RemoveLink(*this);
 }
@@ -173,6 +180,7 @@ void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBu
 bool Link::DetachFromLoop() {
   if (!has_hello_ || !channel_->IsReady()) return false;
   io::EventLoop::GetCurrent()->CancelTimer(std::exchange(hold_timer_, {}));
+  io::EventLoop::GetCurrent()->CancelTimer(std::exchange(gate_timer_, {}));
   channel_->DetachFromLoop();
   const std::lock_guard lock(lock_);
   loop_ = nullptr;
@@ -189,7 +197,27 @@ void Link::AttachToLoop(io::EventLoop& loop) {
   ScheduleServiceLocked();
 }
 
-void Link::SubmitLocked(Connection& connection, bool is_lock_holder) {
+void Link::SubmitNewTransactionLocked(Job& connection) {
+  const bool was_waiting = transaction_queue_->HasWaitingJobs();
+  if (transaction_queue_->AcquireOrEnqueue(connection))
+    return SubmitLocked(connection, /*is_lock_holder=*/false);
+  if (!was_waiting) ScheduleServiceLocked();
+}
+
+void Link::AdmitWaitingTransactionsLocked() {
+  // The sessions of a closed link only end.
+  for (JobQueue jobs = transaction_queue_->AdmitWaitingJobs(/*ignores_gate=*/is_closed_); !jobs.IsEmpty();) {
+    SubmitLocked(jobs.Pop(), /*is_lock_holder=*/false);
+  }
+  if (!transaction_queue_->HasWaitingJobs()) return;
+  gate_timer_ = loop_->RunAfter(kGateRetryIntervalNs, [this] {
+    const std::lock_guard lock(lock_);
+    gate_timer_ = {};
+    AdmitWaitingTransactionsLocked();
+  });
+}
+
+void Link::SubmitLocked(Job& connection, bool is_lock_holder) {
   // On the worker that made the job runnable, which saves a wake-up when a commit hands a lock over.
   if (Worker* worker = Worker::GetCurrent()) return worker->Submit(connection, is_lock_holder);
   (loop_ != nullptr ? *loop_ : server_.GetScheduler().GetFirstLoop()).Post([&connection, is_lock_holder] {
@@ -261,6 +289,7 @@ void Link::Service() {
       ScheduleServiceLocked();
     });
   }
+  if (transaction_queue_->HasWaitingJobs() && gate_timer_ == io::TimerId()) AdmitWaitingTransactionsLocked();
   sending_batch_.swap(batch_);
   const bool has_large_output = !unsent_reservations_.empty();
   lock.unlock();

@@ -11,6 +11,7 @@
 #include "common/spin_lock.h"
 #include "compute/connection.h"
 #include "compute/job.h"
+#include "compute/transaction_gate.h"
 #include "pgwire/link.h"
 #include "rpc/channel.h"
 
@@ -52,7 +53,10 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }
   bool IsCongestedLocked() const { return is_congested_; }
-  void SubmitLocked(Connection& connection, bool is_lock_holder);
+  void SubmitLocked(Job& connection, bool is_lock_holder);
+  // Submits the connection once it has a slot of the transaction gate.
+  void SubmitNewTransactionLocked(Job& connection);
+  TransactionQueue& GetTransactionQueueLocked() { return *transaction_queue_; }
   void SendLocked(pgwire::LinkRecord record);
   void HoldOutputLocked(Connection& connection);
   void KeepUntilSentLocked(memory::Reservation reservation) {
@@ -74,6 +78,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Releases held output and writes the batch.
   void Service();
   void RetryHeldOutputsLocked();
+  void AdmitWaitingTransactionsLocked();
   void WriteBatch();
   void UpdateCongestion();
   void AddChargeLocked(int64_t change_bytes);
@@ -85,6 +90,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool has_hello_ = false;
   std::string sending_batch_;
   io::TimerId hold_timer_;
+  io::TimerId gate_timer_;
   std::vector<pgwire::SessionId> sessions_to_cancel_;
   std::vector<pgwire::SessionId> sessions_to_terminate_;
   std::vector<pgwire::SessionId> abandoned_sessions_;
@@ -104,6 +110,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_congested_ = false;               // The gateway is not reading, so sessions must not produce more.
   absl::flat_hash_map<pgwire::SessionId, Connection*> connections_;
   std::vector<Connection*> held_connections_;
+  // Until the link is closed and has no connection: a task may keep the link alive longer than its server.
+  std::optional<TransactionQueue> transaction_queue_;
   std::string batch_;
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
   std::vector<memory::Reservation> unsent_reservations_;

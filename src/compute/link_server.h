@@ -13,6 +13,7 @@
 
 #include "common/units.h"
 #include "compute/scheduler.h"
+#include "compute/transaction_gate.h"
 #include "io/network.h"
 #include "io/sync.h"
 #include "sql/session/database.h"
@@ -56,6 +57,7 @@ class LinkServer final : private volume::VolumeListener {
   Scheduler& GetScheduler() const { return scheduler_; }
   sql::Database& GetDatabase() const { return database_; }
   memory::Accountant& GetAccountant() const { return database_.GetAccountant(); }
+  TransactionGate& GetTransactionGate() { return transaction_gate_; }
   volume::Volume& GetVolume() const { return volume_; }
   uint64_t GetDatabaseId() const { return options_.database_id; }
   const std::string& GetClusterKey() const { return options_.cluster_key; }
@@ -82,6 +84,7 @@ class LinkServer final : private volume::VolumeListener {
   sql::Database& database_;
   volume::Volume& volume_;
   const LinkServerOptions options_;
+  TransactionGate transaction_gate_{database_.GetAccountant()};
   std::atomic<int64_t> extra_window_bytes_{0};
   std::atomic<int> lock_holder_count_{0};
 

@@ -175,7 +175,7 @@ void Worker::WaitForAdmission() {
     is_admission_timer_set_ = false;
     if (budget.GetProgressCount() == progress_count && GetQueuedCount() > 0) {
       // The parked jobs may all be waiting for a lock whose holder is queued here.
-      if (!holder_jobs_.IsEmpty()) StartJob(holder_jobs_.Pop());
+      if (!holder_jobs_.IsEmpty() && budget.CanOverdraw()) StartJob(holder_jobs_.Pop());
       GetLoop().StartFiber([&budget] { budget.Extend(); });
     }
     ScheduleDrain();

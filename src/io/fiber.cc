@@ -277,6 +277,12 @@ InterruptionScope::~InterruptionScope() {
   if (current_fiber != nullptr) current_fiber->interruption_scope = outer_;
 }
 
+bool InterruptionScope::IsInterruptible() {
+  const Fiber* fiber = Fiber::GetCurrent();
+  return fiber != nullptr && fiber->interruption_scope != nullptr &&
+         fiber->interruption_scope->source_ != nullptr;
+}
+
 void InterruptionScope::CheckInterruption() {
   const InterruptionScope* scope = current_fiber != nullptr ? current_fiber->interruption_scope : nullptr;
   if (scope != nullptr && scope->source_ != nullptr) scope->check_(scope->source_);

@@ -55,6 +55,7 @@ class InterruptionScope {
 
   // Calls the source of the innermost scope, if it has one.
   static void CheckInterruption();
+  static bool IsInterruptible();
 
  private:
   InterruptionScope(const void* source, void (*check)(const void*));

@@ -9,6 +9,10 @@
 
 #include "io/event_loop.h"
 
+namespace tusker::memory {
+class AccountScope;
+}  // namespace tusker::memory
+
 namespace tusker::io {
 
 class InterruptionScope;
@@ -44,6 +48,7 @@ class Fiber {
   void MoveTo(EventLoop& target);
 
   const InterruptionScope* interruption_scope = nullptr;  // The innermost one.
+  memory::AccountScope* account_scope = nullptr;
 
  private:
   // The C++ runtime's list of exceptions in flight (__cxa_eh_globals), which is per thread.

@@ -7,17 +7,22 @@
 #include "common/error.h"
 #include "common/units.h"
 #include "io/fiber.h"
+#include "io/fiber_local.h"
+#include "memory/account.h"
+#include "memory/arbiter.h"
 
 namespace tusker::memory {
 namespace {
 
 // A waiter asks the reclaimers again this often: pages become evictable without a release.
 constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
-// At the maximum size, the missing memory may be held by the waiter's own statement or by other waiters. A
-// waiter fails when it has come no closer for this long. One that holds nothing is probably new work, which
-// may wait more.
+// At the maximum size, sessions, cursors and open transactions may fill the cap. A waiter fails when no large
+// statement runs and it has come no closer for this long. One that holds nothing may wait more.
 constexpr int64_t kHolderTimeoutNs = 10 * kSecond;
 constexpr int64_t kNewWorkTimeoutNs = 60 * kSecond;
+// A waiter that has seen no growth for this long evicts the working set, and after twice that it restarts.
+constexpr int64_t kGrowthTimeoutNs = 200 * kMillisecond;
+constexpr int64_t kReportLifetimeNs = 100 * kMillisecond;
 constexpr int64_t kGrantAnswerTimeoutNs = 100 * kMillisecond;
 // Thousands of computes may wait for a grant at once, so they retry rarely.
 constexpr int64_t kGrantRetryIntervalNs = kSecond;
@@ -45,13 +50,30 @@ bool Reservation::TryGrow(int64_t bytes) {
 }
 
 bool Reservation::TryGrowOrReclaim(int64_t bytes) {
-  if (!accountant_->TryChargeOrReclaim(consumer_, bytes)) return false;
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope != nullptr && !scope->TryAdd(bytes)) return false;
+  // Spilling costs one statement some time. Losing the working set slows every statement.
+  const bool can_grow = accountant_->GetCapBytes() < accountant_->max_cap_bytes_;
+  if (!accountant_->TryChargeOrReclaim(consumer_, bytes, /*spares_working_set=*/can_grow)) {
+    if (scope != nullptr) scope->Subtract(bytes);
+    return false;
+  }
+  is_attributed_ |= scope != nullptr;
   bytes_ += bytes;
   return true;
 }
 
 void Reservation::Grow(int64_t bytes) {
-  if (!accountant_->TryCharge(consumer_, bytes)) accountant_->WaitAndCharge(consumer_, bytes, bytes_);
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope != nullptr) scope->Add(bytes);
+  if (!accountant_->TryCharge(consumer_, bytes)) {
+    absl::Cleanup undo_attribution = [&] {
+      if (scope != nullptr) scope->Subtract(bytes);
+    };
+    accountant_->WaitAndCharge(consumer_, bytes, bytes_, scope);
+    std::move(undo_attribution).Cancel();
+  }
+  is_attributed_ |= scope != nullptr;
   bytes_ += bytes;
 }
 
@@ -66,13 +88,37 @@ void Reservation::Shrink(int64_t bytes) {
   if (bytes == 0) return;
   accountant_->Release(consumer_, bytes);
   bytes_ -= bytes;
+  if (!is_attributed_) return;
+  if (AccountScope* scope = io::GetAccountScope()) scope->Subtract(bytes);
 }
 
-Accountant::Accountant(int64_t cap_bytes) : cap_bytes_(cap_bytes), max_cap_bytes_(cap_bytes) {}
+void Accountant::RecentMaximum::Report(int64_t value) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (value < value_ && now_ns - report_ns_ < kReportLifetimeNs / 2) return;
+  value_ = value;
+  report_ns_ = now_ns;
+}
+
+int64_t Accountant::RecentMaximum::Get() const {
+  const int64_t value = value_.load(std::memory_order_relaxed);
+  return value > 0 && io::GetMonotonicNs() - report_ns_ < kReportLifetimeNs ? value : 0;
+}
+
+Accountant::Accountant(int64_t cap_bytes)
+    : cap_bytes_(cap_bytes), max_cap_bytes_(cap_bytes), arbiter_(std::make_unique<Arbiter>(*this)) {}
+
+Accountant::~Accountant() { arbiter_->StopPolling(); }
 
 void Accountant::SetCap(int64_t cap_bytes, int64_t max_cap_bytes) {
-  cap_bytes_ = cap_bytes;
-  max_cap_bytes_ = max_cap_bytes;
+  if (cap_bytes_.exchange(cap_bytes) == cap_bytes && max_cap_bytes == max_cap_bytes_) return;
+  {
+    const std::lock_guard lock(maximum_mutex_);
+    if (const int64_t old_bytes = max_cap_bytes_.exchange(max_cap_bytes); old_bytes > max_cap_bytes) {
+      std::erase_if(earlier_maximums_, [&](const auto& earlier) { return earlier.cap_bytes <= old_bytes; });
+      if (old_bytes != kUnlimited) earlier_maximums_.push_back({io::GetMonotonicNs(), old_bytes});
+    }
+  }
+  arbiter_->Review();
   const std::lock_guard lock(wait_mutex_);
   memory_released_.NotifyAll();
 }
@@ -81,8 +127,67 @@ void Accountant::SetGrant(int64_t bytes) {
   grant_bytes_ = bytes;
   grant_request_ns_ = 0;
   CheckGrant(0);
+  arbiter_->Review();
   const std::lock_guard lock(wait_mutex_);
   memory_released_.NotifyAll();
+}
+
+int64_t Accountant::GetMaxCapBytes(int64_t start_ns) const {
+  const std::lock_guard lock(maximum_mutex_);
+  for (const EarlierMaximum& earlier : earlier_maximums_) {
+    if (earlier.end_ns >= start_ns) return std::max(earlier.cap_bytes, max_cap_bytes_.load());
+  }
+  return max_cap_bytes_;
+}
+
+int64_t Accountant::GetMinPoolBytes() const {
+  // A host cannot keep the usual minimum for each of thousands of idle databases.
+  return GetGrantBytes() == kUnlimited ? kMinBufferPoolBytes
+                                       : std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
+}
+
+int64_t Accountant::GetFixedBytes() const {
+  // A claim counts its bytes before it has waited for their charge, hence the lower bound.
+  return std::max(GetUsedBytes() + GetWaitingBytes() - GetUsedBytes(Consumer::kBufferPool) -
+                      arbiter_->GetHeldBytes() + GetMinPoolBytes(),
+                  GetPermanentBytes());
+}
+
+int64_t Accountant::GetPermanentBytes() const {
+  return GetUsedBytes(Consumer::kRuntime) + GetUsedBytes(Consumer::kCatalog) + GetMinPoolBytes();
+}
+
+int64_t Accountant::GetStatementBytes() const { return arbiter_->GetHeldBytes(); }
+
+int64_t Accountant::GetPromisedBytes() const { return arbiter_->GetUnusedBytes(); }
+
+int64_t Accountant::GetDemandBytes() const {
+  return GetPromisedBytes() + GetWaitingBytes() + arbiter_->GetMissingBytes() + new_work_bytes_.Get();
+}
+
+bool Accountant::HasWaitingStatements() const { return arbiter_->GetMissingBytes() > 0; }
+
+bool Accountant::IsShort() const {
+  return GetWaitingBytes() > 0 || HasWaitingStatements() || new_work_bytes_.Get() > 0;
+}
+
+bool Accountant::HasRoomForNewWork(int64_t bytes, bool yields_to_waiter) const {
+  // The budgets of running statements do not count: they end, and the next ones get what is left.
+  return kFixedReserveBytes + GetFixedBytes() + (yields_to_waiter ? arbiter_->GetHeadBytes() : 0) + bytes <=
+         std::min(GetAdmissionCapBytes(), max_cap_bytes_.load());
+}
+
+void Accountant::ReportNewWork(int64_t bytes) {
+  new_work_bytes_.Report(bytes);
+  if (shortage_handler_) shortage_handler_();
+}
+
+void Accountant::RequestCap(int64_t cap_bytes, int64_t max_cap_bytes) {
+  if (max_cap_bytes > max_cap_bytes_) entitled_cap_bytes_.Report(std::min(cap_bytes, max_cap_bytes));
+}
+
+void Accountant::ReportShortage(int64_t missing_bytes) {
+  if (CheckGrant(missing_bytes) && shortage_handler_) shortage_handler_();
 }
 
 void Accountant::RequestGrant() {
@@ -126,6 +231,8 @@ void Accountant::RemoveReclaimer(Reclaimer* reclaimer) {
 }
 
 int64_t Accountant::Reclaim(int64_t bytes, int end_order) {
+  // A reclaimer's own allocations must not come back here to wait.
+  const io::InterruptionScope no_interruption;
   const std::lock_guard lock(reclaimer_mutex_);
   int64_t released_bytes = 0;
   for (const auto& [order, reclaimer] : reclaimers_) {
@@ -135,13 +242,17 @@ int64_t Accountant::Reclaim(int64_t bytes, int end_order) {
   return released_bytes;
 }
 
+bool Accountant::CountAllocation(int64_t bytes) {
+  if (unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed) >= bytes || !measure_handler_)
+    return false;
+  measure_handler_(bytes);
+  unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+  return true;
+}
+
 bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
-  if (unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed) < bytes && measure_handler_) {
-    measure_handler_();
-    unmeasured_allowance_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
-  }
-  if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes >
-      std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes())) {
+  CountAllocation(bytes);
+  if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes > GetLimitBytes()) {
     used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
     CheckGrant(bytes);
     return false;
@@ -150,43 +261,59 @@ bool Accountant::TryCharge(Consumer consumer, int64_t bytes) {
   return true;
 }
 
-bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes) {
+bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes, bool spares_working_set) {
   if (TryCharge(consumer, bytes)) return true;
   WaitForGrant(bytes);
+  const int64_t missing_bytes = GetUsedBytes() + bytes - GetLimitBytes();
+  const int64_t protected_bytes = spares_working_set ? protected_pool_bytes_.load() : 0;
+  const bool spares_pool = protected_bytes > kMinBufferPoolBytes &&
+                           GetUsedBytes(Consumer::kBufferPool) - missing_bytes < protected_bytes;
   // Caches are not emptied for a request that they cannot make room for.
-  const int64_t limit_bytes = std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes());
-  if (bytes + GetUsedBytes(Consumer::kRuntime) <= limit_bytes) Reclaim(GetUsedBytes() + bytes - limit_bytes);
+  if (!spares_pool && bytes + GetUsedBytes(Consumer::kRuntime) <= GetLimitBytes()) Reclaim(missing_bytes);
   return TryCharge(consumer, bytes);
 }
 
-void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes) {
+void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes, AccountScope* scope) {
   waiting_bytes_ += bytes;
   const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= bytes; };
   const int64_t timeout_ns =
       held_bytes > 0 || consumer == Consumer::kOperators ? kHolderTimeoutNs : kNewWorkTimeoutNs;
-  int64_t progress_ns = io::GetMonotonicNs();
+  const bool has_budget = scope != nullptr && scope->HasClaim();
+  int64_t now_ns = io::GetMonotonicNs();
+  const int64_t start_ns = scope != nullptr ? scope->GetStartNs() : now_ns;
+  int64_t progress_ns = now_ns;
+  int64_t growth_ns = now_ns;
   int64_t max_free_bytes = GetFreeBytes();
-  while (!TryChargeOrReclaim(consumer, bytes)) {
+  for (int64_t cap_bytes = GetCapBytes();; now_ns = io::GetMonotonicNs()) {
+    if (std::exchange(cap_bytes, GetCapBytes()) < GetCapBytes()) growth_ns = now_ns;
+    const int64_t max_cap_bytes = std::max(GetMaxCapBytes(start_ns), cap_bytes);
+    const bool expects_growth = cap_bytes < max_cap_bytes && now_ns - growth_ns < kGrowthTimeoutNs;
+    if (TryChargeOrReclaim(consumer, bytes, expects_growth && cap_bytes < max_cap_bytes_)) return;
     io::InterruptionScope::CheckInterruption();
-    const int64_t max_cap_bytes = max_cap_bytes_.load();
-    const int64_t fixed_bytes = kFixedReserveBytes + GetUsedBytes(Consumer::kRuntime) +
-                                std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
     const bool is_granted = CheckGrant(bytes);
-    if (!is_granted || GetCapBytes() < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB) {
-      progress_ns = io::GetMonotonicNs();
+    // Small statements that hold memory while they wait could otherwise keep each other from finishing.
+    if (is_granted && now_ns - growth_ns >= 2 * kGrowthTimeoutNs && scope != nullptr && scope->CanRestart())
+      scope->Restart(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
+
+    if (!is_granted || cap_bytes < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB ||
+        (!has_budget && arbiter_->CountRunningClaims() > 0)) {
+      progress_ns = now_ns;
       max_free_bytes = std::max(max_free_bytes, GetFreeBytes());
     }
-    const bool is_deadlocked = io::GetMonotonicNs() - progress_ns >= timeout_ns;
-    if (held_bytes + bytes + fixed_bytes > max_cap_bytes || is_deadlocked) {
+    const int64_t fixed_bytes = kFixedReserveBytes + GetUsedBytes(Consumer::kRuntime) +
+                                std::min(GetUsedBytes(Consumer::kBufferPool), kMinBufferPoolBytes);
+    // For a statement, the arbiter decides whether it is too large.
+    const bool is_too_large = scope == nullptr && held_bytes + bytes + fixed_bytes > max_cap_bytes;
+    if (is_too_large || now_ns - progress_ns >= timeout_ns) {
       ThrowError(sqlstate::kOutOfMemory,
                  "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
                  held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);
     }
-    if (is_granted && shortage_handler_) shortage_handler_();
+    RequestCap(kFixedReserveBytes + GetFixedBytes() + arbiter_->GetHeldBytes(), GetMaxCapBytes(start_ns));
+    ReportShortage(bytes);
     std::unique_lock lock(wait_mutex_);
-    const bool awaits_grant = grant_request_ns_ != 0;
     memory_released_.WaitUntil(
-        lock, io::GetMonotonicNs() + (awaits_grant ? kGrantRetryIntervalNs : kRetryIntervalNs));
+        lock, io::GetMonotonicNs() + (IsAwaitingGrant() ? kGrantRetryIntervalNs : kRetryIntervalNs));
   }
 }
 

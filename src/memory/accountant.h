@@ -1,11 +1,13 @@
 // The memory budget of a process. Consumers reserve before they allocate.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <memory>
 #include <mutex>
 #include <string_view>
 #include <utility>
@@ -33,7 +35,9 @@ inline constexpr size_t kConsumerCount = static_cast<size_t>(Consumer::kRuntime)
 
 std::string_view GetConsumerName(Consumer consumer);
 
+class AccountScope;
 class Accountant;
+class Arbiter;
 
 // Bytes charged to one consumer, released on destruction. Not thread-safe. Each change is an atomic operation
 // on shared counters, so hot paths grow a reservation in steps of several KiB.
@@ -41,7 +45,10 @@ class Reservation {
  public:
   Reservation(Accountant& accountant, Consumer consumer) : accountant_(&accountant), consumer_(consumer) {}
   Reservation(Reservation&& other) noexcept
-      : accountant_(other.accountant_), consumer_(other.consumer_), bytes_(std::exchange(other.bytes_, 0)) {}
+      : accountant_(other.accountant_),
+        consumer_(other.consumer_),
+        is_attributed_(other.is_attributed_),
+        bytes_(std::exchange(other.bytes_, 0)) {}
   Reservation& operator=(Reservation&& other) noexcept;
   ~Reservation() { Shrink(bytes_); }
 
@@ -50,7 +57,7 @@ class Reservation {
   // Also asks caches to give way, and may park for that. False means: spill.
   [[nodiscard]] bool TryGrowOrReclaim(int64_t bytes);
   // Reclaims, asks for a larger size, and parks until the bytes are free. Throws 53200 if they cannot fit at
-  // the maximum size, or what the fiber's io::InterruptionScope throws. Hold no latch.
+  // the maximum size, or what the fiber's io::InterruptionScope or RestartScope throws. Hold no latch.
   void Grow(int64_t bytes);
   // Never fails or parks: draws on the fixed reserve under the cap. For small amounts that cannot wait, such
   // as those of a lock holder that is committing.
@@ -62,6 +69,7 @@ class Reservation {
  private:
   Accountant* accountant_;
   Consumer consumer_;
+  bool is_attributed_ = false;  // It has grown in an AccountScope.
   int64_t bytes_ = 0;
 };
 
@@ -88,8 +96,10 @@ class Accountant {
   static constexpr int64_t kFixedReserveBytes = int64_t{2} << 20;
 
   explicit Accountant(int64_t cap_bytes = kUnlimited);
+  ~Accountant();
 
-  // `max_cap_bytes` is the cap at the maximum size.
+  // `max_cap_bytes` is the cap at the maximum size. A lower one applies to transactions that begin
+  // afterwards.
   void SetCap(int64_t cap_bytes, int64_t max_cap_bytes);
   int64_t GetCapBytes() const { return cap_bytes_.load(std::memory_order_relaxed); }
   int64_t GetUsedBytes() const { return used_bytes_.load(std::memory_order_relaxed); }
@@ -98,6 +108,30 @@ class Accountant {
   int64_t GetFreeBytes() const { return GetCapBytes() - kFixedReserveBytes - GetUsedBytes(); }
   // The sum of the requests that are parked in Grow.
   int64_t GetWaitingBytes() const { return waiting_bytes_.load(std::memory_order_relaxed); }
+  // The memory that large statements cannot have now: all other state, and the minimum of the pool.
+  int64_t GetFixedBytes() const;
+  // What large statements have reserved.
+  int64_t GetStatementBytes() const;
+  // How much more than GetUsedBytes has been promised to running statements.
+  int64_t GetPromisedBytes() const;
+  // How much more than GetUsedBytes would let all waiting work go on.
+  int64_t GetDemandBytes() const;
+  // True while some work waits for memory.
+  bool IsShort() const;
+  // True while a large statement waits for a budget.
+  bool HasWaitingStatements() const;
+  // The cap above the present maximum that waiting work is entitled to by an earlier maximum, or zero.
+  int64_t GetEntitledCapBytes() const { return entitled_cap_bytes_.Get(); }
+
+  // Whether new work may take `bytes` for state that no budget covers, such as stacks and open transactions.
+  // With `yields_to_waiter`, it must also leave room for the oldest large statement that waits.
+  bool HasRoomForNewWork(int64_t bytes, bool yields_to_waiter = true) const;
+  // Counts `bytes` as demand for 100 ms, so repeat it while the work waits. Never parks.
+  void ReportNewWork(int64_t bytes);
+  // New work is admitted only within this cap, so that a shrink to it is not delayed for ever.
+  void SetAdmissionCap(int64_t cap_bytes) { admission_cap_bytes_ = cap_bytes; }
+  // While the size can grow, the pool does not give up this much: it holds the working set.
+  void SetProtectedPoolBytes(int64_t bytes) { protected_pool_bytes_ = bytes; }
 
   // The host may grant less than the cap. Charges then stay within `bytes`, which is kUnlimited at first.
   // Each call also answers the pending request, if there is one.
@@ -135,18 +169,53 @@ class Accountant {
   // charged, whatever has been released. `handler` is therefore called, by whoever charges, once `bytes` more
   // have been charged. It measures the process, adjusts Consumer::kRuntime, and sets the next interval. It
   // must not park. Set it before other threads reserve.
-  void SetMeasureHandler(std::function<void()> handler) { measure_handler_ = std::move(handler); }
+  void SetMeasureHandler(std::function<void(int64_t pending_bytes)> handler) {
+    measure_handler_ = std::move(handler);
+  }
   void SetMeasureInterval(int64_t bytes) {
     unmeasured_allowance_bytes_.store(bytes, std::memory_order_relaxed);
   }
+  // Counts toward the next measurement, as a charge does. Returns true if it has measured.
+  bool CountAllocation(int64_t bytes);
 
  private:
+  friend class AccountScope;
+  friend class Arbiter;
   friend class Reservation;
+  friend class RestartScope;
+
+  // The largest value that was reported recently. Whoever waits repeats its report. Races lose at most one.
+  class RecentMaximum {
+   public:
+    void Report(int64_t value);
+    int64_t Get() const;
+
+   private:
+    std::atomic<int64_t> value_{0};
+    std::atomic<int64_t> report_ns_{0};
+  };
+  struct EarlierMaximum {
+    int64_t end_ns;
+    int64_t cap_bytes;
+  };
+
+  Arbiter& GetArbiter() const { return *arbiter_; }
+  // What charges must stay within.
+  int64_t GetLimitBytes() const { return std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes()); }
+  int64_t GetAdmissionCapBytes() const { return std::min(GetCapBytes(), admission_cap_bytes_.load()); }
+  // The highest maximum since a transaction began at `start_ns`.
+  int64_t GetMaxCapBytes(int64_t start_ns) const;
+  int64_t GetMinPoolBytes() const;
+  // The part of GetFixedBytes that would stay without other work.
+  int64_t GetPermanentBytes() const;
+  bool IsAwaitingGrant() const { return grant_request_ns_ != 0; }
+  void RequestCap(int64_t cap_bytes, int64_t max_cap_bytes);
+  void ReportShortage(int64_t missing_bytes);
 
   void RequestGrant();
   bool TryCharge(Consumer consumer, int64_t bytes);
-  bool TryChargeOrReclaim(Consumer consumer, int64_t bytes);
-  void WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes);
+  bool TryChargeOrReclaim(Consumer consumer, int64_t bytes, bool spares_working_set);
+  void WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes, AccountScope* scope);
   void ForceCharge(Consumer consumer, int64_t bytes);
   void Release(Consumer consumer, int64_t bytes);
 
@@ -154,15 +223,23 @@ class Accountant {
   std::atomic<int64_t> max_cap_bytes_;
   std::atomic<int64_t> waiting_bytes_{0};
   std::atomic<int64_t> target_cap_bytes_{kUnlimited};
+  std::atomic<int64_t> admission_cap_bytes_{kUnlimited};
+  std::atomic<int64_t> protected_pool_bytes_{0};
+  RecentMaximum new_work_bytes_;
+  RecentMaximum entitled_cap_bytes_;
+  const std::unique_ptr<Arbiter> arbiter_;
   std::atomic<int64_t> grant_bytes_{kUnlimited};
   std::atomic<int64_t> grant_request_ns_{0};  // When the pending request was made, or zero.
   std::function<void()> grant_handler_;
   std::function<void()> shortage_handler_;
-  std::function<void()> measure_handler_;
+  std::function<void(int64_t)> measure_handler_;
 
   alignas(64) std::atomic<int64_t> used_bytes_{0};
   std::atomic<int64_t> unmeasured_allowance_bytes_{kUnlimited};
   std::array<std::atomic<int64_t>, kConsumerCount> consumer_bytes_{};
+
+  mutable std::mutex maximum_mutex_;
+  std::vector<EarlierMaximum> earlier_maximums_;  // Guarded by maximum_mutex_. Times ascend and caps descend.
 
   std::mutex wait_mutex_;
   io::ConditionVariable memory_released_;

@@ -74,7 +74,7 @@ TEST(AccountantTest, AsksOnceBeforeItExceedsTheGrant) {
 TEST(AccountantTest, MeasuresByChargedBytesDespiteReleases) {
   Accountant accountant;
   int measurement_count = 0;
-  accountant.SetMeasureHandler([&] {
+  accountant.SetMeasureHandler([&](int64_t /*pending_bytes*/) {
     ++measurement_count;
     accountant.SetMeasureInterval(10 * kKiB);
   });

@@ -22,7 +22,7 @@ void GrantTrimmer::NoteShortage(int64_t now_ns) { shortage_end_ns_ = now_ns + kS
 void GrantTrimmer::Review(int64_t now_ns, int64_t last_busy_ns, int minimum_units) {
   const int64_t grant_bytes = accountant_.GetGrantBytes();
   if (grant_bytes > grant_bytes_ || accountant_.GetUsedBytes() > peak_used_bytes_ + kMinChangeBytes ||
-      accountant_.GetWaitingBytes() > 0) {
+      accountant_.IsShort()) {
     peak_used_bytes_ = accountant_.GetUsedBytes();
     last_growth_ns_ = now_ns;
   }

@@ -26,15 +26,14 @@ void LoadSampler::Reset(int64_t now_ns) {
   accesses_per_second_ = misses_per_second_ = 0;
 }
 
-int LoadSampler::GetMemoryUnits(int64_t pool_bytes) const {
+int LoadSampler::GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const {
   const int64_t droppable_bytes =
       accountant_.GetUsedBytes(Consumer::kBufferPool) +
       std::max<int64_t>(accountant_.GetUsedBytes(Consumer::kPlans) - kNeededPlanBytes, 0);
   const int64_t frame_bytes = std::max(pool_bytes, Accountant::kMinBufferPoolBytes);
   const int64_t descriptor_bytes = frame_bytes / page::kPageBytes * sizeof(buffer::Frame);
-  return autoscaler::GetMemoryUnits(accountant_.GetUsedBytes() - droppable_bytes +
-                                        accountant_.GetWaitingBytes() + Accountant::kFixedReserveBytes +
-                                        frame_bytes + descriptor_bytes,
+  return autoscaler::GetMemoryUnits(accountant_.GetUsedBytes() - droppable_bytes + added_bytes +
+                                        Accountant::kFixedReserveBytes + frame_bytes + descriptor_bytes,
                                     scale_);
 }
 
@@ -86,7 +85,8 @@ LoadSample LoadSampler::TakeSample(int64_t now_ns, const ResizeOptions& options)
         misses_per_second_ / accesses_per_second_ - curve.GetMissRatio(pool.limit_bytes);
   }
   // Other consumers may take from the pool only what the working set does not need.
-  inputs.memory_units = GetMemoryUnits(std::min(sample.working_set_bytes, pool.limit_bytes));
+  inputs.memory_units =
+      GetMemoryUnits(std::min(sample.working_set_bytes, pool.limit_bytes), accountant_.GetDemandBytes());
   return sample;
 }
 

@@ -25,7 +25,7 @@ class LoadSampler {
   LoadSample TakeSample(int64_t now_ns, const ResizeOptions& options);
 
   // The smallest size that holds the other consumers, those that wait, and a pool of `pool_bytes`.
-  int GetMemoryUnits(int64_t pool_bytes) const;
+  int GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const;
 
  private:
   void SampleCpu(double interval_seconds, autoscaler::Inputs& inputs);

@@ -23,6 +23,7 @@ namespace tusker::resizing {
 namespace {
 
 constexpr int64_t kMinMeasureIntervalBytes = 512 * kKiB;
+constexpr int64_t kMaxUnmeasuredChargeBytes = 64 * kKiB;
 // With less than this free, a purge is due as soon as the residual has grown by kMinPurgeGainBytes.
 constexpr int64_t kPurgeThresholdBytes = 4 * kMiB;
 constexpr int64_t kMinPurgeGainBytes = kMiB;
@@ -31,6 +32,23 @@ void PurgeAllocator() {
 #ifdef TUSKER_HAS_JEMALLOC
   static_assert(MALLCTL_ARENAS_ALL == 4096);
   TUSKER_CHECK(mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0) == 0);
+#endif
+}
+
+// What the allocator keeps resident beyond the live allocations: free pages, fragmentation and metadata.
+int64_t MeasureAllocatorSlackBytes() {
+#ifdef TUSKER_HAS_JEMALLOC
+  uint64_t epoch = 0;
+  TUSKER_CHECK(mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch) == 0);
+  const auto read_statistic = [](const char* name) {
+    size_t value = 0;
+    size_t value_bytes = sizeof value;
+    TUSKER_CHECK(mallctl(name, &value, &value_bytes, nullptr, 0) == 0);
+    return static_cast<int64_t>(value);
+  };
+  return read_statistic("stats.resident") - read_statistic("stats.allocated");
+#else
+  return 0;
 #endif
 }
 
@@ -60,46 +78,55 @@ MemoryMonitor::MemoryMonitor(memory::Accountant& accountant)
   Purge();
   // A reservation that is not yet touched hides as much residual. What the process starts with never goes.
   min_residual_bytes_ = MeasureProcessMemoryBytes();
-  accountant.SetMeasureHandler([this] {
-    // While one thread measures, the others go on: the fixed reserve covers that moment.
-    if (mutex_.try_lock()) {
+  initial_slack_bytes_ = MeasureAllocatorSlackBytes();
+  accountant.SetMeasureHandler([this](int64_t pending_bytes) {
+    // While one thread measures, the others go on with small charges: the fixed reserve covers that moment.
+    if (pending_bytes < kMaxUnmeasuredChargeBytes) {
+      if (!mutex_.try_lock()) return;
       mutex_.unlock();
-      Measure();
     }
+    Measure(pending_bytes);
   });
 }
 
 MemoryMonitor::~MemoryMonitor() { accountant_.SetMeasureHandler(nullptr); }
 
-void MemoryMonitor::UpdateResidual() {
+void MemoryMonitor::UpdateResidual(int64_t pending_bytes) {
   // Reservations change during the measurement. The larger sum belongs to memory that was just freed or
   // touched.
   const int64_t used_bytes_before = accountant_.GetUsedBytes();
   const int64_t process_bytes = MeasureProcessMemoryBytes();
   const int64_t reserved_bytes =
       std::max(used_bytes_before, accountant_.GetUsedBytes()) - residual_.GetBytes();
-  const int64_t change_bytes =
-      std::max(process_bytes - reserved_bytes, min_residual_bytes_) - residual_.GetBytes();
+  // Reserved memory that is not yet touched hides as much of the allocator's slack, until it is touched.
+  // Asking the allocator costs more than the measurement, and matters only while statements hold or request
+  // much.
+  const bool may_hide_slack = pending_bytes + accountant_.GetStatementBytes() >= kMinMeasureIntervalBytes;
+  const int64_t known_bytes =
+      min_residual_bytes_ +
+      (may_hide_slack ? std::max<int64_t>(MeasureAllocatorSlackBytes() - initial_slack_bytes_, 0) : 0);
+  const int64_t change_bytes = std::max(process_bytes - reserved_bytes, known_bytes) - residual_.GetBytes();
   if (change_bytes > 0) {
     residual_.ForceGrow(change_bytes);
   } else {
     residual_.Shrink(-change_bytes);
   }
   purged_residual_bytes_ = std::min(purged_residual_bytes_, residual_.GetBytes());
-  accountant_.SetMeasureInterval(
-      std::max((std::min(accountant_.GetCapBytes(), accountant_.GetGrantBytes()) - process_bytes) / 2,
-               kMinMeasureIntervalBytes));
+  accountant_.SetMeasureInterval(std::max((std::min(accountant_.GetCapBytes(), accountant_.GetGrantBytes()) -
+                                           (may_hide_slack ? accountant_.GetUsedBytes() : process_bytes)) /
+                                              2,
+                                          kMinMeasureIntervalBytes));
 }
 
-void MemoryMonitor::Measure() {
+void MemoryMonitor::Measure(int64_t pending_bytes) {
   bool is_purge_due = false;
   {
     const std::lock_guard lock(mutex_);
-    UpdateResidual();
+    UpdateResidual(pending_bytes);
     const int64_t gain_bytes = residual_.GetBytes() - purged_residual_bytes_;
-    is_purge_due =
-        gain_bytes > (accountant_.GetFreeBytes() < kPurgeThresholdBytes ? kMinPurgeGainBytes
-                                                                        : accountant_.GetCapBytes() / 8);
+    is_purge_due = gain_bytes > (accountant_.GetFreeBytes() - pending_bytes < kPurgeThresholdBytes
+                                     ? kMinPurgeGainBytes
+                                     : accountant_.GetCapBytes() / 8);
   }
   if (is_purge_due) Purge();
 }
@@ -107,7 +134,7 @@ void MemoryMonitor::Measure() {
 void MemoryMonitor::Purge() {
   const std::lock_guard lock(mutex_);
   PurgeAllocator();
-  UpdateResidual();
+  UpdateResidual(/*pending_bytes=*/0);
   purged_residual_bytes_ = residual_.GetBytes();
 }
 

@@ -18,18 +18,19 @@ class MemoryMonitor {
   explicit MemoryMonitor(memory::Accountant& accountant);
   ~MemoryMonitor();
 
-  // Purges the allocator first if memory is nearly used up.
-  void Measure();
+  // Purges the allocator first if memory is nearly used up, or will be after a charge of `pending_bytes`.
+  void Measure(int64_t pending_bytes = 0);
   // Returns the allocator's free pages to the system, and measures.
   void Purge();
 
  private:
-  void UpdateResidual();
+  void UpdateResidual(int64_t pending_bytes);
 
   memory::Accountant& accountant_;
   std::mutex mutex_;
-  memory::Reservation residual_;       // Guarded by mutex_.
-  int64_t min_residual_bytes_ = 0;     // Guarded by mutex_.
+  memory::Reservation residual_;    // Guarded by mutex_.
+  int64_t min_residual_bytes_ = 0;  // Guarded by mutex_.
+  int64_t initial_slack_bytes_ = 0;
   int64_t purged_residual_bytes_ = 0;  // After the last purge, or the lowest since. Guarded by mutex_.
 };
 

@@ -95,7 +95,7 @@ void Prewarmer::Save() {
   const int64_t page_count =
       GetHotPageCount(pool_) + pool_.GetStatistics().resident_bytes / static_cast<int64_t>(page::kPageBytes);
   memory::Reservation reservation(accountant_, memory::Consumer::kOperators);
-  if (reservation.TryGrow(page_count * kHotPageListBytesPerPage))
+  if (reservation.TryGrowOrReclaim(page_count * kHotPageListBytesPerPage))
     SaveHotPages(pool_, max_page_count_, saved_since_decay_count_);
 }
 

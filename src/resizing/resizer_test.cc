@@ -11,6 +11,7 @@
 #include "common/error.h"
 #include "io/fiber.h"
 #include "io/system_loop.h"
+#include "memory/account.h"
 #include "resizing/history_store.h"
 #include "resizing/hot_page_list.h"
 #include "resizing/memory_monitor.h"
@@ -96,13 +97,25 @@ TEST_F(ResizerTest, ShrinkReturnsMemoryToTheSystem) {
 
 TEST_F(ResizerTest, LargeReservationGrowsAndDelaysShrink) {
   StartAt(1);
-  std::optional<memory::Reservation> parser(std::in_place, accountant_, memory::Consumer::kParser);
-  parser->Grow(200 * kMiB);
-  EXPECT_THAT(resizer_->GetHistory().back().reason, HasSubstr("memory"));
-  SetBounds(1, 2);
-  EXPECT_EQ(WaitForDelay("parser"), "delayed");
-  parser->Grow(100 * kMiB);  // Running work keeps the old maximum.
-  parser.reset();
+  io::LoopThread worker("worker");
+  io::RunOnFiber(worker.GetLoop(), [&] {
+    memory::Account account;
+    const memory::AccountScope transaction(accountant_, account, io::GetMonotonicNs());
+    memory::Reservation parser(accountant_, memory::Consumer::kParser);
+    parser.Grow(200 * kMiB);
+    EXPECT_THAT(resizer_->GetHistory().back().reason, HasSubstr("memory"));
+    SetBounds(1, 2);
+    EXPECT_EQ(WaitForDelay("parser"), "delayed");
+    parser.Grow(100 * kMiB);  // The transaction keeps the old maximum, even once the shrink is done.
+    parser.Shrink(parser.GetBytes());
+    memory::AccountScope::EndStatement();
+    EXPECT_TRUE(WaitForUnits(2));
+    parser.Grow(200 * kMiB);
+    parser.Shrink(parser.GetBytes());
+    memory::AccountScope::EndStatement();
+    memory::AccountScope::EndTransaction();
+    EXPECT_THROW(parser.Grow(200 * kMiB), Error);
+  });
   EXPECT_TRUE(WaitForUnits(2));
 }
 

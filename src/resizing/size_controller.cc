@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "autoscaler/demand.h"
 #include "common/error.h"
 #include "common/log.h"
 #include "io/fiber.h"
@@ -145,7 +146,8 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   const bool is_sized_by_memory =
       previous.memory_units > std::max({min_units_, units_ * 3 / 4, std::min(previous.cache_units, units_)});
   // The workers' caches have no reclaimer, so without growth only this frees them for a waiter.
-  const bool is_blocked = accountant_.GetWaitingBytes() > 0 && units_ >= assignment_.max_units;
+  const bool is_blocked =
+      accountant_.IsShort() && (units_ >= assignment_.max_units || !grant_shortage_.empty());
   if ((previous.is_idle || is_sized_by_memory || is_blocked) &&
       now_ns - last_release_ns_ >= (is_blocked ? kBlockedReleaseIntervalNs : kReleaseIntervalNs)) {
     last_release_ns_ = now_ns;
@@ -157,6 +159,8 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   }
 
   last_sample_ = sampler_.TakeSample(now_ns, options_);
+  accountant_.SetProtectedPoolBytes(
+      std::min(last_sample_.working_set_bytes, scale_.GetPoolLimitBytes(units_)));
   autoscaler::Inputs& inputs = last_sample_.inputs;
   inputs.units = units_;
   inputs.min_units = min_units_;
@@ -178,17 +182,34 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(listed_units) / page::kPageBytes);
 }
 
-void SizeController::MoveTowardTarget() {
-  ceiling_units_ = units_ > assignment_.max_units ? std::max(ceiling_units_, units_) : assignment_.max_units;
-  // The allocator's free pages are no reason for a delay.
-  if (target_units_ < units_ && sampler_.GetMemoryUnits(/*pool_bytes=*/0) > target_units_)
-    memory_monitor_.Purge();
+void SizeController::UpdateCeiling() {
+  const int state_units =
+      autoscaler::GetMemoryUnits(accountant_.GetFixedBytes() + Accountant::kFixedReserveBytes, scale_);
+  // One more unit leaves room for the statements that remove the state, such as DROP TABLE.
+  ceiling_units_ = state_units > assignment_.max_units && units_ > assignment_.max_units
+                       ? std::clamp(ceiling_units_, assignment_.max_units, state_units + 1)
+                       : assignment_.max_units;
+}
+
+int SizeController::ChooseNextUnits() {
   if (units_ <= host_max_units_) host_max_expiry_ns_ = 0;
-  const int allowed_units =
-      GetNowNs() < host_max_expiry_ns_ ? std::min(target_units_, host_max_units_) : target_units_;
-  const int old_next_units = std::exchange(
-      next_units_,
-      std::max(allowed_units, std::min(sampler_.GetMemoryUnits(/*pool_bytes=*/0), ceiling_units_)));
+  // Waiting work may grow the size only this far. Running work keeps whatever size it uses.
+  const int admission_units =
+      GetNowNs() < host_max_expiry_ns_ ? std::min(ceiling_units_, host_max_units_) : ceiling_units_;
+  accountant_.SetAdmissionCap(scale_.GetMemoryCapBytes(admission_units));
+  const int running_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetPromisedBytes());
+  const int waiting_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes());
+  return std::max({std::min(std::max(target_units_, waiting_units), admission_units),
+                   std::min(running_units, units_),
+                   autoscaler::GetMemoryUnits(accountant_.GetEntitledCapBytes(), scale_)});
+}
+
+void SizeController::MoveTowardTarget() {
+  // The allocator's free pages are no reason for a delay.
+  if (target_units_ < units_ && sampler_.GetMemoryUnits(/*pool_bytes=*/0, /*added_bytes=*/0) > target_units_)
+    memory_monitor_.Purge();
+  UpdateCeiling();
+  const int old_next_units = std::exchange(next_units_, ChooseNextUnits());
   memory_delay_ = next_units_ > target_units_ ? DescribeMemoryShortage(target_units_) : "";
   if (next_units_ != old_next_units) shrink_retry_.NotifyAll();
 
@@ -324,7 +345,7 @@ std::string SizeController::DescribeMemoryShortage(int units) const {
   return fmt::format(
       "memory in use does not fit the {} MiB cap of {} units: {} MiB for {}, {} MiB more requested",
       scale_.GetMemoryCapBytes(units) / kMiB, units, accountant_.GetUsedBytes(largest) / kMiB,
-      memory::GetConsumerName(largest), accountant_.GetWaitingBytes() / kMiB);
+      memory::GetConsumerName(largest), accountant_.GetDemandBytes() / kMiB);
 }
 
 void SizeController::ApplySize(int units) {
@@ -342,8 +363,7 @@ void SizeController::ApplySize(int units) {
 
 void SizeController::ApplyLimits() {
   const int lower_units = std::min(units_, next_units_);
-  accountant_.SetCap(scale_.GetMemoryCapBytes(units_),
-                     scale_.GetMemoryCapBytes(std::max(ceiling_units_, units_)));
+  accountant_.SetCap(scale_.GetMemoryCapBytes(units_), scale_.GetMemoryCapBytes(ceiling_units_));
   accountant_.SetTargetCap(scale_.GetMemoryCapBytes(target_units_));
   pool_.SetLimit(scale_.GetPoolLimitBytes(lower_units));
   pool_.GetVolume().SetLogBufferLimit(GetLogBufferBytes(lower_units, scale_));

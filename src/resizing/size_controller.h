@@ -73,6 +73,8 @@ class SizeController {
   void RunDecisions();
   void ReadMailbox();
   void RunAutoscaler(int64_t now_ns, const ScheduleState& schedules);
+  void UpdateCeiling();
+  int ChooseNextUnits();
   void MoveTowardTarget();
   void StartScheduledPrewarms(const ScheduleState& schedules);
   void WaitForNextDecision(const ScheduleState& schedules);
@@ -125,7 +127,8 @@ class SizeController {
   int units_;
   int target_units_;  // The policy's choice.
   int next_units_;    // The size being moved to: the target, or more while running work needs the memory.
-  // Work that started before the maximum was lowered may still use this size.
+  // The maximum for new transactions. It follows a lowered maximum only as far as the sessions, the catalog
+  // and the other state allow.
   int ceiling_units_;
   int requested_units_;
   int granted_units_;

@@ -44,7 +44,7 @@ class NestedStatement {
 
   // The state of the enclosing statement.
   Statement::Attempt saved_attempt_;
-  const StatementOptions saved_options_;
+  StatementOptions saved_options_;
   RegisteredSnapshot* const saved_snapshot_;
   const uint32_t saved_first_command_;
   const uint32_t saved_command_limit_;

@@ -130,6 +130,20 @@ void Transaction::ForbidRerun() {
   if (statement_ != nullptr) statement_->options_.is_rerunnable = false;
 }
 
+bool Transaction::CanPreempt(const Statement& statement) const {
+  return statement_ == &statement && statement.options_.allows_stackless_wait && wait_ == nullptr &&
+         CanRerunOutermost();
+}
+
+void Transaction::Preempt() {
+  if (nested_ != nullptr) nested_->first_.is_outermost_rerun_ = true;
+  // Waiting without a stack must not use up the attempts that a conflict may need.
+  uint8_t& count =
+      (nested_ != nullptr ? nested_->first_.saved_options_ : GetStatement().options_).preemption_count;
+  count += count < UINT8_MAX ? 1 : 0;
+  throw RerunStatement{};
+}
+
 void Transaction::AdvanceCommand() {
   StartCommand();
   GetStatement().command_limit_ = command_;
@@ -138,14 +152,15 @@ void Transaction::AdvanceCommand() {
 bool Transaction::CanRerun() const {
   const Statement& statement = GetStatement();
   return statement.options_.is_rerunnable &&
-         HasAttemptsLeft(nested_ != nullptr ? nested_->attempt_number_ : statement.attempt_number_,
+         HasAttemptsLeft(nested_ != nullptr ? nested_->attempt_number_
+                                            : statement.attempt_number_ - statement.options_.preemption_count,
                          statement.attempt_.write_count);
 }
 
 bool Transaction::CanRerunOutermost() const {
   if (nested_ == nullptr) return CanRerun();
   return statement_->options_.is_rerunnable && nested_->are_enclosing_rerunnable_ &&
-         HasAttemptsLeft(statement_->attempt_number_,
+         HasAttemptsLeft(statement_->attempt_number_ - nested_->first_.saved_options_.preemption_count,
                          statement_->attempt_.write_count + nested_->enclosing_write_count_);
 }
 

@@ -59,6 +59,7 @@ struct StatementOptions {
   bool needs_snapshot = true;
   // True if the transaction may stay open, holding its locks, while the client waits for the reply.
   bool is_in_transaction_block = false;
+  uint8_t preemption_count = 0;  // Attempts that do not count toward the limit.
 };
 
 // A point to which a transaction can roll back. Releasing a savepoint needs no call: drop the value.
@@ -154,6 +155,10 @@ class Transaction {
   // Whether a function or trigger that the current statement has called has run a statement, and has written.
   bool HasNestedStatements() const { return statement_->attempt_.has_nested_statements; }
   bool HasNestedWrites() const { return statement_->attempt_.has_nested_writes; }
+  // Whether `statement` is running and may be undone to free its memory. Preempt throws RerunStatement for
+  // that.
+  bool CanPreempt(const Statement& statement) const;
+  [[noreturn]] void Preempt();
   // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
   // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
   void AdvanceCommand();

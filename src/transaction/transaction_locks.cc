@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "transaction/engine_core.h"
 #include "transaction/nested_statement.h"
 #include "transaction/transaction.h"
@@ -130,14 +131,16 @@ void Transaction::AwaitLock() {
   const int64_t affordable_count =
       std::max<int64_t>(4, (core_.accountant.GetCapBytes() - 48 * kMiB) / (2 * kMiB));
   const int64_t max_parked_count = std::min<int64_t>(core_.options.max_parked_lock_waiters, affordable_count);
-  if (core_.parked_waiter_count.load(std::memory_order_relaxed) >= max_parked_count &&
-      statement.options_.allows_stackless_wait && CanRerunOutermost() &&
+  const bool prefers_rerun =
+      core_.parked_waiter_count.load(std::memory_order_relaxed) >= max_parked_count &&
       statement.attempt_.read_count + (nested_ != nullptr ? nested_->enclosing_read_count_ : 0) <=
           kMaxStacklessReadCount &&
       statement.attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0) <=
-          kMaxStacklessWriteCount) {
+          kMaxStacklessWriteCount;
+  if ((prefers_rerun || memory::AccountScope::ShouldReleaseForLockWait()) &&
+      statement.options_.allows_stackless_wait && CanRerunOutermost()) {
     CountRarePath("transaction.stackless_lock_wait");
-    throw RerunStatement{};
+    Preempt();
   }
   CountRarePath("transaction.parked_lock_wait");
   ParkUntilWaitEnds();
@@ -146,6 +149,7 @@ void Transaction::AwaitLock() {
 
 void Transaction::ParkUntilWaitEnds() {
   io::Event wait_ended;
+  const memory::LockWaitScope lock_wait;
   core_.parked_waiter_count.fetch_add(1, std::memory_order_relaxed);
   NotifyWhenLockWaitEnds([&wait_ended] { wait_ended.Set(); });
   wait_ended.Wait();

@@ -17,10 +17,12 @@ struct Scenario {
 
 std::vector<Scenario> ListQuorumScenarios();
 std::vector<Scenario> ListEngineScenarios();
+std::vector<Scenario> ListMemoryScenarios();
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
   for (Scenario& scenario : ListEngineScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListMemoryScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 

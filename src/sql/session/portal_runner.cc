@@ -5,6 +5,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/statement_restart.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
 
@@ -158,6 +159,9 @@ Progress RunPortal(ActiveSession& session) {
   const io::InterruptionScope interruption(&session.data.engine_state);
   const size_t output_mark = client.GetOutputMark();
   const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());
+  StatementRestartScope restart(portal);
+  // An interruption also ends a wait for memory.
+  if (portal.state == Portal::State::kReady && portal.statement.IsOpen()) session.context.CheckInterrupts();
   while (true) {
     try {
       return ContinuePortal(session, portal);
@@ -166,6 +170,7 @@ Progress RunPortal(ActiveSession& session) {
     client.DiscardOutput(output_mark);
     ResetForRerun(session, portal);
     if (!portal.transaction->PrepareRerun()) break;
+    if (restart.IsPreempted()) return restart.StartWait(session.data);
     session.context.CheckInterrupts();
   }
   portal.is_waiting_for_lock = true;

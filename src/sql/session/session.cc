@@ -7,6 +7,7 @@
 #include "common/units.h"
 #include "io/clock.h"
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "sql/parser/parser.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
@@ -239,6 +240,7 @@ void Session::Parse(std::string_view name, std::string_view text, std::span<cons
 
 void Session::Bind(const BindRequest& request) {
   ActiveSession& session = Activate();
+  const io::InterruptionScope interruption(&data_.engine_state);
   const std::shared_ptr<PreparedStatement>& statement = GetStatement(request.statement_name);
   const size_t parameter_count = request.parameters.size();
   if (request.parameter_formats.codes.size() > 1 &&
@@ -396,6 +398,7 @@ void Session::EndStatement() {
   session.running_portal = nullptr;
   session.RemoveClosedPortals();
   if (session.named_portals.empty()) session.context.ReleaseSnapshots();
+  memory::AccountScope::EndStatement();
 }
 
 std::string_view Session::HandleError(Error& error) {
@@ -440,6 +443,7 @@ char Session::BecomeReady() {
     data_.unnamed_statement->DropPlans();  // The plan cache cannot reclaim them.
   }
   UpdateCharge();
+  memory::AccountScope::EndStatement();  // For messages that ran no statement.
   const int64_t now_us = io::GetSystemClock().GetWallTimeUs();
   const std::lock_guard lock(data_.activity.lock);
   data_.activity.state = state;

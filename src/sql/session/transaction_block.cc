@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/session_undo.h"
@@ -205,6 +206,7 @@ void TransactionBlock::End(bool is_committed) {
   has_run_statement_ = false;
   savepoints_.clear();
   savepoint_reservation_.reset();
+  memory::AccountScope::EndTransaction();
   session_.transaction_start_us.store(0, std::memory_order_relaxed);
   if (settings_at_start_ == nullptr) return;
   if (is_committed && settings_after_commit_ != settings_at_start_) {

@@ -1,0 +1,174 @@
+#include "memory/account.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+#include "common/units.h"
+#include "io/fiber.h"
+#include "io/fiber_local.h"
+#include "memory/accountant.h"
+#include "memory/arbiter.h"
+
+namespace tusker::memory {
+namespace {
+
+// Budgets grow in these steps, and shrink only by the larger amount, so that few rows take the arbiter's
+// mutex.
+constexpr int64_t kBudgetStepBytes = 64 * kKiB;
+constexpr int64_t kMaxUnusedBudgetBytes = kMiB;
+// A waiter that retains no more than this needs no budget: the transaction gate has allowed for it.
+constexpr int64_t kMaxUnbudgetedRetainedBytes = 8 * kKiB;
+
+int64_t RoundUpToStep(int64_t bytes) {
+  return (bytes + kBudgetStepBytes - 1) / kBudgetStepBytes * kBudgetStepBytes;
+}
+
+}  // namespace
+
+Account::Account() = default;
+Account::~Account() = default;
+
+void Account::Clear() { claim_.reset(); }
+
+AccountScope::AccountScope(Accountant& accountant, Account& account, int64_t start_ns)
+    : accountant_(accountant), account_(account), start_ns_(start_ns) {
+  io::SetAccountScope(this);
+  if (HasClaim()) {
+    held_bytes_ = account_.claim_->held_bytes;
+    account_.claim_->activity = Claim::Activity::kRunning;
+  }
+}
+
+AccountScope::~AccountScope() {
+  if (HasClaim()) account_.claim_->activity = Claim::Activity::kAwaitingClient;
+  io::SetAccountScope(nullptr);
+}
+
+void AccountScope::EndStatement() {
+  AccountScope* scope = io::GetAccountScope();
+  if (scope == nullptr) return;
+  scope->held_bytes_ = 0;
+  scope->account_.Clear();
+}
+
+void AccountScope::EndTransaction() {
+  if (AccountScope* scope = io::GetAccountScope()) scope->start_ns_ = io::GetMonotonicNs();
+}
+
+bool AccountScope::ShouldReleaseForLockWait() {
+  const AccountScope* scope = io::GetAccountScope();
+  return scope != nullptr && scope->accountant_.IsShort();
+}
+
+bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks) {
+  Claim& claim = GetClaim();
+  claim.ThrowIfFailed();
+  if (claim.admitted_bytes >= required_bytes) return true;
+  return accountant_.GetArbiter().Admit(claim, {required_bytes, desired_bytes, Claim::kAllBytes},
+                                        std::move(callbacks));
+}
+
+bool AccountScope::IsCovered(int64_t bytes) const {
+  return held_bytes_ + bytes <=
+         (HasClaim() ? account_.claim_->budget_bytes.load(std::memory_order_relaxed) : kMaxSmallBytes);
+}
+
+void AccountScope::SetHeldBytes(int64_t bytes) {
+  held_bytes_ = bytes;
+  if (HasClaim()) accountant_.GetArbiter().SetHeldBytes(*account_.claim_, bytes);
+}
+
+void AccountScope::Add(int64_t bytes) {
+  if (bytes >= kMaxSmallBytes) {
+    // Whoever needs this much is about to compute for a while, whether or not it has checks of its own.
+    io::InterruptionScope::CheckInterruption();
+    io::YieldAfterLongStep();
+  }
+  while (!IsCovered(bytes)) {
+    const int64_t required_bytes = RoundUpToStep(held_bytes_ + bytes);
+    Claim& claim = GetClaim();
+    claim.ThrowIfFailed();
+    if (accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes()}) ==
+        Claim::Outcome::kPreempted) {
+      Restart(required_bytes);
+    }
+  }
+  SetHeldBytes(held_bytes_ + bytes);
+}
+
+bool AccountScope::TryAdd(int64_t bytes) {
+  if (!IsCovered(bytes)) {
+    const int64_t required_bytes = RoundUpToStep(held_bytes_ + bytes);
+    if (!accountant_.GetArbiter().TryExtend(GetClaim(), {required_bytes, required_bytes, GetRetainedBytes()}))
+      return false;
+  }
+  SetHeldBytes(held_bytes_ + bytes);
+  return true;
+}
+
+void AccountScope::Subtract(int64_t bytes) {
+  // A statement may also release what an earlier one has reserved, such as a cursor or a cached plan.
+  SetHeldBytes(std::max<int64_t>(held_bytes_ - bytes, 0));
+  if (!HasClaim()) return;
+  Claim& claim = *account_.claim_;
+  const int64_t needed_bytes = std::max(RoundUpToStep(held_bytes_), claim.promised_bytes.load());
+  if (claim.budget_bytes > needed_bytes + kMaxUnusedBudgetBytes)
+    accountant_.GetArbiter().Trim(claim, needed_bytes);
+}
+
+Claim& AccountScope::GetClaim() {
+  if (!HasClaim()) account_.claim_ = accountant_.GetArbiter().CreateClaim(start_ns_, held_bytes_);
+  return *account_.claim_;
+}
+
+bool AccountScope::CanRestart() const {
+  return restart_scope_ != nullptr && !restart_scope_->IsPreempted() &&
+         io::InterruptionScope::IsInterruptible() && restart_scope_->CanRestart();
+}
+
+int64_t AccountScope::GetRetainedBytes() const {
+  return CanRestart() ? restart_scope_->initial_bytes_ : Claim::kAllBytes;
+}
+
+void AccountScope::Restart(int64_t required_bytes) {
+  CountRarePath("memory.statement_preempted");
+  restart_scope_->required_bytes_ = required_bytes;
+  restart_scope_->ThrowRestart();
+  TUSKER_UNREACHABLE();
+}
+
+RestartScope::RestartScope() : scope_(io::GetAccountScope()) {
+  if (scope_ == nullptr) return;
+  outer_ = std::exchange(scope_->restart_scope_, this);
+  initial_bytes_ = scope_->held_bytes_;
+}
+
+RestartScope::~RestartScope() {
+  if (scope_ != nullptr) scope_->restart_scope_ = outer_;
+}
+
+void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
+  Claim& claim = scope_->GetClaim();
+  const int64_t held_bytes = std::min(scope_->held_bytes_, initial_bytes_);
+  const int64_t retained_bytes = held_bytes > kMaxUnbudgetedRetainedBytes ? held_bytes : 0;
+  scope_->SetHeldBytes(retained_bytes);
+  // Doubling bounds the number of restarts by the logarithm of the statement's need.
+  const std::function<void()> wake = callbacks.wake;
+  if (scope_->accountant_.GetArbiter().Admit(claim, {required_bytes_, 2 * required_bytes_, retained_bytes},
+                                             std::move(callbacks))) {
+    wake();
+  }
+}
+
+LockWaitScope::LockWaitScope() {
+  if (AccountScope* scope = io::GetAccountScope()) claim_ = scope->account_.claim_.get();
+  if (claim_ != nullptr) claim_->activity = Claim::Activity::kAwaitingLock;
+}
+
+LockWaitScope::~LockWaitScope() {
+  if (claim_ != nullptr) claim_->activity = Claim::Activity::kRunning;
+}
+
+}  // namespace tusker::memory

@@ -1,0 +1,132 @@
+// Attributes reservations to the statement that makes them, so that the accountant can order statements and
+// keep them from waiting for each other. README.md has the rules.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+namespace tusker::memory {
+
+class Accountant;
+class RestartScope;
+struct Claim;
+
+// What a statement keeps between its scopes.
+class Account {
+ public:
+  Account();
+  // Not during a wait of AccountScope.
+  ~Account();
+
+  bool IsEmpty() const { return claim_ == nullptr; }
+  void Clear();
+
+ private:
+  friend class AccountScope;
+  friend class LockWaitScope;
+
+  std::unique_ptr<Claim> claim_;  // Only while a statement is large.
+};
+
+// A wait without a fiber. Both run on any thread and must not park.
+struct WaitCallbacks {
+  std::function<bool()> is_interrupted;  // Polled under the arbiter's mutex.
+  std::function<void()> wake;            // Called exactly once, possibly before the wait has been returned.
+};
+
+// While it exists, what the calling fiber reserves with Grow or TryGrowOrReclaim counts toward `account`.
+class AccountScope {
+ public:
+  // A statement may hold this much without a budget from the arbiter.
+  static constexpr int64_t kMaxSmallBytes = 64 << 10;
+
+  // `start_ns` is when the transaction began. It gives the order among waiters, and the maximum that applies.
+  AccountScope(Accountant& accountant, Account& account, int64_t start_ns);
+  AccountScope(const AccountScope&) = delete;
+  AccountScope& operator=(const AccountScope&) = delete;
+  ~AccountScope();
+
+  // These do nothing on a fiber without a scope.
+  // Returns the budget. What stays reserved, such as a cursor or a plan, becomes state of the database.
+  static void EndStatement();
+  static void EndTransaction();
+  // True if a statement that can be undone should not keep its memory and its stack during a lock wait.
+  static bool ShouldReleaseForLockWait();
+
+  // Admits a statement that is still in the gateway: promises `desired_bytes` to it, or less at a small size,
+  // but at least `required_bytes`. Returns false if `callbacks` now wait; call it again afterwards. Throws
+  // like Reservation::Grow.
+  [[nodiscard]] bool RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks);
+
+  Accountant& GetAccountant() const { return accountant_; }
+  int64_t GetStartNs() const { return start_ns_; }
+
+ private:
+  friend class Accountant;
+  friend class LockWaitScope;
+  friend class Reservation;
+  friend class RestartScope;
+
+  // Both count `bytes`. The first may park or throw like Reservation::Grow.
+  void Add(int64_t bytes);
+  bool TryAdd(int64_t bytes);
+  void Subtract(int64_t bytes);
+
+  bool IsCovered(int64_t bytes) const;
+  void SetHeldBytes(int64_t bytes);
+  bool HasClaim() const { return account_.claim_ != nullptr; }
+  Claim& GetClaim();
+  bool CanRestart() const;
+  // What the statement would still hold after a restart, or Claim::kAllBytes if it cannot restart.
+  int64_t GetRetainedBytes() const;
+  [[noreturn]] void Restart(int64_t required_bytes);
+
+  Accountant& accountant_;
+  Account& account_;
+  int64_t start_ns_;
+  int64_t held_bytes_ = 0;
+  RestartScope* restart_scope_ = nullptr;
+};
+
+// A region of a statement that can be undone, to give its memory to an older statement, and run again.
+class RestartScope {
+ public:
+  RestartScope(const RestartScope&) = delete;
+  RestartScope& operator=(const RestartScope&) = delete;
+
+  // True after ThrowRestart.
+  bool IsPreempted() const { return required_bytes_ > 0; }
+  // Call it once a preempted region has released its memory, and run the region again after the wait.
+  void WaitForMemory(WaitCallbacks callbacks);
+
+ protected:
+  RestartScope();
+  ~RestartScope();
+
+ private:
+  friend class AccountScope;
+
+  virtual bool CanRestart() const = 0;
+  virtual void ThrowRestart() const = 0;
+
+  AccountScope* const scope_;
+  RestartScope* outer_ = nullptr;
+  int64_t initial_bytes_ = 0;
+  int64_t required_bytes_ = 0;
+};
+
+// Tells the arbiter that the calling fiber waits for another transaction, and so will free no memory by
+// itself.
+class LockWaitScope {
+ public:
+  LockWaitScope();
+  LockWaitScope(const LockWaitScope&) = delete;
+  LockWaitScope& operator=(const LockWaitScope&) = delete;
+  ~LockWaitScope();
+
+ private:
+  Claim* claim_ = nullptr;
+};
+
+}  // namespace tusker::memory

@@ -1,0 +1,161 @@
+// Divides the memory for statements among the large ones. Internal to this directory; README.md has the rules
+// and the argument for progress.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <atomic>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "common/error.h"
+#include "io/sync.h"
+#include "memory/account.h"
+
+namespace tusker::memory {
+
+class Arbiter;
+
+struct BudgetRequest {
+  int64_t required_bytes = 0;  // The whole budget, not the increase.
+  int64_t desired_bytes = 0;   // Granted as far as the present size holds it.
+  int64_t retained_bytes = 0;  // What a restart would not release, or Claim::kAllBytes.
+};
+
+// A large statement. Except where noted, its fields are guarded by the arbiter's mutex.
+struct Claim {
+  static constexpr int64_t kAllBytes = std::numeric_limits<int64_t>::max();
+
+  enum class Activity : uint8_t { kRunning, kAwaitingClient, kAwaitingLock };
+  enum class Outcome : uint8_t { kWaiting, kGranted, kPreempted, kRefused };
+
+  Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial)
+      : arbiter(own_arbiter), start_ns(transaction_start_ns), serial(claim_serial) {}
+  ~Claim();
+
+  bool CanRestart() const { return request.retained_bytes != kAllBytes; }
+  bool IsWaiting() const { return outcome == Outcome::kWaiting; }
+  bool IsParked() const { return !callbacks.wake; }
+  int64_t GetRetainedBytes() const { return std::min(budget_bytes.load(), request.retained_bytes); }
+  // By the owner, outside a wait.
+  void ThrowIfFailed();
+
+  Arbiter& arbiter;
+  const int64_t start_ns;
+  const uint64_t serial;
+
+  // The owner writes these two without the mutex, and reads the next three without it.
+  std::atomic<int64_t> held_bytes{0};
+  std::atomic<Activity> activity{Activity::kRunning};
+  std::atomic<int64_t> budget_bytes{0};
+  std::atomic<int64_t> promised_bytes{0};  // The part of the budget that is kept even while it is unused.
+  std::atomic<int64_t> admitted_bytes{0};  // The required_bytes of the last Admit that was granted.
+
+  // The last request.
+  BudgetRequest request{.retained_bytes = kAllBytes};
+  Outcome outcome = Outcome::kGranted;
+  std::optional<Error> failure;
+  int64_t wait_start_ns = 0;
+  std::optional<int64_t> too_large_since_ns;
+  WaitCallbacks callbacks;  // Empty if a fiber waits on `decided`.
+  io::ConditionVariable decided;
+};
+
+// Thread-safe.
+class Arbiter {
+ public:
+  explicit Arbiter(Accountant& accountant) : accountant_(accountant) {}
+  // Call it before the accountant is destroyed.
+  void StopPolling();
+
+  std::unique_ptr<Claim> CreateClaim(int64_t start_ns, int64_t held_bytes);
+  void RemoveClaim(Claim& claim);
+  void SetHeldBytes(Claim& claim, int64_t bytes) {
+    held_bytes_.fetch_add(bytes - claim.held_bytes.exchange(bytes), std::memory_order_relaxed);
+  }
+
+  // Parks until the request is decided. Throws what the fiber's io::InterruptionScope throws.
+  Claim::Outcome Extend(Claim& claim, BudgetRequest request);
+  // Succeeds only if nobody has to wait for it.
+  bool TryExtend(Claim& claim, BudgetRequest request);
+  // Gives up the unused budget and waits, without a fiber, for a promise. Returns true, and drops
+  // `callbacks`, if that is granted at once.
+  bool Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks);
+  void Trim(Claim& claim, int64_t budget_bytes);
+  // Call it when a limit has changed.
+  void Review();
+
+  // What the claims have reserved, what they may still reserve, and what the waiters need beyond that.
+  int64_t GetHeldBytes() const { return held_bytes_.load(std::memory_order_relaxed); }
+  int64_t GetUnusedBytes() const { return std::max<int64_t>(budget_bytes_ - GetHeldBytes(), 0); }
+  int64_t GetMissingBytes() const { return missing_bytes_.load(std::memory_order_relaxed); }
+  // The budget that the oldest blocked waiter needs. New work must leave room for it.
+  int64_t GetHeadBytes() const { return head_bytes_.load(std::memory_order_relaxed); }
+  // How many claims are running, and so will release their memory by themselves.
+  int CountRunningClaims();
+
+ private:
+  struct OlderFirst {
+    bool operator()(const Claim* left, const Claim* right) const {
+      return std::pair(left->start_ns, left->serial) < std::pair(right->start_ns, right->serial);
+    }
+  };
+  using ClaimSet = absl::btree_set<Claim*, OlderFirst>;
+  class Lock;
+  struct Pass;
+  struct HolderSummary;
+  // Lets the polling fiber outlive the arbiter.
+  struct PollerLink {
+    std::mutex mutex;
+    Arbiter* arbiter;
+  };
+
+  void Enqueue(Claim& claim, BudgetRequest request);
+  void StartPoller();
+  bool Poll();
+
+  // Decides the requests of the oldest `max_waiter_count` waiters.
+  void Dispatch(size_t max_waiter_count);
+  Pass BeginPass();
+  void DecideRequest(Pass& pass, Claim& claim);
+  bool RefuseIfTooLarge(const Pass& pass, Claim& claim);
+  bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const;
+  void PreemptWaiters(Pass& pass);
+  void ResolveStall(const Pass& pass);
+  void BreakDeadlock(const Pass& pass, const HolderSummary& holders);
+  HolderSummary SummarizeHolders() const;
+  bool ExpectsGrowth(const Pass& pass, const Claim& claim) const;
+  // Whether `claim` can have `target_bytes` beside the other budgets.
+  bool Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const;
+
+  void Grant(Claim& claim, int64_t budget_bytes);
+  void EndWait(Claim& claim, Claim::Outcome outcome);
+  void SetBudget(Claim& claim, int64_t bytes);
+
+  Accountant& accountant_;
+  const std::shared_ptr<PollerLink> poller_link_{new PollerLink{{}, this}};
+  std::atomic<int64_t> held_bytes_{0};
+
+  // Written under mutex_.
+  std::atomic<int64_t> budget_bytes_{0};
+  std::atomic<int64_t> missing_bytes_{0};
+  std::atomic<int64_t> head_bytes_{0};
+
+  std::mutex mutex_;  // Guards the rest.
+  ClaimSet holders_;  // The claims with a budget.
+  ClaimSet waiters_;
+  std::vector<std::function<void()>> pending_wakes_;  // Called once the mutex is released.
+  uint64_t last_serial_ = 0;
+  bool is_polling_ = false;
+  int64_t limit_bytes_ = 0;  // At the last pass.
+  int64_t last_growth_ns_ = 0;
+  int64_t last_progress_ns_ = 0;     // When the front of the queue last moved.
+  const Claim* bypasser_ = nullptr;  // Was served out of order during a stall, and has not ended.
+  int64_t last_bypass_ns_ = 0;
+};
+
+}  // namespace tusker::memory

@@ -1,0 +1,33 @@
+// Lets the accountant undo a running statement, to give its memory to an older one.
+#pragma once
+
+#include "memory/account.h"
+#include "sql/session/portal.h"
+#include "sql/session/session_data.h"
+
+namespace tusker::sql {
+
+class StatementRestartScope final : public memory::RestartScope {
+ public:
+  explicit StatementRestartScope(const Portal& portal) : portal_(portal) {}
+
+  // After the preempted statement has been undone. Its client treats the wait as one for a lock.
+  Progress StartWait(SessionData& session) {
+    WaitForMemory({.is_interrupted =
+                       [&session] {
+                         return session.engine_state.GetInterruption() != transaction::Interruption::kNone;
+                       },
+                   .wake = [&session] { session.client.WakeAfterLockWait(); }});
+    return Progress::kWaitingForLock;
+  }
+
+ private:
+  bool CanRestart() const override {
+    return portal_.statement.IsOpen() && portal_.transaction->CanPreempt(portal_.statement);
+  }
+  void ThrowRestart() const override { portal_.transaction->Preempt(); }
+
+  const Portal& portal_;
+};
+
+}  // namespace tusker::sql
