@@ -73,10 +73,10 @@ void Maintenance::ReclaimJournalSpace() {
   journal.Release(oldest_batch_number);
 
   const JournalOptions& options = context_.options.journal;
-  context_.is_journal_short = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
+  context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
   if (oldest_batch_number > journal.FindLastBatchBeyond(options.target_bytes * 3 / 4)) return;
 
-  // Tails that cannot be folded raise the limit. Otherwise each copy would cause the next one. After a
+  // Tails that are not known to be committed raise the limit. Otherwise each copy would cause the next one. After a
   // restart every volume has such a tail, until its writer returns.
   int64_t tail_bytes = 0;
   for (const auto& [volume_id, replica] : replicas_) {
@@ -84,7 +84,7 @@ void Maintenance::ReclaimJournalSpace() {
     const std::deque<Frame>& frames = stored.GetLog().GetPendingFrames();
     if (frames.empty()) continue;
     tail_bytes += static_cast<int64_t>(frames.back().GetEndLsn() - frames.front().start_lsn) -
-                  stored.GetFoldableBytes();
+                  stored.GetCheckpointableBytes();
   }
   const int64_t limit_bytes =
       std::max({options.target_bytes * 3 / 4, 3 * last_copied_bytes_, 3 * tail_bytes});
@@ -96,14 +96,14 @@ void Maintenance::ReclaimJournalSpace() {
     StoredVolume& stored = replica->GetStored();
     if (stored.GetOldestBatchNumber() > last_batch_to_release) continue;
     // A checkpoint that fails for a damaged page must not hold the journal for good.
-    if (stored.GetFoldableBytes() >= context_.options.copy_forward_bytes &&
-        stored.GetPages().GetDamagedPages().empty()) {
+    if (stored.GetCheckpointableBytes() >= context_.options.copy_forward_bytes &&
+        stored.GetPages().GetDamagedPages().GetDamagedCount() == 0) {
       replica->StartCheckpoint();
       if (replica->IsCheckpointing()) continue;
     }
     stored.CopyForward();
   }
-  if (context_.counters.copied_forward_bytes > copied_bytes_before || !context_.is_journal_short) {
+  if (context_.counters.copied_forward_bytes > copied_bytes_before || !context_.is_journal_over_target) {
     last_copied_bytes_ = static_cast<int64_t>(context_.counters.copied_forward_bytes - copied_bytes_before);
   }
 }
@@ -152,12 +152,14 @@ bool Maintenance::SweepIdleVolumes() {
   bool has_more_work = context_.retention.file_bytes > 0;
   for (const auto& [volume_id, replica] : replicas_) {
     StoredVolume& stored = replica->GetStored();
-    if (replica->TakeActivityFlag() || replica->IsCheckpointing()) {
+    if (replica->TakeActivityFlag() || replica->IsCheckpointing() || replica->IsPunchingHoles()) {
       has_more_work = true;
     } else if (stored.NeedsCheckpoint()) {
       replica->StartCheckpoint();
       has_more_work = true;
-    } else if (stored.HoldsIdleResources()) {
+    } else {
+      replica->StartPunchingHoles(context_.options.idle_free_space_bytes);
+      if (replica->IsPunchingHoles() || !stored.HoldsIdleResources()) continue;
       CountRarePath("idle_volume_unloaded");
       stored.ReleaseIdleResources();
       has_more_work = has_more_work || stored.HoldsIdleResources();

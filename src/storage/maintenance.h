@@ -1,5 +1,5 @@
 // Decides, for the whole node, when volumes are checkpointed, copied forward, unloaded and scrubbed. With
-// every volume idle, its only timer is that of the next scrub. Loop thread only.
+// every volume idle, its only timer is that of the next scrub. Log thread only.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,4 +1,5 @@
-// What the volumes of one storage node share.
+// What the volumes of one storage node share. Other threads than the log thread may use the constants, the
+// atomics and the members whose types are thread-safe.
 #pragma once
 
 #include <functional>
@@ -17,28 +18,28 @@ namespace tusker::storage {
 
 struct NodeCounters {
   uint64_t appended_log_bytes = 0;
-  uint64_t served_page_count = 0;
+  std::atomic<uint64_t> served_page_count{0};
   uint64_t checkpoint_count = 0;
   uint64_t copied_forward_bytes = 0;
   uint64_t fetched_log_bytes = 0;
   uint64_t fetched_page_count = 0;
   uint64_t repaired_page_count = 0;
-  uint64_t scrubbed_page_count = 0;
+  std::atomic<uint64_t> scrubbed_page_count{0};
 };
 
 struct NodeContext {
   NodeContext(const io::Environment& node_environment, StorageNodeOptions node_options)
       : environment(node_environment), options(std::move(node_options)) {}
 
-  bool IsMemoryShort() const { return redo_bytes > options.redo_memory_bytes / 2; }
+  bool IsUnderMemoryPressure() const { return redo_bytes > options.redo_memory_bytes / 2; }
 
   const io::Environment environment;
   const StorageNodeOptions options;
   const uint64_t boot_id = environment.random.GenerateUint64() | 1;
 
   // Memory, against the limits of the same names in `options`.
-  int64_t redo_bytes = 0;
-  int64_t early_frame_bytes = 0;
+  std::atomic<int64_t> redo_bytes{0};
+  std::atomic<int64_t> early_frame_bytes{0};
   NodeCounters counters;
 
   FiberScope fibers{environment.loop};
@@ -47,9 +48,8 @@ struct NodeContext {
   RetentionResources retention{environment.disk, background_workers, options.retention,
                                GetLogDirectory(options.data_directory)};
   BlockCache cache{options.page_cache_bytes};
-  StoreResources store_resources{environment.disk, fibers, cache, GetPagesDirectory(options.data_directory),
-                                 options.max_dirty_map_blocks};
-  PeerPool peers{environment, options.cluster_key, options.peer_timeout_ns};
+  StoreResources store_resources{environment.disk, fibers, cache, options, GetPagesDirectory(options.data_directory)};
+  PeerPool peers{{background_workers.GetLoop(UINT64_MAX), environment.network, environment.disk, environment.random}, fibers, options.cluster_key, options.peer_timeout_ns};
   std::unique_ptr<Journal> journal;
 
   CheckpointQueue checkpoint_slots{options.max_concurrent_checkpoints};
@@ -59,12 +59,15 @@ struct NodeContext {
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};
   RateLimiter scrub_rate{fibers, options.scrub_bytes_per_second};
   SharingDetector log_sharing{kSecond};
-  bool is_journal_short = false;
+  std::atomic<int> reading_connection_count{0};
+  std::atomic<bool> is_journal_over_target{false};
 
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;
   // Has the node look for idle volumes from now on.
   std::function<void()> note_activity;
+  // Has a volume fetch its damaged pages.
+  std::function<void(VolumeId)> start_repair;
   // Stops the node for good.
   std::function<void(const absl::Status&)> fail;
 };

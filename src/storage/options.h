@@ -13,8 +13,11 @@ namespace tusker::storage {
 // For jemalloc's `malloc_conf`. Each checkpoint frees what the next seconds allocate again, so free memory
 // goes back to the kernel only after a minute, and on another thread. See journal/storage-stalls.md.
 inline constexpr char kAllocatorConfiguration[] =
-    "narenas:1,dirty_decay_ms:60000,muzzy_decay_ms:0,background_thread:true,max_background_threads:1,"
+    "narenas:4,dirty_decay_ms:60000,muzzy_decay_ms:0,background_thread:true,max_background_threads:1,"
     "thp:never";
+
+// The redo index has 36 bits for the distance between two LSNs.
+inline constexpr int64_t kMaxRedoMemoryBytes = 32 * kGiB;
 
 struct JournalOptions {
   int64_t segment_bytes = 16 * kMiB;  // A multiple of 4 KiB.
@@ -40,6 +43,13 @@ struct RetentionOptions {
 };
 
 struct StorageNodeOptions {
+  // Also sets the limits that are fractions of it.
+  void SetRedoMemory(int64_t byte_count) {
+    redo_memory_bytes = byte_count;
+    checkpoint_bytes = byte_count / 3;
+    early_frame_bytes = byte_count / 6;
+  }
+
   std::string name;
   std::string listen_address;
   std::string data_directory;
@@ -54,23 +64,23 @@ struct StorageNodeOptions {
   JournalOptions journal;
   RetentionOptions retention;
 
-  // Redo that no checkpoint covers yet, with its index and folded images. Appends wait at this limit.
+  // Redo that no checkpoint covers yet, with its index and repaired pages. Appends wait at this limit.
   int64_t redo_memory_bytes = 384 * kMiB;
   // Frames that wait for memory or for a gap before them to be filled. The oldest are dropped at this limit.
   int64_t early_frame_bytes = 64 * kMiB;
   int64_t page_cache_bytes = 256 * kMiB;
 
-  // A page is folded in memory at this many records or bytes.
-  int64_t fold_record_count = 32;
-  int64_t fold_bytes = 16 * kKiB;
+  // A page's redo waits on the disk until it exceeds this, and is then folded into a new image. Zero folds at each
+  // checkpoint, which makes every miss one disk read instead of up to three, but multiplies the writes of random
+  // updates. Use that where the redo memory exceeds the hot set. See journal/storage-deltas.md.
+  int64_t max_delta_bytes = 4000;  // Two fit in a block.
   // A volume is checkpointed at about this much redo memory.
   int64_t checkpoint_bytes = 128 * kMiB;
   // Checkpoints write at this rate while memory is plentiful, and faster as it fills.
   int64_t checkpoint_bytes_per_second = 32 * kMiB;
-  // A volume that pins old journal is copied forward below this much foldable log, and checkpointed above.
+  // A volume that pins old journal is copied forward below this much committed log, and checkpointed above.
   int64_t copy_forward_bytes = 32 * kKiB;
   int64_t pages_per_transfer = 32;  // In one write of a checkpoint, and in one reply to a peer.
-  int64_t max_dirty_map_blocks = 64;
   int64_t max_history_length = 32;
 
   // The rate of one volume's log while other volumes commit, or while one of its copies catches up. A bulk
@@ -86,12 +96,15 @@ struct StorageNodeOptions {
   int64_t retry_delay_ns = 20 * kMillisecond;  // Doubles up to peer_timeout_ns.
   // After this long without appends or reads, a volume is checkpointed and then unloaded.
   int64_t idle_timeout_ns = 15 * kSecond;
+  // An idle volume returns the free space of its page file to the file system, unless it is less than this.
+  int64_t idle_free_space_bytes = kMiB;
 
-  int max_concurrent_reads = 96;
-  // The disk serves requests in order, so one volume's reads delay every write and read of the others. The
-  // lower limit applies while several volumes are in use. See journal/storage-isolation.md.
-  int max_concurrent_reads_per_volume = 16;
-  int max_concurrent_reads_per_sharing_volume = 4;
+  // The connections that have page reads waiting get equal shares. The disk serves requests in order, so reads
+  // delay every journal write; the lower limit applies while several volumes commit.
+  // See journal/storage-isolation.md.
+  int max_concurrent_reads = 32;
+  int max_concurrent_reads_while_shared = 8;
+  int max_concurrent_leaf_merges = 4;  // In one checkpoint.
   int max_concurrent_checkpoints = 4;
   // Those of volumes with little redo mostly wait for round trips to the disk, and thousands can be due at
   // once.

@@ -5,7 +5,7 @@
 #include <cstdlib>
 
 #include "common/log.h"
-#include "storage/request_handler.h"
+#include "storage/server/connection_set.h"
 
 namespace tusker::storage {
 namespace {
@@ -20,6 +20,11 @@ absl::Status ValidateOptions(const StorageNodeOptions& options) {
   if (options.max_history_length < 1 || options.pages_per_transfer < 1) {
     return absl::InvalidArgumentError("max_history_length and pages_per_transfer must be positive");
   }
+  if (std::cmp_greater(options.max_delta_bytes, kMaxDeltaRecordBytes) || options.redo_memory_bytes > kMaxRedoMemoryBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("max_delta_bytes is {} and redo_memory_bytes is {}, but their limits are {} and {}",
+                    options.max_delta_bytes, options.redo_memory_bytes, kMaxDeltaRecordBytes, kMaxRedoMemoryBytes));
+  }
   return absl::OkStatus();
 }
 
@@ -29,6 +34,9 @@ class RunningNode final : public StorageNode {
       : context_(environment, std::move(options)) {
     context_.request_maintenance = [this] { maintenance_.RequestReview(); };
     context_.note_activity = [this] { maintenance_.NoteActivity(); };
+    context_.start_repair = [this](VolumeId volume_id) {
+      if (const std::shared_ptr<Replica> replica = volumes_.Find(volume_id)) replica->StartRepair();
+    };
     context_.fail = [this](const absl::Status& error) { Fail(error); };
   }
 
@@ -37,7 +45,7 @@ class RunningNode final : public StorageNode {
     if (context_.fibers.IsStopping()) return absl::InternalError("the node failed during recovery");
     auto listener = context_.environment.network.Listen(
         context_.environment.loop, context_.options.listen_address, {.adds_local_socket = true},
-        [this](std::unique_ptr<io::Stream> stream) { Accept(std::move(stream)); });
+        [this](std::unique_ptr<io::Stream> stream) { connections_.Accept(std::move(stream)); });
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);
     address_ = listener_->GetAddress();
@@ -57,22 +65,6 @@ class RunningNode final : public StorageNode {
   }
 
  private:
-  void Accept(std::unique_ptr<io::Stream> stream) {
-    const uint64_t connection_id = ++last_connection_id_;
-    rpc::Channel::Handlers handlers;
-    handlers.on_message = [this, connection_id](rpc::Channel& channel, const rpc::Message& message) {
-      if (handler_.HandleMessage(channel, message)) return;
-      LogWarning("closing a connection that sent a malformed message of type {}", message.type);
-      channel.Close();
-      channels_.erase(connection_id);
-    };
-    handlers.on_close = [this, connection_id](rpc::Channel&, const absl::Status&) {
-      channels_.erase(connection_id);
-    };
-    channels_.emplace(connection_id, rpc::Channel::Accept(context_.environment, std::move(stream),
-                                                          context_.options.cluster_key, std::move(handlers)));
-  }
-
   // An idle writer does not poll. The peers pass this on to it, so that it readmits this node.
   void AnnounceRestart() {
     absl::btree_set<std::string> addresses;
@@ -80,14 +72,14 @@ class RunningNode final : public StorageNode {
       for (const Member& peer : replica->GetPeers()) addresses.insert(peer.address);
     }
     for (const std::string& address : addresses) {
-      context_.peers.GetChannel(address)->Send(NodeRestartedMessage{context_.options.name});
+      context_.peers.Send(address, NodeRestartedMessage{context_.options.name});
     }
   }
 
   void RequestStop() {
     context_.fibers.RequestStop();
     listener_ = nullptr;
-    for (const auto& [connection_id, channel] : std::exchange(channels_, {})) channel->Close();
+    connections_.CloseAll();
     context_.peers.Close();
     for (const auto& [volume_id, replica] : volumes_.GetReplicas()) replica->GetStored().Interrupt();
   }
@@ -104,10 +96,9 @@ class RunningNode final : public StorageNode {
   VolumeTable volumes_{context_};
   Maintenance maintenance_{context_, volumes_.GetReplicas()};
   RequestHandler handler_{context_, volumes_};
+  ConnectionSet connections_{context_, volumes_, handler_};
   std::unique_ptr<io::Listener> listener_;
   std::string address_;
-  uint64_t last_connection_id_ = 0;
-  absl::btree_map<uint64_t, std::shared_ptr<rpc::Channel>> channels_;
 };
 
 }  // namespace

@@ -12,7 +12,7 @@
 
 namespace tusker::storage {
 
-// Everything runs on `environment.loop`, and every call must too.
+// `environment.loop` becomes the log thread, on which every call must run. The node starts its other threads itself.
 class StorageNode {
  public:
   // Recovers the data directory, or initializes it, and starts listening. Call it on a fiber.

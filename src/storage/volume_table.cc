@@ -4,6 +4,7 @@
 
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "common/status.h"
 
 namespace tusker::storage {
 
@@ -25,7 +26,10 @@ absl::Status VolumeTable::Recover() {
         "batch {} in {} has a record type, log entry or redo version that this release cannot read",
         unknown_batch_number, directory));
   }
+  // This follows every check of the formats, and precedes every write in the new one.
+  TUSKER_RETURN_IF_ERROR(RaiseFormatVersion(context_.environment, options.data_directory, options.name));
   const bool is_damaged = recovered->is_damaged;
+  const bool may_lack_records = recovered->may_lack_several_batches;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
   context_.journal = std::make_unique<Journal>(
       context_.environment.disk, context_.fibers, options.journal, directory, *salt, *std::move(recovered),
@@ -33,12 +37,19 @@ absl::Status VolumeTable::Recover() {
 
   for (auto& [volume_id, replayed] : volumes) {
     if (!replayed.record.has_value()) continue;
+    VolumeRecord& record = *replayed.record;
     // The lost batches may have held a promise or a frame of any volume.
-    if (is_damaged) replayed.record->is_empty = true;
+    if (is_damaged) record.is_empty = true;
+    record.is_root_current = !record.is_empty || (record.is_root_current && !may_lack_records);
+    const bool has_two_records = replayed.earlier_copy_batch_number != 0;
     const auto replica = std::make_shared<Replica>(context_, volume_id, std::move(replayed), false);
-    replicas_.emplace(volume_id, replica);
+    AddReplica(replica);
     // Once every volume has been copied forward, the next recovery starts after the damage.
-    if (is_damaged) replica->GetStored().CopyForward();
+    if (is_damaged) {
+      replica->GetStored().CopyForward();
+    } else if (!has_two_records) {
+      replica->GetStored().SaveRecord();
+    }
   }
   RemoveOrphanedPageFiles();
   AdoptLogFiles();
@@ -70,6 +81,17 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   }
 }
 
+void VolumeTable::AddReplica(const std::shared_ptr<Replica>& replica) {
+  const std::lock_guard lock(mutex_);
+  replicas_.emplace(replica->GetStored().GetId(), replica);
+}
+
+std::shared_ptr<PageService> VolumeTable::FindPageService(VolumeId volume_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto position = replicas_.find(volume_id);
+  return position != replicas_.end() ? position->second->GetStored().GetPages().shared_from_this() : nullptr;
+}
+
 std::shared_ptr<Replica> VolumeTable::Find(VolumeId volume_id) const {
   const auto position = replicas_.find(volume_id);
   if (position == replicas_.end() || position->second->GetStored().IsDeleted()) return nullptr;
@@ -85,12 +107,12 @@ absl::StatusOr<std::shared_ptr<Replica>> VolumeTable::FindOrCreate(VolumeId volu
     return absl::UnavailableError(fmt::format("volume {} is being deleted", volume_id));
   }
   if (is_empty) CountRarePath("empty_copy_created");
-  VolumeRecord record{.identity = identity, .is_empty = is_empty};
+  VolumeRecord record{.identity = identity, .is_empty = is_empty, .is_root_current = true};
   record.checkpoint.configuration.members = identity.first_members;
   auto replica =
       std::make_shared<Replica>(context_, volume_id, ReplayedVolume{.record = std::move(record)}, !is_empty);
   replica->GetStored().SaveRecord();
-  replicas_.emplace(volume_id, replica);
+  AddReplica(replica);
   return replica;
 }
 
@@ -98,7 +120,10 @@ void VolumeTable::Delete(VolumeId volume_id) {
   if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
     replica->GetStored().Delete();
     if (context_.fibers.IsStopping()) return;
-    replicas_.erase(volume_id);
+    {
+      const std::lock_guard lock(mutex_);
+      replicas_.erase(volume_id);
+    }
     context_.request_maintenance();
   }
   const auto is_being_deleted = [&] { return replicas_.contains(volume_id) && Find(volume_id) == nullptr; };

@@ -1,4 +1,4 @@
-// The volumes of a node: their recovery, creation and deletion. Loop thread only.
+// The volumes of a node: their recovery, creation and deletion. Log thread only, except for FindPageService.
 #pragma once
 
 #include <memory>
@@ -17,6 +17,8 @@ class VolumeTable {
   const Replicas& GetReplicas() const { return replicas_; }
   // Returns null for a volume that is unknown or being deleted.
   std::shared_ptr<Replica> Find(VolumeId volume_id) const;
+  // Returns null for an unknown volume.
+  std::shared_ptr<PageService> FindPageService(VolumeId volume_id) const;
 
   // Returns the existing copy, or a new one whose record is on its way to the journal.
   absl::StatusOr<std::shared_ptr<Replica>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
@@ -25,10 +27,12 @@ class VolumeTable {
   void Delete(VolumeId volume_id);
 
  private:
+  void AddReplica(const std::shared_ptr<Replica>& replica);
   void RemoveOrphanedPageFiles();
   void AdoptLogFiles();
 
   NodeContext& context_;
+  mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.
   Replicas replicas_;
 };
 

@@ -152,7 +152,10 @@ void NodeLink::SendLog() {
   if (reply_request_token_ < stream_.required_token) needs_reply_ = true;
   if (session_.received_lsn >= sent_lsn_ && sent_lsn_ < stream_.released_lsn)
     progress_time_ns_ = stream_.GetNowNs();
-  while (sent_lsn_ < stream_.released_lsn && HasSocketRoom()) {
+  // Until the marker commits, the commit point is zero. It may also be waiting for this node's admission.
+  const Lsn window_start_lsn = std::max(stream_.commit_point, stream_.buffer.GetStartLsn());
+  const Lsn window_end_lsn = std::max(window_start_lsn + stream_.options.send_window_bytes, session_.admission_lsn);
+  while (sent_lsn_ < std::min(stream_.released_lsn, window_end_lsn) && HasSocketRoom()) {
     SendFrame(stream_.buffer.GetFrame(sent_lsn_, stream_.released_lsn));
   }
   if ((needs_empty_frame_ || needs_reply_) && HasSocketRoom()) SendFrame({});
@@ -183,8 +186,10 @@ void NodeLink::SendCommitPoint() {
 
 void NodeLink::SendAdmission(Lsn required_lsn) {
   session_.is_admission_sent = true;
+  session_.admission_lsn = required_lsn;
   channel_->Send(
       storage::AdmitMessage{stream_.options.volume_id, stream_.epoch, session_.boot_id, required_lsn});
+  SendLog();
 }
 
 void NodeLink::SendPeers() {

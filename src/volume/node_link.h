@@ -58,6 +58,7 @@ class NodeLink final : public ReadLink {
     uint64_t echoed_token = 0;
     uint64_t attach_token = 0;  // Taken after the boot id was seen.
     bool is_admission_sent = false;
+    Lsn admission_lsn = 0;
     bool is_catching_up = false;
   };
 

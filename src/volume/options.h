@@ -42,6 +42,9 @@ struct QuorumVolumeOptions {
   std::optional<int> opening_max_rollback_nodes;
   int64_t commit_timeout_ns = 10 * kSecond;
   int64_t log_buffer_limit_bytes = 4 * kMiB;
+  // Log is sent at most this far beyond the commit point. The buffer can be far larger than a node's memory, and
+  // commits stall if all nodes drop the same frames.
+  int64_t send_window_bytes = 4 * kMiB;
 
   int64_t lease_ns = kSecond;
   // A flush starts at once if no batch is uncommitted. Otherwise it waits for an interval after the last

@@ -151,7 +151,11 @@ void Replicator::UpdateCommitPoint() {
   const size_t quorum_size = IsMutationEnabled("acknowledge_at_three_copies") ? 3 : storage::kWriteQuorum;
   const Lsn commit_point = storage::FindQuorumValue(configuration_, votes, quorum_size);
   if (commit_point < serving_lsn_ || commit_point <= stream_.commit_point) return;
+  const bool was_window_full = stream_.released_lsn > stream_.commit_point + options_.send_window_bytes;
   stream_.commit_point = commit_point;
+  if (was_window_full) {
+    for (const auto& link : links_) link->SendLog();
+  }
   progress_time_ns_ = stream_.GetNowNs();
   DiscardSentLog();
   if (stall_start_ns_.has_value()) UpdateQuorumState();

@@ -42,6 +42,13 @@ double GetCpuSeconds(int scope = RUSAGE_SELF) {
          (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
 
+// Production proportions: 64 MiB for redo and cached pages, a fifth of the hot set.
+storage::StorageNodeOptions MakeNodeOptions() {
+  storage::StorageNodeOptions options{.page_thread_count = 2, .background_thread_count = 2, .page_cache_bytes = 24 * kMiB};
+  options.SetRedoMemory(40 * kMiB);
+  return options;
+}
+
 class Latencies {
  public:
   void Add(int64_t start_ns, int64_t end_ns) { samples_.emplace_back(start_ns, end_ns - start_ns); }
@@ -73,7 +80,7 @@ class Latencies {
 
 class Cluster final : public VolumeListener {
  public:
-  explicit Cluster(QuorumVolumeOptions options = {}, const storage::StorageNodeOptions& node_options = {})
+  explicit Cluster(QuorumVolumeOptions options = {}, const storage::StorageNodeOptions& node_options = MakeNodeOptions())
       : Cluster(std::make_shared<storage::LocalNodes>(storage::kMemberCount, node_options), kVolumeId,
                 std::move(options)) {}
 
@@ -101,6 +108,15 @@ class Cluster final : public VolumeListener {
     io::RunOnFiber(writer_.GetLoop(), [&] { cpu_seconds = GetCpuSeconds(RUSAGE_THREAD); });
     return cpu_seconds;
   }
+  // Summed over the nodes.
+  std::map<std::string, double> GetCounters() const {
+    std::map<std::string, double> sums;
+    for (size_t index = 0; index < storage::kMemberCount; ++index) {
+      const storage::NodeStatus status = nodes->Call(index, storage::NodeStatusRequest{}).value();
+      for (const auto& [name, value] : status.counters) sums[name] += static_cast<double>(value);
+    }
+    return sums;
+  }
   void Flush() {
     TUSKER_CHECK(GetVolume().WaitForCommitPoint(GetVolume().GetAppendedLsn(), io::kNoDeadline));
   }
@@ -119,13 +135,14 @@ class Cluster final : public VolumeListener {
   }
 
   // Four records of about 125 bytes: 99% of them on a hot set of 300 MiB, whose first pages are the busiest.
+  // With `is_uniform`, all pages of the hot set are equally busy, and no other page changes.
   Lsn AppendTransaction() {
     std::string redo;
     for (int index = 0; index < 4; ++index) {
       const double fraction = std::uniform_real_distribution<>()(generator_);
       const auto page_id = static_cast<PageId>(
-          generator_() % 100 == 0 ? fraction * page_lsns_.size()
-                                  : std::pow(fraction, 5) * std::min(kHotPageCount, page_lsns_.size()));
+          !is_uniform && generator_() % 100 == 0 ? fraction * page_lsns_.size()
+                                  : std::pow(fraction, is_uniform ? 1 : 5) * std::min(kHotPageCount, page_lsns_.size()));
       redo.clear();
       page::AppendWriteRecord(redo, page_id, page_lsns_[page_id], 100 + generator_() % 7000,
                               std::string(105, 'y'));
@@ -177,14 +194,14 @@ class Cluster final : public VolumeListener {
     commit_latencies_ = {};
   }
 
-  void WaitUntilTrusted(size_t index) {
-    while (nodes->GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus()).trust !=
-           storage::Trust::kTrusted) {
+  void WaitUntilCurrent(size_t index) {
+    while (nodes->GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus{.is_lagging = true}).is_lagging) {
       io::SleepFor(20 * kMillisecond);
     }
   }
 
   const std::shared_ptr<storage::LocalNodes> nodes;
+  bool is_uniform = false;
 
  private:
   // Half of the reads are of hot pages, which have redo pending.
@@ -336,7 +353,7 @@ void Load(benchmark::State& state) {
     start_ns = io::GetMonotonicNs();
     std::atomic<bool> is_rebuilt{false};
     const std::jthread observer([&] {
-      cluster.WaitUntilTrusted(0);
+      cluster.WaitUntilCurrent(0);
       state.counters["rebuild_s"] = GetElapsedSeconds(start_ns);
       is_rebuilt = true;
     });
@@ -357,7 +374,7 @@ void Neighbor(benchmark::State& state) {
   constexpr size_t kBusyPageCount = 1024 * kPagesPerMiB;
   constexpr size_t kLoadStepPageCount = 256 * kPagesPerMiB;
   const int64_t disturbance = state.range(0);
-  Cluster neighbor({}, {.page_cache_bytes = 16 * kMiB});
+  Cluster neighbor;
   neighbor.Load(256 * kPagesPerMiB);
   Cluster busy(neighbor.nodes, kVolumeId + 1, {});
   if (disturbance == kReadStorm || disturbance == kDeletion) busy.Load(kBusyPageCount);
@@ -388,10 +405,54 @@ BENCHMARK(Neighbor)
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 
+// Uniform random updates of the hot set. Reports the bytes that the nodes write and read for each byte of log,
+// and then their disk reads for each page that they serve.
+void RandomUpdates(benchmark::State& state) {
+  storage::StorageNodeOptions options = MakeNodeOptions();
+  options.max_delta_bytes = state.range(1);
+  Cluster cluster({}, options);
+  cluster.is_uniform = true;
+  cluster.Load(kHotPageCount);
+  // Each period writes 6 KB of redo for each page, so the runs have reached their steady size after the first.
+  const int64_t period_ns = 480'000 * kSecond / state.range(0);
+  cluster.RunTraffic(state.range(0), 0, options.max_delta_bytes > 0 ? period_ns : kSecond);
+  cluster.ResetLatencies();
+
+  const auto measure_counters = [&](int64_t reads_per_second, int64_t duration_ns) {
+    std::map<std::string, double> increases;
+    for (const auto& [name, value] : cluster.GetCounters()) increases[name] -= value;
+    cluster.RunTraffic(reads_per_second == 0 ? state.range(0) : 0, reads_per_second, duration_ns);
+    for (const auto& [name, value] : cluster.GetCounters()) increases[name] += value;
+    return increases;
+  };
+  for (auto _ : state) {
+    const int64_t start_ns = io::GetMonotonicNs();
+    const double start_cpu_seconds = GetCpuSeconds();
+    const auto counters = measure_counters(0, options.max_delta_bytes > 0 ? 2 * period_ns : period_ns / 2);
+    const double log_bytes = counters.at("appended_log_bytes_total");
+    state.counters["log_mb_per_s"] = log_bytes / 1e6 / GetElapsedSeconds(start_ns);
+    state.counters["cores"] = (GetCpuSeconds() - start_cpu_seconds) / GetElapsedSeconds(start_ns);
+    state.counters["write_ratio"] = counters.at("written_blocks_total") * page::kPageBytes / log_bytes;
+    state.counters["read_ratio"] = counters.at("read_blocks_total") * page::kPageBytes / log_bytes;
+    state.counters["blocks_per_write"] = counters.at("written_blocks_total") / counters.at("block_writes_total");
+  }
+  io::SleepFor(4 * kSecond);  // Lets the last checkpoint end.
+  const auto counters = measure_counters(10000, kSecond);
+  state.counters["reads_per_page"] = counters.at("read_blocks_total") / counters.at("served_pages_total");
+  state.counters["stored_mib"] = static_cast<double>(cluster.nodes->GetVolumeStatus(0, kVolumeId)->stored_bytes) / kMiB;
+  cluster.Report(state);
+  TUSKER_CHECK(cluster.nodes->CompareCopies({0, 1, 2, 3, 4, 5}, kVolumeId).value().differing_page_count == 0);
+}
+BENCHMARK(RandomUpdates)
+    ->ArgNames({"commits", "max_delta_bytes"})
+    ->ArgsProduct({{40000, kOnSaleCommitsPerSecond}, {0, 2000, 4000, 8000}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
 enum Fault : int64_t { kNoFault, kZoneRestart, kPausedNode };
 
 void Traffic(benchmark::State& state) {
-  Cluster cluster({}, {.page_cache_bytes = 128 * kMiB});
+  Cluster cluster;
   cluster.Load(1024 * kPagesPerMiB);
   io::SleepFor(3 * kSecond);
   const double start_cpu_seconds = GetCpuSeconds();
@@ -404,7 +465,7 @@ void Traffic(benchmark::State& state) {
       if (fault == kPausedNode) cluster.nodes->ResumeNode(0);
       for (size_t index = 0; fault == kZoneRestart && index < 2; ++index) cluster.nodes->StartNode(index);
       const int64_t return_ns = io::GetMonotonicNs();
-      cluster.WaitUntilTrusted(0);
+      cluster.WaitUntilCurrent(0);
       if (fault == kZoneRestart) state.counters["catch_up_s"] = GetElapsedSeconds(return_ns);
     });
     cluster.RunTraffic(state.range(0), state.range(1), kTrafficNs);

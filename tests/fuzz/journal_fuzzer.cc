@@ -15,18 +15,18 @@ namespace {
 constexpr uint64_t kSalt = 1;
 
 void RestoreLog(ReplayedVolume& volume) {
-  const StorageNodeOptions options;
-  int64_t used_bytes = 0;
-  FrameLog log(volume.record->checkpoint, used_bytes, used_bytes);
-  RedoIndex index(options, used_bytes);
+  std::atomic<int64_t> used_bytes{0};
+  FrameLog log(volume.record->checkpoint, used_bytes);
+  RedoIndex index(log.GetEndLsn(), used_bytes);
   for (auto& [start_lsn, replayed] : volume.frames) {
-    if (start_lsn != log.GetEndLsn()) continue;
-    index.AddFrame(start_lsn, log.Append(SharedBytes::Take(std::move(replayed.bytes))).bytes.view);
+    if (start_lsn == log.GetEndLsn()) log.Append(SharedBytes::Take(std::move(replayed.bytes)));
   }
   log.Summarize(log.GetEndLsn());
-  log.Read(log.GetFirstLsn(), log.GetEndLsn(), SIZE_MAX);
+  index.QueueFrames(log.Read(log.GetFirstLsn(), log.GetEndLsn(), SIZE_MAX));
+  index.IndexThrough(log.GetEndLsn());
   for (const page::PageId page_id : index.ListPagesAfter(0, 0, 16)) {
-    index.ApplyRecords(page_id, GetZeroBlock(), log.GetEndLsn(), 0);
+    Block image{};
+    std::ignore = ApplyRecords(image.bytes, index.TakeSnapshot(page_id).CollectRecordsAfter(0));
   }
 }
 

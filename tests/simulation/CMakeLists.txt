@@ -1,1 +1,8 @@
 tusker_library(simulation DEPENDS storage transaction volume PROGRAM simulate)
+
+if(TARGET simulation_test)
+  file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/formats/format_1.tar.xz
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/format_1 PATTERNS "*/storage-1/data/*")
+  set_source_files_properties(stored_state_test.cc PROPERTIES COMPILE_DEFINITIONS
+      TUSKER_FORMAT_1_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/format_1/nodes/storage-1/data")
+endif()

@@ -104,6 +104,7 @@ void Cluster::CrashNode(Node& node, CrashKind kind) {
     scheduler_.Crash(*node.process);
     network_.RemoveProcess(*node.process, kind == CrashKind::kPowerLoss);
   }
+  node.failed_sync_count_at_crash = node.disk.GetFailedSyncCount();
   node.writer_count_at_crash = writers_.size();
   node.process = nullptr;
   node.server = nullptr;

@@ -13,11 +13,10 @@ ClusterOptions MakeSmallClusterOptions() {
                    .redo_memory_bytes = 512 * kKiB,
                    .early_frame_bytes = 256 * kKiB,
                    .page_cache_bytes = 64 * kKiB,
-                   .fold_record_count = 16,
+                   .max_delta_bytes = 2 * kKiB,
                    .checkpoint_bytes = 128 * kKiB,
                    .copy_forward_bytes = 4 * kKiB,
                    .pages_per_transfer = 4,
-                   .max_dirty_map_blocks = 2,
                    .max_history_length = 3,
                    .fetch_log_bytes = 8 * kKiB,
                    .scrub_interval_ns = 0,
@@ -26,6 +25,7 @@ ClusterOptions MakeSmallClusterOptions() {
                    .idle_timeout_ns = 200 * kMillisecond},
           .writer = {.commit_timeout_ns = 500 * kMillisecond,
                      .log_buffer_limit_bytes = 64 * kKiB,
+.send_window_bytes = 32 * kKiB,
                      .lease_ns = 50 * kMillisecond,
                      .log_chunk_bytes = 4 * kKiB,
                      .max_unsent_bytes = 8 * kKiB,
@@ -55,10 +55,10 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   node.retention.max_age_ns = generator.DrawFrom({50, 5000}) * kMillisecond;
   node.retention.file_bytes = draw_kib({8, 32});
   node.page_cache_bytes = draw_kib({32, 128});
-  node.fold_record_count = generator.DrawFrom({4, 32});
+  node.max_delta_bytes = generator.DrawFrom({0, 1000, 5000, 8000});
   node.copy_forward_bytes = draw_kib({1, 4, 32});
   node.pages_per_transfer = generator.DrawFrom({2, 8});
-  node.max_dirty_map_blocks = generator.DrawFrom({2, 64});
+  node.idle_free_space_bytes = draw_kib({0, 1024});
   node.max_history_length = generator.DrawFrom({1, 3, 32});
   node.fetch_log_bytes = draw_kib({1, 32});
   node.scrub_interval_ns = generator.DrawFrom({0, 0, 300}) * kMillisecond;
@@ -76,8 +76,8 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.network.max_latency_ns = generator.DrawFrom({100, 400, 1500}) * kMicrosecond;
   options.network.window_bytes = draw_kib({16, 256});
   options.max_disk_latency_ns = generator.DrawFrom({100, 500, 2000}) * kMicrosecond;
-  // As in production, the limit is below what a node with this disk can take.
-  node.shared_log_bytes_per_second = 512 * kSecond / std::max(options.max_disk_latency_ns, kMillisecond);
+  // As in production, the limit is below what a node with the slowest disk can take.
+  node.shared_log_bytes_per_second = 512 * kKiB;
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
   return options;

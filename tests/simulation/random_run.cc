@@ -13,8 +13,8 @@ constexpr uint64_t kTransactionSeedInterval = 3;
 
 Workload& DrawPageWorkload(Cluster& cluster) {
   Generator& generator = cluster.GetGenerator();
-  return *new PageWorkload(cluster, {.page_count = generator.DrawFrom<size_t>({4, 8, 16}),
-                                     .page_id_stride = generator.DrawFrom<page::PageId>({1, 100, 40'000}),
+  return *new PageWorkload(cluster, {.page_count = generator.DrawFrom<size_t>({4, 8, 16, 32}),
+                                     .page_id_stride = generator.DrawFrom<page::PageId>({1, 1, 100, 40'000}),
                                      .max_write_bytes = generator.DrawFrom({100, 1000, 6000}),
                                      .max_think_time_ns = generator.DrawFrom({16, 64}) * kMillisecond,
                                      .is_memory_short = generator.DrawOneIn(4)});
@@ -83,7 +83,7 @@ void VerifyThatDamageWasInjected() {
     if (GetRarePathCount(name) > 0) return;
   }
   for (const char* name :
-       {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged", "journal_damage_found"}) {
+       {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged", "free_space_damaged", "journal_damage_found"}) {
     if (GetRarePathCount(name) > 0) ReportViolation("damage without a disk fault: {}", name);
   }
 }

@@ -174,6 +174,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
       if (has_failed && is_direct_ && is_current) inode.written.blocks[index] = durable_block;
     }
     if (!has_failed) return absl::OkStatus();
+    ++disk_.failed_sync_count_;
     CountRarePath("simulator.sync_failed");
     return absl::InternalError("input/output error on the simulated disk");
   }

@@ -51,6 +51,7 @@ class SimulatedDisk final : public io::Disk {
   void SetFull(bool is_full) { is_full_ = is_full; }
   // The next sync or durable write fails. Its blocks may be lost, and no later sync writes them.
   void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
+  int64_t GetFailedSyncCount() const { return failed_sync_count_; }
   void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
 
   // Rises when a change starts and again when it ends: the crash points of a scenario.
@@ -74,6 +75,7 @@ class SimulatedDisk final : public io::Disk {
   Names durable_names_;
   int64_t max_latency_ns_ = 500 * kMicrosecond;
   int64_t step_count_ = 0;
+  int64_t failed_sync_count_ = 0;
   bool is_full_ = false;
   bool fails_next_sync_ = false;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/checksum.h"
+#include "common/log.h"
 #include "common/status.h"
 #include "io/parallel.h"
 #include "storage/format/disk_format.h"
@@ -112,6 +113,14 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
   if (status.ok()) status = disk.SyncDirectory(path + "/..");
   if (!status.ok()) return status;
   return identity->salt;
+}
+
+absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path, const std::string& node_name) {
+  TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name));
+  if (identity.format_version == kFormatVersion) return absl::OkStatus();
+  LogInfo("migrating {} from storage format {} to {}", path, identity.format_version, kFormatVersion);
+  identity.format_version = kFormatVersion;
+  return io::ReplaceFile(environment.disk, path + "/identity", EncodeIdentityFile(identity));
 }
 
 }  // namespace tusker::storage

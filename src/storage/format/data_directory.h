@@ -25,4 +25,7 @@ inline std::string GetPageFileName(VolumeId volume_id) { return std::to_string(v
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
                                            const std::string& node_name);
 
+// Migrates an opened directory to kFormatVersion, atomically. Earlier releases refuse it from then on. Parks.
+absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path, const std::string& node_name);
+
 }  // namespace tusker::storage

@@ -10,7 +10,10 @@
 
 namespace tusker::storage {
 
-inline constexpr uint16_t kFormatVersion = 1;
+// Format 2 adds deltas, slotless blank pages, the free space bitmap and the retained log. Every file of format 1
+// is valid in it, so a directory is migrated by raising the version in its identity file.
+inline constexpr uint16_t kFormatVersion = 2;
+inline constexpr uint16_t kOldestFormatVersion = 1;
 
 struct FileFormat {
   uint32_t version = 0;

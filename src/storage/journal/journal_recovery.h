@@ -26,6 +26,7 @@ struct RecoveredJournal {
   uint64_t end_offset = 0;  // In the last live segment.
   // A batch that was once durable is unreadable. A torn final batch is not damage.
   bool is_damaged = false;
+  bool may_lack_several_batches = false;
 };
 
 using BatchVisitor = absl::FunctionRef<void(const Batch&)>;

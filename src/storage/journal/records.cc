@@ -9,6 +9,11 @@ bool ReplayVolumeRecord(std::string_view payload, uint64_t batch_number, Replaye
   std::optional<VolumeRecord> record = Decode<VolumeRecord>(payload);
   if (!record.has_value() || FindRedoVersion(record->checkpoint.history) > page::kRedoVersion) return false;
   volume.frames.erase(volume.frames.begin(), volume.frames.lower_bound(record->checkpoint.end_lsn));
+  if (!volume.record.has_value() || Encode(*volume.record) != payload) {
+    volume.earlier_copy_batch_number = 0;
+  } else if (volume.record_batch_number != batch_number) {
+    volume.earlier_copy_batch_number = volume.record_batch_number;
+  }
   volume.record = std::move(record);
   volume.record_batch_number = batch_number;
   return true;

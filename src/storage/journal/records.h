@@ -13,7 +13,8 @@ namespace tusker::storage {
 
 // Where a block (a page or a part of the page map) is in a volume's page file.
 struct Location {
-  static constexpr uint32_t kNoSlot = 0;      // The block was never written.
+  // The block is all zeros, except for a page's LSN: it was never written, or it has been freed.
+  static constexpr uint32_t kNoSlot = 0;
   static constexpr uint32_t kLostSlot = ~0U;  // The map block that held this location was damaged.
 
   Lsn lsn = 0;  // Of the page, or of the newest page under the map block.
@@ -22,14 +23,18 @@ struct Location {
   TUSKER_FIELDS(lsn, slot, checksum)
 
   bool HasSlot() const { return slot != kNoSlot && slot != kLostSlot; }
-  bool IsSameBlock(const Location& other) const { return slot == other.slot && checksum == other.checksum; }
+  bool operator==(const Location&) const = default;
 };
 
 struct StoreRoot {
-  std::vector<Location> directories;
+  std::vector<Location> image_directories;
   uint64_t page_id_limit = 0;  // Above every stored page.
   uint64_t block_count = 0;    // Slots in use.
-  TUSKER_FIELDS(directories, page_id_limit, block_count)
+  // Format 1 ends here: it has no deltas, and its free space is derived from the map.
+  std::vector<Location> delta_directories;
+  std::vector<Location> bitmap_blocks;
+  uint64_t reclaimable_slot_count = 0;  // About how many free slots still take disk space.
+  TUSKER_FIELDS(image_directories, page_id_limit, block_count, delta_directories, bitmap_blocks, reclaimable_slot_count)
 };
 
 // Everything durable about a volume except its pages and the frames after its checkpoint.
@@ -40,7 +45,10 @@ struct VolumeRecord {
   LogSummary checkpoint;  // The pages under `root` include all redo through here.
   StoreRoot root;
   CatalogEntry catalog_entry;
-  TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry)
+  // False if damage to the journal may have lost a later root, which can have overwritten the slots of this one.
+  // It matters only while `is_empty`. Format 1 does not record it.
+  bool is_root_current = false;
+  TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current)
 };
 
 struct FrameRecord {
@@ -59,6 +67,7 @@ struct ReplayedFrame {
 struct ReplayedVolume {
   std::optional<VolumeRecord> record;  // Absent if the volume was deleted, or its record was damaged.
   uint64_t record_batch_number = 0;
+  uint64_t earlier_copy_batch_number = 0;  // Of the same record, or zero.
   absl::btree_map<Lsn, ReplayedFrame> frames;  // By start LSN. After damage there may be gaps.
 };
 

@@ -14,7 +14,7 @@ namespace tusker::storage {
 
 class EarlyFrames {
  public:
-  explicit EarlyFrames(int64_t& total_bytes) : charge_(total_bytes) {}
+  explicit EarlyFrames(std::atomic<int64_t>& total_bytes) : charge_(total_bytes) {}
 
   bool IsEmpty() const { return frames_.empty(); }
   Lsn GetFirstLsn() const { return frames_.begin()->first; }

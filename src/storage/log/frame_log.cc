@@ -14,7 +14,7 @@ std::deque<Frame>::const_iterator FindFirstEndingAfter(const std::deque<Frame>& 
 
 }  // namespace
 
-FrameLog::FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes)
+FrameLog::FrameLog(const LogSummary& checkpoint, std::atomic<int64_t>& pending_total_bytes)
     : pending_charge_(pending_total_bytes) {
   Reset(checkpoint);
 }

@@ -23,7 +23,7 @@ struct Frame {
 
 class FrameLog {
  public:
-  FrameLog(const LogSummary& checkpoint, int64_t& pending_total_bytes);
+  FrameLog(const LogSummary& checkpoint, std::atomic<int64_t>& pending_total_bytes);
 
   Lsn GetEndLsn() const { return end_lsn_; }
   Lsn GetFlushedLsn() const { return flushed_lsn_; }

@@ -1,53 +1,68 @@
 #include "storage/pages/block_cache.h"
 
-#include <cstring>
+#include <algorithm>
+
+#include "common/checksum.h"
 
 namespace tusker::storage {
+namespace {
 
-std::shared_ptr<Block> CopyBlock(const char* source) {
-  // With its reference counts in the same allocation, a block would take the allocator's 10 KiB size class.
-  std::shared_ptr<Block> block = std::make_unique_for_overwrite<Block>();
-  std::memcpy(block->bytes, source, sizeof(Block));
-  return block;
-}
+// A smaller shard would evict by chance more than by age.
+constexpr int64_t kMinShardBytes = 256 * sizeof(Block);
+constexpr int64_t kMaxShardCount = 256;
 
-const BlockPointer& GetZeroBlock() {
-  static const BlockPointer zero_block = std::make_shared<const Block>();
-  return zero_block;
+}  // namespace
+
+BlockCache::BlockCache(int64_t capacity_bytes)
+    : shards_(std::clamp<int64_t>(capacity_bytes / kMinShardBytes, 1, kMaxShardCount)),
+      shard_capacity_(capacity_bytes / sizeof(Block) / shards_.size()) {}
+
+// Abseil's hash depends on addresses, which would make evictions differ between replays of a simulation.
+BlockCache::Shard& BlockCache::GetShard(const Key& key) {
+  return shards_[HashInteger(HashInteger(key.namespace_id) + key.block_id) % shards_.size()];
 }
 
 BlockPointer BlockCache::Find(const Key& key) {
-  const Entries::iterator* const entry = positions_.Find(key);
-  if (entry == nullptr) return nullptr;
-  MoveToFront(*entry, kProtected);
-  return (*entry)->block;
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  const auto position = shard.positions.find(key);
+  if (position == shard.positions.end()) return nullptr;
+  shard.MoveToFront(position->second, kProtected);
+  return position->second->block;
 }
 
 void BlockCache::Insert(const Key& key, BlockPointer block, Segment segment) {
-  Erase(key);
-  segments_[segment].push_front({key, std::move(block), segment});
-  *positions_.FindOrAdd(key).first = segments_[segment].begin();
-  EnforceLimits();
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  shard.Erase(key);
+  shard.segments[segment].push_front({key, std::move(block), segment});
+  shard.positions[key] = shard.segments[segment].begin();
+  shard.EnforceCapacity(shard_capacity_);
 }
 
 void BlockCache::Erase(const Key& key) {
-  const Entries::iterator* const entry = positions_.Find(key);
-  if (entry == nullptr) return;
-  segments_[(*entry)->segment].erase(*entry);
-  positions_.Erase(key);
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  shard.Erase(key);
 }
 
-void BlockCache::MoveToFront(Entries::iterator entry, Segment segment) {
-  segments_[segment].splice(segments_[segment].begin(), segments_[entry->segment], entry);
+void BlockCache::Shard::Erase(Key key) {
+  const auto position = positions.find(key);
+  if (position == positions.end()) return;
+  segments[position->second->segment].erase(position->second);
+  positions.erase(position);
+}
+
+void BlockCache::Shard::MoveToFront(Entries::iterator entry, Segment segment) {
+  segments[segment].splice(segments[segment].begin(), segments[entry->segment], entry);
   entry->segment = segment;
 }
 
 // Protected blocks take at most three quarters of a full cache.
-void BlockCache::EnforceLimits() {
-  if (segments_[kProbationary].size() + segments_[kProtected].size() <= capacity_) return;
-  if (segments_[kProtected].size() > capacity_ * 3 / 4)
-    MoveToFront(std::prev(segments_[kProtected].end()), kProbationary);
-  Erase(Key(segments_[kProbationary].back().key));
+void BlockCache::Shard::EnforceCapacity(size_t capacity) {
+  if (positions.size() <= capacity) return;
+  if (segments[kProtected].size() > capacity * 3 / 4) MoveToFront(std::prev(segments[kProtected].end()), kProbationary);
+  Erase(segments[kProbationary].back().key);
 }
 
 }  // namespace tusker::storage

@@ -1,46 +1,39 @@
-// Blocks of 8 KiB, and the node's cache of those that are stored. Loop thread only.
+// The node's cache of pages and of the leaves of page maps. Thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <list>
-#include <memory>
+#include <mutex>
+#include <vector>
 
-#include "page/page.h"
-#include "storage/pages/sharded_map.h"
+#include "storage/pages/block.h"
 
 namespace tusker::storage {
-
-struct alignas(8) Block {
-  char bytes[page::kPageBytes];
-
-  std::string_view GetView() const { return {bytes, sizeof bytes}; }
-};
-using BlockPointer = std::shared_ptr<const Block>;
-
-std::shared_ptr<Block> CopyBlock(const char* source);
-const BlockPointer& GetZeroBlock();
 
 // A segmented LRU. The writer caches the pages that it reads, so a block that has only been read once goes
 // first, and a storm of reads does not evict the blocks that the next checkpoint will change again.
 class BlockCache {
  public:
   struct Key {
-    uint64_t store_id = 0;
+    uint64_t namespace_id = 0;
     uint64_t block_id = 0;
 
     bool operator==(const Key&) const = default;
     template <typename State>
     friend State AbslHashValue(State state, const Key& key) {
-      return State::combine(std::move(state), key.store_id, key.block_id);
+      return State::combine(std::move(state), key.namespace_id, key.block_id);
     }
   };
 
   enum Segment : uint8_t { kProbationary, kProtected };
 
-  explicit BlockCache(int64_t capacity_bytes) : capacity_(capacity_bytes / sizeof(Block)) {}
+  explicit BlockCache(int64_t capacity_bytes);
 
-  uint64_t AllocateStoreId() { return ++last_store_id_; }
+  uint64_t AllocateNamespaceId() { return ++last_namespace_id_; }
 
   // Returns null on a miss.
   BlockPointer Find(const Key& key);
@@ -55,13 +48,22 @@ class BlockCache {
   };
   using Entries = std::list<Entry>;
 
-  void MoveToFront(Entries::iterator entry, Segment segment);
-  void EnforceLimits();
+  // Its methods need `mutex`.
+  struct alignas(64) Shard {
+    void MoveToFront(Entries::iterator entry, Segment segment);
+    void Erase(Key key);
+    void EnforceCapacity(size_t capacity);
 
-  const size_t capacity_;
-  uint64_t last_store_id_ = 0;
-  std::array<Entries, 2> segments_;  // Most recently used first.
-  ShardedMap<Key, Entries::iterator> positions_;
+    std::mutex mutex;
+    std::array<Entries, 2> segments;  // Most recently used first.
+    absl::flat_hash_map<Key, Entries::iterator> positions;
+  };
+
+  Shard& GetShard(const Key& key);
+
+  std::vector<Shard> shards_;
+  const size_t shard_capacity_;
+  std::atomic<uint64_t> last_namespace_id_{0};
 };
 
 }  // namespace tusker::storage

@@ -1,7 +1,9 @@
 #include "storage/pages/page_store.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <random>
@@ -16,21 +18,67 @@ namespace {
 constexpr VolumeId kVolumeId = 3;
 constexpr uint64_t kLineageId = 5;
 
-PageImage MakeImage(page::PageId page_id, Lsn lsn) {
+PageUpdate MakeImage(page::PageId page_id, Lsn lsn, bool is_blank = false) {
   std::shared_ptr<Block> block = CopyBlock(GetZeroBlock()->bytes);
   page::SetPageLsn(block->bytes, lsn);
-  page::SetPageChecksum(block->bytes, kLineageId, page_id);
+  block->bytes[page::kPageHeaderBytes] = is_blank ? 0 : 1;
   return {page_id, block};
 }
+
+// Makes random redo, and applies it to its own copy of each page.
+class PageModel {
+ public:
+  PageUpdate MakeRedo(page::PageId page_id, size_t record_count, size_t record_bytes) {
+    PageUpdate update{page_id};
+    Block& image = images_[page_id];
+    for (size_t index = 0; index < record_count; ++index) {
+      std::string& redo = redo_.emplace_back();
+      page::AppendWriteRecord(redo, page_id, page::GetPageLsn(image.bytes), page::kPageHeaderBytes + generator_() % 4000,
+                              std::string(record_bytes, static_cast<char>(1 + generator_() % 255)));
+      LoggedRecord& record = update.records.emplace_back(LoggedRecord{lsn_ += redo.size()});
+      page::RedoReader(redo).ReadRecord(record.redo);
+      EXPECT_EQ(page::ApplyRedo(image.bytes, record.redo, record.lsn), page::ApplyResult::kApplied);
+    }
+    page::SetPageChecksum(image.bytes, kLineageId, page_id);
+    return update;
+  }
+  const std::map<page::PageId, Block>& GetImages() const { return images_; }
+  Lsn GetLogBytes() const { return lsn_; }
+
+ private:
+  std::mt19937_64 generator_{1};
+  std::map<page::PageId, Block> images_;
+  std::deque<std::string> redo_;
+  Lsn lsn_ = 0;
+};
 
 class PageStoreTest : public testing::Test {
  protected:
   void RunOnFiber(io::Task body) { io::RunOnFiber(thread_.GetLoop(), std::move(body)); }
   std::string GetPath() const { return directory_.GetPath() + "/" + GetPageFileName(kVolumeId); }
+  uint64_t GetAllocatedBytes() const {
+    struct stat attributes {};
+    EXPECT_EQ(stat(GetPath().c_str(), &attributes), 0);
+    return attributes.st_blocks * 512;
+  }
+
+  static void StoreUpdates(PageStore& store, std::vector<PageUpdate> updates) {
+    std::ranges::sort(updates, {}, &PageUpdate::page_id);
+    std::map<uint32_t, std::vector<PageUpdate>> leaves;
+    for (const PageUpdate& update : updates) leaves[update.page_id / kMapFanout].push_back(update);
+    for (const auto& [leaf_index, leaf_updates] : leaves)
+      ASSERT_TRUE(store.Update(leaf_updates, CachePolicy::kFill, [](int64_t) {}).value().empty());
+  }
+
+  static StoreRoot Publish(PageStore& store) {
+    StoreRoot root = store.Flush().value();
+    store.FreeSupersededSlots();
+    return root;
+  }
 
   static void ExpectPages(PageStore& store, const std::map<page::PageId, Lsn>& expected_lsns) {
     for (const auto& [page_id, lsn] : expected_lsns) {
-      const auto image = store.Read(page_id, CachePolicy::kFill);
+      const auto image = store.Read(page_id);
       ASSERT_EQ(image.status(), absl::OkStatus());
       ASSERT_EQ(page::GetPageLsn((*image)->bytes), lsn) << "page " << page_id;
     }
@@ -40,8 +88,99 @@ class PageStoreTest : public testing::Test {
   io::LoopThread thread_{"store"};
   FiberScope fibers_{thread_.GetLoop()};
   BlockCache cache_{16 * page::kPageBytes};
-  StoreResources resources_{io::GetSystemDisk(), fibers_, cache_, directory_.GetPath(), 2};
+  const StorageNodeOptions options_;
+  StoreResources resources_{io::GetSystemDisk(), fibers_, cache_, options_, directory_.GetPath()};
 };
+
+TEST_F(PageStoreTest, RandomUpdatesTakeFewWritesAndAPageAtMostThreeReads) {
+  RunOnFiber([&] {
+    std::mt19937_64 generator(1);
+    PageModel model;
+    StoreRoot root;
+    for (int round = 0; round < 60; ++round) {
+      PageStore store(resources_, kVolumeId, kLineageId, root);
+      std::vector<PageUpdate> updates;
+      for (page::PageId page_id = 0; page_id < kMapFanout; ++page_id) {
+        if (const size_t count = generator() % 6) updates.push_back(model.MakeRedo(page_id, count, 115));
+      }
+      StoreUpdates(store, updates);
+      root = Publish(store);
+      if (round % 7 != 0) continue;
+      ASSERT_TRUE(store.Read(0).ok());  // Caches the leaves.
+      for (const auto& [page_id, image] : model.GetImages()) {
+        const uint64_t read_count_before = resources_.read_block_count;
+        ASSERT_TRUE(store.Read(page_id).value()->GetView() == image.GetView()) << "page " << page_id;
+        ASSERT_LE(resources_.read_block_count - read_count_before, 3);
+      }
+    }
+    EXPECT_LT(resources_.written_block_count * page::kPageBytes, 6 * model.GetLogBytes());
+  });
+}
+
+TEST_F(PageStoreTest, DetectsADamagedOrStaleDeltaBlock) {
+  RunOnFiber([&] {
+    PageModel model;
+    PageStore store(resources_, kVolumeId, kLineageId, {});
+    const auto make_redo = [&] { return std::vector{model.MakeRedo(1, 1, 9), model.MakeRedo(2, 1, 9), model.MakeRedo(3, 1, 9)}; };
+    // Each writes a delta block and then a leaf, so the current deltas are in slot 3, and their predecessors in 1.
+    StoreUpdates(store, make_redo());
+    StoreUpdates(store, make_redo());
+    ASSERT_TRUE(store.Read(2).ok());
+    FlipBit(GetPath(), 3 * page::kPageBytes + 20);
+    EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
+
+    const std::string stale_block = io::ReadFile(resources_.disk, GetPath())->substr(page::kPageBytes, page::kPageBytes);
+    ASSERT_TRUE(resources_.disk.Open(GetPath(), {}).value()->WriteDurably(3 * page::kPageBytes, stale_block).ok());
+    EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
+    EXPECT_EQ(*store.Update(make_redo(), CachePolicy::kFill, [](int64_t) {}), (std::vector<page::PageId>{1, 2, 3}));
+  });
+}
+
+TEST_F(PageStoreTest, TheFirstWriteReadsTheWholeMapOnlyWithoutAStoredBitmap) {
+  RunOnFiber([&] {
+    constexpr size_t kLeafCount = 200;
+    std::map<page::PageId, Lsn> lsns;
+    PageStore first_store(resources_, kVolumeId, kLineageId, {});
+    for (page::PageId page_id = 0; page_id < kLeafCount * kMapFanout; page_id += kMapFanout)
+      StoreUpdates(first_store, {MakeImage(page_id, lsns[page_id] = 1)});
+    StoreRoot root = Publish(first_store);
+    const auto count_reads_of_first_write = [&] {
+      const uint64_t read_count_before = resources_.read_block_count;
+      PageStore store(resources_, kVolumeId, kLineageId, root);
+      StoreUpdates(store, {MakeImage(0, ++lsns[0])});
+      const uint64_t block_count = std::exchange(root, Publish(store)).block_count;
+      EXPECT_EQ(root.block_count, block_count);
+      const uint64_t read_count = resources_.read_block_count - read_count_before;
+      ExpectPages(store, lsns);
+      return read_count;
+    };
+    EXPECT_EQ(count_reads_of_first_write(), 3);
+    root.bitmap_blocks.clear();  // As in format 1.
+    EXPECT_GT(count_reads_of_first_write(), kLeafCount);
+    FlipBit(GetPath(), root.bitmap_blocks[0].slot * page::kPageBytes);
+    EXPECT_GT(count_reads_of_first_write(), kLeafCount);
+    EXPECT_EQ(count_reads_of_first_write(), 3);
+  });
+}
+
+TEST_F(PageStoreTest, FreedPagesKeepTheirLsnAndTakeNoSpace) {
+  RunOnFiber([&] {
+    std::map<page::PageId, Lsn> lsns;
+    PageStore store(resources_, kVolumeId, kLineageId, {});
+    for (const bool is_blank : {false, true}) {
+      std::vector<PageUpdate> updates;
+      for (page::PageId page_id = is_blank ? 10 : 0; page_id < 1000; ++page_id)
+        updates.push_back(MakeImage(page_id, ++lsns[page_id], is_blank));
+      StoreUpdates(store, updates);
+      Publish(store);
+      store.Unload();
+    }
+    EXPECT_GE(store.GetReclaimableBytes(), 990 * page::kPageBytes);
+    for (std::optional<uint64_t> slot = 0; slot.has_value();) slot = store.PunchNextHole(*slot);
+    EXPECT_LT(GetAllocatedBytes(), 40 * page::kPageBytes);
+    ExpectPages(store, lsns);
+  });
+}
 
 TEST_F(PageStoreTest, ThePublishedRootSurvivesLaterWrites) {
   RunOnFiber([&] {
@@ -55,12 +194,12 @@ TEST_F(PageStoreTest, ThePublishedRootSurvivesLaterWrites) {
       std::map<page::PageId, Lsn> lsns = published_lsns;
       for (int round = 0; round < 5; ++round) {
         // The ids span several leaves and directories.
-        std::vector<PageImage> images;
+        std::vector<PageUpdate> images;
         for (page::PageId page_id = generator() % 8; page_id < 100; page_id += 1 + generator() % 8) {
           const page::PageId spread_id = page_id % 5 * 200000 + page_id / 5 * 100;
           images.push_back(MakeImage(spread_id, lsns[spread_id] = ++lsn));
         }
-        ASSERT_EQ(store.Write(images, CachePolicy::kFill), absl::OkStatus());
+        StoreUpdates(store, images);
         ASSERT_NO_FATAL_FAILURE(ExpectPages(store, lsns));
         if (generator() % 2 == 0) continue;
         const StoreRoot root = *store.Flush();
@@ -79,7 +218,7 @@ TEST_F(PageStoreTest, ListsThePagesThatChanged) {
   RunOnFiber([&] {
     PageStore store(resources_, kVolumeId, kLineageId, {});
     const std::vector images = {MakeImage(1, 10), MakeImage(2, 30), MakeImage(600, 10), MakeImage(9000, 40)};
-    ASSERT_EQ(store.Write(images, CachePolicy::kNoFill), absl::OkStatus());
+    StoreUpdates(store, images);
     EXPECT_EQ(*store.ListPagesAfter(10, 0, 10), (std::vector<page::PageId>{2, 9000}));
     PageStore reopened(resources_, kVolumeId, kLineageId, *store.Flush());
     EXPECT_EQ(*reopened.ListPagesAfter(10, 0, 10), (std::vector<page::PageId>{2, 9000}));
@@ -90,18 +229,18 @@ TEST_F(PageStoreTest, ListsThePagesThatChanged) {
 TEST_F(PageStoreTest, DetectsAFlippedBitInAPageALeafOrADirectory) {
   RunOnFiber([&] {
     PageStore store(resources_, kVolumeId, kLineageId, {});
-    ASSERT_EQ(store.Write(std::vector{MakeImage(1, 10)}, CachePolicy::kNoFill), absl::OkStatus());
+    StoreUpdates(store, {MakeImage(1, 10)});
     const StoreRoot root = *store.Flush();
     for (uint64_t slot = 1; slot <= 3; ++slot) {
       for (const size_t offset : {size_t{0}, page::kChecksumOffset, page::kPageBytes - 1}) {
         FlipBit(GetPath(), slot * page::kPageBytes + offset);
         EXPECT_TRUE(absl::IsDataLoss(
-            PageStore(resources_, kVolumeId, kLineageId, root).Read(1, CachePolicy::kFill).status()));
+            PageStore(resources_, kVolumeId, kLineageId, root).Read(1).status()));
         FlipBit(GetPath(), slot * page::kPageBytes + offset);
       }
     }
-    EXPECT_TRUE(PageStore(resources_, kVolumeId, kLineageId, root).Read(1, CachePolicy::kFill).ok());
-    EXPECT_FALSE(PageStore(resources_, kVolumeId, kLineageId + 1, root).Read(1, CachePolicy::kFill).ok());
+    EXPECT_TRUE(PageStore(resources_, kVolumeId, kLineageId, root).Read(1).ok());
+    EXPECT_FALSE(PageStore(resources_, kVolumeId, kLineageId + 1, root).Read(1).ok());
   });
 }
 

@@ -4,6 +4,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "io/parallel.h"
+#include "storage/pages/page_verification.h"
 #include "storage/replica/replica.h"
 
 namespace tusker::storage {
@@ -13,7 +14,6 @@ namespace {
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
 constexpr int kMaxRoomBackoffShift = 7;
-constexpr uint64_t kTransfersPerStripe = 8;
 
 bool SleepAfterFailure(NodeContext& context, int failure_count) {
   return context.fibers.Sleep(context.options.retry_delay_ns
@@ -126,6 +126,17 @@ bool ExtendLog(Replica& replica, absl::FunctionRef<std::string(Lsn)> read) {
   return has_progressed;
 }
 
+std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesReply& reply, uint64_t lineage_id) {
+  std::vector<PageImage> images;
+  for (const page::PageId page_id : reply.page_ids) {
+    const char* bytes = reply.images.data() + images.size() * page::kPageBytes;
+    const bool is_unwritten = std::string_view(bytes, page::kPageBytes) == GetZeroBlock()->GetView();
+    if (!is_unwritten && !page::VerifyPageChecksum(bytes, lineage_id, page_id)) return std::nullopt;
+    images.push_back({page_id, CopyBlock(bytes)});
+  }
+  return images;
+}
+
 // Returns nothing if the peer fails, or its reply does not verify.
 std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member& peer,
                                                  const FetchPagesRequest& request, uint64_t& next_page_id) {
@@ -135,14 +146,8 @@ std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member&
     return std::nullopt;
   }
   const uint64_t lineage_id = replica.GetStored().GetRecord().identity.lineage_id;
-  std::vector<PageImage> images;
-  for (const page::PageId page_id : reply->page_ids) {
-    const char* bytes = reply->images.data() + images.size() * page::kPageBytes;
-    const bool is_unwritten = std::string_view(bytes, page::kPageBytes) == GetZeroBlock()->GetView();
-    if (!is_unwritten && !page::VerifyPageChecksum(bytes, lineage_id, page_id)) return std::nullopt;
-    images.push_back({page_id, CopyBlock(bytes)});
-  }
-  next_page_id = reply->next_page_id;
+  auto images = replica.GetContext().background_workers.Call([&] { return VerifyImages(*reply, lineage_id); });
+  if (images.has_value()) next_page_id = reply->next_page_id;
   return images;
 }
 
@@ -169,8 +174,8 @@ class PageCopy {
   void CopyNextStripe() {
     StoredVolume& stored = replica_.GetStored();
     uint64_t page_id = next_stripe_start_;
-    const uint64_t end_page_id =
-        std::min(kPageIdLimit, page_id + kTransfersPerStripe * context_.options.pages_per_transfer);
+    // The store takes concurrent updates of different leaves.
+    const uint64_t end_page_id = (page_id | (kMapFanout - 1)) + 1;
     next_stripe_start_ = end_page_id;
     for (int failure_count = 0; page_id < end_page_id;) {
       const std::optional<Member> peer = ChoosePeer();
@@ -206,13 +211,10 @@ class PageCopy {
   }
 
   void StoreImages(const std::vector<PageImage>& images) {
-    {
-      std::lock_guard lock(write_mutex_);
-      if (status_.ok()) {
-        const absl::Status status = replica_.GetStored().GetPages().StorePeerImages(images, target_lsn_);
-        if (!status.ok()) status_ = status;
-      }
-    }
+    if (!status_.ok()) return;
+    PageService& pages = replica_.GetStored().GetPages();
+    const absl::Status status = context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
+    if (!status.ok() && (status_.ok() || IsRecoverableStoreError(status_))) status_ = status;
     context_.counters.fetched_page_count += images.size();
     context_.repair_rate.Pace(images.size() * page::kPageBytes);
   }
@@ -225,7 +227,6 @@ class PageCopy {
   uint64_t next_stripe_start_ = 0;
   absl::Status status_;
   Semaphore survey_mutex_{1};
-  Semaphore write_mutex_{1};
 };
 
 // Returns true if the log moved forward.
@@ -277,17 +278,10 @@ bool FillGap(Replica& replica) {
   return !sources.empty() && CopyPages(replica, std::move(sources));
 }
 
-// Repairs damaged pages from `first_page_id` on, as many as one reply covers. Returns false if no peer has
-// that one.
-bool RepairRange(Replica& replica, page::PageId first_page_id, size_t& peer_turn) {
-  Materializer& pages = replica.GetStored().GetPages();
-  const auto& damaged_pages = pages.GetDamagedPages();
-  FetchPagesRequest request{.first_page_id = first_page_id, .end_page_id = first_page_id};
-  for (auto damaged = damaged_pages.find(first_page_id);
-       damaged != damaged_pages.end() && damaged->first == request.end_page_id; ++damaged) {
-    request.min_lsn = std::max(request.min_lsn, damaged->second);
-    ++request.end_page_id;
-  }
+// Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
+bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& peer_turn) {
+  DamagedPages& damaged_pages = replica.GetStored().GetPages().GetDamagedPages();
+  FetchPagesRequest request{.min_lsn = range.min_lsn, .first_page_id = range.first_page_id, .end_page_id = range.end_page_id};
   const std::vector<Member> peers = replica.GetPeers();
   for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt, ++peer_turn) {
     request.credentials = replica.MakePeerCredentials();
@@ -295,10 +289,11 @@ bool RepairRange(Replica& replica, page::PageId first_page_id, size_t& peer_turn
     const auto images = FetchPages(replica, peers[peer_turn % peers.size()], request, next_page_id);
     if (!images.has_value()) continue;
     auto image = images->begin();
-    for (uint64_t page_id = first_page_id; page_id < std::min(next_page_id, request.end_page_id); ++page_id) {
+    for (uint64_t page_id = range.first_page_id; page_id < std::min(next_page_id, range.end_page_id); ++page_id) {
       const bool is_written = image != images->end() && image->page_id == page_id;
-      pages.RepairPage(is_written ? *image++ : PageImage{static_cast<page::PageId>(page_id), GetZeroBlock()},
-                       request.min_lsn);
+      if (!damaged_pages.Replace(page_id, is_written ? image++->block : GetZeroBlock(), range.min_lsn)) continue;
+      ++replica.GetContext().counters.repaired_page_count;
+      if (is_written) CountRarePath("page_repaired");
     }
     replica.GetContext().repair_rate.Pace(images->size() * page::kPageBytes);
     return true;
@@ -337,22 +332,20 @@ void SpoolLog(Replica& replica) {
 
 void RepairDamagedPages(Replica& replica) {
   NodeContext& context = replica.GetContext();
-  Materializer& pages = replica.GetStored().GetPages();
-  const auto& damaged_pages = pages.GetDamagedPages();
+  PageService& pages = replica.GetStored().GetPages();
   size_t peer_turn = 0;
   uint64_t next_lost_page_id = 0;
-  std::optional<page::PageId> failed_page_id;
+  // Going round keeps one page that no peer has from blocking the others.
+  uint64_t next_damaged_page_id = 0;
   for (int failure_count = 0; !replica.IsShuttingDown();) {
-    if (damaged_pages.empty()) {
+    const std::optional<DamagedPages::Range> range = pages.GetDamagedPages().FindNextRange(next_damaged_page_id);
+    if (!range.has_value()) {
       if (next_lost_page_id == kPageIdLimit) break;
-      next_lost_page_id = pages.ReportLostPages(next_lost_page_id);
+      next_lost_page_id = context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
       continue;
     }
-    // Going round keeps one page that no peer has from blocking the others.
-    auto damaged =
-        failed_page_id.has_value() ? damaged_pages.upper_bound(*failed_page_id) : damaged_pages.end();
-    const page::PageId page_id = (damaged == damaged_pages.end() ? damaged_pages.begin() : damaged)->first;
-    if (RepairRange(replica, page_id, peer_turn)) {
+    const page::PageId page_id = range->first_page_id;
+    if (RepairRange(replica, *range, peer_turn)) {
       failure_count = 0;
       // The repaired images wait in memory for a checkpoint.
       replica.Advance();
@@ -363,7 +356,7 @@ void RepairDamagedPages(Replica& replica) {
       LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(), page_id);
       break;
     } else {
-      failed_page_id = page_id;
+      next_damaged_page_id = uint64_t{page_id} + 1;
       SleepAfterFailure(context, failure_count);
     }
   }

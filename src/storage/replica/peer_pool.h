@@ -1,42 +1,50 @@
-// Channels from this node to other storage nodes, opened on first use. Loop thread only.
+// Channels from this node to other storage nodes, opened on first use. They belong to one background thread, so
+// that receiving and decrypting pages does not delay appends. Thread-safe.
 #pragma once
 
 #include <memory>
 #include <string>
 
 #include "rpc/server.h"
+#include "storage/scheduling/fiber_scope.h"
 
 namespace tusker::storage {
 
 class PeerPool {
  public:
-  PeerPool(const io::Environment& environment, std::string cluster_key, int64_t timeout_ns)
-      : channels_(environment, std::move(cluster_key)), timeout_ns_(timeout_ns) {}
+  PeerPool(const io::Environment& environment, FiberScope& fibers, std::string cluster_key, int64_t timeout_ns)
+      : loop_(environment.loop), fibers_(fibers), channels_(environment, std::move(cluster_key)), timeout_ns_(timeout_ns) {}
 
   // Parks. A timeout closes the channel, because the connection may be dead without knowing it.
   template <typename Request>
   absl::StatusOr<typename Request::Reply> Call(const std::string& address, const Request& request) {
-    const std::shared_ptr<rpc::Channel> channel = GetChannel(address);
-    if (channel == nullptr) return absl::UnavailableError("the node is stopping");
-    auto reply = channel->Call(request, timeout_ns_);
-    if (absl::IsDeadlineExceeded(reply.status())) channel->Close();
+    absl::StatusOr<typename Request::Reply> reply = absl::UnavailableError("the node is stopping");
+    io::RunOnFiber(loop_, [&] {
+      if (fibers_.IsStopping()) return;
+      const std::shared_ptr<rpc::Channel> channel = channels_.GetChannel(address);
+      reply = channel->Call(request, timeout_ns_);
+      if (absl::IsDeadlineExceeded(reply.status())) channel->Close();
+    });
     return reply;
   }
 
-  // Returns null after Close.
-  std::shared_ptr<rpc::Channel> GetChannel(const std::string& address) {
-    return is_closed_ ? nullptr : channels_.GetChannel(address);
+  template <typename Message>
+  void Send(const std::string& address, const Message& message) {
+    fibers_.StartOn(loop_, [this, address, message] {
+      if (!fibers_.IsStopping()) channels_.GetChannel(address)->Send(message);
+    });
   }
 
+  // Fails the calls in flight. The scope must be stopping.
   void Close() {
-    is_closed_ = true;
-    channels_.CloseChannels();
+    fibers_.StartOn(loop_, [this] { channels_.CloseChannels(); });
   }
 
  private:
+  io::EventLoop& loop_;
+  FiberScope& fibers_;
   rpc::ChannelPool channels_;
   const int64_t timeout_ns_;
-  bool is_closed_ = false;
 };
 
 }  // namespace tusker::storage

@@ -24,30 +24,7 @@ Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
   return matching_end;
 }
 
-}  // namespace
-
-absl::StatusOr<FetchLogReply> ServeFetchLog(StoredVolume& stored, const FetchLogRequest& request) {
-  FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn()};
-  // Nothing parks between this check and the read of log that is not committed.
-  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
-  reply.end_lsn = MatchLog(stored, request.credentials);
-  reply.committed = stored.GetLog().Summarize(stored.GetPages().GetFoldLimit());
-  if (request.start_lsn < reply.first_lsn || request.max_bytes == 0) return reply;
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<SharedBytes> parts,
-                          stored.ReadLog(request.start_lsn, reply.end_lsn,
-                                         std::min<size_t>(request.max_bytes, kMaxFetchLogBytes)));
-  for (const SharedBytes& part : parts) reply.frame += part.view;
-  reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
-  return reply;
-}
-
-absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const FetchPagesRequest& request,
-                                                size_t max_page_count) {
-  if (absl::Status status = CheckEpoch(stored, request.credentials); !status.ok()) return status;
-  MatchLog(stored, request.credentials);
-  Materializer& pages = stored.GetPages();
-  if (pages.GetFoldLimit() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
-
+absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request, size_t max_page_count) {
   auto page_ids = pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_page_count + 1);
   if (!page_ids.ok()) return page_ids.status();
   FetchPagesReply reply{.page_ids = *std::move(page_ids), .next_page_id = kPageIdLimit};
@@ -56,7 +33,7 @@ absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const Fetc
     reply.next_page_id = reply.page_ids.back();
     reply.page_ids.pop_back();
   }
-  const auto images = pages.BuildPages(reply.page_ids, pages.GetFoldLimit(), CachePolicy::kNoFill);
+  const auto images = pages.BuildPages(reply.page_ids, pages.GetEndLsn(), CachePolicy::kNoFill);
   reply.images.reserve(images.size() * page::kPageBytes);
   for (size_t index = 0; index < images.size(); ++index) {
     if (!images[index].ok()) {
@@ -67,7 +44,35 @@ absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const Fetc
     }
     reply.images += (*images[index])->GetView();
   }
-  if (absl::Status status = CheckEpoch(stored, request.credentials); !status.ok()) return status;
+  return reply;
+}
+
+}  // namespace
+
+absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored, const FetchLogRequest& request) {
+  FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn()};
+  // Nothing parks between this check and the read of log that is not committed.
+  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
+  reply.end_lsn = MatchLog(stored, request.credentials);
+  reply.committed = stored.GetLog().Summarize(stored.GetPages().GetEndLsn());
+  if (request.start_lsn < reply.first_lsn || request.max_bytes == 0) return reply;
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<SharedBytes> parts,
+                          stored.ReadLog(request.start_lsn, reply.end_lsn,
+                                         std::min<size_t>(request.max_bytes, kMaxFetchLogBytes)));
+  context.background_workers.Run([&] {
+  for (const SharedBytes& part : parts) reply.frame += part.view;
+  reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
+  });
+  return reply;
+}
+
+absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored, const FetchPagesRequest& request) {
+  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
+  MatchLog(stored, request.credentials);
+  PageService& pages = stored.GetPages();
+  if (pages.GetEndLsn() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
+  auto reply = context.background_workers.Call([&] { return CollectPages(pages, request, context.options.pages_per_transfer); });
+  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
   return reply;
 }
 

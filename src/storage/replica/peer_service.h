@@ -6,10 +6,8 @@
 
 namespace tusker::storage {
 
-absl::StatusOr<FetchLogReply> ServeFetchLog(StoredVolume& stored, const FetchLogRequest& request);
-
-// Parks.
-absl::StatusOr<FetchPagesReply> ServeFetchPages(StoredVolume& stored, const FetchPagesRequest& request,
-                                                size_t max_page_count);
+// Both are called on the log thread, and park while a background thread does their work.
+absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored, const FetchLogRequest& request);
+absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored, const FetchPagesRequest& request);
 
 }  // namespace tusker::storage

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "storage/pages/page_verification.h"
 #include "storage/replica/catch_up.h"
 
 namespace tusker::storage {
@@ -17,7 +18,11 @@ constexpr int64_t kMaxRedoPerFreeByte = 4;
 // limit.
 constexpr int64_t kGuaranteedShareDivisor = 1024;
 constexpr int64_t kSmallCheckpointDivisor = 128;
-constexpr int64_t kUncommittedFrameLimitFactor = 6;
+constexpr int64_t kUncommittedFrameLimitFactor = 3;
+// The checkpoints of a busy volume soon reuse up to this much free space of its page file, and any volume may
+// keep this fraction of its size.
+constexpr int64_t kReusedSpacePerRedoByte = 4;
+constexpr uint64_t kKeptFreeSpaceDivisor = 16;
 // Lets the backlog of a short stall, or one large transaction, pass the rate limit undelayed.
 constexpr int64_t kLogBurstNs = 250 * kMillisecond;
 constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
@@ -27,10 +32,9 @@ constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
 Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted)
     : context_(context),
       stored_(context, volume_id, std::move(replayed),
-              {.on_flushed = [this] { Advance(); },
-               .on_damage = [this] { StartBackgroundTask(is_repairing_, RepairDamagedPages); }}),
+[this] { Advance(); }),
       is_admitted_(is_admitted),
-      needs_scrub_(stored_.GetRecord().is_empty && stored_.GetRecord().root.page_id_limit > 0),
+      needs_scrub_(stored_.GetRecord().is_empty && !stored_.GetRecord().is_root_current && stored_.GetRecord().root.page_id_limit > 0),
       early_frames_(context.early_frame_bytes),
       log_rate_(context.options.shared_log_bytes_per_second, kLogBurstNs) {
   ChooseCheckpointThreshold();
@@ -47,7 +51,7 @@ void Replica::DescribeState(ReplicaState& state) const {
   state.trust = GetTrust();
   state.promised_epoch = GetPromisedEpoch();
   state.log = stored_.GetLog().Summarize(stored_.GetLog().GetFlushedLsn());
-  state.commit_point = stored_.GetPages().GetFoldLimit();
+  state.commit_point = stored_.GetPages().GetEndLsn();
   state.identity = stored_.GetRecord().identity;
 }
 
@@ -64,7 +68,7 @@ VolumeStatus Replica::GetStatus() const {
           .members = log.configuration.GetAllMembers(),
           .is_membership_committed =
               !log.configuration.IsJoint() && log.configuration_lsn <= stored_.GetCommitPoint(),
-          .damaged_page_count = stored_.GetPages().GetDamagedPages().size(),
+          .damaged_page_count = stored_.GetPages().GetDamagedPages().GetDamagedCount(),
           .is_scrubbing = is_scrubbing_,
           .catalog_entry = {stored_.GetRecord().catalog_entry.version},
           .lag_bytes = GetLagBytes(),
@@ -92,6 +96,7 @@ void Replica::Fence(const Epoch& epoch) {
   if (epoch <= GetPromisedEpoch()) return;
   if (const auto channel = GetWriterChannel()) channel->Send(FencedMessage{epoch});
   stored_.Promise(epoch);
+  UpdateReaderEpoch();
   early_frames_.Clear();
   admission_lsn_.reset();
   stream_end_lsn_ = 0;
@@ -125,6 +130,7 @@ absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel
   writer_history_ = request.history;
   peers_ = request.peers;
   acknowledged_lsn_ = 0;
+  UpdateReaderEpoch();
   Advance();
   return absl::OkStatus();
 }
@@ -149,7 +155,7 @@ void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::
 }
 
 // A peer can supply a committed frame again. If all six nodes dropped an uncommitted one, commits would stall
-// until the writer resends it. So those get more room; each writer's log buffer bounds them too.
+// until the writer resends it. So those get more room; each writer's send window bounds them too.
 void Replica::DropExcessEarlyFrames() {
   while (!early_frames_.IsEmpty()) {
     const bool is_committed = early_frames_.GetFirstEndLsn() <= stored_.GetKnownCommitPoint();
@@ -168,19 +174,16 @@ void Replica::Admit(const AdmitMessage& message) {
   Advance();
 }
 
-absl::StatusOr<BlockPointer> Replica::GetPage(const GetPageRequest& request) {
-  const auto can_serve = [&] {
-    return IsAttached() && request.epoch == attached_epoch_ && GetTrust() == Trust::kTrusted &&
-           request.min_lsn <= stored_.GetLog().GetEndLsn();
-  };
-  if (can_serve()) {
-    NoteActivity();
-    ++context_.counters.served_page_count;
-    const Lsn lsn = std::max(request.min_lsn, stored_.GetCommitPoint());
-    auto image = stored_.GetPages().BuildPage(request.page_id, lsn, CachePolicy::kFill);
-    if (can_serve()) return image;
-  }
-  return absl::FailedPreconditionError("this node is not trusted, not in the reader's epoch, or behind");
+void Replica::UpdateReaderEpoch() {
+  const bool can_serve = IsAttached() && GetTrust() == Trust::kTrusted;
+  stored_.GetPages().SetReaderEpoch(can_serve ? std::optional(attached_epoch_) : std::nullopt);
+}
+
+absl::StatusOr<Replica::LogTail> Replica::GetLogTail(const GetPageRequest& request) const {
+  const FrameLog& log = stored_.GetLog();
+  if (!IsAttached() || request.epoch != attached_epoch_ || request.min_lsn > log.GetEndLsn()) return MakeCannotServeError();
+  const Lsn start_lsn = stored_.GetPages().GetEndLsn();
+  return LogTail{start_lsn, log.Read(start_lsn, request.min_lsn, SIZE_MAX)};
 }
 
 Lsn Replica::GetGapEnd() const {
@@ -206,7 +209,7 @@ bool Replica::HasRoomForFrames() const {
   if (unflushed_bytes >= kMaxUnflushedBatches * options.journal.max_batch_bytes) return false;
   // A tail that is not committed yet may need further frames, such as a marker, before it can be folded.
   return stored_.GetRedoBytes() < GetRedoLimitBytes() ||
-         (stored_.GetFoldableBytes() == 0 && unflushed_bytes == 0);
+         (stored_.GetCheckpointableBytes() == 0 && unflushed_bytes == 0);
 }
 
 int64_t Replica::GetRedoLimitBytes() const {
@@ -221,7 +224,7 @@ bool Replica::IsCheckpointDue() const {
   return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2);
 }
 
-bool Replica::HasLittleRedo() const {
+bool Replica::IsCheckpointSmall() const {
   return stored_.GetRedoBytes() < context_.options.redo_memory_bytes / kSmallCheckpointDivisor;
 }
 
@@ -240,20 +243,13 @@ void Replica::Advance() {
   CompleteAdmission();
   if (stored_.GetLog().GetFlushedLsn() > acknowledged_lsn_) ScheduleAcknowledgement();
 
-  Materializer& pages = stored_.GetPages();
   if (GetGapEnd() > stored_.GetLog().GetEndLsn()) StartBackgroundTask(is_catching_up_, CatchUp);
   spool_.ReleaseReplayedLog();
   if (spool_.HasFullChunk()) StartBackgroundTask(is_spooling_, SpoolLog);
-  if (!pages.GetDamagedPages().empty()) StartBackgroundTask(is_repairing_, RepairDamagedPages);
-  // Folding takes memory and reads. Thousands of small volumes that fold would hold up the checkpoints that
-  // free it.
-  const bool may_fold = !context_.IsMemoryShort() || !HasLittleRedo();
-  if (may_fold && pages.GetIndex().HasPageToFold(pages.GetFoldLimit())) {
-    StartBackgroundTask(is_folding_, [](Replica& replica) { replica.stored_.GetPages().FoldPages(); });
-  }
+  if (HasDamagedPages()) StartRepair();
   if (needs_scrub_ && IsAttached()) StartScrub();
   if (IsCheckpointDue()) StartCheckpoint();
-  if (context_.IsMemoryShort()) context_.request_maintenance();
+  if (context_.IsUnderMemoryPressure()) context_.request_maintenance();
 }
 
 void Replica::AppendEarlyFrames() {
@@ -294,12 +290,13 @@ void Replica::CompleteAdmission() {
   if (stored_.GetRecord().is_empty) {
     CountRarePath("empty_copy_admitted");
     LogInfo("volume {} has been rebuilt through LSN {}", stored_.GetId(), stored_.GetLog().GetFlushedLsn());
-    stored_.SetEmpty(false);
+    stored_.MarkRebuilt();
   }
   if (!stored_.IsMetadataDurable()) return;
   CountRarePath("copy_admitted");
   admission_lsn_.reset();
   is_admitted_ = true;
+  UpdateReaderEpoch();
   ScheduleAcknowledgement();
 }
 
@@ -329,6 +326,8 @@ void Replica::StartBackgroundTask(bool& is_running, void (*body)(Replica&)) {
   });
 }
 
+void Replica::StartRepair() { StartBackgroundTask(is_repairing_, RepairDamagedPages); }
+
 void Replica::StartCheckpoint() {
   if (is_checkpointing_ || is_copying_pages_ || !stored_.NeedsCheckpoint()) return;
   StartBackgroundTask(is_checkpointing_, [](Replica& replica) { replica.RunCheckpoint(); });
@@ -339,7 +338,7 @@ void Replica::RunCheckpoint() {
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
     const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
-    CheckpointQueue& slots = HasLittleRedo() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
+    CheckpointQueue& slots = IsCheckpointSmall() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
     // A volume that waits with less than its guaranteed share is helped more by the checkpoints of others.
     slots.Acquire([&] {
       const int64_t divisor =
@@ -356,6 +355,7 @@ void Replica::RunCheckpoint() {
     context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
   }
   ChooseCheckpointThreshold();
+  StartPunchingHoles(kReusedSpacePerRedoByte * context_.options.redo_memory_bytes);
   context_.request_maintenance();
   context_.note_activity();
   Advance();
@@ -369,6 +369,16 @@ void Replica::ChooseCheckpointThreshold() {
       static_cast<int64_t>(context_.environment.random.GenerateUint64() % (mean_bytes / 2 + 1));
 }
 
+void Replica::StartPunchingHoles(int64_t kept_bytes) {
+  const uint64_t stored_bytes = stored_.GetRecord().root.block_count * page::kPageBytes;
+  if (stored_.GetPages().GetStore().GetReclaimableBytes() <= kept_bytes + stored_bytes / kKeptFreeSpaceDivisor) return;
+  StartBackgroundTask(is_punching_holes_, [](Replica& replica) {
+    CountRarePath("holes_punched");
+    replica.stored_.PunchHoles();
+    replica.context_.note_activity();
+  });
+}
+
 void Replica::StartScrub() {
   if (is_scrubbing_ || IsShuttingDown()) return;
   context_.fibers.Start([replica = shared_from_this()] { replica->Scrub(); });
@@ -376,28 +386,29 @@ void Replica::StartScrub() {
 
 void Replica::Scrub() {
   if (IsShuttingDown() || std::exchange(is_scrubbing_, true)) return;
-  Materializer& pages = stored_.GetPages();
+  PageService& pages = stored_.GetPages();
+  WorkerPool& workers = context_.background_workers;
   absl::Status status;
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
-    if (!IsShuttingDown()) status = pages.GetStore().VerifyMap();
+    if (!IsShuttingDown()) status = workers.Call([&] { return pages.GetStore().VerifyMap(); });
   }
   const auto repair_pages = [&] {
-    StartBackgroundTask(is_repairing_, RepairDamagedPages);
+    if (HasDamagedPages()) StartRepair();
     while (is_repairing_ && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
     }
   };
-  const auto lost_page_ids = pages.GetStore().ListLostPages(0, 1);
-  if (lost_page_ids.ok() && !lost_page_ids->empty()) repair_pages();
-  if (status.ok()) status = pages.ScrubPages();
-  if (!pages.GetDamagedPages().empty()) repair_pages();
-  if (status.ok() && pages.GetDamagedPages().empty()) {
+  workers.Run([&] { ReportLostPages(pages, 0); });
+  repair_pages();
+  if (status.ok()) status = workers.Call([&] { return ScrubPages(context_, pages); });
+  repair_pages();
+  if (status.ok() && !HasDamagedPages()) {
     needs_scrub_ = false;
   } else {
     context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
   }
   // Rewriting the journal's records from memory repairs any that have decayed.
-  if (stored_.GetFoldableBytes() < context_.options.copy_forward_bytes) stored_.CopyForward();
+  if (stored_.GetCheckpointableBytes() < context_.options.copy_forward_bytes) stored_.CopyForward();
   is_scrubbing_ = false;
   context_.note_activity();
   if (!needs_scrub_ || GetWriterChannel() != nullptr) Advance();

@@ -1,5 +1,5 @@
-// One volume on one node, as its writer sees it: promises, the stream of frames, admission and page reads. It
-// also starts the volume's background work. Loop thread only.
+// One volume on one node, as its writer sees it: promises, the stream of frames and admission. It
+// also starts the volume's background work. Log thread only.
 #pragma once
 
 #include <memory>
@@ -39,8 +39,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // `frame` has been verified.
   void Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel);
   void Admit(const AdmitMessage& message);
-  // Parks.
-  absl::StatusOr<BlockPointer> GetPage(const GetPageRequest& request);
+  // For a read whose LSN the page service has not reached: the log from the service's end to that LSN.
+  struct LogTail {
+    Lsn start_lsn = 0;
+    std::vector<SharedBytes> frames;
+  };
+  absl::StatusOr<LogTail> GetLogTail(const GetPageRequest& request) const;
 
   // For catching up. The log needs its peers if it ends before GetGapEnd.
   Lsn GetGapEnd() const;
@@ -59,11 +63,17 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // Does nothing if one is running or unnecessary.
   void StartCheckpoint();
   bool IsCheckpointing() const { return is_checkpointing_; }
+  void StartRepair();
+  // Does nothing unless the page file has clearly more than `kept_bytes` of free space to return.
+  void StartPunchingHoles(int64_t kept_bytes);
+  bool IsPunchingHoles() const { return is_punching_holes_; }
   // Parks until the scrub and its repairs have ended.
   void Scrub();
   void StartScrub();
   // Returns true if the volume has been used since the last call.
-  bool TakeActivityFlag() { return std::exchange(was_active_, false); }
+  bool TakeActivityFlag() {
+ const bool was_read = stored_.GetPages().TakeReadFlag();
+ return std::exchange(was_active_, false) || was_read; }
   void NoteActivity();
   bool IsWaitingForMemory() const {
     return !early_frames_.IsEmpty() && GetGapEnd() <= stored_.GetLog().GetEndLsn();
@@ -77,11 +87,13 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // Returns true if the rate limit holds the next frame back. Advance then runs when it allows more.
   bool ThrottleNextFrame();
   void CompleteAdmission();
+  void UpdateReaderEpoch();
+  bool HasDamagedPages() const { return stored_.GetPages().GetDamagedPages().GetDamagedCount() > 0; }
   void ScheduleAcknowledgement();
   void SendAcknowledgement();
   int64_t GetRedoLimitBytes() const;
   bool IsCheckpointDue() const;
-  bool HasLittleRedo() const;
+  bool IsCheckpointSmall() const;
   void RunCheckpoint();
   void ChooseCheckpointThreshold();
 
@@ -113,7 +125,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_catching_up_ = false;
   bool is_spooling_ = false;
   bool is_checkpointing_ = false;
-  bool is_folding_ = false;
+  bool is_punching_holes_ = false;
   bool is_repairing_ = false;
   bool is_scrubbing_ = false;
 };

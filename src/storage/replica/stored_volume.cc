@@ -3,26 +3,28 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
+#include "io/fiber.h"
 
 namespace tusker::storage {
 namespace {
 
-// Frames or pages that one step of background work releases.
-constexpr size_t kReleasesPerStep = 32;
+// Frames that the log thread frees between two iterations of its loop.
+constexpr size_t kReleasesPerStep = 64;
+constexpr int64_t kMinHolePauseNs = kMillisecond;
 
 }  // namespace
 
 StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed,
-                           Callbacks callbacks)
+                           std::function<void()> on_flushed)
     : context_(context),
       volume_id_(volume_id),
-      callbacks_(std::move(callbacks)),
+      on_flushed_(std::move(on_flushed)),
       record_(*std::move(replayed.record)),
       log_(record_.checkpoint, context.redo_bytes),
       retained_log_(context.retention, volume_id),
-      pages_(context, volume_id, record_, callbacks_.on_damage),
+      pages_(std::make_shared<PageService>(context, volume_id, record_)),
       known_commit_point_(record_.checkpoint.end_lsn),
-      record_batch_number_(replayed.record_batch_number) {
+      record_batch_number_(replayed.earlier_copy_batch_number != 0 ? replayed.earlier_copy_batch_number : replayed.record_batch_number) {
   for (auto& [start_lsn, replayed_frame] : replayed.frames) {
     if (start_lsn != log_.GetEndLsn() ||
         replayed_frame.record.previous_epoch != GetEpochAt(log_.GetHistory(), start_lsn)) {
@@ -30,7 +32,6 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
       continue;
     }
     const Frame& frame = log_.Append(SharedBytes::Take(std::move(replayed_frame.bytes)));
-    pages_.GetIndex().AddFrame(frame.start_lsn, frame.bytes.view);
     log_.MarkFlushed(frame.sequence, replayed_frame.batch_number);
     RaiseCommitPoint(std::min(replayed_frame.record.commit_point, frame.GetEndLsn()));
   }
@@ -62,8 +63,10 @@ void StoredVolume::Promise(const Epoch& epoch) {
   SaveRecord();
 }
 
-void StoredVolume::SetEmpty(bool is_empty) {
-  if (std::exchange(record_.is_empty, is_empty) != is_empty) SaveRecord();
+void StoredVolume::MarkRebuilt() {
+  record_.is_empty = false;
+  record_.is_root_current = true;
+  SaveRecord();
 }
 
 void StoredVolume::SaveCatalogEntry(const CatalogEntry& entry) {
@@ -75,7 +78,6 @@ void StoredVolume::SaveCatalogEntry(const CatalogEntry& entry) {
 void StoredVolume::Truncate(Lsn end_lsn) {
   TUSKER_CHECK(end_lsn >= GetCommitPoint());
   CountRarePath("log_truncated");
-  pages_.GetIndex().DropRecordsAfter(end_lsn);
   log_.Truncate(end_lsn);
   std::string payload;
   Append<Lsn>(payload, end_lsn);
@@ -85,22 +87,22 @@ void StoredVolume::Truncate(Lsn end_lsn) {
 void StoredVolume::AppendFrame(SharedBytes bytes) {
   TUSKER_CHECK(!is_deleted_);
   const Frame& frame = log_.Append(std::move(bytes));
-  pages_.GetIndex().AddFrame(frame.start_lsn, frame.bytes.view);
   context_.counters.appended_log_bytes += frame.bytes.view.size();
   JournalFrame(frame, [this, sequence = frame.sequence](uint64_t batch_number) {
     log_.MarkFlushed(sequence, batch_number);
-    UpdateFoldLimit();
-    callbacks_.on_flushed();
+    FeedPageService();
+    on_flushed_();
   });
 }
 
 void StoredVolume::RaiseCommitPoint(Lsn lsn) {
   known_commit_point_ = std::max(known_commit_point_, lsn);
-  UpdateFoldLimit();
+  FeedPageService();
 }
 
-void StoredVolume::UpdateFoldLimit() {
-  pages_.RaiseFoldLimit(std::min(known_commit_point_, log_.GetFlushedLsn()));
+void StoredVolume::FeedPageService() {
+  const Lsn end_lsn = std::min(known_commit_point_, log_.GetFlushedLsn());
+  if (end_lsn > pages_->GetEndLsn() && !is_deleted_) pages_->AddCommittedLog(log_.Read(pages_->GetEndLsn(), end_lsn, SIZE_MAX));
 }
 
 void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_durable) {
@@ -113,12 +115,31 @@ void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_
 void StoredVolume::JournalMetadata(RecordType type, std::string payload) {
   if (is_deleted_ && type != RecordType::kDelete) return;
   ++change_count_;
+  if (type == RecordType::kVolume) ++unpaired_record_count_;
   context_.journal->Append(type, volume_id_, std::move(payload), {}, [this, type](uint64_t batch_number) {
-    if (type == RecordType::kVolume) record_batch_number_ = batch_number;
+    if (type == RecordType::kVolume) JournalSecondRecord(batch_number);
     ++saved_change_count_;
     metadata_saved_.NotifyAll();
-    callbacks_.on_flushed();
+    on_flushed_();
   });
+}
+
+// A volume that lost its only record would lose its page file's root, and copy every page from its peers. With
+// each record in two batches, one damaged batch costs only frames.
+void StoredVolume::JournalSecondRecord(uint64_t first_batch_number) {
+  if (record_batch_number_ == 0) record_batch_number_ = first_batch_number;
+  if (is_deleted_) return;
+  context_.journal->Append(RecordType::kVolume, volume_id_, Encode(record_), {}, [this, first_batch_number](uint64_t) {
+    record_batch_number_ = first_batch_number;
+    --unpaired_record_count_;
+    metadata_saved_.NotifyAll();
+    context_.request_maintenance();
+  });
+}
+
+bool StoredVolume::WaitForSecondRecord() {
+  while (unpaired_record_count_ > 0 && !is_deleted_ && !context_.fibers.IsStopping()) metadata_saved_.Wait();
+  return !is_deleted_ && !context_.fibers.IsStopping();
 }
 
 bool StoredVolume::WaitForMetadata(int64_t deadline_ns) {
@@ -129,14 +150,14 @@ bool StoredVolume::WaitForMetadata(int64_t deadline_ns) {
   return saved_change_count_ >= change_count && !context_.fibers.IsStopping();
 }
 
-int64_t StoredVolume::GetFoldableBytes() const {
-  const Lsn boundary = log_.FindFrameBoundary(pages_.GetFoldLimit());
+int64_t StoredVolume::GetCheckpointableBytes() const {
+  const Lsn boundary = log_.FindFrameBoundary(pages_->GetEndLsn());
   return boundary == 0 ? 0 : static_cast<int64_t>(boundary - log_.GetPendingFrames().front().start_lsn);
 }
 
 bool StoredVolume::NeedsCheckpoint() const {
-  return !is_deleted_ && (GetFoldableBytes() > 0 || pages_.GetIndex().HasFoldedImages() ||
-                          pages_.GetStore().HasUnflushedChanges());
+  return !is_deleted_ && (GetCheckpointableBytes() > 0 || pages_->GetDamagedPages().GetMemoryBytes() > 0 ||
+                          pages_->GetStore().HasUnflushedChanges());
 }
 
 uint64_t StoredVolume::GetOldestBatchNumber() const {
@@ -173,46 +194,58 @@ void StoredVolume::CopyForward() {
   context_.counters.copied_forward_bytes += context_.journal->GetQueuedBytes() - queued_bytes_before;
 }
 
-void StoredVolume::ReleaseIdleResources() { pages_.GetStore().Unload(); }
+void StoredVolume::ReleaseIdleResources() { pages_->GetStore().Unload(); }
 
 absl::Status StoredVolume::Checkpoint() {
-  const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(pages_.GetFoldLimit()));
-  absl::Status status = RetainFrames(lsn);
-  if (status.ok() || absl::IsResourceExhausted(status)) status = pages_.WritePagesThrough(lsn);
-  if (status.ok()) status = Publish(log_.Summarize(lsn));
-  if (!status.ok()) return status;
+  if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
+  WorkerPool& workers = context_.background_workers;
+  const Lsn frozen_lsn = workers.Call([&] { return pages_->FreezeRedo(); });
+  const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(frozen_lsn));
+  const CheckpointPacer pacer(context_);
+  io::FiberGroup log_writer;
+  log_writer.Spawn(context_.environment.loop, [&] {
+    // The checkpoint does not need the retained log, but a failed write of it stops the node like any other.
+    const absl::Status status = RetainFrames(lsn, pacer);
+    if (!status.ok() && !IsRecoverableStoreError(status)) context_.fail(status);
+  });
+  const absl::Status page_status = workers.Call([&] { return pages_->StoreFrozenRedo(pacer); });
+  log_writer.Join();
+  TUSKER_RETURN_IF_ERROR(page_status);
+  TUSKER_RETURN_IF_ERROR(Publish(log_.Summarize(lsn)));
 
   ReleaseFrames(record_.checkpoint);
   ++context_.counters.checkpoint_count;
   return absl::OkStatus();
 }
 
-absl::Status StoredVolume::RetainFrames(Lsn end_lsn) {
+absl::Status StoredVolume::RetainFrames(Lsn end_lsn, const CheckpointPacer& pacer) {
   if (context_.options.retention.max_bytes == 0) return absl::OkStatus();
-  for (Lsn lsn = record_.checkpoint.end_lsn; lsn < end_lsn && !context_.fibers.IsStopping();) {
+  const Lsn first_lsn = record_.checkpoint.end_lsn;
+  for (Lsn lsn = first_lsn; lsn < end_lsn && !context_.fibers.IsStopping();) {
     std::vector<SharedBytes> frames = log_.Read(lsn, end_lsn, context_.options.fetch_log_bytes);
     const Lsn start_lsn = lsn;
     for (const SharedBytes& frame : frames) lsn += frame.view.size();
     TUSKER_RETURN_IF_ERROR(retained_log_.Append(start_lsn, std::move(frames)));
+    pacer.Pace(static_cast<int64_t>(lsn - start_lsn), static_cast<double>(lsn - first_lsn) / static_cast<double>(end_lsn - first_lsn));
   }
   return retained_log_.Sync();
 }
 
 void StoredVolume::ReleaseFrames(const LogSummary& checkpoint) {
-  while (!log_.AdvanceCheckpoint(checkpoint, kReleasesPerStep)) context_.fibers.YieldToForeground();
+  while (!log_.AdvanceCheckpoint(checkpoint, kReleasesPerStep)) io::Yield();
 }
 
 absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
   TUSKER_CHECK(summary.end_lsn > log_.GetEndLsn());
   if (absl::Status status = Publish(summary); !status.ok()) return status;
-  pages_.GetIndex().DropAllRecords();
+  pages_->SkipTo(summary.end_lsn);
   log_.Reset(record_.checkpoint);
   RaiseCommitPoint(summary.end_lsn);
   return absl::OkStatus();
 }
 
 absl::Status StoredVolume::Publish(LogSummary checkpoint) {
-  absl::StatusOr<StoreRoot> root = pages_.GetStore().Flush();
+  absl::StatusOr<StoreRoot> root = context_.background_workers.Call([&] { return pages_->GetStore().Flush(); });
   if (!root.ok()) return root.status();
   History& history = checkpoint.history;
   if (std::ssize(history) > context_.options.max_history_length) {
@@ -222,24 +255,36 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
   record_.checkpoint = std::move(checkpoint);
   record_.root = *std::move(root);
   SaveRecord();
-  if (is_deleted_ || !WaitForMetadata()) return absl::CancelledError("the checkpoint was interrupted");
-  pages_.GetStore().FreeSupersededSlots();
+  if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
+  pages_->GetStore().FreeSupersededSlots();
   return absl::OkStatus();
+}
+
+void StoredVolume::PunchHoles() {
+  for (std::optional<uint64_t> slot = 0; slot.has_value();) {
+    std::unique_lock lock(store_mutex_);
+    if (!WaitForSecondRecord()) return;
+    const int64_t start_ns = context_.fibers.GetNowNs();
+    slot = context_.background_workers.Call([&] { return pages_->GetStore().PunchNextHole(*slot); });
+    lock.unlock();
+    // Freeing extents stalls the disk, so it takes at most half of the time.
+    context_.fibers.Sleep(std::max(kMinHolePauseNs, context_.fibers.GetNowNs() - start_ns));
+  }
 }
 
 void StoredVolume::Delete() {
   is_deleted_ = true;
-  pages_.Cancel();
+  pages_->Cancel();
   // On a full disk, the journal may need this space to record the deletion.
-  if (context_.journal->IsDiskFull()) pages_.GetStore().DeleteFile();
+  if (context_.journal->IsDiskFull()) pages_->GetStore().DeleteFile();
   JournalMetadata(RecordType::kDelete, {});
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);
-  pages_.GetStore().DeleteFile();
+  pages_->GetStore().DeleteFile();
   retained_log_.Delete();
   if (context_.fibers.IsStopping()) return;
-  // No read is in progress any more. The destructor would free all of this in one iteration of the loop.
-  while (!pages_.GetIndex().DropPages(kReleasesPerStep)) context_.fibers.YieldToForeground();
+  // The destructor would free all of this in one iteration of the log thread.
+  context_.background_workers.Run([&] { pages_->DropRedo(); });
   ReleaseFrames({.end_lsn = log_.GetFlushedLsn()});
 }
 

@@ -1,32 +1,26 @@
 // One volume's durable state on a node: its record and log in the journal, and its pages. It knows nothing of
-// writers or peers, and starts no fiber. Loop thread only.
+// writers or peers, and hands its long work to the background threads. Log thread only.
 #pragma once
 
 #include <functional>
 
 #include "storage/log/frame_log.h"
-#include "storage/pages/materializer.h"
+#include "storage/pages/page_service.h"
 
 namespace tusker::storage {
 
 // Must stay alive until Delete returns or the node stops, because the journal holds callbacks into it.
 class StoredVolume {
  public:
-  struct Callbacks {
-    std::function<void()> on_flushed;  // A frame or a change of metadata has become durable.
-    std::function<void()> on_damage;   // See Materializer.
-  };
-
   // Keeps the longest run of `replayed.frames` that continues the checkpoint. For a new volume, call
-  // SaveRecord.
-  StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, Callbacks callbacks);
+  // SaveRecord. `on_flushed` runs when a frame or a change of metadata has become durable.
+  StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, std::function<void()> on_flushed);
 
   VolumeId GetId() const { return volume_id_; }
   const VolumeRecord& GetRecord() const { return record_; }
   const FrameLog& GetLog() const { return log_; }
   RetainedLog& GetRetainedLog() { return retained_log_; }
-  Materializer& GetPages() { return pages_; }
-  const Materializer& GetPages() const { return pages_; }
+  PageService& GetPages() const { return *pages_; }
   Lsn GetCommitPoint() const { return std::min(known_commit_point_, log_.GetEndLsn()); }
   Lsn GetKnownCommitPoint() const { return known_commit_point_; }
   // The end of the part of the log that is also part of the log of `history`.
@@ -42,10 +36,10 @@ class StoredVolume {
   // boundaries. Fails with kOutOfRange if `start_lsn` is no longer retained.
   absl::StatusOr<std::vector<SharedBytes>> ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes);
 
-  // These take effect in memory at once. The first four are durable when IsMetadataDurable is true.
+  // These take effect in memory at once. The first five are durable when IsMetadataDurable is true.
   void SaveRecord();
   void Promise(const Epoch& epoch);
-  void SetEmpty(bool is_empty);
+  void MarkRebuilt();
   void SaveCatalogEntry(const CatalogEntry& entry);
   void Truncate(Lsn end_lsn);
   // `frame` must be well formed, and continue the log.
@@ -60,49 +54,57 @@ class StoredVolume {
   void Interrupt() { metadata_saved_.NotifyAll(); }
 
   // Redo memory, and the part of the log that a checkpoint could release now.
-  int64_t GetRedoBytes() const { return log_.GetPendingBytes() + pages_.GetIndex().GetBytes(); }
-  int64_t GetFoldableBytes() const;
+  int64_t GetRedoBytes() const { return log_.GetPendingBytes() + pages_->GetMemoryBytes(); }
+  int64_t GetCheckpointableBytes() const;
   bool NeedsCheckpoint() const;
   // The oldest journal batch that recovery needs for this volume.
   uint64_t GetOldestBatchNumber() const;
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
 
-  bool HoldsIdleResources() const { return pages_.GetStore().IsLoaded(); }
+  bool HoldsIdleResources() const { return pages_->GetStore().IsLoaded(); }
   void ReleaseIdleResources();
 
   // Grants the page store's writer role, which the calls below need. They park.
   Semaphore& GetStoreMutex() { return store_mutex_; }
-  // Folds the committed log into the page store, and publishes it.
+  // Writes the committed log to the retained log and the page store, and publishes the new root.
   absl::Status Checkpoint();
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);
 
-  // Parks. Takes the writer role itself.
+  // These park, and take the writer role themselves.
+  // Returns the page file's free slots to the file system.
+  void PunchHoles();
   void Delete();
 
  private:
   void JournalFrame(const Frame& frame, Journal::DurableCallback on_durable);
   void JournalMetadata(RecordType type, std::string payload);
+  // Follows the record in batch `first_batch_number`.
+  void JournalSecondRecord(uint64_t first_batch_number);
+  // Parks until the latest record is in two batches. Returns false if it never will be.
+  bool WaitForSecondRecord();
   absl::Status Publish(LogSummary checkpoint);
   // These two park.
-  absl::Status RetainFrames(Lsn end_lsn);
+  absl::Status RetainFrames(Lsn end_lsn, const CheckpointPacer& pacer);
   void ReleaseFrames(const LogSummary& checkpoint);
-  void UpdateFoldLimit();
+  // Passes on the log that has become committed and flushed.
+  void FeedPageService();
 
   NodeContext& context_;
   const VolumeId volume_id_;
-  const Callbacks callbacks_;
+  const std::function<void()> on_flushed_;
   VolumeRecord record_;
   FrameLog log_;
   RetainedLog retained_log_;
-  Materializer pages_;
+  const std::shared_ptr<PageService> pages_;  // Shared with the reads in progress.
   Lsn known_commit_point_;
   bool is_deleted_ = false;
   Semaphore store_mutex_{1};
 
   uint64_t change_count_ = 0;
   uint64_t saved_change_count_ = 0;
+  int64_t unpaired_record_count_ = 0;  // Whose second copy is not durable yet.
   io::ConditionVariable metadata_saved_;
 
   uint64_t record_batch_number_;              // Zero until the first record is durable.

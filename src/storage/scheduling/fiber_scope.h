@@ -1,30 +1,36 @@
-// The fibers of one storage node. Loop thread only.
+// The fibers of one storage node, on all of its threads. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <mutex>
 
 #include "io/event_loop.h"
 #include "io/sync.h"
-#include "storage/scheduling/semaphore.h"
 
 namespace tusker::storage {
 
 class FiberScope {
  public:
-  explicit FiberScope(io::EventLoop& loop) : loop_(loop) {}
+  explicit FiberScope(io::EventLoop& log_loop) : log_loop_(log_loop) {}
 
-  // Runs `body` at once, until it first parks.
+  // Runs `body` on the calling thread at once, until it first parks.
   void Start(io::Task body);
-  // Starts `body` after the ready tasks of this loop iteration.
+  // Starts `body` on the calling thread, after the ready tasks of this loop iteration.
   void StartDeferred(io::Task body);
-
-  // Background work calls this before each step of a few microseconds. All of it together runs for one short
-  // time slice in an iteration of the loop, so that it hardly delays appends and reads.
-  void YieldToForeground();
+  void StartOn(io::EventLoop& loop, io::Task body);
+  // Parks until `body` has run on the log thread. On that thread it is a plain call.
+  template <typename Body>
+  auto CallOnLogThread(Body body) {
+    if (io::EventLoop::GetCurrent() == &log_loop_) return body();
+    decltype(body()) result;
+    io::RunOnFiber(log_loop_, [&] { result = body(); });
+    return result;
+  }
 
   // Returns early, with false, once the scope is stopping.
   bool Sleep(int64_t duration_ns);
-  int64_t GetNowNs() const { return loop_.GetClock().GetMonotonicNs(); }
+  int64_t GetNowNs() const { return log_loop_.GetClock().GetMonotonicNs(); }
 
   void RequestStop();
   bool IsStopping() const { return is_stopping_; }
@@ -32,17 +38,15 @@ class FiberScope {
   void Join();
 
  private:
-  void FinishFiber();
+  // Counts `body` as running from now until the returned task has run it.
+  io::Task TrackFiber(io::Task body);
 
-  io::EventLoop& loop_;
-  int64_t fiber_count_ = 0;
-  bool is_stopping_ = false;
+  io::EventLoop& log_loop_;
+  std::mutex mutex_;
+  int64_t fiber_count_ = 0;               // Guarded by `mutex_`.
+  std::atomic<bool> is_stopping_{false};  // Set under `mutex_`, so that no sleeper misses it.
   io::ConditionVariable stop_requested_;
   io::ConditionVariable all_finished_;
-
-  Semaphore time_slice_mutex_{1};
-  int64_t time_slice_end_ns_ = 0;
-  int64_t remaining_step_count_ = 0;
 };
 
 }  // namespace tusker::storage

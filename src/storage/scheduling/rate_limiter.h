@@ -6,7 +6,7 @@
 
 namespace tusker::storage {
 
-// Paces background I/O that several fibers share.
+// Paces background I/O that several fibers share. Thread-safe.
 class RateLimiter {
  public:
   RateLimiter(FiberScope& fibers, int64_t bytes_per_second)
@@ -18,7 +18,8 @@ class RateLimiter {
  private:
   FiberScope& fibers_;
   const int64_t bytes_per_second_;
-  int64_t next_start_ns_ = 0;
+  std::mutex mutex_;
+  int64_t next_start_ns_ = 0;  // Guarded by `mutex_`.
 };
 
 }  // namespace tusker::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <utility>
 
@@ -7,7 +8,8 @@
 
 namespace tusker::storage {
 
-// Tells whether more than one volume has used a resource within the last `interval_ns`.
+// Tells whether more than one volume has used a resource within the last `interval_ns`. One thread records,
+// and any may ask.
 class SharingDetector {
  public:
   explicit SharingDetector(int64_t interval_ns) : interval_ns_(interval_ns) {}
@@ -21,7 +23,7 @@ class SharingDetector {
  private:
   const int64_t interval_ns_;
   VolumeId last_volume_id_ = 0;
-  int64_t shared_until_ns_ = 0;
+  std::atomic<int64_t> shared_until_ns_{0};
 };
 
 }  // namespace tusker::storage

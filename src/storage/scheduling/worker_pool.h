@@ -29,8 +29,8 @@ class WorkerPool {
   // Calls `body(index)` for each index below `count`, at most `max_concurrency` at once. Parks.
   void ForEach(size_t count, size_t max_concurrency, absl::FunctionRef<void(size_t)> body);
 
-  // The loops in rotation, for work that stays on one, such as a connection.
-  io::EventLoop& GetNextLoop() { return workers_[next_index_++ % workers_.size()].loop; }
+  // For work that stays on one thread, such as a connection. Consecutive keys get different ones.
+  io::EventLoop& GetLoop(uint64_t key) { return workers_[key % workers_.size()].loop; }
 
  private:
   struct Worker {
@@ -42,7 +42,6 @@ class WorkerPool {
 
   std::deque<io::LoopThread> threads_;
   std::deque<Worker> workers_;
-  std::atomic<size_t> next_index_{0};
 };
 
 }  // namespace tusker::storage

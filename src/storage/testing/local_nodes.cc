@@ -45,7 +45,6 @@ StorageNodeOptions MakeSmallNodeOptions() {
           .page_cache_bytes = 512 * kKiB,
           .checkpoint_bytes = 512 * kKiB,
           .pages_per_transfer = 16,
-          .max_dirty_map_blocks = 2,
           .max_history_length = 3,
           .fetch_log_bytes = 32 * kKiB,
           .scrub_interval_ns = 0,

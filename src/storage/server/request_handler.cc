@@ -1,9 +1,10 @@
-#include "storage/request_handler.h"
+#include "storage/server/request_handler.h"
 
 #include <fmt/core.h>
 
 #include "common/checksum.h"
 #include "common/fault_injection.h"
+#include "storage/pages/page_verification.h"
 #include "storage/replica/peer_service.h"
 #include "storage_protocol/quorum.h"
 
@@ -18,9 +19,8 @@ constexpr int kWritersPerNotice = 100;
 bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
   switch (message.type) {
     case AppendMessage::kType:
-      return HandleAppend(channel, message.payload);
-    case GetPageRequest::kType:
-      return QueueRead(channel, message);
+      // A replica keeps the channel of an Append or an Attach, and uses it on the log thread.
+      return IsLogThread() && HandleAppend(channel, message.payload);
     case AdmitMessage::kType:
       return HandleNotice<AdmitMessage>(message);
     case RetireMessage::kType:
@@ -32,7 +32,7 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
     case FenceRequest::kType:
       return StartCall<FenceRequest>(channel, message);
     case AttachRequest::kType:
-      return StartCall<AttachRequest>(channel, message);
+      return IsLogThread() && StartCall<AttachRequest>(channel, message);
     case FetchLogRequest::kType:
       return StartCall<FetchLogRequest>(channel, message);
     case FetchPagesRequest::kType:
@@ -62,7 +62,7 @@ bool RequestHandler::StartCall(rpc::Channel& channel, const rpc::Message& messag
   if (!request.has_value() || message.call_id == 0) return false;
   context_.fibers.Start(
       [this, request = *std::move(request), channel = channel.shared_from_this(), call_id = message.call_id] {
-        const auto reply = Serve(request, *channel);
+        const auto reply = context_.fibers.CallOnLogThread([&] { return Serve(request, *channel); });
         reply.ok() ? channel->Reply(call_id, Encode(*reply)) : channel->ReplyError(call_id, reply.status());
       });
   return true;
@@ -71,8 +71,13 @@ bool RequestHandler::StartCall(rpc::Channel& channel, const rpc::Message& messag
 template <typename Notice>
 bool RequestHandler::HandleNotice(const rpc::Message& message) {
   const std::optional<Notice> notice = Decode<Notice>(message.payload);
-  if (notice.has_value()) Handle(*notice);
-  return notice.has_value();
+  if (!notice.has_value()) return false;
+  if (IsLogThread()) {
+    Handle(*notice);
+  } else {
+    context_.fibers.StartOn(context_.environment.loop, [this, notice] { Handle(*notice); });
+  }
+  return true;
 }
 
 bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payload) {
@@ -84,49 +89,8 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
       !IsWellFormedFrame(message.start_lsn, frame)) {
     return false;
   }
-  if (!frame.empty()) disk_sharing_.RecordUse(message.volume_id, context_.fibers.GetNowNs());
   if (const auto replica = volumes_.Find(message.volume_id)) replica->Append(message, frame, channel);
   return true;
-}
-
-bool RequestHandler::QueueRead(rpc::Channel& channel, const rpc::Message& message) {
-  const auto request = Decode<GetPageRequest>(message.payload);
-  if (!request.has_value() || message.call_id == 0) return false;
-  disk_sharing_.RecordUse(request->volume_id, context_.fibers.GetNowNs());
-  ReadQueue& queue = read_queues_[request->volume_id];
-  queue.reads.push_back({*request, channel.weak_from_this(), message.call_id});
-  if (queue.reader_count < GetMaxReaderCount()) {
-    context_.fibers.Start(
-        [this, volume_id = request->volume_id, &queue] { ServeQueuedReads(volume_id, queue); });
-  }
-  return true;
-}
-
-int RequestHandler::GetMaxReaderCount() const {
-  return disk_sharing_.IsShared(context_.fibers.GetNowNs())
-             ? context_.options.max_concurrent_reads_per_sharing_volume
-             : context_.options.max_concurrent_reads_per_volume;
-}
-
-// A volume's backlog waits in its own queue, and not in front of the other volumes' reads.
-void RequestHandler::ServeQueuedReads(VolumeId volume_id, ReadQueue& queue) {
-  ++queue.reader_count;
-  while (!queue.reads.empty() && queue.reader_count <= GetMaxReaderCount()) {
-    const QueuedRead read = std::move(queue.reads.front());
-    queue.reads.pop_front();
-    const std::lock_guard lock(read_slots_);
-    const auto replica = FindReplica(read.request.volume_id);
-    const auto image = replica.ok() ? (*replica)->GetPage(read.request) : replica.status();
-    const std::shared_ptr<rpc::Channel> channel = read.channel.lock();
-    if (channel == nullptr) continue;
-    if (!image.ok()) {
-      channel->ReplyError(read.call_id, image.status());
-    } else {
-      channel->Reply(read.call_id,
-                     page::GetPageLsn((*image)->bytes) == 0 ? std::string_view() : (*image)->GetView());
-    }
-  }
-  if (--queue.reader_count == 0) read_queues_.erase(volume_id);
 }
 
 void RequestHandler::Handle(const AdmitMessage& message) {
@@ -203,7 +167,7 @@ absl::StatusOr<FetchLogReply> RequestHandler::Serve(const FetchLogRequest& reque
                                                     rpc::Channel& /*channel*/) {
   const auto replica = FindReplica(request.credentials.volume_id);
   if (!replica.ok()) return replica.status();
-  return ServeFetchLog((*replica)->GetStored(), request);
+  return ServeFetchLog(context_, (*replica)->GetStored(), request);
 }
 
 absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& request,
@@ -211,7 +175,7 @@ absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& r
   const auto replica = FindReplica(request.credentials.volume_id);
   if (!replica.ok()) return replica.status();
   (*replica)->NoteActivity();
-  return ServeFetchPages((*replica)->GetStored(), request, context_.options.pages_per_transfer);
+  return ServeFetchPages(context_, (*replica)->GetStored(), request);
 }
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const CreateVolumeRequest& request,
@@ -271,7 +235,7 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
   const auto replica = FindReplica(request.volume_id);
   if (!replica.ok()) return replica.status();
   (*replica)->NoteActivity();
-  return (*replica)->GetStored().GetPages().HashPages(request.first_page_id);
+  return context_.background_workers.Call([&] { return HashPages(context_, (*replica)->GetStored().GetPages(), request.first_page_id); });
 }
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
@@ -317,6 +281,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"served_pages_total", counters.served_page_count},
                      {"read_blocks_total", context_.store_resources.read_block_count},
                      {"written_blocks_total", context_.store_resources.written_block_count},
+                     {"block_writes_total", context_.store_resources.write_count},
                      {"fetched_log_bytes_total", counters.fetched_log_bytes},
                      {"fetched_pages_total", counters.fetched_page_count},
                      {"repaired_pages_total", counters.repaired_page_count},

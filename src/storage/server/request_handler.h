@@ -1,11 +1,9 @@
-// Decodes the messages that a node receives, and passes them to its volumes. Loop thread only.
+// Decodes the messages that a node receives, except for page reads, and passes them to its volumes on
+// the log thread.
 #pragma once
 
-#include <deque>
-#include <map>
 #include <memory>
 
-#include "storage/scheduling/sharing_detector.h"
 #include "storage/volume_table.h"
 
 namespace tusker::storage {
@@ -14,23 +12,13 @@ class RequestHandler {
  public:
   RequestHandler(NodeContext& context, VolumeTable& volumes) : context_(context), volumes_(volumes) {}
 
-  // Never parks. Returns false if the message is malformed or of an unknown type.
+  // Call it on the channel's thread. Never parks. Returns false if the message is malformed or of an unknown type.
   bool HandleMessage(rpc::Channel& channel, const rpc::Message& message);
 
+  // Log thread only.
   NodeStatus GetStatus(const NodeStatusRequest& request) const;
 
  private:
-  struct QueuedRead {
-    GetPageRequest request;
-    std::weak_ptr<rpc::Channel> channel;
-    uint32_t call_id = 0;
-  };
-
-  struct ReadQueue {
-    std::deque<QueuedRead> reads;  // Each writer bounds its own reads in flight.
-    int reader_count = 0;
-  };
-
   // Runs the overload of Serve on a fiber, and sends its reply.
   template <typename Request>
   bool StartCall(rpc::Channel& channel, const rpc::Message& message);
@@ -53,10 +41,8 @@ class RequestHandler {
   void Handle(const RetireMessage& message);
   void Handle(const NodeRestartedMessage& message);
 
+  bool IsLogThread() const { return io::EventLoop::GetCurrent() == &context_.environment.loop; }
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
-  bool QueueRead(rpc::Channel& channel, const rpc::Message& message);
-  int GetMaxReaderCount() const;
-  void ServeQueuedReads(VolumeId volume_id, ReadQueue& queue);
 
   absl::StatusOr<std::shared_ptr<Replica>> FindReplica(VolumeId volume_id) const;
   absl::StatusOr<std::shared_ptr<Replica>> FindReplicaToFence(const FenceRequest& request);
@@ -65,10 +51,6 @@ class RequestHandler {
 
   NodeContext& context_;
   VolumeTable& volumes_;
-  std::map<VolumeId, ReadQueue> read_queues_;  // Of the volumes that have readers.
-  Semaphore read_slots_{context_.options.max_concurrent_reads};
-  // Short, so that the occasional queries of idle databases do not slow the reads of a busy one.
-  SharingDetector disk_sharing_{20 * kMillisecond};
 };
 
 }  // namespace tusker::storage

@@ -1,0 +1,63 @@
+#include "storage/pages/delta_block.h"
+
+#include <algorithm>
+
+namespace tusker::storage {
+namespace {
+
+bool ApplyRecord(char* page, const LoggedRecord& record) {
+  return record.lsn <= page::GetPageLsn(page) ||
+         page::ApplyRedo(page, record.redo, record.lsn) == page::ApplyResult::kApplied;
+}
+
+}  // namespace
+
+std::optional<std::string> EncodeDeltaRecords(page::Lsn base_lsn, std::span<const LoggedRecord> records) {
+  std::string bytes;
+  page::Lsn lsn = base_lsn;
+  for (const LoggedRecord& record : records) {
+    if (record.redo.previous_lsn != lsn) return std::nullopt;
+    AppendVarint(bytes, record.lsn - lsn);
+    AppendLengthPrefixed(bytes, record.redo.body);
+    lsn = record.lsn;
+  }
+  return bytes;
+}
+
+std::optional<PageDelta> FindDelta(std::string_view content, page::PageId page_id) {
+  ByteReader reader(content);
+  while (const uint64_t record_bytes = reader.ReadVarint()) {
+    const uint64_t delta_page_id = reader.ReadVarint();
+    PageDelta delta{.page_id = page_id, .base_lsn = reader.ReadVarint()};
+    delta.end_lsn = delta.base_lsn + reader.ReadVarint();
+    delta.records = reader.ReadBytes(record_bytes);
+    if (delta_page_id == page_id && reader.IsValid()) return delta;
+  }
+  return std::nullopt;
+}
+
+bool ApplyDelta(char* page, const PageDelta& delta) {
+  ByteReader reader(delta.records);
+  LoggedRecord record{.lsn = delta.base_lsn, .redo = {.page_id = delta.page_id}};
+  while (!reader.IsAtEnd()) {
+    record.redo.previous_lsn = record.lsn;
+    record.lsn += reader.ReadVarint();
+    record.redo.body = reader.ReadLengthPrefixed();
+    if (!reader.IsValid() || !ApplyRecord(page, record)) return false;
+  }
+  return record.lsn == delta.end_lsn;
+}
+
+bool ApplyRecords(char* page, std::span<const LoggedRecord> records) {
+  return std::ranges::all_of(records, [&](const LoggedRecord& record) { return ApplyRecord(page, record); });
+}
+
+bool DeltaBlockBuilder::TryAdd(const PageDelta& delta) {
+  if (used_bytes_ + kMaxDeltaHeaderBytes + delta.records.size() > sizeof(Block)) return false;
+  char* end = StoreVarint(StoreVarint(block_->bytes + used_bytes_, delta.records.size()), delta.page_id);
+  end = StoreVarint(StoreVarint(end, delta.base_lsn), delta.end_lsn - delta.base_lsn);
+  used_bytes_ = std::ranges::copy(delta.records, end).out - block_->bytes;
+  return true;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,59 @@
+// A delta is the redo of one page between two LSNs. A delta block holds those of several pages of one leaf:
+//
+//   uint32 checksum of the rest, then deltas, then zeros
+//   delta:  varint length of the records, varint page id, varint base LSN, varint end LSN - base LSN, records
+//   record: varint LSN - the previous record's LSN, varint body length, body
+//
+// Since each LSN is relative to its predecessor, consecutive deltas of a page merge by concatenation.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "page/redo.h"
+#include "storage/pages/block.h"
+
+namespace tusker::storage {
+
+// A record of the log, with the end LSN of its mini-transaction.
+struct LoggedRecord {
+  page::Lsn lsn = 0;
+  page::RedoRecord redo;
+};
+
+struct PageDelta {
+  page::PageId page_id = 0;
+  page::Lsn base_lsn = 0;  // Of the page before the first record.
+  page::Lsn end_lsn = 0;
+  std::string_view records;
+};
+
+inline constexpr size_t kDeltaChecksumBytes = 4;
+inline constexpr size_t kMaxDeltaHeaderBytes = 4 * kMaxVarintBytes;
+// Longer records would not fit in one block.
+inline constexpr size_t kMaxDeltaRecordBytes = sizeof(Block) - kDeltaChecksumBytes - kMaxDeltaHeaderBytes;
+
+// Returns nothing unless each record continues its predecessor, and the first one `base_lsn`.
+std::optional<std::string> EncodeDeltaRecords(page::Lsn base_lsn, std::span<const LoggedRecord> records);
+
+// `content` is a block without its checksum, and may be any bytes. The result points into it.
+std::optional<PageDelta> FindDelta(std::string_view content, page::PageId page_id);
+
+// Both skip the records that `page` already includes, and return false if another one does not apply.
+[[nodiscard]] bool ApplyDelta(char* page, const PageDelta& delta);
+[[nodiscard]] bool ApplyRecords(char* page, std::span<const LoggedRecord> records);
+
+class DeltaBlockBuilder {
+ public:
+  // Returns false if the block has no room. `delta` must have records.
+  bool TryAdd(const PageDelta& delta);
+  // Its checksum is left for the caller to set.
+  const std::shared_ptr<Block>& GetBlock() const { return block_; }
+
+ private:
+  std::shared_ptr<Block> block_ = CopyBlock(GetZeroBlock()->bytes);
+  size_t used_bytes_ = kDeltaChecksumBytes;
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,35 @@
+// Stores new redo and images for the 512 pages of one leaf of the map.
+//
+// A leaf has up to two runs of delta blocks, sorted by page. Each merge rewrites the newer run with the new redo.
+// Once that has grown, both are merged into the older run instead. A page whose delta reaches max_delta_bytes is
+// folded: it gets a new image, and leaves the runs. See journal/storage-deltas.md.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "storage/pages/page_blocks.h"
+#include "storage/pages/page_cache.h"
+
+namespace tusker::storage {
+
+struct PageUpdate {
+  page::PageId page_id = 0;
+  // If set, it replaces what is stored. It is the zero block if the first record initializes the page.
+  BlockPointer base;
+  // Committed, and ascending. Those that the base or the stored page includes are skipped.
+  std::vector<LoggedRecord> records;
+};
+
+struct MergeTarget {
+  BlockFile& file;
+  PageMap& map;
+  const PageCache& cache;
+  CachePolicy cache_policy;
+  absl::FunctionRef<void(int64_t byte_count)> on_written;  // May park, to pace the writes.
+};
+
+// `updates` are in one leaf, and ascend by page id. Returns the pages that it found damaged and left as they
+// were, ascending. After an error nothing has changed. Parks.
+absl::StatusOr<std::vector<page::PageId>> MergeLeaf(const MergeTarget& target, std::span<const PageUpdate> updates);
+
+}  // namespace tusker::storage

@@ -1,0 +1,92 @@
+// The pages of one volume: builds them from the page store and the redo index, and moves redo from the index to
+// the store. It sees only log that is committed and flushed, so nothing in it is ever undone. Thread-safe.
+#pragma once
+
+#include "storage/pages/checkpoint_pacer.h"
+#include "storage/pages/damaged_pages.h"
+#include "storage/pages/redo_index.h"
+
+namespace tusker::storage {
+
+struct PageImage {
+  page::PageId page_id = 0;
+  BlockPointer block;  // With its checksum set, unless it is at LSN 0.
+};
+
+class PageService : public std::enable_shared_from_this<PageService> {
+ public:
+  PageService(NodeContext& context, VolumeId volume_id, const VolumeRecord& record);
+
+  PageStore& GetStore() { return store_; }
+  DamagedPages& GetDamagedPages() { return damaged_pages_; }
+
+  // The log thread's calls. They never park, and wait for no long critical section.
+
+  // The end of the log that it has been given.
+  Lsn GetEndLsn() const { return end_lsn_; }
+  void AddCommittedLog(std::vector<SharedBytes> frames);
+  // Continues from `lsn`, which the store has reached through StorePeerImages.
+  void SkipTo(Lsn lsn);
+  // The epoch of the writer that may read pages: the attached one, while this copy is trusted.
+  void SetReaderEpoch(std::optional<Epoch> epoch);
+  // Returns true if the writer has read a page since the last call.
+  bool TakeReadFlag() { return was_read_.exchange(false); }
+  // Makes every call below fail or end early.
+  void Cancel() { is_cancelled_ = true; }
+  int64_t GetMemoryBytes() const { return index_.GetBytes() + damaged_pages_.GetMemoryBytes(); }
+
+  // The calls of page threads and background threads. They park.
+
+  // The page with all redo through `lsn`, at most GetEndLsn, and possibly committed redo after it. Fails with
+  // kDataLoss if the page is damaged.
+  absl::StatusOr<BlockPointer> BuildPage(page::PageId page_id, Lsn lsn, CachePolicy policy);
+  // The same for several pages, with concurrent reads.
+  std::vector<absl::StatusOr<BlockPointer>> BuildPages(const std::vector<page::PageId>& page_ids, Lsn lsn,
+                                                       CachePolicy policy);
+  // Answers the writer. `tail` is the log from `tail_lsn`, at most GetEndLsn, to the requested LSN: the part that
+  // only the writer knows to be committed.
+  absl::StatusOr<BlockPointer> ServePage(const GetPageRequest& request, Lsn tail_lsn, std::span<const SharedBytes> tail);
+  // Ascending ids, from `first_page_id` on, of up to `max_count` pages that may have changed after `lsn`.
+  absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count);
+
+  // These also need the store's writer role.
+
+  // Returns the LSN through which StoreFrozenRedo will store the log.
+  Lsn FreezeRedo();
+  // Also stores the replacements of damaged pages. Fails with kDataLoss if a page with redo is still damaged.
+  absl::Status StoreFrozenRedo(const CheckpointPacer& pacer);
+  // Stores committed images from a peer, all in one leaf of the map and as new as `min_lsn`.
+  absl::Status StorePeerImages(std::span<const PageImage> images, Lsn min_lsn);
+  // Frees the index of a deleted volume.
+  void DropRedo() { index_.Reset(end_lsn_); }
+
+  // Adds the page to the damaged ones, and has it fetched from a peer. Returns the error for its reader.
+  absl::Status ReportDamage(page::PageId page_id);
+  // Fails with kCancelled after Cancel, and when the node stops.
+  absl::Status CheckRunning() const;
+
+ private:
+  absl::Status MakeDamageError(page::PageId page_id) const;
+  bool IsReader(const Epoch& epoch);
+  absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids, absl::FunctionRef<void(int64_t)> on_written);
+  absl::Status StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
+                            absl::FunctionRef<void(int64_t)> on_written);
+
+  NodeContext& context_;
+  const VolumeId volume_id_;
+  const uint64_t lineage_id_;
+  PageStore store_;
+  RedoIndex index_;
+  DamagedPages damaged_pages_;
+  std::atomic<Lsn> end_lsn_;
+  std::atomic<bool> was_read_{false};
+  std::atomic<bool> is_indexing_{false};
+  std::atomic<bool> is_repair_requested_{false};
+  std::atomic<bool> is_cancelled_{false};
+  std::mutex reader_mutex_;
+  std::optional<Epoch> reader_epoch_;  // Guarded by `reader_mutex_`.
+};
+
+absl::Status MakeCannotServeError();
+
+}  // namespace tusker::storage

@@ -1,0 +1,21 @@
+// Links: storage
+//
+// The input is read as the content of a delta block, as a chunk of retained log, and as the payload of one.
+#include "common/check.h"
+#include "storage/log/log_chunk.h"
+#include "storage/pages/delta_block.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace tusker::storage;
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  for (tusker::page::PageId page_id = 0; page_id < 4; ++page_id) {
+    Block image{};
+    if (const std::optional<PageDelta> delta = FindDelta(input, page_id)) std::ignore = ApplyDelta(image.bytes, *delta);
+  }
+
+  ParseLogChunk(input, 1, 0);
+  const tusker::io::AlignedBuffer chunk = EncodeLogChunk(1, 0, std::vector{SharedBytes{nullptr, input}});
+  TUSKER_CHECK(ParseLogChunk({chunk.data(), chunk.size()}, 1, 0) == input);
+  TUSKER_CHECK(!ParseLogChunk({chunk.data(), size}, 1, 0).has_value());
+  return 0;
+}

@@ -1,0 +1,158 @@
+// What a node makes of the directory that it finds: one of format 1, and one with a damaged journal batch.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "storage/journal/journal_format.h"
+#include "tests/simulation/page_workload.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/runner.h"
+#include "tests/simulation/script.h"
+
+namespace tusker::simulation {
+namespace {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr uint64_t kStepStride = 16;
+#else
+constexpr uint64_t kStepStride = 1;
+#endif
+
+void RunSteps(uint64_t step_count, const RunBody& body) {
+  RunSeeds(
+      {.first_seed = 0, .seed_count = (step_count + kStepStride - 1) / kStepStride, .job_count = 4},
+      [&](uint64_t seed) { body(seed * kStepStride); },
+      [](const RunResult& result) {
+        EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed) << "seed " << result.seed << "\n" << result.output;
+        return result.outcome == RunResult::Outcome::kPassed;
+      });
+}
+
+uint64_t GetCounter(const Node& node, const std::string& name) {
+  if (node.server == nullptr) return 0;
+  const auto counters = node.server->GetStatus({}).counters;
+  return std::map(counters.begin(), counters.end()).at(name);
+}
+
+// Runs a node of the released cluster in tests/formats, alone.
+class MigrationScript {
+ public:
+  static constexpr const char* kNodeName = "storage-1";
+
+  MigrationScript(uint64_t seed, const SimulatedDisk::Snapshot& files)
+      : cluster_(Cluster::Start(seed, {.node = {.scrub_interval_ns = 0, .idle_timeout_ns = 50 * kMillisecond}})),
+        node_(cluster_.GetNode('A')),
+        files_(files) {
+    node_.member.name = kNodeName;
+  }
+
+  // The migration ends with the first checkpoint, which stores the bitmap, deltas and retained log.
+  void CrashAtStep(int64_t step, bool is_last_step) {
+    RestoreFiles();
+    const std::string expected_hashes = HashPages();
+    RestoreFiles();
+    const int64_t end_count = node_.disk.GetStepCount() + step + 1;
+    cluster_.GetScheduler().RunUntil([&] { return node_.disk.GetStepCount() >= end_count; }, kSecond);
+    if (is_last_step && !HasCheckpointed()) FailRun("the migration has more than {} steps", step + 1);
+
+    for (int restart = 0; restart < 2; ++restart) {
+      cluster_.CrashNode(node_, CrashKind::kPowerLoss);
+      cluster_.StartNode(node_);
+      if (HashPages() != expected_hashes) ReportViolation("the pages differ after restart {}", restart);
+      cluster_.GetScheduler().RunFor(kSecond);
+    }
+  }
+
+ private:
+  bool HasCheckpointed() const { return GetCounter(node_, "checkpoints_total") > 0; }
+
+  void RestoreFiles() {
+    cluster_.CrashNode(node_, CrashKind::kPowerLoss);
+    node_.disk.Restore(files_);
+    cluster_.StartNode(node_);
+  }
+
+  std::string HashPages() {
+    cluster_.RequireProgress("the node starts", [&] { return node_.server != nullptr; });
+    const storage::VolumeStatus volume = node_.server->GetStatus({.includes_all_volumes = true}).volumes.at(0);
+    if (volume.trust != storage::Trust::kSuspect) ReportViolation("the copy is no longer intact");
+    std::string hashes;
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      for (uint64_t page_id = 0; page_id < storage::kPageIdLimit;) {
+        const storage::PageHashesRequest request{volume.volume_id, static_cast<uint32_t>(page_id)};
+        const auto reply = channels.Call(node_.member.address, request, kProgressTimeoutNs);
+        if (!reply.ok()) ReportViolation("the pages cannot be read: {}", reply.status().ToString());
+        if (page_id == 0 && reply->pages.empty()) ReportViolation("the volume has no pages");
+        hashes += Encode(reply->pages);
+        page_id = reply->next_page_id;
+      }
+    });
+    return hashes;
+  }
+
+  Cluster& cluster_;
+  Node& node_;
+  const SimulatedDisk::Snapshot& files_;
+};
+
+SimulatedDisk::Snapshot LoadFiles(const std::filesystem::path& directory) {
+  SimulatedDisk::Snapshot files;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (!entry.is_regular_file()) continue;
+    const std::string bytes = io::ReadFile(io::GetSystemDisk(), entry.path()).value();
+    SimulatedDisk::Content& content = files["/data" / entry.path().lexically_relative(directory)];
+    content.size_bytes = bytes.size();
+    for (size_t offset = 0; offset < bytes.size(); offset += SimulatedDisk::kBlockBytes) {
+      const auto block = std::make_shared<std::array<char, SimulatedDisk::kBlockBytes>>();
+      bytes.copy(block->data(), block->size(), offset);
+      content.blocks.push_back(block);
+    }
+  }
+  return files;
+}
+
+TEST(StoredStateTest, PowerLossAtEveryStepOfTheMigrationFromFormat1) {
+  constexpr uint64_t kStepCount = 100;
+  const SimulatedDisk::Snapshot files = LoadFiles(TUSKER_FORMAT_1_DIRECTORY);
+  RunSteps(kStepCount, [&](uint64_t step) {
+    MigrationScript(step, files).CrashAtStep(static_cast<int64_t>(step), step == kStepCount - 1);
+  });
+}
+
+// Damages one block of node A's journal, in which a batch takes at least one.
+void DamageJournalBlock(uint64_t block_index, bool is_last_block) {
+  ClusterOptions options = MakeSmallClusterOptions();
+  options.node.retention.max_bytes = 0;  // So a copy that lost its root would have to fetch pages.
+  // One seed, so that the steps cover the blocks of the same journal.
+  Cluster& cluster = Cluster::Start(1, options);
+  auto& workload = *new PageWorkload(cluster);
+  Script script(cluster, workload);
+  Writer& writer = script.OpenWriter("ABCDEF");
+  Node& node = cluster.GetNode('A');
+  for (int round = 0; round < 3; ++round) {
+    workload.Append(writer, 20);
+    cluster.GetScheduler().RunFor(4 * options.node.idle_timeout_ns);
+  }
+
+  cluster.CrashNode(node, CrashKind::kPowerLoss);
+  uint64_t block_count = 0;
+  for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+    for (size_t index = 0; path.ends_with(".segment") && index < content.blocks.size(); ++index) {
+      if (block_count++ == block_index) node.disk.FlipBit(path, index * storage::kBatchAlignment + 20);
+    }
+  }
+  if (is_last_block && block_count > block_index + 1) FailRun("the journal has {} blocks", block_count);
+  cluster.StartNode(node);
+  cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  for (const char* name : {"fetched_pages_total", "scrubbed_pages_total"}) {
+    if (GetCounter(node, name) > 0) FailRun("{} is {}", name, GetCounter(node, name));
+  }
+}
+
+TEST(StoredStateTest, OneDamagedJournalBatchCausesNoPageCopyAndNoScrub) {
+  constexpr uint64_t kBlockCount = 48;
+  RunSteps(kBlockCount, [](uint64_t index) { DamageJournalBlock(index, index == kBlockCount - 1); });
+}
+
+}  // namespace
+}  // namespace tusker::simulation
