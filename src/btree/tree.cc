@@ -20,6 +20,24 @@ constexpr size_t kOverflowsFreedPerMiniTransaction = 8;
 constexpr size_t kDropReadAheadCount = 32;
 constexpr int kSizeSampleCount = 8;
 
+// Zeroes the values that the next FreeOverflowValues will free. Returns false if there are none.
+bool ZeroOverflowValues(buffer::BufferPool& pool, const buffer::OptimisticPage& leaf) {
+  std::vector<buffer::OverflowReference> overflows;
+  {
+    MiniTransaction mini_transaction(pool, buffer::Admission::kAdmitted);
+    const std::optional<LatchedPage> latched = mini_transaction.TryLatch(leaf);
+    if (!latched) return false;
+    const Node node(latched->data);
+    for (size_t slot = node.GetCellCount();
+         slot-- > 0 && overflows.size() < kOverflowsFreedPerMiniTransaction;) {
+      const buffer::OverflowReference overflow = DecodeEntry(node.GetCell(slot)).overflow;
+      if (!overflow.IsEmpty()) overflows.push_back(overflow);
+    }
+  }
+  for (const buffer::OverflowReference& overflow : overflows) buffer::ZeroOverflow(pool, overflow);
+  return !overflows.empty();
+}
+
 // Erases cells from the end of `leaf` and frees their overflow values. Returns true if none of those remain.
 bool FreeOverflowValues(MiniTransaction& mini_transaction, const LatchedPage& leaf) {
   const Node node(leaf.data);
@@ -128,7 +146,11 @@ bool Tree::DropSomePages(size_t page_count) const {
   for (size_t step = 0; step < page_count; ++step) {
     io::YieldIfNeeded();
     MiniTransaction mini_transaction(*pool_);
-    FindPath(*this, {.kind = SearchTarget::Kind::kLast}, buffer::AccessHint::kScan, path);
+    const auto find_last_leaf = [&] {
+      FindPath(*this, {.kind = SearchTarget::Kind::kLast}, buffer::AccessHint::kScan, path);
+    };
+    find_last_leaf();
+    if (ZeroOverflowValues(*pool_, path.back().page)) find_last_leaf();
     const PathStep* parent_step = path.size() > 1 ? &path[path.size() - 2] : nullptr;
     if (parent_step != nullptr && parent_step->level == 1) {
       PrefetchChildren(*pool_, *parent_step, -1, kDropReadAheadCount, buffer::AccessHint::kScan);

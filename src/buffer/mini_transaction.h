@@ -55,6 +55,8 @@ class MiniTransaction {
                            AccessHint hint = AccessHint::kNormal);
   // The page need not be cached or latched. Whoever reads it later gets arbitrary content.
   void FreePage(page::PageId page_id);
+  // Zeroes the page without reading it. Storage nodes keep no image of such a page.
+  void ZeroPage(page::PageId page_id) { LatchAndFormat(page_id, page::PageType::kRaw, 0, AccessHint::kScan); }
 
   // `offset` is at least page::kPageHeaderBytes.
   void Write(const LatchedPage& page, size_t offset, std::string_view bytes) {

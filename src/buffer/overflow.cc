@@ -68,6 +68,19 @@ void ReleaseSlot(PoolState& state, size_t slot) {
   state.used_overflow_slots[slot] = false;
 }
 
+// Fills `data_pages` with the first entries of a directory, and returns the next directory.
+PageId ReadDirectory(BufferPool& pool, PageId page_id, std::span<PageId> data_pages, AccessHint hint) {
+  PageId next_page_id = page::kNoPage;
+  pool.ReadPage(
+      page_id,
+      [&](const char* page) {
+        next_page_id = Load<PageId>(page + kNextListOffset);
+        std::memcpy(data_pages.data(), page + kListEntriesOffset, data_pages.size_bytes());
+      },
+      hint);
+  return next_page_id;
+}
+
 std::string_view TakePrefix(std::string_view& bytes, size_t max_bytes) {
   const std::string_view prefix = bytes.substr(0, max_bytes);
   bytes.remove_prefix(prefix.size());
@@ -155,20 +168,28 @@ void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::spa
     data_pages.resize(std::min(layout.data_page_count,
                                (destination.size() - position + kDataPageBytes - 1) / kDataPageBytes));
     if (data_pages.empty()) return;
-    const PageId page_id = directory_page;
-    pool.ReadPage(
-        page_id,
-        [&](const char* page) {
-          directory_page = Load<PageId>(page + kNextListOffset);
-          std::memcpy(data_pages.data(), page + kListEntriesOffset, data_pages.size() * sizeof(PageId));
-        },
-        hint);
+    directory_page = ReadDirectory(pool, directory_page, data_pages, hint);
     for (size_t index = 0, prefetched_count = 0; index < data_pages.size(); ++index) {
       while (prefetched_count < std::min(data_pages.size(), index + kReadAheadPageCount) &&
              pool.Prefetch(data_pages[prefetched_count], hint)) {
         ++prefetched_count;
       }
       read_piece(data_pages[index], page::kPageHeaderBytes, kDataPageBytes);
+    }
+  }
+}
+
+void ZeroOverflow(BufferPool& pool, const OverflowReference& reference) {
+  PageId directory_page = reference.first_page;
+  for (size_t position = 0; position < reference.byte_count;) {
+    const DirectoryLayout layout(reference.byte_count - position);
+    position += layout.inline_bytes + layout.data_page_count * kDataPageBytes;
+    std::vector<PageId> data_pages(layout.data_page_count);
+    if (data_pages.empty()) return;
+    directory_page = ReadDirectory(pool, directory_page, data_pages, AccessHint::kScan);
+    for (const PageId page_id : data_pages) {
+      io::YieldIfNeeded();
+      MiniTransaction(pool).ZeroPage(page_id);
     }
   }
 }

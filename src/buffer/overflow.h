@@ -44,6 +44,10 @@ class PendingOverflow {
 // result. A freed value yields arbitrary bytes.
 void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination);
 
+// Zeroes the data pages of a value that nobody will read again, which returns their disk space. It is
+// idempotent, and frees no page. May park and throw. Hold no latch.
+void ZeroOverflow(BufferPool& pool, const OverflowReference& reference);
+
 // Frees all of the value's pages by changing two. Latches the allocator.
 void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& reference);
 

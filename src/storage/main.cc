@@ -37,11 +37,13 @@ void AddMebibytesFlag(CLI::App& app, const std::string& name, int64_t& bytes, in
       ->check(CLI::Range(min_mib, kMiB));
 }
 
-// Beside the log thread, each role gets half of the CPUs. More than this many threads would only wait for the disk.
+// Beside the log thread, each role gets half of the CPUs. More than this many threads would only wait for the
+// disk.
 int ChooseThreadCount() {
   constexpr int kMaxThreadCount = 8;
   cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? std::clamp(CPU_COUNT(&cpus) / 2, 1, kMaxThreadCount) : kMaxThreadCount;
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? std::clamp(CPU_COUNT(&cpus) / 2, 1, kMaxThreadCount)
+                                                       : kMaxThreadCount;
 }
 
 Flags ParseFlags(int argument_count, char** arguments) {
@@ -55,9 +57,17 @@ Flags ParseFlags(int argument_count, char** arguments) {
   app.add_option("--cluster-key-file", flags.cluster_key_path, "The file with the cluster key")->required();
   service::AddMetricsFlags(app, flags.metrics_options);
   node.page_thread_count = node.background_thread_count = ChooseThreadCount();
-  app.add_option("--page-threads", node.page_thread_count, "Threads that serve page reads")->capture_default_str()->check(CLI::Range(0, 64));
-  app.add_option("--background-threads", node.background_thread_count, "Threads for checkpoints, repair and scrubbing")->capture_default_str()->check(CLI::Range(0, 64));
-  app.add_option("--max-delta-bytes", node.max_delta_bytes, "A page gets a new image when its stored redo exceeds this")->capture_default_str()->check(CLI::Range(0, 8000));
+  app.add_option("--page-threads", node.page_thread_count, "Threads that serve page reads")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 64));
+  app.add_option("--background-threads", node.background_thread_count,
+                 "Threads for checkpoints, repair and scrubbing")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 64));
+  app.add_option("--max-delta-bytes", node.max_delta_bytes,
+                 "A page gets a new image when its stored redo exceeds this")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 8000));
   AddMebibytesFlag(app, "--redo-memory-mib", node.redo_memory_bytes, 8,
                    "Memory for redo that awaits a checkpoint");
   AddMebibytesFlag(app, "--page-cache-mib", node.page_cache_bytes, 1, "Memory for stored pages");

@@ -76,8 +76,8 @@ void Maintenance::ReclaimJournalSpace() {
   context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
   if (oldest_batch_number > journal.FindLastBatchBeyond(options.target_bytes * 3 / 4)) return;
 
-  // Tails that are not known to be committed raise the limit. Otherwise each copy would cause the next one. After a
-  // restart every volume has such a tail, until its writer returns.
+  // Tails that are not known to be committed raise the limit. Otherwise each copy would cause the next one.
+  // After a restart every volume has such a tail, until its writer returns.
   int64_t tail_bytes = 0;
   for (const auto& [volume_id, replica] : replicas_) {
     const StoredVolume& stored = replica->GetStored();

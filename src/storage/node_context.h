@@ -48,8 +48,13 @@ struct NodeContext {
   RetentionResources retention{environment.disk, background_workers, options.retention,
                                GetLogDirectory(options.data_directory)};
   BlockCache cache{options.page_cache_bytes};
-  StoreResources store_resources{environment.disk, fibers, cache, options, GetPagesDirectory(options.data_directory)};
-  PeerPool peers{{background_workers.GetLoop(UINT64_MAX), environment.network, environment.disk, environment.random}, fibers, options.cluster_key, options.peer_timeout_ns};
+  StoreResources store_resources{environment.disk, fibers, cache, options,
+                                 GetPagesDirectory(options.data_directory)};
+  PeerPool peers{
+      {background_workers.GetLoop(UINT64_MAX), environment.network, environment.disk, environment.random},
+      fibers,
+      options.cluster_key,
+      options.peer_timeout_ns};
   std::unique_ptr<Journal> journal;
 
   CheckpointQueue checkpoint_slots{options.max_concurrent_checkpoints};

@@ -70,9 +70,9 @@ struct StorageNodeOptions {
   int64_t early_frame_bytes = 64 * kMiB;
   int64_t page_cache_bytes = 256 * kMiB;
 
-  // A page's redo waits on the disk until it exceeds this, and is then folded into a new image. Zero folds at each
-  // checkpoint, which makes every miss one disk read instead of up to three, but multiplies the writes of random
-  // updates. Use that where the redo memory exceeds the hot set. See journal/storage-deltas.md.
+  // A page's redo waits on the disk until it exceeds this, and is then folded into a new image. Zero folds at
+  // each checkpoint, which makes every miss one disk read instead of up to three, but multiplies the writes
+  // of random updates. Use that where the redo memory exceeds the hot set. See journal/storage-deltas.md.
   int64_t max_delta_bytes = 4000;  // Two fit in a block.
   // A volume is checkpointed at about this much redo memory.
   int64_t checkpoint_bytes = 128 * kMiB;
@@ -99,9 +99,9 @@ struct StorageNodeOptions {
   // An idle volume returns the free space of its page file to the file system, unless it is less than this.
   int64_t idle_free_space_bytes = kMiB;
 
-  // The connections that have page reads waiting get equal shares. The disk serves requests in order, so reads
-  // delay every journal write; the lower limit applies while several volumes commit.
-  // See journal/storage-isolation.md.
+  // The connections that have page reads waiting get equal shares. The disk serves requests in order, so
+  // reads delay every journal write; the lower limit applies while several volumes commit. See
+  // journal/storage-isolation.md.
   int max_concurrent_reads = 32;
   int max_concurrent_reads_while_shared = 8;
   int max_concurrent_leaf_merges = 4;  // In one checkpoint.

@@ -20,10 +20,11 @@ absl::Status ValidateOptions(const StorageNodeOptions& options) {
   if (options.max_history_length < 1 || options.pages_per_transfer < 1) {
     return absl::InvalidArgumentError("max_history_length and pages_per_transfer must be positive");
   }
-  if (std::cmp_greater(options.max_delta_bytes, kMaxDeltaRecordBytes) || options.redo_memory_bytes > kMaxRedoMemoryBytes) {
-    return absl::InvalidArgumentError(
-        fmt::format("max_delta_bytes is {} and redo_memory_bytes is {}, but their limits are {} and {}",
-                    options.max_delta_bytes, options.redo_memory_bytes, kMaxDeltaRecordBytes, kMaxRedoMemoryBytes));
+  if (std::cmp_greater(options.max_delta_bytes, kMaxDeltaRecordBytes) ||
+      options.redo_memory_bytes > kMaxRedoMemoryBytes) {
+    return absl::InvalidArgumentError(fmt::format(
+        "max_delta_bytes is {} and redo_memory_bytes is {}, but their limits are {} and {}",
+        options.max_delta_bytes, options.redo_memory_bytes, kMaxDeltaRecordBytes, kMaxRedoMemoryBytes));
   }
   return absl::OkStatus();
 }

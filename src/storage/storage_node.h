@@ -12,7 +12,8 @@
 
 namespace tusker::storage {
 
-// `environment.loop` becomes the log thread, on which every call must run. The node starts its other threads itself.
+// `environment.loop` becomes the log thread, on which every call must run. The node starts its other threads
+// itself.
 class StorageNode {
  public:
   // Recovers the data directory, or initializes it, and starts listening. Call it on a fiber.

@@ -154,7 +154,8 @@ void NodeLink::SendLog() {
     progress_time_ns_ = stream_.GetNowNs();
   // Until the marker commits, the commit point is zero. It may also be waiting for this node's admission.
   const Lsn window_start_lsn = std::max(stream_.commit_point, stream_.buffer.GetStartLsn());
-  const Lsn window_end_lsn = std::max(window_start_lsn + stream_.options.send_window_bytes, session_.admission_lsn);
+  const Lsn window_end_lsn =
+      std::max(window_start_lsn + stream_.options.send_window_bytes, session_.admission_lsn);
   while (sent_lsn_ < std::min(stream_.released_lsn, window_end_lsn) && HasSocketRoom()) {
     SendFrame(stream_.buffer.GetFrame(sent_lsn_, stream_.released_lsn));
   }

@@ -42,8 +42,8 @@ struct QuorumVolumeOptions {
   std::optional<int> opening_max_rollback_nodes;
   int64_t commit_timeout_ns = 10 * kSecond;
   int64_t log_buffer_limit_bytes = 4 * kMiB;
-  // Log is sent at most this far beyond the commit point. The buffer can be far larger than a node's memory, and
-  // commits stall if all nodes drop the same frames.
+  // Log is sent at most this far beyond the commit point. The buffer can be far larger than a node's memory,
+  // and commits stall if all nodes drop the same frames.
   int64_t send_window_bytes = 4 * kMiB;
 
   int64_t lease_ns = kSecond;

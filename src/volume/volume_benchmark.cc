@@ -44,7 +44,8 @@ double GetCpuSeconds(int scope = RUSAGE_SELF) {
 
 // Production proportions: 64 MiB for redo and cached pages, a fifth of the hot set.
 storage::StorageNodeOptions MakeNodeOptions() {
-  storage::StorageNodeOptions options{.page_thread_count = 2, .background_thread_count = 2, .page_cache_bytes = 24 * kMiB};
+  storage::StorageNodeOptions options{
+      .page_thread_count = 2, .background_thread_count = 2, .page_cache_bytes = 24 * kMiB};
   options.SetRedoMemory(40 * kMiB);
   return options;
 }
@@ -80,7 +81,8 @@ class Latencies {
 
 class Cluster final : public VolumeListener {
  public:
-  explicit Cluster(QuorumVolumeOptions options = {}, const storage::StorageNodeOptions& node_options = MakeNodeOptions())
+  explicit Cluster(QuorumVolumeOptions options = {},
+                   const storage::StorageNodeOptions& node_options = MakeNodeOptions())
       : Cluster(std::make_shared<storage::LocalNodes>(storage::kMemberCount, node_options), kVolumeId,
                 std::move(options)) {}
 
@@ -140,9 +142,10 @@ class Cluster final : public VolumeListener {
     std::string redo;
     for (int index = 0; index < 4; ++index) {
       const double fraction = std::uniform_real_distribution<>()(generator_);
-      const auto page_id = static_cast<PageId>(
-          !is_uniform && generator_() % 100 == 0 ? fraction * page_lsns_.size()
-                                  : std::pow(fraction, is_uniform ? 1 : 5) * std::min(kHotPageCount, page_lsns_.size()));
+      const auto page_id = static_cast<PageId>(!is_uniform && generator_() % 100 == 0
+                                                   ? fraction * page_lsns_.size()
+                                                   : std::pow(fraction, is_uniform ? 1 : 5) *
+                                                         std::min(kHotPageCount, page_lsns_.size()));
       redo.clear();
       page::AppendWriteRecord(redo, page_id, page_lsns_[page_id], 100 + generator_() % 7000,
                               std::string(105, 'y'));
@@ -195,7 +198,9 @@ class Cluster final : public VolumeListener {
   }
 
   void WaitUntilCurrent(size_t index) {
-    while (nodes->GetVolumeStatus(index, kVolumeId).value_or(storage::VolumeStatus{.is_lagging = true}).is_lagging) {
+    while (nodes->GetVolumeStatus(index, kVolumeId)
+               .value_or(storage::VolumeStatus{.is_lagging = true})
+               .is_lagging) {
       io::SleepFor(20 * kMillisecond);
     }
   }
@@ -405,15 +410,16 @@ BENCHMARK(Neighbor)
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 
-// Uniform random updates of the hot set. Reports the bytes that the nodes write and read for each byte of log,
-// and then their disk reads for each page that they serve.
+// Uniform random updates of the hot set. Reports the bytes that the nodes write and read for each byte of
+// log, and then their disk reads for each page that they serve.
 void RandomUpdates(benchmark::State& state) {
   storage::StorageNodeOptions options = MakeNodeOptions();
   options.max_delta_bytes = state.range(1);
   Cluster cluster({}, options);
   cluster.is_uniform = true;
   cluster.Load(kHotPageCount);
-  // Each period writes 6 KB of redo for each page, so the runs have reached their steady size after the first.
+  // Each period writes 6 KB of redo for each page, so the runs have reached their steady size after the
+  // first.
   const int64_t period_ns = 480'000 * kSecond / state.range(0);
   cluster.RunTraffic(state.range(0), 0, options.max_delta_bytes > 0 ? period_ns : kSecond);
   cluster.ResetLatencies();
@@ -434,12 +440,14 @@ void RandomUpdates(benchmark::State& state) {
     state.counters["cores"] = (GetCpuSeconds() - start_cpu_seconds) / GetElapsedSeconds(start_ns);
     state.counters["write_ratio"] = counters.at("written_blocks_total") * page::kPageBytes / log_bytes;
     state.counters["read_ratio"] = counters.at("read_blocks_total") * page::kPageBytes / log_bytes;
-    state.counters["blocks_per_write"] = counters.at("written_blocks_total") / counters.at("block_writes_total");
+    state.counters["blocks_per_write"] =
+        counters.at("written_blocks_total") / counters.at("block_writes_total");
   }
   io::SleepFor(4 * kSecond);  // Lets the last checkpoint end.
   const auto counters = measure_counters(10000, kSecond);
   state.counters["reads_per_page"] = counters.at("read_blocks_total") / counters.at("served_pages_total");
-  state.counters["stored_mib"] = static_cast<double>(cluster.nodes->GetVolumeStatus(0, kVolumeId)->stored_bytes) / kMiB;
+  state.counters["stored_mib"] =
+      static_cast<double>(cluster.nodes->GetVolumeStatus(0, kVolumeId)->stored_bytes) / kMiB;
   cluster.Report(state);
   TUSKER_CHECK(cluster.nodes->CompareCopies({0, 1, 2, 3, 4, 5}, kVolumeId).value().differing_page_count == 0);
 }

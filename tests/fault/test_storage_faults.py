@@ -145,6 +145,26 @@ def test_a_lagging_copy_is_reported_and_catches_up_under_load(start_cluster):
         load.stop()
 
 
+def test_a_dropped_table_gives_its_disk_space_back(start_cluster):
+    flags = ["--redo-memory-mib=8", "--retained-log-mib=0"]
+    cluster = start_cluster("--gateways", "1", *(f"--node-flag=storage:{flag}" for flag in flags))
+    directory = Path(cluster.get_node("storage-1")["data_dir"], "pages")
+
+    def measure_mib():
+        return sum(path.stat().st_blocks for path in directory.iterdir()) / 2048
+
+    with psycopg.connect(cluster.create_database(DATABASE_NAME), autocommit=True) as connection:
+        connection.execute("create table filler (value text)")
+        connection.execute("insert into filler select repeat('x', 1000) from generate_series(1, 25000)")
+        connection.execute("insert into filler select repeat('x', 1000000) from generate_series(1, 25)")
+        wait_until(lambda: measure_mib() > 45)
+        connection.execute("drop table filler")
+        # Further writes bring on the next checkpoint, which an idle volume would wait half a minute for.
+        connection.execute("create table busy as select repeat('x', 100000) as value")
+        rewrite = "update busy set value = repeat(md5(value), 3000)"
+        wait_until(lambda: connection.execute(rewrite) and measure_mib() < 15, 120)
+
+
 def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_path):
     directories = {name: private_cluster.get_node(name)["data_dir"] for name in ("storage-3", "storage-4")}
     for restores_snapshot in (False, True):

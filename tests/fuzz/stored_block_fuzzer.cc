@@ -10,7 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   for (tusker::page::PageId page_id = 0; page_id < 4; ++page_id) {
     Block image{};
-    if (const std::optional<PageDelta> delta = FindDelta(input, page_id)) std::ignore = ApplyDelta(image.bytes, *delta);
+    if (const std::optional<PageDelta> delta = FindDelta(input, page_id))
+      std::ignore = ApplyDelta(image.bytes, *delta);
   }
 
   ParseLogChunk(input, 1, 0);

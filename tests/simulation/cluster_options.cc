@@ -25,7 +25,7 @@ ClusterOptions MakeSmallClusterOptions() {
                    .idle_timeout_ns = 200 * kMillisecond},
           .writer = {.commit_timeout_ns = 500 * kMillisecond,
                      .log_buffer_limit_bytes = 64 * kKiB,
-.send_window_bytes = 32 * kKiB,
+                     .send_window_bytes = 32 * kKiB,
                      .lease_ns = 50 * kMillisecond,
                      .log_chunk_bytes = 4 * kKiB,
                      .max_unsent_bytes = 8 * kKiB,

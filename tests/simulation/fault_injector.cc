@@ -86,7 +86,8 @@ void FaultInjector::EndAllFaults() {
   for (Node& node : cluster_.GetNodes()) {
     node.disk.SetSyncFailure(false);
     // A process that has seen a disk error may not have stopped yet.
-    if (node.has_failed || node.disk.GetFailedSyncCount() > node.failed_sync_count_at_crash) CrashAndRestart(node, CrashKind::kProcess, 0);
+    if (node.has_failed || node.disk.GetFailedSyncCount() > node.failed_sync_count_at_crash)
+      CrashAndRestart(node, CrashKind::kProcess, 0);
   }
   while (!fault_ends_.empty()) fault_ends_.extract(fault_ends_.begin()).mapped()();
 }

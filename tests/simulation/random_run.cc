@@ -82,8 +82,8 @@ void VerifyThatDamageWasInjected() {
   for (const char* name : {"fault.flip_journal_bit", "fault.flip_page_bits", "simulator.sync_failed"}) {
     if (GetRarePathCount(name) > 0) return;
   }
-  for (const char* name :
-       {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged", "free_space_damaged", "journal_damage_found"}) {
+  for (const char* name : {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged",
+                           "free_space_damaged", "journal_damage_found"}) {
     if (GetRarePathCount(name) > 0) ReportViolation("damage without a disk fault: {}", name);
   }
 }

@@ -23,7 +23,8 @@ void RunSteps(uint64_t step_count, const RunBody& body) {
       {.first_seed = 0, .seed_count = (step_count + kStepStride - 1) / kStepStride, .job_count = 4},
       [&](uint64_t seed) { body(seed * kStepStride); },
       [](const RunResult& result) {
-        EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed) << "seed " << result.seed << "\n" << result.output;
+        EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed) << "seed " << result.seed << "\n"
+                                                               << result.output;
         return result.outcome == RunResult::Outcome::kPassed;
       });
 }
@@ -40,7 +41,8 @@ class MigrationScript {
   static constexpr const char* kNodeName = "storage-1";
 
   MigrationScript(uint64_t seed, const SimulatedDisk::Snapshot& files)
-      : cluster_(Cluster::Start(seed, {.node = {.scrub_interval_ns = 0, .idle_timeout_ns = 50 * kMillisecond}})),
+      : cluster_(
+            Cluster::Start(seed, {.node = {.scrub_interval_ns = 0, .idle_timeout_ns = 50 * kMillisecond}})),
         node_(cluster_.GetNode('A')),
         files_(files) {
     node_.member.name = kNodeName;
@@ -74,7 +76,8 @@ class MigrationScript {
 
   std::string HashPages() {
     cluster_.RequireProgress("the node starts", [&] { return node_.server != nullptr; });
-    const storage::VolumeStatus volume = node_.server->GetStatus({.includes_all_volumes = true}).volumes.at(0);
+    const storage::VolumeStatus volume =
+        node_.server->GetStatus({.includes_all_volumes = true}).volumes.at(0);
     if (volume.trust != storage::Trust::kSuspect) ReportViolation("the copy is no longer intact");
     std::string hashes;
     cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {

@@ -115,7 +115,8 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
   return identity->salt;
 }
 
-absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path, const std::string& node_name) {
+absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
+                                const std::string& node_name) {
   TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name));
   if (identity.format_version == kFormatVersion) return absl::OkStatus();
   LogInfo("migrating {} from storage format {} to {}", path, identity.format_version, kFormatVersion);

@@ -26,6 +26,7 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
                                            const std::string& node_name);
 
 // Migrates an opened directory to kFormatVersion, atomically. Earlier releases refuse it from then on. Parks.
-absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path, const std::string& node_name);
+absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
+                                const std::string& node_name);
 
 }  // namespace tusker::storage

@@ -8,8 +8,9 @@ namespace tusker::storage {
 
 absl::Status CheckFileFormat(std::string_view path, const FileFormat& format) {
   if (format.version < kOldestFormatVersion || format.version > kFormatVersion) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} has storage format {}, but this release reads formats {} to {}", path, format.version, kOldestFormatVersion, kFormatVersion));
+    return absl::FailedPreconditionError(
+        fmt::format("{} has storage format {}, but this release reads formats {} to {}", path, format.version,
+                    kOldestFormatVersion, kFormatVersion));
   }
   if (format.flags != 0) {
     return absl::FailedPreconditionError(

@@ -10,8 +10,8 @@
 
 namespace tusker::storage {
 
-// Format 2 adds deltas, slotless blank pages, the free space bitmap and the retained log. Every file of format 1
-// is valid in it, so a directory is migrated by raising the version in its identity file.
+// Format 2 adds deltas, slotless blank pages, the free space bitmap and the retained log. Every file of
+// format 1 is valid in it, so a directory is migrated by raising the version in its identity file.
 inline constexpr uint16_t kFormatVersion = 2;
 inline constexpr uint16_t kOldestFormatVersion = 1;
 

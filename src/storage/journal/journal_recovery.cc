@@ -137,7 +137,8 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
       if (batch.header.number != expected_number ||
           (!is_first && batch.header.previous_checksum != journal.last_header.header_checksum)) {
         CountRarePath("journal_damage_found");
-        if (journal.is_damaged || batch.header.number != expected_number + 1) journal.may_lack_several_batches = true;
+        if (journal.is_damaged || batch.header.number != expected_number + 1)
+          journal.may_lack_several_batches = true;
         journal.is_damaged = true;
       }
       visit(batch);

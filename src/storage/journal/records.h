@@ -34,7 +34,8 @@ struct StoreRoot {
   std::vector<Location> delta_directories;
   std::vector<Location> bitmap_blocks;
   uint64_t reclaimable_slot_count = 0;  // About how many free slots still take disk space.
-  TUSKER_FIELDS(image_directories, page_id_limit, block_count, delta_directories, bitmap_blocks, reclaimable_slot_count)
+  TUSKER_FIELDS(image_directories, page_id_limit, block_count, delta_directories, bitmap_blocks,
+                reclaimable_slot_count)
 };
 
 // Everything durable about a volume except its pages and the frames after its checkpoint.
@@ -45,8 +46,8 @@ struct VolumeRecord {
   LogSummary checkpoint;  // The pages under `root` include all redo through here.
   StoreRoot root;
   CatalogEntry catalog_entry;
-  // False if damage to the journal may have lost a later root, which can have overwritten the slots of this one.
-  // It matters only while `is_empty`. Format 1 does not record it.
+  // False if damage to the journal may have lost a later root, which can have overwritten the slots of this
+  // one. It matters only while `is_empty`. Format 1 does not record it.
   bool is_root_current = false;
   TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current)
 };
@@ -67,7 +68,7 @@ struct ReplayedFrame {
 struct ReplayedVolume {
   std::optional<VolumeRecord> record;  // Absent if the volume was deleted, or its record was damaged.
   uint64_t record_batch_number = 0;
-  uint64_t earlier_copy_batch_number = 0;  // Of the same record, or zero.
+  uint64_t earlier_copy_batch_number = 0;      // Of the same record, or zero.
   absl::btree_map<Lsn, ReplayedFrame> frames;  // By start LSN. After damage there may be gaps.
 };
 

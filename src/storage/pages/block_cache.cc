@@ -61,7 +61,8 @@ void BlockCache::Shard::MoveToFront(Entries::iterator entry, Segment segment) {
 // Protected blocks take at most three quarters of a full cache.
 void BlockCache::Shard::EnforceCapacity(size_t capacity) {
   if (positions.size() <= capacity) return;
-  if (segments[kProtected].size() > capacity * 3 / 4) MoveToFront(std::prev(segments[kProtected].end()), kProbationary);
+  if (segments[kProtected].size() > capacity * 3 / 4)
+    MoveToFront(std::prev(segments[kProtected].end()), kProbationary);
   Erase(segments[kProbationary].back().key);
 }
 

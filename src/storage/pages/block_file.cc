@@ -61,7 +61,8 @@ std::vector<BlockPointer> BlockFile::ReadBlocks(std::span<const uint32_t> slots)
 BlockPointer BlockFile::ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location) {
   if (!location.HasSlot()) return nullptr;
   BlockPointer block = ReadBlocks({&location.slot, 1})[0];
-  const bool is_intact = block != nullptr && ComputeBlockChecksum(kind, index, block->GetView()) == location.checksum;
+  const bool is_intact =
+      block != nullptr && ComputeBlockChecksum(kind, index, block->GetView()) == location.checksum;
   return is_intact ? block : nullptr;
 }
 
@@ -147,7 +148,8 @@ absl::Status BlockFile::WriteSlots(std::span<const uint32_t> slots, std::span<co
     for (size_t index = 0; index < count; ++index)
       std::memcpy(buffer.data() + index * kPageBytes, blocks[first_index + index]->bytes, kPageBytes);
     ++resources_.write_count;
-    const absl::Status result = file_->Write(uint64_t{slots[first_index]} * kPageBytes, {buffer.data(), buffer.size()});
+    const absl::Status result =
+        file_->Write(uint64_t{slots[first_index]} * kPageBytes, {buffer.data(), buffer.size()});
     // A full disk must not hide an error that stops the node.
     if (!result.ok() && (status.ok() || absl::IsResourceExhausted(status))) status = result;
   });
@@ -189,7 +191,8 @@ std::pair<std::vector<uint32_t>, std::vector<BlockPointer>> BlockFile::RelocateB
   for (const uint32_t index : moved_indexes) {
     slots.push_back(bitmap_blocks_[index].slot);
     blocks.push_back(allocator_->EncodeBitmapBlock(index));
-    bitmap_blocks_[index].checksum = ComputeBlockChecksum(BlockKind::kBitmap, index, blocks.back()->GetView());
+    bitmap_blocks_[index].checksum =
+        ComputeBlockChecksum(BlockKind::kBitmap, index, blocks.back()->GetView());
   }
   return {std::move(slots), std::move(blocks)};
 }
@@ -212,7 +215,8 @@ std::optional<uint64_t> BlockFile::PunchNextHole(uint64_t first_slot) {
   std::unique_lock lock(mutex_);
   SlotAllocator::Run run = allocator_->FindFreeRunFrom(first_slot, kMinHoleSlots, kMaxHoleSlots);
   // After the bitmap is loaded, free slots at the file's end lie beyond the allocator's limit.
-  if (run.slot_count == 0) run = {static_cast<uint32_t>(std::max(first_slot, allocator_->GetSlotLimit())), kMaxHoleSlots};
+  if (run.slot_count == 0)
+    run = {static_cast<uint32_t>(std::max(first_slot, allocator_->GetSlotLimit())), kMaxHoleSlots};
   lock.unlock();
   const uint64_t offset = uint64_t{run.first_slot} * kPageBytes;
   // A file system without holes keeps the space, which the volume reuses.

@@ -44,14 +44,15 @@ enum class BlockKind : uint8_t {
 // Thread-safe. The methods that do I/O park.
 class BlockFile {
  public:
-  BlockFile(StoreResources& resources, std::unique_ptr<io::File> file, uint64_t lineage_id, const StoreRoot& root);
+  BlockFile(StoreResources& resources, std::unique_ptr<io::File> file, uint64_t lineage_id,
+            const StoreRoot& root);
 
   StoreResources& GetResources() const { return resources_; }
   uint64_t GetLineageId() const { return lineage_id_; }
   uint32_t ComputeBlockChecksum(BlockKind kind, uint32_t index, std::string_view bytes) const;
 
-  // One block for each slot, unverified, or null if it is unreadable. Consecutive slots take one read, and share
-  // their memory.
+  // One block for each slot, unverified, or null if it is unreadable. Consecutive slots take one read, and
+  // share their memory.
   std::vector<BlockPointer> ReadBlocks(std::span<const uint32_t> slots);
   // Returns null if the block is unreadable or does not match `location`.
   BlockPointer ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location);

@@ -55,13 +55,15 @@ void DamagedPages::EraseReplacement(page::PageId page_id, Lsn max_lsn) {
 DamagedPages::PageState DamagedPages::GetState(page::PageId page_id) const {
   const std::lock_guard lock(mutex_);
   const auto replacement = replacements_.find(page_id);
-  return {required_lsns_.contains(page_id), replacement != replacements_.end() ? replacement->second : nullptr};
+  return {required_lsns_.contains(page_id),
+          replacement != replacements_.end() ? replacement->second : nullptr};
 }
 
 std::optional<DamagedPages::Range> DamagedPages::FindNextRange(uint64_t first_page_id) const {
   const std::lock_guard lock(mutex_);
   if (required_lsns_.empty()) return std::nullopt;
-  auto damaged = required_lsns_.lower_bound(first_page_id <= required_lsns_.rbegin()->first ? first_page_id : 0);
+  auto damaged =
+      required_lsns_.lower_bound(first_page_id <= required_lsns_.rbegin()->first ? first_page_id : 0);
   Range range{damaged->first, damaged->first};
   for (; damaged != required_lsns_.end() && damaged->first == range.end_page_id; ++damaged) {
     range.min_lsn = std::max(range.min_lsn, damaged->second);
@@ -70,11 +72,13 @@ std::optional<DamagedPages::Range> DamagedPages::FindNextRange(uint64_t first_pa
   return range;
 }
 
-std::vector<page::PageId> DamagedPages::ListReplacedPages(Lsn min_lsn, uint64_t first_page_id, size_t max_count) const {
+std::vector<page::PageId> DamagedPages::ListReplacedPages(Lsn min_lsn, uint64_t first_page_id,
+                                                          size_t max_count) const {
   std::vector<page::PageId> page_ids;
   if (first_page_id >= kPageIdLimit) return page_ids;
   const std::lock_guard lock(mutex_);
-  for (auto entry = replacements_.lower_bound(first_page_id); entry != replacements_.end() && page_ids.size() < max_count; ++entry) {
+  for (auto entry = replacements_.lower_bound(first_page_id);
+       entry != replacements_.end() && page_ids.size() < max_count; ++entry) {
     if (page::GetPageLsn(entry->second->bytes) >= min_lsn) page_ids.push_back(entry->first);
   }
   return page_ids;

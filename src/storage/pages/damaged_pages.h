@@ -26,14 +26,17 @@ class DamagedPages {
     BlockPointer replacement;
   };
 
-  DamagedPages(Lsn stored_lsn, std::atomic<int64_t>& total_bytes) : charge_(total_bytes), stored_lsn_(stored_lsn) {}
+  DamagedPages(Lsn stored_lsn, std::atomic<int64_t>& total_bytes)
+      : charge_(total_bytes), stored_lsn_(stored_lsn) {}
 
   // Call it before the store takes redo or images through `lsn`. The index then drops those records, so the
   // replacement of a page that is found damaged later must include them.
   void RaiseStoredLsn(Lsn lsn);
-  // Returns false if the page was known to be damaged. Its replacement will include the redo through `min_lsn`.
+  // Returns false if the page was known to be damaged. Its replacement will include the redo through
+  // `min_lsn`.
   bool Add(page::PageId page_id, Lsn min_lsn);
-  // `image` includes all redo through `included_lsn`. Returns false unless the page is damaged and that is enough.
+  // `image` includes all redo through `included_lsn`. Returns false unless the page is damaged and that is
+  // enough.
   bool Replace(page::PageId page_id, BlockPointer image, Lsn included_lsn);
   // Follows the write of a whole new image, whose LSN is `page_lsn`.
   void MarkStored(page::PageId page_id, Lsn page_lsn);
@@ -41,8 +44,10 @@ class DamagedPages {
   PageState GetState(page::PageId page_id) const;
   // The first consecutive damaged pages from `first_page_id` on, or else from the start.
   std::optional<Range> FindNextRange(uint64_t first_page_id) const;
-  // Up to `max_count` ids from `first_page_id` on, ascending, of pages with a replacement at `min_lsn` or later.
-  std::vector<page::PageId> ListReplacedPages(Lsn min_lsn = 0, uint64_t first_page_id = 0, size_t max_count = SIZE_MAX) const;
+  // Up to `max_count` ids from `first_page_id` on, ascending, of pages with a replacement at `min_lsn` or
+  // later.
+  std::vector<page::PageId> ListReplacedPages(Lsn min_lsn = 0, uint64_t first_page_id = 0,
+                                              size_t max_count = SIZE_MAX) const;
 
   // These take no lock.
   size_t GetDamagedCount() const { return damaged_count_; }

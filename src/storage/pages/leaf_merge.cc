@@ -86,7 +86,8 @@ class LeafMerge {
 
   size_t CountBlocks(Run run) const {
     absl::btree_set<uint32_t> slots{Location::kNoSlot, Location::kLostSlot};
-    for (PageId index = 0; index < kMapFanout; ++index) slots.insert(old_leaves_.GetEntry(index).deltas.slots[run]);
+    for (PageId index = 0; index < kMapFanout; ++index)
+      slots.insert(old_leaves_.GetEntry(index).deltas.slots[run]);
     return slots.size() - 2;
   }
 
@@ -104,13 +105,14 @@ class LeafMerge {
       for (MergedPage& page : pages_) page.is_folded = true;
       return;
     }
-    // A newer run that grows by n blocks a merge has cost size^2 / 2n in rewrites. The runs are merged when that
-    // equals the cost of rewriting the older one. The jitter keeps the leaves from all doing so in one checkpoint.
+    // A newer run that grows by n blocks a merge has cost size^2 / 2n in rewrites. The runs are merged when
+    // that equals the cost of rewriting the older one. The jitter keeps the leaves from all doing so in one
+    // checkpoint.
     const double new_count = std::max(1.0, static_cast<double>(new_bytes) / kPageBytes);
     const double size = static_cast<double>(newer_count) + new_count;
     const double jitter = 0.5 + static_cast<double>(HashInteger(pages_.back().GetEndLsn()) % 1024) / 1024;
-    const bool merges_runs =
-        newer_count > 1 && size * size / (2 * new_count) >= jitter * static_cast<double>(CountBlocks(Run::kOlderRun));
+    const bool merges_runs = newer_count > 1 && size * size / (2 * new_count) >=
+                                                    jitter * static_cast<double>(CountBlocks(Run::kOlderRun));
     output_run_ = merges_runs ? Run::kOlderRun : Run::kNewerRun;
     CountRarePath(merges_runs ? "delta_runs_merged" : "delta_run_written");
     AddUnchangedPages();
@@ -152,7 +154,8 @@ class LeafMerge {
       if (new_leaves_[layer] != nullptr) leaves.blocks[layer] = new_leaves_[layer];
     }
     std::vector<uint32_t> superseded_slots;
-    std::ranges::set_difference(old_leaves_.ListSlots(), leaves.ListSlots(), std::back_inserter(superseded_slots));
+    std::ranges::set_difference(old_leaves_.ListSlots(), leaves.ListSlots(),
+                                std::back_inserter(superseded_slots));
     target_.file.SupersedeSlots(superseded_slots);
     return absl::OkStatus();
   }
@@ -205,13 +208,15 @@ class LeafMerge {
     for (const PendingDeltaBlock& pending : delta_blocks_) {
       Block& block = *pending.builder.GetBlock();
       const std::string_view content = block.GetView().substr(kDeltaChecksumBytes);
-      Store<uint32_t>(block.bytes, target_.file.ComputeBlockChecksum(BlockKind::kDeltas, leaf_index_, content));
+      Store<uint32_t>(block.bytes,
+                      target_.file.ComputeBlockChecksum(BlockKind::kDeltas, leaf_index_, content));
       blocks.push_back(pending.builder.GetBlock());
     }
     TUSKER_ASSIGN_OR_RETURN(const std::vector<uint32_t> slots, WriteBlocks(blocks));
     for (size_t index = 0; index < slots.size(); ++index) {
       for (const MergedPage* page : delta_blocks_[index].pages) {
-        DeltaLocation location{page->GetEndLsn(), {page->entry.deltas.slots[Run::kOlderRun], Location::kNoSlot}};
+        DeltaLocation location{page->GetEndLsn(),
+                               {page->entry.deltas.slots[Run::kOlderRun], Location::kNoSlot}};
         location.slots[output_run_] = slots[index];
         SetEntry(kDeltaLayer, page->page_id, location);
       }
@@ -230,8 +235,9 @@ class LeafMerge {
     for (MergedPage& page : pages) {
       if (!page.is_folded || page.is_damaged) continue;
       const BlockPointer cached_image = std::move(page.cached_image);
-      const std::shared_ptr<Block> image =
-          page.base != nullptr ? CopyBlock(page.base->bytes) : blocks.BuildPage(page.page_id, page.entry, cached_image);
+      const std::shared_ptr<Block> image = page.base != nullptr
+                                               ? CopyBlock(page.base->bytes)
+                                               : blocks.BuildPage(page.page_id, page.entry, cached_image);
       page.is_damaged = image == nullptr || !ApplyRecords(image->bytes, page.records);
       if (page.is_damaged) continue;
       if (page.entry.deltas.lsn != 0) SetEntry(kDeltaLayer, page.page_id, DeltaLocation{});
@@ -256,8 +262,9 @@ class LeafMerge {
     TUSKER_ASSIGN_OR_RETURN(const std::vector<uint32_t> slots, WriteBlocks(images_));
     for (size_t index = 0; index < slots.size(); ++index) {
       const char* const image = images_[index]->bytes;
-      SetEntry(kImageLayer, image_page_ids_[index],
-               Location{page::GetPageLsn(image), slots[index], Load<uint32_t>(image + page::kChecksumOffset)});
+      SetEntry(
+          kImageLayer, image_page_ids_[index],
+          Location{page::GetPageLsn(image), slots[index], Load<uint32_t>(image + page::kChecksumOffset)});
     }
     images_.clear();
     image_page_ids_.clear();
@@ -287,7 +294,8 @@ class LeafMerge {
   Run output_run_ = Run::kNewerRun;
   std::vector<uint32_t> written_slots_;
 
-  // Images and deltas are written apart, because a run's blocks are freed together and then leave no small gaps.
+  // Images and deltas are written apart, because a run's blocks are freed together and then leave no small
+  // gaps.
   std::vector<PendingDeltaBlock> delta_blocks_;
   std::vector<BlockPointer> images_;
   std::vector<PageId> image_page_ids_;
@@ -295,7 +303,8 @@ class LeafMerge {
 
 }  // namespace
 
-absl::StatusOr<std::vector<PageId>> MergeLeaf(const MergeTarget& target, std::span<const PageUpdate> updates) {
+absl::StatusOr<std::vector<PageId>> MergeLeaf(const MergeTarget& target,
+                                              std::span<const PageUpdate> updates) {
   target.map.RaisePageIdLimit(uint64_t{updates.back().page_id} + 1);
   return LeafMerge(target, updates.front().page_id / kMapFanout).Execute(updates);
 }

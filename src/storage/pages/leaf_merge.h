@@ -1,8 +1,8 @@
 // Stores new redo and images for the 512 pages of one leaf of the map.
 //
-// A leaf has up to two runs of delta blocks, sorted by page. Each merge rewrites the newer run with the new redo.
-// Once that has grown, both are merged into the older run instead. A page whose delta reaches max_delta_bytes is
-// folded: it gets a new image, and leaves the runs. See journal/storage-deltas.md.
+// A leaf has up to two runs of delta blocks, sorted by page. Each merge rewrites the newer run with the new
+// redo. Once that has grown, both are merged into the older run instead. A page whose delta reaches
+// max_delta_bytes is folded: it gets a new image, and leaves the runs. See journal/storage-deltas.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -30,6 +30,7 @@ struct MergeTarget {
 
 // `updates` are in one leaf, and ascend by page id. Returns the pages that it found damaged and left as they
 // were, ascending. After an error nothing has changed. Parks.
-absl::StatusOr<std::vector<page::PageId>> MergeLeaf(const MergeTarget& target, std::span<const PageUpdate> updates);
+absl::StatusOr<std::vector<page::PageId>> MergeLeaf(const MergeTarget& target,
+                                                    std::span<const PageUpdate> updates);
 
 }  // namespace tusker::storage

@@ -5,7 +5,9 @@
 namespace tusker::storage {
 namespace {
 
-bool Includes(const BlockPointer& image, Lsn lsn) { return image != nullptr && page::GetPageLsn(image->bytes) >= lsn; }
+bool Includes(const BlockPointer& image, Lsn lsn) {
+  return image != nullptr && page::GetPageLsn(image->bytes) >= lsn;
+}
 
 }  // namespace
 
@@ -23,7 +25,8 @@ void PageBlocks::Read() {
   std::vector<uint32_t> slots = std::exchange(requested_slots_, {});
   std::ranges::sort(slots);
   std::vector<BlockPointer> blocks = file_.ReadBlocks(slots);
-  for (size_t index = 0; index < slots.size(); ++index) blocks_[slots[index]].block = std::move(blocks[index]);
+  for (size_t index = 0; index < slots.size(); ++index)
+    blocks_[slots[index]].block = std::move(blocks[index]);
 }
 
 std::optional<PageDelta> PageBlocks::FindDelta(page::PageId page_id, uint32_t slot) {
@@ -45,7 +48,8 @@ std::shared_ptr<Block> PageBlocks::CopyImage(page::PageId page_id, Location loca
     return image;
   }
   const BlockPointer& block = blocks_.at(location.slot).block;
-  const bool is_intact = block != nullptr && Load<uint32_t>(block->bytes + page::kChecksumOffset) == location.checksum &&
+  const bool is_intact = block != nullptr &&
+                         Load<uint32_t>(block->bytes + page::kChecksumOffset) == location.checksum &&
                          page::VerifyPageChecksum(block->bytes, file_.GetLineageId(), page_id);
   return is_intact ? CopyBlock(block->bytes) : nullptr;
 }
@@ -53,8 +57,8 @@ std::shared_ptr<Block> PageBlocks::CopyImage(page::PageId page_id, Location loca
 std::shared_ptr<Block> PageBlocks::BuildPage(page::PageId page_id, const PageEntry& entry,
                                              const BlockPointer& cached_image) {
   if (entry.GetLsn() == kLostLsn) return nullptr;
-  std::shared_ptr<Block> image =
-      Includes(cached_image, entry.image.lsn) ? CopyBlock(cached_image->bytes) : CopyImage(page_id, entry.image);
+  std::shared_ptr<Block> image = Includes(cached_image, entry.image.lsn) ? CopyBlock(cached_image->bytes)
+                                                                         : CopyImage(page_id, entry.image);
   if (image == nullptr || page::GetPageLsn(image->bytes) >= entry.deltas.lsn) return image;
   for (const uint32_t slot : entry.deltas.slots) {
     if (slot == Location::kNoSlot) continue;

@@ -20,9 +20,10 @@ class PageBlocks {
 
   // Returns nothing if the block is damaged, or has no delta of the page.
   std::optional<PageDelta> FindDelta(page::PageId page_id, uint32_t slot);
-  // The page at the entry's LSN or later, without a valid checksum, or null if it is damaged. `cached_image` is
-  // any committed version of the page, or null.
-  std::shared_ptr<Block> BuildPage(page::PageId page_id, const PageEntry& entry, const BlockPointer& cached_image);
+  // The page at the entry's LSN or later, without a valid checksum, or null if it is damaged. `cached_image`
+  // is any committed version of the page, or null.
+  std::shared_ptr<Block> BuildPage(page::PageId page_id, const PageEntry& entry,
+                                   const BlockPointer& cached_image);
 
  private:
   struct ReadBlock {

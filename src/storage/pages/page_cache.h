@@ -11,8 +11,8 @@ enum class CachePolicy : uint8_t {
   kBypass,  // Read the disk, for scrubbing.
 };
 
-// An entry is some committed version of its page, with its checksum set. It is never invalidated: whoever uses it
-// compares its LSN with the map's. Thread-safe.
+// An entry is some committed version of its page, with its checksum set. It is never invalidated: whoever
+// uses it compares its LSN with the map's. Thread-safe.
 class PageCache {
  public:
   explicit PageCache(BlockCache& cache) : cache_(cache), namespace_id_(cache.AllocateNamespaceId()) {}
@@ -20,7 +20,8 @@ class PageCache {
   BlockPointer Find(page::PageId page_id) const { return cache_.Find({namespace_id_, page_id}); }
   // `is_reused` says that an earlier version was a hit.
   void Insert(page::PageId page_id, BlockPointer image, bool is_reused) const {
-    cache_.Insert({namespace_id_, page_id}, std::move(image), is_reused ? BlockCache::kProtected : BlockCache::kProbationary);
+    cache_.Insert({namespace_id_, page_id}, std::move(image),
+                  is_reused ? BlockCache::kProtected : BlockCache::kProbationary);
   }
 
  private:

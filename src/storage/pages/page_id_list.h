@@ -11,7 +11,8 @@
 namespace tusker::storage {
 
 // The first `max_count` ids of the union.
-inline std::vector<page::PageId> MergePageIds(const std::vector<page::PageId>& left, const std::vector<page::PageId>& right,
+inline std::vector<page::PageId> MergePageIds(const std::vector<page::PageId>& left,
+                                              const std::vector<page::PageId>& right,
                                               size_t max_count = SIZE_MAX) {
   std::vector<page::PageId> page_ids;
   std::ranges::set_union(left, right, std::back_inserter(page_ids));

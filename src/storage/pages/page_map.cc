@@ -48,7 +48,10 @@ std::vector<uint32_t> MapLeaves::ListSlots() const {
 }
 
 PageMap::PageMap(BlockFile& file, VolumeId volume_id, uint64_t cache_namespace_id, const StoreRoot& root)
-    : file_(file), volume_id_(volume_id), cache_namespace_id_(cache_namespace_id), page_id_limit_(root.page_id_limit) {
+    : file_(file),
+      volume_id_(volume_id),
+      cache_namespace_id_(cache_namespace_id),
+      page_id_limit_(root.page_id_limit) {
   for (const Location& location : root.image_directories) directories_[kImageLayer].push_back({location});
   for (const Location& location : root.delta_directories) directories_[kDeltaLayer].push_back({location});
   RaisePageIdLimit(root.page_id_limit);
@@ -57,7 +60,8 @@ PageMap::PageMap(BlockFile& file, VolumeId volume_id, uint64_t cache_namespace_i
 void PageMap::RaisePageIdLimit(uint64_t page_id_limit) {
   const std::lock_guard lock(mutex_);
   page_id_limit_ = std::max<uint64_t>(page_id_limit_, page_id_limit);
-  for (std::vector<Directory>& directories : directories_) directories.resize((GetLeafLimit() + kMapFanout - 1) / kMapFanout);
+  for (std::vector<Directory>& directories : directories_)
+    directories.resize((GetLeafLimit() + kMapFanout - 1) / kMapFanout);
 }
 
 std::unique_lock<std::mutex> PageMap::LoadDirectories(uint32_t leaf_index) {
@@ -67,8 +71,9 @@ std::unique_lock<std::mutex> PageMap::LoadDirectories(uint32_t leaf_index) {
     if (directories_[layer][index].block != nullptr) continue;
     const Location location = directories_[layer][index].location;
     lock.unlock();
-    BlockPointer block = location.slot == Location::kNoSlot ? GetZeroBlock()
-                                                            : file_.ReadVerifiedBlock(kDirectoryKinds[layer], index, location);
+    BlockPointer block = location.slot == Location::kNoSlot
+                             ? GetZeroBlock()
+                             : file_.ReadVerifiedBlock(kDirectoryKinds[layer], index, location);
     lock.lock();
     // A directory moves only once it is in memory. So unless it is now, the read was of its current slot.
     Directory& directory = directories_[layer][index];
@@ -104,7 +109,8 @@ Location PageMap::SetLeafLocation(MapLayer layer, uint32_t leaf_index, Location 
   return previous_location;
 }
 
-// The key names the content, so a reader that races with a write cannot cache a stale leaf as the current one.
+// The key names the content, so a reader that races with a write cannot cache a stale leaf as the current
+// one.
 BlockCache::Key PageMap::GetCacheKey(Location location) const {
   return {cache_namespace_id_, uint64_t{location.slot} << 32 | location.checksum};
 }
@@ -113,7 +119,8 @@ MapLeaves PageMap::ReadLeaves(uint32_t leaf_index) {
   MapLeaves leaves;
   while (leaves.blocks[kImageLayer] == nullptr || leaves.blocks[kDeltaLayer] == nullptr) {
     leaves.locations = GetLeafLocations(leaf_index);
-    for (const MapLayer layer : kLayers) leaves.blocks[layer] = ReadLeaf(layer, leaf_index, leaves.locations[layer]);
+    for (const MapLayer layer : kLayers)
+      leaves.blocks[layer] = ReadLeaf(layer, leaf_index, leaves.locations[layer]);
   }
   return leaves;
 }
@@ -149,14 +156,16 @@ absl::Status PageMap::WriteLeaves(uint32_t leaf_index, const std::array<BlockPoi
   for (const MapLayer layer : kLayers) {
     if (locations[layer].lsn == 0) continue;
     locations[layer].slot = *slot++;
-    locations[layer].checksum = file_.ComputeBlockChecksum(kLeafKinds[layer], leaf_index, blocks[layer]->GetView());
+    locations[layer].checksum =
+        file_.ComputeBlockChecksum(kLeafKinds[layer], leaf_index, blocks[layer]->GetView());
     cache.Insert(GetCacheKey(locations[layer]), blocks[layer], BlockCache::kProtected);
   }
 
   std::array<Location, 2> previous_locations;
   std::unique_lock lock = LoadDirectories(leaf_index);
   for (const MapLayer layer : kLayers) {
-    if (blocks[layer] != nullptr) previous_locations[layer] = SetLeafLocation(layer, leaf_index, locations[layer]);
+    if (blocks[layer] != nullptr)
+      previous_locations[layer] = SetLeafLocation(layer, leaf_index, locations[layer]);
   }
   lock.unlock();
   for (const Location& location : previous_locations) {
@@ -193,8 +202,9 @@ absl::Status PageMap::Flush(StoreRoot& root) {
     const auto [layer, index] = positions[position];
     Directory& directory = directories_[layer][index];
     if (directory.location.HasSlot()) file_.SupersedeSlots({&directory.location.slot, 1});
-    directory.location = {.slot = slots[position],
-                          .checksum = file_.ComputeBlockChecksum(kDirectoryKinds[layer], index, blocks[position]->GetView())};
+    directory.location = {
+        .slot = slots[position],
+        .checksum = file_.ComputeBlockChecksum(kDirectoryKinds[layer], index, blocks[position]->GetView())};
     // A reader that found a damaged leaf may have changed the directory during the write.
     directory.is_dirty = directory.block != blocks[position];
   }

@@ -1,6 +1,6 @@
 // Where each page's image and deltas are in the page file. The map has two layers of the same shape, one for
-// images and one for deltas: leaves of 512 entries, under directories of 512 leaf locations, under the root. A
-// location includes its block's checksum, which exposes lost and misdirected writes.
+// images and one for deltas: leaves of 512 entries, under directories of 512 leaf locations, under the root.
+// A location includes its block's checksum, which exposes lost and misdirected writes.
 #pragma once
 
 #include <array>
@@ -39,7 +39,8 @@ struct MapLeaves {
 
   PageEntry GetEntry(page::PageId page_id) const {
     const size_t offset = page_id % kMapFanout * sizeof(Location);
-    return {Load<Location>(blocks[kImageLayer]->bytes + offset), Load<DeltaLocation>(blocks[kDeltaLayer]->bytes + offset)};
+    return {Load<Location>(blocks[kImageLayer]->bytes + offset),
+            Load<DeltaLocation>(blocks[kDeltaLayer]->bytes + offset)};
   }
   // The slots that the entries refer to: ascending, each once.
   std::vector<uint32_t> ListSlots() const;

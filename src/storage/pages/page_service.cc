@@ -18,7 +18,8 @@ constexpr size_t kReadConcurrency = 8;
 constexpr int64_t kMaxUnindexedBytes = 64 * kKiB;
 
 // Returns null if a record does not apply.
-BlockPointer ApplyToCopy(const BlockPointer& base, std::span<const LoggedRecord> records, uint64_t lineage_id) {
+BlockPointer ApplyToCopy(const BlockPointer& base, std::span<const LoggedRecord> records,
+                         uint64_t lineage_id) {
   if (records.empty() || records.back().lsn <= page::GetPageLsn(base->bytes)) return base;
   std::shared_ptr<Block> image = CopyBlock(base->bytes);
   if (!ApplyRecords(image->bytes, records)) {
@@ -29,7 +30,8 @@ BlockPointer ApplyToCopy(const BlockPointer& base, std::span<const LoggedRecord>
   return image;
 }
 
-std::vector<LoggedRecord> FindRecords(page::PageId page_id, Lsn start_lsn, std::span<const SharedBytes> frames) {
+std::vector<LoggedRecord> FindRecords(page::PageId page_id, Lsn start_lsn,
+                                      std::span<const SharedBytes> frames) {
   std::vector<LoggedRecord> records;
   for (const SharedBytes& frame : frames) {
     FrameReader frame_reader(std::exchange(start_lsn, start_lsn + frame.view.size()), frame.view);
@@ -94,11 +96,12 @@ bool PageService::IsReader(const Epoch& epoch) {
 
 absl::StatusOr<BlockPointer> PageService::BuildPage(page::PageId page_id, Lsn lsn, CachePolicy policy) {
   TUSKER_RETURN_IF_ERROR(CheckRunning());
-  // Records and replacements are dropped only after the store has them. So whatever the snapshot lacks is in a
-  // base that is looked up after it.
+  // Records and replacements are dropped only after the store has them. So whatever the snapshot lacks is in
+  // a base that is looked up after it.
   index_.IndexThrough(lsn);
   const RedoIndex::Snapshot snapshot = index_.TakeSnapshot(page_id);
-  BlockPointer base = damaged_pages_.GetMemoryBytes() > 0 ? damaged_pages_.GetState(page_id).replacement : nullptr;
+  BlockPointer base =
+      damaged_pages_.GetMemoryBytes() > 0 ? damaged_pages_.GetState(page_id).replacement : nullptr;
   const BlockPointer cached_image =
       base == nullptr && policy != CachePolicy::kBypass ? store_.GetCache().Find(page_id) : nullptr;
   const std::vector<LoggedRecord> records =
@@ -119,8 +122,8 @@ absl::StatusOr<BlockPointer> PageService::BuildPage(page::PageId page_id, Lsn ls
   return image;
 }
 
-std::vector<absl::StatusOr<BlockPointer>> PageService::BuildPages(const std::vector<page::PageId>& page_ids, Lsn lsn,
-                                                                  CachePolicy policy) {
+std::vector<absl::StatusOr<BlockPointer>> PageService::BuildPages(const std::vector<page::PageId>& page_ids,
+                                                                  Lsn lsn, CachePolicy policy) {
   std::vector<absl::StatusOr<BlockPointer>> images(page_ids.size());
   io::ForEachConcurrently(page_ids.size(), kReadConcurrency,
                           [&](size_t index) { images[index] = BuildPage(page_ids[index], lsn, policy); });
@@ -131,7 +134,8 @@ absl::StatusOr<BlockPointer> PageService::ServePage(const GetPageRequest& reques
                                                     std::span<const SharedBytes> tail) {
   if (!IsReader(request.epoch)) return MakeCannotServeError();
   ++context_.counters.served_page_count;
-  if (!was_read_ && !was_read_.exchange(true)) context_.fibers.StartOn(context_.environment.loop, context_.note_activity);
+  if (!was_read_ && !was_read_.exchange(true))
+    context_.fibers.StartOn(context_.environment.loop, context_.note_activity);
   TUSKER_ASSIGN_OR_RETURN(const BlockPointer base, BuildPage(request.page_id, tail_lsn, CachePolicy::kFill));
   // After a change of epoch, the page may include commits that the reader must not see.
   if (!IsReader(request.epoch)) return MakeCannotServeError();
@@ -140,7 +144,8 @@ absl::StatusOr<BlockPointer> PageService::ServePage(const GetPageRequest& reques
   return image;
 }
 
-absl::StatusOr<std::vector<page::PageId>> PageService::ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) {
+absl::StatusOr<std::vector<page::PageId>> PageService::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
+                                                                      size_t max_count) {
   // Pages move from the index and the replacements to the store, so this order misses none.
   index_.IndexThrough(end_lsn_);
   std::vector<page::PageId> page_ids = index_.ListPagesAfter(lsn, first_page_id, max_count);
@@ -158,19 +163,21 @@ Lsn PageService::FreezeRedo() {
 }
 
 absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
-  const std::vector<page::PageId> page_ids = MergePageIds(index_.ListFrozenPages(), damaged_pages_.ListReplacedPages());
+  const std::vector<page::PageId> page_ids =
+      MergePageIds(index_.ListFrozenPages(), damaged_pages_.ListReplacedPages());
   std::vector<std::span<const page::PageId>> leaves;
   for (auto first = page_ids.begin(); first != page_ids.end(); first += std::ssize(leaves.back()))
     leaves.emplace_back(first, std::upper_bound(first, page_ids.end(), *first | (kMapFanout - 1)));
 
   std::vector<absl::Status> statuses(leaves.size());
   std::atomic<size_t> finished_count{0};
-  context_.background_workers.ForEach(leaves.size(), context_.options.max_concurrent_leaf_merges, [&](size_t index) {
-    statuses[index] = StoreLeafRedo(leaves[index], [&](int64_t written_bytes) {
-      pacer.Pace(written_bytes, static_cast<double>(finished_count) / static_cast<double>(leaves.size()));
-    });
-    ++finished_count;
-  });
+  context_.background_workers.ForEach(
+      leaves.size(), context_.options.max_concurrent_leaf_merges, [&](size_t index) {
+        statuses[index] = StoreLeafRedo(leaves[index], [&](int64_t written_bytes) {
+          pacer.Pace(written_bytes, static_cast<double>(finished_count) / static_cast<double>(leaves.size()));
+        });
+        ++finished_count;
+      });
   absl::Status first_error;
   for (const absl::Status& status : statuses) {
     if (!status.ok() && !IsRecoverableStoreError(status)) return status;
@@ -180,7 +187,8 @@ absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
   return first_error;
 }
 
-absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids, absl::FunctionRef<void(int64_t)> on_written) {
+absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids,
+                                        absl::FunctionRef<void(int64_t)> on_written) {
   TUSKER_RETURN_IF_ERROR(CheckRunning());
   absl::Status damage;
   std::vector<PageUpdate> updates;
@@ -211,7 +219,8 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
 absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                                        absl::FunctionRef<void(int64_t)> on_written) {
   if (updates.empty()) return absl::OkStatus();
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> damaged_ids, store_.Update(updates, policy, on_written));
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> damaged_ids,
+                          store_.Update(updates, policy, on_written));
   absl::Status status;
   for (const PageUpdate& update : updates) {
     if (std::ranges::binary_search(damaged_ids, update.page_id)) {
@@ -226,7 +235,8 @@ absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, Cach
 }
 
 absl::Status PageService::MakeDamageError(page::PageId page_id) const {
-  return absl::DataLossError(fmt::format("page {} of volume {} is damaged on this node", page_id, volume_id_));
+  return absl::DataLossError(
+      fmt::format("page {} of volume {} is damaged on this node", page_id, volume_id_));
 }
 
 absl::Status PageService::ReportDamage(page::PageId page_id) {

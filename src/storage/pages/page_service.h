@@ -1,5 +1,5 @@
-// The pages of one volume: builds them from the page store and the redo index, and moves redo from the index to
-// the store. It sees only log that is committed and flushed, so nothing in it is ever undone. Thread-safe.
+// The pages of one volume: builds them from the page store and the redo index, and moves redo from the index
+// to the store. It sees only log that is committed and flushed, so nothing in it is ever undone. Thread-safe.
 #pragma once
 
 #include "storage/pages/checkpoint_pacer.h"
@@ -43,9 +43,10 @@ class PageService : public std::enable_shared_from_this<PageService> {
   // The same for several pages, with concurrent reads.
   std::vector<absl::StatusOr<BlockPointer>> BuildPages(const std::vector<page::PageId>& page_ids, Lsn lsn,
                                                        CachePolicy policy);
-  // Answers the writer. `tail` is the log from `tail_lsn`, at most GetEndLsn, to the requested LSN: the part that
-  // only the writer knows to be committed.
-  absl::StatusOr<BlockPointer> ServePage(const GetPageRequest& request, Lsn tail_lsn, std::span<const SharedBytes> tail);
+  // Answers the writer. `tail` is the log from `tail_lsn`, at most GetEndLsn, to the requested LSN: the part
+  // that only the writer knows to be committed.
+  absl::StatusOr<BlockPointer> ServePage(const GetPageRequest& request, Lsn tail_lsn,
+                                         std::span<const SharedBytes> tail);
   // Ascending ids, from `first_page_id` on, of up to `max_count` pages that may have changed after `lsn`.
   absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count);
 
@@ -68,7 +69,8 @@ class PageService : public std::enable_shared_from_this<PageService> {
  private:
   absl::Status MakeDamageError(page::PageId page_id) const;
   bool IsReader(const Epoch& epoch);
-  absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids, absl::FunctionRef<void(int64_t)> on_written);
+  absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids,
+                             absl::FunctionRef<void(int64_t)> on_written);
   absl::Status StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                             absl::FunctionRef<void(int64_t)> on_written);
 

@@ -35,13 +35,15 @@ absl::StatusOr<BlockPointer> PageStore::Read(page::PageId page_id, const BlockPo
   while (true) {
     const MapLeaves leaves = open->map.ReadLeaves(leaf_index);
     const PageEntry entry = leaves.GetEntry(page_id);
-    if (cached_image != nullptr && page::GetPageLsn(cached_image->bytes) >= entry.GetLsn()) return cached_image;
+    if (cached_image != nullptr && page::GetPageLsn(cached_image->bytes) >= entry.GetLsn())
+      return cached_image;
     if (entry.GetLsn() == 0) return GetZeroBlock();
     PageBlocks blocks(open->file, leaf_index);
     blocks.RequestPage(entry, cached_image);
     blocks.Read();
     if (std::shared_ptr<Block> image = blocks.BuildPage(page_id, entry, cached_image)) {
-      if (entry.deltas.lsn != 0 || !entry.image.HasSlot()) page::SetPageChecksum(image->bytes, lineage_id_, page_id);
+      if (entry.deltas.lsn != 0 || !entry.image.HasSlot())
+        page::SetPageChecksum(image->bytes, lineage_id_, page_id);
       return image;
     }
     // A slot is overwritten only after its leaf has been replaced.
@@ -56,7 +58,8 @@ absl::StatusOr<std::vector<page::PageId>> PageStore::ListPagesAfter(Lsn lsn, uin
   std::vector<page::PageId> page_ids;
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> open, OpenForReading(first_page_id));
   if (open == nullptr) return page_ids;
-  for (uint32_t leaf_index = first_page_id / kMapFanout; leaf_index < open->map.GetLeafLimit(); ++leaf_index) {
+  for (uint32_t leaf_index = first_page_id / kMapFanout; leaf_index < open->map.GetLeafLimit();
+       ++leaf_index) {
     if (std::ranges::max(open->map.GetLeafLocations(leaf_index), {}, &Location::lsn).lsn <= lsn) continue;
     const MapLeaves leaves = open->map.ReadLeaves(leaf_index);
     for (size_t index = 0; index < kMapFanout; ++index) {
@@ -69,7 +72,8 @@ absl::StatusOr<std::vector<page::PageId>> PageStore::ListPagesAfter(Lsn lsn, uin
   return page_ids;
 }
 
-absl::StatusOr<std::vector<page::PageId>> PageStore::Update(std::span<const PageUpdate> updates, CachePolicy policy,
+absl::StatusOr<std::vector<page::PageId>> PageStore::Update(std::span<const PageUpdate> updates,
+                                                            CachePolicy policy,
                                                             absl::FunctionRef<void(int64_t)> on_written) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> open, OpenForWriting());
   return MergeLeaf({open->file, open->map, cache_, policy, on_written}, updates);
@@ -114,7 +118,8 @@ bool PageStore::HasUnflushedChanges() const {
 
 uint64_t PageStore::GetReclaimableBytes() const {
   const std::lock_guard lock(mutex_);
-  return page::kPageBytes * (open_file_ != nullptr ? open_file_->file.GetReclaimableSlotCount() : root_.reclaimable_slot_count);
+  return page::kPageBytes *
+         (open_file_ != nullptr ? open_file_->file.GetReclaimableSlotCount() : root_.reclaimable_slot_count);
 }
 
 void PageStore::Unload() {
@@ -122,7 +127,8 @@ void PageStore::Unload() {
   // A new reference needs `mutex_`, so a count of one cannot rise.
   if (open_file_.use_count() != 1) return;
   BlockFile& file = open_file_->file;
-  if (file.HasUnflushedChanges() || file.HasSupersededSlots() || open_file_->map.HasUnflushedChanges()) return;
+  if (file.HasUnflushedChanges() || file.HasSupersededSlots() || open_file_->map.HasUnflushedChanges())
+    return;
   root_.reclaimable_slot_count = file.GetReclaimableSlotCount();
   open_file_ = nullptr;
 }
@@ -174,7 +180,8 @@ absl::StatusOr<std::shared_ptr<PageStore::OpenFile>> PageStore::Open() {
   if (is_deleted_) return absl::CancelledError("the volume was deleted");
   if (open_file_ != nullptr) return open_file_;
   lock.unlock();
-  TUSKER_ASSIGN_OR_RETURN(std::unique_ptr<io::File> handle, resources_.disk.Open(GetPath(), {.create = true, .direct = true}));
+  TUSKER_ASSIGN_OR_RETURN(std::unique_ptr<io::File> handle,
+                          resources_.disk.Open(GetPath(), {.create = true, .direct = true}));
   lock.lock();
   return open_file_ = std::make_shared<OpenFile>(*this, std::move(handle));
 }

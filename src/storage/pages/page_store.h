@@ -16,9 +16,9 @@ class PageStore {
 
   // These park.
 
-  // The version that is current at the call, or a later one, with its checksum set unless it is at LSN 0. It takes
-  // up to three disk reads. `cached_image`, which may be null, saves those that it makes unnecessary. Fails with
-  // kDataLoss if the page is damaged.
+  // The version that is current at the call, or a later one, with its checksum set unless it is at LSN 0. It
+  // takes up to three disk reads. `cached_image`, which may be null, saves those that it makes unnecessary.
+  // Fails with kDataLoss if the page is damaged.
   absl::StatusOr<BlockPointer> Read(page::PageId page_id, const BlockPointer& cached_image = nullptr);
   // Up to `max_count` ids from `first_page_id` on, ascending, of pages newer than `lsn` or of unknown age.
   absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count);
@@ -27,16 +27,17 @@ class PageStore {
     return ListPagesAfter(kLostLsn - 1, first_page_id, max_count);
   }
 
-  // These park, and need the writer's role. Update makes changes current, and Flush makes them durable. Once the
-  // journal holds its result, FreeSupersededSlots lets the old versions be overwritten. After kResourceExhausted
-  // each can be retried.
+  // These park, and need the writer's role. Update makes changes current, and Flush makes them durable. Once
+  // the journal holds its result, FreeSupersededSlots lets the old versions be overwritten. After
+  // kResourceExhausted each can be retried.
 
   // See MergeLeaf. The writer may update different leaves at once.
   absl::StatusOr<std::vector<page::PageId>> Update(std::span<const PageUpdate> updates, CachePolicy policy,
                                                    absl::FunctionRef<void(int64_t)> on_written);
   absl::StatusOr<StoreRoot> Flush();
   void FreeSupersededSlots();
-  // Reads the whole map from the disk, and arranges for its damaged blocks and the free space to be rewritten.
+  // Reads the whole map from the disk, and arranges for its damaged blocks and the free space to be
+  // rewritten.
   absl::Status VerifyMap();
   // See BlockFile.
   std::optional<uint64_t> PunchNextHole(uint64_t first_slot);

@@ -33,7 +33,8 @@ class PageModel {
     Block& image = images_[page_id];
     for (size_t index = 0; index < record_count; ++index) {
       std::string& redo = redo_.emplace_back();
-      page::AppendWriteRecord(redo, page_id, page::GetPageLsn(image.bytes), page::kPageHeaderBytes + generator_() % 4000,
+      page::AppendWriteRecord(redo, page_id, page::GetPageLsn(image.bytes),
+                              page::kPageHeaderBytes + generator_() % 4000,
                               std::string(record_bytes, static_cast<char>(1 + generator_() % 255)));
       LoggedRecord& record = update.records.emplace_back(LoggedRecord{lsn_ += redo.size()});
       page::RedoReader(redo).ReadRecord(record.redo);
@@ -121,18 +122,24 @@ TEST_F(PageStoreTest, DetectsADamagedOrStaleDeltaBlock) {
   RunOnFiber([&] {
     PageModel model;
     PageStore store(resources_, kVolumeId, kLineageId, {});
-    const auto make_redo = [&] { return std::vector{model.MakeRedo(1, 1, 9), model.MakeRedo(2, 1, 9), model.MakeRedo(3, 1, 9)}; };
-    // Each writes a delta block and then a leaf, so the current deltas are in slot 3, and their predecessors in 1.
+    const auto make_redo = [&] {
+      return std::vector{model.MakeRedo(1, 1, 9), model.MakeRedo(2, 1, 9), model.MakeRedo(3, 1, 9)};
+    };
+    // Each writes a delta block and then a leaf, so the current deltas are in slot 3, and their predecessors
+    // in 1.
     StoreUpdates(store, make_redo());
     StoreUpdates(store, make_redo());
     ASSERT_TRUE(store.Read(2).ok());
     FlipBit(GetPath(), 3 * page::kPageBytes + 20);
     EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
 
-    const std::string stale_block = io::ReadFile(resources_.disk, GetPath())->substr(page::kPageBytes, page::kPageBytes);
-    ASSERT_TRUE(resources_.disk.Open(GetPath(), {}).value()->WriteDurably(3 * page::kPageBytes, stale_block).ok());
+    const std::string stale_block =
+        io::ReadFile(resources_.disk, GetPath())->substr(page::kPageBytes, page::kPageBytes);
+    ASSERT_TRUE(
+        resources_.disk.Open(GetPath(), {}).value()->WriteDurably(3 * page::kPageBytes, stale_block).ok());
     EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
-    EXPECT_EQ(*store.Update(make_redo(), CachePolicy::kFill, [](int64_t) {}), (std::vector<page::PageId>{1, 2, 3}));
+    EXPECT_EQ(*store.Update(make_redo(), CachePolicy::kFill, [](int64_t) {}),
+              (std::vector<page::PageId>{1, 2, 3}));
   });
 }
 
@@ -234,8 +241,7 @@ TEST_F(PageStoreTest, DetectsAFlippedBitInAPageALeafOrADirectory) {
     for (uint64_t slot = 1; slot <= 3; ++slot) {
       for (const size_t offset : {size_t{0}, page::kChecksumOffset, page::kPageBytes - 1}) {
         FlipBit(GetPath(), slot * page::kPageBytes + offset);
-        EXPECT_TRUE(absl::IsDataLoss(
-            PageStore(resources_, kVolumeId, kLineageId, root).Read(1).status()));
+        EXPECT_TRUE(absl::IsDataLoss(PageStore(resources_, kVolumeId, kLineageId, root).Read(1).status()));
         FlipBit(GetPath(), slot * page::kPageBytes + offset);
       }
     }

@@ -22,7 +22,8 @@ bool HasReplacement(PageService& pages, page::PageId page_id) {
 absl::Status ScrubPages(NodeContext& context, PageService& pages) {
   for (uint64_t next_page_id = 0;;) {
     TUSKER_RETURN_IF_ERROR(pages.CheckRunning());
-    const auto page_ids = pages.GetStore().ListPagesAfter(0, next_page_id, context.options.pages_per_transfer);
+    const auto page_ids =
+        pages.GetStore().ListPagesAfter(0, next_page_id, context.options.pages_per_transfer);
     if (!page_ids.ok() || page_ids->empty()) return page_ids.status();
     int64_t read_bytes = 0;
     io::ForEachConcurrently(page_ids->size(), kScrubConcurrency, [&](size_t index) {
@@ -46,7 +47,8 @@ absl::StatusOr<PageHashes> HashPages(NodeContext& context, PageService& pages, p
   PageHashes hashes{.lsn = pages.GetEndLsn(),
                     .next_page_id = kPageIdLimit,
                     .repaired_page_count = pages.GetDamagedPages().GetFoundCount() - damaged_count};
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> page_ids, pages.ListPagesAfter(0, first_page_id, max_count));
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> page_ids,
+                          pages.ListPagesAfter(0, first_page_id, max_count));
   if (page_ids.size() == max_count) hashes.next_page_id = uint64_t{page_ids.back()} + 1;
   const auto images = pages.BuildPages(page_ids, hashes.lsn, CachePolicy::kBypass);
   for (size_t index = 0; index < images.size(); ++index) {

@@ -103,7 +103,8 @@ std::vector<page::PageId> RedoIndex::ListPagesAfter(Lsn lsn, uint64_t first_page
     if (table == nullptr) return page_ids;
     for (auto page_id = table->page_ids.lower_bound(first_page_id);
          page_id != table->page_ids.end() && page_ids.size() < max_count; ++page_id) {
-      if (table->start_lsn + (*table->last_nodes.Find(*page_id))->lsn_offset > lsn) page_ids.push_back(*page_id);
+      if (table->start_lsn + (*table->last_nodes.Find(*page_id))->lsn_offset > lsn)
+        page_ids.push_back(*page_id);
     }
     return page_ids;
   };

@@ -1,4 +1,5 @@
-// The committed redo of one volume that its page store does not include yet, by page. Thread-safe. Never parks.
+// The committed redo of one volume that its page store does not include yet, by page. Thread-safe. Never
+// parks.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -16,8 +17,8 @@
 
 namespace tusker::storage {
 
-// The log thread only queues frames. Other threads index them: in the background, or when a read needs them. A
-// checkpoint freezes the table of records, and drops it as a whole once the store has them.
+// The log thread only queues frames. Other threads index them: in the background, or when a read needs them.
+// A checkpoint freezes the table of records, and drops it as a whole once the store has them.
 class RedoIndex {
  private:
   struct Node;
@@ -35,7 +36,8 @@ class RedoIndex {
     std::array<std::pair<std::shared_ptr<const Table>, const Node*>, 2> chains_{};  // Newest first.
   };
 
-  RedoIndex(Lsn start_lsn, std::atomic<int64_t>& total_bytes) : charge_(total_bytes), indexed_lsn_(start_lsn) {}
+  RedoIndex(Lsn start_lsn, std::atomic<int64_t>& total_bytes)
+      : charge_(total_bytes), indexed_lsn_(start_lsn) {}
 
   // `frames` are whole entries, and continue those before.
   void QueueFrames(std::vector<SharedBytes> frames);
@@ -49,8 +51,8 @@ class RedoIndex {
   // Up to `max_count` ids from `first_page_id` on, ascending, of pages with records after `lsn`.
   std::vector<page::PageId> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count) const;
 
-  // The checkpoint's calls. Freeze returns the LSN at which the frozen records end. It keeps those of a checkpoint
-  // that failed, and then freezes no more.
+  // The checkpoint's calls. Freeze returns the LSN at which the frozen records end. It keeps those of a
+  // checkpoint that failed, and then freezes no more.
   Lsn Freeze();
   std::vector<page::PageId> ListFrozenPages() const;
   Snapshot TakeFrozenSnapshot(page::PageId page_id) const;
@@ -84,12 +86,13 @@ class RedoIndex {
   std::shared_ptr<Table> GetFrozenTable() const;
 
   MemoryCharge charge_;
-  // The only lock that the log thread takes for an append. It is held for a few instructions, and after `mutex_`.
+  // The only lock that the log thread takes for an append. It is held for a few instructions, and after
+  // `mutex_`.
   std::mutex queue_mutex_;
   std::deque<SharedBytes> queue_;
 
-  mutable std::mutex mutex_;      // Guards the members below, and the content of the active table.
-  std::atomic<Lsn> indexed_lsn_;  // Also read without the lock.
+  mutable std::mutex mutex_;       // Guards the members below, and the content of the active table.
+  std::atomic<Lsn> indexed_lsn_;   // Also read without the lock.
   std::shared_ptr<Table> active_;  // Each is null while it has no frames, so that an idle volume has neither.
   std::shared_ptr<Table> frozen_;
 };

@@ -118,14 +118,16 @@ SlotAllocator::Run SlotAllocator::FindFreeRun(uint32_t min_count, uint32_t max_c
   return {};
 }
 
-SlotAllocator::Run SlotAllocator::FindFreeRunFrom(uint64_t first_slot, uint32_t min_count, uint32_t max_count) const {
+SlotAllocator::Run SlotAllocator::FindFreeRunFrom(uint64_t first_slot, uint32_t min_count,
+                                                  uint32_t max_count) const {
   for (uint64_t slot = first_slot; slot < slot_limit_; slot = slot / 64 * 64 + 64) {
     if (const Run run = FindFreeRunInWord(slot, min_count, max_count); run.slot_count > 0) return run;
   }
   return {};
 }
 
-SlotAllocator::Run SlotAllocator::FindFreeRunInWord(uint64_t first_slot, uint32_t min_count, uint32_t max_count) const {
+SlotAllocator::Run SlotAllocator::FindFreeRunInWord(uint64_t first_slot, uint32_t min_count,
+                                                    uint32_t max_count) const {
   const uint64_t word_start = first_slot / 64 * 64;
   uint64_t free_bits = ~reserved_words_[first_slot / 64] & ~uint64_t{0} << (first_slot % 64);
   if (slot_limit_ - word_start < 64) free_bits &= (uint64_t{1} << (slot_limit_ - word_start)) - 1;
@@ -134,7 +136,8 @@ SlotAllocator::Run SlotAllocator::FindFreeRunInWord(uint64_t first_slot, uint32_
   if (free_bits == 0) return {};
   const uint64_t start_slot = word_start + std::countr_zero(free_bits);
   uint64_t end_slot = start_slot;
-  while (end_slot < slot_limit_ && end_slot - start_slot < max_count && !IsSet(reserved_words_, end_slot)) ++end_slot;
+  while (end_slot < slot_limit_ && end_slot - start_slot < max_count && !IsSet(reserved_words_, end_slot))
+    ++end_slot;
   return {static_cast<uint32_t>(start_slot), static_cast<uint32_t>(end_slot - start_slot)};
 }
 

@@ -22,8 +22,8 @@ class SlotAllocator {
   // Slot 0 holds the file's header.
   SlotAllocator() { MarkReferenced(0); }
 
-  // Returns 1 to `max_count` consecutive slots, now referenced. Extends the file instead of scattering a write,
-  // as long as less than a twelfth of it is free.
+  // Returns 1 to `max_count` consecutive slots, now referenced. Extends the file instead of scattering a
+  // write, as long as less than a twelfth of it is free.
   Run Allocate(uint32_t max_count);
   void MarkReferenced(uint32_t slot);
   // For a slot that no root has referred to.

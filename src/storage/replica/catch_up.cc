@@ -146,7 +146,8 @@ std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member&
     return std::nullopt;
   }
   const uint64_t lineage_id = replica.GetStored().GetRecord().identity.lineage_id;
-  auto images = replica.GetContext().background_workers.Call([&] { return VerifyImages(*reply, lineage_id); });
+  auto images =
+      replica.GetContext().background_workers.Call([&] { return VerifyImages(*reply, lineage_id); });
   if (images.has_value()) next_page_id = reply->next_page_id;
   return images;
 }
@@ -213,7 +214,8 @@ class PageCopy {
   void StoreImages(const std::vector<PageImage>& images) {
     if (!status_.ok()) return;
     PageService& pages = replica_.GetStored().GetPages();
-    const absl::Status status = context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
+    const absl::Status status =
+        context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
     if (!status.ok() && (status_.ok() || IsRecoverableStoreError(status_))) status_ = status;
     context_.counters.fetched_page_count += images.size();
     context_.repair_rate.Pace(images.size() * page::kPageBytes);
@@ -281,7 +283,8 @@ bool FillGap(Replica& replica) {
 // Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
 bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& peer_turn) {
   DamagedPages& damaged_pages = replica.GetStored().GetPages().GetDamagedPages();
-  FetchPagesRequest request{.min_lsn = range.min_lsn, .first_page_id = range.first_page_id, .end_page_id = range.end_page_id};
+  FetchPagesRequest request{
+      .min_lsn = range.min_lsn, .first_page_id = range.first_page_id, .end_page_id = range.end_page_id};
   const std::vector<Member> peers = replica.GetPeers();
   for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt, ++peer_turn) {
     request.credentials = replica.MakePeerCredentials();
@@ -289,9 +292,11 @@ bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& pee
     const auto images = FetchPages(replica, peers[peer_turn % peers.size()], request, next_page_id);
     if (!images.has_value()) continue;
     auto image = images->begin();
-    for (uint64_t page_id = range.first_page_id; page_id < std::min(next_page_id, range.end_page_id); ++page_id) {
+    for (uint64_t page_id = range.first_page_id; page_id < std::min(next_page_id, range.end_page_id);
+         ++page_id) {
       const bool is_written = image != images->end() && image->page_id == page_id;
-      if (!damaged_pages.Replace(page_id, is_written ? image++->block : GetZeroBlock(), range.min_lsn)) continue;
+      if (!damaged_pages.Replace(page_id, is_written ? image++->block : GetZeroBlock(), range.min_lsn))
+        continue;
       ++replica.GetContext().counters.repaired_page_count;
       if (is_written) CountRarePath("page_repaired");
     }
@@ -338,10 +343,12 @@ void RepairDamagedPages(Replica& replica) {
   // Going round keeps one page that no peer has from blocking the others.
   uint64_t next_damaged_page_id = 0;
   for (int failure_count = 0; !replica.IsShuttingDown();) {
-    const std::optional<DamagedPages::Range> range = pages.GetDamagedPages().FindNextRange(next_damaged_page_id);
+    const std::optional<DamagedPages::Range> range =
+        pages.GetDamagedPages().FindNextRange(next_damaged_page_id);
     if (!range.has_value()) {
       if (next_lost_page_id == kPageIdLimit) break;
-      next_lost_page_id = context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
+      next_lost_page_id =
+          context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
       continue;
     }
     const page::PageId page_id = range->first_page_id;

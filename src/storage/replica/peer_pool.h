@@ -1,5 +1,5 @@
-// Channels from this node to other storage nodes, opened on first use. They belong to one background thread, so
-// that receiving and decrypting pages does not delay appends. Thread-safe.
+// Channels from this node to other storage nodes, opened on first use. They belong to one background thread,
+// so that receiving and decrypting pages does not delay appends. Thread-safe.
 #pragma once
 
 #include <memory>
@@ -12,8 +12,12 @@ namespace tusker::storage {
 
 class PeerPool {
  public:
-  PeerPool(const io::Environment& environment, FiberScope& fibers, std::string cluster_key, int64_t timeout_ns)
-      : loop_(environment.loop), fibers_(fibers), channels_(environment, std::move(cluster_key)), timeout_ns_(timeout_ns) {}
+  PeerPool(const io::Environment& environment, FiberScope& fibers, std::string cluster_key,
+           int64_t timeout_ns)
+      : loop_(environment.loop),
+        fibers_(fibers),
+        channels_(environment, std::move(cluster_key)),
+        timeout_ns_(timeout_ns) {}
 
   // Parks. A timeout closes the channel, because the connection may be dead without knowing it.
   template <typename Request>

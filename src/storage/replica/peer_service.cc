@@ -24,7 +24,8 @@ Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
   return matching_end;
 }
 
-absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request, size_t max_page_count) {
+absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request,
+                                             size_t max_page_count) {
   auto page_ids = pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_page_count + 1);
   if (!page_ids.ok()) return page_ids.status();
   FetchPagesReply reply{.page_ids = *std::move(page_ids), .next_page_id = kPageIdLimit};
@@ -49,7 +50,8 @@ absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPage
 
 }  // namespace
 
-absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored, const FetchLogRequest& request) {
+absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored,
+                                            const FetchLogRequest& request) {
   FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn()};
   // Nothing parks between this check and the read of log that is not committed.
   TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
@@ -60,18 +62,20 @@ absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& 
                           stored.ReadLog(request.start_lsn, reply.end_lsn,
                                          std::min<size_t>(request.max_bytes, kMaxFetchLogBytes)));
   context.background_workers.Run([&] {
-  for (const SharedBytes& part : parts) reply.frame += part.view;
-  reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
+    for (const SharedBytes& part : parts) reply.frame += part.view;
+    reply.checksum = ComputeChecksum(reply.frame, request.start_lsn);
   });
   return reply;
 }
 
-absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored, const FetchPagesRequest& request) {
+absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored,
+                                                const FetchPagesRequest& request) {
   TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
   MatchLog(stored, request.credentials);
   PageService& pages = stored.GetPages();
   if (pages.GetEndLsn() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
-  auto reply = context.background_workers.Call([&] { return CollectPages(pages, request, context.options.pages_per_transfer); });
+  auto reply = context.background_workers.Call(
+      [&] { return CollectPages(pages, request, context.options.pages_per_transfer); });
   TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
   return reply;
 }

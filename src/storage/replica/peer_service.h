@@ -7,7 +7,9 @@
 namespace tusker::storage {
 
 // Both are called on the log thread, and park while a background thread does their work.
-absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored, const FetchLogRequest& request);
-absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored, const FetchPagesRequest& request);
+absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored,
+                                            const FetchLogRequest& request);
+absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored,
+                                                const FetchPagesRequest& request);
 
 }  // namespace tusker::storage

@@ -31,10 +31,10 @@ constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
 
 Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted)
     : context_(context),
-      stored_(context, volume_id, std::move(replayed),
-[this] { Advance(); }),
+      stored_(context, volume_id, std::move(replayed), [this] { Advance(); }),
       is_admitted_(is_admitted),
-      needs_scrub_(stored_.GetRecord().is_empty && !stored_.GetRecord().is_root_current && stored_.GetRecord().root.page_id_limit > 0),
+      needs_scrub_(stored_.GetRecord().is_empty && !stored_.GetRecord().is_root_current &&
+                   stored_.GetRecord().root.page_id_limit > 0),
       early_frames_(context.early_frame_bytes),
       log_rate_(context.options.shared_log_bytes_per_second, kLogBurstNs) {
   ChooseCheckpointThreshold();
@@ -181,7 +181,8 @@ void Replica::UpdateReaderEpoch() {
 
 absl::StatusOr<Replica::LogTail> Replica::GetLogTail(const GetPageRequest& request) const {
   const FrameLog& log = stored_.GetLog();
-  if (!IsAttached() || request.epoch != attached_epoch_ || request.min_lsn > log.GetEndLsn()) return MakeCannotServeError();
+  if (!IsAttached() || request.epoch != attached_epoch_ || request.min_lsn > log.GetEndLsn())
+    return MakeCannotServeError();
   const Lsn start_lsn = stored_.GetPages().GetEndLsn();
   return LogTail{start_lsn, log.Read(start_lsn, request.min_lsn, SIZE_MAX)};
 }
@@ -338,7 +339,8 @@ void Replica::RunCheckpoint() {
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
     const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
-    CheckpointQueue& slots = IsCheckpointSmall() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
+    CheckpointQueue& slots =
+        IsCheckpointSmall() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
     // A volume that waits with less than its guaranteed share is helped more by the checkpoints of others.
     slots.Acquire([&] {
       const int64_t divisor =
@@ -371,7 +373,9 @@ void Replica::ChooseCheckpointThreshold() {
 
 void Replica::StartPunchingHoles(int64_t kept_bytes) {
   const uint64_t stored_bytes = stored_.GetRecord().root.block_count * page::kPageBytes;
-  if (stored_.GetPages().GetStore().GetReclaimableBytes() <= kept_bytes + stored_bytes / kKeptFreeSpaceDivisor) return;
+  if (stored_.GetPages().GetStore().GetReclaimableBytes() <=
+      kept_bytes + stored_bytes / kKeptFreeSpaceDivisor)
+    return;
   StartBackgroundTask(is_punching_holes_, [](Replica& replica) {
     CountRarePath("holes_punched");
     replica.stored_.PunchHoles();

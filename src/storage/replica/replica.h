@@ -72,8 +72,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void StartScrub();
   // Returns true if the volume has been used since the last call.
   bool TakeActivityFlag() {
- const bool was_read = stored_.GetPages().TakeReadFlag();
- return std::exchange(was_active_, false) || was_read; }
+    const bool was_read = stored_.GetPages().TakeReadFlag();
+    return std::exchange(was_active_, false) || was_read;
+  }
   void NoteActivity();
   bool IsWaitingForMemory() const {
     return !early_frames_.IsEmpty() && GetGapEnd() <= stored_.GetLog().GetEndLsn();

@@ -24,7 +24,8 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
       retained_log_(context.retention, volume_id),
       pages_(std::make_shared<PageService>(context, volume_id, record_)),
       known_commit_point_(record_.checkpoint.end_lsn),
-      record_batch_number_(replayed.earlier_copy_batch_number != 0 ? replayed.earlier_copy_batch_number : replayed.record_batch_number) {
+      record_batch_number_(replayed.earlier_copy_batch_number != 0 ? replayed.earlier_copy_batch_number
+                                                                   : replayed.record_batch_number) {
   for (auto& [start_lsn, replayed_frame] : replayed.frames) {
     if (start_lsn != log_.GetEndLsn() ||
         replayed_frame.record.previous_epoch != GetEpochAt(log_.GetHistory(), start_lsn)) {
@@ -102,7 +103,8 @@ void StoredVolume::RaiseCommitPoint(Lsn lsn) {
 
 void StoredVolume::FeedPageService() {
   const Lsn end_lsn = std::min(known_commit_point_, log_.GetFlushedLsn());
-  if (end_lsn > pages_->GetEndLsn() && !is_deleted_) pages_->AddCommittedLog(log_.Read(pages_->GetEndLsn(), end_lsn, SIZE_MAX));
+  if (end_lsn > pages_->GetEndLsn() && !is_deleted_)
+    pages_->AddCommittedLog(log_.Read(pages_->GetEndLsn(), end_lsn, SIZE_MAX));
 }
 
 void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_durable) {
@@ -124,17 +126,18 @@ void StoredVolume::JournalMetadata(RecordType type, std::string payload) {
   });
 }
 
-// A volume that lost its only record would lose its page file's root, and copy every page from its peers. With
-// each record in two batches, one damaged batch costs only frames.
+// A volume that lost its only record would lose its page file's root, and copy every page from its peers.
+// With each record in two batches, one damaged batch costs only frames.
 void StoredVolume::JournalSecondRecord(uint64_t first_batch_number) {
   if (record_batch_number_ == 0) record_batch_number_ = first_batch_number;
   if (is_deleted_) return;
-  context_.journal->Append(RecordType::kVolume, volume_id_, Encode(record_), {}, [this, first_batch_number](uint64_t) {
-    record_batch_number_ = first_batch_number;
-    --unpaired_record_count_;
-    metadata_saved_.NotifyAll();
-    context_.request_maintenance();
-  });
+  context_.journal->Append(RecordType::kVolume, volume_id_, Encode(record_), {},
+                           [this, first_batch_number](uint64_t) {
+                             record_batch_number_ = first_batch_number;
+                             --unpaired_record_count_;
+                             metadata_saved_.NotifyAll();
+                             context_.request_maintenance();
+                           });
 }
 
 bool StoredVolume::WaitForSecondRecord() {
@@ -226,7 +229,8 @@ absl::Status StoredVolume::RetainFrames(Lsn end_lsn, const CheckpointPacer& pace
     const Lsn start_lsn = lsn;
     for (const SharedBytes& frame : frames) lsn += frame.view.size();
     TUSKER_RETURN_IF_ERROR(retained_log_.Append(start_lsn, std::move(frames)));
-    pacer.Pace(static_cast<int64_t>(lsn - start_lsn), static_cast<double>(lsn - first_lsn) / static_cast<double>(end_lsn - first_lsn));
+    pacer.Pace(static_cast<int64_t>(lsn - start_lsn),
+               static_cast<double>(lsn - first_lsn) / static_cast<double>(end_lsn - first_lsn));
   }
   return retained_log_.Sync();
 }
@@ -245,7 +249,8 @@ absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
 }
 
 absl::Status StoredVolume::Publish(LogSummary checkpoint) {
-  absl::StatusOr<StoreRoot> root = context_.background_workers.Call([&] { return pages_->GetStore().Flush(); });
+  absl::StatusOr<StoreRoot> root =
+      context_.background_workers.Call([&] { return pages_->GetStore().Flush(); });
   if (!root.ok()) return root.status();
   History& history = checkpoint.history;
   if (std::ssize(history) > context_.options.max_history_length) {

@@ -14,7 +14,8 @@ class StoredVolume {
  public:
   // Keeps the longest run of `replayed.frames` that continues the checkpoint. For a new volume, call
   // SaveRecord. `on_flushed` runs when a frame or a change of metadata has become durable.
-  StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, std::function<void()> on_flushed);
+  StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed,
+               std::function<void()> on_flushed);
 
   VolumeId GetId() const { return volume_id_; }
   const VolumeRecord& GetRecord() const { return record_; }

@@ -15,7 +15,9 @@ io::Task FiberScope::TrackFiber(io::Task body) {
   };
 }
 
-void FiberScope::Start(io::Task body) { io::EventLoop::GetCurrent()->StartFiber(TrackFiber(std::move(body))); }
+void FiberScope::Start(io::Task body) {
+  io::EventLoop::GetCurrent()->StartFiber(TrackFiber(std::move(body)));
+}
 
 void FiberScope::StartDeferred(io::Task body) {
   io::EventLoop& loop = *io::EventLoop::GetCurrent();

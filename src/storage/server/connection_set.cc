@@ -8,8 +8,10 @@ void ConnectionSet::Accept(std::unique_ptr<io::Stream> stream) {
   const auto connection = std::make_shared<Connection>(Connection{++last_id_, &context_.environment.loop});
   connection->channel = rpc::Channel::Accept(
       context_.environment, std::move(stream), context_.options.cluster_key,
-      {.on_message = [this, state = connection.get()](rpc::Channel&, const rpc::Message& message) { HandleMessage(*state, message); },
-       .on_close = [this, id = connection->id](rpc::Channel&, const absl::Status&) { RemoveConnection(id); }});
+      {.on_message = [this, state = connection.get()](
+                         rpc::Channel&, const rpc::Message& message) { HandleMessage(*state, message); },
+       .on_close = [this, id = connection->id](rpc::Channel&,
+                                               const absl::Status&) { RemoveConnection(id); }});
   connection->reads = std::make_shared<PageReadQueue>(context_, volumes_, connection->channel);
   connections_.emplace(connection->id, connection);
 }
@@ -29,8 +31,9 @@ void ConnectionSet::HandleMessage(Connection& connection, const rpc::Message& me
     io::EventLoop& loop = ChooseLoop(message.type);
     if (&loop != connection.loop) return MoveConnection(connections_.at(connection.id), loop, message);
   }
-  const bool is_valid = message.type == GetPageRequest::kType ? connection.reads->AddRequest(message)
-                                                              : handler_.HandleMessage(*connection.channel, message);
+  const bool is_valid = message.type == GetPageRequest::kType
+                            ? connection.reads->AddRequest(message)
+                            : handler_.HandleMessage(*connection.channel, message);
   if (is_valid) return;
   LogWarning("closing a connection that sent a malformed message of type {}", message.type);
   connection.channel->Close();

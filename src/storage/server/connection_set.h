@@ -1,6 +1,6 @@
-// The connections that a node has accepted. Each starts on the log thread. One whose first message is a page read
-// moves to a page thread, and one from a peer to a background thread, so that sending and encrypting pages does
-// not delay appends.
+// The connections that a node has accepted. Each starts on the log thread. One whose first message is a page
+// read moves to a page thread, and one from a peer to a background thread, so that sending and encrypting
+// pages does not delay appends.
 #pragma once
 
 #include "storage/server/page_read_queue.h"
@@ -30,7 +30,8 @@ class ConnectionSet {
 
   void HandleMessage(Connection& connection, const rpc::Message& message);
   io::EventLoop& ChooseLoop(rpc::MessageType first_type);
-  void MoveConnection(const std::shared_ptr<Connection>& connection, io::EventLoop& loop, const rpc::Message& first_message);
+  void MoveConnection(const std::shared_ptr<Connection>& connection, io::EventLoop& loop,
+                      const rpc::Message& first_message);
   // The channel must be closed.
   void RemoveConnection(uint64_t id);
 

@@ -15,14 +15,16 @@ bool PageReadQueue::AddRequest(const rpc::Message& message) {
   const auto request = Decode<GetPageRequest>(message.payload);
   if (!request.has_value() || message.call_id == 0) return false;
   reads_.push_back({*request, message.call_id});
-  if (reader_count_ < GetMaxReaderCount()) context_.fibers.Start([queue = shared_from_this()] { queue->ServeQueuedReads(); });
+  if (reader_count_ < GetMaxReaderCount())
+    context_.fibers.Start([queue = shared_from_this()] { queue->ServeQueuedReads(); });
   return true;
 }
 
 int PageReadQueue::GetMaxReaderCount() const {
   const StorageNodeOptions& options = context_.options;
-  const int node_limit = context_.log_sharing.IsShared(context_.fibers.GetNowNs()) ? options.max_concurrent_reads_while_shared
-                                                                                    : options.max_concurrent_reads;
+  const int node_limit = context_.log_sharing.IsShared(context_.fibers.GetNowNs())
+                             ? options.max_concurrent_reads_while_shared
+                             : options.max_concurrent_reads;
   return std::max(kMinReaderCount, node_limit / std::max(1, context_.reading_connection_count.load()));
 }
 
@@ -34,13 +36,15 @@ void PageReadQueue::ServeQueuedReads() {
     reads_.pop_front();
     if (channel_.expired()) continue;
     const auto read_page = [&] { return ReadPage(read.request); };
-    const absl::StatusOr<BlockPointer> image = is_log_thread ? context_.page_workers.Call(read_page) : read_page();
+    const absl::StatusOr<BlockPointer> image =
+        is_log_thread ? context_.page_workers.Call(read_page) : read_page();
     const std::shared_ptr<rpc::Channel> channel = channel_.lock();
     if (channel == nullptr) continue;
     if (!image.ok()) {
       channel->ReplyError(read.call_id, image.status());
     } else {
-      channel->Reply(read.call_id, page::GetPageLsn((*image)->bytes) == 0 ? std::string_view() : (*image)->GetView());
+      channel->Reply(read.call_id,
+                     page::GetPageLsn((*image)->bytes) == 0 ? std::string_view() : (*image)->GetView());
     }
   }
   if (--reader_count_ == 0) --context_.reading_connection_count;

@@ -235,7 +235,8 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
   const auto replica = FindReplica(request.volume_id);
   if (!replica.ok()) return replica.status();
   (*replica)->NoteActivity();
-  return context_.background_workers.Call([&] { return HashPages(context_, (*replica)->GetStored().GetPages(), request.first_page_id); });
+  return context_.background_workers.Call(
+      [&] { return HashPages(context_, (*replica)->GetStored().GetPages(), request.first_page_id); });
 }
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,

@@ -12,7 +12,8 @@ class RequestHandler {
  public:
   RequestHandler(NodeContext& context, VolumeTable& volumes) : context_(context), volumes_(volumes) {}
 
-  // Call it on the channel's thread. Never parks. Returns false if the message is malformed or of an unknown type.
+  // Call it on the channel's thread. Never parks. Returns false if the message is malformed or of an unknown
+  // type.
   bool HandleMessage(rpc::Channel& channel, const rpc::Message& message);
 
   // Log thread only.
