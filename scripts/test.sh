@@ -38,6 +38,7 @@ install_node_driver() {
 
 run_release() {
   install_node_driver
+  scripts/install_clients.sh
   build_variant release all -DTUSKER_BUILD_TESTS=ON
   run_tests release tests
 }

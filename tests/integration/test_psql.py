@@ -63,7 +63,7 @@ def test_description_matches_postgresql(urls, command):
         (r"\d billing.invoice", "generated always as identity"),
         (r"\dp", "audit_log"),
         (r"\du", "Role name"),
-        (r"\dx", "(0 rows)"),
+        (r"\dx", "plpgsql"),
         (r"\d pg_class", "relname"),
         (r"\sv sold_out", "CREATE OR REPLACE VIEW"),
     ],

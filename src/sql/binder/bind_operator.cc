@@ -1,5 +1,6 @@
 // Operators, and the constructs that are defined in terms of them.
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/installed_extensions.h"
 
 namespace tusker::sql {
 namespace {
@@ -45,12 +46,22 @@ std::string_view StatementBinder::GetUnqualifiedName(ast::NameList names, int lo
   if (context_.catalog->FindSchema(schema) == nullptr) {
     ThrowAt(location, sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
   }
+  const std::optional<InstalledExtension> trigrams =
+      FindInstalledExtension(*context_.catalog, kTrigramExtensionName);
+  if (trigrams && trigrams->schema->name == schema &&
+      std::ranges::count(GetTrigramOperators(), names.back(), &Function::name) > 0)
+    return names.back();
   ThrowAt(location, sqlstate::kUndefinedFunction, "{} {}.{} does not exist", object_kind, schema,
           names.back());
 }
 
 ResolvedFunction StatementBinder::FindOperator(std::string_view name, Oid left, Oid right, int location) {
-  return RunAtLocation(location, [&] { return ResolveOperator(name, left, right, &context_.functions); });
+  // Stored expressions do not qualify operators, so these are found whatever the search path.
+  const std::span<const Function> extension_operators =
+      FindInstalledExtension(*context_.catalog, kTrigramExtensionName) ? GetTrigramOperators()
+                                                                       : std::span<const Function>();
+  return RunAtLocation(
+      location, [&] { return ResolveOperator(name, left, right, &context_.functions, extension_operators); });
 }
 
 ResolvedFunction StatementBinder::FindPredicate(std::string_view name, Oid left, Oid right, int location) {

@@ -3,6 +3,7 @@
 
 #include "sql/binder/routine_binder.h"
 #include "sql/catalog/catalog_function_context.h"
+#include "sql/functions/extensions/extensions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/record.h"
 
@@ -228,6 +229,10 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
     ThrowAt(syntax.location, sqlstate::kFeatureNotSupported,
             "trigger functions can only be called as triggers");
   binder_.statement_.routine_calls.push_back({signature->oid, syntax.location});
+  if (const Routine& routine = *candidates[0].routine; routine.language == RoutineLanguage::kNative) {
+    resolved.function = &GetExtensionFunction(routine.name, signature->argument_types);
+    return ResolvedCall{std::move(resolved), std::move(arguments)};
+  }
   if (is_procedure_call) binder_.statement_.procedure = resolved.function;
   return BindCandidate(candidates[0], std::move(resolved), arguments, from_item);
 }

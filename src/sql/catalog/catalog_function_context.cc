@@ -57,7 +57,8 @@ std::optional<Oid> CatalogFunctionContext::FindRoutineBySignature(std::string_vi
 }
 
 std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::string_view name) {
-  if (alias_type == oid::kRegprocedure) return FindRoutineBySignature(name);
+  if (alias_type == oid::kRegprocedure)
+    return name == "array_in(cstring,oid,integer)" ? kArrayInputFunctionOid : FindRoutineBySignature(name);
   const std::optional<std::vector<std::string>> parts = SplitIdentifiers(name, '.');
   if (!parts.has_value() || parts->empty()) ThrowError(sqlstate::kInvalidName, "invalid name syntax");
   if (parts->size() > 3) {
@@ -102,6 +103,7 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
     if (const EnumType* type = catalog.FindEnum(object)) {
       return FormatEnumName(catalog, *type, GetSearchPathOids());
     }
+    if (catalog.FindTable(object) != nullptr) return FindObjectName(oid::kRegclass, object);
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object)) return QuoteIdentifier(schema->name);
   } else if (alias_type == oid::kRegrole && object == kOwnerRoleOid) {

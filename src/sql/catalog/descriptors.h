@@ -80,6 +80,9 @@ struct IndexKey {
   TUSKER_FIELDS(column_index, expression, type_oid, is_descending, is_nulls_first, operator_class)
 };
 
+// As declared. An index is either built as a B-tree or not built at all.
+enum class IndexMethod : uint8_t { kBtree, kHash, kBrin, kGin, kGist };
+
 // sql/table/key_codec.h describes the entries.
 struct Index {
   Oid oid = 0;
@@ -98,8 +101,11 @@ struct Index {
   std::string comment;
   std::vector<std::string> storage_options;  // "name=value". They have no effect.
   bool is_replica_identity = false;
+  IndexMethod method = IndexMethod::kBtree;
+  bool is_unbuilt = false;  // Only a definition. Its tree stays empty, and it is neither valid nor ready.
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
-                is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity)
+                is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity,
+                method, is_unbuilt)
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;
@@ -252,12 +258,21 @@ struct Table {
   const Constraint* FindOwningConstraint(Oid index_oid) const;
 };
 
+// Its functions are routines of the same schema.
+struct Extension {
+  Oid oid = 0;
+  std::string name;
+  std::string comment;
+  TUSKER_FIELDS(oid, name, comment)
+};
+
 struct Schema {
   Oid oid = 0;
   std::string name;
   Oid owner_oid = kOwnerRoleOid;
   std::string comment;
-  TUSKER_FIELDS(oid, name, owner_oid, comment)
+  std::vector<Extension> extensions;
+  TUSKER_FIELDS(oid, name, owner_oid, comment, extensions)
 };
 
 struct EnumType {

@@ -29,7 +29,8 @@ struct RoutineParameter {
   TUSKER_FIELDS(name, type, mode, default_expression)
 };
 
-enum class RoutineLanguage : uint8_t { kSql, kPlpgsql };
+// kNative is a function of an extension. Its body is the name of the extension.
+enum class RoutineLanguage : uint8_t { kSql, kPlpgsql, kNative };
 
 struct Routine {
   static constexpr double kDefaultCost = 100;

@@ -1,11 +1,26 @@
 #include "sql/catalog/virtual_table.h"
 
+#include <algorithm>
+
 #include "common/check.h"
+#include "common/checksum.h"
 
 namespace tusker::sql {
 namespace {
 
-constexpr Oid kFirstAssignedOid = 14000;
+// Users' views store the OIDs of the tables that they read, so an OID must not depend on which other tables
+// exist.
+Oid ChooseOid(std::string_view name) {
+  constexpr Oid kFirstListedOid = 14077;
+  constexpr std::string_view kListedNames[] = {"tusker_status",          "tusker_resize_history",
+                                               "tusker_memory",          "tusker_miss_ratio_curve",
+                                               "pg_stat_activity",       "pg_locks",
+                                               "tusker_transactions",    "pg_settings",
+                                               "pg_prepared_statements", "pg_cursors"};
+  const std::string_view* listed = std::ranges::find(kListedNames, name);
+  return listed != std::end(kListedNames) ? kFirstListedOid + (listed - kListedNames)
+                                          : 14100 + HashBytes(name) % 2000;
+}
 
 Column ParseColumn(std::string_view declaration) {
   while (declaration.starts_with(' ')) declaration.remove_prefix(1);
@@ -36,7 +51,9 @@ Table MakeDescriptor(const VirtualTableDefinition& definition) {
 }  // namespace
 
 void VirtualTableRegistry::Register(VirtualTableDefinition definition) {
-  if (definition.oid == 0) definition.oid = kFirstAssignedOid + entries_.size();
+  if (definition.oid == 0) definition.oid = ChooseOid(definition.name);
+  for (const Entry& entry : entries_)
+    TUSKER_CHECK(entry.definition.oid != definition.oid || entry.definition.name == definition.name);
   if (!definition.produce_rows) definition.produce_rows = [](ExecutionContext&, VirtualRowSink&) {};
   entries_.push_back({std::move(definition)});
 }

@@ -49,6 +49,8 @@ void LockReferencedObjects(const SchemaChange& change, const Table& table) {
   for (const Oid oid : oids) change.Lock(oid, TableLockMode::kAccessShare);
   const std::shared_ptr<const CatalogSnapshot> current = change.GetCatalog();
   for (const Oid oid : oids) {
+    if (current->FindRoutine(oid) != nullptr && current->FindRoutine(oid) == catalog->FindRoutine(oid))
+      continue;
     if (current->FindEnum(oid) != nullptr ? current->FindEnum(oid) == catalog->FindEnum(oid)
                                           : FindRelationName(*current, oid).has_value() &&
                                                 current->FindTable(oid) == catalog->FindTable(oid)) {

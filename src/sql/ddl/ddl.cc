@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl.h"
 
+#include "sql/ddl/extensions.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/statements.h"
 #include "sql/table/table_writer.h"
@@ -156,7 +157,7 @@ std::string ExecuteDdl(ExecutionContext& context, DdlSession& session, const ast
   if (!Dispatch(change, statement, CreateTable, CreateIndex, CreateView, CreateSchema, CreateEnum, AlterEnum,
                 CreateSequence, AlterSequence, AlterTable, Rename, SetSchema, AlterOwner, Drop, Truncate,
                 CreateRoutine, AlterRoutine, CreateTrigger, AlterTrigger, SetComment, Vacuum, Reindex,
-                AlterDatabaseSet, LockTables, SetConstraints)) {
+                AlterDatabaseSet, LockTables, ChangeExtensions, SetConstraints)) {
     ThrowNotSupported(statement.command_tag);
   }
   return std::string(statement.command_tag);

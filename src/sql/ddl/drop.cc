@@ -389,6 +389,10 @@ void ObjectDropper::DropSchema(Oid oid) {
     relation_oids.push_back(table_oid);
   }
   for (const Oid relation_oid : relation_oids) DropRelation(relation_oid);
+  for (const Extension& extension : catalog->FindSchema(oid)->extensions) {
+    AllowCascade("extension " + extension.name, description);
+    DropExtension(*catalog->FindSchema(oid), extension);
+  }
   DropDependentRoutines(description, [&](const Routine& routine) { return routine.schema_oid == oid; });
   for (const auto& [type_oid, type] : catalog->GetEnums()) {
     if (type->schema_oid != oid) continue;

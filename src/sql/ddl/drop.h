@@ -25,6 +25,7 @@ class ObjectDropper {
   void DropEnum(Oid oid);
   void DropRoutine(Oid oid);
   void DropSchema(Oid oid);
+  void DropExtension(const Schema& schema, const Extension& extension);  // In extensions.cc.
 
  private:
   // The arguments describe objects: "view v", "table t".

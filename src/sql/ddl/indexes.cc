@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/ddl/columns.h"
+#include "sql/ddl/index_methods.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
@@ -12,24 +13,6 @@
 
 namespace tusker::sql {
 namespace {
-
-// In the C collation the pattern classes order like the default ones.
-void CheckOperatorClass(const SchemaChange& change, std::string_view name, Oid type) {
-  if (name.empty()) return;
-  const bool is_pattern = name.ends_with("_pattern_ops");
-  const TypeInfo* class_type =
-      name.ends_with("_ops") ? FindBuiltinType(name.substr(0, name.size() - (is_pattern ? 12 : 4))) : nullptr;
-  if (class_type == nullptr || (is_pattern && !IsCollatable(class_type->oid))) {
-    ThrowError(sqlstate::kUndefinedObject, "operator class \"{}\" does not exist for access method \"btree\"",
-               name);
-  }
-  const bool is_text =
-      class_type->representation == Representation::kText && GetRepresentation(type) == Representation::kText;
-  if (class_type->oid != type && !is_text) {
-    ThrowError(sqlstate::kDatatypeMismatch, "operator class \"{}\" does not accept data type {}", name,
-               FormatTypeName(type, &change.GetContext().functions));
-  }
-}
 
 IndexKey MakeKey(const SchemaChange& change, const Table& table, const ast::IndexElement& element) {
   IndexKey key;
@@ -45,7 +28,6 @@ IndexKey MakeKey(const SchemaChange& change, const Table& table, const ast::Inde
               : IndexKey{.expression = std::move(stored.text), .type_oid = stored.type.oid};
   }
   ResolveCollation(change, element.collation, key.type_oid);
-  CheckOperatorClass(change, element.operator_class, key.type_oid);
   key.operator_class = element.operator_class;
   key.is_descending = element.is_descending;
   key.is_nulls_first = element.nulls_first;
@@ -53,15 +35,15 @@ IndexKey MakeKey(const SchemaChange& change, const Table& table, const ast::Inde
 }
 
 Index MakeIndex(const SchemaChange& change, const Table& table, const ast::CreateIndexStatement& statement) {
-  if (statement.access_method != "btree") {
-    ThrowNotSupported(fmt::format("the index access method \"{}\"", statement.access_method));
-  }
   Index index{.name = std::string(statement.name),
               .included_columns = ResolveIndexColumns(table, statement.included_columns),
               .is_unique = statement.is_unique,
-              .is_nulls_not_distinct = statement.nulls_not_distinct};
-  for (const ast::IndexElement& element : statement.elements)
-    index.keys.push_back(MakeKey(change, table, element));
+              .is_nulls_not_distinct = statement.nulls_not_distinct,
+              .method = ParseIndexMethod(statement.access_method)};
+  for (const ast::IndexElement& element : statement.elements) {
+    const IndexKey& key = index.keys.emplace_back(MakeKey(change, table, element));
+    CheckOperatorClass(change, index.method, key);
+  }
   SetStorageOptions(statement.storage_options, index);
   if (statement.predicate != nullptr) {
     index.predicate =
@@ -197,7 +179,9 @@ void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statemen
   Index index = MakeIndex(change, *table, statement);
   if (statement.if_not_exists && !change.ClaimRelationName(table->schema_oid, index.name, true)) return;
   NameIndex(change, *table, index, "idx");
-  if (statement.is_concurrent) return BuildConcurrently(change, table->oid, std::move(index));
+  ApplyIndexMethod(change, *table, index);
+  if (statement.is_concurrent && !index.is_unbuilt)
+    return BuildConcurrently(change, table->oid, std::move(index));
   AddIndex(change, table->oid, std::move(index));
 }
 

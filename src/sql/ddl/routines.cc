@@ -5,6 +5,7 @@
 
 #include "sql/binder/routine_uses.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/extensions.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/functions/resolve.h"
@@ -277,6 +278,13 @@ std::optional<Routine> OpenRoutine(const SchemaChange& change, const ast::Routin
   return routine;
 }
 
+void AddRoutine(const SchemaChange& change, Routine routine) {
+  if (ClaimSignature(change, routine).has_value()) ThrowDuplicate(routine);
+  routine.oid = change.AllocateOid();
+  change.GetContext().catalog.PutRoutine(routine);
+  RequireNoCapturedCalls(change, routine);
+}
+
 void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& statement) {
   if (statement.language != "sql" && statement.language != "plpgsql")
     ThrowNotSupported(fmt::format("language \"{}\"", statement.language));
@@ -292,6 +300,7 @@ void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& stat
   ApplyAttributes(change, statement.attributes, routine);
   if (const std::optional<Routine> existing = ClaimSignature(change, routine)) {
     if (!statement.or_replace) ThrowDuplicate(routine);
+    RequireNoExtensionMember(*existing);
     CheckReplacement(*existing, routine);
     routine.oid = existing->oid;
     routine.comment = existing->comment;
@@ -320,6 +329,7 @@ void AlterRoutine(SchemaChange& change, const ast::AlterRoutineStatement& statem
   for (const ast::RoutineName& name : statement.routines) {
     std::optional<Routine> routine = OpenRoutine(change, name, mode, statement.if_exists);
     if (!routine.has_value()) continue;
+    RequireNoExtensionMember(*routine);
     if (statement.action == Action::kDrop) {
       ObjectDropper(change, statement.is_cascade).DropRoutine(routine->oid);
     } else if (statement.action == Action::kRename) {

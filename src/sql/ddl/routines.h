@@ -10,6 +10,8 @@ namespace tusker::sql {
 // routines.cc
 void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& statement);
 void AlterRoutine(SchemaChange& change, const ast::AlterRoutineStatement& statement);
+// Assigns the OID. Throws 42723 if the signature is taken.
+void AddRoutine(const SchemaChange& change, Routine routine);
 // Locks the routine. With `if_exists`, sends a notice and returns nothing for a missing one.
 std::optional<Routine> OpenRoutine(const SchemaChange& change, const ast::RoutineName& name,
                                    TableLockMode mode, bool if_exists = false);

@@ -1,6 +1,7 @@
 #include "sql/ddl/schema_change.h"
 
 #include "sql/catalog/identifiers.h"
+#include "sql/ddl/index_methods.h"
 #include "sql/types/compare.h"
 
 namespace tusker::sql {
@@ -118,6 +119,7 @@ TablePointer SchemaChange::LockTable(Oid oid, TableLockMode mode) const {
 
 TablePointer SchemaChange::PutTable(Table table) const {
   const Oid oid = table.oid;
+  for (Index& index : table.indexes) ApplyIndexMethod(*this, table, index);
   context_->catalog.PutTable(std::move(table));
   return FindTable(oid);
 }

@@ -44,7 +44,9 @@ void SetStorageOptions(std::span<const ast::Option> options, Table& table) {
 }
 
 void SetStorageOptions(std::span<const ast::Option> options, Index& index) {
-  StoreOptions(options, {"fillfactor", "deduplicate_items", "vacuum_cleanup_index_scale_factor"},
+  StoreOptions(options,
+               {"fillfactor", "deduplicate_items", "vacuum_cleanup_index_scale_factor", "pages_per_range",
+                "autosummarize", "fastupdate", "gin_pending_list_limit", "buffering"},
                index.storage_options);
 }
 

@@ -1,1 +1,1 @@
-tusker_library(sql_functions DEPENDS sql_types)
+tusker_library(sql_functions DEPENDS sql_types libcrypt.a)

@@ -62,6 +62,8 @@ class FunctionContext : public TypeContext {
   virtual std::optional<uint64_t> GetTransactionId(bool should_assign);
   // Throws 22023 for an id that is in the future.
   virtual TransactionOutcome GetTransactionOutcome(uint64_t transaction_id);
+
+  virtual void ResetStatementStatistics() {}
 };
 
 }  // namespace tusker::sql

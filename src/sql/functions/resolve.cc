@@ -247,10 +247,14 @@ ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> arg
                                                    candidates.empty() ? "does not exist" : "is not unique"));
 }
 
-ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, TypeContext* context) {
+ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, TypeContext* context,
+                                 std::span<const Function> extension_operators) {
   const Oid operands[] = {left, right};
   const std::span<const Oid> types = std::span(operands).subspan(left == oid::kInvalid ? 1 : 0);
   Candidates candidates = FindCandidates(name, types.size());
+  for (const Function& function : extension_operators) {
+    if (function.name == name && function.argument_count == types.size()) candidates.push_back(&function);
+  }
   if (types.size() == 2 && (left == oid::kUnknown) != (right == oid::kUnknown)) {
     const Oid known_type = left == oid::kUnknown ? right : left;
     if (const Function* exact = FindExactMatch(candidates, std::array{known_type, known_type}))

@@ -34,7 +34,8 @@ ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> arg
 Oid SubstitutePolymorphicType(Oid type, std::span<const Oid> declared_types,
                               std::span<const Oid> argument_types);
 // `left` is oid::kInvalid for a prefix operator.
-ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, TypeContext* context = nullptr);
+ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, TypeContext* context = nullptr,
+                                 std::span<const Function> extension_operators = {});
 
 // Every function or operator called `name`.
 std::vector<const Function*> FindFunctions(std::string_view name);

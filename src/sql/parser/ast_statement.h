@@ -53,6 +53,8 @@ enum class StatementKind : uint8_t {
   kCall,
   kCreateTrigger,
   kAlterTrigger,
+  // See ast_extension.h.
+  kExtension,
 };
 
 struct Statement {

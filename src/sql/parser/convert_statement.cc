@@ -17,7 +17,6 @@ struct FeatureName {
 constexpr FeatureName kUnsupportedStatements[] = {
     {T_MergeStmt, "MERGE"},
     {T_CreateEventTrigStmt, "CREATE EVENT TRIGGER"},
-    {T_CreateExtensionStmt, "CREATE EXTENSION"},
     {T_AlterExtensionStmt, "ALTER EXTENSION"},
     {T_CreateRoleStmt, "CREATE ROLE"},
     {T_AlterRoleStmt, "ALTER ROLE"},
@@ -356,6 +355,7 @@ ast::Statement* Converter::ConvertStatement(const Node* node) {
     default:
       break;
   }
+  if (ast::Statement* statement = ConvertExtensionStatement(node)) return statement;
   if (ast::Statement* statement = ConvertRoutineStatement(node)) return statement;
   if (ast::Statement* statement = ConvertSchemaChange(node)) return statement;
   for (const FeatureName& feature : kUnsupportedStatements) {

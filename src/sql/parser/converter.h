@@ -126,6 +126,9 @@ class Converter {
   std::span<ast::RoutineParameter> ConvertRoutineParameters(const List* list);
   ast::RoutineAttributes ConvertRoutineAttributes(const List* list);
 
+  // convert_extension.cc. Returns null for any other statement.
+  ast::Statement* ConvertExtensionStatement(const Node* node);
+
   // convert_ddl.cc. ConvertSchemaChange returns null for any other statement.
   ast::Statement* ConvertSchemaChange(const Node* node);
   ast::Statement* ConvertCreateTable(const CreateStmt& raw);

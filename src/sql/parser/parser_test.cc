@@ -247,7 +247,7 @@ TEST_F(ParserTest, ConvertsSessionStatements) {
 TEST_F(ParserTest, NamesUnsupportedFeatures) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "partitioning"},
-      {"CREATE EXTENSION citext", "CREATE EXTENSION"},
+      {"ALTER EXTENSION citext UPDATE", "ALTER EXTENSION"},
       {"/* c */ drop aggregate f(int)", "DROP AGGREGATE"},
       {"SELECT 1 FROM t TABLESAMPLE system (1)", "TABLESAMPLE"},
   };

@@ -131,6 +131,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"parallel_tuple_cost", kReal, "0.1", kNoEffect},
     {"password_encryption", kEnum, "scram-sha-256", "The password hash.", kOnlyDefault, false,
      "md5,scram-sha-256"},
+    {"pg_trgm.similarity_threshold", kReal, "0.3", "The lowest similarity for the operator %.", kWritable,
+     false, "", 0, 1},
     {"plan_cache_mode", kEnum, "auto", kNoEffect, kWritable, false,
      "auto,force_generic_plan,force_custom_plan"},
     {"quote_all_identifiers", kBool, "off", "Generated SQL quotes every identifier.", kOnlyDefault},
@@ -270,7 +272,10 @@ std::string CanonicalizeByType(const SettingDefinition& definition, std::string_
       ThrowError(sqlstate::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value",
                  definition.name);
     case kReal:
-      if (double real = 0; absl::SimpleAtod(std::string(value), &real)) return fmt::format("{:g}", real);
+      if (double real = 0; absl::SimpleAtod(std::string(value), &real) &&
+                           (definition.description == kNoEffect ||
+                            std::clamp<double>(real, definition.minimum, definition.maximum) == real))
+        return fmt::format("{:g}", real);
       ThrowInvalidValue(definition, value);
     case kEnum:
       return CanonicalizeEnum(definition, value);

@@ -1,4 +1,6 @@
 // The tables of pg_catalog that describe the database, its owner, schemas and types.
+#include "sql/catalog/index_methods.h"
+#include "sql/catalog/installed_extensions.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
 #include "sql/types/character_locale.h"
@@ -47,7 +49,45 @@ void ProduceTablespaces(SystemScan& scan) {
 
 void ProduceAccessMethods(SystemScan& scan) {
   scan.AddRow({{"oid", kHeapAccessMethodOid}, {"amname", "heap"}, {"amtype", 't'}});
-  scan.AddRow({{"oid", kBtreeAccessMethodOid}, {"amname", "btree"}, {"amtype", 'i'}});
+  for (const IndexMethodInfo& method : kIndexMethods)
+    scan.AddRow({{"oid", method.oid}, {"amname", method.name}, {"amtype", 'i'}});
+}
+
+void ProduceOperatorClasses(SystemScan& scan) {
+  const std::optional<InstalledExtension> trigrams =
+      FindInstalledExtension(scan.catalog, kTrigramExtensionName);
+  for (const OperatorClass& each : GetOperatorClasses()) {
+    if (each.BelongsToTrigramExtension() && !trigrams) continue;
+    scan.AddRow(
+        {{"oid", each.oid},
+         {"opcmethod", GetMethodInfo(each.method).oid},
+         {"opcname", each.name},
+         {"opcnamespace", each.BelongsToTrigramExtension() ? trigrams->schema->oid : kPgCatalogSchemaOid},
+         {"opcowner", kOwnerRoleOid},
+         {"opcintype", each.type},
+         {"opcdefault", each.is_default}});
+  }
+}
+
+void ProduceExtensions(SystemScan& scan) {
+  for (const auto& [extension, schema] : ListInstalledExtensions(scan.catalog)) {
+    scan.AddRow({{"oid", extension->oid},
+                 {"extname", extension->name},
+                 {"extowner", kOwnerRoleOid},
+                 {"extnamespace", schema->oid},
+                 {"extversion", FindAvailableExtension(extension->name)->version}});
+  }
+}
+
+void ProduceAvailableExtensions(SystemScan& scan) {
+  for (const AvailableExtension& extension : GetAvailableExtensions()) {
+    scan.AddRow(
+        {{"name", extension.name},
+         {"default_version", extension.version},
+         {"installed_version",
+          scan.MakeTextOrNull(FindInstalledExtension(scan.catalog, extension.name) ? extension.version : "")},
+         {"comment", extension.description}});
+  }
 }
 
 void ProduceCollations(SystemScan& scan) {
@@ -109,6 +149,23 @@ void ProduceTypes(SystemScan& scan) {
     AddType(scan, oid, type->name, type->schema_oid);
     AddType(scan, GetArrayType(oid), "_" + type->name, type->schema_oid);
   }
+  // A relation's row type has the relation's OID.
+  scan.VisitTables([&](const Table& table) {
+    if (table.kind == TableKind::kSequence) return;
+    scan.AddRow({{"oid", table.oid},
+                 {"typname", table.name},
+                 {"typnamespace", table.schema_oid},
+                 {"typowner", table.owner_oid},
+                 {"typlen", -1},
+                 {"typtype", 'c'},
+                 {"typcategory", 'C'},
+                 {"typisdefined", true},
+                 {"typdelim", ','},
+                 {"typrelid", table.oid},
+                 {"typalign", 'd'},
+                 {"typstorage", 'x'},
+                 {"typtypmod", -1}});
+  });
 }
 
 void ProduceEnumLabels(SystemScan& scan) {
@@ -131,6 +188,9 @@ constexpr SystemProducer kProducers[] = {
     {"pg_user", ProduceUsers},
     {"pg_tablespace", ProduceTablespaces},
     {"pg_am", ProduceAccessMethods},
+    {"pg_opclass", ProduceOperatorClasses},
+    {"pg_extension", ProduceExtensions},
+    {"pg_available_extensions", ProduceAvailableExtensions},
     {"pg_collation", ProduceCollations},
     {"pg_namespace", ProduceSchemas},
     {"pg_type", ProduceTypes},

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/index_methods.h"
+#include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
 #include "sql/catalog/view_aliases.h"
+#include "sql/functions/resolve.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/types/format.h"
@@ -20,6 +24,18 @@ std::string FormatColumnList(const Table& table, std::span<const int> columns) {
 
 std::string FormatIncludeClause(const Table& table, const Index& index) {
   return index.included_columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, index.included_columns);
+}
+
+// Empty for a default class, and otherwise starts with a space.
+std::string FormatOperatorClass(const CatalogSnapshot& catalog, SearchPath search_path,
+                                const OperatorClass* operator_class) {
+  if (operator_class == nullptr || operator_class->is_default) return "";
+  if (operator_class->BelongsToTrigramExtension()) {
+    const Oid schema_oid = FindInstalledExtension(catalog, kTrigramExtensionName).value().schema->oid;
+    if (std::ranges::count(search_path, schema_oid) == 0)
+      return " " + FormatQualifiedName(catalog, schema_oid, operator_class->name);
+  }
+  return fmt::format(" {}", operator_class->name);
 }
 
 std::string FormatAction(std::string_view event, ReferentialAction action) {
@@ -88,18 +104,18 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     std::string text = FormatIndexColumn(table, index, keys.size(), is_pretty);
-    if (key.operator_class.ends_with("_pattern_ops")) text += " " + key.operator_class;
+    text += FormatOperatorClass(catalog_, search_path_, FindOperatorClass(index.method, key));
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
     keys.push_back(std::move(text));
   }
   std::string text =
-      fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}",
+      fmt::format("CREATE {}INDEX {} ON {} USING {} ({}){}{}",
                   index.is_unique || table.FindOwningConstraint(index.oid) != nullptr ? "UNIQUE " : "",
                   QuoteIdentifier(index.name),
                   is_pretty ? FormatRelationName(catalog_, table.oid, search_path_)
                             : FormatQualifiedName(catalog_, table.schema_oid, table.name),
-                  fmt::join(keys, ", "), FormatIncludeClause(table, index),
+                  GetMethodInfo(index.method).name, fmt::join(keys, ", "), FormatIncludeClause(table, index),
                   index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
   std::vector<std::string> options;
   for (const std::string_view option : index.storage_options) {
@@ -144,7 +160,13 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
   return text;
 }
 
-void DefinitionFormatter::ShortenTypeName(ast::Expression& node) const {
+void DefinitionFormatter::ShortenName(ast::Expression& node) const {
+  if (node.kind == ast::ExpressionKind::kCall && node.names.size() == 2 &&
+      FindFunctions(node.names[1]).empty()) {
+    const std::vector<const Routine*> visible = FindRoutines(catalog_, "", node.names[1], search_path_);
+    if (!visible.empty() && visible == FindRoutines(catalog_, node.names[0], node.names[1], {}))
+      node.names = node.names.last(1);
+  }
   if (node.kind != ast::ExpressionKind::kCast) return;
   ast::QualifiedName& name = node.type->name;
   const EnumType* type = catalog_.FindEnum(name.schema, name.name, {});
@@ -153,11 +175,12 @@ void DefinitionFormatter::ShortenTypeName(ast::Expression& node) const {
 }
 
 std::string DefinitionFormatter::FormatExpression(std::string_view stored_text) const {
-  if (catalog_.GetEnums().empty() || stored_text.find('.') == std::string_view::npos)
+  if ((catalog_.GetEnums().empty() && catalog_.GetRoutines().empty()) ||
+      stored_text.find('.') == std::string_view::npos)
     return std::string(stored_text);
   memory::Arena arena;
   ast::Expression* root = ParseExpression(stored_text, arena);
-  VisitExpression(*root, [&](ast::Expression& node) { ShortenTypeName(node); });
+  VisitExpression(*root, [&](ast::Expression& node) { ShortenName(node); });
   return DeparseExpression(*root);
 }
 
@@ -170,7 +193,7 @@ std::string DefinitionFormatter::FormatView(const Table& view) const {
   ast::Query& query = *ParseQuery(text, arena);
   size_t hidden_count = 0;
   SyntaxWalker walker;
-  walker.visit_expression = [&](ast::Expression& node) { ShortenTypeName(node); };
+  walker.visit_expression = [&](ast::Expression& node) { ShortenName(node); };
   // The view does not see the columns that were added after it, but a view created from this text would.
   walker.visit_relation = [&](ast::FromItem& item) {
     const Table& table = catalog_.GetTable(item.table.schema, item.table.name, {});

@@ -30,7 +30,7 @@ class DefinitionFormatter {
   std::string FormatView(const Table& view) const;
 
  private:
-  void ShortenTypeName(ast::Expression& node) const;
+  void ShortenName(ast::Expression& node) const;
   std::string FormatForeignKey(const Table& table, const Constraint& constraint) const;
 
   const CatalogSnapshot& catalog_;

@@ -1,6 +1,8 @@
 // pg_depend, by which pg_dump orders objects, and pg_description.
 #include "sql/binder/routine_uses.h"
 #include "sql/catalog/expression_references.h"
+#include "sql/catalog/index_methods.h"
+#include "sql/catalog/installed_extensions.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
 
@@ -17,6 +19,7 @@ struct ObjectAddress {
 constexpr char kNormal = 'n';
 constexpr char kAutomatic = 'a';
 constexpr char kInternal = 'i';
+constexpr char kExtensionMember = 'e';
 
 void AddDependency(SystemScan& scan, ObjectAddress dependent, ObjectAddress referenced, char type) {
   scan.AddRow({{"classid", dependent.class_oid},
@@ -128,7 +131,22 @@ void AddRoutineDependencies(SystemScan& scan, const Routine& routine) {
     AddDependency(scan, GetAddress(use), address, kNormal);
 }
 
+void AddExtensionDependencies(SystemScan& scan, const Extension& extension, Oid schema_oid) {
+  const ObjectAddress address{kPgExtensionOid, extension.oid};
+  if (schema_oid != kPgCatalogSchemaOid) AddDependency(scan, address, {kPgNamespaceOid, schema_oid}, kNormal);
+  for (const auto& [oid, routine] : scan.catalog.GetRoutines()) {
+    if (routine->language == RoutineLanguage::kNative && routine->body == extension.name)
+      AddDependency(scan, {kPgProcOid, oid}, address, kExtensionMember);
+  }
+  for (const OperatorClass& operator_class : GetOperatorClasses()) {
+    if (extension.name == kTrigramExtensionName && operator_class.BelongsToTrigramExtension())
+      AddDependency(scan, {kPgOpclassOid, operator_class.oid}, address, kExtensionMember);
+  }
+}
+
 void ProduceDependencies(SystemScan& scan) {
+  for (const auto& [extension, schema] : ListInstalledExtensions(scan.catalog))
+    AddExtensionDependencies(scan, *extension, schema->oid);
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) AddRoutineDependencies(scan, *routine);
   for (const auto& [oid, type] : scan.catalog.GetEnums()) {
     AddDependency(scan, {kPgTypeOid, oid}, {kPgNamespaceOid, type->schema_oid}, kNormal);
@@ -153,6 +171,8 @@ void ProduceDescriptions(SystemScan& scan) {
                  {"description", comment}});
   };
   for (const auto& [oid, schema] : scan.catalog.GetSchemas()) add({kPgNamespaceOid, oid}, schema->comment);
+  for (const auto& [extension, schema] : ListInstalledExtensions(scan.catalog))
+    add({kPgExtensionOid, extension->oid}, extension->comment);
   for (const auto& [oid, type] : scan.catalog.GetEnums()) add({kPgTypeOid, oid}, type->comment);
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) add({kPgProcOid, oid}, routine->comment);
   scan.VisitTables([&](const Table& table) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/index_methods.h"
 #include "sql/parser/parser.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
@@ -37,6 +38,7 @@ void ProduceClasses(SystemScan& scan) {
         scan.AddRow({{"oid", table.oid},
                      {"relname", table.name},
                      {"relnamespace", table.schema_oid},
+                     {"reltype", kind == 'S' || table.kind == TableKind::kVirtual ? 0 : table.oid},
                      {"relowner", table.owner_oid},
                      {"relam", kind == 'r' ? kHeapAccessMethodOid : 0},
                      {"relfilenode", kind == 'v' ? 0 : table.oid},
@@ -56,7 +58,7 @@ void ProduceClasses(SystemScan& scan) {
                        {"relname", index.name},
                        {"relnamespace", table.schema_oid},
                        {"relowner", table.owner_oid},
-                       {"relam", kBtreeAccessMethodOid},
+                       {"relam", GetMethodInfo(index.method).oid},
                        {"relfilenode", index.oid},
                        {"reltuples", row_count},
                        {"relpersistence", 'p'},
@@ -141,11 +143,14 @@ void ProduceDefaults(SystemScan& scan) {
 void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
   std::vector<int64_t> column_numbers;
   std::vector<int64_t> collations;
+  std::vector<int64_t> classes;
   std::vector<int64_t> options;
   std::vector<std::string> expressions;
   for (const IndexKey& key : index.keys) {
     column_numbers.push_back(key.column_index + 1);
     collations.push_back(GetCollationOid(key.type_oid));
+    const OperatorClass* operator_class = FindOperatorClass(index.method, key);
+    classes.push_back(operator_class == nullptr ? 0 : operator_class->oid);
     options.push_back((key.is_descending ? 1 : 0) | (key.is_nulls_first ? 2 : 0));
     if (key.column_index < 0) expressions.push_back(scan.formatter.FormatExpression(key.expression));
   }
@@ -159,13 +164,13 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
                {"indnullsnotdistinct", index.is_nulls_not_distinct},
                {"indisprimary", key != nullptr && key->kind == ConstraintKind::kPrimaryKey},
                {"indimmediate", key == nullptr || !key->is_deferrable},
-               {"indisvalid", index.is_valid},
+               {"indisvalid", index.is_valid || index.is_unbuilt},
                {"indisreplident", index.is_replica_identity},
-               {"indisready", index.is_ready},
+               {"indisready", index.is_ready || index.is_unbuilt},
                {"indislive", true},
                {"indkey", scan.MakeIntegerVector(oid::kInt2, column_numbers)},
                {"indcollation", scan.MakeIntegerVector(oid::kOid, collations)},
-               {"indclass", scan.MakeIntegerVector(oid::kOid, std::vector<int64_t>(index.keys.size()))},
+               {"indclass", scan.MakeIntegerVector(oid::kOid, classes)},
                {"indoption", scan.MakeIntegerVector(oid::kInt2, options)},
                {"indexprs", scan.MakeTextOrNull(fmt::format("{}", fmt::join(expressions, ", ")))},
                {"indpred", scan.MakeTextOrNull(scan.formatter.FormatExpression(index.predicate))}});

@@ -13,6 +13,7 @@ inline constexpr std::pair<uint8_t, std::string_view> kTriggerEventNames[] = {
     {trigger_type::kTruncate, "TRUNCATE"}};
 
 inline std::string_view GetLanguageName(RoutineLanguage language) {
+  if (language == RoutineLanguage::kNative) return "c";
   return language == RoutineLanguage::kSql ? "sql" : "plpgsql";
 }
 

@@ -12,10 +12,14 @@
 namespace tusker::sql {
 namespace {
 
-Oid GetLanguageOid(RoutineLanguage language) { return language == RoutineLanguage::kSql ? 14 : 13563; }
+Oid GetLanguageOid(RoutineLanguage language) {
+  if (language == RoutineLanguage::kNative) return 13;
+  return language == RoutineLanguage::kSql ? 14 : 13563;
+}
 
 void ProduceLanguages(SystemScan& scan) {
-  for (const RoutineLanguage language : {RoutineLanguage::kSql, RoutineLanguage::kPlpgsql}) {
+  for (const RoutineLanguage language :
+       {RoutineLanguage::kNative, RoutineLanguage::kSql, RoutineLanguage::kPlpgsql}) {
     scan.AddRow({{"oid", GetLanguageOid(language)},
                  {"lanname", GetLanguageName(language)},
                  {"lanowner", kOwnerRoleOid},

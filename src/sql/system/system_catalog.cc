@@ -10,8 +10,8 @@ namespace {
 
 VirtualRowProducer FindProducer(const TableLayout& layout) {
   for (const std::span<const SystemProducer> producers :
-       {GetRelationProducers(), GetDatabaseProducers(), GetDependencyProducers(), GetRoutineProducers(),
-        GetInformationSchemaProducers()}) {
+       {GetRelationProducers(), GetDatabaseProducers(), GetStatisticsProducers(), GetDependencyProducers(),
+        GetRoutineProducers(), GetInformationSchemaProducers()}) {
     for (const SystemProducer& producer : producers) {
       if (producer.table_name != layout.name) continue;
       return [produce = producer.produce, oid = layout.oid](ExecutionContext& context, VirtualRowSink& sink) {
@@ -41,6 +41,7 @@ void RegisterTables(Catalog& catalog, Oid schema_oid, std::span<const TableLayou
 
 void RegisterSystemCatalog(Catalog& catalog) {
   RegisterTables(catalog, kPgCatalogSchemaOid, GetPgCatalogLayouts());
+  RegisterTables(catalog, kPgCatalogSchemaOid, GetStatisticsLayouts());
   RegisterTables(catalog, kInformationSchemaOid, GetInformationSchemaLayouts());
   catalog.GetVirtualTables().SetSequenceRowProducer(ProduceSequenceRow);
   RegisterFunctions(GetSystemFunctions());

@@ -5,6 +5,8 @@
 #include "common/error.h"
 #include "page/page.h"
 #include "sql/catalog/object_names.h"
+#include "sql/functions/adapter.h"
+#include "sql/functions/extensions/extensions.h"
 #include "sql/system/definitions.h"
 #include "sql/system/routine_definitions.h"
 #include "sql/types/array.h"
@@ -238,6 +240,18 @@ RowGenerator* OpenEmptySet(const FunctionCall& call, const Value* /*arguments*/)
   return call.arena.New<OptionGenerator>(std::span<const Value>());
 }
 
+RowGenerator* OpenAvailableExtensions(const FunctionCall& call, const Value* /*arguments*/) {
+  return MakeGenerator(call.arena, [rest = GetAvailableExtensions()](memory::Arena&, Value* columns) mutable {
+    if (rest.empty()) return false;
+    std::ranges::transform(std::array{rest[0].name, rest[0].version, rest[0].description}, columns,
+                           Value::FromBytes);
+    rest = rest.subspan(1);
+    return true;
+  });
+}
+
+constexpr OutputColumn kExtensionColumns[] = {
+    {"name", oid::kName}, {"default_version", oid::kText}, {"comment", oid::kText}};
 constexpr OutputColumn kOptionColumns[] = {{"option_name", oid::kText}, {"option_value", oid::kText}};
 constexpr OutputColumn kAncestorColumns[] = {{"relid", oid::kRegclass}};
 
@@ -305,6 +319,7 @@ constexpr Function kFunctions[] = {
     Define("pg_database_size", {kName}, kInt8, GetDatabaseSize).Volatile(),
     Define("pg_database_size", {kOid}, kInt8, GetDatabaseSize).Volatile(),
     Define("pg_tablespace_location", {kOid}, kText, GetTablespaceLocation),
+    DefineSet("pg_available_extensions", {}, oid::kRecord, OpenAvailableExtensions, kExtensionColumns),
     DefineSet("pg_options_to_table", {oid::kTextArray}, oid::kRecord, OpenOptions, kOptionColumns),
     DefineSet("pg_partition_ancestors", {kRegclass}, kRegclass, OpenEmptySet, kAncestorColumns),
 };

@@ -15,7 +15,7 @@ SystemScan::SystemScan(ExecutionContext& execution_context, const Table& system_
       sink_(sink),
       arena_(context.accountant, memory::Consumer::kOperators) {
   for (const Column& column : table_.columns) {
-    const bool is_zero = table_.schema_oid == kPgCatalogSchemaOid &&
+    const bool is_zero = table_.schema_oid == kPgCatalogSchemaOid && !table_.name.starts_with("pg_stat") &&
                          GetTypeCategory(column.type_oid) != 'D' &&
                          GetRepresentation(column.type_oid) == Representation::kInteger;
     default_row_.push_back(is_zero ? Value::FromInteger(0) : Value());

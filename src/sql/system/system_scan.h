@@ -33,7 +33,7 @@ class SystemScan {
   SystemScan(ExecutionContext& execution_context, const Table& system_table, VirtualRowSink& sink);
 
   // In pg_catalog, a column that is left out is zero or false if it is held as an integer. Otherwise, and in
-  // information_schema, it is NULL.
+  // information_schema and the statistics views, it is NULL.
   void AddRow(std::initializer_list<SystemField> fields);
 
   // These results are valid until the next AddRow returns.
@@ -69,6 +69,7 @@ struct SystemProducer {
 
 std::span<const SystemProducer> GetRelationProducers();
 std::span<const SystemProducer> GetDatabaseProducers();
+std::span<const SystemProducer> GetStatisticsProducers();
 std::span<const SystemProducer> GetDependencyProducers();
 std::span<const SystemProducer> GetRoutineProducers();
 std::span<const SystemProducer> GetInformationSchemaProducers();

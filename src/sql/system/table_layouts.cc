@@ -99,9 +99,14 @@ constexpr TableLayout kPgCatalogLayouts[] = {
     {"pg_partitioned_table", 3350,
      "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
      "partclass oidvector, partcollation oidvector, partexprs pg_node_tree"},
+    {"pg_policies", 12018,
+     "schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, qual "
+     "text, with_check text"},
     {"pg_policy", 3256,
      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[], "
      "polqual pg_node_tree, polwithcheck pg_node_tree"},
+    {"pg_prepared_xacts", 12090,
+     "transaction xid, gid text, prepared timestamptz, owner name, database name"},
     {"pg_proc", 1255,
      "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4, prorows float4, "
      "provariadic oid, prosupport regproc, prokind char, prosecdef bool, proleakproof bool, "
@@ -125,6 +130,7 @@ constexpr TableLayout kPgCatalogLayouts[] = {
      "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, "
      "rolcanlogin bool, rolreplication bool, rolconnlimit int4, rolpassword text, "
      "rolvaliduntil timestamptz, rolbypassrls bool, rolconfig text[], oid oid"},
+    {"pg_rules", 12023, "schemaname name, tablename name, rulename name, definition text"},
     {"pg_seclabel", 3596, "objoid oid, classoid oid, objsubid int4, provider text, label text"},
     {"pg_seclabels", 12099,
      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, "

@@ -15,12 +15,15 @@ struct TableLayout {
 };
 
 std::span<const TableLayout> GetPgCatalogLayouts();
+std::span<const TableLayout> GetStatisticsLayouts();
 std::span<const TableLayout> GetInformationSchemaLayouts();
 
 // The system tables that pg_depend and pg_description refer to.
 inline constexpr Oid kPgAttrdefOid = 2604;
 inline constexpr Oid kPgClassOid = 1259;
 inline constexpr Oid kPgConstraintOid = 2606;
+inline constexpr Oid kPgExtensionOid = 3079;
+inline constexpr Oid kPgOpclassOid = 2616;
 inline constexpr Oid kPgNamespaceOid = 2615;
 inline constexpr Oid kPgProcOid = 1255;
 inline constexpr Oid kPgRewriteOid = 2618;
@@ -28,7 +31,6 @@ inline constexpr Oid kPgTriggerOid = 2620;
 inline constexpr Oid kPgTypeOid = 1247;
 
 inline constexpr Oid kHeapAccessMethodOid = 2;
-inline constexpr Oid kBtreeAccessMethodOid = 403;
 inline constexpr Oid kDefaultTablespaceOid = 1663;
 
 // The OID of a view's rule in pg_rewrite. Other objects have even OIDs.

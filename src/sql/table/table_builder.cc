@@ -109,6 +109,7 @@ void ScanLatestRows(ExecutionContext& context, const Table& table,
 }
 
 void BuildIndex(ExecutionContext& context, const Table& table, const Index& index) {
+  if (index.is_unbuilt) return;
   EntryEncoder encoder(context, table, index);
   TreeLoader loader(
       context, {index.tree_id}, TreeLoader::Tagging::kNone, [&](const TreeLoader::Duplicate& duplicate) {

@@ -123,6 +123,7 @@ bool WriteProgram::EncodeKey(const IndexProgram& program, EvaluationState& state
 
 bool WriteProgram::EncodeEntry(const IndexProgram& program, EvaluationState& state,
                                std::string_view table_key, IndexEntry& entry) const {
+  if (program.index->is_unbuilt) return false;
   if (program.predicate != nullptr && !program.predicate->Evaluate(state).IsTrue()) return false;
   const Index& index = *program.index;
   const bool has_null = EncodeKey(program, state, entry.key);

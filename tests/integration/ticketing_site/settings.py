@@ -1,14 +1,17 @@
 import os
+import urllib.parse
 
-import psycopg2.extensions
-
-_parameters = psycopg2.extensions.parse_dsn(os.environ["DATABASE_URL"])
+_url = urllib.parse.urlsplit(os.environ["DATABASE_URL"])
 
 DATABASES = {
     "default": {
         "ENGINE": "django.db.backends.postgresql",
-        "NAME": _parameters.pop("dbname"),
-        "OPTIONS": _parameters,
+        "NAME": _url.path[1:],
+        "USER": _url.username,
+        "PASSWORD": _url.password,
+        "HOST": _url.hostname,
+        "PORT": _url.port,
+        "TEST": {"NAME": _url.path[1:]},  # With --keepdb, the test runner then needs no CREATE DATABASE.
     },
 }
 INSTALLED_APPS = [

@@ -1,0 +1,86 @@
+#include "sql/ddl/index_methods.h"
+
+#include "sql/catalog/index_methods.h"
+#include "sql/catalog/installed_extensions.h"
+
+namespace tusker::sql {
+namespace {
+
+// A B-tree entry holds about twice as much, which leaves room for the primary key.
+constexpr int64_t kMaxBuiltKeyBytes = 2000;
+
+// PostgreSQL's other methods accept values of any size, so a B-tree in their place must never refuse a row.
+bool DoAllKeysFit(const Table& table, const Index& index) {
+  int64_t key_bytes = 0;
+  for (const IndexKey& key : index.keys) {
+    const int32_t typmod = key.column_index < 0 ? -1 : table.columns[key.column_index].typmod;
+    if (GetTypeLength(key.type_oid) > 0) {
+      key_bytes += GetTypeLength(key.type_oid);
+    } else if (typmod >= 0 && GetTypeCategory(key.type_oid) == 'S') {
+      key_bytes += int64_t{4} * typmod;  // A character has at most 4 bytes.
+    } else {
+      return false;
+    }
+  }
+  return key_bytes <= kMaxBuiltKeyBytes;
+}
+
+}  // namespace
+
+void CheckOperatorClass(const SchemaChange& change, IndexMethod method, const IndexKey& key) {
+  if (method == IndexMethod::kBtree && key.operator_class.empty()) return;
+  const OperatorClass* operator_class = FindOperatorClass(method, key);
+  if (operator_class == nullptr && method == IndexMethod::kGist)
+    ThrowNotSupported("a GiST index without gist_trgm_ops");
+  if (operator_class != nullptr && operator_class->BelongsToTrigramExtension()) {
+    change.RepeatUntilStable([&] {
+      const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+      const std::optional<InstalledExtension> installed =
+          FindInstalledExtension(*catalog, kTrigramExtensionName);
+      if (installed) return change.Lock(installed->extension->oid, TableLockMode::kAccessShare);
+      operator_class = nullptr;
+    });
+  }
+  const std::string type_name = FormatTypeName(key.type_oid, &change.GetContext().functions);
+  if (operator_class == nullptr) {
+    ThrowError(sqlstate::kUndefinedObject, "{} for access method \"{}\"",
+               key.operator_class.empty()
+                   ? fmt::format("data type {} has no default operator class", type_name)
+                   : fmt::format("operator class \"{}\" does not exist", key.operator_class),
+               GetMethodInfo(method).name);
+  }
+  if (!operator_class->AcceptsType(key.type_oid))
+    ThrowError(sqlstate::kDatatypeMismatch, "operator class \"{}\" does not accept data type {}",
+               operator_class->name, type_name);
+}
+
+IndexMethod ParseIndexMethod(std::string_view name) {
+  const IndexMethodInfo* method = std::ranges::find(kIndexMethods, name, &IndexMethodInfo::name);
+  if (method == std::end(kIndexMethods))
+    ThrowNotSupported(fmt::format("the index access method \"{}\"", name));
+  return static_cast<IndexMethod>(method - kIndexMethods);
+}
+
+void ApplyIndexMethod(const SchemaChange& change, const Table& table, Index& index) {
+  if (index.method == IndexMethod::kBtree) return;
+  const std::string_view method_name = GetMethodInfo(index.method).name;
+  const auto refuse_if = [&](bool condition, std::string_view feature) {
+    if (condition) ThrowNotSupported(fmt::format("{} with access method \"{}\"", feature, method_name));
+  };
+  refuse_if(index.is_unique, "a unique index");
+  refuse_if(!index.included_columns.empty(), "INCLUDE");
+  refuse_if(index.method == IndexMethod::kHash && index.keys.size() > 1, "a multicolumn index");
+  for (const IndexKey& key : index.keys) {
+    CheckOperatorClass(change, index.method, key);
+    refuse_if(key.is_descending || key.is_nulls_first, "a sort order");
+  }
+  if (!index.is_unbuilt && (index.method >= IndexMethod::kGin || !DoAllKeysFit(table, index))) {
+    index.is_unbuilt = true;
+    change.SendNotice(sqlstate::kWarning,
+                      fmt::format("{} index \"{}\" is defined but not built, so it will not speed up queries",
+                                  method_name, index.name));
+  }
+  if (index.is_unbuilt) index.is_valid = index.is_ready = false;
+}
+
+}  // namespace tusker::sql
