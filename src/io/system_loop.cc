@@ -63,7 +63,11 @@ SystemLoop::~SystemLoop() {
 
 void SystemLoop::Run() {
   SetCurrent(this);
+  monitored_thread_.emplace();
   for (is_stopped_ = false; !is_stopped_;) {
+    monitored_thread_->MarkAwake();
+    // Polling is enabled where latency matters and CPU time is to spare, which the monitor requires too.
+    if (poll_policy_.IsEnabled()) monitored_thread_->CountIteration();
     Poll();
     RunTimers();
     RunPostedTasks();
@@ -72,6 +76,7 @@ void SystemLoop::Run() {
     if (iteration_hook_) iteration_hook_(HasReadyTasks() || !time_slices_.empty());
     stall_log_.FinishIteration();
   }
+  monitored_thread_.reset();
   SetCurrent(nullptr);
 }
 
@@ -198,7 +203,9 @@ int SystemLoop::SleepUntil(int64_t deadline_ns, epoll_event* events) {
     if (!remote_tasks_.empty()) timeout_ns = 0;
     is_sleeping_ = timeout_ns != 0;
   }
+  monitored_thread_->MarkAsleep();
   const int event_count = WaitForEvents(epoll_descriptor_, events, timeout_ns);
+  monitored_thread_->MarkAwake();
   const std::lock_guard lock(remote_lock_);
   is_sleeping_ = false;
   return event_count;

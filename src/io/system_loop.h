@@ -7,6 +7,7 @@
 #include <functional>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <thread>
@@ -15,6 +16,7 @@
 #include "common/spin_lock.h"
 #include "io/event_loop.h"
 #include "io/poll_policy.h"
+#include "io/preemption_monitor.h"
 #include "io/stall_log.h"
 
 namespace tusker::io {
@@ -119,6 +121,7 @@ class SystemLoop final : public EventLoop {
   std::unique_ptr<DiskRing> disk_ring_;
   bool is_disk_ring_probed_ = false;
   StallLog stall_log_;
+  std::optional<MonitoredThread> monitored_thread_;  // Set during Run.
 
   alignas(64) SpinLock remote_lock_;
   std::vector<Task> remote_tasks_;  // Guarded by remote_lock_.

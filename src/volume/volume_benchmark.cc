@@ -221,6 +221,7 @@ class Cluster final : public VolumeListener {
         page_id, page_lsns_[page_id],
         [this, intended_ns, lsn = page_lsns_[page_id]](absl::StatusOr<std::string_view> image) {
           TUSKER_CHECK(image.ok() && page::GetPageLsn(image->data()) >= lsn);
+          const std::lock_guard lock(read_mutex_);
           read_latencies_.Add(intended_ns, io::GetMonotonicNs());
           ++finished_read_count_;
         });
@@ -243,6 +244,7 @@ class Cluster final : public VolumeListener {
   std::mutex mutex_;
   std::deque<std::pair<Lsn, int64_t>> waiting_commits_;  // With their intended start.
   Latencies commit_latencies_;
+  std::mutex read_mutex_;
   Latencies read_latencies_;
   LocalWriter writer_;
 };
