@@ -110,6 +110,12 @@ class Engine {
   double EstimateFraction(TreeId tree, KeyRange range);
   // The first keys of up to `sample_count` random leaves, ascending and distinct. For ANALYZE.
   std::vector<std::string> SampleKeys(TreeId tree, size_t sample_count, uint64_t seed);
+  // The approximate number of entries in `range`, deleted ones included. Exact for a short range.
+  double EstimateEntryCount(TreeId tree, KeyRange range);
+  // For statistics only: visits the newest versions from `first_key` on, committed or not, while `visit`
+  // returns true. Leaves out rows with an overflow value, and may stop early.
+  void SampleRows(TreeId tree, std::string_view first_key,
+                  absl::FunctionRef<bool(std::string_view row)> visit);
 
   // The newest commit that this process has appended, or zero.
   Lsn GetNewestCommitLsn() const;

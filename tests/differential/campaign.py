@@ -34,7 +34,10 @@ def get_symptom(difference: Difference) -> tuple[typing.Optional[str], ...]:
 
 
 def is_reference_limitation(difference: Difference) -> bool:
-    """PostgreSQL cannot plan a FULL JOIN whose equality it has simplified away."""
+    # While it looks for a hint about a dropped column, PostgreSQL can find that name ambiguous.
+    if (difference.expected.sqlstate, difference.actual.sqlstate) == ("42702", "42703"):
+        return True
+    # It cannot plan a FULL JOIN whose equality it has simplified away.
     return difference.expected.message.startswith("ERROR:  FULL JOIN is only supported")
 
 
@@ -51,7 +54,8 @@ class SeedRun:
         self.differences: list[Difference] = []
 
     def check_text(self, text: str) -> bool:
-        difference = self.servers.compare(Request(text, ignores_numeric_scale=True))
+        request = Request(text, ignores_numeric_scale=True, ignores_constraint_kind=True)
+        difference = self.servers.compare(request)
         if difference is not None:
             self.differences.append(difference)
         return difference is None

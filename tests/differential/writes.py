@@ -103,12 +103,15 @@ class WriteGenerator(QueryGenerator):
         upsert = make_node(f"INSERT INTO {name} VALUES (%) ON CONFLICT (id) DO UPDATE SET ", values)
         outer_writes: list[Part] = [
             f"UPDATE {name} SET {assignment} WHERE id = {row_id}",
-            f"UPDATE {name} SET c1 = 'a' WHERE id = {row_id}",
             f"DELETE FROM {name} WHERE id = {row_id} AND EXISTS (SELECT count(*) FROM w HAVING count(*) > 0)",
             Node([upsert, assignment]),
             Node([upsert, "c1 = 'b' WHERE (SELECT count(*) FROM w) > 0"]),
         ]
         outer = self.random.choice(outer_writes)
+        if self.is_chosen(0.2):
+            # The CTE runs last. It must satisfy NOT NULL, which PostgreSQL checks even on a skipped row.
+            inner = self.random.choice([f"DELETE FROM {name} t", f"UPDATE {name} t SET c1 = 'z'"])
+            outer = f"UPDATE {name} SET c1 = 'a' WHERE id = {row_id}"
         return make_node(f"WITH w AS (% WHERE {condition} RETURNING t.id) % RETURNING *", inner, outer)
 
     def generate_row_move(self) -> Node:

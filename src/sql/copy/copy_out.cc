@@ -61,7 +61,8 @@ class CopyOut::Implementation {
     const std::vector<Oid> search_path = context_.functions.GetSearchPathOids();
     BindContext context{nullptr, search_path, context_.functions, &context_.accountant};
     std::unique_ptr<BoundStatement> statement = BindAndLockQuery(context_, query, context);
-    plan_.emplace(std::move(statement), context, context_.catalog.GetCatalog(), &context_.transaction);
+    plan_.emplace(std::move(statement), context, context_.catalog.GetCatalog(),
+                  PlanOptions{&context_.transaction});
     if (!plan_->ReturnsRows())
       ThrowError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
     for (const BoundOutput& output : plan_->GetOutputs()) {

@@ -206,7 +206,8 @@ std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatemen
   const TablePointer table = change.PutTable(std::move(*definition));
   if (!statement.with_data) return "CREATE TABLE AS";
 
-  const Plan plan(std::move(query), bind_context, context.catalog.GetCatalog(), &context.transaction);
+  const Plan plan(std::move(query), bind_context, context.catalog.GetCatalog(),
+                  {&context.transaction, parameters.values});
   Execution execution(plan, context, parameters.values);
   TableWriter writer(context, *table);
   std::vector<Value> row(table->columns.size());

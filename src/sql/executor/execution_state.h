@@ -33,7 +33,11 @@ class ExecutionState final : public SubqueryRunner {
   // Allocates from `inline_memory` first. Never throws.
   ExecutionState(const Plan& plan, ExecutionContext& context, std::span<const Value> parameters,
                  std::span<char> inline_memory);
-  ~ExecutionState() { DestroyObjects(); }
+  ~ExecutionState() {
+    DestroyObjects();
+    // Also after an error, because a bad plan may always run into the statement timeout.
+    plan_.RecordExecution(static_cast<double>(read_cost_), were_estimates_checked_);
+  }
 
   // Collects statistics into one element for each PlanNode::id. Call it before Next.
   void Instrument(NodeStatistics* statistics, bool measures_time) {
@@ -53,6 +57,9 @@ class ExecutionState final : public SubqueryRunner {
   memory::Accountant& GetAccountant() const { return context_.accountant; }
   const PlanTree& GetTree() const { return tree_; }
   Value* GetSlots() const { return slots_; }
+  EvaluationState& GetEvaluationState() { return evaluation_; }
+  // Counts work on stored tables, in the units of cost_model.h.
+  void AddReadCost(double read_cost) { read_cost_ += static_cast<int64_t>(read_cost); }
 
   Value Evaluate(const PlanExpression& expression, memory::Arena& arena) {
     evaluation_.arena = &arena;
@@ -127,6 +134,8 @@ class ExecutionState final : public SubqueryRunner {
   NodeStatistics* statistics_ = nullptr;
   bool measures_time_ = false;
   bool is_complete_ = false;
+  const bool were_estimates_checked_ = plan_.ChecksEstimates();
+  int64_t read_cost_ = 0;
   uint64_t row_count_ = 0;
 };
 

@@ -1,7 +1,8 @@
 // Reads stored tables, through their own tree or a secondary index.
-#include "sql/executor/key_ranges.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operator_sorter.h"
+#include "sql/planner/cost_model.h"
+#include "sql/planner/key_ranges.h"
 #include "sql/table/key_codec.h"
 #include "transaction/cursor.h"
 
@@ -14,7 +15,7 @@ class ScanOperator : public Operator {
   ScanOperator(ExecutionState& state, const ScanNode& node)
       : Operator(state),
         node_(node),
-        ranges_(state, node),
+        ranges_(node, state.GetEvaluationState(), state.GetAccountant()),
         arena_(state),
         is_secondary_(node.IsSecondary()),
         is_counting_(node.table_columns == 0 && node.index_key_loads.empty() &&
@@ -34,6 +35,7 @@ class ScanOperator : public Operator {
 
   // Loads the slots from an entry of GetTree(). Returns false if the filter rejects it.
   [[gnu::always_inline]] bool Accept(std::string_view key, std::string_view row_bytes) {
+    state_.AddReadCost(cost::kScanRow);
     if (is_counting_) return true;
     if (is_secondary_) return AcceptIndexEntry(key, row_bytes);
     const transaction::RowView row(row_bytes);
@@ -45,6 +47,19 @@ class ScanOperator : public Operator {
     LoadFields(node_.output_loads, row, slots_);
     SetTableKey(key);
     return true;
+  }
+
+  // Call it after a range without entries.
+  [[gnu::noinline]] void SkipEmptyRanges() {
+    state_.AddReadCost(cost::kSeek);
+    transaction::Cursor cursor;
+    cursor.Open(state_.GetTransaction(), GetTree(), ranges_.GetRemainingKeys(), GetReadOptions(is_secondary_),
+                GetDirection());
+    ranges_.SkipTo(cursor.Next() ? std::optional(cursor.GetKey()) : std::nullopt);
+  }
+
+  transaction::ScanDirection GetDirection() const {
+    return node_.is_backward ? transaction::ScanDirection::kBackward : transaction::ScanDirection::kForward;
   }
 
   void SetTableKey(std::string_view key) {
@@ -75,6 +90,7 @@ class ScanOperator : public Operator {
   }
 
   bool Fetch(std::string_view table_key, std::span<const FieldLoad> loads) {
+    state_.AddReadCost(cost::kLookup);
     if (!state_.GetTransaction().Get(node_.from->table->tree_id, table_key, table_row_,
                                      GetReadOptions(false))) {
       return false;
@@ -110,13 +126,15 @@ class PointScanOperator final : public ScanOperator {
       state_.CheckInterruption();
       const std::string_view key = ranges_.GetLower();
       if (key.size() > kMaxKeyBytes) continue;
+      state_.AddReadCost(cost::kLookup);
       if (node_.skips_read) {
         SetTableKey(key);
         return true;
       }
-      if (state_.GetTransaction().Get(GetTree(), key, entry_, GetReadOptions(node_.IsSecondary())) &&
-          Accept(key, entry_.GetRow().GetBytes())) {
-        return true;
+      if (state_.GetTransaction().Get(GetTree(), key, entry_, GetReadOptions(node_.IsSecondary()))) {
+        if (Accept(key, entry_.GetRow().GetBytes())) return true;
+      } else if (ranges_.ShouldSkip()) {
+        SkipEmptyRanges();
       }
     }
     return false;
@@ -134,12 +152,13 @@ class RangeScanOperator : public ScanOperator {
 
   void Open() override {
     ranges_.Open();
-    is_in_range_ = false;
+    is_in_range_ = is_range_empty_ = false;
   }
 
   bool Next() override {
     while (is_in_range_ || OpenNextRange()) {
       while (cursor_.Next()) {
+        is_range_empty_ = false;
         if (Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes())) return true;
       }
       is_in_range_ = false;
@@ -149,17 +168,18 @@ class RangeScanOperator : public ScanOperator {
 
  protected:
   bool OpenNextRange() {
+    if (std::exchange(is_range_empty_, true) && ranges_.ShouldSkip()) SkipEmptyRanges();
     if (!ranges_.Next()) return false;
+    state_.AddReadCost(cost::kSeek);
     state_.CheckInterruption();
-    cursor_.Open(
-        state_.GetTransaction(), GetTree(), {ranges_.GetLower(), ranges_.GetUpper()},
-        GetReadOptions(node_.IsSecondary()),
-        node_.is_backward ? transaction::ScanDirection::kBackward : transaction::ScanDirection::kForward);
+    cursor_.Open(state_.GetTransaction(), GetTree(), {ranges_.GetLower(), ranges_.GetUpper()},
+                 GetReadOptions(node_.IsSecondary()), GetDirection());
     return is_in_range_ = true;
   }
 
   transaction::Cursor cursor_;
   bool is_in_range_ = false;
+  bool is_range_empty_ = false;  // The range that was opened last has given no entry.
 };
 
 // Fetches the rows of many index entries in the table's order, so that each page is visited once.
@@ -173,6 +193,7 @@ class SortedFetchOperator final : public RangeScanOperator {
     entries_.Clear();
     while (OpenNextRange()) {
       while (cursor_.Next()) {
+        is_range_empty_ = false;
         payload_.clear();
         AppendLengthPrefixed(payload_, cursor_.GetKey());
         payload_ += cursor_.GetRow().GetBytes();

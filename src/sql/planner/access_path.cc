@@ -1,10 +1,15 @@
 #include "sql/planner/access_path.h"
 
+#include <functional>
+
+#include "io/fiber.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/datetime_bounds.h"
 #include "sql/planner/expression_analysis.h"
+#include "sql/planner/index_matching.h"
 #include "sql/planner/node_builders.h"
+#include "sql/planner/range_measurement.h"
 #include "sql/planner/selectivity.h"
 
 namespace tusker::sql {
@@ -20,6 +25,8 @@ constexpr size_t kMaxOptionalConditionCount = 32;
 // That the parameters switch an optional condition off.
 constexpr double kUnrestrictedProbability = 0.01;
 constexpr size_t kMaxUnionBranchCount = 100'000;
+constexpr size_t kMaxBoundArmCount = 64;
+constexpr double kSeeksPerSkippedValue = 5;
 
 // A conjunct in the form that an index can evaluate.
 struct Restriction {
@@ -102,6 +109,12 @@ BoundExpression* MakeDisjunction(PlanningContext& context, const ExpressionList&
   return arms.size() == 1 ? arms[0] : MakeExpression(context.arena, ExpressionKind::kOr, oid::kBool, arms);
 }
 
+// An arm of an OR may rely on the earlier arms to keep it from being evaluated.
+bool IsSafeToEvaluate(const BoundExpression* operand) {
+  while (operand->kind == ExpressionKind::kCast) operand = operand->arguments[0];
+  return operand->arguments.empty() && !IsSubquery(*operand);
+}
+
 bool IsSingleValue(const AccessPath::Condition& condition) {
   return condition.match == Match::kEqual || condition.match == Match::kIsNull;
 }
@@ -112,20 +125,24 @@ class AccessPlanner {
       : context_(context), table_(table), conjuncts_(conjuncts) {
     for (BoundExpression* conjunct : conjuncts)
       restrictions_.push_back(AnalyzeConjunct(context, table.columns, conjunct));
-    row_count_ = table.row_count * EstimateSelectivity(context, conjuncts, table.columns);
+    for (const IndexSource& index : table.indexes) {
+      if (std::optional<AccessPath> path = MatchIndex(index)) paths_.push_back(std::move(*path));
+      // Nothing beats a lookup in the table's own tree, and matching other indexes could add guards.
+      if (paths_[0].is_single_row) break;
+    }
+    EstimateRowCount();
   }
 
   std::optional<AccessPath> ChooseIndex(std::span<const BoundSortKey> order, double fraction) {
     std::optional<AccessPath> best;
-    for (const IndexSource& index : table_.indexes) {
-      std::optional<AccessPath> path = MatchIndex(index);
-      if (!path || !ChooseDirection(*path, order)) continue;
-      EstimatePath(*path);
+    for (AccessPath path : paths_) {
+      if (!ChooseDirection(path, order)) continue;
+      EstimatePath(path);
       // One lookup beats any range that statistics promise to be as short.
       const auto get_rank = [&](const AccessPath& candidate) {
         return std::pair(!candidate.is_single_row, cost::GetPartialCost(candidate.estimate, fraction));
       };
-      if (!best || get_rank(*path) < get_rank(*best)) best = std::move(path);
+      if (!best || get_rank(path) < get_rank(*best)) best = std::move(path);
     }
     return best;
   }
@@ -187,6 +204,39 @@ class AccessPlanner {
   }
 
  private:
+  // The smallest measured range is the best evidence. Column statistics cover the remaining conjuncts.
+  void EstimateRowCount() {
+    const AccessPath* smallest = nullptr;
+    if (std::none_of(paths_.begin(), paths_.end(),
+                     [](const AccessPath& path) { return path.is_single_row; })) {
+      for (AccessPath& path : paths_) {
+        path.measured_entry_count = MeasureRanges(context_, path);
+        if (!path.measured_entry_count) continue;
+        ++measured_path_count_;
+        if (smallest == nullptr || path.measured_entry_count < smallest->measured_entry_count)
+          smallest = &path;
+      }
+    }
+    if (smallest == nullptr) {
+      row_count_ = table_.row_count * EstimateSelectivity(context_, conjuncts_, table_.columns);
+      return;
+    }
+    ExpressionList remaining = smallest->filters;
+    for (BoundExpression* conjunct : smallest->index_conjuncts) std::erase(remaining, conjunct);
+    row_count_ = std::max(smallest->measured_entry_count.value_or(0), 1.0) *
+                 EstimateSelectivity(context_, remaining, table_.columns);
+  }
+
+  // A few rows that decide between ranges that are all short now, in favor of the one that stays short with
+  // other values: before a sale, no seat is held, and none is in a given cart.
+  double EstimateGrowthMargin(const AccessPath& path) {
+    if (measured_path_count_ < 2) return 0;
+    ExpressionList keys;
+    for (size_t index = 0; index < path.conditions.size(); ++index)
+      keys.push_back(path.index->parts[index].expression);
+    return std::log2(table_.row_count / EstimateGroupCount(context_, keys, table_.row_count));
+  }
+
   ExpressionList GetConjunctsWithout(size_t index) const {
     ExpressionList conjuncts = conjuncts_;
     conjuncts.erase(conjuncts.begin() + static_cast<ptrdiff_t>(index));
@@ -203,9 +253,9 @@ class AccessPlanner {
     for (BoundExpression* predicate : index.predicate) {
       bool is_implied = false;
       for (size_t position = 0; position < conjuncts_.size(); ++position) {
-        if (MatchesIndexExpression(context_, conjuncts_[position], predicate))
-          is_handled[position] = is_implied = true;
-        is_implied = is_implied || ImpliesPredicate(context_, conjuncts_[position], predicate);
+        if (!ImpliesPredicate(context_, conjuncts_[position], predicate)) continue;
+        is_implied = true;
+        if (MatchesIndexExpression(context_, conjuncts_[position], predicate)) is_handled[position] = true;
       }
       if (!is_implied) return false;
     }
@@ -236,6 +286,59 @@ class AccessPlanner {
     }
   }
 
+  // Appends ranges of `parts`, after the values in `prefix`, that together contain all rows of `condition`.
+  // Returns
+  // false, and appends nothing, if there are none.
+  bool CollectBoundArms(BoundExpression* condition, std::span<const IndexSource::Part> parts,
+                        const ExpressionList& prefix, std::vector<KeyBoundArm>& arms) {
+    io::CheckStackDepth();
+    const size_t initial_count = arms.size();
+    if (prefix.size() == parts.size() || initial_count >= kMaxBoundArmCount) return false;
+    const auto collect = [&](BoundExpression* term) { return CollectBoundArms(term, parts, prefix, arms); };
+    if (condition->kind == ExpressionKind::kOr) {
+      if (std::all_of(condition->arguments.begin(), condition->arguments.end(), collect)) return true;
+      arms.resize(initial_count);
+      return false;
+    }
+    ExpressionList terms;
+    SplitConjuncts(condition, terms);
+    for (BoundExpression* term : terms) {
+      const std::optional<ColumnComparison> match = MatchComparison(term, table_.columns);
+      if (!match || match->comparison == Comparison::kNotEqual || !IsSafeToEvaluate(match->operand) ||
+          !MatchesIndexExpression(context_, match->subject, parts[prefix.size()].expression))
+        continue;
+      ExpressionList longer_prefix = prefix;
+      longer_prefix.push_back(match->operand);
+      if (match->comparison != Comparison::kEqual ||
+          !CollectBoundArms(condition, parts, longer_prefix, arms)) {
+        arms.push_back(
+            {context_.MakeExpressions(prefix),
+             {GetBoundKind(match->comparison).value_or(KeyBound::Kind::kEqual), {match->operand}}});
+      }
+      return true;
+    }
+    return std::any_of(terms.begin(), terms.end(), [&](BoundExpression* term) {
+      return term->kind == ExpressionKind::kOr && collect(term);
+    });
+  }
+
+  // For keyset pagination: a > $1 OR (a = $1 AND b > $2) is one range of an index on (a, b).
+  void AddEnclosingBounds(AccessPath& path) {
+    for (BoundExpression* conjunct : conjuncts_) {
+      std::vector<KeyBoundArm> arms;
+      const auto continues_range = [](const KeyBoundArm& arm) {
+        return !arm.prefix.empty() && arm.bound.kind != KeyBound::Kind::kEqual;
+      };
+      if (conjunct->kind != ExpressionKind::kOr ||
+          !CollectBoundArms(conjunct, std::span(path.index->parts).subspan(path.conditions.size()), {},
+                            arms) ||
+          std::none_of(arms.begin(), arms.end(), continues_range))
+        continue;
+      path.bounds.push_back({KeyBound::Kind::kEnclosing, {}, context_.CopyArray(arms)});
+      path.index_conjuncts.push_back(conjunct);
+    }
+  }
+
   std::optional<AccessPath> MatchIndex(const IndexSource& index) {
     std::vector<bool> is_handled(conjuncts_.size());
     if (!MatchPredicate(index, is_handled)) return std::nullopt;
@@ -244,6 +347,7 @@ class AccessPlanner {
       const std::optional<size_t> position = FindCondition(part.expression);
       if (!position) {
         AddBounds(part.expression, path, is_handled);
+        AddEnclosingBounds(path);
         break;
       }
       path.conditions.push_back(*restrictions_[*position].condition);
@@ -343,9 +447,16 @@ class AccessPlanner {
       if (condition.match == Match::kInList) range_count *= static_cast<double>(condition.values.size());
       if (condition.match == Match::kInArray) range_count *= cost::kDefaultArrayLength;
     }
-    double scanned_count = table_.row_count *
-                           EstimateSelectivity(context_, path.index_conjuncts, table_.columns) *
-                           EstimateSelectivity(context_, index.predicate, table_.columns);
+    if (path.is_point && path.measured_entry_count) range_count = std::max(*path.measured_entry_count, 1.0);
+    // Empty combinations of several lists are skipped, so about as many seeks remain as the lists have
+    // values.
+    if (std::count_if(path.conditions.begin(), path.conditions.end(), std::not_fn(IsSingleValue)) > 1)
+      range_count = std::min(range_count, kSeeksPerSkippedValue * std::sqrt(range_count));
+    double scanned_count = path.measured_entry_count
+                               ? *path.measured_entry_count + EstimateGrowthMargin(path)
+                               : table_.row_count *
+                                     EstimateSelectivity(context_, path.index_conjuncts, table_.columns) *
+                                     EstimateSelectivity(context_, index.predicate, table_.columns);
     if (path.is_point) scanned_count = std::min(scanned_count, range_count);
     const double row_count = path.is_point ? std::min(row_count_, range_count) : row_count_;
     scanned_count = std::max(scanned_count, row_count);
@@ -365,12 +476,17 @@ class AccessPlanner {
     const double seek_cost = path.is_point ? cost::kLookup : cost::kSeek;
     path.scanned_row_count = scanned_count;
     path.estimate = {row_count, seek_cost, range_count * seek_cost + std::max(scanned_count, 1.0) * row_cost};
+    if (!path.filters.empty())
+      cost::AddRejectionRisk(path.estimate, 1 - row_count / std::max(scanned_count, 1.0),
+                             context_.options.observed_cost);
   }
 
   PlanningContext& context_;
   const TableSource& table_;
   const ExpressionList& conjuncts_;
   std::vector<Restriction> restrictions_;  // Parallel to conjuncts_.
+  std::vector<AccessPath> paths_;          // One for each usable index, without direction and estimate.
+  int measured_path_count_ = 0;
   double row_count_ = 0;
 };
 
@@ -417,24 +533,10 @@ PlanNode* BuildAccessPath(PlanningContext& context, const AccessPath& path) {
   auto* scan = context.MakeNode<ScanNode>();
   scan->from = table.from;
   scan->index = path.index->index;
-  std::vector<KeyColumn> key_parts;
-  for (const IndexSource::Part& part : path.index->parts) {
-    key_parts.push_back(
-        {part.expression->kind == ExpressionKind::kColumn ? part.expression->index : kNoColumn,
-         GetRepresentation(part.expression->type.oid), part.order});
-  }
-  scan->key_parts = context.CopyArray(key_parts);
-  scan->conditions = context.arena.NewArray<KeyCondition>(path.conditions.size());
-  for (size_t index = 0; index < path.conditions.size(); ++index) {
-    scan->conditions[index] = {path.conditions[index].match,
-                               context.MakeExpressions(path.conditions[index].values)};
-  }
-  scan->bounds = context.CopyArray(path.bounds);
+  static_cast<KeyAccess&>(*scan) = MakeKeyAccess(context, path);
   scan->index_condition = MakeConjunction(context.arena, path.index_conjuncts);
   scan->filter.bound = context.MakeCondition(path.filters);
   scan->key_column = table.key_column;
-  scan->is_backward = path.is_backward;
-  scan->is_point = path.is_point;
   scan->sorts_table_keys = path.sorts_table_keys;
   scan->is_bulk = !path.is_point && path.scanned_row_count >= std::max(kMinBulkRowCount, table.row_count / 4);
   scan->estimate = path.estimate;

@@ -30,6 +30,7 @@ struct AccessPath {
   bool fetches_rows = false;
   bool sorts_table_keys = false;
   double scanned_row_count = 0;
+  std::optional<double> measured_entry_count;
   Estimate estimate;  // Its row count may be below one.
 };
 

@@ -24,6 +24,8 @@ inline constexpr double kRowsPerLeaf = 60;
 // A smaller table is planned as if it had this many rows. It may be about to grow, and reading it through an
 // index keeps a transaction's read set narrow.
 inline constexpr double kMinTableRowCount = 100;
+// A smaller table has too few pages for a descent to say much.
+inline constexpr double kMinMeasuredRowCount = 1000;
 // Assumed for a LIMIT whose value is unknown.
 inline constexpr double kDefaultLimit = 10;
 // Assumed for an array whose value is unknown.
@@ -43,6 +45,16 @@ inline double GetHashMissCost(double row_count) {
 // The cost of reading `fraction` of the rows.
 inline double GetPartialCost(const Estimate& estimate, double fraction) {
   return estimate.startup_cost + std::min(fraction, 1.0) * (estimate.total_cost - estimate.startup_cost);
+}
+
+// The rows that a filter rejects are rarely spread evenly: the seats of other events, or those that are sold,
+// all come first. So a plan that stops early is charged a share of them, and as many as an execution has
+// shown.
+inline void AddRejectionRisk(Estimate& estimate, double rejected_fraction, double observed_cost) {
+  constexpr double kLeadingFraction = 0.005;
+  const double rejected_cost =
+      std::max(rejected_fraction, 0.0) * (estimate.total_cost - estimate.startup_cost);
+  estimate.startup_cost += std::min(rejected_cost, std::max(rejected_cost * kLeadingFraction, observed_cost));
 }
 
 // Keeps products of estimates finite.

@@ -39,9 +39,4 @@ std::optional<Value> FindKnownValue(BoundExpression* expression);
 // Makes the plan specific to the current values of the literals in `expression`.
 void PinLiterals(PlanningContext& context, const BoundExpression& expression);
 
-// Whether `expression` of the query is `pattern` of an index. Pins the literals that decide it.
-bool MatchesIndexExpression(PlanningContext& context, BoundExpression* expression, BoundExpression* pattern);
-// Whether `predicate` of an index is true whenever `condition` is. Pins the literals that decide it.
-bool ImpliesPredicate(PlanningContext& context, BoundExpression* condition, BoundExpression* predicate);
-
 }  // namespace tusker::sql

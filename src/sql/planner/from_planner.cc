@@ -28,15 +28,28 @@ BoundExpression* FindOutput(const BoundQuery& query, const BoundFrom& from, Colu
   return index < from.column_count ? query.outputs[index].expression : nullptr;
 }
 
-bool AcceptsCondition(const BoundQuery& query, const BoundFrom& from, const BoundExpression& condition) {
-  if (query.modification != nullptr || query.limit != nullptr || query.offset != nullptr ||
-      !query.windows.empty() || !query.set_calls.empty() || query.distinct_on_count > 0) {
-    return false;
+// Whether a condition on `output` keeps or removes whole partitions, DISTINCT ON groups and expanded sets.
+bool IsConstantInRowGroups(const BoundQuery& query, const BoundExpression& output) {
+  const auto is_output = [&](const BoundExpression* key) { return IsSameExpression(*key, output); };
+  for (const BoundWindow& window : query.windows) {
+    if (std::none_of(window.partition_by.begin(), window.partition_by.end(), is_output)) return false;
   }
+  ColumnSet set_columns;
+  for (const BoundSetCall& call : query.set_calls) set_columns.AddRange(call.first_column, call.column_count);
+  const std::span<BoundOutputKey> keys = query.order_by.first(query.distinct_on_count);
+  return !set_columns.IsUsedBy(output) &&
+         (keys.empty() || std::any_of(keys.begin(), keys.end(), [&](const BoundOutputKey& key) {
+            return is_output(query.outputs[key.output_index].expression);
+          }));
+}
+
+bool AcceptsCondition(const BoundQuery& query, const BoundFrom& from, const BoundExpression& condition) {
+  if (query.modification != nullptr || query.limit != nullptr || query.offset != nullptr) return false;
   bool is_accepted = true;
   VisitColumns(condition, [&](ColumnId column) {
     const BoundExpression* output = FindOutput(query, from, column);
-    if (output != nullptr && (ContainsExpression(*output, IsSubquery) || IsVolatile(*output)))
+    if (output != nullptr && (ContainsExpression(*output, IsSubquery) || IsVolatile(*output) ||
+                              !IsConstantInRowGroups(query, *output)))
       is_accepted = false;
   });
   return is_accepted;

@@ -8,6 +8,7 @@
 #include "sql/planner/from_planner.h"
 #include "sql/planner/join_search.h"
 #include "sql/planner/node_builders.h"
+#include "sql/planner/pushdown.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/selectivity.h"
 #include "sql/planner/simplifier.h"
@@ -181,7 +182,7 @@ class GroupBuilder {
   JoinGroup Build(BoundQuery& query) {
     JoinGroup group;
     AddQuery(group, query, Position::kOutermost);
-    Complete(group, {});
+    Complete(group, {}, &query);
     group.locked_tables = std::move(locked_tables_);
     return group;
   }
@@ -354,10 +355,12 @@ class GroupBuilder {
     return outputs;
   }
 
-  // `conditions` are those under which the enclosing group joins this one.
-  void Complete(JoinGroup& group, const ExpressionList& conditions) {
+  // `conditions` are those under which the enclosing group joins this one. `consumer`, if not null, is the
+  // query whose outermost group it is.
+  void Complete(JoinGroup& group, const ExpressionList& conditions, const BoundQuery* consumer = nullptr) {
     io::CheckStackDepth();
     ReduceOuterJoins(group, conditions);
+    DeriveConditionsFromDisjunctions(context_, group);
     PropagateConstants(context_, group);
     for (JoinItem& item : group.items) {
       ColumnSet other_columns = group.columns;
@@ -392,6 +395,8 @@ class GroupBuilder {
         return is_pushed;
       });
       item.outer_columns.Remove(item.columns);
+      if (consumer != nullptr && group.items.size() == 1 && group.conjuncts.empty())
+        PushLimit(context_, *consumer, *item.subquery);
       item.plan = PlanSubqueryItem(context_, *std::exchange(item.subquery, nullptr));
     }
     const auto can_be_first = [&](const JoinItem& item) {

@@ -58,7 +58,8 @@ Estimate EstimateLoopedInput(const JoinStep& prefix, const InputPath& input) {
     return estimate;
   const double descent_fraction =
       std::min(1.0, input.access->table->row_count / cost::kRowsPerLeaf / prefix.row_count);
-  const double saved_cost = (1 - descent_fraction) * std::max(0.0, estimate.startup_cost - cost::kNearbySeek);
+  const double saved_cost = (1 - descent_fraction) *
+                            std::max(0.0, std::min(estimate.startup_cost, cost::kSeek) - cost::kNearbySeek);
   estimate.startup_cost -= saved_cost;
   estimate.total_cost -= saved_cost;
   return estimate;
@@ -334,6 +335,8 @@ class JoinSearch {
       step.estimate.row_count = cost::ClampRowCount(row_count);
       step.estimate.total_cost += row_count * EstimateConditionCost(candidate.conditions.after);
       step.row_count = cost::ClampRowCount(row_count * candidate.after_selectivity);
+      cost::AddRejectionRisk(step.estimate, 1 - step.row_count / prefix->row_count,
+                             context_.options.observed_cost);
       step.item_mask = prefix->item_mask | GetBit(item_index);
       step.distinct_item = prefix->distinct_item;
       step.is_ordered = is_ordered;

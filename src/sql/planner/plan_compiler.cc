@@ -1,5 +1,7 @@
 #include "sql/planner/plan_compiler.h"
 
+#include <functional>
+
 #include "common/check.h"
 #include "common/error.h"
 #include "io/fiber.h"
@@ -198,8 +200,7 @@ class PlanCompiler {
   Footprint VisitScan(ScanNode& node, const ColumnSet& needed, ColumnSet& used) {
     CompileExpression(node.filter, used);
     Footprint footprint{CompileScanLoads(context_, node, used, needed)};
-    for (KeyCondition& condition : node.conditions) CompileExpressions(condition.values, used, is_reopened_);
-    for (KeyBound& bound : node.bounds) CompileExpression(bound.value, used, is_reopened_);
+    node.VisitExpressions([&](PlanExpression& value) { CompileExpression(value, used, is_reopened_); });
     scans_.push_back(&node);
     return footprint;
   }
@@ -374,7 +375,10 @@ class PlanCompiler {
     ScanNode* scan = FindFinalScan(node.inputs[0]);
     if (scan != nullptr && locks.targets.size() == 1 && scan->from == locks.targets[0].from &&
         scan->is_point && !scan->IsSecondary()) {
-      scan->skips_read = scan->filter.bound == nullptr && scan->output_loads.empty();
+      // With several lists, the scan must notice missing keys to skip their combinations.
+      scan->skips_read = scan->filter.bound == nullptr && scan->output_loads.empty() &&
+                         std::count_if(scan->conditions.begin(), scan->conditions.end(),
+                                       std::mem_fn(&KeyCondition::IsList)) < 2;
       locks.is_single_lookup = scan == node.inputs[0] && context_.subplans.empty();
     }
     footprint.written.Add(target_columns);

@@ -4,6 +4,7 @@
 // of its inputs in place unless it says otherwise. Fields marked "Compiled" are set by CompilePlan.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -96,29 +97,67 @@ struct KeyCondition {
 
   Match match = Match::kEqual;
   std::span<PlanExpression> values;
+
+  bool IsList() const { return match == Match::kInList || match == Match::kInArray; }
 };
+
+struct KeyBoundArm;
 
 // Limits the index column after those with a KeyCondition. Each kind excludes NULL.
 struct KeyBound {
-  enum class Kind : uint8_t { kLess, kLessOrEqual, kGreater, kGreaterOrEqual, kLikePattern, kNotNull };
-
+  enum class Kind : uint8_t {
+    kLess,
+    kLessOrEqual,
+    kGreater,
+    kGreaterOrEqual,
+    kEqual,
+    kLikePattern,
+    kNotNull,
+    kEnclosing
+  };
   Kind kind = Kind::kNotNull;
   PlanExpression value;
+  // kEnclosing: the smallest range that contains all of these. It comes from an OR, such as that of a row
+  // comparison, which a filter still has to test.
+  std::span<KeyBoundArm> arms;
 };
 
-// Reads ranges of a table's tree or of a secondary index.
-struct ScanNode : PlanNodeOf<PlanKind::kScan> {
-  const BoundFrom* from = nullptr;
-  const Index* index = nullptr;  // Null for a table without a primary key, read in row id order.
+// Values for the next index columns, and a bound for the one after them.
+struct KeyBoundArm {
+  std::span<PlanExpression> prefix;
+  KeyBound bound;
+};
+
+// A set of key ranges of one index.
+struct KeyAccess {
   // The columns of an entry's key. `column` is kNoColumn for an expression.
   std::span<KeyColumn> key_parts;
   std::span<KeyCondition> conditions;
   std::span<KeyBound> bounds;
+  bool is_backward = false;
+  bool is_point = false;  // `conditions` give complete unique keys.
+
+  template <typename Visit>
+  void VisitExpressions(Visit visit) {
+    for (KeyCondition& condition : conditions)
+      std::for_each(condition.values.begin(), condition.values.end(), visit);
+    for (KeyBound& bound : bounds) {
+      if (bound.value.bound != nullptr) visit(bound.value);
+      for (KeyBoundArm& arm : bound.arms) {
+        std::for_each(arm.prefix.begin(), arm.prefix.end(), visit);
+        visit(arm.bound.value);
+      }
+    }
+  }
+};
+
+// Reads ranges of a table's tree or of a secondary index.
+struct ScanNode : PlanNodeOf<PlanKind::kScan>, KeyAccess {
+  const BoundFrom* from = nullptr;
+  const Index* index = nullptr;  // Null for a table without a primary key, read in row id order.
   BoundExpression* index_condition = nullptr;  // For EXPLAIN: what `conditions` and `bounds` stand for.
   PlanExpression filter;
   ColumnId key_column = kNoColumn;  // Receives the table's key. Compiled: kNoColumn if nothing needs it.
-  bool is_backward = false;
-  bool is_point = false;  // `conditions` give complete unique keys.
   bool is_bulk = false;
   bool sorts_table_keys =
       false;  // A secondary index is read to its end, and the rows are fetched in key order.

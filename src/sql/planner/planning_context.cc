@@ -76,11 +76,17 @@ const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
   source->from = &from;
   source->row_count = GetTableRowCount(*this, table);
   source->statistics = statement.catalog->FindStatistics(table.oid);
+  for (const auto& statistics : options.statistics) {
+    if (statistics->table_oid != table.oid) continue;
+    source->statistics = statistics.get();
+    source->has_automatic_statistics = true;
+  }
   source->key_column = statement.AddColumn("key", oid::kBytea);
   source->columns.AddRange(from.first_column, from.column_count);
   if (table.GetPrimaryIndex() == nullptr) source->indexes.emplace_back();
   for (const Index& index : table.indexes) {
-    if (index.is_primary || (index.is_valid && (reader == nullptr || CanReadIndex(*reader, index)))) {
+    if (index.is_primary ||
+        (index.is_valid && (options.reader == nullptr || CanReadIndex(*options.reader, index)))) {
       source->indexes.push_back(MakeIndexSource(*this, from, index));
     }
   }
@@ -96,6 +102,24 @@ const TableSource* PlanningContext::FindOrigin(ColumnId column, size_t& column_i
   if (source == table_sources.end() || !source->second->columns.Contains(column)) return nullptr;
   column_index = column - source->first->first_column;
   return source->second.get();
+}
+
+bool PlanningContext::TestParameters(const BoundExpression& input,
+                                     std::function<bool(EvaluationState&)> test) {
+  ParameterGuard guard{std::move(test)};
+  const bool outcome = guard.expected_outcome = guard.Evaluate(sample);
+  // A cast that was not folded may depend on the session's settings.
+  const auto may_vary = [](const BoundExpression& node) {
+    return node.kind == ExpressionKind::kParameter || node.kind == ExpressionKind::kCast;
+  };
+  if (ContainsExpression(input, may_vary)) guards.push_back(std::move(guard));
+  return outcome;
+}
+
+double PlanningContext::MeasureCount(CountEstimate estimate) {
+  const double count = estimate.planned_count = estimate.Evaluate(sample);
+  count_estimates.push_back(std::move(estimate));
+  return count;
 }
 
 BoundExpression* PlanningContext::MakeCall(const Function* function, Type type,

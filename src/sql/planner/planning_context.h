@@ -11,6 +11,7 @@
 #include "sql/binder/binder.h"
 #include "sql/catalog/catalog.h"
 #include "sql/planner/column_set.h"
+#include "sql/planner/plan.h"
 #include "sql/planner/plan_node.h"
 
 namespace tusker::transaction {
@@ -40,16 +41,24 @@ struct IndexSample {
   double null_fraction = 0;
 };
 
+struct MeasuredRange {
+  const IndexSource* index;
+  ExpressionList conjuncts;
+  double entry_count;
+};
+
 // One appearance of a stored table in FROM.
 struct TableSource {
   const BoundFrom* from = nullptr;
   double row_count = 0;
   const TableStatistics* statistics = nullptr;
+  bool has_automatic_statistics = false;  // They come from a smaller sample than that of ANALYZE.
   ColumnId key_column = kNoColumn;
   ColumnSet columns;
   std::vector<IndexSource> indexes;  // The table's own tree comes first.
   mutable absl::flat_hash_map<size_t, IndexSample>
       samples;  // By column index, once an estimate has needed it.
+  mutable std::vector<MeasuredRange> measured_ranges;
 };
 
 struct PlanningContext {
@@ -62,7 +71,15 @@ struct PlanningContext {
   memory::Arena& arena;
   const BindContext& bind_context;
   Catalog& catalog;
-  transaction::Transaction* reader;  // If not null, use only the indexes that it can read.
+  const PlanOptions& options;
+  EvaluationState& sample;  // Evaluates with options.parameters.
+
+  std::vector<ParameterGuard> guards;
+  std::vector<CountEstimate> count_estimates;
+  // The outcomes of tests that may have added guards, by the expressions of the query and of the index.
+  using Outcomes = absl::flat_hash_map<std::pair<const BoundExpression*, const BoundExpression*>, bool>;
+  Outcomes constant_matches;
+  Outcomes implications;
 
   // The outputs of subqueries that were merged into their parents.
   absl::flat_hash_map<ColumnId, Substitution> substitutions;
@@ -79,6 +96,15 @@ struct PlanningContext {
   BoundExpression* BindIndexExpression(const BoundFrom& from, std::string_view text, ExpressionUsage usage);
   // The stored table of which `column` is a column or a copy, or null. Sets `column_index`.
   const TableSource* FindOrigin(ColumnId column, size_t& column_index) const;
+
+  bool IsKnown(const BoundExpression& expression) const {
+    return IsKnownBeforeExecution(expression, !options.parameters.empty());
+  }
+  // Returns the outcome of `test` for the sample parameters. Unless `input`, its only part that comes from
+  // the query, is constant, restricts the plan to parameters with that outcome.
+  bool TestParameters(const BoundExpression& input, std::function<bool(EvaluationState&)> test);
+  // Returns the count for the sample parameters, and records that the plan was chosen for it.
+  double MeasureCount(CountEstimate estimate);
 
   BoundExpression* MakeColumnReference(ColumnId column) {
     return MakeColumn(arena, statement.columns[column].type, column);

@@ -6,6 +6,7 @@
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/from_planner.h"
 #include "sql/planner/grouping_planner.h"
+#include "sql/planner/index_matching.h"
 #include "sql/planner/node_builders.h"
 #include "sql/planner/selectivity.h"
 #include "sql/planner/simplifier.h"
@@ -13,8 +14,6 @@
 namespace tusker::sql {
 namespace {
 
-// Under the LIMIT of a literal that is larger, other values would call for another plan.
-constexpr double kMaxUnpinnedLimit = 1000;
 constexpr size_t kMaxPresortedKeyCount = 3;
 
 Assignments MakeAssignments(PlanningContext& context, std::span<const BoundAssignment> bound_assignments) {
@@ -106,12 +105,15 @@ class ClausePlanner {
 
  private:
   double EstimateCount(BoundExpression* count) {
-    const std::optional<Value> value = FindKnownValue(count);
-    if (!value) return cost::kDefaultLimit;
-    if (value->IsNull()) return cost::kNoRowLimit;
-    const auto row_count = static_cast<double>(value->GetInteger());
-    if (row_count > kMaxUnpinnedLimit && count == limit_) PinLiterals(context_, *count);
-    return std::max(row_count, 1.0);
+    if (!context_.IsKnown(*count)) return cost::kDefaultLimit;
+    const auto measure = [compiled = CompileExpression(*count, context_.arena)](EvaluationState& state) {
+      const Value value = compiled->Evaluate(state);
+      return value.IsNull() ? cost::kNoRowLimit
+                            : static_cast<double>(std::max<int64_t>(value.GetInteger(), 0));
+    };
+    return std::max(count->kind == ExpressionKind::kConstant ? measure(context_.sample)
+                                                             : context_.MeasureCount({measure}),
+                    1.0);
   }
 
   // For DISTINCT, the order extends to all outputs, so that duplicates are adjacent.

@@ -25,11 +25,7 @@ constexpr double kIndexedOpenRangeSelectivity = 0.05;
 constexpr double kClosedRangeSelectivity = 0.005;
 // A literal is pinned if its column has at most this many values, so the number of plans stays small.
 constexpr double kMaxPinnedDistinctCount = 16;
-// The literals of a range are pinned if it has this many rows: planning is then cheap in comparison.
-constexpr double kMinPinnedRangeRowCount = 10'000;
-
-// A smaller table has too few pages for a descent to say much.
-constexpr double kMinMeasuredRowCount = 1000;
+constexpr double kMinPinnedTableRowCount = 10'000;
 constexpr size_t kIndexSampleCount = 6;
 
 // What is known about one expression.
@@ -50,7 +46,7 @@ const IndexSource* FindMeasurableIndex(const TableSource& table, size_t column_i
         return candidate.index != nullptr && candidate.predicate.empty() &&
                candidate.index->keys[0].column_index == static_cast<int>(column_index);
       });
-  return source == table.indexes.end() || table.row_count < kMinMeasuredRowCount ? nullptr : &*source;
+  return source == table.indexes.end() || table.row_count < cost::kMinMeasuredRowCount ? nullptr : &*source;
 }
 
 // The fraction of the entries of `index` that start with `prefix`.
@@ -114,15 +110,18 @@ Distribution GetDistribution(const PlanningContext& context, BoundExpression* ex
     const double distinct_count = result.statistics->distinct_count;
     result.distinct_count = distinct_count < 0 ? std::max(1.0, -distinct_count * row_count) : distinct_count;
   }
+  bool is_unique = false;
   for (const Index& index : table.indexes) {
     for (const IndexKey& key : index.keys)
       result.is_indexed |= key.column_index == static_cast<int>(column_index);
     if (index.is_unique && index.keys.size() == 1 && index.predicate.empty() &&
         index.keys[0].column_index == static_cast<int>(column_index)) {
       result.distinct_count = row_count;
+      is_unique = true;
     }
   }
-  if (result.statistics == nullptr && result.distinct_count < row_count) ReadIndexSample(context, result);
+  if (!is_unique && (result.statistics == nullptr || result.table->has_automatic_statistics))
+    ReadIndexSample(context, result);
   if (result.distinct_count == 0 && IsEnumType(expression->type.oid)) result.distinct_count = 4;
   if (result.distinct_count == 0) {
     result.distinct_count = std::min(kDefaultDistinctCount, row_count / 2);
@@ -263,13 +262,7 @@ class Estimator {
       if (range.lower && range.upper) return kClosedRangeSelectivity;
       return distribution.is_indexed ? kIndexedOpenRangeSelectivity : kOpenRangeSelectivity;
     }
-    const double fraction = *known_fraction;
-    if (distribution.is_indexed && fraction > kIndexedOpenRangeSelectivity &&
-        fraction * distribution.table->row_count >= kMinPinnedRangeRowCount) {
-      if (range.lower) PinLiterals(context_, *range.lower->operand);
-      if (range.upper) PinLiterals(context_, *range.upper->operand);
-    }
-    return std::max(fraction, 1 / distribution.table->row_count);
+    return std::max(*known_fraction, 1 / distribution.table->row_count);
   }
 
   double EstimateEquality(BoundExpression* subject, BoundExpression* operand) {
@@ -278,7 +271,7 @@ class Estimator {
     if (value && (distribution.statistics != nullptr || distribution.sampled_index != nullptr) &&
         (operand->kind == ExpressionKind::kConstant ||
          (distribution.is_indexed && distribution.distinct_count <= kMaxPinnedDistinctCount &&
-          distribution.table->row_count >= kMinPinnedRangeRowCount))) {
+          distribution.table->row_count >= kMinPinnedTableRowCount))) {
       PinLiterals(context_, *operand);
       if (const IndexSource* source = distribution.sampled_index) {
         return MeasurePrefix(context_, *distribution.table, *source->index,

@@ -58,7 +58,8 @@ void DeclareCursor(ActiveSession& session, Portal& portal) {
     ThrowError(sqlstate::kNoActiveSqlTransaction, "DECLARE CURSOR can only be used in transaction blocks");
   }
   BeginEngineStatement(session, portal);
-  std::shared_ptr<const CachedPlan> plan = BuildPlan(session, *statement.query, GetInnerBindOptions(portal));
+  std::shared_ptr<const CachedPlan> plan =
+      BuildPlan(session, *statement.query, GetInnerBindOptions(portal), portal.parameters);
   if (plan->plan.GetStatement().has_modification)
     ThrowNotSupported("a data-modifying statement in DECLARE CURSOR");
   if (plan->plan.GetStatement().has_row_locks &&
@@ -122,7 +123,7 @@ Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch) {
       cursor.syntax == nullptr) {
     // A portal of the extended protocol that has not been executed yet.
     BeginEngineStatement(session, cursor, {.is_rerunnable = false});
-    OpenCursor(session, cursor, AcquirePreparedPlan(session, *cursor.prepared));
+    OpenCursor(session, cursor, AcquirePreparedPlan(session, *cursor.prepared, cursor.parameters));
   }
   if (cursor.source != Portal::Source::kRows || !cursor.returns_rows ||
       (fetch.source == Portal::Source::kFetch && !std::equal(cursor.columns.begin(), cursor.columns.end(),

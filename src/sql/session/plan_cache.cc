@@ -92,6 +92,7 @@ void PlanCache::EvictUntil(int64_t target_bytes) {
       for (const auto& victim : victims) victim->DropPlans();
     }
   }
+  if (GetUsedBytes() > target_bytes) statistics_cache_.Clear();
   used_after_eviction_bytes_ = GetUsedBytes();
 }
 

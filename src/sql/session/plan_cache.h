@@ -13,6 +13,7 @@
 
 #include "memory/accountant.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/session/statistics_cache.h"
 #include "sql/session/thread_statement_cache.h"
 
 namespace tusker::sql {
@@ -48,6 +49,7 @@ class PlanCache final : public memory::Reclaimer {
   void EnforceBudget();
 
   ThreadStatementCache& GetThreadCache() { return thread_cache_; }
+  StatisticsCache& GetStatisticsCache() { return statistics_cache_; }
 
   // Each result must be passed to ReleaseName once.
   const NamedStatement* AcquireName(std::string_view name, std::shared_ptr<PreparedStatement> statement,
@@ -76,6 +78,7 @@ class PlanCache final : public memory::Reclaimer {
   std::atomic<int64_t> used_after_eviction_bytes_{0};
   std::array<Shard, 16> shards_;
   ThreadStatementCache thread_cache_;
+  StatisticsCache statistics_cache_;
 
   std::mutex name_mutex_;
   absl::flat_hash_map<NameKey, std::unique_ptr<NamedStatement>> names_;  // Guarded by name_mutex_.

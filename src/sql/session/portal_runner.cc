@@ -17,10 +17,8 @@ bool StartTemplateQuery(ActiveSession& session, Portal& portal) {
   Workspace& workspace = portal.GetWorkspace(session.IsLockHolder());
   if (!std::exchange(workspace.is_scanned, false) && !ScanLiterals(portal.text, workspace.scanned))
     return false;
-  std::shared_ptr<const CachedPlan> plan = AcquireTemplatePlan(session, portal.text, workspace.scanned);
+  auto [plan, parameters] = AcquireTemplatePlan(session, portal.text, workspace.scanned, workspace.arena);
   if (plan == nullptr) return false;
-  const std::span<const Value> parameters = plan->plan.GetStatement().literal_template.MakeParameters(
-      workspace.scanned.literals, session.context, workspace.arena);
   StartExecution(session, portal, std::move(plan), parameters);
   return true;
 }
@@ -37,7 +35,8 @@ void StartPortal(ActiveSession& session, Portal& portal) {
     return;
   }
   if (portal.prepared != nullptr) {
-    StartExecution(session, portal, AcquirePreparedPlan(session, *portal.prepared), portal.parameters);
+    StartExecution(session, portal, AcquirePreparedPlan(session, *portal.prepared, portal.parameters),
+                   portal.parameters);
     return;
   }
   // Errors of the cache's own parse have offsets into this statement, not into the query string.

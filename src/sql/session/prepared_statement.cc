@@ -43,9 +43,9 @@ std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement) {
 }
 
 CachedPlan::CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context,
-                       Catalog& catalog, transaction::Transaction* reader)
-    : plan(std::move(statement), context, catalog, reader),
-      is_for_one_snapshot(reader != nullptr),
+                       Catalog& catalog, const PlanOptions& options)
+    : plan(std::move(statement), context, catalog, options),
+      is_for_one_snapshot(options.reader != nullptr),
       catalog_version(context.catalog->GetVersion()),
       columns(DescribeOutputs(plan.GetStatement())),
       command_tag(GetCommandTag(*plan.GetStatement().query)) {}
@@ -58,21 +58,24 @@ PreparedStatement::PreparedStatement(memory::Accountant& accountant, std::string
       search_path(search_path_setting),
       arena(accountant, memory::Consumer::kPlans) {}
 
-std::shared_ptr<const CachedPlan> PreparedStatement::FindPlan(std::span<const Literal> literals) const {
+PreparedStatement::PlanList PreparedStatement::FindPlans(std::span<const Literal> literals) const {
+  PlanList plans;
   const std::lock_guard lock(lock_);
-  for (const auto& plan : plans_) {
-    if (plan->Matches(literals)) return plan;
-  }
-  return nullptr;
+  std::copy_if(plans_.begin(), plans_.end(), std::back_inserter(plans),
+               [&](const auto& plan) { return plan->Matches(literals); });
+  return plans;
 }
 
-void PreparedStatement::StorePlan(std::shared_ptr<const CachedPlan> plan, std::span<const Literal> literals) {
-  // Swaps the old plan into the argument, which is destroyed after the lock is released.
+void PreparedStatement::StorePlan(std::shared_ptr<const CachedPlan> plan) {
+  // Receives the old list, which is destroyed after the lock is released.
+  std::vector<std::shared_ptr<const CachedPlan>> plans = {std::move(plan)};
   const std::lock_guard lock(lock_);
-  auto slot =
-      std::find_if(plans_.begin(), plans_.end(), [&](const auto& old) { return old->Matches(literals); });
-  if (slot == plans_.end()) slot = plans_.size() < kMaxPlanCount ? plans_.emplace(slot) : slot - 1;
-  slot->swap(plan);
+  for (const auto& old : plans_) {
+    if (plans.size() < kMaxPlanCount && old->catalog_version == plans[0]->catalog_version &&
+        !old->plan.IsMarkedStale())
+      plans.push_back(old);
+  }
+  plans.swap(plans_);
 }
 
 void PreparedStatement::DropPlans() {

@@ -1,6 +1,8 @@
 // Statements and plans that sessions share.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -25,14 +27,14 @@ std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement);
 // A plan with what a session needs to run it. Immutable.
 struct CachedPlan {
   CachedPlan(std::unique_ptr<BoundStatement> statement, const BindContext& context, Catalog& catalog,
-             transaction::Transaction* reader);
+             const PlanOptions& options);
 
   bool Matches(std::span<const Literal> literals) const {
     return literals.empty() || plan.GetStatement().literal_template.Matches(literals);
   }
 
   Plan plan;
-  const bool is_for_one_snapshot;  // Avoids indexes that are newer than that of `reader`.
+  const bool is_for_one_snapshot;  // Avoids indexes that are newer than that of PlanOptions::reader.
   const uint64_t catalog_version;
   const std::vector<ResultColumn> columns;
   const std::string_view command_tag;
@@ -53,10 +55,12 @@ class PreparedStatement {
   PreparedStatement(memory::Accountant& accountant, std::string_view statement_text,
                     std::string_view search_path_setting);
 
-  // Returns the first plan that can run with `literals`, whatever its catalog version, or null.
-  std::shared_ptr<const CachedPlan> FindPlan(std::span<const Literal> literals) const;
-  // Replaces the plan that FindPlan returns for `literals`.
-  void StorePlan(std::shared_ptr<const CachedPlan> plan, std::span<const Literal> literals);
+  using PlanList = absl::InlinedVector<std::shared_ptr<const CachedPlan>, 4>;
+  // The plans whose pinned literals equal `literals`, whatever their catalog version, newest first.
+  PlanList FindPlans(std::span<const Literal> literals) const;
+  // Also removes the plans that are stale or of another catalog version, and the oldest one if there are too
+  // many.
+  void StorePlan(std::shared_ptr<const CachedPlan> plan);
   void DropPlans();
 
   Kind kind = Kind::kEmpty;

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "common/units.h"
 #include "sql/parser/ast_ddl.h"
 #include "sql/parser/parser.h"
+#include "sql/planner/plan_node.h"
 #include "sql/session/database.h"
 #include "sql/session/routines/routine_statements.h"
 #include "sql/types/format.h"
@@ -111,34 +113,141 @@ void LockRelations(transaction::Transaction& transaction, const BoundStatement& 
   }
 }
 
-bool LockAndValidate(ActiveSession& session, const CachedPlan* plan) {
+bool LockAndValidate(ActiveSession& session, const CachedPlan& plan) {
   TransactionScope& scope = session.block.GetScope();
-  if (plan == nullptr || plan->catalog_version != scope.catalog.GetVersion()) return false;
-  LockRelations(scope.transaction, plan->plan.GetStatement());
-  return plan->catalog_version == scope.catalog.GetVersion() &&
-         !plan->plan.IsStale(session.data.database.GetCatalog()) && plan->plan.CanRunIn(scope.transaction);
+  if (plan.catalog_version != scope.catalog.GetVersion()) return false;
+  LockRelations(scope.transaction, plan.plan.GetStatement());
+  return plan.catalog_version == scope.catalog.GetVersion() && plan.plan.CanRunIn(scope.transaction);
 }
 
-// Returns null if the statement has to be planned.
-std::shared_ptr<const CachedPlan> FindValidPlan(ActiveSession& session, const PreparedStatement& statement,
-                                                std::span<const Literal> literals) {
-  ThreadStatementCache& thread_cache = session.data.database.GetPlanCache().GetThreadCache();
-  std::shared_ptr<const CachedPlan> plan = thread_cache.FindPlan(statement);
-  if (plan != nullptr && plan->Matches(literals) && LockAndValidate(session, plan.get())) return plan;
-  plan = statement.FindPlan(literals);
-  return LockAndValidate(session, plan.get()) ? thread_cache.StorePlan(statement, std::move(plan)) : nullptr;
+// Chooses among the cached plans of a statement, for one execution.
+class PlanSelector {
+ public:
+  PlanSelector(ActiveSession& session, std::span<const Value> parameters)
+      : session_(session), parameters_(parameters) {}
+  // For a template, each of whose plans makes its own parameters from the literals, in `arena`.
+  PlanSelector(ActiveSession& session, std::span<const Literal> literals, memory::Arena& arena)
+      : session_(session), literals_(literals), arena_(&arena) {}
+
+  // Returns null if the statement has to be planned.
+  std::shared_ptr<const CachedPlan> FindPlan(const PreparedStatement& statement) {
+    ThreadStatementCache& thread_cache = session_.data.database.GetPlanCache().GetThreadCache();
+    std::shared_ptr<const CachedPlan> last_plan = thread_cache.FindPlan(statement);
+    if (last_plan != nullptr && last_plan->Matches(literals_) &&
+        IsSuitable(*last_plan, last_plan->plan.ChecksEstimates()))
+      return last_plan;
+    std::shared_ptr<const CachedPlan> plan = SearchPlans(statement, last_plan.get());
+    return plan != nullptr ? thread_cache.StorePlan(statement, std::move(plan)) : nullptr;
+  }
+
+  void StorePlan(PreparedStatement& statement, const std::shared_ptr<CachedPlan>& plan) {
+    // Sessions that miss at the same moment all plan. Their copies must not evict the plans for other
+    // parameters.
+    if (SearchPlans(statement, nullptr) != nullptr) return;
+    if (checks_estimates_) plan->plan.EnableEstimateChecks();
+    for (const auto& old : statement.FindPlans(literals_)) {
+      if (IsSuitable(*old, /*checks_estimates=*/false)) plan->plan.TryAbsorb(old->plan);
+    }
+    statement.StorePlan(plan);
+    session_.data.database.GetPlanCache().EnforceBudget();
+  }
+
+  // Those of the plan that FindPlan returned.
+  std::span<const Value> GetParameters() const { return parameters_; }
+  // After FindPlan returned null: what the stale plan for these parameters has observed.
+  double GetObservedCost() const { return observed_cost_; }
+
+ private:
+  std::shared_ptr<const CachedPlan> SearchPlans(const PreparedStatement& statement,
+                                                const CachedPlan* rejected_plan) {
+    const PreparedStatement::PlanList plans = statement.FindPlans(literals_);
+    checks_estimates_ = std::any_of(plans.begin(), plans.end(),
+                                    [](const auto& plan) { return plan->plan.ChecksEstimates(); });
+    for (const auto& plan : plans) {
+      // A plan without checks would attract the parameters that made another one expensive.
+      if (checks_estimates_) plan->plan.EnableEstimateChecks();
+      if (plan.get() != rejected_plan && IsSuitable(*plan, checks_estimates_)) return plan;
+    }
+    return nullptr;
+  }
+
+  bool IsSuitable(const CachedPlan& cached, bool checks_estimates) {
+    if (!LockAndValidate(session_, cached)) return false;
+    const Plan& plan = cached.plan;
+    if (arena_ != nullptr)
+      parameters_ = plan.GetStatement().literal_template.MakeParameters(literals_, session_.context, *arena_);
+    if (!plan.AcceptsParameters(parameters_, session_.context) ||
+        (checks_estimates && !plan.AreEstimatesCurrent(parameters_, session_.context)))
+      return false;
+    if (!plan.IsStale(session_.data.database.GetCatalog())) return true;
+    observed_cost_ = std::max(observed_cost_, plan.GetObservedCost());
+    return false;
+  }
+
+  ActiveSession& session_;
+  std::span<const Literal> literals_;
+  memory::Arena* arena_ = nullptr;
+  std::span<const Value> parameters_;
+  double observed_cost_ = 0;
+  bool checks_estimates_ = false;
+};
+
+// Returns true if a table of the plan has new statistics. With one scan, the measured ranges already decide.
+bool RefreshStatistics(ActiveSession& session, const Plan& plan) {
+  // The smallest sample takes about half of this.
+  constexpr double kMinCostPerTable = 1 * kMillisecond;
+  constexpr double kSamplingShare = 0.1;
+  const BoundStatement& statement = plan.GetStatement();
+  if (plan.GetTree().scans.size() < 2) return false;
+  const double cost_per_table = plan.GetExpectedCost() / static_cast<double>(statement.relations.size());
+  if (cost_per_table < kMinCostPerTable) return false;
+  StatisticsCache& cache = session.data.database.GetPlanCache().GetStatisticsCache();
+  bool has_changed = false;
+  for (const BoundRelation& relation : statement.relations) {
+    if (relation.table->kind == TableKind::kTable)
+      has_changed |= cache.Refresh(session.block.GetScope().context, *statement.catalog, *relation.table,
+                                   cost_per_table * kSamplingShare);
+  }
+  return has_changed;
 }
 
-std::shared_ptr<const CachedPlan> ParseAndBuildPlan(ActiveSession& session, std::string_view text,
-                                                    const BindOptions& options) {
+std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query& query,
+                                        const BindOptions& bind_options, PlanOptions options) {
+  TransactionScope& scope = session.block.GetScope();
+  Database& database = session.data.database;
+  memory::Arena arena(database.GetAccountant(), memory::Consumer::kPlans);
+  for (bool has_refreshed = false;;) {
+    const SessionBindContext bind(session);
+    std::unique_ptr<BoundStatement> bound = BindQuery(query, bind.context, bind_options);
+    LockRelations(scope.transaction, *bound);
+    if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
+    if (!bind_options.literals.empty())
+      options.parameters =
+          bound->literal_template.MakeParameters(bind_options.literals, session.context, arena);
+    std::vector<std::shared_ptr<const TableStatistics>> statistics;
+    for (const BoundRelation& relation : bound->relations) {
+      if (auto sampled =
+              database.GetPlanCache().GetStatisticsCache().Find(*bound->catalog, relation.table->oid))
+        statistics.push_back(std::move(sampled));
+    }
+    options.statistics = statistics;
+    auto plan = std::make_shared<CachedPlan>(std::move(bound), bind.context, database.GetCatalog(), options);
+    if (!std::exchange(has_refreshed, true) && RefreshStatistics(session, plan->plan)) continue;
+    if (options.reader != nullptr || plan->plan.CanRunIn(scope.transaction)) return plan;
+    options.reader = &scope.transaction;
+  }
+}
+
+std::shared_ptr<CachedPlan> ParseAndBuildPlan(ActiveSession& session, std::string_view text,
+                                              const BindOptions& options, const PlanOptions& plan_options) {
   memory::Accountant& accountant = session.data.database.GetAccountant();
   memory::Arena arena(accountant, memory::Consumer::kParser);
   const auto statements = ParseStatements(text, arena, &accountant);
   if (statements.size() != 1) ThrowError(sqlstate::kSyntaxError, "syntax error: expected one statement");
   if (statements[0]->kind == ast::StatementKind::kCall && options.variables != nullptr)
-    return BuildPlan(session, *FindInnerQuery(*statements[0]), options);
+    return BindAndPlan(session, *FindInnerQuery(*statements[0]), options, plan_options);
   if (statements[0]->kind != ast::StatementKind::kQuery) return nullptr;
-  return BuildPlan(session, *statements[0]->As<ast::QueryStatement>().query, options);
+  return BindAndPlan(session, *statements[0]->As<ast::QueryStatement>().query, options, plan_options);
 }
 
 }  // namespace
@@ -189,8 +298,8 @@ std::shared_ptr<PreparedStatement> PrepareUnnamedStatement(ActiveSession& sessio
   auto prepared = std::make_shared<PreparedStatement>(database.GetAccountant(), text, "");
   ExtendTemplateKey(session, scanned.key);
   const std::shared_ptr<PreparedStatement> shared = database.GetPlanCache().Find(scanned.key);
-  const std::shared_ptr<const CachedPlan> plan =
-      shared != nullptr ? shared->FindPlan(scanned.literals) : nullptr;
+  const auto plans = shared != nullptr ? shared->FindPlans(scanned.literals) : PreparedStatement::PlanList();
+  const CachedPlan* plan = plans.empty() ? nullptr : plans[0].get();
   if (plan != nullptr && plan->catalog_version == session.block.GetScope().catalog.GetVersion()) {
     prepared->kind = PreparedStatement::Kind::kQuery;
     prepared->returns_rows = plan->plan.ReturnsRows();
@@ -223,43 +332,50 @@ std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, 
   return is_usable ? cached : nullptr;
 }
 
-std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement) {
+std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement,
+                                                      std::span<const Value> parameters) {
   if (statement.variables == nullptr && statement.search_path != session.data.settings->search_path) {
     const auto sibling = PrepareStatement(session, statement.text, statement.parameter_types);
-    std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *sibling);
+    std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *sibling, parameters);
     RequireSameColumns(statement, *plan);
     return plan;
   }
   PlanCache& cache = session.data.database.GetPlanCache();
   cache.MarkUsed(statement);
-  std::shared_ptr<const CachedPlan> plan = FindValidPlan(session, statement, {});
-  if (plan != nullptr) return plan;
-  plan = ParseAndBuildPlan(session, statement.text,
-                           {.allows_parameters = statement.variables == nullptr,
-                            .parameter_types = statement.parameter_types,
-                            .variables = statement.variables});
+  PlanSelector selector(session, parameters);
+  if (auto cached = selector.FindPlan(statement)) return cached;
+  std::shared_ptr<CachedPlan> plan =
+      ParseAndBuildPlan(session, statement.text,
+                        {.allows_parameters = statement.variables == nullptr,
+                         .parameter_types = statement.parameter_types,
+                         .variables = statement.variables},
+                        {.parameters = parameters, .observed_cost = selector.GetObservedCost()});
   if (statement.variables == nullptr) RequireSameColumns(statement, *plan);
   if (!plan->is_for_one_snapshot &&
       (statement.is_private || !plan->plan.GetStatement().has_session_constants)) {
-    statement.StorePlan(plan, {});
-    cache.EnforceBudget();
+    selector.StorePlan(statement, plan);
   }
   return plan;
 }
 
-std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, std::string_view text,
-                                                      ScannedStatement& scanned) {
+PlanWithParameters AcquireTemplatePlan(ActiveSession& session, std::string_view text,
+                                       ScannedStatement& scanned, memory::Arena& arena) {
   PlanCache& cache = session.data.database.GetPlanCache();
   const size_t scanned_bytes = scanned.key.size();
   ExtendTemplateKey(session, scanned.key);
   std::shared_ptr<PreparedStatement> statement = cache.Find(scanned.key);
+  PlanSelector selector(session, scanned.literals, arena);
   if (statement != nullptr) {
     session.last_statement_id = statement->id;
-    if (auto plan = FindValidPlan(session, *statement, scanned.literals)) return plan;
+    if (auto plan = selector.FindPlan(*statement)) return {std::move(plan), selector.GetParameters()};
   }
-  std::shared_ptr<const CachedPlan> plan = ParseAndBuildPlan(session, text, {.literals = scanned.literals});
-  if (plan == nullptr || plan->is_for_one_snapshot || plan->plan.GetStatement().has_session_constants)
-    return plan;
+  const std::shared_ptr<CachedPlan> plan = ParseAndBuildPlan(session, text, {.literals = scanned.literals},
+                                                             {.observed_cost = selector.GetObservedCost()});
+  if (plan == nullptr) return {};
+  const BoundStatement& bound = plan->plan.GetStatement();
+  PlanWithParameters result{plan,
+                            bound.literal_template.MakeParameters(scanned.literals, session.context, arena)};
+  if (plan->is_for_one_snapshot || bound.has_session_constants) return result;
   if (statement == nullptr) {
     statement = std::make_shared<PreparedStatement>(
         session.data.database.GetAccountant(),
@@ -268,25 +384,13 @@ std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, st
     session.last_statement_id = statement->id;
     cache.Insert(scanned.key, statement);
   }
-  statement->StorePlan(plan, scanned.literals);
-  cache.EnforceBudget();
-  return plan;
+  selector.StorePlan(*statement, plan);
+  return result;
 }
 
 std::shared_ptr<const CachedPlan> BuildPlan(ActiveSession& session, const ast::Query& query,
-                                            const BindOptions& options) {
-  TransactionScope& scope = session.block.GetScope();
-  transaction::Transaction* reader = nullptr;
-  while (true) {
-    const SessionBindContext bind(session);
-    std::unique_ptr<BoundStatement> bound = BindQuery(query, bind.context, options);
-    LockRelations(scope.transaction, *bound);
-    if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
-    auto plan = std::make_shared<CachedPlan>(std::move(bound), bind.context,
-                                             session.data.database.GetCatalog(), reader);
-    if (reader != nullptr || plan->plan.CanRunIn(scope.transaction)) return plan;
-    reader = &scope.transaction;
-  }
+                                            const BindOptions& options, std::span<const Value> parameters) {
+  return BindAndPlan(session, query, options, {.parameters = parameters});
 }
 
 }  // namespace tusker::sql

@@ -32,17 +32,24 @@ void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& pl
 // Returns the cached utility statement without parameters that has this text, or null.
 std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, std::string_view text);
 
+struct PlanWithParameters {
+  std::shared_ptr<const CachedPlan> plan;
+  std::span<const Value> parameters;
+};
+
 // These require a current statement in the session's transaction. They lock the plan's tables, and return a
 // plan that is valid for the catalog as it is under those locks.
 
 // Throws 0A000 if the result columns are no longer those that were described.
-std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement);
-// For text that ScanLiterals has turned into `scanned`. Extends scanned.key. Returns null if the text
-// turns out not to be a query, as with SELECT INTO.
-std::shared_ptr<const CachedPlan> AcquireTemplatePlan(ActiveSession& session, std::string_view text,
-                                                      ScannedStatement& scanned);
+std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement,
+                                                      std::span<const Value> parameters);
+// For text that ScanLiterals has turned into `scanned`. Extends scanned.key. The parameters are in `arena`.
+// The plan is null if the text turns out not to be a query, as with SELECT INTO.
+PlanWithParameters AcquireTemplatePlan(ActiveSession& session, std::string_view text,
+                                       ScannedStatement& scanned, memory::Arena& arena);
 // Does not use the cache.
 std::shared_ptr<const CachedPlan> BuildPlan(ActiveSession& session, const ast::Query& query,
-                                            const BindOptions& options);
+                                            const BindOptions& options,
+                                            std::span<const Value> parameters = {});
 
 }  // namespace tusker::sql

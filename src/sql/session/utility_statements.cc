@@ -171,11 +171,6 @@ void ExecuteDeallocate(ActiveSession& session, std::string_view name) {
   }
 }
 
-struct PlanWithParameters {
-  std::shared_ptr<const CachedPlan> plan;
-  std::span<const Value> parameters;
-};
-
 PlanWithParameters PlanExecute(ActiveSession& session, Portal& portal,
                                const ast::ExecuteStatement& statement) {
   PreparedStatement& prepared = *session.data.statements.Get(statement.name).statement;
@@ -199,7 +194,7 @@ PlanWithParameters PlanExecute(ActiveSession& session, Portal& portal,
     parameters[index] = EvaluateOnce(*argument, session.context, arena).CopyTo(arena);
   }
   try {
-    return {AcquirePreparedPlan(session, prepared), parameters};
+    return {AcquirePreparedPlan(session, prepared, parameters), parameters};
   } catch (Error& error) {
     error.query_offset = -1;  // It is an offset into the prepared text.
     throw;
@@ -239,7 +234,7 @@ void StartExplain(ActiveSession& session, Portal& portal) {
   PlanWithParameters explained;
   if (statement.statement->kind == Kind::kQuery) {
     explained = {BuildPlan(session, *statement.statement->As<ast::QueryStatement>().query,
-                           GetInnerBindOptions(portal)),
+                           GetInnerBindOptions(portal), portal.parameters),
                  portal.parameters};
   } else if (statement.statement->kind == Kind::kExecute) {
     explained = PlanExecute(session, portal, statement.statement->As<ast::ExecuteStatement>());

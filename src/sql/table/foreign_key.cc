@@ -28,18 +28,59 @@ size_t CountMatchingKeys(const Index& index, std::span<const int> columns) {
   return other - index.keys.begin();
 }
 
-// A secondary index must cover the whole foreign key, so that its entries alone identify the children.
-const Index* ChooseChildIndex(const Table& child, const Constraint& constraint) {
-  const Index* best = nullptr;
-  size_t best_key_count = 0;
-  for (const Index& index : child.indexes) {
-    const size_t key_count = CountMatchingKeys(index, constraint.columns);
-    if (!index.is_valid || !index.predicate.empty() || key_count <= best_key_count) continue;
-    if (!index.is_primary && key_count < constraint.columns.size()) continue;
-    best = &index;
-    best_key_count = key_count;
+bool CoversColumns(const Index& index, std::span<const int> columns) {
+  const auto keys = std::span(index.keys).first(CountMatchingKeys(index, columns));
+  return std::all_of(columns.begin(), columns.end(), [&](int column) {
+    return std::any_of(keys.begin(), keys.end(),
+                       [&](const IndexKey& key) { return key.column_index == column; });
+  });
+}
+
+// Whether every child with this key has an entry, as in an index WHERE parent_id IS NOT NULL.
+bool IndexesAllChildren(ExecutionContext& context, const WriteProgram& child, const IndexProgram& index,
+                        const Constraint& constraint, KeyValues values) {
+  if (index.predicate == nullptr) return true;
+  std::vector<Value> row(child.table.columns.size());
+  for (const int column : index.predicate_columns) {
+    const auto position = std::find(constraint.columns.begin(), constraint.columns.end(), column);
+    // A predicate could tell equal values of the other representations apart, such as 1.0 and 1.00.
+    if (position == constraint.columns.end() || !IsKeyDecodable(child.representations[column])) return false;
+    row[column] = values[position - constraint.columns.begin()];
   }
-  return best;
+  memory::Arena arena(context.accountant, memory::Consumer::kOperators);
+  EvaluationState state{context.functions, &arena, row.data()};
+  try {
+    return index.predicate->Evaluate(state).IsTrue();
+  } catch (const Error&) {
+    context.transaction.CheckInterruption();
+    return false;  // The predicate need not be defined for a key that no child has.
+  }
+}
+
+// Prefers an index that starts with the whole foreign key, and then the one with the fewest entries for its
+// part.
+const Index* ChooseChildIndex(ExecutionContext& context, const WriteProgram& child,
+                              const Constraint& constraint, KeyValues values) {
+  std::vector<const Index*> candidates;
+  for (const IndexProgram& program : child.indexes) {
+    const size_t key_count = CountMatchingKeys(*program.index, constraint.columns);
+    if (!program.index->is_valid || key_count == 0 ||
+        !IndexesAllChildren(context, child, program, constraint, values))
+      continue;
+    if (CoversColumns(*program.index, constraint.columns)) return program.index;
+    candidates.push_back(program.index);
+  }
+  const auto count_entries = [&](const Index* index) {
+    std::string prefix;
+    EncodeKeyPrefix(*index, constraint.columns, values, prefix);
+    prefix.resize(std::min(prefix.size(), kMaxKeyBytes));
+    return context.transaction.GetEngine().EstimateEntryCount(
+        index->tree_id, {prefix, transaction::GetPrefixUpperBound(prefix)});
+  };
+  const auto best = std::min_element(
+      candidates.begin(), candidates.end(),
+      [&](const Index* left, const Index* right) { return count_entries(left) < count_entries(right); });
+  return best == candidates.end() ? nullptr : *best;
 }
 
 bool HasKeyValues(const WriteProgram& child, const Constraint& constraint, transaction::RowView row,
@@ -198,8 +239,9 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
                    KeyValues values, RowLockMode mode,
                    absl::FunctionRef<bool(std::string_view key, transaction::RowView row)> visit) {
   transaction::Transaction& transaction = context.transaction;
-  const Index* index = ChooseChildIndex(child.table, constraint);
+  const Index* index = ChooseChildIndex(context, child, constraint, values);
   const bool is_secondary = index != nullptr && !index->is_primary;
+  const bool finds_other_rows = is_secondary && !CoversColumns(*index, constraint.columns);
   std::string prefix;
   if (index != nullptr) EncodeKeyPrefix(*index, constraint.columns, values, prefix);
   if (prefix.size() > kMaxKeyBytes) return;
@@ -222,6 +264,10 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
       const std::string_view key =
           is_secondary ? GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField))
                        : cursor.GetKey();
+      // The children of other parents must not be locked. A row that is gone takes the path below.
+      if (finds_other_rows && transaction.Get(table_tree, key, row, {.view = ReadView::kLatest}) &&
+          !HasKeyValues(child, constraint, row.GetRow(), values))
+        continue;
       // FOR SHARE, unlike FOR KEY SHARE, waits for an update that may point the row at another parent.
       const transaction::RowLockOptions options{.mode = std::max(mode, RowLockMode::kShare),
                                                 .view = ReadView::kLatest,

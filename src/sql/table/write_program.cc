@@ -88,7 +88,9 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& c
   }
   if (!index.predicate.empty()) {
     program.predicate =
-        Compile(index.predicate, {ExpressionUsage::kIndexPredicate}, context, &program.input_columns);
+        Compile(index.predicate, {ExpressionUsage::kIndexPredicate}, context, &program.predicate_columns);
+    program.input_columns.insert(program.input_columns.end(), program.predicate_columns.begin(),
+                                 program.predicate_columns.end());
   }
   return program;
 }

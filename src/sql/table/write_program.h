@@ -28,6 +28,7 @@ struct IndexProgram {
   const Index* index;
   std::vector<Key> keys;
   const CompiledExpression* predicate = nullptr;
+  std::vector<int> predicate_columns;
   std::vector<int> input_columns;  // Of the keys, the predicate and the included columns.
   // Whether a foreign key could reference it, so that changing its columns needs a FOR UPDATE lock.
   bool is_referenceable = false;

@@ -147,7 +147,7 @@ StatementResult RoutineCall::RunQuery(PreparedStatement& statement, std::span<co
                                       plpgsql::RowSink& sink) {
   StatementResult result{.is_query = true};
   RunAsStatement(/*allows_stackless_wait=*/true, [&] {
-    plan_ = AcquirePreparedPlan(session_, statement);
+    plan_ = AcquirePreparedPlan(session_, statement, values);
     const BoundStatement& bound = plan_->plan.GetStatement();
     if (bound.has_modification || bound.has_row_locks)
       RequireVolatile("a statement that changes or locks rows");
