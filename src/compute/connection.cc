@@ -46,6 +46,22 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
   return true;
 }
 
+bool Connection::ExtendCreditLocked(size_t input_bytes) {
+  // The gateway forgets a closed session before the compute does, so the limit here is higher than its own.
+  if (has_uncredited_input_ || input_bytes > pgwire::kMaxUncreditedBytes ||
+      link_.GetUncreditedCountLocked() >= 8 * pgwire::kMaxUncreditedSessionCount)
+    return false;
+  has_uncredited_input_ = true;
+  ++link_.GetUncreditedCountLocked();
+  input_credit_bytes_ += input_bytes;
+  return true;
+}
+
+void Connection::SettleUncreditedInputLocked() {
+  if (has_uncredited_input_) --link_.GetUncreditedCountLocked();
+  has_uncredited_input_ = false;
+}
+
 void Connection::ReceiveCloseLocked() {
   is_peer_closed_ = true;
   ScheduleLocked();
@@ -87,6 +103,8 @@ bool Connection::IsRunnableLocked() const {
   if (is_opening_ || has_hold_expired_ || is_terminating_ || is_peer_closed_) return true;
   if (status_ == Status::kClosed || status_ == Status::kWaitingForLock) return true;
   if (is_between_transactions_ && link_.IsPausedLocked()) return link_.IsHandingOverLocked();
+  // The statement must release its locks even if its client has stopped reading.
+  if (is_interrupted_ && status_ == Status::kOutputFull) return true;
   const bool has_work = status_ == Status::kOutputFull || (buffers_ != nullptr && !buffers_->arrived.empty());
   return has_work && output_credit_bytes_ > 0 && !link_.IsCongestedLocked();
 }
@@ -100,6 +118,12 @@ void Connection::WakeAfterLockWait() {
 void Connection::WakeForTermination() {
   const std::lock_guard lock(link_.GetLock());
   is_terminating_ = true;
+  ScheduleLocked();
+}
+
+void Connection::WakeForInterruption() {
+  const std::lock_guard lock(link_.GetLock());
+  is_interrupted_ = true;
   ScheduleLocked();
 }
 
@@ -124,7 +148,7 @@ void Connection::Run() {
       GetSession().Close();
       buffers.undo = nullptr;
       buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.
-      ReleaseTransactionSlot();
+      ReleaseLinkResources();
       link_.RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
       delete this;
       return;
@@ -169,6 +193,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   begins_transaction = is_between_transactions_ || is_opening_;
   ConnectionBuffers& buffers = GetBuffersLocked();
   has_lock_wait_ended_ = false;
+  is_interrupted_ = false;
   if (is_opening_) {
     is_opening_ = false;
     return Work::kOpen;
@@ -196,7 +221,11 @@ Connection::Result Connection::OpenOrRestore() {
   ConnectionBuffers& buffers = *buffers_;
   auto request = Decode<pgwire::OpenSession>(std::exchange(buffers.input, {}));
   if (!request) return Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
-  if (request->session_image.empty()) return Open(*request, buffers.output);
+  if (request->session_image.empty()) {
+    return Open(*request, buffers.output, [&] {
+      link_.GetServer().GetGrants().AdmitSession(link_.GetGrant(), *request, buffers.output);
+    });
+  }
   Result result = Restore(
       request->session_image, [this] { return link_.GetServer().AdmitLockHolder(); }, buffers.output);
   buffers.input = std::move(request->pending_input);
@@ -211,6 +240,8 @@ void Connection::HandOver() {
   pgwire::OpenSession request{.session_image = Encode(image)};
   const std::lock_guard lock(link_.GetLock());
   request.pending_input = buffers_->input + buffers_->arrived;
+  if (link_.GetGrant() != nullptr)
+    request.handover_signature = link_.GetServer().GetGrants().SignHandover(GetId(), request);
   link_.SendLocked({pgwire::RecordKind::kHandOver, GetId(), 0, Encode(request)});
 }
 
@@ -267,6 +298,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   is_between_transactions_ = is_between_transactions;
   if (is_between_transactions) is_transaction_marked_ = false;
   if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
+  if (buffers_->input.empty() && buffers_->arrived.empty()) SettleUncreditedInputLocked();
   status_ = result.status;
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();
@@ -281,9 +313,10 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   ScheduleLocked();
 }
 
-void Connection::ReleaseTransactionSlot() {
+void Connection::ReleaseLinkResources() {
   const std::lock_guard lock(link_.GetLock());
   ReleaseTransactionSlotLocked();
+  SettleUncreditedInputLocked();
 }
 
 void Connection::ReleaseTransactionSlotLocked() {

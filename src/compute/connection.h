@@ -43,6 +43,8 @@ class Connection final : public ProtocolSession, public Job {
   void ReceiveOpenLocked(std::string_view payload);
   // Returns false if the gateway has exceeded its credit.
   bool ReceiveLocked(uint32_t output_credit_bytes, std::string_view input);
+  // Before ReceiveLocked, for a kUncreditedData record. Returns false if that exceeds the limits.
+  bool ExtendCreditLocked(size_t input_bytes);
   // The client has gone. Input that has arrived still runs, but its output is dropped.
   void ReceiveCloseLocked();
   // Returns false while the output stays held.
@@ -63,6 +65,7 @@ class Connection final : public ProtocolSession, public Job {
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void WakeAfterLockWait() override;
   void WakeForTermination() override;
+  void WakeForInterruption() override;
 
  private:
   enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
@@ -81,8 +84,9 @@ class Connection final : public ProtocolSession, public Job {
   std::optional<size_t> ReserveInputWindow(memory::AccountScope& account_scope);
   void EndTurn(Result result, size_t input_window_bytes);
   void GrantInputCreditLocked(size_t window_bytes);
-  void ReleaseTransactionSlot();
+  void ReleaseLinkResources();
   void ReleaseTransactionSlotLocked();
+  void SettleUncreditedInputLocked();
   void SendOutputLocked();
   void ReleaseBuffersIfEmptyLocked();
 
@@ -94,6 +98,8 @@ class Connection final : public ProtocolSession, public Job {
   bool has_hold_expired_ : 1 = false;
   bool has_lock_wait_ended_ : 1 = false;
   bool is_terminating_ : 1 = false;
+  bool is_interrupted_ : 1 = false;
+  bool has_uncredited_input_ : 1 = false;
   bool is_peer_closed_ : 1 = false;
   bool is_lock_holder_ : 1 = false;
   bool is_between_transactions_ : 1 = false;

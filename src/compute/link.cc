@@ -24,8 +24,9 @@ constexpr int64_t kAbandonedSessionTimeoutNs = kSecond;
 
 }  // namespace
 
-Link::Link(LinkServer& server)
+Link::Link(LinkServer& server, std::shared_ptr<LinkGrant> grant)
     : server_(server),
+      grant_(std::move(grant)),
       transaction_queue_(std::in_place, server.GetTransactionGate()),
       reservation_(server.GetAccountant(), memory::Consumer::kLinks) {}
 
@@ -36,7 +37,9 @@ void Link::Start(std::unique_ptr<io::Stream> stream) {
   handlers.on_drain = [this](rpc::Channel&) { UpdateCongestion(); };
   handlers.on_close = [this](rpc::Channel&, const absl::Status&) { Close(); };
   channel_ = rpc::Channel::Accept(io::MakeSystemEnvironment(*loop_), std::move(stream),
-                                  server_.GetClusterKey(), std::move(handlers));
+                                  grant_ != nullptr ? grant_->ticket.key : server_.GetClusterKey(),
+                                  std::move(handlers));
+  if (grant_ != nullptr) channel_->LimitInputMessageSize(pgwire::kMaxTicketBatchBytes);
   server_.GetScheduler().AddResident(*this);
 }
 
@@ -65,6 +68,7 @@ void Link::HandleMessage(const rpc::Message& message) {
 }
 
 bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
+  if (grant_ != nullptr && !server_.GetGrants().IsRecordPermitted(*grant_, record)) return false;
   if (record.kind == pgwire::RecordKind::kOpen) {
     const auto [position, is_new] = connections_.try_emplace(record.session_id, nullptr);
     if (!is_new) return false;
@@ -88,7 +92,10 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
   for (size_t offset = 0; offset < sizeof connection; offset += 64) {
     __builtin_prefetch(reinterpret_cast<const char*>(&connection) + offset, /*is_write=*/1);
   }
-  if (record.kind != pgwire::RecordKind::kClose)
+  // Beyond the limits of uncredited input, the session ends as if its client had gone.
+  const bool is_refused = record.kind == pgwire::RecordKind::kUncreditedData &&
+                          !connection.ExtendCreditLocked(record.payload.size());
+  if (record.kind != pgwire::RecordKind::kClose && !is_refused)
     return connection.ReceiveLocked(record.credit_bytes, record.payload);
   (connection.IsWaitingForLockLocked() ? sessions_to_terminate_ : abandoned_sessions_)
       .push_back(record.session_id);

@@ -11,6 +11,7 @@
 #include "common/spin_lock.h"
 #include "compute/connection.h"
 #include "compute/job.h"
+#include "compute/link_grants.h"
 #include "compute/transaction_gate.h"
 #include "pgwire/link.h"
 #include "rpc/channel.h"
@@ -24,7 +25,8 @@ class LinkServer;
 // under that lock.
 class Link final : public Resident, public std::enable_shared_from_this<Link> {
  public:
-  explicit Link(LinkServer& server);
+  // `grant` is null for a gateway that has the cluster key.
+  Link(LinkServer& server, std::shared_ptr<LinkGrant> grant);
 
   // On a worker.
   void Start(std::unique_ptr<io::Stream> stream);
@@ -49,6 +51,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
 
   // For Connection.
   LinkServer& GetServer() const { return server_; }
+  const LinkGrant* GetGrant() const { return grant_.get(); }
   SpinLock& GetLock() { return lock_; }
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }
@@ -58,6 +61,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SubmitNewTransactionLocked(Job& connection);
   TransactionQueue& GetTransactionQueueLocked() { return *transaction_queue_; }
   void SendLocked(pgwire::LinkRecord record);
+  // The connections that hold input of a kUncreditedData record.
+  int& GetUncreditedCountLocked() { return uncredited_count_; }
   void HoldOutputLocked(Connection& connection);
   void KeepUntilSentLocked(memory::Reservation reservation) {
     unsent_reservations_.push_back(std::move(reservation));
@@ -84,6 +89,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void AddChargeLocked(int64_t change_bytes);
 
   LinkServer& server_;
+  const std::shared_ptr<LinkGrant> grant_;
 
   // Used only on the link's worker.
   std::shared_ptr<rpc::Channel> channel_;
@@ -115,6 +121,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::string batch_;
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
   std::vector<memory::Reservation> unsent_reservations_;
+  int uncredited_count_ = 0;
   int64_t buffered_bytes_ = 0;
   memory::Reservation reservation_;
 };

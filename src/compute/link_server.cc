@@ -30,23 +30,28 @@ LinkServer::~LinkServer() {
 absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {
   absl::StatusOr<std::string> result;
   io::RunOnFiber(scheduler_.GetFirstLoop(), [&] {
+    const auto reader = std::make_shared<PreambleReader>(scheduler_.GetFirstLoop(), grants_,
+                                                         std::bind_front(&LinkServer::AddLink, this));
     auto listener =
         io::GetSystemNetwork().Listen(scheduler_.GetFirstLoop(), address, {.adds_local_socket = true},
-                                      [this](std::unique_ptr<io::Stream> stream) {
-                                        const auto link = std::make_shared<Link>(*this);
-                                        link->Start(std::move(stream));
-                                        const std::lock_guard lock(mutex_);
-                                        link->SetPaused(is_paused_);
-                                        links_.push_back(link);
-                                      });
+                                      std::bind_front(&PreambleReader::AddStream, reader));
     if (!listener.ok()) {
       result = listener.status();
       return;
     }
     listener_ = *std::move(listener);
     result = listener_->GetAddress();
+    grants_.SetComputeAddress(*result);
   });
   return result;
+}
+
+void LinkServer::AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant) {
+  const auto link = std::make_shared<Link>(*this, std::move(grant));
+  link->Start(std::move(stream));
+  const std::lock_guard lock(mutex_);
+  link->SetPaused(is_paused_);
+  links_.push_back(link);
 }
 
 void LinkServer::ReleaseIdleMemory() {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "compute/link_grants.h"
 #include "compute/scheduler.h"
 #include "compute/transaction_gate.h"
 #include "io/network.h"
@@ -54,6 +55,7 @@ class LinkServer final : private volume::VolumeListener {
   void CountLockHolder() { ++lock_holder_count_; }
   // Returns false if the wait for lock holders is over.
   bool AdmitLockHolder();
+  LinkGrants& GetGrants() { return grants_; }
   Scheduler& GetScheduler() const { return scheduler_; }
   sql::Database& GetDatabase() const { return database_; }
   memory::Accountant& GetAccountant() const { return database_.GetAccountant(); }
@@ -76,6 +78,7 @@ class LinkServer final : private volume::VolumeListener {
   void OnQuorumState(volume::QuorumState /*state*/) override { OnCommitPoint(kEveryLsn); }
   void OnReadLease() override { OnCommitPoint(kEveryLsn); }
 
+  void AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant);
   void SetPausedLocked(bool is_paused);
 
   static constexpr page::Lsn kEveryLsn = UINT64_MAX;
@@ -84,12 +87,13 @@ class LinkServer final : private volume::VolumeListener {
   sql::Database& database_;
   volume::Volume& volume_;
   const LinkServerOptions options_;
+  LinkGrants grants_{options_.database_id, options_.cluster_key};
   TransactionGate transaction_gate_{database_.GetAccountant()};
   std::atomic<int64_t> extra_window_bytes_{0};
   std::atomic<int> lock_holder_count_{0};
 
   // Used only on the first worker.
-  std::unique_ptr<io::Listener> listener_;
+  std::unique_ptr<io::Listener> listener_;  // Its handler owns the PreambleReader.
   const std::shared_ptr<bool> is_serving_ = std::make_shared<bool>(true);
 
   std::mutex mutex_;

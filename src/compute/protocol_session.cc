@@ -52,11 +52,14 @@ std::optional<Error> CatchError(const Step& step) {
 
 }  // namespace
 
-ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request, std::string& output) {
+ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request, std::string& output,
+                                              const std::function<void()>& admit) {
   output_ = &output;
-  if (const auto error = CatchError([&] { session_.Open(request.user_name, request.parameters); })) {
-    return Terminate(*error, output);
-  }
+  const auto error = CatchError([&] {
+    if (admit) admit();
+    session_.Open(request.user_name, request.parameters);
+  });
+  if (error) return Terminate(*error, output);
   SendReadyForQuery();
   return MakeResult(0);
 }

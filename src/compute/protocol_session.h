@@ -35,7 +35,9 @@ class ProtocolSession : public ResultEncoder {
 
   ProtocolSession(sql::Database& database, pgwire::SessionId id) : session_(database, *this, id) {}
 
-  Result Open(const pgwire::OpenSession& request, std::string& output);
+  // `admit` runs first, and may refuse the session by throwing.
+  Result Open(const pgwire::OpenSession& request, std::string& output,
+              const std::function<void()>& admit = {});
   // In place of Open, for a session of another compute. `admit_lock_holder` runs once its advisory locks are
   // restored, and returns false if they may have been free in between.
   Result Restore(std::string_view encoded_image, const std::function<bool()>& admit_lock_holder,

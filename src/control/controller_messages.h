@@ -173,7 +173,8 @@ struct GatewayPeer {
   std::string address;
   TUSKER_FIELDS(name, index, address)
 };
-inline constexpr uint32_t kMaxGatewayCount = 512;
+// The session ids of the indexes up to 512 are those of application gateways.
+inline constexpr uint32_t kMaxGatewayCount = 480;
 
 // Controller to gateway.
 struct RouteUpdate {

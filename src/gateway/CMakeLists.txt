@@ -1,1 +1,2 @@
-tusker_library(gateway DEPENDS control service PROGRAM tusker-gateway)
+find_package(PostgreSQL REQUIRED)
+tusker_library(gateway DEPENDS control service PostgreSQL::PostgreSQL PROGRAM tusker-gateway)

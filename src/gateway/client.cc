@@ -14,6 +14,7 @@ constexpr int64_t kLingerTimeoutNs = 10 * kSecond;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // A client that sends this much at once is loading data, and is read after the others.
 constexpr size_t kMinBulkInputBytes = 16 * kKiB;
+constexpr size_t kMaxApplicationHandoverBytes = pgwire::kMaxTicketBatchBytes / 2;
 
 // True if `output` ends with a ReadyForQuery message that reports an open transaction.
 bool EndsInTransaction(std::string_view output) {
@@ -98,7 +99,7 @@ void Client::AttachToLink(Link& link) {
     cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
     std::string key_data;
     pgwire::MessageWriter(key_data, 'K')
-        .AddInt32(static_cast<int32_t>(id_))
+        .AddInt32(static_cast<int32_t>(link_->GetProcessId(id_)))
         .AddInt32(static_cast<int32_t>(cancel_secret_));
     stream_->Write(key_data);
   }
@@ -108,7 +109,7 @@ void Client::AttachToLink(Link& link) {
 
 bool Client::AnswerBegin(std::string_view input) {
   if (pgwire::kMessageHeaderBytes + input.size() >= input_credit_bytes_ || !queued_output_.empty() ||
-      !link_->AcceptsAnsweredBegin())
+      !link_->HasVersion2())
     return false;
   const std::string reply = tracker_.PredictBeginReply(input);
   if (reply.empty()) return false;
@@ -124,8 +125,24 @@ bool Client::AnswerBegin(std::string_view input) {
   return true;
 }
 
+bool Client::ForwardWithoutCredit(std::string_view input) {
+  if (input.size() <= input_credit_bytes_ || input.size() > pgwire::kMaxUncreditedBytes ||
+      !tracker_.IsIdle() || !link_->IsOpen() || !link_->HasVersion2() || has_uncredited_input_ ||
+      link_->GetUncreditedCount() >= pgwire::kMaxUncreditedSessionCount)
+    return false;
+  // Only a whole request is sure to be answered. COPY data that follows an error, for one, is not.
+  SessionTracker tracker = tracker_;
+  tracker.TrackInput(input);
+  if (!tracker.IsAwaitingReply()) return false;
+  tracker_ = std::move(tracker);
+  has_uncredited_input_ = true;
+  ++link_->GetUncreditedCount();
+  link_->Send({pgwire::RecordKind::kUncreditedData, id_, 0, input});
+  return true;
+}
+
 size_t Client::ForwardInput(std::string_view input) {
-  if (AnswerBegin(input)) return input.size();
+  if (AnswerBegin(input) || ForwardWithoutCredit(input)) return input.size();
   const std::string_view payload = input.substr(0, input_credit_bytes_);
   if (!payload.empty()) {
     tracker_.TrackInput(payload);
@@ -148,6 +165,13 @@ void Client::ContinueOnNextCompute() {
   const control::DatabaseId database_id = link_->GetDatabaseId();
   std::exchange(link_, nullptr)->RemoveClient(*this);
   try {
+    // The compute would close the whole link.
+    if (gateway_.IsOnApplicationHost() && handover_.size() > kMaxApplicationHandoverBytes) {
+      ThrowError(
+          sqlstate::kCrashShutdown,
+          "terminating connection because the database moved, and the session's state exceeds {} bytes",
+          kMaxApplicationHandoverBytes);
+    }
     gateway_.ConnectToDatabase(*this, database_id);
   } catch (const Error& error) {
     Fail(error);
@@ -176,6 +200,7 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (record.payload.empty()) return;
   is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
   tracker_.TrackOutput(record.payload);
+  if (tracker_.IsIdle() && TakeUncreditedFlag()) --link_->GetUncreditedCount();
   QueueOutput(record.payload);
 }
 

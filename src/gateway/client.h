@@ -31,6 +31,8 @@ class Client final : private io::StreamHandler {
   // The link has already forgotten this client.
   void DetachFromLink() { link_ = nullptr; }
   void PauseInput();
+  // Returns whether the session counted toward Link::GetUncreditedCount.
+  bool TakeUncreditedFlag() { return std::exchange(has_uncredited_input_, false); }
   // May end the client.
   void HandleRecord(const pgwire::LinkRecord& record);
   void SendQueuedOutput();
@@ -48,6 +50,8 @@ class Client final : private io::StreamHandler {
   size_t ForwardInput(std::string_view input);
   // Returns false unless `input` is a BEGIN that the gateway can answer without waiting for the compute.
   bool AnswerBegin(std::string_view input);
+  // Returns false unless `input` exceeds the credit, and may be sent without it.
+  bool ForwardWithoutCredit(std::string_view input);
   void QueueOutput(std::string_view output);
   void ContinueOnNextCompute();
   void UpdateReading();
@@ -70,6 +74,7 @@ class Client final : private io::StreamHandler {
   size_t due_output_credit_bytes_ = 0;  // Includes `buffered_bytes_`.
   size_t buffered_bytes_ = 0;           // Output that the client has not taken.
   bool is_inside_message_ = false;
+  bool has_uncredited_input_ = false;
   bool is_closing_ = false;
 };
 

@@ -46,7 +46,7 @@ Link* Database::FindLeastLoadedLink() {
 
 void Database::AddClient(Client& client) {
   Link* const link = FindLeastLoadedLink();
-  if (link == nullptr) {
+  if (link == nullptr || !MayOpenSessions()) {
     waiting_clients_.push_back({client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs});
     return StartConnecting();
   }
@@ -79,24 +79,31 @@ absl::Status Database::OpenLink() {
                                   GetStatusMessage(location.status()));
   }
   const std::string address = location.ok() ? location->address : compute_address_;
-  std::shared_ptr<Link> link =
-      Link::Connect(gateway_.GetEnvironment(), address, gateway_.GetOptions().cluster_key, route_.database_id,
-                    io::GetMonotonicNs() + kAttemptTimeoutNs);
-  if (link == nullptr || is_dropped_ || generation != route_.generation) {
+  std::shared_ptr<Link> link = Link::Connect(gateway_.GetEnvironment(),
+                                             {.key = gateway_.GetOptions().cluster_key,
+                                              .compute_address = address,
+                                              .database_id = route_.database_id},
+                                             route_.database_id, io::GetMonotonicNs() + kAttemptTimeoutNs);
+  if (link == nullptr || generation != route_.generation || !AddLink(std::move(link))) {
     return absl::UnavailableError("its compute process does not answer");
   }
   compute_address_ = address;
-  links_.push_back(std::move(link));
   return absl::OkStatus();
+}
+
+bool Database::AddLink(std::shared_ptr<Link> link) {
+  if (!is_dropped_) links_.push_back(std::move(link));
+  return !is_dropped_;
 }
 
 void Database::ServeWaitingClients(const absl::Status& last_attempt) {
   for (const WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
     Client* const client = gateway_.FindClient(waiting.id);
     if (client == nullptr) continue;
-    if (Link* link = FindLeastLoadedLink()) {
+    if (Link* link = FindLeastLoadedLink(); link != nullptr && MayOpenSessions()) {
       client->AttachToLink(*link);
-    } else if (is_dropped_ || io::GetMonotonicNs() >= waiting.deadline_ns) {
+    } else if (is_dropped_ || absl::IsPermissionDenied(last_attempt) ||
+               io::GetMonotonicNs() >= waiting.deadline_ns) {
       client->Fail(Error(sqlstate::kCannotConnectNow,
                          fmt::format("database \"{}\" is not available: {}", route_.database_name,
                                      GetStatusMessage(last_attempt))));

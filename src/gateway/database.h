@@ -10,9 +10,10 @@
 namespace tusker::gateway {
 
 // A database's route, its links, and the authenticated clients that wait for one.
-class Database final : public std::enable_shared_from_this<Database> {
+class Database : public std::enable_shared_from_this<Database> {
  public:
   Database(Gateway& gateway, control::Route route) : gateway_(gateway), route_(std::move(route)) {}
+  virtual ~Database() = default;
 
   const control::Route& GetRoute() const { return route_; }
   // A new generation ends the sessions on the old compute, which is being fenced.
@@ -23,21 +24,29 @@ class Database final : public std::enable_shared_from_this<Database> {
   // Attaches the client to a link, at once or when the compute serves.
   void AddClient(Client& client);
 
+ protected:
+  // While it is false, new sessions wait for OpenLink, even if a link is open.
+  virtual bool MayOpenSessions() const { return true; }
+  // Returns the reason if it fails. kPermissionDenied ends the wait of the clients.
+  virtual absl::Status OpenLink();
+
+  // The open link with the fewest sessions, or null.
+  Link* FindLeastLoadedLink();
+  // Returns false if the database was dropped.
+  bool AddLink(std::shared_ptr<Link> link);
+  void StartConnecting();
+
+  Gateway& gateway_;
+
  private:
   struct WaitingClient {
     pgwire::SessionId id;
     int64_t deadline_ns;
   };
 
-  // The open link with the fewest sessions, or null.
-  Link* FindLeastLoadedLink();
-  void StartConnecting();
-  // Returns the reason if it fails.
-  absl::Status OpenLink();
   void ServeWaitingClients(const absl::Status& last_attempt);
   void CloseLinks(const Error& error);
 
-  Gateway& gateway_;
   control::Route route_;
   std::string compute_address_;  // The last one that the agent gave, for use while the agent is down.
   std::vector<std::shared_ptr<Link>> links_;

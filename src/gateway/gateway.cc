@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/log.h"
 #include "control/state_file.h"
+#include "gateway/ticket_database.h"
 #include "io/fiber.h"
 
 namespace tusker::gateway {
@@ -14,11 +15,12 @@ namespace {
 
 // A session id is the gateway's index above this many bits of a counter.
 constexpr int kSessionNumberBits = 22;
-static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= uint64_t{1} << 31);
+static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= pgwire::kFirstTicketSessionId);
 
 // Past this, output is sent as it arrives, so that the links are read no faster than the gateway can send.
 constexpr int64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr char kApplicationProtocol[] = "postgresql";
+constexpr size_t kSaltBytes = 16;
 constexpr size_t kHandshakeThreadCount = 2;
 // On a busy CPU, handshakes get a tenth of what a gateway's loop or a compute's worker does.
 constexpr int kHandshakeNiceValue = 10;
@@ -37,8 +39,7 @@ Gateway::Gateway(const io::Environment& environment, GatewayOptions options)
         if (Client* client = FindClient(id)) client->SendQueuedOutput();
       }) {}
 
-absl::Status Gateway::Start() {
-  TUSKER_RETURN_IF_ERROR(LoadCertificate());
+absl::Status Gateway::JoinCluster() {
   const auto on_message = std::bind_front(&Gateway::HandleMessage, this);
   TUSKER_ASSIGN_OR_RETURN(peer_server_,
                           rpc::Server::Listen(environment_, options_.peer_address, options_.cluster_key,
@@ -56,10 +57,39 @@ absl::Status Gateway::Start() {
                             peer_server_->GetAddress()},
       control::ControllerClient::Handlers{.on_message = on_message});
   routes_received_.Wait();
-  TUSKER_ASSIGN_OR_RETURN(listener_,
-                          environment_.network.Listen(GetLoop(), options_.client_address,
-                                                      {.share_port = true, .allows_stalled_peers = true},
-                                                      std::bind_front(&Gateway::AcceptClient, this)));
+  return absl::OkStatus();
+}
+
+absl::Status Gateway::LoadDatabaseUrls() {
+  if (!IsOnApplicationHost()) return absl::OkStatus();
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<DatabaseLogin> logins,
+                          ReadDatabaseLogins(options_.database_urls_path));
+  auto removed_ids = database_ids_;
+  for (const DatabaseLogin& login : logins) {
+    removed_ids.erase(login.database_name);
+    // The id has a meaning only in this process. A ticket has the cluster's.
+    const control::DatabaseId id =
+        database_ids_.try_emplace(login.database_name, environment_.random.GenerateUint64()).first->second;
+    const control::Route route{
+        id, login.database_name, login.user_name,
+        pgwire::MakeScramVerifier(login.password, environment_.random.GenerateBytes(kSaltBytes))};
+    std::shared_ptr<Database>& database = databases_[id];
+    if (database == nullptr) database = std::make_shared<TicketDatabase>(*this, route);
+    database->SetRoute(route);
+    static_cast<TicketDatabase&>(*database).SetUrl(login.url);
+  }
+  for (const auto& [name, id] : removed_ids) RemoveDatabase(id);
+  return absl::OkStatus();
+}
+
+absl::Status Gateway::Start() {
+  TUSKER_RETURN_IF_ERROR(LoadCertificate());
+  TUSKER_RETURN_IF_ERROR(IsOnApplicationHost() ? LoadDatabaseUrls() : JoinCluster());
+  // Application gateways cannot forward cancel requests to each other, so each has a port of its own.
+  TUSKER_ASSIGN_OR_RETURN(listener_, environment_.network.Listen(
+                                         GetLoop(), options_.client_address,
+                                         {.share_port = !IsOnApplicationHost(), .allows_stalled_peers = true},
+                                         std::bind_front(&Gateway::AcceptClient, this)));
   LogInfo("serving {} databases on {}", databases_.size(), options_.client_address);
   return absl::OkStatus();
 }
@@ -122,8 +152,10 @@ void Gateway::AcceptClient(std::unique_ptr<io::Stream> stream) {
     RemoveClient(*evicted_id);
   }
   ++counters_.accepted_count;
+  const uint32_t number_count =
+      IsOnApplicationHost() ? pgwire::kTicketSessionIdCount : 1U << kSessionNumberBits;
   pgwire::SessionId id;
-  do id = own_index_ << kSessionNumberBits | (++last_session_number_ & ((1U << kSessionNumberBits) - 1));
+  do id = own_index_ << kSessionNumberBits | ++last_session_number_ % number_count;
   while (id == 0 || clients_.contains(id));
   clients_.emplace(id, std::make_unique<Client>(*this, id, std::move(stream)));
 }
@@ -146,6 +178,10 @@ void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id)
 
 void Gateway::CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id) {
   GetLoop().SpawnFiber([=, this] {
+    if (IsOnApplicationHost()) {
+      if (Client* client = FindClient(request.session_id % pgwire::kTicketSessionIdCount))
+        client->Cancel(request.secret);
+    }
     const auto owner =
         std::find_if(gateways_.begin(), gateways_.end(), [&](const control::GatewayPeer& peer) {
           return peer.index == request.session_id >> kSessionNumberBits;

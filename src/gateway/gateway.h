@@ -25,6 +25,8 @@ struct GatewayOptions {
   std::vector<std::string> controller_addresses;
   std::string cluster_key;
   std::string data_directory;
+  // In place of the four above, for a gateway on an application's host: a file of database URLs.
+  std::string database_urls_path;
   std::string certificate_path;
   std::string key_path;
   bool allows_remote_plaintext = false;
@@ -50,11 +52,14 @@ class Gateway {
   absl::Status Start();
   // Reloads the certificate for new connections.
   absl::Status LoadCertificate();
+  // Call it on a fiber. Reloads the file of database URLs, if there is one.
+  absl::Status LoadDatabaseUrls();
   // Stops accepting connections, and exits when the last one has closed.
   void Drain();
   std::vector<service::Sample> CollectMetrics() const;
 
   const GatewayOptions& GetOptions() const { return options_; }
+  bool IsOnApplicationHost() const { return !options_.database_urls_path.empty(); }
   const io::Environment& GetEnvironment() const { return environment_; }
   io::EventLoop& GetLoop() const { return environment_.loop; }
   rpc::ChannelPool& GetPeers() { return peers_; }
@@ -77,6 +82,8 @@ class Gateway {
   bool AddQueuedBytes(int64_t byte_count);
 
  private:
+  // Parks until the routes are known.
+  absl::Status JoinCluster();
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void ApplyRoutes(const control::RouteUpdate& update);

@@ -18,19 +18,22 @@ Error MakeComputeLostError() {
       .WithHint("Every acknowledged commit is saved. Reconnect to continue.");
 }
 
-std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const std::string& address,
-                                    const std::string& cluster_key, control::DatabaseId database_id,
-                                    int64_t deadline_ns) {
+std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pgwire::LinkTicket& ticket,
+                                    control::DatabaseId database_id, int64_t deadline_ns) {
   auto link = std::make_shared<Link>(environment.loop);
   Link* const self = link.get();
   link->database_id_ = database_id;
+  link->session_id_offset_ = ticket.first_session_id;
+  std::unique_ptr<io::Stream> stream =
+      environment.network.ConnectPreferringLocal(environment.loop, ticket.compute_address);
+  if (!ticket.id.empty()) stream->Write(pgwire::kTicketPreamble + ticket.id);
   link->channel_ = rpc::Channel::Connect(
-      environment, environment.network.ConnectPreferringLocal(environment.loop, address), cluster_key,
+      environment, std::move(stream), ticket.key,
       {.on_message = [self](rpc::Channel&,
                             const rpc::Message& message) { self->HandleBatch(message.payload); },
        .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
        .on_close = [self](rpc::Channel&, const absl::Status&) { self->Close(MakeComputeLostError()); }});
-  link->channel_->Send(pgwire::LinkHello{database_id});
+  link->channel_->Send(pgwire::LinkHello{ticket.database_id});
   link->handshake_ended_.WaitUntil(deadline_ns);
   if (!link->IsOpen()) return nullptr;
   link->StartIdleTimer();
@@ -49,6 +52,7 @@ void Link::AddClient(Client& client) {
 }
 
 void Link::RemoveClient(Client& client) {
+  uncredited_count_ -= client.TakeUncreditedFlag() ? 1 : 0;
   clients_.erase(client.GetId());
   if (clients_.empty()) StartIdleTimer();
 }
@@ -63,7 +67,7 @@ void Link::Send(const pgwire::LinkRecord& record) {
     if (!batch_.empty()) loop_.CancelTimer(std::exchange(lazy_timer_, {}));
     loop_.Defer([self = shared_from_this()] { self->FlushBatch(); });
   }
-  pgwire::AppendRecord(batch_, record);
+  AppendToBatch(record);
   if (batch_.size() >= kMaxBatchBytes) FlushBatch();
 }
 
@@ -74,7 +78,18 @@ void Link::SendLazily(const pgwire::LinkRecord& record) {
       FlushBatch();
     });
   }
+  AppendToBatch(record);
+}
+
+void Link::AppendToBatch(pgwire::LinkRecord record) {
+  record.session_id = GetProcessId(record.session_id);
   pgwire::AppendRecord(batch_, record);
+}
+
+bool Link::PingCompute() {
+  if (channel_->HasUnansweredPing()) return false;
+  channel_->SendPing();
+  return true;
 }
 
 void Link::FlushBatch() {
@@ -98,7 +113,8 @@ void Link::HandleBatch(std::string_view batch) {
   while (const std::optional<pgwire::LinkRecord> record = pgwire::ReadRecord(reader)) {
     if (record->kind == pgwire::RecordKind::kPause) {
       Pause();
-    } else if (const auto entry = clients_.find(record->session_id); entry != clients_.end()) {
+    } else if (const auto entry = clients_.find(record->session_id - session_id_offset_);
+               entry != clients_.end()) {
       entry->second->HandleRecord(*record);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "control/assignment.h"
 #include "gateway/client.h"
+#include "pgwire/link_ticket.h"
 #include "rpc/channel.h"
 
 namespace tusker::gateway {
@@ -16,9 +17,9 @@ namespace tusker::gateway {
 class Link final : public std::enable_shared_from_this<Link> {
  public:
   // Parks until the compute has authenticated, and returns null if it did not by the deadline.
-  static std::shared_ptr<Link> Connect(const io::Environment& environment, const std::string& address,
-                                       const std::string& cluster_key, control::DatabaseId database_id,
-                                       int64_t deadline_ns);
+  // A ticket without an id holds the cluster key. `database_id` is that of the gateway's route.
+  static std::shared_ptr<Link> Connect(const io::Environment& environment, const pgwire::LinkTicket& ticket,
+                                       control::DatabaseId database_id, int64_t deadline_ns);
 
   explicit Link(io::EventLoop& loop) : loop_(loop) {}
   ~Link();
@@ -26,9 +27,16 @@ class Link final : public std::enable_shared_from_this<Link> {
   bool IsOpen() const { return channel_->IsReady() && !is_paused_; }
   // The compute is handing its sessions over.
   bool IsPaused() const { return is_paused_; }
-  bool AcceptsAnsweredBegin() const { return channel_->GetPeerVersion() >= 2; }
+  // For pgwire::kAnsweredBeginType and RecordKind::kUncreditedData.
+  bool HasVersion2() const { return channel_->GetPeerVersion() >= 2; }
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   size_t GetClientCount() const { return clients_.size(); }
+  // The id under which the compute knows a session of this gateway.
+  pgwire::SessionId GetProcessId(pgwire::SessionId id) const { return session_id_offset_ + id; }
+  // Returns false if the compute has not answered the previous ping.
+  bool PingCompute();
+  // The sessions whose kUncreditedData record is unanswered.
+  int& GetUncreditedCount() { return uncredited_count_; }
 
   void AddClient(Client& client);
   void RemoveClient(Client& client);
@@ -41,6 +49,7 @@ class Link final : public std::enable_shared_from_this<Link> {
  private:
   void HandleBatch(std::string_view batch);
   void Pause();
+  void AppendToBatch(pgwire::LinkRecord record);
   void FlushBatch();
   void StartIdleTimer();
 
@@ -52,6 +61,8 @@ class Link final : public std::enable_shared_from_this<Link> {
   io::TimerId idle_timer_;
   io::TimerId lazy_timer_;  // Set while the batch has only lazy records.
   control::DatabaseId database_id_ = 0;
+  pgwire::SessionId session_id_offset_ = 0;
+  int uncredited_count_ = 0;
   bool is_paused_ = false;
 };
 

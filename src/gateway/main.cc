@@ -15,18 +15,31 @@ int main(int argument_count, char** arguments) {
   int64_t buffer_mib = options.max_buffered_bytes / kMiB;
   int64_t poll_us = 100;  // See journal/wake-ups.md.
   CLI::App app(
-      "Accepts PostgreSQL connections for every database. SIGHUP reloads the certificate, and SIGUSR1 "
+      "Accepts PostgreSQL connections for every database. SIGHUP reloads the certificate and the URLs, and "
+      "SIGUSR1 "
       "drains.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--name", options.name, "Unique in the cluster")->required();
-  app.add_option("--zone", options.zone);
-  app.add_option("--listen", options.client_address, "host:port for clients; gateways may share it")
+  app.add_option("--listen", options.client_address,
+                 "host:port for clients; the cluster's gateways may share it")
       ->required();
-  app.add_option("--peer-listen", options.peer_address, "host:port at which other gateways reach this one")
-      ->required();
-  app.add_option("--controller", options.controller_addresses, "host:port of each controller")->required();
-  app.add_option("--cluster-key-file", cluster_key_path)->required();
-  app.add_option("--data-dir", options.data_directory, "Holds the cached routes")->required();
+  CLI::Option* const database_urls =
+      app.add_option("--database-urls-file", options.database_urls_path,
+                     "Serve only these databases, one URL on each line, without joining the cluster");
+  app.add_option("--zone", options.zone)->excludes(database_urls);
+  const std::vector<CLI::Option*> cluster_flags = {
+      app.add_option("--name", options.name, "Unique in the cluster"),
+      app.add_option("--peer-listen", options.peer_address,
+                     "host:port at which other gateways reach this one"),
+      app.add_option("--controller", options.controller_addresses, "host:port of each controller"),
+      app.add_option("--cluster-key-file", cluster_key_path),
+      app.add_option("--data-dir", options.data_directory, "Holds the cached routes")};
+  for (CLI::Option* flag : cluster_flags) flag->excludes(database_urls);
+  app.callback([&] {
+    for (const CLI::Option* flag : cluster_flags) {
+      if (options.database_urls_path.empty() && flag->count() == 0)
+        throw CLI::RequiredError(flag->get_name());
+    }
+  });
   app.add_option("--tls-certificate", options.certificate_path, "PEM file");
   app.add_option("--tls-key", options.key_path, "PEM file");
   app.add_flag("--allow-remote-plaintext", options.allows_remote_plaintext,
@@ -41,13 +54,15 @@ int main(int argument_count, char** arguments) {
   service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 
-  const size_t open_file_limit = service::InitializeProcess(options.name);
+  const size_t open_file_limit = service::InitializeProcess(options.name.empty() ? "gateway" : options.name);
   io::PreallocateDescriptorTable();
   options.max_connection_count = std::min(options.max_connection_count, open_file_limit * 19 / 20);
   options.max_buffered_bytes = buffer_mib * kMiB;
-  options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
-  service::ExitOnError(io::GetSystemDisk().CreateDirectories(options.data_directory));
-  service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
+  if (options.database_urls_path.empty()) {
+    options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
+    service::ExitOnError(io::GetSystemDisk().CreateDirectories(options.data_directory));
+    service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
+  }
 
   io::SystemLoop loop;
   loop.SetPolling(poll_us * kMicrosecond);
@@ -57,6 +72,10 @@ int main(int argument_count, char** arguments) {
     if (signal == SIGUSR1) return gateway.Drain();
     const absl::Status status = gateway.LoadCertificate();
     if (!status.ok()) LogError("keeping the old certificate: {}", GetStatusMessage(status));
+    loop.SpawnFiber([&] {
+      const absl::Status urls_status = gateway.LoadDatabaseUrls();
+      if (!urls_status.ok()) LogError("keeping the old URLs: {}", GetStatusMessage(urls_status));
+    });
   });
   std::unique_ptr<io::Listener> metrics;
   loop.SpawnFiber([&] {

@@ -36,6 +36,10 @@ class SessionTracker {
 
   // Every request so far has been answered completely.
   bool IsIdle() const;
+  // The input ends with a whole request, which has not been answered.
+  bool IsAwaitingReply() const {
+    return due_ready_count_ > 0 && !is_request_open_ && input_scanner_.IsAtBoundary();
+  }
   // The compute's answer to `input`, if that is one whole request that begins a transaction, and the session
   // is idle outside a transaction. Otherwise empty. Call it before TrackInput.
   std::string PredictBeginReply(std::string_view input) const;

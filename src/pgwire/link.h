@@ -34,13 +34,16 @@ namespace tusker::pgwire {
 inline constexpr uint16_t kLinkBatch = 101;
 inline constexpr uint32_t kInitialInputCreditBytes = 1024;
 inline constexpr uint32_t kInitialOutputCreditBytes = 128 * 1024;
+// The size of a kUncreditedData record, and how many of them a link may have unanswered.
+inline constexpr size_t kMaxUncreditedBytes = 16 * 1024;
+inline constexpr int kMaxUncreditedSessionCount = 16;
 
 // The type of an empty frontend message, for computes of protocol version 2. It precedes a request for BEGIN
 // that the gateway has already answered. The compute runs the request without answering, and ends the session
 // if it fails. Being part of the byte stream, the message also survives a move.
 inline constexpr char kAnsweredBeginType = 'b';
 
-// Positive as an int32, unique in the cluster, and shown to the client as its backend process id.
+// Positive as an int32, unique in its database, and shown to the client as its backend process id.
 using SessionId = uint32_t;
 
 // The compute closes the link if it serves another database.
@@ -62,7 +65,8 @@ struct OpenSession {
   // nothing.
   std::string session_image;
   std::string pending_input;
-  TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input)
+  std::string handover_signature;  // Of those two, for a gateway without the cluster key.
+  TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature)
 };
 
 enum class RecordKind : uint8_t {
@@ -74,6 +78,9 @@ enum class RecordKind : uint8_t {
   kClose,        // The session has ended, after the data before it. Not answered; later records are ignored.
   kPause,        // For the whole link.
   kHandOver,     // From the compute. With the kPartialData records since kPause, an OpenSession.
+  // To a compute of protocol version 2: like kData, but free. It saves a long statement the round trip in
+  // which it would ask for credit. The session's earlier requests must all have been answered.
+  kUncreditedData,
 };
 
 struct LinkRecord {
@@ -102,7 +109,7 @@ inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
   record.session_id = batch.Read<uint32_t>();
   record.credit_bytes = batch.Read<uint32_t>();
   record.payload = batch.ReadBytes(batch.Read<uint32_t>());
-  if (record.kind > RecordKind::kHandOver) batch.Invalidate();
+  if (record.kind > RecordKind::kUncreditedData) batch.Invalidate();
   if (!batch.IsValid()) return std::nullopt;
   return record;
 }

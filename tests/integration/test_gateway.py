@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import struct
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
@@ -165,3 +166,19 @@ def test_vanished_client_loses_its_locks_and_a_stalled_one_keeps_its_session(dat
         connection.execute("SET lock_timeout = '60s'")
         assert connection.execute("SELECT true FROM pg_advisory_lock(1)").fetchone() == (True,)
         assert stalled.receive().endswith("C(SELECT 20000) Z(I)")
+
+
+@pytest.mark.parametrize("method", ["function", "cancel request", "timeout"])
+def test_interruption_frees_the_locks_of_a_client_that_has_stopped_reading(database_url, connection, method):
+    connection.execute("CREATE TABLE events AS SELECT 0 AS sold; SET lock_timeout = '30s'")
+    with contextlib.closing(WireClient(database_url)) as stalled:
+        timeout_ms = 1000 if method == "timeout" else 0
+        stalled.exchange(make_query(f"BEGIN; UPDATE events SET sold = 1; SET statement_timeout={timeout_ms}"))
+        stalled.send(make_query("SELECT repeat('x', 1000) FROM generate_series(1, 1000000)"))
+        time.sleep(0.5)  # The buffers fill, and the statement pauses.
+        if method == "function":
+            connection.execute(f"SELECT pg_cancel_backend({stalled.process_id})")
+        elif method == "cancel request":
+            stalled.connection.cancel()
+        assert connection.execute("UPDATE events SET sold = sold + 2 RETURNING sold").fetchone() == (2,)
+        assert stalled.receive().endswith("E(57014) Z(E)")

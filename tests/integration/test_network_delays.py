@@ -33,3 +33,16 @@ def test_each_kind_of_link_adds_its_round_trip_and_uses_tls(start_cluster):
     cluster.run("up", "--round-trip-ms", "zone=0")
     with psycopg.connect(url, sslmode="disable") as connection:
         assert connection.execute("SELECT count(*) FROM t").fetchone() == (5,)
+
+
+def test_statement_beyond_the_initial_credit_needs_no_round_trip_of_its_own(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--round-trip-ms", "gateway=100")
+    with psycopg.connect(cluster.create_database("a"), autocommit=True, prepare_threshold=None) as connection:
+        long_statement = "SELECT 1" + " " * 3000
+        durations_ms = []
+        for _ in range(20):
+            start_time = time.monotonic()
+            connection.execute(long_statement)
+            durations_ms.append(1000 * (time.monotonic() - start_time))
+    # With credit alone, every other statement takes two round trips.
+    assert sorted(durations_ms)[15] < 200

@@ -37,6 +37,7 @@ bool Database::CancelStatement(uint32_t process_id) {
     const std::lock_guard lock(session.activity.lock);
     if (session.activity.state == ActivityState::kActive) {
       GetEngine().Interrupt(session.engine_state, transaction::Interruption::kCancel);
+      session.client.WakeForInterruption();
     }
   });
 }

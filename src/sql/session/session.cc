@@ -339,6 +339,9 @@ void Session::Sync() {
 
 Progress Session::Resume() {
   data_.has_read_data = true;
+  // A lock wait has to be finished first, and then reports the interruption itself.
+  if (const Portal* portal = data_.active->running_portal; portal == nullptr || !portal->is_waiting_for_lock)
+    data_.engine_state.CheckInterruption();
   return data_.active->script ? ContinueScript() : ContinueExecute();
 }
 

@@ -53,7 +53,7 @@ enum class Progress : uint8_t {
   kAwaitingCopyData,  // Call WriteCopyData and then FinishCopy, or HandleError.
 };
 
-// Except for the two Wake methods, a session calls it only from within its own methods.
+// Except for the Wake methods, a session calls it only from within its own methods.
 class SessionClient {
  public:
   virtual void SendRowDescription(const ResultShape& shape) = 0;
@@ -84,6 +84,8 @@ class SessionClient {
   virtual void WakeAfterLockWait() = 0;
   // Session::GetTerminationError has a value now.
   virtual void WakeForTermination() = 0;
+  // The running statement was cancelled, or has timed out. If it is paused, Resume throws.
+  virtual void WakeForInterruption() {}
 
  protected:
   ~SessionClient() = default;

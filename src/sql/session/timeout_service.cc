@@ -44,6 +44,7 @@ void TimeoutService::CheckSession(SessionData& session, int64_t now_ns) {
   if (!has_expired) return;
   if (activity.state == ActivityState::kActive) {
     database_.GetEngine().Interrupt(session.engine_state, transaction::Interruption::kStatementTimeout);
+    session.client.WakeForInterruption();
   } else {
     session.Terminate(activity.state == ActivityState::kIdle ? TerminationReason::kIdleSessionTimeout
                                                              : TerminationReason::kIdleInTransactionTimeout);

@@ -1,0 +1,73 @@
+// The compute's side of the links of application gateways (see pgwire/link_ticket.h). Such a gateway runs on
+// a tenant's machine, so it is trusted no more than a client.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "io/network.h"
+#include "pgwire/link_ticket.h"
+
+namespace tusker::compute {
+
+// What a ticket permits. Its link holds a reference.
+struct LinkGrant {
+  pgwire::LinkTicket ticket;
+  std::string user_name;
+  bool is_redeemed = false;           // Guarded by the mutex of LinkGrants.
+  std::atomic<int64_t> expiry_ns{0};  // After this, the link opens no further session.
+};
+
+// Thread-safe. A null `grant` stands for a link that has the cluster key.
+class LinkGrants {
+ public:
+  LinkGrants(uint64_t database_id, const std::string& cluster_key);
+
+  void SetComputeAddress(std::string address);
+  // Null if the ticket is unknown, or already has had its link.
+  std::shared_ptr<LinkGrant> RedeemTicket(std::string_view ticket_id);
+
+  // False if the link has no right to send `record`.
+  bool IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRecord& record) const;
+  // Call it before a new session opens. Throws if the link may not open it. If the session asks for a ticket,
+  // removes that request, and appends the ticket to `output`.
+  void AdmitSession(const LinkGrant* grant, pgwire::OpenSession& session, std::string& output);
+  // The next compute restores a session's image without checks, so it must not change on its way there.
+  std::string SignHandover(pgwire::SessionId id, const pgwire::OpenSession& session) const;
+
+ private:
+  pgwire::LinkTicket IssueTicket(const pgwire::LinkRequest& request, const std::string& user_name);
+  std::shared_ptr<LinkGrant> FindGrantLocked(std::string_view ticket_id);
+
+  const uint64_t database_id_;
+  const std::string& cluster_key_;
+  std::mutex mutex_;  // Guards the rest.
+  std::string compute_address_;
+  absl::flat_hash_map<pgwire::SessionId, std::shared_ptr<LinkGrant>> grants_;  // By first session id.
+};
+
+// Tells the two kinds of link apart by their first byte. Belongs to one loop.
+class PreambleReader {
+ public:
+  using LinkHandler = std::function<void(std::unique_ptr<io::Stream>, std::shared_ptr<LinkGrant>)>;
+
+  PreambleReader(io::EventLoop& loop, LinkGrants& grants, LinkHandler on_link);
+  ~PreambleReader();
+
+  void AddStream(std::unique_ptr<io::Stream> stream);
+
+ private:
+  class PendingStream;
+
+  io::EventLoop& loop_;
+  LinkGrants& grants_;
+  const LinkHandler on_link_;
+  std::list<PendingStream> streams_;
+};
+
+}  // namespace tusker::compute
