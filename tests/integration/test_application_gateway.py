@@ -90,7 +90,7 @@ def test_follows_moves_failovers_and_password_changes(start_cluster, tmp_path):
             for pid in paused_pids:
                 os.kill(pid, signal.SIGSTOP)
                 stack.callback(os.kill, pid, signal.SIGCONT)
-            with pytest.raises(psycopg.errors.CrashShutdown):
+            with pytest.raises(psycopg.OperationalError, match="compute process ended"):
                 session.execute("SELECT 1")
         with psycopg.connect(url, autocommit=True) as survivor:
             new_url = cluster.run("db", "password", "a").stdout.strip()
