@@ -166,8 +166,11 @@ std::vector<uint32_t> Engine::GetBlockingSessionIds(uint32_t session_id) {
 
 EngineStatistics Engine::GetStatistics() {
   const std::vector<Snapshot> snapshots = core_->snapshots.Collect();
+  const buffer::PoolStatistics pool = core_->pool.GetStatistics();
   EngineStatistics total{
       .undo_page_count = core_->undo_logs.GetPageCount(),
+      .page_hit_count = pool.hit_count,
+      .page_miss_count = pool.miss_count,
       .oldest_snapshot_lag_bytes = static_cast<int64_t>(snapshots.back().lsn - snapshots.front().lsn)};
   for (EngineStatistics& shard : core_->statistics) {
     for (const auto counter :

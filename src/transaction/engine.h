@@ -84,6 +84,8 @@ struct EngineStatistics {
   int64_t serialization_failure_count = 0;
   int64_t deadlock_count = 0;
   int64_t undo_page_count = 0;
+  int64_t page_hit_count = 0;  // Of the buffer pool.
+  int64_t page_miss_count = 0;
   int64_t oldest_snapshot_lag_bytes = 0;  // How far it is behind the commit point, in the log.
 };
 

@@ -55,9 +55,7 @@ with Session(engine) as session, session.begin():
             postgresql.insert(Seat)
             .values(event_id=1, number=number)
             .on_conflict_do_update(
-                index_elements=["event_id", "number"],
-                index_where=sa.text("number > 0"),
-                set_={"state": "sold"},
+                index_elements=["event_id", "number"], index_where=Seat.number > 0, set_={"state": "sold"}
             )
         )
     seats = sa.select(Seat.number, Seat.state).join(Event).where(Event.title.ilike("FÊTE"))

@@ -10,6 +10,7 @@ import typing
 
 from .equality_queries import EqualityQueryGenerator
 from .outcome import Difference, Protocol, Request, ServerPair
+from .patterns import PatternGenerator
 from .queries import QueryGenerator
 from .scalars import generate_scalar_query
 from .schema import Table, generate_schema
@@ -49,6 +50,7 @@ class SeedRun:
         self.random = random.Random(seed)
         self.tables: list[Table] = []
         self.views: list[Table] = []
+        self.patterns = PatternGenerator(random.Random(seed))
         self.generated_count = 0
         self.recent_reads: collections.deque[tuple[Node, Request]] = collections.deque(maxlen=8)
         self.differences: list[Difference] = []
@@ -85,6 +87,8 @@ class SeedRun:
 
     def run_read(self) -> None:
         self.generated_count += 1
+        if self.generated_count % 10 == 0:
+            self.check_text(self.patterns.generate_statement())
         if self.random.random() < 0.3:
             root = generate_scalar_query(self.random)
             template = Request("", self.random.choice(list(Protocol)), is_ordered=True)

@@ -149,6 +149,10 @@ async def exercise_asyncpg(url):
         with pytest.raises(asyncio.TimeoutError):
             await pool.execute("SELECT pg_sleep(600)", timeout=0.5)
         assert await pool.fetchval("SELECT count(*) FROM items WHERE id = ANY($1)", [1, 2, 5000]) == 2
+        async with pool.acquire() as connection:
+            assert len(await connection.fetchrow("SELECT * FROM items")) == 2
+            await connection.execute("ALTER TABLE items ADD COLUMN note text")
+            assert len(await connection.fetchrow("SELECT * FROM items")) == 3  # It prepares again.
 
 
 def test_asyncpg(url):

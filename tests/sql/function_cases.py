@@ -121,6 +121,9 @@ def is_supported(name, types):
     if not types:
         return False
     excluded = {
+        ("+", "pg_lsn", "numeric"),
+        ("+", "numeric", "pg_lsn"),
+        ("-", "pg_lsn", "numeric"),
         ("age", "timestamp"),
         ("age", "timestamptz"),
         ("length", "bytea", "name"),
@@ -216,6 +219,8 @@ def has_known_difference(case):
         },
         "make_interval": {"1e15", "1e308", "NaN", "Infinity", "-Infinity"},
     }
+    if (case.name, case.types) == ("-", ("inet", "int8")) and "-9223372036854775808" in literals:
+        return True  # PostgreSQL's negation of the offset overflows.
     if case.name == "array_position" and case.rows[0][2:] == (None,):
         return True
     return bool(literals & overflowing_literals.get(case.name, set())) or (
@@ -253,7 +258,7 @@ def generate_cases(postgres, seed, count_per_signature):
     for name in ("to_date", "to_timestamp"):
         cases += [Case("function", name, ("text", "text"), (row,)) for row in samples.TEMPLATE_INPUTS]
     # Operands of unrelated types test the choice among overloads.
-    operand_types = [name for name in samples.VALUES if name != "timetz"]
+    operand_types = [name for name in samples.VALUES if name not in ("pg_lsn", "timetz")]
     for _ in range(count_per_signature * 100):
         types = (generator.choice(operand_types), generator.choice(operand_types + ["unknown"] * 5))
         cases.append(

@@ -19,6 +19,7 @@ TIMESTAMPS = [
 
 # Values of each type, as arguments of functions.
 VALUES = {
+    "pg_lsn": ["0/0", "1/a0", "FFFFFFFF/1"],
     "bool": ["t", "f"],
     "int2": ["0", "1", "-1", "2", "7", "-13", "32767", "-32768"],
     "int4": [

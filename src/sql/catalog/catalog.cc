@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/estimates.h"
+#include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_catalog.h"
 
@@ -82,6 +83,8 @@ uint64_t Catalog::CommitAndPublish(std::span<const CatalogChange> changes,
 }
 
 void Catalog::Publish(CommittedVersion version) {
+  has_statement_statistics_ =
+      FindInstalledExtension(*version.snapshot, kStatementStatisticsExtensionName).has_value();
   const int64_t growth_bytes = EstimateMemoryBytes(*version.snapshot) - reservation_.GetBytes();
   {
     const std::lock_guard lock(versions_mutex_);

@@ -45,6 +45,9 @@ class Catalog {
   std::shared_ptr<const CatalogSnapshot> GetSnapshot() { return FindVersion(UINT64_MAX).snapshot; }
   std::shared_ptr<const CatalogSnapshot> GetDurableSnapshot() { return FindVersion(0).snapshot; }
 
+  // Whether the latest version has the extension pg_stat_statements. Cheap enough for every statement.
+  bool HasStatementStatistics() const { return has_statement_statistics_.load(std::memory_order_relaxed); }
+
   transaction::Engine& GetEngine() { return engine_; }
   memory::Accountant& GetAccountant() { return accountant_; }
 
@@ -63,6 +66,7 @@ class Catalog {
 
   std::atomic<uint64_t> version_{kPublishing};  // The number of the latest.
   std::atomic<uint64_t> publishing_lsn_{0};     // The commit that is being published lies above it.
+  std::atomic<bool> has_statement_statistics_{false};
   io::FiberMutex commit_mutex_;
   memory::Reservation reservation_;  // Guarded by commit_mutex_.
   // From a durable one to the latest. Changed under both mutexes, since a commit may park for a long time.

@@ -1,4 +1,4 @@
-// Hashes, encodings of bytea, and the functions of uuid.
+// Hashes, encodings of bytea, and the functions of uuid and pg_lsn.
 #include <openssl/evp.h>
 
 #include <bit>
@@ -9,6 +9,7 @@
 #include "sql/functions/builtin_tables.h"
 #include "sql/functions/digest.h"
 #include "sql/types/format.h"
+#include "sql/types/numeric.h"
 #include "sql/types/scalar_format.h"
 
 namespace tusker::sql {
@@ -148,7 +149,13 @@ std::string SetByte(Bytes bytes, int64_t index, int64_t byte) {
   return result;
 }
 
+Value SubtractLsns(const FunctionCall& call, Value left, Value right) {
+  return MakeNumeric(Int128{GetLsn(left)} - GetLsn(right), 0, call.arena);
+}
+
 constexpr Function kFunctions[] = {
+    Define<SubtractLsns>("-", {kPgLsn, kPgLsn}, kNumeric),
+    Define<SubtractLsns>("pg_wal_lsn_diff", {kPgLsn, kPgLsn}, kNumeric),
     Define<ComputeMd5>("md5", {kText}, kText),
     Define<ComputeMd5>("md5", {kBytea}, kText),
     Define<ComputeDigestValue<DigestAlgorithm::kSha224>>("sha224", {kBytea}, kBytea),

@@ -78,7 +78,7 @@ constexpr auto kFunctions = JoinTables(
     DefineComparisons<Representation::kInteger>(kXid, kInt4),
     DefineEach<Representation::kNumeric, kNumeric>(), DefineEach<Representation::kText, kAclitem>(),
     DefineEach<Representation::kPaddedText, kBpchar>(),
-    DefineEach<Representation::kBytes, kBytea, kUuid, kInet>(),
+    DefineEach<Representation::kBytes, kBytea, kUuid, kInet, kPgLsn>(),
     DefineEach<Representation::kInterval, kInterval>(), DefineEach<Representation::kJsonb, kJsonb>(),
     DefineEach<Representation::kArray, kAnyArray, kOidVector>(),
     DefineEach<Representation::kRecord, kRecord>(),

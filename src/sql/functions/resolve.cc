@@ -262,7 +262,7 @@ ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, Typ
   }
   SelectCandidates(candidates, types);
   if (candidates.size() == 1) return Instantiate(*candidates[0], types);
-  if (candidates.empty()) RejectUnsupportedOperator(name, left);
+  if (candidates.empty()) RejectUnsupportedOperator(name, left, right);
   ThrowUnresolved(!candidates.empty(),
                   fmt::format("operator {}: {}{} {}", candidates.empty() ? "does not exist" : "is not unique",
                               types.size() == 2 ? FormatTypeName(left, context) + " " : "", name,

@@ -82,8 +82,9 @@ void RejectUnsupportedFunction(std::string_view name) {
         fmt::format("function {}{}", name, FindFunctions(name).empty() ? "" : " with these argument types"));
 }
 
-void RejectUnsupportedOperator(std::string_view name, Oid left) {
-  if (ContainsWord(kOperators, name) || (left == oid::kAclitemArray && ContainsWord("+ - @>", name)))
+void RejectUnsupportedOperator(std::string_view name, Oid left, Oid right) {
+  if (ContainsWord(kOperators, name) || (left == oid::kAclitemArray && ContainsWord("+ - @>", name)) ||
+      ((left == oid::kPgLsn || right == oid::kPgLsn) && ContainsWord("+ -", name)))
     ThrowNotSupported(fmt::format("operator {}", name));
 }
 

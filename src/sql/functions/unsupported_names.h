@@ -9,7 +9,7 @@ namespace tusker::sql {
 
 // For calls that match no overload. They return if PostgreSQL has none either.
 void RejectUnsupportedFunction(std::string_view name);
-void RejectUnsupportedOperator(std::string_view name, Oid left);
+void RejectUnsupportedOperator(std::string_view name, Oid left, Oid right);
 
 // Throws 0A000 for a setting of PostgreSQL, and otherwise 42704.
 [[noreturn]] void ThrowUnknownSetting(std::string_view name);

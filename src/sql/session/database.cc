@@ -1,7 +1,9 @@
 #include "sql/session/database.h"
 
+#include "io/clock.h"
 #include "sql/session/active_session.h"
 #include "sql/session/check_function.h"
+#include "sql/session/monitoring/monitoring_tables.h"
 #include "sql/session/session_tables.h"
 
 namespace tusker::sql {
@@ -16,16 +18,19 @@ constexpr int64_t kActiveSessionHeapBytes = 192;
 
 Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, io::EventLoop& timer_loop)
     : name_(std::move(name)),
+      start_time_us_(io::GetSystemClock().GetWallTimeUs()),
       catalog_(catalog),
       spill_space_(spill_space),
       plan_cache_(GetAccountant()),
       settings_interner_(GetAccountant()),
+      statement_statistics_(GetAccountant()),
       workspace_pool_(std::make_unique<ObjectPool<Workspace>>(GetAccountant())),
       active_session_pool_(
           std::make_unique<ObjectPool<ActiveSessionSlot>>(GetAccountant(), kActiveSessionHeapBytes)),
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
       timeout_service_(*this, timer_loop) {
   RegisterSessionTables(catalog);
+  RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
 }

@@ -13,6 +13,7 @@
 #include "io/event_loop.h"
 #include "memory/accountant.h"
 #include "sql/catalog/catalog.h"
+#include "sql/session/monitoring/statement_statistics.h"
 #include "sql/session/object_pool.h"
 #include "sql/session/plan_cache.h"
 #include "sql/session/settings.h"
@@ -36,6 +37,7 @@ class Database {
   ~Database();
 
   const std::string& GetName() const { return name_; }
+  int64_t GetStartTimeUs() const { return start_time_us_; }
   Catalog& GetCatalog() const { return catalog_; }
   transaction::Engine& GetEngine() const { return catalog_.GetEngine(); }
   memory::Accountant& GetAccountant() const { return catalog_.GetAccountant(); }
@@ -53,6 +55,7 @@ class Database {
 
   PlanCache& GetPlanCache() { return plan_cache_; }
   SettingsInterner& GetSettingsInterner() { return settings_interner_; }
+  StatementStatistics& GetStatementStatistics() { return statement_statistics_; }
   TimeoutService& GetTimeoutService() { return timeout_service_; }
   ObjectPool<Workspace>& GetWorkspacePool() { return *workspace_pool_; }
   ObjectPool<ActiveSessionSlot>& GetActiveSessionPool() { return *active_session_pool_; }
@@ -69,10 +72,12 @@ class Database {
 
  private:
   const std::string name_;
+  const int64_t start_time_us_;
   Catalog& catalog_;
   SpillSpace& spill_space_;
   PlanCache plan_cache_;
   SettingsInterner settings_interner_;
+  StatementStatistics statement_statistics_;
   const std::unique_ptr<ObjectPool<Workspace>> workspace_pool_;
   const std::unique_ptr<ObjectPool<ActiveSessionSlot>> active_session_pool_;
   std::atomic<int64_t> session_count_{0};

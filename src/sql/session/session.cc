@@ -95,6 +95,15 @@ bool Describe(ActiveSession& session, const PreparedStatement& statement, Format
   return true;
 }
 
+// Off without the extension, because it reads the clock and the statement's text: see journal/extensions.md.
+void RecordStatistics(ActiveSession& session, const Portal& portal) {
+  Database& database = session.data.database;
+  if (!database.GetCatalog().HasStatementStatistics()) return;
+  const int64_t duration_us = io::GetSystemClock().GetWallTimeUs() - session.statement_start_us;
+  database.GetStatementStatistics().Record(portal.text, std::max<int64_t>(duration_us, 0),
+                                           portal.row_count.value_or(session.sent_row_count));
+}
+
 }  // namespace
 
 Session::~Session() { Close(); }
@@ -214,6 +223,7 @@ Progress Session::ContinueScript() {
     if (const Progress progress = RunPortal(session); progress != Progress::kDone) return progress;
     if (script.next_index == script.statements.size()) Sync();
     data_.client.SendCommandComplete(portal.command_tag, portal.row_count);
+    RecordStatistics(session, portal);
     EndStatement();
   }
   return Progress::kDone;
@@ -313,6 +323,7 @@ Progress Session::ContinueExecute() {
   } else {
     data_.client.SendCommandComplete(portal.command_tag, portal.row_count);
   }
+  RecordStatistics(*data_.active, portal);
   EndStatement();
   return Progress::kDone;
 }

@@ -28,6 +28,8 @@ int64_t SessionContext::GetClockTimestamp() {
   return UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
 }
 
+void SessionContext::ResetStatementStatistics() { session_.data.database.GetStatementStatistics().Reset(); }
+
 void SessionContext::CheckInterrupts() {
   session_.data.engine_state.CheckInterruption();
   io::YieldIfNeeded();

@@ -20,6 +20,7 @@ class SessionContext final : public CatalogFunctionContext {
   int64_t GetStatementTimestamp() override;
   int64_t GetClockTimestamp() override;
 
+  void ResetStatementStatistics() override;
   void CheckInterrupts() override;
   void Sleep(int64_t duration_ns) override;
 

@@ -47,29 +47,28 @@ constexpr TableLayout kLayouts[] = {
     {"pg_stat_archiver", 12285,
      "archived_count int8, last_archived_wal text, last_archived_time timestamptz, failed_count int8, "
      "last_failed_wal text, last_failed_time timestamptz, stats_reset timestamptz"},
-    {"pg_stat_bgwriter", 12289,
-     "checkpoints_timed int8, checkpoints_req int8, checkpoint_write_time float8, checkpoint_sync_time "
-     "float8, buffers_checkpoint int8, buffers_clean int8, maxwritten_clean int8, buffers_backend int8, "
-     "buffers_backend_fsync int8, buffers_alloc int8, stats_reset timestamptz"},
     {"pg_stat_replication", 12227,
      "pid int4, usesysid oid, usename name, application_name text, client_addr inet, client_hostname text, "
-     "client_port int4, backend_start timestamptz, backend_xmin xid, state text, sent_lsn text, write_lsn "
-     "text, flush_lsn text, replay_lsn text, write_lag interval, flush_lag interval, replay_lag interval, "
+     "client_port int4, backend_start timestamptz, backend_xmin xid, state text, sent_lsn pg_lsn, write_lsn "
+     "pg_lsn, flush_lsn pg_lsn, replay_lsn pg_lsn, write_lag interval, flush_lag interval, replay_lag "
+     "interval, "
      "sync_priority int4, sync_state text, reply_time timestamptz"},
     {"pg_stat_wal_receiver", 12236,
-     "pid int4, status text, receive_start_lsn text, receive_start_tli int4, written_lsn text, flushed_lsn "
-     "text, received_tli int4, last_msg_send_time timestamptz, last_msg_receipt_time timestamptz, "
-     "latest_end_lsn text, latest_end_time timestamptz, slot_name text, sender_host text, sender_port "
+     "pid int4, status text, receive_start_lsn pg_lsn, receive_start_tli int4, written_lsn pg_lsn, "
+     "flushed_lsn "
+     "pg_lsn, received_tli int4, last_msg_send_time timestamptz, last_msg_receipt_time timestamptz, "
+     "latest_end_lsn pg_lsn, latest_end_time timestamptz, slot_name text, sender_host text, sender_port "
      "int4, conninfo text"},
     {"pg_stat_subscription", 12244,
-     "subid oid, subname name, pid int4, relid oid, received_lsn text, last_msg_send_time timestamptz, "
-     "last_msg_receipt_time timestamptz, latest_end_lsn text, latest_end_time timestamptz"},
+     "subid oid, subname name, pid int4, relid oid, received_lsn pg_lsn, last_msg_send_time timestamptz, "
+     "last_msg_receipt_time timestamptz, latest_end_lsn pg_lsn, latest_end_time timestamptz"},
     {"pg_stat_progress_vacuum", 12302,
      "pid int4, datid oid, datname name, relid oid, phase text, heap_blks_total int8, heap_blks_scanned "
      "int8, heap_blks_vacuumed int8, index_vacuum_count int8, max_dead_tuples int8, num_dead_tuples int8"},
     {"pg_replication_slots", 12257,
      "slot_name name, plugin name, slot_type text, datoid oid, database name, temporary bool, active bool, "
-     "active_pid int4, xmin xid, catalog_xmin xid, restart_lsn text, confirmed_flush_lsn text, wal_status "
+     "active_pid int4, xmin xid, catalog_xmin xid, restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, "
+     "wal_status "
      "text, safe_wal_size int8, two_phase bool"},
 };
 
@@ -125,7 +124,7 @@ constexpr SystemProducer kProducers[] = {
     {"pg_statio_all_tables", ProduceTableNames},    {"pg_statio_user_tables", ProduceTableNames},
     {"pg_stat_all_indexes", ProduceIndexNames},     {"pg_stat_user_indexes", ProduceIndexNames},
     {"pg_statio_all_indexes", ProduceIndexNames},   {"pg_statio_user_indexes", ProduceIndexNames},
-    {"pg_stat_archiver", ProduceRowOfNulls},        {"pg_stat_bgwriter", ProduceRowOfNulls},
+    {"pg_stat_archiver", ProduceRowOfNulls},
 };
 
 }  // namespace

@@ -8,16 +8,12 @@
 namespace tusker::sql {
 namespace {
 
-VirtualRowProducer FindProducer(const TableLayout& layout) {
+SystemProducer::Function FindProducer(const TableLayout& layout) {
   for (const std::span<const SystemProducer> producers :
        {GetRelationProducers(), GetDatabaseProducers(), GetStatisticsProducers(), GetDependencyProducers(),
         GetRoutineProducers(), GetInformationSchemaProducers()}) {
     for (const SystemProducer& producer : producers) {
-      if (producer.table_name != layout.name) continue;
-      return [produce = producer.produce, oid = layout.oid](ExecutionContext& context, VirtualRowSink& sink) {
-        SystemScan scan(context, *context.functions.GetCatalogSnapshot().FindTable(oid), sink);
-        produce(scan);
-      };
+      if (producer.table_name == layout.name) return producer.produce;
     }
   }
   return nullptr;
@@ -33,11 +29,21 @@ void ProduceSequenceRow(Oid sequence_oid, ExecutionContext& context, VirtualRowS
 
 void RegisterTables(Catalog& catalog, Oid schema_oid, std::span<const TableLayout> layouts) {
   for (const TableLayout& layout : layouts) {
-    catalog.RegisterVirtualTable({layout.name, layout.columns, FindProducer(layout), schema_oid, layout.oid});
+    RegisterSystemTable(catalog, schema_oid, layout, FindProducer(layout));
   }
 }
 
 }  // namespace
+
+void RegisterSystemTable(Catalog& catalog, Oid schema_oid, const TableLayout& layout,
+                         SystemProducer::Function produce) {
+  const auto produce_rows = [produce, oid = layout.oid](ExecutionContext& context, VirtualRowSink& sink) {
+    if (produce == nullptr) return;
+    SystemScan scan(context, *context.functions.GetCatalogSnapshot().FindTable(oid), sink);
+    produce(scan);
+  };
+  catalog.RegisterVirtualTable({layout.name, layout.columns, produce_rows, schema_oid, layout.oid});
+}
 
 void RegisterSystemCatalog(Catalog& catalog) {
   RegisterTables(catalog, kPgCatalogSchemaOid, GetPgCatalogLayouts());

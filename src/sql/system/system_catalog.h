@@ -1,6 +1,8 @@
 #pragma once
 
 #include "sql/catalog/catalog.h"
+#include "sql/system/system_scan.h"
+#include "sql/system/table_layouts.h"
 
 namespace tusker::sql {
 
@@ -8,5 +10,8 @@ namespace tusker::sql {
 // go with them. Call it before the first session. The tables that describe sessions (pg_settings,
 // pg_stat_activity, pg_locks, pg_prepared_statements, pg_cursors) are the compute's.
 void RegisterSystemCatalog(Catalog& catalog);
+// For a table whose rows come from a later layer. Without `produce`, the table is empty.
+void RegisterSystemTable(Catalog& catalog, Oid schema_oid, const TableLayout& layout,
+                         SystemProducer::Function produce);
 
 }  // namespace tusker::sql

@@ -63,8 +63,10 @@ class SystemScan {
 };
 
 struct SystemProducer {
+  using Function = void (*)(SystemScan& scan);
+
   std::string_view table_name;
-  void (*produce)(SystemScan& scan);
+  Function produce;
 };
 
 std::span<const SystemProducer> GetRelationProducers();

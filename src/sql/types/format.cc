@@ -103,6 +103,8 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
       return ParseBytea(text, arena);
     case oid::kUuid:
       return ParseUuid(text, arena);
+    case oid::kPgLsn:
+      return ParseLsn(text, arena);
     case oid::kInet:
       return ParseInet(text, arena);
     case oid::kDate:
@@ -149,6 +151,9 @@ Value ParseFixedSizeBinary(Oid type, std::string_view bytes, memory::Arena& aren
       return Value::FromFloat(std::bit_cast<float>(LoadBigEndian<uint32_t>(data)));
     case oid::kFloat8:
       return Value::FromFloat(std::bit_cast<double>(LoadBigEndian<uint64_t>(data)));
+    case oid::kPgLsn:
+      if (bytes.size() != sizeof(uint64_t)) ThrowInvalidBinary("pg_lsn");
+      return Value::FromBytes(bytes);
     case oid::kUuid:
       return Value::FromBytes(bytes);
     case oid::kDate: {
@@ -244,6 +249,9 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
       return AppendHex(value.GetBytes(), output);
     case oid::kUuid:
       return FormatUuid(value, output);
+    case oid::kPgLsn:
+      output += fmt::format("{:X}/{:X}", GetLsn(value) >> 32, GetLsn(value) & UINT32_MAX);
+      return;
     case oid::kInet:
       return FormatInet(value, InetPrefix::kUnlessHost, output);
     case oid::kDate:

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "common/encoding.h"
 #include "common/error.h"
 #include "sql/types/text.h"
 
@@ -234,6 +235,27 @@ void FormatUuid(Value value, std::string& output) {
     AppendHex(value.GetBytes().substr(offset, size), output);
     offset += size;
   }
+}
+
+Value MakeLsn(uint64_t lsn, memory::Arena& arena) {
+  std::string bytes;
+  AppendBigEndian<uint64_t>(bytes, lsn);
+  return CopyBytes(arena, bytes);
+}
+
+uint64_t GetLsn(Value value) { return LoadBigEndian<uint64_t>(value.GetBytes().data()); }
+
+Value ParseLsn(std::string_view text, memory::Arena& arena) {
+  const size_t slash = text.find('/');
+  uint64_t lsn = 0;
+  for (const std::string_view digits : {text.substr(0, slash), text.substr(slash + 1)}) {
+    uint32_t half = 0;
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), half, 16);
+    if (slash == std::string_view::npos || error != std::errc() || end != digits.end())
+      ThrowInvalidSyntax("pg_lsn", text);
+    lsn = lsn << 32 | half;
+  }
+  return MakeLsn(lsn, arena);
 }
 
 Value MakeInet(std::string_view address, int prefix_bits, memory::Arena& arena) {

@@ -29,6 +29,11 @@ Value ParseHex(std::string_view text, memory::Arena& arena);
 Value ParseUuid(std::string_view text, memory::Arena& arena);
 void FormatUuid(Value value, std::string& output);
 
+// A pg_lsn is 8 bytes, the most significant first.
+Value MakeLsn(uint64_t lsn, memory::Arena& arena);
+uint64_t GetLsn(Value value);
+Value ParseLsn(std::string_view text, memory::Arena& arena);
+
 // An inet sorts by its bytes: the address length, the network, the prefix length and the address.
 Value MakeInet(std::string_view address, int prefix_bits, memory::Arena& arena);
 struct InetParts {

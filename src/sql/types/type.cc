@@ -74,6 +74,7 @@ constexpr BaseType kBaseTypes[] = {
     {oid::kJsonb, "_jsonb", "jsonb", kJsonb, 'U', -1, 3807},
     {oid::kRegnamespace, "_regnamespace", "regnamespace", kInteger, 'N', 4, 4090},
     {oid::kRegrole, "_regrole", "regrole", kInteger, 'N', 4, 4097},
+    {oid::kPgLsn, "_pg_lsn", "pg_lsn", kBytes, 'U', 8, 3221},
     {oid::kXid8, "_xid8", "xid8", kInteger, 'U', 8, 271},
     {oid::kAnyCompatible, "_anycompatible", "anycompatible", kText, 'P', 4, 0},
     {oid::kAnyCompatibleArray, "_anycompatiblearray", "anycompatiblearray", kArray, 'P', -1, 0},
@@ -150,7 +151,7 @@ const TypeInfo* FindBuiltinType(Oid type) {
 
 bool IsUnsupportedTypeName(std::string_view name) {
   return ContainsWord(
-      "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon pg_lsn pg_snapshot tid "
+      "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon pg_snapshot tid "
       "tsquery tsvector txid_snapshot xml jsonpath int4range int8range numrange tsrange tstzrange daterange "
       "int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange regconfig "
       "anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger "

@@ -52,6 +52,7 @@ inline constexpr Oid kRecord = 2249;
 inline constexpr Oid kVoid = 2278;
 inline constexpr Oid kTrigger = 2279;  // Only as the result type of a function.
 inline constexpr Oid kUuid = 2950;
+inline constexpr Oid kPgLsn = 3220;
 inline constexpr Oid kJsonb = 3802;
 inline constexpr Oid kRegnamespace = 4089;
 inline constexpr Oid kRegrole = 4096;
@@ -107,7 +108,7 @@ enum class Representation : uint8_t {
   kNumeric,     // See numeric.h.
   kText,        // GetBytes(), valid UTF-8 without NUL: text, varchar, name, unknown, json, void and others.
   kPaddedText,  // GetBytes(): char(n), whose trailing spaces do not count in comparisons.
-  kBytes,       // GetBytes(): bytea, uuid and inet.
+  kBytes,       // GetBytes(): bytea, uuid, inet and pg_lsn.
   kInterval,    // See datetime.h.
   kJsonb,       // See jsonb.h.
   kArray,       // See array.h. Includes int2vector and oidvector.

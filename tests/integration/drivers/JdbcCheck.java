@@ -20,6 +20,7 @@ public class JdbcCheck {
       checkTypes(connection);
       checkTransactions(connection);
       checkCancel(connection);
+      checkStatementIsPreparedAgain(connection);
       checkMetadata(connection.getMetaData());
     }
   }
@@ -74,6 +75,15 @@ public class JdbcCheck {
     assert rowCount == ITEM_COUNT;
     assert copy.copyOut("COPY items TO STDOUT", new StringWriter()) == ITEM_COUNT;
     connection.setAutoCommit(true);
+  }
+
+  static void checkStatementIsPreparedAgain(Connection connection) throws SQLException {
+    connection.setAutoCommit(true);
+    connection.createStatement().execute("CREATE TABLE growing (a int)");
+    PreparedStatement statement = connection.prepareStatement("SELECT * FROM growing");
+    for (int count = 0; count < 10; ++count) statement.executeQuery();
+    connection.createStatement().execute("ALTER TABLE growing ADD COLUMN b int");
+    assert statement.executeQuery().getMetaData().getColumnCount() == 2;
   }
 
   static void checkCancel(Connection connection) throws SQLException {
