@@ -52,6 +52,7 @@ class Connection final : private io::SystemLoop::Watcher {
   // `on_idle_failure` runs if the server closes the connection between statements.
   void AttachToLoop(io::SystemLoop& loop, std::function<void()> on_idle_failure);
 
+  PGconn* GetHandle() const { return connection_.get(); }
   bool IsOpen() const { return PQstatus(connection_.get()) == CONNECTION_OK; }
   bool IsInTransaction() const { return IsOpen() && PQtransactionStatus(connection_.get()) != PQTRANS_IDLE; }
 

@@ -124,7 +124,22 @@ void ApiClient::DropDatabase(const std::string& name, bool purges) {
     std::filesystem::remove(GetUrlPath(name, ".dropped"), ignored);
 }
 
-void ApiClient::RenameSavedUrl(const std::string& name, const std::string& new_name) {
+void ApiClient::RepeatUntilHandedOver(const std::string& path, const json& body) {
+  // Each attempt holds new transactions for a moment, so attempts become rare.
+  for (int64_t delay_ns = 200 * kMillisecond;; delay_ns = std::min(2 * delay_ns, 5 * kSecond)) {
+    const json reply = Call("POST", path, body);
+    if (!reply.contains("waiting_for")) return;
+    fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
+    io::SleepFor(delay_ns);
+  }
+}
+
+void ApiClient::MoveDatabase(const std::string& name, const std::string& host) {
+  RepeatUntilHandedOver(GetDatabasePath(name) + "/move", {{"host", host}});
+}
+
+void ApiClient::RenameDatabase(const std::string& name, const std::string& new_name) {
+  RepeatUntilHandedOver(GetDatabasePath(name) + "/rename", {{"name", new_name}});
   if (!std::filesystem::exists(GetUrlPath(name))) return;
   const std::string url = GetSavedUrl(name);
   WritePrivateFile(GetUrlPath(new_name), url.substr(0, url.rfind('/') + 1) + new_name);

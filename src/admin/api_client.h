@@ -36,7 +36,9 @@ class ApiClient {
   std::string GetSavedUrl(const std::string& name) const;
   void DropDatabase(const std::string& name, bool purges);
   void UndropDatabase(const std::string& name);
-  void RenameSavedUrl(const std::string& name, const std::string& new_name);
+  // Both wait for open transactions, and print on standard error what they wait for.
+  void MoveDatabase(const std::string& name, const std::string& host);
+  void RenameDatabase(const std::string& name, const std::string& new_name);
 
   // Both return the database's status. `on_status` sees each status that is not the last.
   using StatusObserver = std::function<void(const nlohmann::json&)>;
@@ -45,6 +47,7 @@ class ApiClient {
                                        const StatusObserver& on_status);
 
  private:
+  void RepeatUntilHandedOver(const std::string& path, const nlohmann::json& body);
   std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
   std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;
 

@@ -109,6 +109,7 @@ class MachineWriter {
     for (std::string& member : members) member = fmt::format("{0}=https://{0}:{1}", member, kEtcdPeerPort);
     std::string variables = fmt::format(
         "ETCD_NAME={0}\nETCD_DATA_DIR={1}/etcd\nETCD_INITIAL_CLUSTER={2}\nETCD_AUTO_COMPACTION_RETENTION=1h\n"
+        "ETCD_PRE_VOTE=true\n"
         "ETCD_ADVERTISE_CLIENT_URLS=https://{0}:{3}\nETCD_LISTEN_CLIENT_URLS=https://0.0.0.0:{3}\n"
         "ETCD_INITIAL_ADVERTISE_PEER_URLS=https://{0}:{4}\nETCD_LISTEN_PEER_URLS=https://0.0.0.0:{4}\n",
         machine_.host, list_.data_directory, absl::StrJoin(members, ","), kEtcdClientPort, kEtcdPeerPort);

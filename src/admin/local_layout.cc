@@ -111,6 +111,7 @@ class LayoutBuilder {
                     "--initial-advertise-peer-urls=" + peer_url,
                     "--initial-cluster=" + absl::StrJoin(members, ","),
                     "--auto-compaction-retention=1h",
+                    "--pre-vote",
                     "--logger=zap",
                     "--log-level=warn"};
     // Other users of this machine can reach loopback, so etcd accepts only this cluster's certificate.

@@ -121,6 +121,13 @@ void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& mess
       return absl::UnimplementedError("its compute is of an older release");
     return std::shared_ptr(compute->channel)->Call(request, kLongCallTimeoutNs);
   });
+  rpc::AnswerCall<control::ListComputes>(channel, message, [this](const auto&) {
+    control::ComputeList list;
+    for (const auto& [id, compute] : computes_) {
+      if (!compute.report.address.empty()) list.computes.push_back(MakeSummary(compute));
+    }
+    return list;
+  });
   rpc::AnswerCall<control::ReadComputeLog>(
       channel, message, [this](const auto& request) -> absl::StatusOr<control::LogLines> {
         TUSKER_ASSIGN_OR_RETURN(std::string text,
@@ -201,6 +208,11 @@ absl::StatusOr<control::Handover> Agent::HandOverSessions(const control::HandOve
   return handover;
 }
 
+control::ComputeSummary Agent::MakeSummary(const Compute& compute) const {
+  const control::DatabaseId id = compute.config.assignment.database_id;
+  return {id, compute.report.address, budget_.GetShare(id).held_units, compute.config.assignment.generation};
+}
+
 control::Heartbeat Agent::MakeHeartbeat(bool is_first) {
   if (is_first) {
     for (const auto& [id, compute] : computes_) unreported_ids_.insert(id);
@@ -208,7 +220,7 @@ control::Heartbeat Agent::MakeHeartbeat(bool is_first) {
   control::Heartbeat heartbeat;
   for (const control::DatabaseId id : std::exchange(unreported_ids_, {})) {
     if (const Compute* compute = FindCompute(id)) {
-      heartbeat.changed_computes.push_back({id, compute->report.address, budget_.GetShare(id).held_units});
+      heartbeat.changed_computes.push_back(MakeSummary(*compute));
     }
   }
   DescribeBudget(heartbeat);

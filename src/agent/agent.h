@@ -96,6 +96,7 @@ class Agent {
   void HandleClose(rpc::Channel& channel);
   absl::StatusOr<control::ComputeDescription> DescribeCompute(const control::DescribeCompute& request);
   absl::StatusOr<control::Handover> HandOverSessions(const control::HandOverSessions& request);
+  control::ComputeSummary MakeSummary(const Compute& compute) const;
   control::Heartbeat MakeHeartbeat(bool is_first);
   std::vector<storage::Member> ListStorageNodes() const;
 

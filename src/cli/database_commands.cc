@@ -8,8 +8,8 @@
 
 #include "admin/files.h"
 #include "cli/context.h"
+#include "cli/import/import.h"
 #include "cli/time_flags.h"
-#include "io/fiber.h"
 
 namespace tusker::cli {
 namespace {
@@ -27,6 +27,15 @@ std::string ParseIsolationFlag(const std::string& text) {
   if (level == "snapshot" || level == "repeatable read") return "repeatable read";
   if (level == "read committed") return level;
   throw CLI::ValidationError("--isolation", fmt::format("\"{}\" is not snapshot or read-committed", text));
+}
+
+void AddImportFlags(CLI::App& command, ImportOptions& options) {
+  command.add_option("--from", options.source_url, "The URL of the source, which is only read")->required();
+  command.add_option("--jobs", options.job_count, "Tables that are copied at once (4)")
+      ->check(CLI::Range(1, 64));
+  command.add_flag("--check", options.only_checks, "Only list what is not supported");
+  command.add_flag("--skip-unsupported", options.skips_unsupported,
+                   "Leave out those objects, unless one is a table");
 }
 
 class DatabaseCommands {
@@ -47,8 +56,17 @@ class DatabaseCommands {
                           "The limit of its data; 0 for none");
       return command;
     };
-    add_bounds(add_command("create", "Create a database of 1 to 64 units, and print its URL",
-                           &DatabaseCommands::Create));
+    const auto add_creation_flags = [&](CLI::App* command) {
+      add_bounds(command)->add_option("--isolation", self->isolation_,
+                                      "The default of its transactions: snapshot or read-committed");
+      return command;
+    };
+    add_creation_flags(add_command("create", "Create a database of 1 to 64 units, and print its URL",
+                                   &DatabaseCommands::Create));
+    AddImportFlags(*add_creation_flags(add_command(
+                       "import", "Create a database from a copy of a PostgreSQL one, and print its URL",
+                       &DatabaseCommands::Import)),
+                   self->import_options_);
     add_command("rename", "Rename a database; its sessions stay open", &DatabaseCommands::Rename)
         ->add_option("NEW_NAME", self->new_name_)
         ->required();
@@ -121,11 +139,21 @@ class DatabaseCommands {
                                status.value("waiting_for", ""));
   }
 
-  void Create() {
+  json GetCreationSettings() const {
     json settings = GetBounds();
     settings["name"] = name_;
     if (isolation_) settings["isolation"] = ParseIsolationFlag(*isolation_);
-    PrintUrlText(GetApi().CreateDatabase(settings));
+    return settings;
+  }
+
+  void Create() {
+    PrintUrlText(GetApi().CreateDatabase(GetCreationSettings()));
+    WaitUntilServing();
+  }
+  void Import() {
+    const std::optional<std::string> url = ImportDatabase(GetApi(), GetCreationSettings(), import_options_);
+    if (!url) return fmt::print(stderr, "The database can be imported.\n");
+    PrintUrlText(*url);
     WaitUntilServing();
   }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
@@ -143,19 +171,9 @@ class DatabaseCommands {
     if (comparison.at("differing_page_count") != 0) throw std::runtime_error("the copies differ");
   }
 
-  void RepeatUntilHandedOver(const std::string& path, const json& body) {
-    // Each attempt holds new transactions for a moment, so attempts become rare.
-    for (int64_t delay_ns = 200 * kMillisecond;; delay_ns = std::min(2 * delay_ns, 5 * kSecond)) {
-      const json reply = GetApi().Call("POST", path, body);
-      if (!reply.contains("waiting_for")) return;
-      fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
-      io::SleepFor(delay_ns);
-    }
-  }
-  void Move() { RepeatUntilHandedOver(GetPath() + "/move", {{"host", host_}}); }
+  void Move() { GetApi().MoveDatabase(name_, host_); }
   void Rename() {
-    RepeatUntilHandedOver(GetPath() + "/rename", {{"name", new_name_}});
-    GetApi().RenameSavedUrl(std::exchange(name_, new_name_), new_name_);
+    GetApi().RenameDatabase(std::exchange(name_, new_name_), new_name_);
     WaitUntilServing();
   }
 
@@ -238,6 +256,7 @@ class DatabaseCommands {
   std::optional<int> max_units_;
   std::optional<int> storage_quota_mib_;
   std::optional<std::string> isolation_;
+  ImportOptions import_options_;
   std::string new_name_;
   int line_count_ = 100;
   bool purges_ = false;

@@ -8,6 +8,7 @@
 #include "compute/prewarm_script.h"
 #include "io/environment.h"
 #include "io/fiber.h"
+#include "sql/session/local_session.h"
 #include "sql/system/system_catalog.h"
 
 namespace tusker::compute {
@@ -62,6 +63,7 @@ absl::Status ComputeNode::Start() {
   sql::RegisterSystemCatalog(*catalog_);
   resizer_->RegisterSqlObjects(catalog_->GetVirtualTables());
   database_.emplace(config_.assignment.database_name, *catalog_, spill_space_, background_loop_);
+  StoreInitialIsolation();
   link_server_.emplace(
       scheduler_, *database_, *volume_,
       LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
@@ -161,6 +163,18 @@ void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
   }
   buffer::GetSpaceLimit(*pool_).SetQuota(assignment.storage_quota_bytes);
   ready_resizer_->SetAssignment(assignment);
+}
+
+void ComputeNode::StoreInitialIsolation() {
+  constexpr char kName[] = "default_transaction_isolation";
+  const control::Assignment& assignment = config_.assignment;
+  if (assignment.initial_isolation.empty() ||
+      catalog_->GetDurableSnapshot()->GetDatabaseSettings().contains(kName))
+    return;
+  sql::LocalSession(*database_, assignment.owner_name)
+      .Run(fmt::format("ALTER DATABASE \"{}\" SET {} = '{}'", assignment.database_name, kName,
+                       assignment.initial_isolation));
+  volume_->WaitForCommitPoint(volume_->GetAppendedLsn(), io::kNoDeadline);
 }
 
 int64_t ComputeNode::ProbeWorker() {

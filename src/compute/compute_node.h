@@ -37,6 +37,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void ConnectToAgent();
   absl::Status OpenVolume();
   void ApplyAssignment(const control::Assignment& assignment);
+  void StoreInitialIsolation();
   // Returns for how long the first worker has not run the task that an earlier call posted.
   int64_t ProbeWorker();
 

@@ -159,10 +159,25 @@ void Link::MarkOpenTransactions() {
   for (const auto& [id, connection] : connections_) connection->MarkOpenTransactionLocked();
 }
 
-bool Link::HasMarkedTransaction() {
+std::optional<pgwire::SessionId> Link::FindMarkedSession() {
   const std::lock_guard lock(lock_);
-  return std::any_of(connections_.begin(), connections_.end(),
-                     [](const auto& entry) { return entry.second->IsTransactionMarkedLocked(); });
+  for (const auto& [id, connection] : connections_) {
+    if (connection->IsTransactionMarkedLocked()) return id;
+  }
+  return std::nullopt;
+}
+
+void Link::StartProbe() {
+  const std::lock_guard lock(lock_);
+  probe_ = Probe::kRequested;
+  ScheduleServiceLocked();
+}
+
+bool Link::IsProbePending() {
+  const std::lock_guard lock(lock_);
+  if (probe_ == Probe::kNone || is_closed_ || connections_.empty()) return false;
+  ScheduleServiceLocked();
+  return true;
 }
 
 void Link::StartHandover() {
@@ -276,6 +291,10 @@ void Link::Service() {
   if (is_close_requested_) {
     lock.unlock();
     return Close();
+  }
+  if (probe_ != Probe::kNone) {
+    if (probe_ == Probe::kRequested) channel_->SendPing();
+    probe_ = channel_->HasUnansweredPing() ? Probe::kSent : Probe::kNone;
   }
   volume::Volume& volume = server_.GetVolume();
   const page::Lsn commit_point = volume.GetCommitPoint();

@@ -42,7 +42,10 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SetPaused(bool is_paused);
   bool AreSessionsIdle();
   void MarkOpenTransactions();
-  bool HasMarkedTransaction();
+  std::optional<pgwire::SessionId> FindMarkedSession();
+  // Pings the gateway. Call IsProbePending repeatedly afterwards, until it returns false.
+  void StartProbe();
+  bool IsProbePending();
   // The link must be paused. The gateway closes it once it has the sessions.
   void StartHandover();
 
@@ -110,6 +113,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_close_requested_ = false;
   bool is_paused_ = false;
   bool is_handing_over_ = false;  // The gateway has stopped sending input.
+  enum class Probe : uint8_t { kNone, kRequested, kSent } probe_ = Probe::kNone;
   bool is_service_scheduled_ = false;
   bool is_hold_timer_set_ = false;
   bool should_retry_held_outputs_ = false;  // Even if the commit point has not reached any of them.

@@ -1,6 +1,7 @@
 // LinkServer's part in moving a database to another host (see pgwire/link.h).
 #include <algorithm>
 
+#include "common/status.h"
 #include "compute/link.h"
 #include "compute/link_server.h"
 #include "io/fiber.h"
@@ -11,20 +12,34 @@ namespace {
 // How long new transactions wait for the open ones to end. It doubles with each attempt that was too short.
 constexpr int64_t kPauseTimeoutNs = 100 * kMillisecond;
 constexpr int kMaxDoublingCount = 4;
-constexpr char kBusyMessage[] = "a session has a transaction or a cursor open";
+constexpr int64_t kProbeTimeoutNs = 1 * kSecond;
 constexpr int64_t kPollIntervalNs = kMillisecond;
 constexpr int64_t kGatewayTimeoutNs = 3 * kSecond;
+
+absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& links) {
+  for (const auto& link : links) {
+    if (const std::optional<pgwire::SessionId> id = link->FindMarkedSession())
+      return absl::AbortedError(
+          fmt::format("the session with pid {} has a transaction or a cursor open", *id));
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
 absl::StatusOr<int> LinkServer::HandOverSessions() {
   std::unique_lock lock(mutex_);
+  // Once a handover has begun, a gateway that does not take its sessions loses them.
+  for (const auto& link : links_) link->StartProbe();
+  const int64_t probe_deadline_ns = io::GetMonotonicNs() + kProbeTimeoutNs;
+  while (std::ranges::any_of(links_, &Link::IsProbePending)) {
+    if (io::GetMonotonicNs() > probe_deadline_ns)
+      return absl::AbortedError("a gateway with sessions does not answer");
+    link_removed_.WaitUntil(lock, io::GetMonotonicNs() + kPollIntervalNs);
+  }
   if (is_paused_) return absl::AbortedError("the previous move has not finished");
   // A transaction that has stayed open since the last attempt would only make another pause fail.
-  if (std::any_of(links_.begin(), links_.end(),
-                  [](const auto& link) { return link->HasMarkedTransaction(); })) {
-    return absl::AbortedError(kBusyMessage);
-  }
+  TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
   SetPausedLocked(true);
   const int64_t deadline_ns =
       io::GetMonotonicNs() + (kPauseTimeoutNs << std::min(failed_pause_count_, kMaxDoublingCount));
@@ -35,7 +50,8 @@ absl::StatusOr<int> LinkServer::HandOverSessions() {
       ++failed_pause_count_;
       for (const auto& link : links_) link->MarkOpenTransactions();
       SetPausedLocked(false);
-      return absl::AbortedError(kBusyMessage);
+      TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
+      return absl::AbortedError("a transaction is still running or committing");
     }
     link_removed_.WaitUntil(lock, io::GetMonotonicNs() + kPollIntervalNs);
   }

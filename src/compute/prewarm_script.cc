@@ -22,8 +22,10 @@ bool IsReadOnly(const ast::Query& query) {
 }
 
 void CheckStatement(sql::LocalSession& session, const ast::Statement& statement) {
-  const bool is_read = statement.kind == ast::StatementKind::kExecute ||
-                       (statement.kind == ast::StatementKind::kQuery &&
+  using Kind = ast::StatementKind;
+  if (statement.kind == Kind::kTransaction || statement.kind == Kind::kSetTransaction) return;
+  const bool is_read = statement.kind == Kind::kExecute ||
+                       (statement.kind == Kind::kQuery &&
                         IsReadOnly(*static_cast<const ast::QueryStatement&>(statement).query));
   // The others run, because later statements can depend on SET or PREPARE, and so that a write gets its
   // error.
@@ -42,7 +44,8 @@ absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user
   try {
     memory::Arena arena(database.GetAccountant(), memory::Consumer::kParser);
     sql::LocalSession session = OpenSession(database, user_name);
-    session.RunAndDiscard("SET statement_timeout = '2s'");
+    // Never committed.
+    session.RunAndDiscard("BEGIN READ ONLY; SET statement_timeout = '2s'");
     for (const ast::Statement* statement : sql::ParseStatements(script, arena, &database.GetAccountant())) {
       statement_offset = script.find_first_not_of(" \t\r\n", statement->text.data() - script.data());
       CheckStatement(session, *statement);

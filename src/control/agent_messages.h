@@ -166,7 +166,7 @@ struct ReadComputeLog {
   TUSKER_FIELDS(database_id, max_line_count)
 };
 
-// The calls of types 161, 162, 176 and 177 need a peer of this rpc::Channel::GetPeerVersion.
+// The calls of types 161, 162, 176, 177 and 179 need a peer of this rpc::Channel::GetPeerVersion.
 inline constexpr uint16_t kReconcilingPeerVersion = 2;
 
 }  // namespace tusker::control

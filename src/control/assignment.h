@@ -45,11 +45,12 @@ struct Assignment {
   // An operator's lower value, which the controller clears once the database serves.
   std::optional<int> opening_max_rollback_nodes;
   int64_t storage_quota_bytes = 0;  // Zero if there is none.
-  // If not empty, default_transaction_isolation for sessions unless ALTER DATABASE has set it.
-  std::string default_isolation;
+  // If not empty, the compute stores it as the database's default_transaction_isolation before it serves. The
+  // controller then clears it.
+  std::string initial_isolation;
   TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
                 pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes,
-                storage_quota_bytes, default_isolation)
+                storage_quota_bytes, initial_isolation)
 
   bool operator==(const Assignment&) const = default;
 };

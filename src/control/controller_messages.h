@@ -30,7 +30,22 @@ struct ComputeSummary {
   DatabaseId database_id = 0;
   std::string address;
   int granted_units = 0;
-  TUSKER_FIELDS(database_id, address, granted_units)
+  uint64_t generation = 0;
+  TUSKER_FIELDS(database_id, address, granted_units, generation)
+};
+
+struct ComputeList {
+  std::vector<ComputeSummary> computes;
+  TUSKER_FIELDS(computes)
+};
+
+// Standby controller to agent.
+struct ListComputes {
+  static constexpr uint16_t kType = 179;
+  using Reply = ComputeList;
+
+  uint32_t unused = 0;
+  TUSKER_FIELDS(unused)
 };
 
 // Why a database that is assigned to a host does not serve there.

@@ -407,6 +407,7 @@ Api::Result Api::MakeUrlReply(const std::string& name, const std::string& passwo
 Api::Result Api::CreateDatabase(const Call& call) {
   const std::string name = call.body.at("name");
   DatabaseSettings settings = ParseSettings(call.body);
+  if (call.body.contains("isolation")) settings.isolation = call.body.at("isolation").get<std::string>();
   if (!call.is_applied)
     TUSKER_RETURN_IF_ERROR(fleet_.CreateDatabase(name, settings, call.password, call.receipt));
   return MakeUrlReply(name, call.password);

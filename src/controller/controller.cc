@@ -52,7 +52,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(2 * kSecond, [this] { rebalancer_.MoveDatabasesOffDrainingHosts(); });
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
-  RunWhileLeading(1 * kSecond, [this] { fleet_.EndFinishedRecoveries(); });
+  RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
   return absl::OkStatus();
 }
 

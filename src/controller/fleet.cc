@@ -27,7 +27,7 @@ absl::Status ApplySettings(const DatabaseSettings& settings, control::Assignment
   if (settings.isolation) {
     if (settings.isolation != "read committed" && settings.isolation != "repeatable read")
       return absl::InvalidArgumentError(R"(isolation must be "read committed" or "repeatable read")");
-    assignment.default_isolation = *settings.isolation;
+    assignment.initial_isolation = *settings.isolation;
   }
   const int min_units = assignment.min_units = settings.min_units.value_or(assignment.min_units);
   const int max_units = assignment.max_units = settings.max_units.value_or(assignment.max_units);
@@ -284,16 +284,18 @@ absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_node
   });
 }
 
-void Fleet::EndFinishedRecoveries() {
+void Fleet::ClearOpeningSettings() {
   std::vector<DatabaseRecord> records;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == DatabaseState::kReady && record.assignment.opening_max_rollback_nodes)
+    if (record.state == DatabaseState::kReady &&
+        (record.assignment.opening_max_rollback_nodes || !record.assignment.initial_isolation.empty()))
       records.push_back(record);
   }
   for (const DatabaseRecord& record : records) {
     if (!DescribeCompute(record, false).waiting_for.empty()) continue;
     UpdateDatabase(record.assignment.database_id, [](DatabaseRecord& recovered) {
       recovered.assignment.opening_max_rollback_nodes.reset();
+      recovered.assignment.initial_isolation.clear();
       return absl::OkStatus();
     }).IgnoreError();  // The next round tries again.
   }

@@ -62,7 +62,8 @@ class Fleet {
 
   // Lets a database that does not serve open once while assuming fewer nodes with old copies.
   absl::Status StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt);
-  void EndFinishedRecoveries();
+  // Removes the settings that are for one opening from the databases that now serve.
+  void ClearOpeningSettings();
 
   absl::StatusOr<DatabaseRecord> GetReadyDatabase(const std::string& name) const;
   control::ComputeDescription DescribeCompute(const DatabaseRecord& record, bool includes_history);

@@ -59,6 +59,11 @@ void NodeRegistry::HandleLeadershipChange() {
   }
   are_routes_complete_ = false;
   if (!store_.IsLeader()) return;
+  for (const control::ComputeSummary& summary : monitor_.TakeComputes()) {
+    const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
+    if (record != nullptr && record->assignment.generation == summary.generation)
+      computes_[summary.database_id] = summary;
+  }
   environment_.loop.SpawnFiber([this, term = store_.GetTerm()] {
     do io::SleepFor(control::kHeartbeatTimeoutNs);
     while (!registering_names_.empty());

@@ -34,7 +34,25 @@ void ReachabilityMonitor::UpdatePeers() {
     peers_[node.name] = previous.address == node.address
                             ? std::move(previous)
                             : Peer{.address = node.address, .answer_time_ns = io::GetMonotonicNs()};
+    if (node.role == control::NodeRole::kAgent && !store_.IsLeader())
+      RequestComputes(node.name, peers_[node.name]);
   }
+}
+
+void ReachabilityMonitor::RequestComputes(const std::string& name, const Peer& agent) {
+  if (agent.channel == nullptr || agent.channel->GetPeerVersion() < control::kReconcilingPeerVersion) return;
+  agent.channel->StartCall(control::ListComputes::kType, Encode(control::ListComputes()), kUpdateIntervalNs,
+                           [this, name](absl::StatusOr<std::string_view> reply) {
+                             if (auto list = Decode<control::ComputeList>(reply.value_or("")))
+                               computes_by_host_[name] = *std::move(list);
+                           });
+}
+
+std::vector<control::ComputeSummary> ReachabilityMonitor::TakeComputes() {
+  std::vector<control::ComputeSummary> computes;
+  for (const auto& [host, list] : std::exchange(computes_by_host_, {}))
+    computes.insert(computes.end(), list.computes.begin(), list.computes.end());
+  return computes;
 }
 
 void ReachabilityMonitor::PingPeer(Peer& peer) {

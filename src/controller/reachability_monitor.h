@@ -20,6 +20,8 @@ class ReachabilityMonitor {
   int64_t GetSilenceNs(const std::string& name) const;
   // The nodes that have not answered for some time, during which most others did, and the start of that time.
   std::map<std::string, int64_t> ListSilentNodes() const;
+  // What the agents last told this standby. A database that fails over then keeps its size.
+  std::vector<control::ComputeSummary> TakeComputes();
 
  private:
   struct Peer {
@@ -30,6 +32,7 @@ class ReachabilityMonitor {
   };
 
   void UpdatePeers();
+  void RequestComputes(const std::string& name, const Peer& agent);
   void PingPeer(Peer& peer);
   bool IsIsolated() const;
 
@@ -37,6 +40,7 @@ class ReachabilityMonitor {
   StateStore& store_;
   const std::string cluster_key_;
   std::map<std::string, Peer> peers_;
+  std::map<std::string, control::ComputeList> computes_by_host_;
   int64_t isolation_end_ns_ = 0;
 };
 

@@ -1,6 +1,7 @@
 """`cmake --install` and the Debian package, outside the checkout."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.clients import run_psql
-from support.cluster import BIN_DIRECTORY
+from support.cluster import BIN_DIRECTORY, REPOSITORY, wait_until
 from support.ports import PortBlock
 
 BUILD_DIRECTORY = BIN_DIRECTORY.parent
@@ -84,3 +85,29 @@ def test_installed_tree_and_package_serve(public_directory):
     assert "libssl3" in read_output("dpkg-deb", "--field", package, "Depends")
     check_units_and_examples(prefix, "/usr")
     check_cluster_of_ordinary_user(prefix, public_directory / "package-data")
+
+
+def test_only_the_controllers_certificate_of_the_manual_can_write_to_etcd(tmp_path):
+    manual = (REPOSITORY / "docs/installation.md").read_text()
+    scripts = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)
+    recipe = next(script for script in scripts if "openssl req" in script)
+    read_output("sh", "-ec", recipe.replace("DNS:etcd-a", "IP:127.0.0.1"), cwd=tmp_path)
+    settings = dict(re.findall(r"^(ETCD_\w+_(?:FILE|AUTH))=(?:/etc/etcd/)?(.*)", manual, re.MULTILINE))
+    ports = PortBlock()
+    client_url, peer_url = (f"https://127.0.0.1:{ports.first_port + index}" for index in range(2))
+    command = ["etcd", f"--initial-cluster=default={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
+    command += [f"--listen-peer-urls={peer_url}", f"--listen-client-urls={client_url}"]
+    command += [f"--advertise-client-urls={client_url}"]
+
+    def can_write(name):
+        flags = ["--endpoints", client_url, "--cacert", settings["ETCD_TRUSTED_CA_FILE"]]
+        flags += ["--command-timeout=1s", f"--cert={name}.crt", f"--key={name}.key"]
+        return run_program("etcdctl", *flags, "put", "key", "value", cwd=tmp_path).returncode == 0
+
+    with subprocess.Popen(command, cwd=tmp_path, env=os.environ | settings) as etcd:
+        try:
+            wait_until(lambda: can_write("etcd-client"))
+            assert not can_write("db") and not can_write("api")
+        finally:
+            etcd.kill()
+            ports.release()

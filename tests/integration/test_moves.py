@@ -38,7 +38,7 @@ def test_move_waits_for_an_open_transaction(two_hosts):
         connection.execute("CREATE TABLE t AS SELECT 1 AS id")
         command = two_hosts.make_command("db", "move", "a", "--host", get_other_host(two_hosts, "a"))
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as move:
-            assert "transaction" in move.stderr.readline()
+            assert f"pid {connection.info.backend_pid} has a transaction" in move.stderr.readline()
             connection.commit()
             assert move.wait() == 0
         assert connection.execute("SELECT id FROM t").fetchall() == [(1,)]

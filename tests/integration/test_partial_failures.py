@@ -10,14 +10,17 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from control_plane_support import (
+    ETCD_NAMES,
     call_api,
     create_with_row,
+    find_leader,
     get_other_host,
     list_databases,
     make_api_caller,
     query_value,
     read_metric,
     signal_all,
+    start_nodes,
     stop_nodes,
 )
 from fault_support import FaultShim, Proxy
@@ -150,6 +153,18 @@ def test_a_lost_quorum_causes_no_failover(two_hosts):
     assert two_hosts.get_database_status("a")["generation"] == 1
 
 
+def test_a_move_waits_for_a_paused_gateway(two_hosts):
+    with psycopg.connect(create_with_row(two_hosts, "a"), autocommit=True) as connection:
+        pids = [two_hosts.get_node("gateway-1")["pid"]]
+        signal_all(pids, signal.SIGSTOP)
+        command = two_hosts.make_command("db", "move", "a", "--host", "agent-2")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as move:
+            message = move.stderr.readline()
+            signal_all(pids, signal.SIGCONT)
+            assert move.wait() == 0 and "gateway" in message
+        assert connection.execute("SELECT id FROM t").fetchone() == (1,)
+
+
 def test_a_slow_resolver_does_not_delay_commits(start_cluster, shim):
     cluster = start_cluster("--gateways", "1")
     port = cluster.get_node("storage-1")["address"].rpartition(":")[2]
@@ -233,3 +248,39 @@ def test_a_drained_host_has_reported_its_usage(two_hosts):
     stop_nodes(two_hosts, "agent-1")
     (usage,) = two_hosts.run_json("usage", "--from", "-1h")["usage"]
     assert usage["unit_seconds"] >= 0.9 * unit_seconds > 50
+
+
+def test_a_full_etcd_is_named_and_its_space_is_reclaimed(start_cluster, monkeypatch):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "a")
+    command = ["etcdctl", "--endpoints", f"https://{cluster.get_node('etcd-1')['address']}"]
+    command += ["--cacert=etcd.crt", "--cert=etcd.crt", "--key=etcd.key"]
+
+    def run_etcdctl(*arguments, value=None):
+        return subprocess.run([*command, *arguments], cwd=cluster.data_directory, input=value).returncode == 0
+
+    assert all(run_etcdctl("put", f"filler{index}", value=b"x" * 2**20) for index in range(8))
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(4 * 2**20))
+    stop_nodes(cluster, *ETCD_NAMES)
+    start_nodes(cluster, *ETCD_NAMES)
+    result = cluster.run("db", "create", "b", check=False)
+    assert result.returncode == 1 and "etcd is out of space" in result.stderr
+    assert query_value(url, "TABLE t") == 1
+
+    stop_nodes(cluster, "controller-1")
+    assert run_etcdctl("del", "--prefix", "filler")
+    cluster.run("up")
+    create_with_row(cluster, "b")
+
+
+def test_a_database_that_fails_with_the_leader_keeps_its_size(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2", "--controllers", "2")
+    url = create_with_row(cluster, "a")
+    cluster.resize_database("a", 16, 64)
+    time.sleep(3)  # The standby connects to the agent, and then asks it for its computes.
+    cluster.resize_database("a", 1, 64, wait=False)
+    pids = [find_leader(cluster)["pid"], cluster.get_node("agent-1")["pid"]]
+    signal_all([*pids, cluster.get_database_status("a")["pid"]], signal.SIGSTOP)
+    wait_until(lambda: list_databases(cluster).get("a", {}).get("host") == "agent-2")
+    assert query_value(url, "TABLE t") == 1
+    assert "with 16 units" in cluster.run("db", "logs", "a").stdout

@@ -1,0 +1,146 @@
+#include "cli/import/import.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include "cli/import/schema_dump.h"
+#include "cli/import/table_copy.h"
+#include "common/crypto.h"
+
+namespace tusker::cli {
+namespace {
+
+using admin::ApiClient;
+using bench::Connection;
+using nlohmann::json;
+
+// A database that is purged unless it gets its final name.
+class StagingDatabase {
+ public:
+  StagingDatabase(ApiClient& api, json settings)
+      : api_(api),
+        name_(fmt::format("{:.40}-import-{}", settings.value("name", ""),
+                          EncodeHex(io::GetSystemRandom().GenerateBytes(4)))) {
+    settings["name"] = name_;
+    url_ = api.CreateDatabase(settings);
+  }
+  StagingDatabase(const StagingDatabase&) = delete;
+  StagingDatabase& operator=(const StagingDatabase&) = delete;
+
+  ~StagingDatabase() {
+    try {
+      if (!name_.empty()) api_.DropDatabase(name_, /*purges=*/true);
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "Cannot drop database %s: %s\n", name_.c_str(), error.what());
+    }
+  }
+
+  const std::string& GetUrl() const { return url_; }
+  // A finished copy is kept even if this fails.
+  void Rename(const std::string& new_name) { api_.RenameDatabase(std::exchange(name_, ""), new_name); }
+
+ private:
+  ApiClient& api_;
+  std::string name_;
+  std::string url_;
+};
+
+// Reads the defaults that the source gives the URL's user, whether they come from the server, the database
+// or the role. Those of ALTER DATABASE and ALTER ROLE are all kept, and of the server's those that change
+// results.
+std::vector<SchemaObject> ReadDefaults(const std::string& url, json& settings,
+                                       std::vector<std::string>& problems) {
+  Connection source(url);
+  const std::string isolation = source.Execute("SHOW default_transaction_isolation").GetText();
+  if (!settings.contains("isolation")) {
+    if (isolation == "serializable") {
+      problems.emplace_back("The default isolation level is SERIALIZABLE; --isolation chooses a weaker one");
+    } else {
+      settings["isolation"] = isolation == "repeatable read" ? isolation : "read committed";
+    }
+  }
+  const bench::QueryResult rows = source.Execute(R"(
+      SELECT name, format('SET %I = %s', name,
+        CASE WHEN name = 'search_path' AND setting NOT IN ('', '""') THEN setting ELSE quote_literal(setting) END)
+      FROM pg_settings
+      WHERE name NOT LIKE 'default_transaction_%' AND (source IN ('database', 'user', 'database user')
+        OR name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'bytea_output') AND setting <> boot_val))");
+  std::vector<SchemaObject> defaults(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row)
+    defaults[row] = {fmt::format("SETTING {}", rows.GetText(row, 0)), rows.GetText(row, 1)};
+  return defaults;
+}
+
+std::vector<std::string> ApplyDefaults(Connection& target, std::vector<SchemaObject> defaults) {
+  for (SchemaObject& setting : defaults)
+    setting.sql = fmt::format("ALTER DATABASE \"{}\" {}", PQdb(target.GetHandle()), setting.sql);
+  return CreateObjects(target, defaults);
+}
+
+void CheckSource(Connection& source, std::vector<std::string>& problems) {
+  if (const int64_t count = source.Execute("SELECT count(*) FROM pg_largeobject_metadata").GetInteger();
+      count > 0)
+    problems.push_back(fmt::format("{} large objects", count));
+  if (source.Execute("SELECT ('a' < 'B')::int").GetInteger() != 0)
+    fmt::print(stderr, "Note: the source sorts text by a language's rules, and Tusker by its bytes.\n");
+}
+
+void AppendTo(std::vector<std::string>& problems, const std::vector<std::string>& more) {
+  for (const std::string& problem : more) {
+    if (std::ranges::count(problems, problem) == 0) problems.push_back(problem);
+  }
+}
+
+// An object that the trial created can still fail on the real rows, as a unique index does.
+void RequireKnownFailures(std::vector<std::string> failures, const std::vector<std::string>& known_problems) {
+  std::erase_if(failures,
+                [&](const std::string& failure) { return std::ranges::count(known_problems, failure) > 0; });
+  if (!failures.empty()) throw std::runtime_error(absl::StrJoin(failures, "\n"));
+}
+
+}  // namespace
+
+std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const ImportOptions& options) {
+  const std::string name = settings.at("name");
+  const json listing = api.Call("GET", "/v1/databases");
+  for (const json& database : listing.at("databases")) {
+    if (database.at("name") == name && database.at("state") == "ready")
+      throw std::runtime_error(fmt::format("database \"{}\" already exists", name));
+  }
+
+  std::vector<std::string> problems;
+  const std::vector<SchemaObject> defaults = ReadDefaults(options.source_url, settings, problems);
+  const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
+  const std::string snapshot = BeginSnapshot(*source);
+  CheckSource(*source, problems);
+  const SchemaDump schema = DumpSchema(options.source_url, snapshot);
+  {
+    const StagingDatabase trial(api, settings);
+    AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
+    AppendTo(problems, ListUnsupportedObjects(*OpenImportSession(trial.GetUrl()), schema));
+  }
+  if (!problems.empty()) {
+    fmt::print(stderr, "Not supported:\n  {}\n", absl::StrJoin(problems, "\n  "));
+    if (!options.skips_unsupported)
+      throw std::runtime_error("nothing was imported; change the source, or pass --skip-unsupported");
+  }
+  if (options.only_checks) return std::nullopt;
+
+  StagingDatabase staging(api, settings);
+  {
+    const std::unique_ptr<Connection> target = OpenImportSession(staging.GetUrl());
+    RequireKnownFailures(CreateObjects(*target, schema.before_data), problems);
+    const CopyTotals totals =
+        CopyTables(*source, {options.source_url, snapshot, staging.GetUrl(), options.job_count});
+    CopySequences(*source, *target);
+    RequireKnownFailures(CreateObjects(*target, schema.after_data), problems);
+    target->Execute("ANALYZE");
+    RequireKnownFailures(ApplyDefaults(*target, defaults), problems);
+    fmt::print(stderr, "Imported {} rows of {} tables. The default isolation level is {}.\n",
+               totals.row_count, totals.table_count, settings.value("isolation", "repeatable read"));
+  }
+  staging.Rename(name);
+  return api.GetSavedUrl(name);
+}
+
+}  // namespace tusker::cli

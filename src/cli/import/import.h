@@ -1,0 +1,21 @@
+// tusker db import.
+#pragma once
+
+#include "admin/api_client.h"
+
+namespace tusker::cli {
+
+struct ImportOptions {
+  std::string source_url;
+  int job_count = 4;
+  bool only_checks = false;
+  bool skips_unsupported = false;
+};
+
+// `settings` is the body of the request that creates the database. The import fills a database of another
+// name and renames that, so the requested name never has a partial copy. Returns the URL, or nothing after a
+// mere check. Failures throw std::runtime_error.
+std::optional<std::string> ImportDatabase(admin::ApiClient& api, nlohmann::json settings,
+                                          const ImportOptions& options);
+
+}  // namespace tusker::cli

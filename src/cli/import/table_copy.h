@@ -1,0 +1,33 @@
+// Moves rows and sequence values from PostgreSQL. Failures throw std::runtime_error.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "bench/load/connection.h"
+
+namespace tusker::cli {
+
+// A session in which both servers print values alike and exactly, and which no timeout ends.
+std::unique_ptr<bench::Connection> OpenImportSession(const std::string& url);
+
+struct CopyTotals {
+  int64_t table_count = 0;
+  int64_t row_count = 0;
+};
+
+struct CopyOptions {
+  std::string source_url;
+  std::string snapshot;  // Exported by the transaction of `source`.
+  std::string target_url;
+  int job_count = 1;
+};
+
+// Begins the transaction that the whole import reads in, and returns its exported snapshot. It locks the
+// tables first, because one that is truncated or rewritten after the snapshot would look empty.
+std::string BeginSnapshot(bench::Connection& source);
+// Copies every table, and then reads it back and compares the number of its rows and a digest of them.
+CopyTotals CopyTables(bench::Connection& source, const CopyOptions& options);
+void CopySequences(bench::Connection& source, bench::Connection& target);
+
+}  // namespace tusker::cli
