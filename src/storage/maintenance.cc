@@ -76,18 +76,12 @@ void Maintenance::ReclaimJournalSpace() {
   context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
   if (oldest_batch_number > journal.FindLastBatchBeyond(options.target_bytes * 3 / 4)) return;
 
-  // Tails that are not known to be committed raise the limit. Otherwise each copy would cause the next one.
-  // After a restart every volume has such a tail, until its writer returns.
-  int64_t tail_bytes = 0;
-  for (const auto& [volume_id, replica] : replicas_) {
-    const StoredVolume& stored = replica->GetStored();
-    const std::deque<Frame>& frames = stored.GetLog().GetPendingFrames();
-    if (frames.empty()) continue;
-    tail_bytes += static_cast<int64_t>(frames.back().GetEndLsn() - frames.front().start_lsn) -
-                  stored.GetCheckpointableBytes();
-  }
+  // What no checkpoint can release raises the limit. Otherwise each copy would cause the next one. After a
+  // restart every volume has a tail that is not known to be committed, until its writer returns.
+  int64_t pinned_bytes = 0;
+  for (const auto& [volume_id, replica] : replicas_) pinned_bytes += replica->GetStored().GetPinnedJournalBytes();
   const int64_t limit_bytes =
-      std::max({options.target_bytes * 3 / 4, 3 * last_copied_bytes_, 3 * tail_bytes});
+      std::max({options.target_bytes * 3 / 4, 3 * last_copied_bytes_, 3 * pinned_bytes});
   if (oldest_batch_number > journal.FindLastBatchBeyond(limit_bytes)) return;
 
   const uint64_t last_batch_to_release = journal.FindLastBatchBeyond(limit_bytes / 2);

@@ -117,7 +117,10 @@ void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_
 void StoredVolume::JournalMetadata(RecordType type, std::string payload) {
   if (is_deleted_ && type != RecordType::kDelete) return;
   ++change_count_;
-  if (type == RecordType::kVolume) ++unpaired_record_count_;
+  if (type == RecordType::kVolume) {
+ ++unpaired_record_count_;
+ record_bytes_ = std::ssize(payload);
+}
   context_.journal->Append(type, volume_id_, std::move(payload), {}, [this, type](uint64_t batch_number) {
     if (type == RecordType::kVolume) JournalSecondRecord(batch_number);
     ++saved_change_count_;
@@ -174,8 +177,13 @@ uint64_t StoredVolume::GetOldestBatchNumber() const {
   return batch_number;
 }
 
+int64_t StoredVolume::GetPinnedJournalBytes() const {
+  return 2 * record_bytes_ + static_cast<int64_t>(log_.GetEndLsn() - log_.GetFirstLsn()) - GetCheckpointableBytes();
+}
+
 void StoredVolume::CopyForward() {
-  if (is_deleted_ || std::exchange(is_copying_forward_, true)) return;
+  // The last copy releases its predecessors only once its record is in two batches.
+  if (is_deleted_ || unpaired_record_count_ > 0 || std::exchange(is_copying_forward_, true)) return;
   const int64_t queued_bytes_before = context_.journal->GetQueuedBytes();
   auto first_batch_number = std::make_shared<uint64_t>(0);
   context_.journal->Append(

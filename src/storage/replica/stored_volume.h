@@ -60,6 +60,8 @@ class StoredVolume {
   bool NeedsCheckpoint() const;
   // The oldest journal batch that recovery needs for this volume.
   uint64_t GetOldestBatchNumber() const;
+  // What would stay in the journal after a checkpoint: the record, and the log that is not known to be committed.
+  int64_t GetPinnedJournalBytes() const;
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
 
@@ -110,6 +112,7 @@ class StoredVolume {
 
   uint64_t record_batch_number_;              // Zero until the first record is durable.
   uint64_t copied_forward_batch_number_ = 0;  // No pending frame needs an earlier batch.
+  int64_t record_bytes_ = std::ssize(Encode(record_));
   bool is_copying_forward_ = false;
 };
 
