@@ -76,8 +76,9 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.network.max_latency_ns = generator.DrawFrom({100, 400, 1500}) * kMicrosecond;
   options.network.window_bytes = draw_kib({16, 256});
   options.max_disk_latency_ns = generator.DrawFrom({100, 500, 2000}) * kMicrosecond;
-  // As in production, the limit is below what a node with the slowest disk can take.
-  node.shared_log_bytes_per_second = 512 * kKiB;
+  // As in production, the limit is below what a node with the slowest disk and the smallest sizes can fetch.
+  node.catch_up_log_bytes_per_second = 256 * kKiB;
+  node.shared_log_bytes_per_second = kMiB;
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
   return options;

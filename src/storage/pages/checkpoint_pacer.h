@@ -1,32 +1,38 @@
 #pragma once
 
+#include <algorithm>
+
 #include "storage/node_context.h"
 
 namespace tusker::storage {
 
-// Every write of a checkpoint lengthens the journal's next fsync, so a checkpoint is as slow as memory
-// allows: it writes at checkpoint_bytes_per_second, and faster only while new redo uses up the free memory
-// faster than it progresses. Thread-safe.
+// Every write of a checkpoint lengthens the journal's next fsync, and a burst of them most. So a checkpoint writes
+// evenly, and as slowly as memory allows: its progress follows the fraction of the spare memory that new redo has
+// taken. Thread-safe.
 class CheckpointPacer {
  public:
-  explicit CheckpointPacer(NodeContext& context) : context_(context), start_bytes_(context.redo_bytes) {}
+  explicit CheckpointPacer(NodeContext& context)
+      : context_(context),
+        start_bytes_(context.redo_bytes),
+        spare_bytes_(kTargetMemoryFraction * static_cast<double>(context.options.redo_memory_bytes) - static_cast<double>(start_bytes_)) {}
 
   // `progress` is the fraction of the caller's work that is done. Parks.
   void Pace(int64_t written_bytes, double progress) const {
-    const double spare_bytes =
-        kTargetMemoryFraction * static_cast<double>(context_.options.redo_memory_bytes) -
-        static_cast<double>(start_bytes_);
-    const bool is_behind =
-        spare_bytes <= 0 || static_cast<double>(context_.redo_bytes - start_bytes_) > progress * spare_bytes;
-    if (!is_behind && !context_.is_journal_over_target) context_.checkpoint_rate.Pace(written_bytes);
+    if (spare_bytes_ <= 0 || context_.is_journal_over_target) return;
+    const double lead = progress - static_cast<double>(context_.redo_bytes - start_bytes_) / spare_bytes_;
+    const double slack = std::clamp((1 + lead / kMaxLead) / 2, 0.0, 1.0);
+    if (slack > 0) context_.checkpoint_rate.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));
   }
 
  private:
-  // A volume that is alone waits at 80%. The rest covers the sync and the publication of the checkpoint.
-  static constexpr double kTargetMemoryFraction = 0.68;
+  // A volume that is alone waits at 80%. The rest covers a negative lead, the sync and the publication.
+  static constexpr double kTargetMemoryFraction = 0.65;
+  // This far ahead, the rate is checkpoint_bytes_per_second. This far behind, it is unlimited.
+  static constexpr double kMaxLead = 0.15;
 
   NodeContext& context_;
   const int64_t start_bytes_;
+  const double spare_bytes_;
 };
 
 }  // namespace tusker::storage

@@ -190,6 +190,7 @@ class LeafMerge {
 
   // First fit. The map names each page's block, so the order within one write does not matter.
   absl::Status AddDelta(const MergedPage& page) {
+    ++unreported_page_count_;
     const PageDelta delta{page.page_id, page.delta_base_lsn, page.GetEndLsn(), page.delta_records};
     for (size_t index = 0;; ++index) {
       if (std::cmp_equal(index, options_.pages_per_transfer)) {
@@ -247,6 +248,7 @@ class LeafMerge {
   }
 
   absl::Status AddImage(PageId page_id, const std::shared_ptr<Block>& image, bool was_cached) {
+    ++unreported_page_count_;
     if (IsBlank(*image)) {
       SetEntry(kImageLayer, page_id, Location{.lsn = page::GetPageLsn(image->bytes)});
       return absl::OkStatus();
@@ -275,7 +277,7 @@ class LeafMerge {
     if (blocks.empty()) return std::vector<uint32_t>();
     TUSKER_ASSIGN_OR_RETURN(std::vector<uint32_t> slots, target_.file.WriteBlocks(blocks));
     written_slots_.insert(written_slots_.end(), slots.begin(), slots.end());
-    target_.on_written(static_cast<int64_t>(blocks.size() * kPageBytes));
+    target_.on_written(static_cast<int64_t>(blocks.size() * kPageBytes), static_cast<double>(std::exchange(unreported_page_count_, 0)) / static_cast<double>(pages_.size()));
     return slots;
   }
 
@@ -293,6 +295,7 @@ class LeafMerge {
   std::vector<MergedPage> pages_;                     // Ascending.
   Run output_run_ = Run::kNewerRun;
   std::vector<uint32_t> written_slots_;
+  size_t unreported_page_count_ = 0;
 
   // Images and deltas are written apart, because a run's blocks are freed together and then leave no small
   // gaps.

@@ -20,12 +20,15 @@ struct PageUpdate {
   std::vector<LoggedRecord> records;
 };
 
+// Follows each write, with the fraction of the merge that was done since the last call. May park, to pace it.
+using WriteCallback = absl::FunctionRef<void(int64_t byte_count, double added_progress)>;
+
 struct MergeTarget {
   BlockFile& file;
   PageMap& map;
   const PageCache& cache;
   CachePolicy cache_policy;
-  absl::FunctionRef<void(int64_t byte_count)> on_written;  // May park, to pace the writes.
+  WriteCallback on_written;
 };
 
 // `updates` are in one leaf, and ascend by page id. Returns the pages that it found damaged and left as they

@@ -170,14 +170,14 @@ absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
     leaves.emplace_back(first, std::upper_bound(first, page_ids.end(), *first | (kMapFanout - 1)));
 
   std::vector<absl::Status> statuses(leaves.size());
-  std::atomic<size_t> finished_count{0};
-  context_.background_workers.ForEach(
-      leaves.size(), context_.options.max_concurrent_leaf_merges, [&](size_t index) {
-        statuses[index] = StoreLeafRedo(leaves[index], [&](int64_t written_bytes) {
-          pacer.Pace(written_bytes, static_cast<double>(finished_count) / static_cast<double>(leaves.size()));
-        });
-        ++finished_count;
-      });
+  std::atomic<double> progress{0};
+  const auto store_leaf = [&](size_t index) {
+    const double weight = static_cast<double>(leaves[index].size()) / static_cast<double>(page_ids.size());
+    statuses[index] = StoreLeafRedo(leaves[index], [&](int64_t written_bytes, double added_progress) {
+      pacer.Pace(written_bytes, progress += weight * added_progress);
+    });
+  };
+  context_.background_workers.ForEach(leaves.size(), context_.options.max_concurrent_leaf_merges, store_leaf);
   absl::Status first_error;
   for (const absl::Status& status : statuses) {
     if (!status.ok() && !IsRecoverableStoreError(status)) return status;
@@ -188,7 +188,7 @@ absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
 }
 
 absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids,
-                                        absl::FunctionRef<void(int64_t)> on_written) {
+                                        WriteCallback on_written) {
   TUSKER_RETURN_IF_ERROR(CheckRunning());
   absl::Status damage;
   std::vector<PageUpdate> updates;
@@ -213,11 +213,11 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
   damaged_pages_.RaiseStoredLsn(min_lsn);
   std::vector<PageUpdate> updates;
   for (const PageImage& image : images) updates.push_back({image.page_id, image.block});
-  return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t) {});
+  return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t, double) {});
 }
 
 absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
-                                       absl::FunctionRef<void(int64_t)> on_written) {
+                                       WriteCallback on_written) {
   if (updates.empty()) return absl::OkStatus();
   TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> damaged_ids,
                           store_.Update(updates, policy, on_written));

@@ -70,9 +70,9 @@ class PageService : public std::enable_shared_from_this<PageService> {
   absl::Status MakeDamageError(page::PageId page_id) const;
   bool IsReader(const Epoch& epoch);
   absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids,
-                             absl::FunctionRef<void(int64_t)> on_written);
+                             WriteCallback on_written);
   absl::Status StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
-                            absl::FunctionRef<void(int64_t)> on_written);
+                            WriteCallback on_written);
 
   NodeContext& context_;
   const VolumeId volume_id_;

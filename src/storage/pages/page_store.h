@@ -33,7 +33,7 @@ class PageStore {
 
   // See MergeLeaf. The writer may update different leaves at once.
   absl::StatusOr<std::vector<page::PageId>> Update(std::span<const PageUpdate> updates, CachePolicy policy,
-                                                   absl::FunctionRef<void(int64_t)> on_written);
+                                                   WriteCallback on_written);
   absl::StatusOr<StoreRoot> Flush();
   void FreeSupersededSlots();
   // Reads the whole map from the disk, and arranges for its damaged blocks and the free space to be

@@ -68,7 +68,7 @@ class PageStoreTest : public testing::Test {
     std::map<uint32_t, std::vector<PageUpdate>> leaves;
     for (const PageUpdate& update : updates) leaves[update.page_id / kMapFanout].push_back(update);
     for (const auto& [leaf_index, leaf_updates] : leaves)
-      ASSERT_TRUE(store.Update(leaf_updates, CachePolicy::kFill, [](int64_t) {}).value().empty());
+      ASSERT_TRUE(store.Update(leaf_updates, CachePolicy::kFill, [](int64_t, double) {}).value().empty());
   }
 
   static StoreRoot Publish(PageStore& store) {
@@ -138,7 +138,7 @@ TEST_F(PageStoreTest, DetectsADamagedOrStaleDeltaBlock) {
     ASSERT_TRUE(
         resources_.disk.Open(GetPath(), {}).value()->WriteDurably(3 * page::kPageBytes, stale_block).ok());
     EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
-    EXPECT_EQ(*store.Update(make_redo(), CachePolicy::kFill, [](int64_t) {}),
+    EXPECT_EQ(*store.Update(make_redo(), CachePolicy::kFill, [](int64_t, double) {}),
               (std::vector<page::PageId>{1, 2, 3}));
   });
 }

@@ -36,7 +36,7 @@ Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replay
       needs_scrub_(stored_.GetRecord().is_empty && !stored_.GetRecord().is_root_current &&
                    stored_.GetRecord().root.page_id_limit > 0),
       early_frames_(context.early_frame_bytes),
-      log_rate_(context.options.shared_log_bytes_per_second, kLogBurstNs) {
+      log_rate_(kLogBurstNs) {
   ChooseCheckpointThreshold();
 }
 
@@ -264,14 +264,17 @@ void Replica::AppendEarlyFrames() {
 
 bool Replica::ThrottleNextFrame() {
   const int64_t now_ns = context_.fibers.GetNowNs();
-  if (!is_member_catching_up_ && !context_.log_sharing.IsShared(now_ns)) return false;
+  const StorageNodeOptions& options = context_.options;
+  const int64_t bytes_per_second = std::min(is_member_catching_up_ ? options.catch_up_log_bytes_per_second : INT64_MAX,
+      context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX);
+  if (bytes_per_second == INT64_MAX) return false;
   // Holding back log that has committed would only make this copy lag. It still counts, up to a small debt,
   // or six nodes that take turns in the quorum would pass one and a half times the limit.
   const int64_t debt_ns = log_rate_.GetReadyTimeNs() - now_ns;
   const Lsn end_lsn = early_frames_.GetFirstEndLsn();
   if (debt_ns <= 0 || end_lsn <= stored_.GetKnownCommitPoint()) {
     if (debt_ns < kMaxLogDebtNs)
-      log_rate_.Consume(static_cast<int64_t>(end_lsn - early_frames_.GetFirstLsn()), now_ns);
+      log_rate_.Consume(static_cast<int64_t>(end_lsn - early_frames_.GetFirstLsn()), bytes_per_second, now_ns);
     return false;
   }
   if (std::exchange(is_throttled_, true)) return true;

@@ -10,17 +10,15 @@ namespace tusker::storage {
 // Allows `bytes_per_second` on average, and after a pause as many bytes at once as `burst_ns` is worth.
 class TokenBucket {
  public:
-  TokenBucket(int64_t bytes_per_second, int64_t burst_ns)
-      : bytes_per_second_(bytes_per_second), burst_ns_(burst_ns) {}
+  explicit TokenBucket(int64_t burst_ns) : burst_ns_(burst_ns) {}
 
-  void Consume(int64_t byte_count, int64_t now_ns) {
-    ready_time_ns_ = std::max(ready_time_ns_, now_ns - burst_ns_) + byte_count * kSecond / bytes_per_second_;
+  void Consume(int64_t byte_count, int64_t bytes_per_second, int64_t now_ns) {
+    ready_time_ns_ = std::max(ready_time_ns_, now_ns - burst_ns_) + byte_count * kSecond / bytes_per_second;
   }
   // The time from which more may be consumed.
   int64_t GetReadyTimeNs() const { return ready_time_ns_; }
 
  private:
-  const int64_t bytes_per_second_;
   const int64_t burst_ns_;
   int64_t ready_time_ns_ = 0;
 };
