@@ -83,8 +83,8 @@ struct StorageNodeOptions {
   int64_t pages_per_transfer = 32;  // In one write of a checkpoint, and in one reply to a peer.
   int64_t max_history_length = 32;
 
-  // The rate of one volume's log while other volumes commit, which a bulk load that fills the disk's bandwidth
-  // would delay. It is above the log of 150,000 transactions/s. See journal/storage-isolation.md.
+  // The rate of one volume's log while other volumes commit, which a bulk load that fills the disk's
+  // bandwidth would delay. It is above the log of 150,000 transactions/s. See journal/storage-isolation.md.
   int64_t shared_log_bytes_per_second = 40 * kMiB;
   // The same while one of its copies lags. That copy gains only if its node can take more than this.
   int64_t catch_up_log_bytes_per_second = 40 * kMiB;

@@ -95,7 +95,8 @@ void Replicator::OnAcknowledgement() {
   stream_.is_member_catching_up = std::ranges::any_of(links_, [&](const auto& link) {
     const NodeLink::Session& session = link->GetSession();
     // A node at the end of a slow connection does not know how far behind it is.
-    return session.is_catching_up || (session.is_attached && session.flushed_lsn + options_.send_window_bytes < stream_.commit_point);
+    return session.is_catching_up ||
+           (session.is_attached && session.flushed_lsn + options_.send_window_bytes < stream_.commit_point);
   });
   UpdateFreshToken();
   AdmitNodes();

@@ -85,7 +85,8 @@ void FaultInjector::EndAllFaults() {
   Trace("ending all faults");
   for (Node& node : cluster_.GetNodes()) {
     node.disk.SetSyncFailure(false);
-    // A process that has seen a disk error may not have stopped yet. For one that is starting, a full disk is one.
+    // A process that has seen a disk error may not have stopped yet. For one that is starting, a full disk is
+    // one.
     const bool is_starting = node.process != nullptr && node.server == nullptr;
     if (node.has_failed || is_starting || node.disk.GetFailedSyncCount() > node.failed_sync_count_at_crash)
       CrashAndRestart(node, CrashKind::kProcess, 0);

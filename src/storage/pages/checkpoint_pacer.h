@@ -6,22 +6,24 @@
 
 namespace tusker::storage {
 
-// Every write of a checkpoint lengthens the journal's next fsync, and a burst of them most. So a checkpoint writes
-// evenly, and as slowly as memory allows: its progress follows the fraction of the spare memory that new redo has
-// taken. Thread-safe.
+// Every write of a checkpoint lengthens the journal's next fsync, and a burst of them most. So a checkpoint
+// writes evenly, and as slowly as memory allows: its progress follows the fraction of the spare memory that
+// new redo has taken. Thread-safe.
 class CheckpointPacer {
  public:
   explicit CheckpointPacer(NodeContext& context)
       : context_(context),
         start_bytes_(context.redo_bytes),
-        spare_bytes_(kTargetMemoryFraction * static_cast<double>(context.options.redo_memory_bytes) - static_cast<double>(start_bytes_)) {}
+        spare_bytes_(kTargetMemoryFraction * static_cast<double>(context.options.redo_memory_bytes) -
+                     static_cast<double>(start_bytes_)) {}
 
   // `progress` is the fraction of the caller's work that is done. Parks.
   void Pace(int64_t written_bytes, double progress) const {
     if (spare_bytes_ <= 0 || context_.is_journal_over_target) return;
     const double lead = progress - static_cast<double>(context_.redo_bytes - start_bytes_) / spare_bytes_;
     const double slack = std::clamp((1 + lead / kMaxLead) / 2, 0.0, 1.0);
-    if (slack > 0) context_.checkpoint_rate.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));
+    if (slack > 0)
+      context_.checkpoint_rate.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));
   }
 
  private:

@@ -277,7 +277,9 @@ class LeafMerge {
     if (blocks.empty()) return std::vector<uint32_t>();
     TUSKER_ASSIGN_OR_RETURN(std::vector<uint32_t> slots, target_.file.WriteBlocks(blocks));
     written_slots_.insert(written_slots_.end(), slots.begin(), slots.end());
-    target_.on_written(static_cast<int64_t>(blocks.size() * kPageBytes), static_cast<double>(std::exchange(unreported_page_count_, 0)) / static_cast<double>(pages_.size()));
+    target_.on_written(
+        static_cast<int64_t>(blocks.size() * kPageBytes),
+        static_cast<double>(std::exchange(unreported_page_count_, 0)) / static_cast<double>(pages_.size()));
     return slots;
   }
 

@@ -187,8 +187,7 @@ absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
   return first_error;
 }
 
-absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids,
-                                        WriteCallback on_written) {
+absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids, WriteCallback on_written) {
   TUSKER_RETURN_IF_ERROR(CheckRunning());
   absl::Status damage;
   std::vector<PageUpdate> updates;

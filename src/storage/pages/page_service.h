@@ -69,8 +69,7 @@ class PageService : public std::enable_shared_from_this<PageService> {
  private:
   absl::Status MakeDamageError(page::PageId page_id) const;
   bool IsReader(const Epoch& epoch);
-  absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids,
-                             WriteCallback on_written);
+  absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids, WriteCallback on_written);
   absl::Status StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                             WriteCallback on_written);
 

@@ -73,8 +73,7 @@ absl::StatusOr<std::vector<page::PageId>> PageStore::ListPagesAfter(Lsn lsn, uin
 }
 
 absl::StatusOr<std::vector<page::PageId>> PageStore::Update(std::span<const PageUpdate> updates,
-                                                            CachePolicy policy,
-                                                            WriteCallback on_written) {
+                                                            CachePolicy policy, WriteCallback on_written) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> open, OpenForWriting());
   return MergeLeaf({open->file, open->map, cache_, policy, on_written}, updates);
 }

@@ -265,8 +265,9 @@ void Replica::AppendEarlyFrames() {
 bool Replica::ThrottleNextFrame() {
   const int64_t now_ns = context_.fibers.GetNowNs();
   const StorageNodeOptions& options = context_.options;
-  const int64_t bytes_per_second = std::min(is_member_catching_up_ ? options.catch_up_log_bytes_per_second : INT64_MAX,
-      context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX);
+  const int64_t bytes_per_second =
+      std::min(is_member_catching_up_ ? options.catch_up_log_bytes_per_second : INT64_MAX,
+               context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX);
   if (bytes_per_second == INT64_MAX) return false;
   // Holding back log that has committed would only make this copy lag. It still counts, up to a small debt,
   // or six nodes that take turns in the quorum would pass one and a half times the limit.
@@ -274,7 +275,8 @@ bool Replica::ThrottleNextFrame() {
   const Lsn end_lsn = early_frames_.GetFirstEndLsn();
   if (debt_ns <= 0 || end_lsn <= stored_.GetKnownCommitPoint()) {
     if (debt_ns < kMaxLogDebtNs)
-      log_rate_.Consume(static_cast<int64_t>(end_lsn - early_frames_.GetFirstLsn()), bytes_per_second, now_ns);
+      log_rate_.Consume(static_cast<int64_t>(end_lsn - early_frames_.GetFirstLsn()), bytes_per_second,
+                        now_ns);
     return false;
   }
   if (std::exchange(is_throttled_, true)) return true;

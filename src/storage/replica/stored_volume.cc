@@ -118,9 +118,9 @@ void StoredVolume::JournalMetadata(RecordType type, std::string payload) {
   if (is_deleted_ && type != RecordType::kDelete) return;
   ++change_count_;
   if (type == RecordType::kVolume) {
- ++unpaired_record_count_;
- record_bytes_ = std::ssize(payload);
-}
+    ++unpaired_record_count_;
+    record_bytes_ = std::ssize(payload);
+  }
   context_.journal->Append(type, volume_id_, std::move(payload), {}, [this, type](uint64_t batch_number) {
     if (type == RecordType::kVolume) JournalSecondRecord(batch_number);
     ++saved_change_count_;
@@ -178,7 +178,8 @@ uint64_t StoredVolume::GetOldestBatchNumber() const {
 }
 
 int64_t StoredVolume::GetPinnedJournalBytes() const {
-  return 2 * record_bytes_ + static_cast<int64_t>(log_.GetEndLsn() - log_.GetFirstLsn()) - GetCheckpointableBytes();
+  return 2 * record_bytes_ + static_cast<int64_t>(log_.GetEndLsn() - log_.GetFirstLsn()) -
+         GetCheckpointableBytes();
 }
 
 void StoredVolume::CopyForward() {

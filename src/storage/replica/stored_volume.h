@@ -60,7 +60,8 @@ class StoredVolume {
   bool NeedsCheckpoint() const;
   // The oldest journal batch that recovery needs for this volume.
   uint64_t GetOldestBatchNumber() const;
-  // What would stay in the journal after a checkpoint: the record, and the log that is not known to be committed.
+  // What would stay in the journal after a checkpoint: the record, and the log that is not known to be
+  // committed.
   int64_t GetPinnedJournalBytes() const;
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
