@@ -1,4 +1,4 @@
-// Hooks for the simulator. Both cost one load in production.
+// Hooks for the simulator. In other programs, a rare path costs one load, and mutations are compiled out.
 #pragma once
 
 #include <string_view>
@@ -16,8 +16,13 @@ class SimulationHooks {
 inline SimulationHooks* simulation_hooks = nullptr;
 
 // True when the simulator wants the named known-wrong shortcut, to show that its checks catch it.
-inline bool IsMutationEnabled(std::string_view name) {
+// Call it only in .cc files, of which the simulator compiles its own copies.
+static inline bool IsMutationEnabled([[maybe_unused]] std::string_view name) {
+#ifdef TUSKER_HAS_MUTATIONS
   return simulation_hooks != nullptr && simulation_hooks->IsMutationEnabled(name);
+#else
+  return false;
+#endif
 }
 
 // Marks a rare path, so that the simulator can report how often its seeds reach it.

@@ -5,7 +5,6 @@
 #include <cstdint>
 
 #include "common/error.h"
-#include "common/fault_injection.h"
 #include "common/units.h"
 #include "io/fiber.h"
 #include "volume/volume.h"
@@ -40,8 +39,7 @@ class OutputGate {
   // commit_timeout counts from the first call that does not release. A lease can lapse while output waits for
   // the commit point, so call Volume::RequestReadLease after each retry that holds.
   Decision Decide(volume::Volume& volume, int64_t commit_timeout_ns) {
-    const bool is_durable =
-        volume.GetCommitPoint() >= dependency_lsn_ || IsMutationEnabled("reply_before_durable");
+    const bool is_durable = volume.GetCommitPoint() >= dependency_lsn_;
     if (is_durable && (!needs_read_lease_ || volume.HasReadLease())) return Decision::kRelease;
     const int64_t now_ns = io::GetMonotonicNs();
     if (deadline_ns_ == 0) {

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "io/fiber.h"
+#include "transaction/counter/pending_increments.h"
 #include "transaction/engine_core.h"
 
 namespace tusker::transaction {
@@ -109,12 +110,22 @@ bool Cursor::Next() {
       continue;
     }
     key_ = entry.key;
+    if (transaction_->increments_ != nullptr) [[unlikely]]
+      AddPendingIncrements();
     state_ = State::kOnEntry;
     return true;
   }
   state_ = State::kAtEnd;
   RecordRead();
   return false;
+}
+
+void Cursor::AddPendingIncrements() {
+  if (transaction_->increments_->GetChanges(tree_, key_, visibility_.command_limit).empty()) return;
+  RowBuffer row;
+  VersionTrail trail;
+  transaction_->FindVersion(tree_, key_, visibility_, kAllColumns, row, trail);
+  row_ = value_.assign(row.GetRow().GetBytes());
 }
 
 // Returns false at the end of the tree.

@@ -50,6 +50,7 @@ class Cursor {
   }
   bool ResolveEntry(const btree::Entry& entry);
   bool SkipDeletedEntry(std::string_view key, TransactionId writer, Lsn commit_lsn);
+  void AddPendingIncrements();
   void RecordRead();
 
   Transaction* transaction_ = nullptr;

@@ -34,7 +34,8 @@ AdvisoryLock DescribeSessionLock(const LockRequest& request) {
 
 Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Accountant& accountant,
                io::EventLoop& background_loop, const EngineOptions& options)
-    : core_(std::make_unique<EngineCore>(pool, volume, accountant, background_loop.GetClock(), options)) {
+    : core_(std::make_unique<EngineCore>(*this, pool, volume, accountant, background_loop.GetClock(),
+                                         options)) {
   EngineCore& core = *core_;
   for (const page::PageId page_id : {kStatusTree, kCatalogTree}) pool.Prefetch(page_id);
   const RootPage root = RootPage::Read(pool);

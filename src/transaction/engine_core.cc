@@ -5,10 +5,11 @@
 
 namespace tusker::transaction {
 
-EngineCore::EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
+EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
                        memory::Accountant& memory_accountant, io::Clock& clock,
                        const EngineOptions& engine_options)
-    : options(engine_options),
+    : engine(owner),
+      options(engine_options),
       pool(buffer_pool),
       volume(log_volume),
       accountant(memory_accountant),
@@ -26,6 +27,7 @@ EngineCore::EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volu
       locks(lock_memory),
       table_locks(locks),
       spilled_locks(pool, transactions, status_log.GetNewestCommitLsn()),
+      escrow(lock_memory),
       rollback_worker(*this),
       purge_worker(*this) {
   transaction_memory.Add(sizeof *this);

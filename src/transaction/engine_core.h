@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "transaction/counter/escrow_table.h"
 #include "transaction/dead_ranges.h"
 #include "transaction/engine.h"
 #include "transaction/garbage.h"
@@ -24,7 +25,7 @@
 namespace tusker::transaction {
 
 struct EngineCore {
-  EngineCore(buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
+  EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::Volume& log_volume,
              memory::Accountant& memory_accountant, io::Clock& clock, const EngineOptions& engine_options);
 
   Lsn GetNewestCommitLsn() const { return status_log.GetNewestCommitLsn().load(); }
@@ -37,6 +38,7 @@ struct EngineCore {
 
   struct alignas(64) ShardStatistics : EngineStatistics {};
 
+  Engine& engine;
   const EngineOptions options;
   buffer::BufferPool& pool;
   volume::Volume& volume;
@@ -57,6 +59,7 @@ struct EngineCore {
   LockTable locks;
   TableLocks table_locks;
   SpilledRowLocks spilled_locks;
+  EscrowTable escrow;
   RollbackWorker rollback_worker;
   PurgeWorker purge_worker;
   io::FiberGroup background_fibers;

@@ -20,7 +20,7 @@ inline constexpr size_t kLockModeCount = 8;
 using LockModeSet = uint8_t;
 
 constexpr LockModeSet GetConflictingModes(LockKind kind, uint8_t mode) {
-  constexpr LockModeSet kRowConflicts[] = {0b1000, 0b1100, 0b1110, 0b1111};
+  constexpr LockModeSet kRowConflicts[] = {0b01000, 0b11100, 0b11110, 0b11111, 0b01110};
   constexpr LockModeSet kTableConflicts[] = {0b10000000, 0b11000000, 0b11110000, 0b11111000,
                                              0b11101100, 0b11111100, 0b11111110, 0b11111111};
   return kind == LockKind::kTable ? kTableConflicts[mode] : kRowConflicts[mode];

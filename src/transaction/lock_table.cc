@@ -14,6 +14,7 @@ namespace tusker::transaction {
 namespace {
 
 constexpr int64_t kMaxShortHoldNs = 100 * kMicrosecond;
+constexpr auto kIncrementMode = static_cast<uint8_t>(RowLockMode::kIncrement);
 constexpr int64_t kHeadBytes = sizeof(LockHead) + LockHeadSet::kMaxBytesPerHead;
 
 bool IsExclusive(LockKind kind, uint8_t mode) {
@@ -28,9 +29,12 @@ uint64_t HashName(LockName name) {
 size_t GetStampGroup(uint64_t name_hash) { return name_hash >> (64 - kStampGroupBits); }
 
 bool IsSufficient(const LockRequest& request, const LockArguments& arguments) {
-  return request.is_session_level == arguments.is_session_level &&
-         (request.mode == arguments.mode ||
-          (arguments.name.kind == LockKind::kRow && request.mode > arguments.mode));
+  if (request.is_session_level != arguments.is_session_level) return false;
+  if (request.mode == arguments.mode) return true;
+  // kIncrement is neither stamped nor spilled, so it cannot stand for another mode.
+  return arguments.name.kind == LockKind::kRow && request.mode != kIncrementMode &&
+         (GetConflictingModes(LockKind::kRow, arguments.mode) &
+          ~GetConflictingModes(LockKind::kRow, request.mode)) == 0;
 }
 
 // Searches the holders and the owner's requests in step, so that the shorter list sets the cost.
@@ -45,10 +49,11 @@ LockRequest* FindOwnedRequest(const LockHead& head, const LockArguments& argumen
 }
 
 LockModeCounts CountOwnHolds(const LockHead& head, const LockArguments& arguments) {
-  // The parent row of a foreign key may have thousands of holders.
+  // A counter or the parent row of a foreign key may have thousands of holders.
   constexpr uint32_t kMaxSearchedHolderCount = 8;
   const bool uses_owned_requests =
-      head.name.kind == LockKind::kRow && head.holders.counts[0] > kMaxSearchedHolderCount;
+      head.name.kind == LockKind::kRow &&
+      head.holders.counts[0] + head.holders.counts[kIncrementMode] > kMaxSearchedHolderCount;
   LockModeCounts counts{};
   for (const LockRequest* request = uses_owned_requests ? arguments.owned_requests : head.holders.first;
        request != nullptr; request = uses_owned_requests ? request->owner_next : request->next) {

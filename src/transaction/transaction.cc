@@ -7,7 +7,9 @@
 #include "common/error.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "transaction/counter/pending_increments.h"
 #include "transaction/engine_core.h"
+#include "transaction/increment.h"
 #include "transaction/nested_statement.h"
 
 namespace tusker::transaction {
@@ -30,9 +32,11 @@ Statement::~Statement() {
 }
 
 Transaction::Transaction(Engine& engine, SessionState& session, IsolationLevel level)
-    : engine_(engine), core_(*engine.core_), session_(session), table_locks_(session), level_(level) {}
+    : core_(*engine.core_), session_(session), table_locks_(session), level_(level) {}
 
 Transaction::~Transaction() { Abort(); }
+
+Engine& Transaction::GetEngine() const { return core_.engine; }
 
 void Transaction::SetIsolationLevel(IsolationLevel level) {
   TUSKER_CHECK(!has_taken_snapshot_ || level == level_);
@@ -289,6 +293,7 @@ void Transaction::UndoAttempt() {
 
 void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   first_command = failed_undo_command_ = std::min(first_command, failed_undo_command_);
+  if (increments_ != nullptr) increments_->Undo(first_command);
   std::string record_buffer;
   bool has_undone = false;
   while (last_undo_record_ != 0) {
@@ -307,6 +312,8 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     io::YieldIfNeeded();
   }
   failed_undo_command_ = UINT32_MAX;
+  // Not earlier, because other increments may then write on top of the row's newest version.
+  if (increments_ != nullptr) increments_->UndoOverwrites(first_command);
   if (!has_undone) return;
   for (LockRequest* request = requests_; request != nullptr; request = request->owner_next) {
     request->is_written = request->is_implicit = false;
@@ -342,12 +349,14 @@ Lsn Transaction::Commit() {
       if (failed_undo_command_ != UINT32_MAX) {
         ThrowError(sqlstate::kSystemError, "the transaction cannot commit because a partial rollback failed");
       }
+      if (increments_ != nullptr) RowIncrement::WritePendingIncrements(*this);
       lsn = core_.status_log.Commit({id_, status_page_});
     } catch (const Error&) {
       Abort();
       throw;
     }
     session_.RaiseDependencyLsn(lsn);
+    if (increments_ != nullptr) increments_->SettleAsCommitted();
   }
   Finish();
   if (lsn != 0) {
@@ -372,6 +381,7 @@ void Transaction::Finish() {
   is_finished_ = true;
   early_reply_ = {};
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
+  increments_.reset();
   if (lock_tree_ != 0) core_.spilled_locks.Release(id_);
   ReleaseLocks(/*first_sequence=*/0, /*should_stamp=*/true);
   if (id_lock_ != nullptr) core_.locks.Release(std::exchange(id_lock_, nullptr), /*stamp=*/0);

@@ -40,8 +40,10 @@
 namespace tusker::transaction {
 
 class NestedStatement;
+class PendingIncrements;
 struct LockArguments;
 struct LockGrant;
+struct LockName;
 struct LockWait;
 struct VersionTrail;
 struct Visibility;
@@ -80,6 +82,7 @@ class Statement {
  private:
   friend class Cursor;
   friend class NestedStatement;
+  friend class RowIncrement;
   friend class Transaction;
 
   static constexpr size_t kMaxRerunnableSessionLockCount = 256;
@@ -125,7 +128,7 @@ class Transaction {
   // Aborts if still open.
   ~Transaction();
 
-  Engine& GetEngine() const { return engine_; }
+  Engine& GetEngine() const;
   SessionState& GetSession() const { return session_; }
   IsolationLevel GetIsolationLevel() const { return level_; }
   // True once a statement has needed a snapshot. The level may be set only before that.
@@ -291,8 +294,8 @@ class Transaction {
 
  private:
   friend class Cursor;
-
   friend class NestedStatement;
+  friend class RowIncrement;
 
   enum class MoveResult : uint8_t { kRefused, kMoved, kMovedWithSameReads };
 
@@ -333,7 +336,7 @@ class Transaction {
   void CompleteWait();
   std::unique_ptr<LockWait> SettleWait();
   void ThrowIfFailed(const LockWait& wait);
-  void WaitForTransaction(TransactionId holder);
+  void WaitForHolders(LockName name);
   void UncountSessionLock(const AdvisoryLock& lock);
   void SpillRowLocks();
 
@@ -362,7 +365,6 @@ class Transaction {
   WriteResult Write(const WriteRequest& request);
   WriteResult WriteNewEntry(WriteRequest request);
 
-  Engine& engine_;
   EngineCore& core_;
   SessionState& session_;
   Statement* statement_ = nullptr;  // The current one.
@@ -370,6 +372,7 @@ class Transaction {
   NestedStatement* nested_ = nullptr;  // The innermost one inside statement_.
   RegisteredSnapshot snapshot_;        // Under snapshot isolation.
   ReadSet read_set_;
+  std::unique_ptr<PendingIncrements> increments_;  // Null until it tries one.
   EarlyReply early_reply_;
   uint32_t charged_bytes_ = 0;
 

@@ -205,10 +205,8 @@ void Transaction::ThrowIfFailed(const LockWait& wait) {
                               kKindNames[static_cast<size_t>(wait.name.kind)], wait.blocking_session_id));
 }
 
-void Transaction::WaitForTransaction(TransactionId holder) {
-  if (core_.locks.StartBarrier(
-          {session_, {holder, LockKind::kTransaction}, static_cast<uint8_t>(RowLockMode::kShare)},
-          NewWait())) {
+void Transaction::WaitForHolders(LockName name) {
+  if (core_.locks.StartBarrier({session_, name, static_cast<uint8_t>(RowLockMode::kShare)}, NewWait())) {
     AwaitLock();
   } else {
     wait_.reset();

@@ -5,6 +5,8 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "transaction/counter/counter_row.h"
+#include "transaction/counter/pending_increments.h"
 #include "transaction/engine_core.h"
 #include "transaction/nested_statement.h"
 #include "transaction/transaction.h"
@@ -48,7 +50,16 @@ bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibilit
   const bool is_found = core_.reader.Find(visibility, tree, key, row.bytes_, overflow, trail);
   session_.RaiseDependencyLsn(trail.visible_commit_lsn);
   row.row_offset_ = is_found ? VersionHeader::kBytes : row.bytes_.size();
-  if (is_found) core_.reader.AppendOverflow(row.bytes_, overflow, columns);
+  if (is_found)
+    core_.reader.AppendOverflow(row.bytes_, overflow, increments_ != nullptr ? kAllColumns : columns);
+  if (is_found && increments_ != nullptr) {
+    trail.has_hidden_own_version |= increments_->HasHiddenChanges(tree, key, visibility.command_limit);
+    if (const CounterAmounts changes = increments_->GetChanges(tree, key, visibility.command_limit);
+        !changes.empty()) {
+      row.bytes_ = AddToCounters(row.GetRow(), changes);
+      row.row_offset_ = 0;
+    }
+  }
   return is_found;
 }
 
@@ -262,7 +273,7 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
       CountRarePath("transaction.row_lock_outside_memory");
       ReleaseUnclaimedRequest(std::exchange(grant.request, nullptr));  // The holder may need it again.
       if (options.wait_policy == WaitPolicy::kSkip) return RowStatus::kBusy;
-      WaitForTransaction(is_being_written ? trail.active_writer : spilled.holder);
+      WaitForHolders({is_being_written ? trail.active_writer : spilled.holder, LockKind::kTransaction});
       continue;
     }
 
@@ -300,6 +311,7 @@ void Transaction::VisitRecentRowLocks(TreeId tree, std::string_view key,
 }
 
 void Transaction::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
+  if (increments_ != nullptr) increments_->NoteOverwrite(tree, key, command_);
   VisitRecentRowLocks(tree, key, [&](LockRequest& request) {
     request.is_written = true;
     // A lock from before a savepoint must outlive the rollback of the write.
@@ -334,7 +346,7 @@ WriteResult Transaction::Write(const WriteRequest& request) {
     const WriteResult result = core_.writer.Write(GetWriteOrigin(), request);
     session_.RaiseDependencyLsn(result.previous_commit_lsn);
     if (result.kind == WriteResult::Kind::kBlocked) {
-      WaitForTransaction(result.previous_writer);
+      WaitForHolders({result.previous_writer, LockKind::kTransaction});
     } else if (result.kind == WriteResult::Kind::kConflict) {
       AdvanceSnapshot(result.previous_commit_lsn);
     } else {
@@ -385,7 +397,7 @@ bool Transaction::FindDuplicate(TreeId tree, std::string_view key, RowBuffer* du
     // row queue for its lock in order.
     if ((trail.active_flags & VersionHeader::kChangesKey) != 0) {
       core_.snapshots.Release(latest_snapshot);
-      WaitForTransaction(trail.active_writer);
+      WaitForHolders({trail.active_writer, LockKind::kTransaction});
     } else if ((trail.newer_flags & VersionHeader::kChangesKey) == 0) {
       // The caller inserts a missing key, which then stays as it was read.
       if (is_found && is_snapshot_isolation) RecordKeyRead(tree, key, /*columns=*/0);

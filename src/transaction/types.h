@@ -57,8 +57,9 @@ struct KeyRange {
 
 enum class ScanDirection : uint8_t { kForward, kBackward };
 
-// In ascending strength, with PostgreSQL's conflict tables.
-enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+// With PostgreSQL's conflict tables, and in ascending strength. The exception is kIncrement, which only
+// RowIncrement takes: it is like kNoKeyUpdate, but does not conflict with itself.
+enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate, kIncrement };
 enum class TableLockMode : uint8_t {
   kAccessShare,
   kRowShare,

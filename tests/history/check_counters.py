@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history.records import TICKET_QUOTA, DatabaseState, Round, Transaction, Violation
+from history.records import ESCROW_LIMIT, TICKET_QUOTA, DatabaseState, Round, Transaction, Violation
 
 
 def _check_bounds(record: Round, key: int, writers: list[Transaction],
@@ -37,6 +37,21 @@ def _check_write_order(key: int, writers: list[Transaction]) -> Iterator[Violati
                         f"{writers[-1].describe()}")
 
 
+def _check_escrow(record: Round, committed_ids: set[int], state: DatabaseState) -> Iterator[Violation]:
+    expected_value = 0
+    for transaction in record.transactions:
+        expected_value += transaction.escrow_change * (transaction.id in committed_ids)
+        if transaction.escrow_reading:
+            value, share_sum = transaction.escrow_reading
+            if value != share_sum:
+                yield Violation("wrong-counter", f"the shares have another sum in {transaction.describe()}")
+            if not 0 <= value - transaction.escrow_change <= ESCROW_LIMIT:
+                yield Violation("oversell", f"the counter is past its bound in {transaction.describe()}")
+    if state.escrow_value != expected_value:
+        yield Violation("wrong-counter",
+                        f"the declared counter ends as {state.escrow_value}, expected {expected_value}")
+
+
 def check_counters(record: Round, committed_ids: set[int], state: DatabaseState) -> Iterator[Violation]:
     writers: dict[int, list[Transaction]] = defaultdict(list)
     readers: dict[int, list[Transaction]] = defaultdict(list)
@@ -45,6 +60,7 @@ def check_counters(record: Round, committed_ids: set[int], state: DatabaseState)
             readers[transaction.counter_key].append(transaction)
             if transaction.is_increment and transaction.id in committed_ids:
                 writers[transaction.counter_key].append(transaction)
+    yield from _check_escrow(record, committed_ids, state)
     final_values = dict(state.counters)
     for key in sorted({*readers, *final_values}):
         if (value := final_values.get(key, 0)) != len(writers[key]):

@@ -79,7 +79,8 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
             counts[f"{transaction.outcome} writers"] += 1
             if transaction.outcome == "unknown" and transaction.id in committed_ids:
                 counts["unknown writers that committed"] += 1
-        if transaction.counter_reading or transaction.presence_readings[1:] or transaction.session_states:
+        if (transaction.counter_reading or transaction.escrow_reading or transaction.presence_readings[1:]
+                or transaction.session_states):
             counts[f"{transaction.workload} readings"] += 1
         if transaction.error:
             fallback = "connect" if transaction.workload == "connect" else "disconnect"

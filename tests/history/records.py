@@ -18,8 +18,10 @@ Impact = Literal["none", "quorum-loss", "compute-crash", "unavailability"]
 
 ACCOUNTS_PER_BRANCH = 20
 TICKET_QUOTA = 5
+ESCROW_LIMIT = 12
 # Of the additional clients. The checks of availability require progress of the main ones.
-SIDE_WORKLOADS = ("counter", "sale", "unlock", "recheck", "toggle", "ddl", "session")
+SIDE_WORKLOADS = ("counter", "sale", "unlock", "recheck", "toggle", "ddl", "session", "escrow",
+                  "escrow-upgrade")
 
 
 @dataclass(slots=True)
@@ -65,6 +67,8 @@ class Transaction:
     # The time of a reply, and the least and the greatest value of the counter that agree with that reply.
     counter_reading: tuple[float, int, int | None] | None = None
     is_increment: bool = False
+    escrow_change: int = 0
+    escrow_reading: tuple[int, int] | None = None  # The declared counter, and the sum of the shares.
     presence_readings: list[bool] = field(default_factory=list)  # Of one row, by queries and by errors.
     # The expected and the actual setting, currval and number of advisory locks.
     session_states: tuple[tuple[str, int, int], tuple[str, int, int]] | None = None
@@ -93,6 +97,7 @@ class DatabaseState:
     balances: list[tuple[int, int]] = field(default_factory=list)
     balances_index: list[tuple[int, int]] = field(default_factory=list)
     counters: list[tuple[int, int]] = field(default_factory=list)  # Key and value, events included.
+    escrow_value: int = 0
     corrupt_row_count: int = 0
     xact_statuses: list[tuple[int, str | None]] = field(default_factory=list)
     digests: dict[str, str] = field(default_factory=dict)  # By table and round, earlier rounds included.

@@ -4,7 +4,7 @@ from typing import Any
 
 import psycopg
 
-from history.records import ACCOUNTS_PER_BRANCH, DatabaseState
+from history.records import ACCOUNTS_PER_BRANCH, ESCROW_LIMIT, DatabaseState
 from history.session import Session
 from support.cluster import wait_until
 
@@ -32,7 +32,7 @@ INDEX_DEFINITIONS = {
 TABLES = f"""
     drop table if exists history_lists, history_accounts, history_receipts, history_probes,
                          history_counters, history_tickets, history_locks, history_table_lock,
-                         history_items, history_children;
+                         history_items, history_children, history_escrow, history_shares;
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
     create table history_accounts (id int primary key, branch int not null, balance bigint not null,
@@ -50,6 +50,10 @@ TABLES = f"""
     insert into history_items values (0, 0, 0);
     create table history_children (item int references history_items);
     create sequence history_numbers owned by history_items.key;
+    create table history_escrow (key int primary key, value int check (value between 0 and {ESCROW_LIMIT}));
+    alter table history_escrow alter value set (counter = true);
+    insert into history_escrow values (1, 0);
+    create table history_shares (client int primary key, amount int not null);
     create table history_probes (id int primary key, probe_count bigint not null);
     insert into history_probes values (1, 0)
 """
@@ -76,6 +80,7 @@ def commit_probe(session: Session) -> None:
 def prepare_round(session: Session, round_number: int) -> None:
     """Keeps the lists and receipts of RETAINED_ROUND_COUNT rounds before `round_number`."""
     session.execute("delete from history_counters; delete from history_tickets; "
+                    "update history_escrow set value = 0; delete from history_shares; "
                     f"insert into history_counters values ({round_number * ROUND_STRIDE}, 0, null)")
     end = (round_number - RETAINED_ROUND_COUNT) * ROUND_STRIDE
     session.execute(f"delete from history_lists where key < {end}")
@@ -116,6 +121,7 @@ def read_state(session: Session, round_number: int, xids: list[int]) -> Database
         "history_accounts_index")
     state.counters = session.execute("select key, value from history_counters union all "
                                      "select event, count(*) from history_tickets group by event")
+    [(state.escrow_value,)] = session.execute("select value from history_escrow")
     for table, padding in (("history_accounts", ACCOUNT_PADDING),
                            ("history_lists", make_list_padding("key", "last_element"))):
         query = f"select count(*) from {table} where padding is distinct from {padding}"

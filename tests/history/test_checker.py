@@ -6,8 +6,9 @@ import pytest
 
 from history.checker import check_round, find_violations
 from history.onsale import REQUIRED_CHECKS
-from history.records import (ACCOUNTS_PER_BRANCH, TICKET_QUOTA, DatabaseState, Fault, ResourceSample, Round,
-                             SizeSample, Statement, Transaction, encode_record, get_history_path, write_round)
+from history.records import (ACCOUNTS_PER_BRANCH, ESCROW_LIMIT, TICKET_QUOTA, DatabaseState, Fault,
+                             ResourceSample, Round, SizeSample, Statement, Transaction, encode_record,
+                             get_history_path, write_round)
 
 READ_COMMITTED = "read committed"
 X, Y = 1, 2
@@ -338,6 +339,20 @@ def test_onsale_report(impact, failed_check, error_code, disconnect_count, expec
         "checks": [{"name": name, "passed": name != failed_check, "detail": ""} for name in names],
         "figures": {"errors": {error_code: {"count": 1}}, "disconnects": disconnect_count}}
     assert get_violation_kinds(record) == expected
+
+
+@pytest.mark.parametrize("fields, expected", [
+    ({"presence_readings": [True, True], "session_states": (("1", 1, 0), ("1", 1, 0))}, set()),
+    ({"presence_readings": [True, False]}, {"non-repeatable-read"}),
+    ({"session_states": (("1", 1, 0), ("1", 1, 1))}, {"failed-statement-effect"}),
+    ({"escrow_reading": (ESCROW_LIMIT, ESCROW_LIMIT)}, set()),
+    ({"escrow_reading": (3, 2)}, {"wrong-counter"}),
+    ({"escrow_reading": (ESCROW_LIMIT + 1, ESCROW_LIMIT + 1)}, {"oversell"}),
+    ({"escrow_change": 1}, {"wrong-counter"}),
+    ({"escrow_change": 1, "outcome": "refused"}, set()),
+])
+def test_caught_errors_and_declared_counter(fields, expected):
+    assert get_violation_kinds(make_round([T(**fields)])) == expected
 
 
 def test_onsale_must_finish_its_checks():

@@ -36,7 +36,8 @@ def test_resizes_under_load(tmp_path):
     assert not report.violation_counts, report.examples
     assert report.counts["size changes"] > 0
     assert report.counts["page misses"] > 0
-    assert report.counts["counter readings"] > 0 and report.counts["sale readings"] > 0
+    for workload in ("counter", "sale", "recheck", "session", "escrow"):
+        assert report.counts[f"{workload} readings"] > 0
 
 
 def test_crash_beside_an_onsale(tmp_path):

@@ -60,6 +60,14 @@ def test_dump_without_flags_restores_without_an_error(database_url, second_datab
     assert read_contents(second_database_url) == read_contents(database_url)
 
 
+def test_counter_declaration_survives_a_dump(database_url, second_database_url):
+    run_psql(database_url, "CREATE TABLE t (id int PRIMARY KEY, n int); ALTER TABLE t ALTER n SET (counter)")
+    run_psql(second_database_url, dump_database(database_url))
+    with psycopg.connect(second_database_url) as connection:
+        plan = connection.execute("EXPLAIN UPDATE t SET n = n + 1 WHERE id = 1").fetchall()
+    assert "Row Lock: INCREMENT" in str(plan)
+
+
 def test_archive_restores_in_parallel_and_over_itself(database_url, second_database_url, tmp_path):
     run_psql(database_url, SCHEMA)
     dump_database(database_url, "--format=custom", f"--file={tmp_path}/archive")

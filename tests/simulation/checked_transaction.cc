@@ -6,6 +6,7 @@
 #include "common/fault_injection.h"
 #include "tests/simulation/report.h"
 #include "transaction/cursor.h"
+#include "transaction/increment.h"
 #include "transaction/lock_request.h"
 
 namespace tusker::simulation {
@@ -263,6 +264,37 @@ void CheckedTransaction::Load(size_t first_row, size_t end_row) {
   });
 }
 
+void CheckedTransaction::AddToCounter(int64_t amount, bool uses_escrow) {
+  const transaction::TreeId tree = database_.engine->GetCatalogTree();
+  const auto evaluate = [&](RowView row, transaction::CounterAmounts& changes) {
+    changes.push_back({0, amount});
+    const int64_t value = Database::ParseCounterRow(row) + amount;
+    return value >= 0 && value <= Database::kMaxCounterValue;
+  };
+  Execute(fmt::format("add {} to the counter", amount), [&] {
+    if (!uses_escrow ||
+        !transaction::RowIncrement(transaction_, tree, Database::kCounterKey, /*counter_columns=*/1, evaluate)
+             .TryReserve()) {
+      RowBuffer row;
+      transaction_.LockRow(tree, Database::kCounterKey, {}, &row);
+      if (transaction::CounterAmounts changes; !evaluate(row.GetRow(), changes)) return;
+      transaction_.Update(
+          tree, Database::kCounterKey,
+          RowView(Database::MakeCounterRow(Database::ParseCounterRow(row.GetRow()) + amount)));
+    }
+    effects_.counter_change += amount;
+  });
+}
+
+void CheckedTransaction::ReadCounter() {
+  Execute("read the counter", [&] {
+    RowBuffer row;
+    transaction_.Get(database_.engine->GetCatalogTree(), Database::kCounterKey, row);
+    RecordRead(database_.options.row_count,
+               Database::ParseCounterRow(row.GetRow()) - effects_.counter_change);
+  });
+}
+
 void CheckedTransaction::UseScratchTree(size_t row_count) {
   const SortedRows rows(database_, 0, row_count);
   transaction::TreeId tree = 0;
@@ -352,6 +384,15 @@ void CheckedTransaction::Commit() {
       ReportViolation("lost update: row {} had value {}, but a commit replaced value {}", row_number,
                       latest_value, value);
   }
+  if (effects_.counter_change != 0) {
+    const size_t counter_row = database_.options.row_count;
+    const int64_t value =
+        static_cast<int64_t>(database_.model.GetValue(counter_row, database_.model.GetDepth())) +
+        effects_.counter_change;
+    if (value < 0 || value > Database::kMaxCounterValue)
+      ReportViolation("oversell: a commit made the counter {}", value);
+    effects_.writes[counter_row] = value;
+  }
   TraceStep(fmt::format("commit at depth {}", database_.model.GetDepth() + 1));
   commit_ = database_.RecordCommit(ledger_number, lsn, {effects_.writes, id});
   for (const size_t row_number : effects_.deleted_rows)
@@ -367,8 +408,9 @@ void CheckedTransaction::Commit() {
 
 bool CheckedTransaction::ReleaseOutput() {
   compute::OutputGate gate;
-  gate.AddRequirements(transaction_.GetSession().GetDependencyLsn(), /*needs_read_lease=*/true,
-                       commit_.has_value());
+  gate.AddRequirements(
+      IsMutationEnabled("reply_before_durable") ? 0 : transaction_.GetSession().GetDependencyLsn(),
+      /*needs_read_lease=*/true, commit_.has_value());
   if (!database_.WaitForRelease(gate)) return false;
   VerifyOutput();
   return true;

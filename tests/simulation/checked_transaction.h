@@ -28,6 +28,9 @@ class CheckedTransaction {
   void ClaimRow(size_t first_row, size_t end_row);
   // Inserts with InsertSorted, up to the first row that exists.
   void Load(size_t first_row, size_t end_row);
+  // Does nothing if the counter would pass a bound.
+  void AddToCounter(int64_t amount, bool uses_escrow = true);
+  void ReadCounter();
   // Creates a tree, fills it, reads it back, and drops it.
   void UseScratchTree(size_t row_count);
   // Replaces the index's tree, as REINDEX does.
@@ -59,6 +62,7 @@ class CheckedTransaction {
     std::vector<uint64_t> advisory_locks;
     std::vector<std::pair<size_t, transaction::RowLockMode>> row_locks;
     transaction::TreeId new_index_tree = 0;
+    int64_t counter_change = 0;
   };
   // Reads that one snapshot must explain.
   struct ReadGroup {

@@ -4,6 +4,7 @@
 
 #include "buffer/allocator_page.h"
 #include "buffer/mini_transaction.h"
+#include "common/compact_integer.h"
 #include "common/fault_injection.h"
 #include "tests/simulation/report.h"
 #include "transaction/cursor.h"
@@ -104,7 +105,7 @@ Database::Database(Writer& owner, const DatabaseOptions& database_options, Commi
            {.limit_bytes = static_cast<int64_t>(options.pool_frame_count * page::kPageBytes),
             .max_limit_bytes = kMaxPoolFrameCount * page::kPageBytes,
             .frames_per_chunk = kFramesPerChunk}),
-      model(options.row_count),
+      model(options.row_count + 1),
       earlier_transaction_ids_(std::move(earlier_transaction_ids)) {
   writer.volume->AddListener(this);
 }
@@ -129,6 +130,15 @@ std::string Database::MakeRow(ValueId value) const {
                                   : std::string((hash >> 8) % max_bytes, static_cast<char>(hash >> 56)));
   return std::string(builder.Finish().GetBytes());
 }
+
+std::string Database::MakeCounterRow(int64_t value) {
+  char bytes[sizeof value];
+  transaction::RowBuilder builder;
+  builder.AddColumn({bytes, StoreCompactInteger(bytes, value)});
+  return std::string(builder.Finish().GetBytes());
+}
+
+int64_t Database::ParseCounterRow(RowView row) { return LoadCompactInteger(row.GetColumn(0)); }
 
 size_t Database::ParseRowKey(std::string_view key) const {
   const size_t row_number = ParseNumber(key.substr(std::min(key.size(), options.key_padding_bytes)));
@@ -160,7 +170,9 @@ void Database::OpenTrees(transaction::SessionState& session) {
     for (TreeId* tree : {&table_tree, &index_tree, &ledger_tree}) {
       *tree = exists ? ParseNumber(row.GetRow().GetColumn(column_index++)) : transaction.CreateTree();
     }
-    if (!exists) StoreTreeIds(transaction, index_tree);
+    if (exists) return;
+    StoreTreeIds(transaction, index_tree);
+    transaction.Put(engine->GetCatalogTree(), kCounterKey, RowView(MakeCounterRow(0)));
   });
   transaction.Commit();
 }
@@ -187,6 +199,11 @@ CommitId Database::FindHead(Transaction& transaction) {
 }
 
 void Database::VerifyRows(Transaction& transaction) {
+  const auto expected_counter = static_cast<int64_t>(model.GetValue(options.row_count, model.GetDepth()));
+  ScanTree(transaction, engine->GetCatalogTree(), [&](std::string_view key, RowView row) {
+    if (key == kCounterKey && ParseCounterRow(row) != expected_counter)
+      ReportViolation("wrong counter: it is {}, but {} is expected", ParseCounterRow(row), expected_counter);
+  });
   std::vector<ValueId> table_values(options.row_count, kNoRow);
   std::vector<ValueId> index_values(options.row_count, kNoRow);
   ScanTree(transaction, table_tree,

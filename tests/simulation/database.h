@@ -44,6 +44,9 @@ struct DatabaseRecord {
 class Database final : private volume::VolumeListener {
  public:
   static constexpr size_t kFramesPerChunk = 8;
+  // An entry of the catalog tree with one counter column. The model has its value as the row after the last.
+  static constexpr std::string_view kCounterKey = "counter";
+  static constexpr int64_t kMaxCounterValue = 6;
 
   // `earlier_transaction_ids` are those that had reached a client when the writer started.
   Database(Writer& owner, const DatabaseOptions& database_options, CommitHistory& commit_history,
@@ -61,6 +64,8 @@ class Database final : private volume::VolumeListener {
   std::string MakeIndexKey(size_t row_number, ValueId value) const;
   static std::string MakeLedgerKey(uint64_t ledger_number);
   std::string MakeRow(ValueId value) const;
+  static std::string MakeCounterRow(int64_t value);
+  static int64_t ParseCounterRow(transaction::RowView row);
   // These verify every byte.
   size_t ParseRowKey(std::string_view key) const;
   ValueId ParseRow(transaction::RowView row) const;

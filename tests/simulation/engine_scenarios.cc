@@ -156,6 +156,21 @@ class EngineScript {
     script_.SetReachable(writer_, "ABCDEF");
   }
 
+  void IncrementPastPendingIncrement() {
+    CheckedTransaction first(database_, sessions_[1], kSnapshot);
+    first.AddToCounter(Database::kMaxCounterValue - 1);
+    CheckedTransaction second(database_, sessions_[2], kSnapshot, {.lock_timeout_ns = kMillisecond});
+    second.AddToCounter(1);
+    try {
+      second.AddToCounter(1);
+    } catch (const Error& error) {
+      if (error.sqlstate != sqlstate::kLockNotAvailable) throw;
+    }
+    second.Commit();
+    first.Commit();
+    first.ReleaseOutput();
+  }
+
  private:
   // The write needs a snapshot advance, which must fail if it would change what was read of the first row.
   static void WriteSecondRowAndRead(CheckedTransaction& transaction) {
@@ -211,7 +226,9 @@ std::vector<Scenario> ListEngineScenarios() {
           {"share_key_after_update_lock", "version_omits_update_lock",
            MakeBody(&EngineScript::ShareKeyAfterUpdateLock)},
           {"retry_session_lock_without_quorum", "keep_discarded_session_lock",
-           MakeBody(&EngineScript::RetrySessionLockWithoutQuorum)}};
+           MakeBody(&EngineScript::RetrySessionLockWithoutQuorum)},
+          {"increment_past_pending_increment", "increment_without_escrow",
+           MakeBody(&EngineScript::IncrementPastPendingIncrement)}};
 }
 
 }  // namespace tusker::simulation

@@ -186,7 +186,7 @@ void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bo
   const size_t row_number = generator.DrawIndex(generator.DrawOneIn(2) ? row_count : kHotRowCount);
   const size_t end_row = std::min<size_t>(row_count, row_number + generator.DrawLogarithmic(2, 32));
   const auto direction = generator.DrawFrom({ScanDirection::kForward, ScanDirection::kBackward});
-  switch (generator.DrawIndex(is_read_only ? 4 : 29)) {
+  switch (generator.DrawIndex(is_read_only ? 4 : 33)) {
     case 0:
     case 1:
       transaction.Get(row_number);
@@ -236,6 +236,14 @@ void TransactionWorkload::RunRandomStatement(CheckedTransaction& transaction, bo
     case 20:
       transaction.LockRow(row_number, RowLockMode::kUpdate);
       return transaction.Write(row_number, row_number + 1);
+    case 21:
+    case 22:
+    case 23: {
+      const bool uses_escrow = !generator.DrawOneIn(8);
+      return transaction.AddToCounter(generator.DrawUniform(-3, 3), uses_escrow);
+    }
+    case 24:
+      return transaction.ReadCounter();
     default:
       return transaction.Write(row_number, row_number + 1, generator.DrawOneIn(4));
   }

@@ -64,8 +64,10 @@ struct Column {
   std::optional<std::string> missing_value;
   Oid default_oid = 0;  // Identifies the default in pg_attrdef.
   std::string comment;
+  bool is_counter = false;  // Concurrent increments do not wait for each other. See transaction/increment.h.
   TUSKER_FIELDS(name, type_oid, typmod, collation_oid, is_not_null, is_dropped, default_sequence_oid,
-                default_expression, identity, generation_expression, missing_value, default_oid, comment)
+                default_expression, identity, generation_expression, missing_value, default_oid, comment,
+                is_counter)
 
   Type GetType() const { return Type{type_oid, typmod}; }
 };

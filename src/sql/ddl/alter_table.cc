@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/ddl/column_options.h"
 #include "sql/ddl/column_retyper.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
@@ -19,7 +20,7 @@ using Action = ast::AlterTableAction;
 using Kind = ast::AlterTableAction::Kind;
 
 TableLockMode GetLockMode(const Action& action) {
-  if (action.kind == Kind::kValidateConstraint || action.kind == Kind::kStorageHint ||
+  if (action.kind == Kind::kValidateConstraint || IsColumnHint(action) || action.kind == Kind::kStorageHint ||
       action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions) {
     return TableLockMode::kShareUpdateExclusive;
   }
@@ -126,6 +127,9 @@ void AlterColumn(const SchemaChange& change, const Table& table, const Action& a
       case Kind::kSetNotNull:
         column.is_not_null = true;
         return;
+      case Kind::kSetColumnOptions:
+      case Kind::kResetColumnOptions:
+        return ChangeColumnOptions(action, edited, column_index);
       case Kind::kDropNotNull:
         return DropNotNull(edited, column_index);
       case Kind::kAddIdentity:

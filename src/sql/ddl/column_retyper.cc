@@ -1,5 +1,6 @@
 #include "sql/ddl/column_retyper.h"
 
+#include "sql/ddl/column_options.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
@@ -138,6 +139,7 @@ void ColumnRetyper::Apply() {
       ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", column.name);
     RequireTypeChangeable(change_, *table, column_index);
     column.type_oid = type.oid;
+    ValidateCounterType(column);
     column.typmod = type.typmod;
     column.collation_oid = ResolveCollation(change_, action->column->collation, type.oid);
     if (column.identity != IdentityKind::kNone)

@@ -83,6 +83,7 @@ void CopyColumns(const SchemaChange& change, const LikeSource& source, Table& ta
     if (!clause.includes_generated) column.generation_expression.clear();
     if (!clause.includes_comments) column.comment.clear();
     column.missing_value.reset();
+    column.is_counter = false;
     const bool has_default = column.default_sequence_oid != 0 || !column.default_expression.empty() ||
                              !column.generation_expression.empty();
     column.default_oid = has_default ? change.AllocateOid() : 0;

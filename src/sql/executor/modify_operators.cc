@@ -1,8 +1,10 @@
 // Row locks, and INSERT, UPDATE and DELETE.
 #include "common/error.h"
 #include "sql/executor/operator.h"
+#include "sql/planner/key_ranges.h"
 #include "sql/table/table_writer.h"
 #include "sql/table/violations.h"
+#include "transaction/increment.h"
 
 namespace tusker::sql {
 namespace {
@@ -207,12 +209,17 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
     BeginStatement(
         node_.modification->kind == ModificationKind::kUpdate ? trigger_type::kUpdate : trigger_type::kDelete,
         node_.assignments.column_indexes);
-    input_.Open();
+    is_incremented_ = node_.counter_columns != 0 && TryIncrement();
+    if (is_incremented_) {
+      CountRow();
+    } else {
+      input_.Open();
+    }
   }
 
   bool Next() override {
     do {
-      if (!input_.Next()) return false;
+      if (is_incremented_ || !input_.Next()) return false;
       arena_.Reset();
     } while (!(node_.modification->kind == ModificationKind::kUpdate ? UpdateRow() : DeleteRow()));
     CountRow();
@@ -240,22 +247,47 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
     if (!state_.GetTransaction().FindDurableVersion(target.from->table->tree_id, input_.GetKey(0), version)) {
       return false;
     }
-    bool is_updated = false;
-    try {
-      LoadFields(target.loads, version.GetRow(), slots_);
-      if (state_.Test(node_.locks.recheck, arena_)) {
-        Assign(node_.assignments);
-        is_updated =
-            GetWriter().CheckIsolatedUpdate(version.GetRow(), row_, node_.assignments.column_indexes);
-      }
-    } catch (const Error&) {
-      is_updated = false;  // The update of the locked version decides whether the statement fails.
-    }
+    const bool is_updated = WouldUpdateSucceed(version.GetRow());
     LoadFields(target.loads, input_.GetRow(0), slots_);
     return is_updated;
   }
 
+  bool TryIncrement() {
+    KeyRanges keys(node_.inputs[0]->As<ScanNode>(), state_.GetEvaluationState(), state_.GetAccountant());
+    keys.Open();
+    const auto evaluate = [this](transaction::RowView version, transaction::CounterAmounts& changes) {
+      if (!WouldUpdateSucceed(version)) return false;
+      for (const uint32_t column : node_.assignments.column_indexes) {
+        int64_t amount = 0;
+        if (column >= version.GetColumnCount() || row_[column].IsNull() ||
+            __builtin_sub_overflow(row_[column].GetInteger(), LoadCompactInteger(version.GetColumn(column)),
+                                   &amount)) {
+          return false;
+        }
+        changes.push_back({column, amount});
+      }
+      return true;
+    };
+    return keys.Next() &&
+           transaction::RowIncrement(state_.GetTransaction(), node_.modification->target->table->tree_id,
+                                     keys.GetLower(), node_.counter_columns, evaluate)
+               .TryReserve();
+  }
+
+  // Leaves the new row in row_.
+  bool WouldUpdateSucceed(transaction::RowView version) {
+    try {
+      LoadFields(node_.locks.targets[0].loads, version, slots_);
+      if (!state_.Test(node_.locks.recheck, arena_)) return false;
+      Assign(node_.assignments);
+      return GetWriter().CheckIsolatedUpdate(version, row_, node_.assignments.column_indexes);
+    } catch (const Error&) {
+      return false;  // The update of the locked version decides whether the statement fails.
+    }
+  }
+
   LockRowsOperator input_;
+  bool is_incremented_ = false;  // Such a statement has no RETURNING, so it needs no output row.
 };
 
 }  // namespace

@@ -82,7 +82,9 @@ class NodeDescriber {
     return node.calls.empty() ? "Unique" : "GroupAggregate";
   }
 
-  std::string DescribeModify(const BoundModification& modification) {
+  std::string DescribeModify(const ModifyNode& node) {
+    const BoundModification& modification = *node.modification;
+    if (node.counter_columns != 0) result_.details.emplace_back("Row Lock", "INCREMENT");
     SetRelation(modification.target->table->name, *modification.target);
     if (modification.on_conflict != nullptr) {
       result_.details.emplace_back("Conflict Resolution",
@@ -138,7 +140,7 @@ class NodeDescriber {
       case PlanKind::kLockRows:
         return "LockRows";
       case PlanKind::kModify:
-        return DescribeModify(*node.As<ModifyNode>().modification);
+        return DescribeModify(node.As<ModifyNode>());
     }
     return {};
   }

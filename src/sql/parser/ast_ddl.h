@@ -170,6 +170,8 @@ struct AlterTableAction {
     kSetOwner,            // `name` is the role; empty for CURRENT_USER.
     kSetOptions,          // `options`.
     kResetOptions,        // `options`.
+    kSetColumnOptions,    // `name`, `options`.
+    kResetColumnOptions,  // `name`, `options`.
     kSetReplicaIdentity,  // `replica_identity`; `name` is the index of USING INDEX.
     kSetTriggerMode,      // `name`, which is empty for ALL and USER; `trigger_mode`.
     // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, CLUSTER ON, SET LOGGED.

@@ -350,9 +350,11 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
     case AT_ChangeOwner:
       action.name = CopyString(raw.newowner->rolename);
       return with_kind(Kind::kSetOwner);
-    case AT_SetStatistics:
     case AT_SetOptions:
     case AT_ResetOptions:
+      action.options = ConvertOptions(&CastNode<List>(raw.def));
+      return with_kind(raw.subtype == AT_SetOptions ? Kind::kSetColumnOptions : Kind::kResetColumnOptions);
+    case AT_SetStatistics:
     case AT_SetStorage:
     case AT_SetCompression:
       return with_kind(Kind::kStorageHint);

@@ -7,6 +7,7 @@
 #include "io/fiber.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/functions/function.h"
+#include "sql/planner/increment_analysis.h"
 #include "sql/planner/scan_compiler.h"
 
 namespace tusker::sql {
@@ -423,6 +424,7 @@ class PlanCompiler {
     if (modification.kind != ModificationKind::kInsert) {
       Footprint footprint = VisitLockedInput(node, node.locks, needed, used);
       node.can_reply_early = CanReplyEarly(node);
+      if (node.can_reply_early) node.counter_columns = FindIncrementCounters(context_, node);
       return footprint;
     }
     CompileExpressions(node.conflict_assignments.values, used, is_repeated);

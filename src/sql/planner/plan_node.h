@@ -402,6 +402,7 @@ struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   // Compiled. The whole statement is an UPDATE of one key without RETURNING, and its reply is a function of
   // that row alone. See Transaction::ReplyEarly.
   bool can_reply_early = false;
+  transaction::ColumnMask counter_columns = 0;  // Compiled. Not zero if such an UPDATE is an increment.
   // Compiled. What else may write a row between its lock and its change, while expressions are evaluated.
   bool may_run_modifying_cte = false;
   bool may_call_volatile_function = false;

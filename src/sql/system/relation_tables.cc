@@ -92,6 +92,8 @@ void AddAttribute(SystemScan& scan, Oid relation_oid, size_t number, const Colum
                {"attidentity", "\0da"[static_cast<int>(column.identity)]},
                {"attgenerated", column.generation_expression.empty() ? '\0' : 's'},
                {"attisdropped", column.is_dropped},
+               {"attoptions",
+                scan.MakeTextArray(std::vector<std::string>(column.is_counter ? 1 : 0, "counter=true"))},
                {"attislocal", true},
                {"attcollation", GetCollationOid(column.type_oid, column.collation_oid)}});
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/compact_integer.h"
 #include "common/encoding.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
@@ -16,27 +17,10 @@ struct StoredBuffer {
   char bytes[16];
 };
 
-namespace stored_internal {
-
-// Little-endian two's complement in 1, 2, 4 or 8 bytes. Few sizes keep most updates of a counter in place.
-inline size_t StoreInteger(char* destination, int64_t value) {
-  Store<int64_t>(destination, value);
-  if (value == static_cast<int8_t>(value)) return 1;
-  if (value == static_cast<int16_t>(value)) return 2;
-  return value == static_cast<int32_t>(value) ? 4 : 8;
-}
-inline int64_t LoadInteger(std::string_view bytes) {
-  if (bytes.size() == 4) return Load<int32_t>(bytes.data());
-  if (bytes.size() == 8) return Load<int64_t>(bytes.data());
-  return bytes.size() == 2 ? Load<int16_t>(bytes.data()) : int64_t{Load<int8_t>(bytes.data())};
-}
-
-}  // namespace stored_internal
-
 // The result points into `buffer` or to the bytes of `value`.
 inline std::string_view EncodeStored(Representation representation, Value value, StoredBuffer& buffer) {
   if (representation == Representation::kInteger) {
-    return {buffer.bytes, stored_internal::StoreInteger(buffer.bytes, value.GetInteger())};
+    return {buffer.bytes, StoreCompactInteger(buffer.bytes, value.GetInteger())};
   }
   if (representation == Representation::kFloat) {
     Store<double>(buffer.bytes, value.GetFloat());
@@ -45,7 +29,7 @@ inline std::string_view EncodeStored(Representation representation, Value value,
   if (representation == Representation::kNumeric && value.GetExternalSize() == 0) {
     // An inline numeric starts with its scale, which is below 128. An external one starts with a higher byte.
     buffer.bytes[0] = static_cast<char>(value.GetScale());
-    return {buffer.bytes, 1 + stored_internal::StoreInteger(buffer.bytes + 1, value.GetInteger())};
+    return {buffer.bytes, 1 + StoreCompactInteger(buffer.bytes + 1, value.GetInteger())};
   }
   return value.GetBytes();
 }
@@ -53,11 +37,11 @@ inline std::string_view EncodeStored(Representation representation, Value value,
 // Copies nothing: the result may point into `bytes`, which must come from EncodeStored.
 inline Value DecodeStored(Representation representation, std::string_view bytes) {
   if (representation == Representation::kInteger) {
-    return Value::FromInteger(stored_internal::LoadInteger(bytes));
+    return Value::FromInteger(LoadCompactInteger(bytes));
   }
   if (representation == Representation::kFloat) return Value::FromFloat(Load<double>(bytes.data()));
   if (representation == Representation::kNumeric && static_cast<uint8_t>(bytes[0]) < 128) {
-    return Value::FromDecimal(stored_internal::LoadInteger(bytes.substr(1)), bytes[0]);
+    return Value::FromDecimal(LoadCompactInteger(bytes.substr(1)), bytes[0]);
   }
   return Value::FromBytes(bytes);
 }
