@@ -55,6 +55,18 @@ void Cursor::PrefetchOverflowValues(size_t entry_count) const {
   }
 }
 
+bool Cursor::PeekEntry(int distance, std::string& key, std::string& value) const {
+  const PathStep& leaf = path_.back();
+  const int64_t slot = int64_t{leaf.slot} + distance;
+  if (slot < 0 || slot >= leaf.cell_count) return false;
+  const buffer::OptimisticReadScope scope;
+  const page::Cell cell = Node(leaf.page.data).GetCell(slot);
+  if (cell.has_overflow || !leaf.page.IsUnchanged()) return false;
+  key = cell.key;
+  value = cell.value;
+  return leaf.page.IsUnchanged();
+}
+
 Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
   if (has_leaf_only_) return Outcome::kChanged;
   // Every node that is left must be unchanged: a split would have put keys between it and its old neighbor.

@@ -43,6 +43,10 @@ class Cursor {
   // Starts to read the overflow values of the next entries in the current leaf.
   void PrefetchOverflowValues(size_t entry_count) const;
 
+  // Copies the entry that is `distance` slots from the current one, without moving or parking. Returns false
+  // if it is in another leaf or has an overflow value, or if the leaf has changed.
+  bool PeekEntry(int distance, std::string& key, std::string& value) const;
+
   // Valid until the next move.
   const Entry& GetEntry() const { return entry_; }
   // True if the current entry's leaf has not changed since the entry was copied. One load.

@@ -45,8 +45,10 @@ BufferPool::~BufferPool() {
 volume::Volume& BufferPool::GetVolume() const { return state_->volume; }
 
 OptimisticPage BufferPool::FindPage(page::PageId page_id, AccessHint hint) {
-  return state_->FindPage({.page_id = page_id, .hint = hint});
+  return state_->FindPage({.page_id = page_id, .hint = hint, .pool_for_miss_scope = this});
 }
+
+OptimisticPage BufferPool::PeekPage(page::PageId page_id) const { return state_->PeekPage(page_id); }
 
 bool BufferPool::RevisitPage(const OptimisticPage& page, AccessHint hint) {
   const page::PageId page_id = page.frame->GetPageId();

@@ -106,6 +106,8 @@ class BufferPool {
   // Waits until the page is cached and unlatched. The caller must not hold the page's latch.
   OptimisticPage FindPage(page::PageId page_id, AccessHint hint = AccessHint::kNormal);
 
+  // Returns no frame unless the page is cached and unlatched. Never parks, and counts no access.
+  OptimisticPage PeekPage(page::PageId page_id) const;
   // Counts another access to a page that was found earlier. Returns false if it has changed since.
   bool RevisitPage(const OptimisticPage& page, AccessHint hint);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "buffer/miss_scope.h"
 #include "buffer/pool_state.h"
 #include "common/check.h"
 #include "common/error.h"
@@ -113,6 +114,8 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
       const bool is_loading = frame->is_loading.load(std::memory_order_relaxed);
       const bool is_merged_miss = is_loading && known_failed_read_count < 0;
       if (is_loading) count_miss();
+      if (is_loading && request.pool_for_miss_scope != nullptr)
+        MissScope::NotifyMiss(*request.pool_for_miss_scope);
       if (request.held_latch_count > 0) parked_latch_count_ += request.held_latch_count;
       if (is_merged_miss && !pool_.GetMissControl().merges_misses) ReadAndDiscard(request.page_id);
       pool_.frames.ParkOnLatch(*frame, version);

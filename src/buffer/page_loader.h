@@ -11,6 +11,8 @@
 
 namespace tusker::buffer {
 
+class BufferPool;
+
 struct PageRequest {
   page::PageId page_id = page::kNoPage;
   AccessHint hint = AccessHint::kNormal;
@@ -19,6 +21,7 @@ struct PageRequest {
   // False: retry a failed read instead of throwing.
   bool may_throw = true;
   int64_t held_latch_count = 0;
+  BufferPool* pool_for_miss_scope = nullptr;  // If set, a wait for storage notifies the MissScope.
 };
 
 // A page has its frame, latched and in the page table, before its read starts. That merges the misses on one

@@ -41,16 +41,18 @@ inline constexpr size_t kPendingOverflowSlotCount = 256;
 struct PoolState {
   PoolState(volume::Volume& page_source, memory::Accountant& budget, const BufferPoolOptions& options);
 
+  OptimisticPage PeekPage(page::PageId page_id) {
+    Frame* const frame = page_table.Find(page_id);
+    if (frame == nullptr) return {};
+    const uint64_t version = frame->version.load(std::memory_order_acquire);
+    if ((version & Frame::kLatchedBit) != 0 || frame->GetPageId() != page_id) return {};
+    return {frame, frames.GetData(*frame), version};
+  }
+
   // The hit path of every access.
   OptimisticPage FindPage(const PageRequest& request) {
-    OptimisticPage page{page_table.Find(request.page_id)};
-    if (page.frame != nullptr) page.version = page.frame->version.load(std::memory_order_acquire);
-    if (page.frame != nullptr && (page.version & Frame::kLatchedBit) == 0 &&
-        page.frame->GetPageId() == request.page_id) {
-      page.data = frames.GetData(*page.frame);
-    } else {
-      page = loader.WaitForPage(request);
-    }
+    OptimisticPage page = PeekPage(request.page_id);
+    if (page.frame == nullptr) page = loader.WaitForPage(request);
     accesses.RecordAccess(*page.frame, request.page_id, request.hint);
     return page;
   }

@@ -11,6 +11,11 @@ memory::AccountScope* GetAccountScope() {
 
 void SetAccountScope(memory::AccountScope* scope) { Fiber::GetCurrent()->account_scope = scope; }
 
+buffer::MissScope* ExchangeMissScope(buffer::MissScope* scope) {
+  Fiber* fiber = Fiber::GetCurrent();
+  return fiber != nullptr ? std::exchange(fiber->miss_scope, scope) : nullptr;
+}
+
 void YieldAfterLongStep() {
   if (Fiber* fiber = Fiber::GetCurrent()) fiber->YieldIfTimeSliceIsOver();
 }

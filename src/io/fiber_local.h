@@ -1,11 +1,18 @@
-// What src/memory needs from the calling fiber.
+// What src/memory and src/buffer need from the calling fiber.
 #pragma once
 
 namespace tusker::memory {
 class AccountScope;
 }  // namespace tusker::memory
 
+namespace tusker::buffer {
+class MissScope;
+}  // namespace tusker::buffer
+
 namespace tusker::io {
+
+// Returns the previous scope. Outside a fiber it does nothing, and returns null.
+buffer::MissScope* ExchangeMissScope(buffer::MissScope* scope);
 
 // Null outside a fiber.
 memory::AccountScope* GetAccountScope();

@@ -8,10 +8,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
-
-namespace tusker::memory {
-class AccountScope;
-}  // namespace tusker::memory
+#include "io/fiber_local.h"
 
 namespace tusker::io {
 
@@ -47,6 +44,7 @@ class Fiber {
   // The fiber must be the current one.
   void MoveTo(EventLoop& target);
 
+  buffer::MissScope* miss_scope = nullptr;
   const InterruptionScope* interruption_scope = nullptr;  // The innermost one.
   memory::AccountScope* account_scope = nullptr;
 

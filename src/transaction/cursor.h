@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
@@ -37,6 +38,9 @@ class Cursor {
   // Valid until the next call of Next, Open or Close.
   std::string_view GetKey() const { return key_; }
   RowView GetRow() const { return RowView(row_); }
+  // Visits up to `max_count` of the stored entries that follow in the current leaf and in the range, whether
+  // or not they are visible: for read-ahead. Never parks, and does not count as a read.
+  void PeekEntries(int max_count, absl::FunctionRef<void(std::string_view key, RowView row)> visit) const;
 
  private:
   enum class State : uint8_t { kClosed, kBeforeFirst, kMoving, kOnEntry, kAtEnd };

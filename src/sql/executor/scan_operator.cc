@@ -1,4 +1,6 @@
 // Reads stored tables, through their own tree or a secondary index.
+#include "btree/prefetch.h"
+#include "buffer/miss_scope.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operator_sorter.h"
 #include "sql/planner/cost_model.h"
@@ -8,6 +10,10 @@
 
 namespace tusker::sql {
 namespace {
+
+// A scan's read-ahead doubles with each miss, so that one which a LIMIT ends early reads few pages in vain.
+constexpr int kFirstReadAheadCount = 4;
+constexpr int kMaxReadAheadCount = 64;
 
 // The parts that point lookups and range scans share.
 class ScanOperator : public Operator {
@@ -66,8 +72,28 @@ class ScanOperator : public Operator {
     if (node_.key_column != kNoColumn) slots_[node_.key_column] = Value::FromBytes(key);
   }
 
+  int TakeReadAheadCount() {
+    return std::exchange(read_ahead_count_, std::min(2 * read_ahead_count_, kMaxReadAheadCount));
+  }
+
+  void PrefetchNextRanges(buffer::BufferPool& pool, int range_count) const {
+    std::string key;
+    for (int index = 0; index < range_count && ranges_.PeekLower(index, key); ++index)
+      btree::PrefetchPath(btree::Tree(pool, GetTree()), key);
+  }
+
+  void PrefetchRow(buffer::BufferPool& pool, std::string_view index_key, transaction::RowView entry) const {
+    btree::PrefetchPath(btree::Tree(pool, node_.from->table->tree_id),
+                        GetTableKey(index_key, entry.GetColumn(kLocatorField)));
+  }
+
+  bool FetchesRows() const {
+    return is_secondary_ && !(node_.filter_loads.empty() && node_.output_loads.empty());
+  }
+
   const ScanNode& node_;
   KeyRanges ranges_;
+  int read_ahead_count_ = kFirstReadAheadCount;
 
  private:
   bool AcceptIndexEntry(std::string_view key, std::string_view entry_bytes) {
@@ -122,6 +148,8 @@ class PointScanOperator final : public ScanOperator {
   void Open() override { ranges_.Open(); }
 
   bool Next() override {
+    const auto prefetch = [this](buffer::BufferPool& pool) { PrefetchNextRanges(pool, kMaxReadAheadCount); };
+    const buffer::MissScope miss_scope(prefetch);
     while (ranges_.Next()) {
       state_.CheckInterruption();
       const std::string_view key = ranges_.GetLower();
@@ -157,9 +185,10 @@ class RangeScanOperator : public ScanOperator {
 
   bool Next() override {
     while (is_in_range_ || OpenNextRange()) {
-      while (cursor_.Next()) {
+      while (is_range_empty_ ? MoveToFirstEntry() : cursor_.Next()) {
         is_range_empty_ = false;
-        if (Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes())) return true;
+        if (FetchesRows() ? FetchAndAccept() : Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes()))
+          return true;
       }
       is_in_range_ = false;
     }
@@ -167,6 +196,24 @@ class RangeScanOperator : public ScanOperator {
   }
 
  protected:
+  bool MoveToFirstEntry() {
+    const auto prefetch = [this](buffer::BufferPool& pool) {
+      PrefetchNextRanges(pool, TakeReadAheadCount());
+    };
+    const buffer::MissScope miss_scope(prefetch);
+    return cursor_.Next();
+  }
+
+  bool FetchAndAccept() {
+    const auto prefetch = [this](buffer::BufferPool& pool) {
+      cursor_.PeekEntries(TakeReadAheadCount(), [&](std::string_view key, transaction::RowView entry) {
+        PrefetchRow(pool, key, entry);
+      });
+    };
+    const buffer::MissScope miss_scope(prefetch);
+    return Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes());
+  }
+
   bool OpenNextRange() {
     if (std::exchange(is_range_empty_, true) && ranges_.ShouldSkip()) SkipEmptyRanges();
     if (!ranges_.Next()) return false;
@@ -191,8 +238,10 @@ class SortedFetchOperator final : public RangeScanOperator {
   void Open() override {
     RangeScanOperator::Open();
     entries_.Clear();
+    unread_batch_ = {};
+    has_sorted_entries_ = true;
     while (OpenNextRange()) {
-      while (cursor_.Next()) {
+      while (is_range_empty_ ? MoveToFirstEntry() : cursor_.Next()) {
         is_range_empty_ = false;
         payload_.clear();
         AppendLengthPrefixed(payload_, cursor_.GetKey());
@@ -204,17 +253,48 @@ class SortedFetchOperator final : public RangeScanOperator {
   }
 
   bool Next() override {
-    while (entries_.Next()) {
+    const auto prefetch = [this](buffer::BufferPool& pool) {
+      for (std::string_view batch = unread_batch_; !batch.empty();) {
+        const auto [key, entry] = TakeEntry(batch);
+        PrefetchRow(pool, key, transaction::RowView(entry));
+      }
+    };
+    const buffer::MissScope miss_scope(prefetch);
+    while (!unread_batch_.empty() || ReadBatch()) {
       state_.CheckInterruption();
-      ByteReader reader(entries_.GetPayload());
-      const std::string_view key = reader.ReadLengthPrefixed();
-      if (Accept(key, reader.GetRemaining())) return true;
+      const auto [key, entry] = TakeEntry(unread_batch_);
+      if (Accept(key, entry)) return true;
     }
     return false;
   }
 
  private:
+  static constexpr size_t kMaxBatchBytes = 4 * kKiB;  // Small enough not to be charged.
+
+  // The sorter shows one entry at a time, and read-ahead needs several.
+  bool ReadBatch() {
+    batch_.clear();
+    for (int count = 0; has_sorted_entries_ && count < kMaxReadAheadCount && batch_.size() < kMaxBatchBytes;
+         ++count) {
+      has_sorted_entries_ = entries_.Next();
+      if (has_sorted_entries_) AppendLengthPrefixed(batch_, entries_.GetPayload());
+    }
+    unread_batch_ = batch_;
+    return !batch_.empty();
+  }
+
+  static std::pair<std::string_view, std::string_view> TakeEntry(std::string_view& batch) {
+    ByteReader batch_reader(batch);
+    ByteReader reader(batch_reader.ReadLengthPrefixed());
+    batch = batch_reader.GetRemaining();
+    const std::string_view key = reader.ReadLengthPrefixed();
+    return {key, reader.GetRemaining()};
+  }
+
   OperatorSorter entries_;
+  bool has_sorted_entries_ = false;
+  std::string batch_;
+  std::string_view unread_batch_;
   std::string payload_;
 };
 

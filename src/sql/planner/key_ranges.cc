@@ -175,6 +175,19 @@ bool KeyRanges::Next() {
   return true;
 }
 
+bool KeyRanges::PeekLower(size_t skipped_count, std::string& key) const {
+  if (!has_next_ || alternatives_.empty()) return false;
+  key.assign(lower_, 0, prefix_bytes_);
+  for (const Alternatives& alternatives : alternatives_) {
+    const size_t position =
+        alternatives.position + (&alternatives == &alternatives_.back() ? skipped_count : 0);
+    if (position >= alternatives.keys.size()) return false;
+    key += alternatives.keys[position];
+  }
+  if (!access_.is_point && !access_.bounds.empty()) key += suffix_.lower;
+  return true;
+}
+
 double KeyRanges::GetRangeCount() const {
   double range_count = 1;
   for (const Alternatives& alternatives : alternatives_)

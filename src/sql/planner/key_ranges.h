@@ -25,6 +25,10 @@ class KeyRanges {
   std::string_view GetLower() const { return lower_; }
   std::string_view GetUpper() const { return upper_; }
 
+  // Sets `key` to the start of the range that follows the next `skipped_count` ones. Returns false if there
+  // is none, or if it differs in more than the value of the last list.
+  bool PeekLower(size_t skipped_count, std::string& key) const;
+
   // The number of ranges. Requires that Next has returned true.
   double GetRangeCount() const;
 

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "sql/expression/execution_context.h"
+#include "sql/table/row_prefetch.h"
 #include "sql/table/violations.h"
 
 namespace tusker::sql {
@@ -94,10 +95,18 @@ void RowWriter::Insert(std::span<Value> row) {
   CompleteRow(row);
   EncodeRow(row);
   PrepareKey(row);
+  const auto prefetch = [&](buffer::BufferPool& pool) { PrefetchForInsert(pool, row); };
+  const buffer::MissScope miss_scope(prefetch);
   if (const IndexProgram* index = InsertEntries(row)) {
     ThrowUniqueViolation(*context_, program_->table, *index, row);
   }
   CheckInsertedRow(row);
+}
+
+void RowWriter::PrefetchForInsert(buffer::BufferPool& pool, std::span<const Value> row) {
+  for (const IndexProgram& index : program_->secondary_indexes) PrefetchIndexEntry(pool, index, key_, row);
+  for (const Constraint* foreign_key : program_->foreign_keys)
+    PrefetchParent(pool, *context_, *foreign_key, row);
 }
 
 // Inserts row_ under key_, and its index entries. Stops at an index that has a duplicate, and returns it.
@@ -194,6 +203,8 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
   CompleteRow(row);
   EncodeRow(row);
   PrepareKey(row);
+  const auto prefetch = [&](buffer::BufferPool& pool) { PrefetchForInsert(pool, row); };
+  const buffer::MissScope miss_scope(prefetch);
   while (true) {
     for (const IndexProgram& index : program_->indexes) {
       if (is_arbiter(index) && FindConflict(index, row)) return false;
@@ -335,6 +346,14 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
     if (program_->primary_index != nullptr) PrepareKey(new_row);
   }
   const bool is_moved = key_ != key;
+  const auto prefetch = [&](buffer::BufferPool& pool) {
+    for (const IndexProgram& index : program_->secondary_indexes) {
+      if (!is_moved && !IsAnyChanged(index.input_columns)) continue;
+      PrefetchIndexEntry(pool, index, key, old_values_);
+      PrefetchIndexEntry(pool, index, key_, new_row);
+    }
+  };
+  const buffer::MissScope miss_scope(prefetch);
   if (is_moved) {
     transaction.Delete(tree, key, /*is_moved=*/true);
     if (!transaction.Insert(tree, key_, row_)) {
@@ -378,6 +397,11 @@ bool RowWriter::Delete(std::string_view key, RowView old_row) {
     return false;
   RequireCurrentVersion(key, old_row);
   context_->transaction.Delete(program_->table.tree_id, key);
+  const auto prefetch = [&](buffer::BufferPool& pool) {
+    for (const IndexProgram& index : program_->secondary_indexes)
+      PrefetchIndexEntry(pool, index, key, old_values_);
+  };
+  const buffer::MissScope miss_scope(prefetch);
   EraseEntries(program_->secondary_indexes, key, old_values_);
   QueueParentEvents({});
   if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, {trigger_type::kDelete}, old_values_, {});

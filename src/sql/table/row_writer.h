@@ -49,6 +49,7 @@ class RowWriter {
   bool FireBeforeUpdate(const TriggerEvent& event, transaction::RowView old_row, std::span<Value> new_row);
   void RequireCurrentVersion(std::string_view key, transaction::RowView old_row);
   void EncodeRow(std::span<const Value> row);
+  void PrefetchForInsert(buffer::BufferPool& pool, std::span<const Value> row);
   void PrepareKey(std::span<const Value> row);
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   const IndexProgram* InsertEntries(std::span<const Value> row);
