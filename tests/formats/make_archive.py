@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 
 from support.clients import run_psql
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.ports import PortBlock
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -22,7 +22,17 @@ EXCLUDED_FILES = ["log", "pid", "config.toml", "*.tmp", "etcd.crt", "etcd.key", 
 
 
 def reserve_ports() -> PortBlock:
-    return PortBlock(GUARD_PORT, GUARD_PORT)
+    """An archive's ports are fixed, so this waits while another test has them."""
+
+    def try_to_reserve() -> PortBlock | None:
+        try:
+            return PortBlock(GUARD_PORT, GUARD_PORT)
+        except RuntimeError:
+            return None
+
+    ports = wait_until(try_to_reserve, timeout_seconds=300)
+    assert ports is not None
+    return ports
 
 
 def make_archive(version: int) -> None:
