@@ -26,7 +26,8 @@ FUNCTIONS = """
     string_agg string_to_array string_to_table strpos substr substring sum tan tanh timezone to_char to_hex
     to_json to_jsonb to_timestamp translate trim_array trim_scale trunc unnest upper var_pop variance
     width_bucket abbrev broadcast family hostmask inet_same_family masklen netmask set_masklen sha224
-    sha384 sha512
+    sha384 sha512 corr covar_pop covar_samp regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope
+    regr_sxx regr_sxy regr_syy
 """.split()
 OPERATORS = """
     = <> < <= > >= + - * / % ^ @ & | # ~ << >> || |/ ~~ ~~* !~~ ~* !~ ^@ -> ->> #> #>> #- @> <@ && ? ?| ?&

@@ -1,4 +1,5 @@
 // Calls of scalar functions, aggregates and set-returning functions.
+#include "sql/binder/ordered_set_call.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/functions/resolve.h"
@@ -106,18 +107,18 @@ BoundExpression* StatementBinder::BindValueFunction(const ast::Expression& synta
 BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
   if (std::optional<ResolvedCall> call = RoutineBinder(*this).ResolveCall(syntax))
     return BindResolvedCall(syntax, std::move(*call));
-  const std::string_view name = GetUnqualifiedName(syntax.names, syntax.location, "function");
-  if (syntax.call != nullptr && syntax.call->is_within_group) ThrowNotSupported("an ordered-set aggregate");
-  Expressions arguments = BindCallArguments(name, syntax);
+  const ast::Expression& rewritten = RewriteOrderedSetCall(syntax, syntax_arena_);
+  const std::string_view name = GetUnqualifiedName(rewritten.names, rewritten.location, "function");
+  Expressions arguments = BindCallArguments(name, rewritten);
 
-  if (arguments.size() == 1 && syntax.call == nullptr) {
+  if (arguments.size() == 1 && rewritten.call == nullptr) {
     if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
     // date(x) is x::date.
     if (const TypeInfo* type = FindBuiltinType(name); type != nullptr && FindFunctions(name).empty()) {
       if (BoundExpression* cast = TryConvert(arguments[0], type->oid, CastContext::kExplicit)) return cast;
     }
   }
-  return BindResolvedCall(syntax, ResolveCall(name, std::move(arguments), syntax.location));
+  return BindResolvedCall(rewritten, ResolveCall(name, std::move(arguments), rewritten.location));
 }
 
 BoundExpression* StatementBinder::BindResolvedCall(const ast::Expression& syntax, ResolvedCall call) {

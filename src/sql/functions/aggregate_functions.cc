@@ -324,6 +324,7 @@ constexpr auto kFunctions = JoinTables(
     std::to_array({
         DefineAggregate("count", {}, kInt8, kAggregate<Count>),
         DefineAggregate("count", {kAny}, kInt8, kAggregate<Count>),
+        DefineAggregate("regr_count", {kFloat8, kFloat8}, kInt8, kAggregate<Count>),
         DefineAggregate("sum", {kInt2}, kInt8, kAggregate<IntegerSum>),
         DefineAggregate("sum", {kInt4}, kInt8, kAggregate<IntegerSum>),
         DefineAggregate("sum", {kInt8}, kNumeric, kAggregate<WideIntegerSum<false>>),

@@ -25,6 +25,7 @@ std::span<const Function> GetNumberTemplateFunctions();
 std::span<const Function> GetNumericFunctions();
 std::span<const Function> GetPatternFunctions();
 std::span<const Function> GetSessionFunctions();
+std::span<const Function> GetStatisticalFunctions();
 std::span<const Function> GetStringFunctions();
 
 // Throws 22003.

@@ -27,7 +27,7 @@ const std::vector<const Function*>& GetBuiltinIndex() {
           GetDatetimeFieldFunctions(), GetDatetimeFunctions(), GetFloatFunctions(), GetIntegerFunctions(),
           GetDatetimeTemplateFunctions(), GetJsonAccessFunctions(), GetJsonBuildFunctions(),
           GetJsonbFunctions(), GetNetworkFunctions(), GetNumberTemplateFunctions(), GetNumericFunctions(),
-          GetPatternFunctions(), GetSessionFunctions(), GetStringFunctions()}) {
+          GetPatternFunctions(), GetSessionFunctions(), GetStatisticalFunctions(), GetStringFunctions()}) {
       for (const Function& function : table) functions->push_back(&function);
     }
     std::stable_sort(functions->begin(), functions->end(),

@@ -6,6 +6,7 @@
 #include "sql/functions/builtin_tables.h"
 #include "sql/functions/unsupported_names.h"
 #include "sql/types/array.h"
+#include "sql/types/keywords.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/value_list.h"
 
@@ -138,6 +139,19 @@ Value GetEnumRange(const FunctionCall& call, std::optional<int64_t> first, std::
                    call.arena);
 }
 
+// JDBC's getSQLKeywords reads this, which Hibernate calls when it starts.
+RowGenerator* OpenKeywords(const FunctionCall& call, const Value* /*arguments*/) {
+  return MakeGenerator(call.arena, [index = 0](memory::Arena&, Value* columns) mutable {
+    const std::optional<Keyword> keyword = GetKeyword(index++);
+    if (!keyword) return false;
+    columns[0] = Value::FromBytes(keyword->word);
+    columns[1] = Value::FromInteger(keyword->category);
+    return true;
+  });
+}
+
+constexpr OutputColumn kKeywordColumns[] = {{"word", kText}, {"catcode", kChar}};
+
 constexpr auto kFunctions = JoinTables(
     DefineLockFunction<AcquireLock<false, false, true>>("pg_advisory_lock", kVoid),
     DefineLockFunction<AcquireLock<true, false, true>>("pg_advisory_lock_shared", kVoid),
@@ -193,6 +207,7 @@ constexpr auto kFunctions = JoinTables(
         Define("pg_backend_pid", {}, kInt4,
                [](const FunctionCall& call) { return call.context.GetBackendPid(); })
             .Stable(),
+        DefineSet("pg_get_keywords", {}, kRecord, OpenKeywords, kKeywordColumns),
         Define("version", {}, kText, [] { return kVersion; }).Stable(),
         Define("pg_is_in_recovery", {}, kBool, [] { return false; }).Volatile(),
         Define("pg_client_encoding", {}, kName, [] { return "UTF8"; }).Stable(),

@@ -67,7 +67,7 @@ constexpr std::string_view kSettings =
 constexpr std::string_view kExtensionFunctions =
     "armor dearmor decrypt decrypt_iv encrypt encrypt_iv pgp_armor_headers pgp_key_id pgp_pub_decrypt "
     "pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea "
-    "pgp_sym_encrypt pgp_sym_encrypt_bytea strict_word_similarity word_similarity";
+    "pgp_sym_encrypt pgp_sym_encrypt_bytea strict_word_similarity";
 
 // Tusker has some overloads of a few of these.
 constexpr std::string_view kFunctions =

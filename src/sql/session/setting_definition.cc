@@ -133,6 +133,8 @@ constexpr SettingDefinition kDefinitions[] = {
      "md5,scram-sha-256"},
     {"pg_trgm.similarity_threshold", kReal, "0.3", "The lowest similarity for the operator %.", kWritable,
      false, "", 0, 1},
+    {"pg_trgm.word_similarity_threshold", kReal, "0.6", "The lowest similarity for the operator <%.",
+     kWritable, false, "", 0, 1},
     {"plan_cache_mode", kEnum, "auto", kNoEffect, kWritable, false,
      "auto,force_generic_plan,force_custom_plan"},
     {"quote_all_identifiers", kBool, "off", "Generated SQL quotes every identifier.", kOnlyDefault},

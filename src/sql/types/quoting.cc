@@ -2,6 +2,7 @@
 #include <string>
 
 #include "sql/types/format.h"
+#include "sql/types/keywords.h"
 #include "sql/types/text.h"
 // PostgreSQL's headers come last, because of their macros.
 extern "C" {
@@ -11,6 +12,11 @@ extern "C" {
 }
 
 namespace tusker::sql {
+
+std::optional<Keyword> GetKeyword(int index) {
+  if (index >= ScanKeywords.num_keywords) return std::nullopt;
+  return Keyword{GetScanKeyword(index, &ScanKeywords), "UCTR"[ScanKeywordCategories[index]]};
+}
 
 std::string QuoteIdentifier(std::string_view name) {
   const auto is_plain = [](char byte) {

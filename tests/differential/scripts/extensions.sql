@@ -18,6 +18,7 @@ SELECT tools.gen_salt('bf', 3);
 SELECT length(tools.gen_random_bytes(7)), left(tools.gen_salt('bf'), 7);
 SELECT tools.gen_random_bytes(0);
 SELECT a, b, similarity(a, b), a % b, a <-> b FROM unnest('{"",Müller,MULLER,"two  words",word-2,a}'::text[]) a, unnest('{müller,words,"a a",!}'::text[]) b;
+SELECT word_similarity(a, b), a <% b, b %> a, a <<-> b, b <->> a FROM (SELECT translate(left(md5(n::text), n % 9), '0123456789abcdef', 'aaaaaabbbbbbcc  ') a, translate(md5((-n)::text), '0123456789abcdef', 'aaaaaabbbbbbc   ') b FROM generate_series(1, 2000) n) pair;
 SELECT show_trgm('Two words, 2'), show_limit();
 SELECT set_limit(0.9), 'word'::text OPERATOR(public.%) 'words';
 SET pg_trgm.similarity_threshold = 2;

@@ -100,6 +100,7 @@ public class JdbcCheck {
     assert readColumn(metadata.getIndexInfo(null, "public", "items", false, false), "INDEX_NAME")
         .equals(List.of("items_pkey"));
     assert readColumn(metadata.getImportedKeys(null, "public", "items"), "FK_NAME").isEmpty();
+    assert metadata.getSQLKeywords().contains("ilike");
     assert readColumn(metadata.getSchemas(), "TABLE_SCHEM").contains("public");
     assert readColumn(metadata.getTypeInfo(), "TYPE_NAME").contains("int8");
   }

@@ -1,4 +1,4 @@
-// The extension pg_trgm, without word similarity.
+// The extension pg_trgm, without strict word similarity.
 #include <absl/container/flat_hash_set.h>
 
 #include "common/error.h"
@@ -20,9 +20,9 @@ constexpr int kCodePointBits = 21;
 constexpr uint64_t kCodePointMask = (1 << kCodePointBits) - 1;
 
 // A trigram is three code points of a lower-case word that has two spaces before it and one after it.
-absl::flat_hash_set<uint64_t> CollectTrigrams(Text text) {
+template <typename Visitor>
+void VisitTrigrams(Text text, Visitor visit) {
   constexpr uint64_t kWordStart = uint64_t{' '} << kCodePointBits | ' ';
-  absl::flat_hash_set<uint64_t> trigrams(std::min<size_t>(2 * text.size(), 1024));
   uint64_t trigram = kWordStart;
   for (InterruptionCounter interruption; !text.empty() || trigram != kWordStart; interruption.AddSteps()) {
     const uint32_t code_point = text.empty() ? ' ' : ConsumeCodePoint(text);
@@ -30,22 +30,68 @@ absl::flat_hash_set<uint64_t> CollectTrigrams(Text text) {
     if (!is_in_word && trigram == kWordStart) continue;
     trigram =
         (trigram << kCodePointBits | (is_in_word ? ToLowerCodePoint(code_point) : ' ')) & (UINT64_MAX >> 1);
-    trigrams.insert(trigram);
-    ReserveScratchMemory(trigrams.capacity() * sizeof trigram);
+    visit(trigram);
     if (!is_in_word) trigram = kWordStart;
   }
+}
+
+absl::flat_hash_set<uint64_t> CollectTrigrams(Text text) {
+  absl::flat_hash_set<uint64_t> trigrams(std::min<size_t>(2 * text.size(), 1024));
+  VisitTrigrams(text, [&](uint64_t trigram) {
+    trigrams.insert(trigram);
+    ReserveScratchMemory(trigrams.capacity() * sizeof trigram);
+  });
   return trigrams;
 }
 
+// The sizes of the intersection and the union of two sets.
+struct Overlap {
+  float GetSimilarity() const {
+    return shared_count == 0 ? 0 : static_cast<float>(shared_count) / static_cast<float>(union_count);
+  }
+  // For a trigram that enters (1) or leaves (-1) the second set.
+  void Update(bool is_in_first_set, int change) { (is_in_first_set ? shared_count : union_count) += change; }
+
+  int64_t shared_count;
+  int64_t union_count;
+};
+
 float ComputeSimilarity(Text left, Text right) {
   const absl::flat_hash_set<uint64_t> left_trigrams = CollectTrigrams(left);
-  const absl::flat_hash_set<uint64_t> right_trigrams = CollectTrigrams(right);
-  const size_t shared_count = std::ranges::count_if(
-      left_trigrams, [&](uint64_t trigram) { return right_trigrams.contains(trigram); });
-  return shared_count == 0
-             ? 0
-             : static_cast<float>(shared_count) /
-                   static_cast<float>(left_trigrams.size() + right_trigrams.size() - shared_count);
+  Overlap overlap{0, std::ssize(left_trigrams)};
+  for (const uint64_t trigram : CollectTrigrams(right)) overlap.Update(left_trigrams.contains(trigram), 1);
+  return overlap.GetSimilarity();
+}
+
+// The best similarity between `word` and a window of consecutive trigrams of `text`. As in PostgreSQL the
+// search is greedy: the window grows to each shared trigram in turn, and then drops for good the prefix that
+// it is best without.
+float ComputeWordSimilarity(Text word, Text text) {
+  const absl::flat_hash_set<uint64_t> word_trigrams = CollectTrigrams(word);
+  std::vector<uint64_t> window;  // Distinct, in the order of their last occurrences.
+  Overlap overlap{0, std::ssize(word_trigrams)};
+  float best_similarity = 0;
+  InterruptionCounter interruption;
+  VisitTrigrams(text, [&](uint64_t trigram) {
+    const bool is_shared = word_trigrams.contains(trigram);
+    if (window.empty() && !is_shared) return;
+    interruption.AddSteps(window.size());
+    if (std::erase(window, trigram) == 0) overlap.Update(is_shared, 1);
+    window.push_back(trigram);
+    if (!is_shared) return;
+    Overlap rest = overlap;
+    auto best_start = window.begin();
+    for (auto start = window.begin(); start != window.end(); ++start) {
+      if (rest.GetSimilarity() > overlap.GetSimilarity()) {
+        overlap = rest;
+        best_start = start;
+      }
+      rest.Update(word_trigrams.contains(*start), -1);
+    }
+    window.erase(window.begin(), best_start);
+    best_similarity = std::max(best_similarity, overlap.GetSimilarity());
+  });
+  return best_similarity;
 }
 
 Value ListTrigrams(const FunctionCall& call, Text text) {
@@ -74,7 +120,13 @@ float SetThreshold(const FunctionCall& call, double threshold) {
   return ShowThreshold(call);
 }
 
+bool HasSimilarWord(const FunctionCall& call, Text word, Text text) {
+  return ComputeWordSimilarity(word, text) >=
+         ParseFloat(kFloat8, *call.context.FindSetting("pg_trgm.word_similarity_threshold"));
+}
+
 constexpr Function kFunctions[] = {
+    Define<ComputeWordSimilarity>("word_similarity", {kText, kText}, kFloat4),
     Define<ComputeSimilarity>("similarity", {kText, kText}, kFloat4),
     Define<ListTrigrams>("show_trgm", {kText}, kTextArray),
     Define<ShowThreshold>("show_limit", {}, kFloat4).Stable(),
@@ -82,6 +134,14 @@ constexpr Function kFunctions[] = {
 };
 
 constexpr Function kOperators[] = {
+    Define<HasSimilarWord>("<%", {kText, kText}, kBool).Stable(),
+    Define("%>", {kText, kText}, kBool,
+           [](const FunctionCall& call, Text text, Text word) { return HasSimilarWord(call, word, text); })
+        .Stable(),
+    Define("<<->", {kText, kText}, kFloat4,
+           [](Text word, Text text) { return 1 - ComputeWordSimilarity(word, text); }),
+    Define("<->>", {kText, kText}, kFloat4,
+           [](Text text, Text word) { return 1 - ComputeWordSimilarity(word, text); }),
     Define("%", {kText, kText}, kBool,
            [](const FunctionCall& call, Text left, Text right) {
              return ComputeSimilarity(left, right) >= GetThreshold(call);
