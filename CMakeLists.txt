@@ -12,11 +12,11 @@ add_custom_target(programs)
 # A directory may depend only on those before it.
 set(TUSKER_DIRECTORIES
     src/common src/io src/rpc src/service src/memory src/page src/storage_protocol src/storage src/volume src/buffer
-    src/btree src/transaction
+    src/btree src/transaction src/pgwire
     src/sql/types src/sql/functions src/sql/parser src/sql/catalog src/sql/binder src/sql/expression
     src/sql/table src/sql/system src/sql/planner src/sql/executor src/sql/plpgsql
     src/sql/copy src/sql/ddl src/sql/session
-    src/pgwire src/control src/autoscaler src/resizing src/compute src/gateway src/agent src/controller
+    src/control src/autoscaler src/resizing src/compute src/gateway src/agent src/controller
     src/admin bench src/cli tests/simulation tests/fleet_simulation tests/fuzz)
 foreach(directory IN LISTS TUSKER_DIRECTORIES)
   add_subdirectory(${directory})

@@ -105,13 +105,20 @@ bool Connection::IsRunnableLocked() const {
   if (is_between_transactions_ && link_.IsPausedLocked()) return link_.IsHandingOverLocked();
   // The statement must release its locks even if its client has stopped reading.
   if (is_interrupted_ && status_ == Status::kOutputFull) return true;
-  const bool has_work = status_ == Status::kOutputFull || (buffers_ != nullptr && !buffers_->arrived.empty());
+  const bool has_work = has_notification_ || status_ == Status::kOutputFull ||
+                        (buffers_ != nullptr && !buffers_->arrived.empty());
   return has_work && output_credit_bytes_ > 0 && !link_.IsCongestedLocked();
 }
 
 void Connection::WakeAfterLockWait() {
   const std::lock_guard lock(link_.GetLock());
   has_lock_wait_ended_ = true;
+  ScheduleLocked();
+}
+
+void Connection::WakeForNotification() {
+  const std::lock_guard lock(link_.GetLock());
+  has_notification_ = true;
   ScheduleLocked();
 }
 
@@ -145,7 +152,7 @@ void Connection::Run() {
       HandOver();
       [[fallthrough]];
     case Work::kDelete:
-      GetSession().Close();
+      GetSession().Close(/*is_moving=*/work == Work::kHandOver);
       buffers.undo = nullptr;
       buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.
       ReleaseLinkResources();
@@ -214,6 +221,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
     buffers.input.append(buffers.arrived);
   }
   buffers.arrived.clear();
+  has_notification_ = false;
   return Work::kProcess;
 }
 
@@ -236,7 +244,7 @@ Connection::Result Connection::OpenOrRestore() {
 
 void Connection::HandOver() {
   const sql::SessionImage image = GetSession().Capture().value();
-  if (!image.advisory_locks.empty()) link_.GetServer().CountLockHolder();
+  if (image.MustBeRestoredFirst()) link_.GetServer().CountLockHolder();
   pgwire::OpenSession request{.session_image = Encode(image)};
   const std::lock_guard lock(link_.GetLock());
   request.pending_input = buffers_->input + buffers_->arrived;

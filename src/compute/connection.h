@@ -66,6 +66,7 @@ class Connection final : public ProtocolSession, public Job {
   void WakeAfterLockWait() override;
   void WakeForTermination() override;
   void WakeForInterruption() override;
+  void WakeForNotification() override;
 
  private:
   enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
@@ -100,6 +101,7 @@ class Connection final : public ProtocolSession, public Job {
   bool is_terminating_ : 1 = false;
   bool is_interrupted_ : 1 = false;
   bool has_uncredited_input_ : 1 = false;
+  bool has_notification_ : 1 = false;
   bool is_peer_closed_ : 1 = false;
   bool is_lock_holder_ : 1 = false;
   bool is_between_transactions_ : 1 = false;

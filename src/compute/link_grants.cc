@@ -43,10 +43,11 @@ std::shared_ptr<LinkGrant> LinkGrants::FindGrantLocked(std::string_view ticket_i
   return nullptr;
 }
 
-pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request, const std::string& user_name) {
+pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
+                                           const pgwire::OpenSession& session) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<LinkGrant> grant = FindGrantLocked(request.renewed_ticket_id);
-  if (grant == nullptr || grant->user_name != user_name) {
+  if (grant == nullptr || grant->user_name != session.user_name) {
     if (grants_.size() >= pgwire::kMaxTicketCount)
       ThrowError(sqlstate::kTooManyConnections, "a database can have {} application gateways",
                  pgwire::kMaxTicketCount);
@@ -60,7 +61,8 @@ pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request, c
     grant = grants_[first_id] = std::make_shared<LinkGrant>();
     grant->ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
                      compute_address_, database_id_, first_id};
-    grant->user_name = user_name;
+    grant->user_name = session.user_name;
+    grant->owner_name = session.owner_name;
   }
   grant->expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs;
   return grant->ticket;
@@ -95,6 +97,7 @@ bool LinkGrants::IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRec
 void LinkGrants::AdmitSession(const LinkGrant* grant, pgwire::OpenSession& session, std::string& output) {
   if (grant != nullptr && grant->expiry_ns < io::GetMonotonicNs())
     ThrowError(sqlstate::kCannotConnectNow, "the login of the application gateway has expired");
+  if (grant != nullptr) session.owner_name = grant->owner_name;
   const auto option =
       std::find_if(session.parameters.begin(), session.parameters.end(), [](const auto& parameter) {
         return parameter.first == "options" && parameter.second.starts_with(pgwire::kLinkRequestOption);
@@ -108,7 +111,7 @@ void LinkGrants::AdmitSession(const LinkGrant* grant, pgwire::OpenSession& sessi
       DecodeBase64(option->second.substr(pgwire::kLinkRequestOption.size())).value_or(""));
   if (!request) ThrowError(sqlstate::kProtocolViolation, "malformed link request");
   session.parameters.erase(option);
-  const std::string ticket = EncodeBase64(Encode(IssueTicket(*request, session.user_name)));
+  const std::string ticket = EncodeBase64(Encode(IssueTicket(*request, session)));
   pgwire::MessageWriter(output, 'S').AddString(pgwire::kLinkTicketParameter).AddString(ticket);
 }
 

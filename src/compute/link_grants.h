@@ -19,6 +19,7 @@ namespace tusker::compute {
 struct LinkGrant {
   pgwire::LinkTicket ticket;
   std::string user_name;
+  std::string owner_name;             // As in OpenSession. The link itself may not set it.
   bool is_redeemed = false;           // Guarded by the mutex of LinkGrants.
   std::atomic<int64_t> expiry_ns{0};  // After this, the link opens no further session.
 };
@@ -41,7 +42,7 @@ class LinkGrants {
   std::string SignHandover(pgwire::SessionId id, const pgwire::OpenSession& session) const;
 
  private:
-  pgwire::LinkTicket IssueTicket(const pgwire::LinkRequest& request, const std::string& user_name);
+  pgwire::LinkTicket IssueTicket(const pgwire::LinkRequest& request, const pgwire::OpenSession& session);
   std::shared_ptr<LinkGrant> FindGrantLocked(std::string_view ticket_id);
 
   const uint64_t database_id_;

@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "io/fiber.h"
+#include "sql/session/session_roles.h"
 
 namespace tusker::compute {
 namespace {
@@ -55,9 +56,14 @@ std::optional<Error> CatchError(const Step& step) {
 ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request, std::string& output,
                                               const std::function<void()>& admit) {
   output_ = &output;
+  if (request.is_login_query) {
+    output += sql::FindLoginVerifier(session_.GetDatabase(), request.user_name);
+    Close();
+    return MakeResult(0);
+  }
   const auto error = CatchError([&] {
     if (admit) admit();
-    session_.Open(request.user_name, request.parameters);
+    session_.Open(request.user_name, request.parameters, request.owner_name);
   });
   if (error) return Terminate(*error, output);
   SendReadyForQuery();
@@ -72,9 +78,9 @@ ProtocolSession::Result ProtocolSession::Restore(std::string_view encoded_image,
     const auto image = Decode<sql::SessionImage>(encoded_image);
     if (!image) ThrowError(sqlstate::kProtocolViolation, "malformed session image");
     session_.Restore(*image);
-    if (!image->advisory_locks.empty() && !admit_lock_holder()) {
+    if (image->MustBeRestoredFirst() && !admit_lock_holder()) {
       ThrowError(sqlstate::kCrashShutdown,
-                 "terminating connection because its advisory locks were lost in a move");
+                 "terminating connection because its advisory locks or notifications were lost in a move");
     }
   });
   if (error) return Terminate(*error, output);
@@ -86,6 +92,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   output_ = &output;
   is_waiting_for_lock_ = false;
   if (const auto error = session_.GetTerminationError()) return Terminate(*error, output);
+  if (mode_ == Mode::kReady && !is_cycle_open_) should_flush_ |= session_.DeliverNotifications();
   if (mode_ == Mode::kPaused) RunStep([&] { HandleProgress(session_.Resume()); });
   size_t consumed_bytes = 0;
   while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() &&

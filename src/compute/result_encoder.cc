@@ -134,6 +134,13 @@ void ResultEncoder::SendParameterStatus(std::string_view name, std::string_view 
   MessageWriter(*output_, 'S').AddString(name).AddString(value);
 }
 
+void ResultEncoder::SendNotification(uint32_t sender_id, std::string_view channel, std::string_view payload) {
+  MessageWriter(*output_, 'A')
+      .AddInt32(static_cast<int32_t>(sender_id))
+      .AddString(channel)
+      .AddString(payload);
+}
+
 bool ResultEncoder::SendCopyData(std::string_view data) {
   if (data.size() > kOutputLimitBytes) ReserveLargeOutput(data.size());
   MessageWriter(*output_, 'd').AddBytes(data);

@@ -17,6 +17,7 @@ class ResultEncoder : public sql::SessionClient {
   void SendPortalSuspended() final { SendEmptyMessage('s'); }
   void SendNotice(std::string_view severity, const Error& notice) final;
   void SendParameterStatus(std::string_view name, std::string_view value) final;
+  void SendNotification(uint32_t sender_id, std::string_view channel, std::string_view payload) final;
   void SendCopyInResponse(bool is_binary, int column_count) final {
     SendCopyResponse('G', is_binary, column_count);
   }

@@ -47,6 +47,7 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
+  if (needs_verifier_ && !is_closing_) return 0;
   if (link_ != nullptr) return ForwardInput(input);
   if (is_closing_) return input.size();
   try {
@@ -75,6 +76,10 @@ size_t Client::ContinueHandshake(std::string_view input) {
   } else if (step == Handshake::Step::kCancel) {
     stream_->SetReading(false);
     gateway_.CancelAndClose(handshake_->GetCancelRequest(), id_);
+  } else if (step == Handshake::Step::kNeedsVerifier) {
+    needs_verifier_ = true;
+    stream_->SetReading(false);
+    gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   } else if (step == Handshake::Step::kAuthenticated) {
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
@@ -84,9 +89,28 @@ size_t Client::ContinueHandshake(std::string_view input) {
   return input_bytes - input.size();
 }
 
+void Client::SendLoginQuery() {
+  if (!link_->AcceptsLoginQuery()) return HandleLoginReply({pgwire::RecordKind::kClose});
+  link_->Send(
+      {pgwire::RecordKind::kOpen, id_, 0,
+       Encode(pgwire::OpenSession{.user_name = handshake_->GetSession().user_name, .is_login_query = true})});
+}
+
+void Client::HandleLoginReply(const pgwire::LinkRecord& record) {
+  if (record.kind == pgwire::RecordKind::kData) handshake_->SetVerifier(record.payload);
+  if (record.kind != pgwire::RecordKind::kClose) return;
+  std::exchange(link_, nullptr)->RemoveClient(*this);
+  needs_verifier_ = false;
+  std::string output;
+  handshake_->OfferMechanisms(output);
+  stream_->Write(output);
+  stream_->SetReading(true);
+}
+
 void Client::AttachToLink(Link& link) {
   link_ = &link;
   link_->AddClient(*this);
+  if (needs_verifier_) return SendLoginQuery();
   if (handshake_ == nullptr) {
     link_->Send({pgwire::RecordKind::kOpen, id_, 0, std::exchange(handover_, {})});
     due_output_credit_bytes_ = 0;
@@ -184,6 +208,7 @@ void Client::UpdateReading() {
 }
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
+  if (needs_verifier_) return HandleLoginReply(record);
   if (record.kind == pgwire::RecordKind::kClose) {
     std::exchange(link_, nullptr)->RemoveClient(*this);
     return CloseWhenSent();

@@ -47,6 +47,8 @@ class Client final : private io::StreamHandler {
   void OnDrain() override;
 
   size_t ContinueHandshake(std::string_view input);
+  void SendLoginQuery();
+  void HandleLoginReply(const pgwire::LinkRecord& record);
   size_t ForwardInput(std::string_view input);
   // Returns false unless `input` is a BEGIN that the gateway can answer without waiting for the compute.
   bool AnswerBegin(std::string_view input);
@@ -76,6 +78,7 @@ class Client final : private io::StreamHandler {
   bool is_inside_message_ = false;
   bool has_uncredited_input_ = false;
   bool is_closing_ = false;
+  bool needs_verifier_ = false;
 };
 
 }  // namespace tusker::gateway

@@ -56,6 +56,8 @@ Handshake::Step Handshake::HandleStartupPacket(std::string_view body, bool has_m
   }
   if (code != kSslRequestCode && code != kGssRequestCode) {
     StartAuthentication(code, reader.GetRemaining(), output);
+    if (!session_.owner_name.empty()) return Step::kNeedsVerifier;
+    OfferMechanisms(output);
     return Step::kContinue;
   }
   if (session_.is_encrypted || ++negotiation_count_ > 2) {
@@ -110,8 +112,22 @@ void Handshake::StartAuthentication(uint32_t version, std::string_view parameter
   if (route == nullptr)
     ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
   database_id_ = route->database_id;
-  is_owner_ = session_.user_name == route->owner_name;
-  exchange_.emplace(route->verifier, EncodeBase64(random_.GenerateBytes(kNonceBytes)), certificate_hash_);
+  verifier_ = route->verifier;
+  if (session_.user_name == route->owner_name) return;
+  session_.owner_name = route->owner_name;
+  // An unknown role gets a constant salt too, so that the exchange does not reveal which roles exist.
+  verifier_.salt =
+      ComputeHmacSha256(verifier_.server_key, "salt " + session_.user_name).substr(0, verifier_.salt.size());
+  verifier_.stored_key = random_.GenerateBytes(verifier_.stored_key.size());
+}
+
+void Handshake::SetVerifier(std::string_view encoded_verifier) {
+  verifier_ = Decode<pgwire::ScramVerifier>(encoded_verifier).value_or(verifier_);
+}
+
+void Handshake::OfferMechanisms(std::string& output) {
+  exchange_.emplace(std::move(verifier_), EncodeBase64(random_.GenerateBytes(kNonceBytes)),
+                    certificate_hash_);
   pgwire::MessageWriter offer(output, 'R');
   offer.AddInt32(kSasl);
   if (!certificate_hash_.empty()) offer.AddString(pgwire::kBoundScramMechanism);
@@ -128,7 +144,7 @@ Handshake::Step Handshake::HandleSaslMessage(std::string_view body, std::string&
     return Step::kContinue;
   }
   const std::optional<std::string> signature = exchange_->AnswerFinalMessage(body);
-  if (!signature || !is_owner_) {
+  if (!signature) {
     ThrowError(sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"",
                session_.user_name);
   }

@@ -15,7 +15,15 @@ namespace tusker::gateway {
 
 class Handshake {
  public:
-  enum class Step { kNeedsInput, kContinue, kStartTls, kStartDirectTls, kCancel, kAuthenticated };
+  enum class Step {
+    kNeedsInput,
+    kContinue,
+    kStartTls,
+    kStartDirectTls,
+    kCancel,
+    kNeedsVerifier,
+    kAuthenticated
+  };
 
   struct Policy {
     bool offers_tls = false;
@@ -34,7 +42,11 @@ class Handshake {
   void SetCertificateHash(std::string hash) { certificate_hash_ = std::move(hash); }
   // After kCancel.
   const control::ForwardCancel& GetCancelRequest() const { return cancel_request_; }
-  // After kAuthenticated.
+  // After kNeedsVerifier. Only the compute knows the passwords of the roles other than the owner. Without a
+  // call of SetVerifier, every password is wrong.
+  void SetVerifier(std::string_view encoded_verifier);
+  void OfferMechanisms(std::string& output);
+  // After kNeedsVerifier or kAuthenticated.
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   const pgwire::OpenSession& GetSession() const { return session_; }
 
@@ -47,8 +59,8 @@ class Handshake {
   io::Random& random_;
   std::optional<pgwire::ScramExchange> exchange_;
   std::string certificate_hash_;
+  pgwire::ScramVerifier verifier_;
   bool has_sent_challenge_ = false;
-  bool is_owner_ = false;
   int negotiation_count_ = 0;
   control::ForwardCancel cancel_request_;
   control::DatabaseId database_id_ = 0;

@@ -29,6 +29,8 @@ class Link final : public std::enable_shared_from_this<Link> {
   bool IsPaused() const { return is_paused_; }
   // For pgwire::kAnsweredBeginType and RecordKind::kUncreditedData.
   bool HasVersion2() const { return channel_->GetPeerVersion() >= 2; }
+  // An older compute has no other roles, and a ticket is for one role.
+  bool AcceptsLoginQuery() const { return HasVersion2() && session_id_offset_ == 0; }
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   size_t GetClientCount() const { return clients_.size(); }
   // The id under which the compute knows a session of this gateway.

@@ -66,7 +66,12 @@ struct OpenSession {
   std::string session_image;
   std::string pending_input;
   std::string handover_signature;  // Of those two, for a gateway without the cluster key.
-  TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature)
+  std::string owner_name;          // Of the database. Empty if `user_name` is the owner.
+  // Instead of opening a session, the compute sends the encoded ScramVerifier of `user_name`, if that role
+  // has a valid password, and closes.
+  bool is_login_query = false;
+  TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature,
+                owner_name, is_login_query)
 };
 
 enum class RecordKind : uint8_t {

@@ -2,6 +2,8 @@
 
 #include <openssl/evp.h>
 
+#include <charconv>
+
 #include "common/check.h"
 #include "common/crypto.h"
 #include "common/error.h"
@@ -28,6 +30,26 @@ std::string_view TakeAttribute(std::string_view& message, char name) {
 }
 
 }  // namespace
+
+std::optional<ScramVerifier> ParseScramSecret(std::string_view text) {
+  constexpr size_t kKeyBytes = 32;
+  const auto read_field = [&](char terminator) {
+    const std::string_view field = text.substr(0, text.find(terminator));
+    text.remove_prefix(std::min(field.size() + 1, text.size()));
+    return field;
+  };
+  if (read_field('$') != kScramMechanism) return std::nullopt;
+  ScramVerifier verifier;
+  const std::string_view iterations = read_field(':');
+  std::from_chars(iterations.begin(), iterations.end(), verifier.iteration_count);
+  verifier.salt = DecodeBase64(read_field('$')).value_or("");
+  verifier.stored_key = DecodeBase64(read_field(':')).value_or("");
+  verifier.server_key = DecodeBase64(text).value_or("");
+  const bool is_valid = verifier.iteration_count > 0 && !verifier.salt.empty() &&
+                        verifier.salt.size() <= 2 * kKeyBytes && verifier.stored_key.size() == kKeyBytes &&
+                        verifier.server_key.size() == kKeyBytes;
+  return is_valid ? std::optional(verifier) : std::nullopt;
+}
 
 ScramVerifier MakeScramVerifier(std::string_view password, std::string salt) {
   std::string salted_password(kSha256Bytes, '\0');

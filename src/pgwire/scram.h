@@ -25,6 +25,8 @@ struct ScramVerifier {
 
 // `password` must be ASCII, which SASLprep leaves unchanged.
 ScramVerifier MakeScramVerifier(std::string_view password, std::string salt);
+// Parses PostgreSQL's form, SCRAM-SHA-256$iterations:salt$stored_key:server_key.
+std::optional<ScramVerifier> ParseScramSecret(std::string_view text);
 
 // One exchange. Both steps throw 08P01 for a malformed message.
 class ScramExchange {

@@ -63,6 +63,15 @@ def test_serves_only_its_databases_and_cancels(cluster, database_url, module_dat
             assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
 
 
+def test_sessions_have_the_role_of_the_url(cluster, database_url, connection, tmp_path):
+    connection.execute("CREATE USER app PASSWORD 'secret'; CREATE TABLE private ()")
+    role_url = "postgresql://app:secret@" + database_url.split("@")[1]
+    with ApplicationGateway(cluster, tmp_path / "urls").serve(role_url) as url, psycopg.connect(url) as app:
+        assert "password authentication failed" in get_connection_error(url, user=connection.info.user)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            app.execute("TABLE private")
+
+
 def test_bad_url_file_is_refused_without_quoting_it(cluster, tmp_path):
     gateway = ApplicationGateway(cluster, tmp_path / "urls")
     gateway.urls_path.write_text("\npostgresql://tusker:secret@127.0.0.1:1\n")
@@ -128,10 +137,10 @@ def is_record_answered(url, kind, payload, session_id_offset=0):
 
 
 def test_compute_closes_a_link_that_exceeds_its_ticket(database_url):
-    login = encode_struct(b"tusker", *[b""] * 5)
+    login = encode_struct(b"tusker", *[b""] * 7)
     assert is_record_answered(database_url, OPEN_RECORD, login)
     assert not is_record_answered(database_url, OPEN_RECORD, login, session_id_offset=-1)
     assert not is_record_answered(database_url, CANCEL_RECORD, b"", session_id_offset=1 << 17)
     assert not is_record_answered(database_url, OPEN_RECORD, login.replace(b"tusker", b"others"))
-    forged_handover = encode_struct(b"", b"", b"", b"image", b"", bytes(32))
+    forged_handover = encode_struct(b"", b"", b"", b"image", b"", bytes(32), b"", b"")
     assert not is_record_answered(database_url, OPEN_RECORD, forged_handover)

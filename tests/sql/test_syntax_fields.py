@@ -35,13 +35,14 @@ RAW_FIELDS_WITHOUT_SYNTAX = """
 REDUNDANT_RAW_FIELDS = """
     A_Const.bsval Constraint.access_method Constraint.exclusions Constraint.initially_valid
     Constraint.where_clause CopyStmt.is_program CreateTableAsStmt.is_select_into DefElem.defaction
-    FuncCall.funcformat GroupingSet.content NotifyStmt.payload RangeFunction.is_rowsfrom RenameStmt.behavior
+    FuncCall.funcformat GroupingSet.content RangeFunction.is_rowsfrom RenameStmt.behavior
     SelectStmt.groupDistinct TransactionStmt.gid
     CreateTrigStmt.constrrel CreateTrigStmt.deferrable CreateTrigStmt.initdeferred ObjectWithArgs.objargs
 """
-# Storage hints, and what cannot matter without inheritance and with only one role.
+# Storage hints, and what cannot matter without inheritance and with only one role that owns and grants.
 RAW_FIELDS_WITHOUT_EFFECT = """
-    AlterTableCmd.num ColumnDef.compression Constraint.is_no_inherit RangeVar.inh RoleSpec.roletype
+    AlterTableCmd.num ColumnDef.compression Constraint.is_no_inherit RangeVar.inh
+    DropOwnedStmt.behavior GrantRoleStmt.behavior GrantStmt.behavior
 """
 
 

@@ -2,6 +2,7 @@
 #include "io/fiber.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/privileges.h"
 #include "sql/parser/parser.h"
 
 namespace tusker::sql {
@@ -164,6 +165,7 @@ BoundFrom* StatementBinder::BindNamedItem(const ast::FromItem& syntax, Namespace
   if (item == nullptr) {
     const Table& table = GetTable(syntax.table);
     AddRelation(table, kAccessShareLock);
+    RequirePrivileges(table, privilege::kSelect);
     item = table.kind == TableKind::kView ? BindView(table) : MakeTableItem(table, "");
   }
   ReserveWitness(*item);
@@ -207,6 +209,11 @@ BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace
             ? AddSetCallColumns(call, ColumnRole::kInput, item)
             : BoundSetCall{nullptr, CopyArray(call.arguments),
                            AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
+    if (function != nullptr && function->routine != nullptr) {
+      ColumnId id = item->calls[index].first_column;
+      for (const RowShape fields : function->routine->output_parameter_fields)
+        origins_[id++].record_shape = RoutineBinder(*this).MakeRecordShape(fields);
+    }
     const bool has_named_columns = function != nullptr && !function->output_columns.empty();
     if (calls.size() == 1 && !has_named_columns) statement_.columns[item->first_column].name = item->alias;
     for (const BoundExpression* argument : call.arguments) item->is_lateral |= UsesColumn(*argument, *scope_);

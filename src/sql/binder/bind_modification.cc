@@ -371,6 +371,7 @@ void StatementBinder::BindModification(const ast::Query& syntax, BoundQuery& que
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
   if (syntax.kind == ast::QueryKind::kUpdate)
     modification.assignments = BindAssignments(syntax.assignments, target);
+  RequireModificationPrivileges(target, modification);
 }
 
 }  // namespace tusker::sql

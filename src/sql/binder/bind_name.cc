@@ -76,7 +76,9 @@ const VisibleRelation* StatementBinder::FindRelation(ast::NameList names, int lo
   if (names.size() == 3 && names[0] != context_.functions.GetDatabaseName()) {
     ThrowNotSupported("a cross-database reference");
   }
-  const Schema* schema = names.size() > 1 ? context_.catalog->FindSchema(names[names.size() - 2]) : nullptr;
+  const Schema* schema = names.size() > 1
+                             ? context_.catalog->FindSchema(names[names.size() - 2], context_.search_path)
+                             : nullptr;
   for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
     const VisibleRelation* match = nullptr;
     for (const VisibleRelation& relation : scope->relations) {

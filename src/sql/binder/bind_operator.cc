@@ -43,7 +43,7 @@ std::string_view StatementBinder::GetUnqualifiedName(ast::NameList names, int lo
   if (names.size() == 1) return names[0];
   const std::string_view schema = names[names.size() - 2];
   if (schema == "pg_catalog" || schema == "information_schema") return names.back();
-  if (context_.catalog->FindSchema(schema) == nullptr) {
+  if (context_.catalog->FindSchema(schema, context_.search_path) == nullptr) {
     ThrowAt(location, sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
   }
   const std::optional<InstalledExtension> trigrams =

@@ -125,6 +125,7 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   const Routine& routine = *candidate.routine;
   std::vector<BoundExpression*> arguments;
   std::vector<int> output_indexes;
+  std::vector<RowShape> output_shapes;
   std::string_view output_name;
   for (size_t index = 0; index < routine.parameters.size(); ++index) {
     const RoutineParameter& parameter = routine.parameters[index];
@@ -137,6 +138,9 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     }
     if (IsOutputMode(parameter.mode)) {
       output_indexes.push_back(argument_index);
+      const Table* row_type = binder_.context_.catalog->FindTable(parameter.type.table_oid);
+      output_shapes.push_back(row_type != nullptr ? CopyRowShape(GetRowFields(*row_type), arena_)
+                                                  : RowShape());
       output_name = parameter.name;
     }
     if (!IsInputMode(parameter.mode)) continue;
@@ -156,6 +160,8 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   }
   const RowShape fields = CopyRowShape(GetResultFields(routine, resolved, from_item), arena_);
   candidate.signature->result_fields = fields;
+  if (output_shapes.size() > 1)
+    candidate.signature->output_parameter_fields = binder_.CopyArray(output_shapes);
   candidate.signature->output_argument_indexes = binder_.CopyArray(output_indexes);
   if (routine.returns_set || from_item != nullptr) {
     std::vector<OutputColumn> columns;

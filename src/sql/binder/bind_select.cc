@@ -1,6 +1,7 @@
 // SELECT and VALUES, and the clauses that all kinds of query share.
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/privileges.h"
 
 namespace tusker::sql {
 namespace {
@@ -170,6 +171,11 @@ void StatementBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::Lo
     LockItem(query, item->right, clause, is_nullable || kind == JoinKind::kLeft || kind == JoinKind::kFull);
   } else if (item->kind == FromKind::kSubquery) {
     CheckLockable(*item->query, clause);
+    const ScopedAssignment views(views_, views_);
+    if (item->table != nullptr) {
+      RequirePrivileges(*item->table, privilege::kUpdate);
+      views_.push_back(item->table);
+    }
     LockItem(*item->query, item->query->from, clause, is_nullable);
   } else if (item->kind == FromKind::kTable) {
     if (is_nullable) {
@@ -183,6 +189,7 @@ void StatementBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::Lo
     item->lock_wait = std::max(item->lock_wait, clause.wait);
     query.has_row_locks = statement_.has_row_locks = true;
     AddRelation(*item->table, kRowShareLock);
+    RequirePrivileges(*item->table, privilege::kUpdate);
   }
 }
 

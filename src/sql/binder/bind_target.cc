@@ -1,5 +1,6 @@
 // The table that INSERT, UPDATE or DELETE changes, which the statement may name through a simple view.
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/privileges.h"
 #include "sql/parser/parser.h"
 
 namespace tusker::sql {
@@ -81,6 +82,22 @@ void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarge
     target.relation.columns[index] = {view.columns[index].name, value->index,
                                       value->kind == Kind::kColumn ? nullptr : value};
   }
+}
+
+void StatementBinder::RequireModificationPrivileges(const ModificationTarget& target,
+                                                    const BoundModification& modification) {
+  const bool is_insert = modification.kind == ModificationKind::kInsert;
+  PrivilegeMask privileges = is_insert                                        ? privilege::kInsert
+                             : modification.kind == ModificationKind::kUpdate ? privilege::kUpdate
+                                                                              : privilege::kDelete;
+  if (const BoundOnConflict* on_conflict = modification.on_conflict)
+    privileges |= (on_conflict->has_target ? privilege::kSelect : 0) |
+                  (on_conflict->is_update ? privilege::kUpdate : 0);
+  for (uint32_t index = 0; index < target.item->column_count && (!is_insert || modification.has_returning);
+       ++index) {
+    if (statement_.columns[target.item->first_column + index].is_referenced) privileges |= privilege::kSelect;
+  }
+  RequirePrivileges(*target.named_table, privileges);
 }
 
 StatementBinder::ModificationTarget StatementBinder::BindModificationTarget(const ast::Query& syntax) {

@@ -7,7 +7,7 @@ namespace tusker::sql {
 bool RoutineBinder::AreVariablesVisible() const {
   const Scope* root = binder_.scope_;
   while (root->parent != nullptr) root = root->parent;
-  return root->depth == 0;
+  return root->depth == 0 && binder_.views_.empty();
 }
 
 BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string_view name, int location) {
@@ -75,6 +75,10 @@ const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& exp
   } else if (expression.kind == ExpressionKind::kFunction && expression.function->routine != nullptr) {
     fields = expression.function->routine->result_fields;
   }
+  return MakeRecordShape(fields);
+}
+
+const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   std::vector<BoundOutput> outputs;
   for (const RowField& field : fields)
     outputs.push_back({arena_.Copy(field.name), MakeConstant(arena_, field.type, {})});

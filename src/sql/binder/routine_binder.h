@@ -31,6 +31,7 @@ class RoutineBinder {
   BoundExpression* BindVariable(const ast::Expression& syntax);
   // A kRow with the fields of a record variable or of a routine's result, or null.
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
+  const BoundExpression* MakeRecordShape(RowShape fields);
 
  private:
   struct Candidate;

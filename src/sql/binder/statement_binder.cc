@@ -2,6 +2,7 @@
 
 #include "io/fiber.h"
 #include "sql/binder/variables.h"
+#include "sql/catalog/privileges.h"
 #include "sql/parser/deparser.h"
 
 namespace tusker::sql {
@@ -161,6 +162,10 @@ ColumnId StatementBinder::AddColumn(std::string_view name, Type type, ColumnRole
   statement_.columns[id].from = from;
   origins_.push_back({.depth = scope_->depth, .role = role});
   return id;
+}
+
+void StatementBinder::RequirePrivileges(const Table& table, PrivilegeMask privileges) {
+  if (views_.empty()) PrivilegeChecker(*context_.catalog, context_.functions).RequireAll(table, privileges);
 }
 
 void StatementBinder::AddRelation(const Table& table, int lock_mode) {

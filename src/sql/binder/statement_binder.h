@@ -113,6 +113,9 @@ class StatementBinder {
   BoundExpression* MakeInteger(Oid type, int64_t value);
   ColumnId AddColumn(std::string_view name, Type type, ColumnRole role, const BoundFrom* from = nullptr);
   void AddRelation(const Table& table, int lock_mode);
+  // Does nothing inside a view, which has the privileges of its owner.
+  void RequirePrivileges(const Table& table, uint16_t privileges);
+  void RequireModificationPrivileges(const ModificationTarget& target, const BoundModification& modification);
   bool UsesColumn(const BoundExpression& expression, const Scope& scope, std::optional<ColumnRole> role = {});
   bool IsEquivalent(const BoundExpression* left, const BoundExpression* right);
   bool IsEquivalent(std::span<BoundExpression* const> left, std::span<BoundExpression* const> right);

@@ -6,6 +6,7 @@
 
 #include "sql/catalog/estimates.h"
 #include "sql/catalog/installed_extensions.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_catalog.h"
 
@@ -15,6 +16,10 @@ namespace {
 int64_t EstimateMemoryBytes(const CatalogSnapshot& snapshot) {
   int64_t bytes = 0;
   for (const auto& [oid, routine] : snapshot.GetRoutines()) bytes += routine->EstimateMemoryBytes();
+  for (const auto& [oid, role] : snapshot.GetRoles()) bytes += 2 * sizeof(Role) + Encode(*role).size();
+  for (const auto& [oid, privileges] : snapshot.GetPrivileges())
+    bytes +=
+        2 * sizeof(ObjectPrivileges) + (privileges->grants ? privileges->grants->size() * sizeof(Grant) : 0);
   for (const auto& [oid, table] : snapshot.GetTables()) {
     bytes += table->EstimateMemoryBytes();
     const TableStatistics* statistics = snapshot.FindStatistics(oid);
@@ -24,6 +29,18 @@ int64_t EstimateMemoryBytes(const CatalogSnapshot& snapshot) {
     }
   }
   return bytes;
+}
+
+// True if the change concerns an object that its transaction has both created and dropped.
+bool IsTransient(const CatalogChange& change, const CatalogSnapshot& before, const CatalogSnapshot& after) {
+  using enum CatalogChange::Kind;
+  const auto is_absent = [&](const CatalogSnapshot& snapshot) {
+    return snapshot.FindTable(change.oid) == nullptr && snapshot.FindRoutine(change.oid) == nullptr &&
+           snapshot.FindPrivileges(change.oid) == nullptr;
+  };
+  return (change.kind == kTable || change.kind == kStatistics || change.kind == kRoutine ||
+          change.kind == kPrivileges) &&
+         is_absent(before) && is_absent(after);
 }
 
 struct CachedVersion : Catalog::CommittedVersion {
@@ -72,6 +89,11 @@ uint64_t Catalog::CommitAndPublish(std::span<const CatalogChange> changes,
                                    absl::FunctionRef<uint64_t()> commit) {
   const std::lock_guard lock(commit_mutex_);
   std::shared_ptr<const CatalogSnapshot> next = versions_.back().snapshot->Apply(changes);
+  // A new version would invalidate the plans of every session.
+  if (std::ranges::all_of(changes, [&](const auto& change) {
+        return IsTransient(change, *versions_.back().snapshot, *next);
+      }))
+    return commit();
   // The commit releases the locks. Whoever gets one of them then waits for commit_mutex_ to learn the
   // version.
   publishing_lsn_ = engine_.GetAppendedLsn();

@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/types/format.h"
 #include "sql/types/text.h"
 
@@ -79,8 +81,8 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
     }
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object_name)) return schema->oid;
-  } else if (alias_type == oid::kRegrole && object_name == GetUserName()) {
-    return kOwnerRoleOid;
+  } else if (alias_type == oid::kRegrole) {
+    return FindRoleOid(catalog, object_name, *this);
   } else if (alias_type == oid::kRegproc && object_name == "array_in") {
     return kArrayInputFunctionOid;
   } else if (alias_type == oid::kRegproc) {
@@ -106,8 +108,9 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
     if (catalog.FindTable(object) != nullptr) return FindObjectName(oid::kRegclass, object);
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object)) return QuoteIdentifier(schema->name);
-  } else if (alias_type == oid::kRegrole && object == kOwnerRoleOid) {
-    return QuoteIdentifier(GetUserName());
+  } else if (alias_type == oid::kRegrole) {
+    if (const std::optional<std::string> name = FindRoleName(catalog, object, *this))
+      return QuoteIdentifier(*name);
   } else if (alias_type == oid::kRegproc && object == kArrayInputFunctionOid) {
     return "array_in";
   } else if (const Routine* routine = catalog.FindRoutine(object)) {
@@ -121,6 +124,7 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
 std::vector<std::string> CatalogFunctionContext::GetSearchPath(bool include_implicit) {
   const CatalogSnapshot& catalog = GetCatalogSnapshot();
   std::vector<Oid> path = catalog.ResolveSearchPath(GetSearchPathSetting(), GetUserName());
+  if (!include_implicit) std::erase_if(path, [&](Oid oid) { return IsTemporarySchema(catalog, oid); });
   if (include_implicit && std::count(path.begin(), path.end(), kPgCatalogSchemaOid) == 0) {
     path.insert(path.begin(), kPgCatalogSchemaOid);
   }
@@ -130,17 +134,22 @@ std::vector<std::string> CatalogFunctionContext::GetSearchPath(bool include_impl
 }
 
 int64_t CatalogFunctionContext::AdvanceSequence(Oid sequence) {
-  return GetCatalogTransaction().AdvanceSequence(GetSequence(sequence));
+  return GetCatalogTransaction().AdvanceSequence(
+      GetSequence(sequence, privilege::kUsage | privilege::kUpdate));
 }
 
 void CatalogFunctionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_called) {
-  GetCatalogTransaction().SetSequencePosition(GetSequence(sequence), {value, is_called});
+  GetCatalogTransaction().SetSequencePosition(GetSequence(sequence, privilege::kUpdate), {value, is_called});
 }
 
-const Table& CatalogFunctionContext::GetSequence(Oid sequence) {
+const Table& CatalogFunctionContext::GetSequence(Oid sequence, PrivilegeMask sufficient_privileges) {
   const CatalogSnapshot& catalog = GetCatalogSnapshot();
   const Table* table = catalog.FindTable(sequence);
-  if (table != nullptr && table->kind == TableKind::kSequence) return *table;
+  if (table != nullptr && table->kind == TableKind::kSequence) {
+    if (!IsOwnerCurrent())
+      PrivilegeChecker(catalog, *this).RequireSequenceAccess(*table, sufficient_privileges);
+    return *table;
+  }
   const std::optional<RelationName> relation = FindRelationName(catalog, sequence);
   if (!relation.has_value()) {
     ThrowError(sqlstate::kUndefinedTable, "could not open relation with OID {}", sequence);

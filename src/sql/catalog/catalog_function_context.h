@@ -51,8 +51,11 @@ class CatalogFunctionContext : public FunctionContext {
   int64_t AdvanceSequence(Oid sequence) override;
   void SetSequenceValue(Oid sequence, int64_t value, bool is_called) override;
 
+ protected:
+  // Throws 42501 unless the current role has one of the privileges.
+  const Table& GetSequence(Oid sequence, uint16_t sufficient_privileges);
+
  private:
-  const Table& GetSequence(Oid sequence);
   std::optional<Oid> FindRoutineBySignature(std::string_view text);
 
   std::vector<std::shared_ptr<const CatalogSnapshot>> snapshots_;  // The last one is the newest.

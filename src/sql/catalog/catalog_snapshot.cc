@@ -5,6 +5,8 @@
 
 #include "common/error.h"
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/catalog/virtual_table.h"
 
 namespace tusker::sql {
@@ -92,6 +94,26 @@ const Schema* CatalogSnapshot::FindSchema(std::string_view name) const {
   return nullptr;
 }
 
+const Schema* CatalogSnapshot::FindSchema(std::string_view name, SearchPath search_path) const {
+  if (name != kTemporarySchemaAlias) return FindSchema(name);
+  const auto oid =
+      std::ranges::find_if(search_path, [this](Oid each) { return IsTemporarySchema(*this, each); });
+  return oid == search_path.end() ? nullptr : FindSchema(*oid);
+}
+
+const Role* CatalogSnapshot::FindRole(Oid oid) const { return FindIn(roles_, oid); }
+
+const Role* CatalogSnapshot::FindRole(std::string_view name) const {
+  for (const auto& [oid, role] : roles_) {
+    if (role->name == name) return role.get();
+  }
+  return nullptr;
+}
+
+const ObjectPrivileges* CatalogSnapshot::FindPrivileges(Oid object_oid) const {
+  return FindIn(privileges_, object_oid);
+}
+
 const Table* CatalogSnapshot::FindTable(Oid oid) const {
   return oid < kFirstUserObjectOid ? virtual_tables_->Find(oid) : FindIn(tables_, oid);
 }
@@ -127,7 +149,7 @@ Oid CatalogSnapshot::FindRelationOid(Oid schema_oid, std::string_view name) cons
 Oid CatalogSnapshot::FindRelationOid(std::string_view schema_name, std::string_view name,
                                      SearchPath search_path) const {
   if (!schema_name.empty()) {
-    const Schema* schema = FindSchema(schema_name);
+    const Schema* schema = FindSchema(schema_name, search_path);
     return schema == nullptr ? 0 : FindRelationOid(schema->oid, name);
   }
   if (std::count(search_path.begin(), search_path.end(), kPgCatalogSchemaOid) == 0) {
@@ -151,7 +173,7 @@ const EnumType* CatalogSnapshot::FindEnum(Oid oid) const { return FindIn(enums_,
 const EnumType* CatalogSnapshot::FindEnum(std::string_view schema_name, std::string_view name,
                                           SearchPath search_path) const {
   if (!schema_name.empty()) {
-    const Schema* schema = FindSchema(schema_name);
+    const Schema* schema = FindSchema(schema_name, search_path);
     return schema == nullptr ? nullptr : FindEnum("", name, SearchPath(&schema->oid, 1));
   }
   for (const Oid schema_oid : search_path) {
@@ -208,6 +230,12 @@ std::shared_ptr<const CatalogSnapshot> CatalogSnapshot::Apply(std::span<const Ca
         break;
       case CatalogChange::Kind::kRoutine:
         ApplyTo(next->routines_, change);
+        break;
+      case CatalogChange::Kind::kRole:
+        ApplyTo(next->roles_, change);
+        break;
+      case CatalogChange::Kind::kPrivileges:
+        ApplyTo(next->privileges_, change);
         break;
       case CatalogChange::Kind::kStatistics:
         ApplyTo(next->statistics_, change);

@@ -15,6 +15,8 @@
 namespace tusker::sql {
 
 class VirtualTableRegistry;
+struct ObjectPrivileges;
+struct Role;
 struct Routine;
 
 // Schema OIDs in lookup order. pg_catalog is searched first unless the path lists it.
@@ -32,7 +34,16 @@ struct ForeignKeyReference {
 
 // Replaces, adds or removes one object.
 struct CatalogChange {
-  enum class Kind : uint8_t { kSchema, kTable, kEnum, kStatistics, kSetting, kRoutine = 16 };
+  enum class Kind : uint8_t {
+    kSchema,
+    kTable,
+    kEnum,
+    kStatistics,
+    kSetting,
+    kRoutine = 16,
+    kRole,
+    kPrivileges
+  };
 
   Kind kind;
   Oid oid = 0;
@@ -57,6 +68,8 @@ class CatalogSnapshot {
 
   const Schema* FindSchema(Oid oid) const;
   const Schema* FindSchema(std::string_view name) const;
+  // Also accepts pg_temp, for the temporary schema in `search_path`.
+  const Schema* FindSchema(std::string_view name, SearchPath search_path) const;
 
   // Tables, views, sequences and virtual tables. An empty `schema_name` searches `search_path`.
   const Table* FindTable(Oid oid) const;
@@ -79,6 +92,11 @@ class CatalogSnapshot {
 
   const Routine* FindRoutine(Oid oid) const;  // See routine.h for lookups by name.
 
+  // Only what is stored. See privileges.h.
+  const Role* FindRole(Oid oid) const;
+  const Role* FindRole(std::string_view name) const;
+  const ObjectPrivileges* FindPrivileges(Oid object_oid) const;
+
   // From the last ANALYZE.
   const TableStatistics* FindStatistics(Oid table_oid) const;
   // The foreign keys that reference a table.
@@ -88,6 +106,8 @@ class CatalogSnapshot {
   const OidMap<Table>& GetTables() const { return tables_; }  // Without the virtual ones.
   const OidMap<EnumType>& GetEnums() const { return enums_; }
   const OidMap<Routine>& GetRoutines() const { return routines_; }
+  const OidMap<Role>& GetRoles() const { return roles_; }
+  const OidMap<ObjectPrivileges>& GetPrivileges() const { return privileges_; }
   const std::map<std::string, std::string>& GetDatabaseSettings() const { return settings_; }
   const VirtualTableRegistry& GetVirtualTables() const { return *virtual_tables_; }
 
@@ -107,6 +127,8 @@ class CatalogSnapshot {
   OidMap<Table> tables_;
   OidMap<EnumType> enums_;
   OidMap<Routine> routines_;
+  OidMap<Role> roles_;
+  OidMap<ObjectPrivileges> privileges_;
   OidMap<TableStatistics> statistics_;
   std::map<std::string, std::string> settings_;
   NameMap relation_oids_;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/error.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_catalog.h"
 
@@ -165,7 +166,24 @@ void CatalogTransaction::PutStatistics(TableStatistics statistics) {
       {CatalogChange::Kind::kStatistics, oid, "", std::make_shared<TableStatistics>(std::move(statistics))});
 }
 
-void CatalogTransaction::Remove(CatalogChange::Kind kind, Oid oid) { Record({kind, oid}); }
+void CatalogTransaction::PutRole(Role role) {
+  const Oid oid = role.oid;
+  reservation_.Grow(static_cast<int64_t>(2 * sizeof role + Encode(role).size()));
+  Record({CatalogChange::Kind::kRole, oid, "", std::make_shared<Role>(std::move(role))});
+}
+
+void CatalogTransaction::PutPrivileges(ObjectPrivileges privileges) {
+  const Oid oid = privileges.object_oid;
+  reservation_.Grow(static_cast<int64_t>(2 * (sizeof privileges + Encode(privileges).size())));
+  Record(
+      {CatalogChange::Kind::kPrivileges, oid, "", std::make_shared<ObjectPrivileges>(std::move(privileges))});
+}
+
+void CatalogTransaction::Remove(CatalogChange::Kind kind, Oid oid) {
+  if (kind != CatalogChange::Kind::kStatistics && GetSnapshot()->FindPrivileges(oid) != nullptr)
+    Record({CatalogChange::Kind::kPrivileges, oid});
+  Record({kind, oid});
+}
 
 void CatalogTransaction::PutDatabaseSetting(std::string name, std::optional<std::string> value) {
   CatalogChange change{CatalogChange::Kind::kSetting, 0, name};

@@ -96,6 +96,8 @@ class CatalogTransaction {
   void PutSchema(Schema schema);
   void PutEnum(EnumType type);
   void PutRoutine(Routine routine);
+  void PutRole(Role role);
+  void PutPrivileges(ObjectPrivileges privileges);
   void PutStatistics(TableStatistics statistics);
   void Remove(CatalogChange::Kind kind, Oid oid);
   // Without a value, removes the default.

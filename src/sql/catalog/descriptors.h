@@ -215,6 +215,8 @@ class DerivedState {
 };
 
 // Anything that can appear in FROM.
+enum class OnCommitAction : uint8_t { kPreserveRows, kDeleteRows, kDrop };
+
 struct Table {
   Oid oid = 0;
   Oid schema_oid = 0;
@@ -233,8 +235,9 @@ struct Table {
   std::vector<uint32_t> retired_tree_ids;  // Of indexes that DROP INDEX CONCURRENTLY has not freed yet.
   char replica_identity = 'd';             // As in pg_class.relreplident. It has no effect.
   std::vector<Trigger> triggers;           // Ordered by name, which is the order in which they fire.
+  OnCommitAction on_commit = OnCommitAction::kPreserveRows;
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
-                view, storage_options, comment, retired_tree_ids, replica_identity, triggers)
+                view, storage_options, comment, retired_tree_ids, replica_identity, triggers, on_commit)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.

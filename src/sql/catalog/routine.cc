@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -43,11 +44,12 @@ std::vector<RowField> GetRowFields(const Table& table) {
 std::vector<const Routine*> FindRoutines(const CatalogSnapshot& catalog, std::string_view schema_name,
                                          std::string_view name, SearchPath search_path) {
   if (!schema_name.empty()) {
-    const Schema* schema = catalog.FindSchema(schema_name);
+    const Schema* schema = catalog.FindSchema(schema_name, search_path);
     search_path = schema == nullptr ? SearchPath() : SearchPath(&schema->oid, 1);
   }
   std::vector<const Routine*> routines;
   for (const Oid schema_oid : search_path) {
+    if (schema_name.empty() && IsTemporarySchema(catalog, schema_oid)) continue;
     for (const auto& [oid, routine] : catalog.GetRoutines()) {
       if (routine->schema_oid == schema_oid && routine->name == name) routines.push_back(routine.get());
     }

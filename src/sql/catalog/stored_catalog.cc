@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/error.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/types/character_locale.h"
@@ -37,6 +38,10 @@ std::string EncodeObject(const CatalogChange& change) {
       return Encode(GetObject<Table>(change));
     case Kind::kRoutine:
       return Encode(GetObject<Routine>(change));
+    case Kind::kRole:
+      return Encode(GetObject<Role>(change));
+    case Kind::kPrivileges:
+      return Encode(GetObject<ObjectPrivileges>(change));
     case Kind::kStatistics:
       return Encode(GetObject<TableStatistics>(change));
     case Kind::kSetting:
@@ -64,6 +69,10 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes,
       return DecodeAs<Schema>(bytes);
     case Kind::kRoutine:
       return DecodeAs<Routine>(bytes);
+    case Kind::kRole:
+      return DecodeAs<Role>(bytes);
+    case Kind::kPrivileges:
+      return DecodeAs<ObjectPrivileges>(bytes);
     case Kind::kStatistics:
       return DecodeAs<TableStatistics>(bytes);
     case Kind::kSetting:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/table_access.h"
 
 namespace tusker::sql {
@@ -36,6 +37,8 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
                                                         statement.is_from ? "to" : "from", table.name))
         .WithHint(statement.is_from ? "" : "Try the COPY (SELECT ...) TO variant.");
   }
+  PrivilegeChecker(*target.catalog, context.functions)
+      .RequireAll(table, statement.is_from ? privilege::kInsert : privilege::kSelect);
   RequireReadable(context.catalog, table);
 
   for (const std::string_view name : statement.columns) {

@@ -184,6 +184,9 @@ void AddForeignKey(const SchemaChange& change, const Table& table, const ast::Co
                 static_cast<int>(ReferentialAction::kSetDefault));
   const TablePointer parent =
       change.OpenTable(definition.referenced_table, TableLockMode::kShareRowExclusive);
+  if (change.IsTemporary(parent->schema_oid) != change.IsTemporary(table.schema_oid))
+    ThrowError(sqlstate::kInvalidTableDefinition,
+               "a foreign key cannot link a temporary and a permanent table");
   Constraint constraint{.name = std::string(definition.name),
                         .kind = ConstraintKind::kForeignKey,
                         .columns = ResolveForeignKeyColumns(table, definition.columns),

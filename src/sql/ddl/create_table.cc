@@ -16,13 +16,16 @@ namespace tusker::sql {
 namespace {
 
 // Empty if the table exists and `if_not_exists` is set.
-std::optional<Table> StartTable(const SchemaChange& change, const ast::QualifiedName& name,
-                                ast::Persistence persistence, bool if_not_exists) {
-  RequirePermanent(persistence);
-  const Oid schema_oid = change.OpenCreationSchema(name);
-  if (!change.ClaimRelationName(schema_oid, name.name, if_not_exists)) return std::nullopt;
+std::optional<Table> StartTable(const SchemaChange& change, const auto& statement) {
+  const ast::QualifiedName& name = statement.table;
+  const Oid schema_oid = change.OpenCreationSchema(name, statement.persistence);
+  if (statement.on_commit != ast::OnCommit::kUnspecified && !change.IsTemporary(schema_oid))
+    ThrowError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
+  if (!change.ClaimRelationName(schema_oid, name.name, statement.if_not_exists)) return std::nullopt;
   change.RequireUnusedTypeName(schema_oid, name.name);
   Table table{.oid = change.AllocateOid(), .schema_oid = schema_oid, .name = std::string(name.name)};
+  if (statement.on_commit == ast::OnCommit::kDeleteRows) table.on_commit = OnCommitAction::kDeleteRows;
+  if (statement.on_commit == ast::OnCommit::kDrop) table.on_commit = OnCommitAction::kDrop;
   change.Lock(table.oid, TableLockMode::kAccessExclusive);
   table.tree_id = change.GetTransaction().CreateTree();
   return table;
@@ -155,12 +158,8 @@ std::vector<ast::Constraint> OrderConstraints(std::span<const ast::Constraint> w
 }  // namespace
 
 void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statement) {
-  std::optional<Table> table =
-      StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
+  std::optional<Table> table = StartTable(change, statement);
   if (!table.has_value()) return;
-  if (statement.has_on_commit) {
-    ThrowError(sqlstate::kInvalidTableDefinition, "ON COMMIT can only be used on temporary tables");
-  }
   SetStorageOptions(statement.storage_options, *table);
   std::vector<LikeSource> sources;
   for (size_t position = 0; position <= statement.columns.size(); ++position) {
@@ -192,14 +191,14 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
 
 std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatement& statement) {
   ExecutionContext& context = change.GetContext();
+  change.OpenCreationSchema(statement.table, statement.persistence);  // It may change the search path.
   BindContext bind_context = change.MakeBindContext();
   const DdlSession::Parameters parameters = change.GetSession().GetParameters();
   std::unique_ptr<BoundStatement> query = BindAndLockQuery(context, *statement.query, bind_context,
                                                            {.allows_parameters = !parameters.types.empty(),
                                                             .parameter_types = parameters.types,
                                                             .variables = parameters.variables});
-  std::optional<Table> definition =
-      StartTable(change, statement.table, statement.persistence, statement.if_not_exists);
+  std::optional<Table> definition = StartTable(change, statement);
   if (!definition.has_value()) return "CREATE TABLE AS";
   SetStorageOptions(statement.storage_options, *definition);
   AppendOutputColumns(*query, statement.column_names, *definition);

@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include "sql/ddl/extensions.h"
+#include "sql/ddl/roles.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/statements.h"
 #include "sql/table/table_writer.h"
@@ -129,9 +130,8 @@ bool Dispatch(SchemaChange& change, const ast::Statement& statement, Handlers...
 }  // namespace
 
 void RequireOwnerRole(const SchemaChange& change, std::string_view role_name) {
-  if (!role_name.empty() && role_name != change.GetContext().functions.GetUserName()) {
-    ThrowError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", role_name);
-  }
+  if (!role_name.empty() && GetWrittenRoleOid(change, role_name) != kOwnerRoleOid)
+    ThrowNotSupported("an object whose owner is not the database's owner");
 }
 
 bool ClaimSchemaName(const SchemaChange& change, std::string_view name, bool if_not_exists) {
@@ -148,19 +148,24 @@ bool ClaimSchemaName(const SchemaChange& change, std::string_view name, bool if_
 
 std::string ExecuteDdl(ExecutionContext& context, DdlSession& session, const ast::Statement& statement) {
   SchemaChange change(context, session);
-  if (statement.kind == ast::StatementKind::kCreateTableAs) {
-    return CreateTableAs(change, statement.As<ast::CreateTableAsStatement>());
-  }
+  AuthorizeSchemaChange(change, statement);
   if (statement.kind == ast::StatementKind::kUnsupported) {
     ThrowNotSupported(statement.As<ast::UnsupportedStatement>().feature);
   }
-  if (!Dispatch(change, statement, CreateTable, CreateIndex, CreateView, CreateSchema, CreateEnum, AlterEnum,
-                CreateSequence, AlterSequence, AlterTable, Rename, SetSchema, AlterOwner, Drop, Truncate,
-                CreateRoutine, AlterRoutine, CreateTrigger, AlterTrigger, SetComment, Vacuum, Reindex,
-                AlterDatabaseSet, LockTables, ChangeExtensions, SetConstraints)) {
+  const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
+  const auto first_change_index = static_cast<uint32_t>(context.catalog.GetMark());
+  std::string command_tag(statement.command_tag);
+  if (statement.kind == ast::StatementKind::kCreateTableAs) {
+    command_tag = CreateTableAs(change, statement.As<ast::CreateTableAsStatement>());
+  } else if (!Dispatch(change, statement, CreateTable, ChangeRole, GrantRole, GrantPrivileges, CreateIndex,
+                       CreateView, CreateSchema, CreateEnum, AlterEnum, CreateSequence, AlterSequence,
+                       AlterTable, Rename, SetSchema, AlterOwner, Drop, Truncate, CreateRoutine, AlterRoutine,
+                       CreateTrigger, AlterTrigger, SetComment, Vacuum, Reindex, AlterDatabaseSet, LockTables,
+                       ChangeExtensions, SetConstraints)) {
     ThrowNotSupported(statement.command_tag);
   }
-  return std::string(statement.command_tag);
+  ApplyDefaultPrivileges(change, *before, first_change_index);
+  return command_tag;
 }
 
 }  // namespace tusker::sql

@@ -162,6 +162,8 @@ void SetSchema(SchemaChange& change, const ast::SetSchemaStatement& statement) {
     ThrowError(sqlstate::kFeatureNotSupported, "cannot move an owned sequence into another schema");
   }
   const Oid schema_oid = change.OpenCreationSchema(new_name);
+  if (change.IsTemporary(schema_oid) || change.IsTemporary(table->schema_oid))
+    ThrowError(sqlstate::kFeatureNotSupported, "cannot move objects into or out of temporary schemas");
   if (schema_oid != table->schema_oid) MoveRelation(change, *table, schema_oid, table->name);
 }
 

@@ -117,18 +117,6 @@ void DefineResultType(const SchemaChange& change, const ast::CreateRoutineStatem
   }
 }
 
-void ApplySetting(const SchemaChange& change, const ast::SetStatement& setting, Routine& routine) {
-  using Action = ast::SetStatement::Action;
-  std::erase_if(routine.settings, [&](const auto& entry) {
-    return setting.action == Action::kResetAll || EqualsIgnoringCase(entry.first, setting.name);
-  });
-  if (setting.action != Action::kSet && setting.action != Action::kFromCurrent) return;
-  const std::string value = setting.action == Action::kSet
-                                ? std::string(setting.value)
-                                : change.GetContext().functions.FindSetting(setting.name).value_or("");
-  routine.settings.emplace_back(change.GetSession().ValidateSetting(std::string(setting.name), value), value);
-}
-
 void ApplyAttributes(const SchemaChange& change, const ast::RoutineAttributes& attributes, Routine& routine) {
   for (const ast::Option& option : attributes.options) {
     if (routine.is_procedure && !ContainsWord("as language security", option.name))
@@ -153,7 +141,8 @@ void ApplyAttributes(const SchemaChange& change, const ast::RoutineAttributes& a
                  "COST and ROWS must be positive, and ROWS needs a set-returning function");
     (option.name == "cost" ? routine.cost : routine.row_count) = estimate;
   }
-  for (const ast::SetStatement* setting : attributes.settings) ApplySetting(change, *setting, routine);
+  for (const ast::SetStatement* setting : attributes.settings)
+    ApplyStoredSetting(change, *setting, routine.settings);
 }
 
 // Locks the name, and returns the routine that has it with the same input types. That may be `routine`
@@ -283,6 +272,19 @@ void AddRoutine(const SchemaChange& change, Routine routine) {
   routine.oid = change.AllocateOid();
   change.GetContext().catalog.PutRoutine(routine);
   RequireNoCapturedCalls(change, routine);
+}
+
+void ApplyStoredSetting(const SchemaChange& change, const ast::SetStatement& setting,
+                        std::vector<std::pair<std::string, std::string>>& settings) {
+  using Action = ast::SetStatement::Action;
+  std::erase_if(settings, [&](const auto& entry) {
+    return setting.action == Action::kResetAll || EqualsIgnoringCase(entry.first, setting.name);
+  });
+  if (setting.action != Action::kSet && setting.action != Action::kFromCurrent) return;
+  const std::string value = setting.action == Action::kSet
+                                ? std::string(setting.value)
+                                : change.GetContext().functions.FindSetting(setting.name).value_or("");
+  settings.emplace_back(change.GetSession().ValidateSetting(std::string(setting.name), value), value);
 }
 
 void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& statement) {

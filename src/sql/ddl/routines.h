@@ -16,6 +16,10 @@ void AddRoutine(const SchemaChange& change, Routine routine);
 std::optional<Routine> OpenRoutine(const SchemaChange& change, const ast::RoutineName& name,
                                    TableLockMode mode, bool if_exists = false);
 
+// Applies a SET or RESET clause to the settings of a routine or a role.
+void ApplyStoredSetting(const SchemaChange& change, const ast::SetStatement& setting,
+                        std::vector<std::pair<std::string, std::string>>& settings);
+
 // triggers.cc
 void CreateTrigger(SchemaChange& change, const ast::CreateTriggerStatement& statement);
 void AlterTrigger(SchemaChange& change, const ast::AlterTriggerStatement& statement);

@@ -1,6 +1,7 @@
 #include "sql/ddl/schema_change.h"
 
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/types/compare.h"
 
@@ -72,7 +73,9 @@ Oid SchemaChange::LockRelation(const ast::QualifiedName& name, TableLockMode mod
     const Oid oid = catalog->FindRelationOid(name.schema, name.name, search_path_);
     if (oid == locked_oid || oid < kFirstUserObjectOid) return oid;
     const Table* indexed_table = catalog->FindIndex(oid).table;
-    Lock(indexed_table != nullptr ? indexed_table->oid : oid, mode);
+    const Table& table = indexed_table != nullptr ? *indexed_table : *catalog->FindTable(oid);
+    RequireNoForeignTemporarySchema(*catalog, table.schema_oid, context_->functions);
+    Lock(table.oid, mode);
     locked_oid = oid;
   }
 }
@@ -131,16 +134,26 @@ TablePointer SchemaChange::EditTable(Oid oid, absl::FunctionRef<void(Table&)> ed
   return PutTable(std::move(table));
 }
 
-Oid SchemaChange::OpenCreationSchema(const ast::QualifiedName& name) const {
+bool SchemaChange::IsTemporary(Oid schema_oid) const { return IsTemporarySchema(*GetCatalog(), schema_oid); }
+
+Oid SchemaChange::OpenCreationSchema(const ast::QualifiedName& name, ast::Persistence persistence) const {
   CheckDatabase(name);
   std::string schema_name(name.schema);
-  if (schema_name == "pg_temp") ThrowNotSupported("a temporary object");
+  const bool is_temporary = persistence == ast::Persistence::kTemporary;
+  if (schema_name.empty() ? is_temporary
+                          : schema_name == kTemporarySchemaAlias ||
+                                schema_name == context_->functions.GetTemporarySchemaName()) {
+    return OpenTemporarySchema();
+  }
+  if (is_temporary || schema_name.starts_with(kTemporarySchemaPrefix)) {
+    ThrowError(sqlstate::kInvalidTableDefinition, "schema \"{}\" is not the temporary schema of this session",
+               schema_name);
+  }
   if (schema_name.empty()) {
-    const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
-    const Schema* first = search_path_.empty() ? nullptr : catalog->FindSchema(search_path_[0]);
-    if (first == nullptr)
+    const auto first = std::ranges::find_if(search_path_, [this](Oid oid) { return !IsTemporary(oid); });
+    if (first == search_path_.end())
       ThrowError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
-    schema_name = first->name;
+    schema_name = GetCatalog()->FindSchema(*first)->name;
   }
   const Oid oid = OpenSchema(schema_name, TableLockMode::kAccessShare).oid;
   if (oid == kPgCatalogSchemaOid || oid == kInformationSchemaOid) {
@@ -250,11 +263,6 @@ const Constraint& GetConstraint(const Table& table, std::string_view name) {
                table.name);
   }
   return *constraint;
-}
-
-void RequirePermanent(ast::Persistence persistence) {
-  // An unlogged relation is logged like any other, which only makes it survive a crash.
-  if (persistence == ast::Persistence::kTemporary) ThrowNotSupported("a temporary object");
 }
 
 }  // namespace tusker::sql

@@ -71,7 +71,10 @@ class SchemaChange {
   TablePointer EditTable(Oid oid, absl::FunctionRef<void(Table&)> edit) const;
 
   // Locks and returns the schema that `name` specifies, or the first of the search path.
-  Oid OpenCreationSchema(const ast::QualifiedName& name) const;
+  // An unlogged relation is logged like any other, which only makes it survive a crash.
+  Oid OpenCreationSchema(const ast::QualifiedName& name,
+                         ast::Persistence persistence = ast::Persistence::kPermanent) const;
+  bool IsTemporary(Oid schema_oid) const;
   Schema OpenSchema(std::string_view name, TableLockMode mode) const;
   // Empty if there is no such type.
   std::optional<EnumType> FindAndLockEnum(const ast::QualifiedName& name, TableLockMode mode) const;
@@ -92,10 +95,11 @@ class SchemaChange {
 
  private:
   void CheckDatabase(const ast::QualifiedName& name) const;
+  Oid OpenTemporarySchema() const;  // Creates it if needed.
 
   ExecutionContext* context_;
   DdlSession& session_;
-  std::vector<Oid> search_path_;
+  mutable std::vector<Oid> search_path_;  // OpenTemporarySchema extends it.
 };
 
 // "schema.name" or "name", as written.
@@ -104,7 +108,6 @@ std::string FormatWrittenName(const ast::QualifiedName& name);
 std::string_view GetKindName(TableKind kind);
 // Throws 42704.
 const Constraint& GetConstraint(const Table& table, std::string_view name);
-void RequirePermanent(ast::Persistence persistence);
 
 template <typename T>
 T& GetByOid(std::vector<T>& objects, Oid oid) {

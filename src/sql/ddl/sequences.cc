@@ -177,8 +177,7 @@ void RestartSequence(const SchemaChange& change, Oid sequence_oid) {
 }
 
 void CreateSequence(SchemaChange& change, const ast::CreateSequenceStatement& statement) {
-  RequirePermanent(statement.persistence);
-  const Oid schema_oid = change.OpenCreationSchema(statement.sequence);
+  const Oid schema_oid = change.OpenCreationSchema(statement.sequence, statement.persistence);
   if (!change.ClaimRelationName(schema_oid, statement.sequence.name, statement.if_not_exists)) return;
   Table sequence = MakeSequence(change, schema_oid, statement.sequence.name, oid::kInt8, statement.options);
   ApplyOwner(change, statement.options, sequence);

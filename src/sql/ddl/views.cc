@@ -258,8 +258,7 @@ void AppendOutputColumns(const BoundStatement& statement, ast::NameList names, T
 }
 
 void CreateView(SchemaChange& change, const ast::CreateViewStatement& statement) {
-  RequirePermanent(statement.persistence);
-  Table view{.schema_oid = change.OpenCreationSchema(statement.view),
+  Table view{.schema_oid = change.OpenCreationSchema(statement.view, statement.persistence),
              .name = std::string(statement.view.name),
              .kind = TableKind::kView};
   std::unique_ptr<BoundStatement> query;
@@ -271,6 +270,10 @@ void CreateView(SchemaChange& change, const ast::CreateViewStatement& statement)
     }
     view.view = DefineView(change, *statement.query, *query);
   });
+  for (const BoundRelation& relation : query->relations) {
+    if (change.IsTemporary(relation.table->schema_oid))
+      view.schema_oid = change.OpenCreationSchema(statement.view, ast::Persistence::kTemporary);
+  }
   AppendOutputColumns(*query, statement.column_names, view);
   std::vector<Column> output_columns;
   for (const BoundOutput& output : query->query->outputs)

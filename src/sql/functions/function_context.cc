@@ -12,6 +12,7 @@ namespace {
 void FunctionContext::Sleep(int64_t) { ThrowNoSession(); }
 std::string FunctionContext::GetDatabaseName() { ThrowNoSession(); }
 std::string FunctionContext::GetUserName() { ThrowNoSession(); }
+void FunctionContext::SetTemporarySchemaName(std::string_view /*name*/) { ThrowNoSession(); }
 int32_t FunctionContext::GetBackendPid() { ThrowNoSession(); }
 std::vector<std::string> FunctionContext::GetSearchPath(bool) { ThrowNoSession(); }
 std::optional<std::string> FunctionContext::FindSetting(std::string_view) { return {}; }

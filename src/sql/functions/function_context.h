@@ -37,7 +37,12 @@ class FunctionContext : public TypeContext {
   virtual void Sleep(int64_t duration_ns);
 
   virtual std::string GetDatabaseName();
-  virtual std::string GetUserName();
+  virtual std::string GetUserName();  // Of the current role.
+  virtual std::string GetOwnerName() { return GetUserName(); }
+  virtual bool IsOwnerCurrent() { return true; }
+  // Empty if the session has created no temporary object.
+  virtual std::string_view GetTemporarySchemaName() { return ""; }
+  virtual void SetTemporarySchemaName(std::string_view name);
   virtual int32_t GetBackendPid();
   // The schemas of the search path that exist.
   virtual std::vector<std::string> GetSearchPath(bool include_implicit);

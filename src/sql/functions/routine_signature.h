@@ -36,6 +36,8 @@ struct RoutineSignature {
   Oid oid = 0;
   std::span<const Oid> argument_types;  // As declared, in the order in which the call lists its arguments.
   RowShape result_fields;               // Empty unless the result is a record whose fields are known.
+  // For each output parameter, its own fields if it has a table's row type.
+  std::span<const RowShape> output_parameter_fields;
   // Of a procedure: for each of result_fields, the index of its argument in the CALL, or -1 if it is omitted.
   std::span<const int> output_argument_indexes;
 };

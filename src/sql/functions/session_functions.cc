@@ -79,6 +79,9 @@ std::optional<std::string_view> GetTransactionStatus(const FunctionCall& call, u
 }
 
 std::string GetUserName(const FunctionCall& call) { return call.context.GetUserName(); }
+std::string GetSessionUserName(const FunctionCall& call) {
+  return call.context.FindSetting("session_authorization").value_or(GetUserName(call));
+}
 std::string GetDatabaseName(const FunctionCall& call) { return call.context.GetDatabaseName(); }
 
 std::optional<std::string> GetCurrentSchema(const FunctionCall& call) {
@@ -222,7 +225,7 @@ constexpr auto kFunctions = JoinTables(
             .Stable(),
         Define<GetUserName>("current_user", {}, kName).Stable(),
         Define<GetUserName>("current_role", {}, kName).Stable(),
-        Define<GetUserName>("session_user", {}, kName).Stable(),
+        Define<GetSessionUserName>("session_user", {}, kName).Stable(),
         Define<GetUserName>("user", {}, kName).Stable(),
         Define<GetDatabaseName>("current_database", {}, kName).Stable(),
         Define<GetDatabaseName>("current_catalog", {}, kName).Stable(),

@@ -17,6 +17,7 @@ enum class ObjectKind : uint8_t {
   kDatabase
 };
 enum class Persistence : uint8_t { kPermanent, kUnlogged, kTemporary };
+enum class OnCommit : uint8_t { kUnspecified, kPreserveRows, kDeleteRows, kDrop };
 enum class Identity : uint8_t { kNone, kAlways, kByDefault };
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
 enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey };
@@ -74,7 +75,7 @@ struct LikeClause {
 struct CreateTableStatement : StatementOf<StatementKind::kCreateTable> {
   QualifiedName table;
   Persistence persistence = Persistence::kPermanent;
-  bool has_on_commit = false;
+  OnCommit on_commit = OnCommit::kUnspecified;
   bool if_not_exists = false;
   std::span<ColumnDefinition> columns;
   std::span<Constraint> constraints;  // Of columns and of the table, in the order written.
@@ -90,6 +91,7 @@ struct CreateTableAsStatement : StatementOf<StatementKind::kCreateTableAs> {
   NameList column_names;
   Query* query = nullptr;
   bool with_data = true;
+  OnCommit on_commit = OnCommit::kUnspecified;
   std::span<Option> storage_options;
 };
 

@@ -55,6 +55,10 @@ enum class StatementKind : uint8_t {
   kAlterTrigger,
   // See ast_extension.h.
   kExtension,
+  // See ast_role.h.
+  kRole,
+  kGrant,
+  kGrantRole,
 };
 
 struct Statement {
@@ -209,6 +213,7 @@ struct ListenStatement : StatementOf<StatementKind::kListen> {
   enum class Action : uint8_t { kListen, kUnlisten, kNotify };
   Action action = Action::kListen;
   std::string_view channel;  // Empty: UNLISTEN *.
+  std::string_view payload;
 };
 
 struct CheckpointStatement : StatementOf<StatementKind::kCheckpoint> {};

@@ -184,7 +184,8 @@ ast::Statement* Converter::ConvertCreateTable(const CreateStmt& raw) {
   statement->persistence = GetPersistence(*raw.relation);
   statement->if_not_exists = raw.if_not_exists;
   statement->storage_options = ConvertOptions(raw.options);
-  statement->has_on_commit = raw.oncommit != ONCOMMIT_NOOP;
+  static_assert(ONCOMMIT_DROP == static_cast<int>(ast::OnCommit::kDrop));
+  statement->on_commit = static_cast<ast::OnCommit>(raw.oncommit);
 
   std::vector<ast::ColumnDefinition> columns;
   std::vector<ast::Constraint> constraints;
@@ -214,12 +215,12 @@ ast::Statement* Converter::ConvertCreateTable(const CreateStmt& raw) {
 
 ast::Statement* Converter::ConvertCreateTableAs(const IntoClause& into, ast::Query* query,
                                                 bool if_not_exists) {
-  if (into.onCommit != ONCOMMIT_NOOP) RefuseFeature("CREATE TABLE AS with ON COMMIT");
   CheckTablespace(into.tableSpaceName);
   CheckTableAccessMethod(into.accessMethod);
   auto* statement = NewStatement<ast::CreateTableAsStatement>("CREATE TABLE AS");
   statement->table = ConvertRelationName(*into.rel);
   statement->persistence = GetPersistence(*into.rel);
+  statement->on_commit = static_cast<ast::OnCommit>(into.onCommit);
   statement->if_not_exists = if_not_exists;
   statement->column_names = ConvertNames(into.colNames);
   statement->query = query;

@@ -168,23 +168,31 @@ ast::Statement* Converter::ConvertObjectAction(ObjectType type, ObjectAction act
     }
     return statement;
   }
-  using Kind = ast::RoutineName::Kind;
   auto* statement = NewStatement<ast::AlterRoutineStatement>(GetCommandTag(type, action));
   statement->action = action;
   statement->value = CopyString(value);
   statement->if_exists = if_exists;
   statement->is_cascade = drop != nullptr && drop->behavior == DROP_CASCADE;
-  statement->routines = arena_.NewArray<ast::RoutineName>(objects.size());
+  statement->routines = ConvertRoutineNames(type, objects);
+  return statement;
+}
+
+ast::RoutineName::Kind Converter::GetRoutineKind(ObjectType type) {
+  using enum ast::RoutineName::Kind;
+  return type == OBJECT_FUNCTION ? kFunction : type == OBJECT_PROCEDURE ? kProcedure : kAny;
+}
+
+std::span<ast::RoutineName> Converter::ConvertRoutineNames(ObjectType type,
+                                                           std::span<const Node* const> objects) {
+  const std::span<ast::RoutineName> names = arena_.NewArray<ast::RoutineName>(objects.size());
   for (size_t index = 0; index < objects.size(); ++index) {
     const auto& raw = CastNode<ObjectWithArgs>(objects[index]);
-    ast::RoutineName& name = statement->routines[index];
-    name.kind = type == OBJECT_FUNCTION    ? Kind::kFunction
-                : type == OBJECT_PROCEDURE ? Kind::kProcedure
-                                           : Kind::kAny;
+    ast::RoutineName& name = names[index];
+    name.kind = GetRoutineKind(type);
     name.name = ConvertQualifiedName(ConvertNames(raw.objname));
     if (!raw.args_unspecified) name.parameters = ConvertRoutineParameters(raw.objfuncargs);
   }
-  return statement;
+  return names;
 }
 
 ast::Statement* Converter::ConvertRoutineStatement(const Node* node) {

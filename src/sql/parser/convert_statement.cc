@@ -18,13 +18,6 @@ constexpr FeatureName kUnsupportedStatements[] = {
     {T_MergeStmt, "MERGE"},
     {T_CreateEventTrigStmt, "CREATE EVENT TRIGGER"},
     {T_AlterExtensionStmt, "ALTER EXTENSION"},
-    {T_CreateRoleStmt, "CREATE ROLE"},
-    {T_AlterRoleStmt, "ALTER ROLE"},
-    {T_AlterRoleSetStmt, "ALTER ROLE"},
-    {T_DropRoleStmt, "DROP ROLE"},
-    {T_GrantStmt, "GRANT or REVOKE"},
-    {T_GrantRoleStmt, "GRANT or REVOKE"},
-    {T_AlterDefaultPrivilegesStmt, "ALTER DEFAULT PRIVILEGES"},
     {T_CreatedbStmt, "CREATE DATABASE (use tusker db create)"},
     {T_DropdbStmt, "DROP DATABASE (use tusker db drop)"},
     {T_CompositeTypeStmt, "a composite type"},
@@ -261,11 +254,12 @@ ast::Statement* Converter::ConvertCursorStatement(const Node* node) {
 }
 
 ast::Statement* Converter::ConvertStatement(const Node* node) {
-  const auto new_listen = [&](std::string_view tag, ast::ListenStatement::Action action,
-                              const char* channel) {
+  const auto new_listen = [&](std::string_view tag, ast::ListenStatement::Action action, const char* channel,
+                              const char* payload = nullptr) {
     auto* statement = NewStatement<ast::ListenStatement>(tag);
     statement->action = action;
     statement->channel = CopyString(channel);
+    statement->payload = CopyString(payload);
     return statement;
   };
   switch (nodeTag(node)) {
@@ -296,7 +290,7 @@ ast::Statement* Converter::ConvertStatement(const Node* node) {
                         CastNode<UnlistenStmt>(node).conditionname);
     case T_NotifyStmt:
       return new_listen("NOTIFY", ast::ListenStatement::Action::kNotify,
-                        CastNode<NotifyStmt>(node).conditionname);
+                        CastNode<NotifyStmt>(node).conditionname, CastNode<NotifyStmt>(node).payload);
     case T_VariableShowStmt: {
       auto* statement = NewStatement<ast::ShowStatement>("SHOW");
       statement->name = ConvertSettingName(CastNode<VariableShowStmt>(node).name);
@@ -357,6 +351,7 @@ ast::Statement* Converter::ConvertStatement(const Node* node) {
   }
   if (ast::Statement* statement = ConvertExtensionStatement(node)) return statement;
   if (ast::Statement* statement = ConvertRoutineStatement(node)) return statement;
+  if (ast::Statement* statement = ConvertRoleStatement(node)) return statement;
   if (ast::Statement* statement = ConvertSchemaChange(node)) return statement;
   for (const FeatureName& feature : kUnsupportedStatements) {
     if (feature.tag == nodeTag(node)) RefuseFeature(feature.name);

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "memory/arena.h"
+#include "sql/parser/ast_role.h"
 #include "sql/parser/ast_routine.h"
 #include "sql/parser/deparser.h"
 // PostgreSQL's headers come last.
@@ -125,6 +126,16 @@ class Converter {
   ast::RoutineType ConvertRoutineType(const TypeName& raw);
   std::span<ast::RoutineParameter> ConvertRoutineParameters(const List* list);
   ast::RoutineAttributes ConvertRoutineAttributes(const List* list);
+  std::span<ast::RoutineName> ConvertRoutineNames(ObjectType type, std::span<const Node* const> objects);
+  static ast::RoutineName::Kind GetRoutineKind(ObjectType type);
+
+  // convert_role.cc. ConvertRoleStatement returns null for any other statement.
+  ast::Statement* ConvertRoleStatement(const Node* node);
+  std::string_view ConvertRoleName(const RoleSpec* raw);
+  ast::NameList ConvertRoleNames(const List* list);
+  ast::NameList ConvertPrivilegeNames(const List* list);
+  ast::RoleStatement* NewRoleChange(std::string_view name, const List* options, bool is_creation = false);
+  ast::GrantStatement* ConvertGrant(const GrantStmt& raw);
 
   // convert_extension.cc. Returns null for any other statement.
   ast::Statement* ConvertExtensionStatement(const Node* node);

@@ -142,6 +142,7 @@ const Program& CompileRoutine(const Routine& routine, std::span<const Type> argu
   for (const auto& [name, value] : routine.settings)
     settings.emplace_back(arena.Copy(name), arena.Copy(value));
   program.settings = builder.CopyArray(settings);
+  program.is_security_definer = routine.is_security_definer;
   if (routine.result_type.oid == oid::kTrigger) {
     DeclareTriggerInputs(trigger_table, builder);
   } else {

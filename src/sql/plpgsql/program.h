@@ -137,6 +137,7 @@ struct Program {
   bool returns_set = false;
   bool is_strict = false;
   bool is_volatile = true;
+  bool is_security_definer = false;
   std::span<const std::pair<std::string_view, std::string_view>> settings;
 
   uint64_t catalog_version = 0;  // Types and Fragment::compiled were resolved against it.

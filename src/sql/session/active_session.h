@@ -75,10 +75,10 @@ struct ActiveSession {
   // The statement that has started and not ended.
   Portal* running_portal = nullptr;
   RoutineCall* routine_call = nullptr;  // The innermost one that it is running.
-  uint64_t row_limit = 0;               // Of its Execute message. Zero: none.
   uint64_t sent_row_count = 0;
   uint32_t last_statement_id = 0;
-  bool is_statement_time_used = false;  // The next statement needs a new statement_start_us.
+  uint32_t row_limit : 31 = 0;              // Of its Execute message. Zero: none.
+  bool is_statement_time_used : 1 = false;  // The next statement needs a new statement_start_us.
 
   SettingsPointer reported_settings;  // What the client was last told. Null if nothing has changed since.
 

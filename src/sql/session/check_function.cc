@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/privileges.h"
 #include "sql/functions/function.h"
 #include "sql/session/active_session.h"
 #include "sql/table/table_checker.h"
@@ -32,6 +33,8 @@ class ProblemGenerator final : public RowGenerator {
 
 RowGenerator* OpenProblems(const FunctionCall& call, const Value* arguments) {
   ActiveSession& session = static_cast<SessionContext&>(call.context).GetSession();
+  if (!PrivilegeChecker(session.context.GetCatalogSnapshot(), session.context).IsOwner())
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function tusker_check");
   const std::vector<TableProblem> problems =
       CheckTable(session.block.GetScope().context, arguments[0].GetInteger());
   const std::span<ProblemRow> rows = call.arena.NewArray<ProblemRow>(problems.size());

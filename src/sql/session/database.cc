@@ -4,7 +4,9 @@
 #include "sql/session/active_session.h"
 #include "sql/session/check_function.h"
 #include "sql/session/monitoring/monitoring_tables.h"
+#include "sql/session/notifications/pending_notifications.h"
 #include "sql/session/session_tables.h"
+#include "sql/session/temporary_schema_reaper.h"
 
 namespace tusker::sql {
 namespace {
@@ -28,7 +30,10 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       active_session_pool_(
           std::make_unique<ObjectPool<ActiveSessionSlot>>(GetAccountant(), kActiveSessionHeapBytes)),
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
-      timeout_service_(*this, timer_loop) {
+      notification_hub_(std::make_unique<NotificationHub>(GetEngine(), GetAccountant(), timer_loop)),
+      timeout_service_(*this, timer_loop),
+      temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)) {
+  RegisterFunctions(GetNotificationFunctions());
   RegisterSessionTables(catalog);
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();

@@ -21,6 +21,8 @@
 
 namespace tusker::sql {
 
+class NotificationHub;
+class TemporarySchemaReaper;
 struct ActiveSessionSlot;
 struct SessionData;
 struct SpillSpace;
@@ -57,6 +59,8 @@ class Database {
   SettingsInterner& GetSettingsInterner() { return settings_interner_; }
   StatementStatistics& GetStatementStatistics() { return statement_statistics_; }
   TimeoutService& GetTimeoutService() { return timeout_service_; }
+  NotificationHub& GetNotificationHub() { return *notification_hub_; }
+  TemporarySchemaReaper& GetTemporarySchemaReaper() { return *temporary_schema_reaper_; }
   ObjectPool<Workspace>& GetWorkspacePool() { return *workspace_pool_; }
   ObjectPool<ActiveSessionSlot>& GetActiveSessionPool() { return *active_session_pool_; }
 
@@ -87,7 +91,10 @@ class Database {
   absl::flat_hash_map<uint32_t, SessionData*> sessions_;  // Guarded by mutex_.
   memory::Reservation session_reservation_;               // Guarded by mutex_.
 
-  TimeoutService timeout_service_;  // Last, so that its timer stops first.
+  // Last, so that their fibers and timers stop first.
+  const std::unique_ptr<NotificationHub> notification_hub_;
+  TimeoutService timeout_service_;
+  const std::unique_ptr<TemporarySchemaReaper> temporary_schema_reaper_;
 };
 
 }  // namespace tusker::sql

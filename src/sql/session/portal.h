@@ -15,6 +15,7 @@
 #include "sql/parser/literal_scanner.h"
 #include "sql/session/object_pool.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/session/transaction_block.h"
 #include "transaction/transaction.h"
 
 namespace tusker::sql {
@@ -73,16 +74,17 @@ struct Portal {
   State state = State::kReady;
   Source source = Source::kNone;
   bool is_waiting_for_lock = false;
-  bool is_producing = false;    // Inside Execution::Next, or left by an exception.
-  bool describes_rows = false;  // Simple protocol: a RowDescription precedes the rows.
-  bool returns_rows = false;
-  bool counts_rows = false;  // The command tag has the number of rows sent.
-  bool is_holdable = false;
-  bool is_scrollable = false;
-  bool is_declared = false;   // Made by DECLARE.
-  bool is_exhausted = false;  // produced_count is final.
-  bool is_fetching_backward = false;
+  bool is_producing = false;        // Inside Execution::Next, or left by an exception.
+  bool describes_rows : 1 = false;  // Simple protocol: a RowDescription precedes the rows.
+  bool returns_rows : 1 = false;
+  bool counts_rows : 1 = false;  // The command tag has the number of rows sent.
+  bool is_holdable : 1 = false;
+  bool is_scrollable : 1 = false;
+  bool is_declared : 1 = false;  // Made by DECLARE.
+  bool is_exhausted = false;     // produced_count is final.
+  bool is_fetching_backward : 1 = false;
   int text_offset = 0;  // Of `text` in the query string.
+  ChangeMark change_mark;
   // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
   int64_t savepoint_serial = 0;
 
@@ -99,7 +101,6 @@ struct Portal {
 
   transaction::Statement statement;
   transaction::Transaction* transaction = nullptr;  // In which `statement` is open.
-  size_t catalog_mark = 0;
   std::shared_ptr<const CachedPlan> plan;
   ObjectPool<Workspace>::Entry* workspace = nullptr;
   std::unique_ptr<StoredRows> stored_rows;

@@ -146,7 +146,7 @@ void ResetForRerun(ActiveSession& session, Portal& portal) {
   portal.is_producing = portal.is_exhausted = false;
   portal.produced_count = portal.position = 0;
   session.sent_row_count = 0;
-  session.block.GetScope().catalog.RollbackTo(portal.catalog_mark);
+  session.block.GetScope().RollbackTo(portal.change_mark);
 }
 
 }  // namespace
@@ -185,7 +185,7 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
   options.lock_timeout_ns = session.data.settings->lock_timeout_ns;
   options.is_in_transaction_block = session.block.IsExplicit();
   portal.transaction = &scope.transaction;
-  portal.catalog_mark = scope.catalog.GetMark();
+  portal.change_mark = scope.GetMark();
   scope.transaction.BeginStatement(portal.statement, options);
 }
 

@@ -16,6 +16,7 @@
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/session/startup_options.h"
+#include "sql/session/temporary_schema_reaper.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/format.h"
 #include "sql/types/scratch_memory.h"
@@ -109,12 +110,12 @@ void RecordStatistics(ActiveSession& session, const Portal& portal) {
 Session::~Session() { Close(); }
 
 void Session::Open(std::string_view user_name,
-                   const std::vector<std::pair<std::string, std::string>>& parameters) {
+                   const std::vector<std::pair<std::string, std::string>>& parameters,
+                   std::string_view owner_name) {
   Database& database = data_.database;
   UpdateCharge();
   SettingsPointer settings = database.GetSettingsInterner().Intern(
-      MakeInitialSettings(user_name, database.GetCatalog().GetDurableSnapshot()->GetDatabaseSettings(),
-                          parameters),
+      MakeInitialSettings(user_name, owner_name, *database.GetCatalog().GetDurableSnapshot(), parameters),
       {});
   data_.settings = std::move(settings);
   database.AddSession(data_);
@@ -131,9 +132,23 @@ void Session::Restore(const SessionImage& image) {
   RestoreSessionImage(Activate(), image);
   Sync();
   BecomeReady();
+  const std::string temporary_schema(data_.settings->temporary_schema);
+  if (!temporary_schema.empty() && !data_.database.GetTemporarySchemaReaper().Adopt(temporary_schema))
+    ThrowError(sqlstate::kCrashShutdown,
+               "terminating connection because its temporary tables were lost in a move");
+  data_.database.GetNotificationHub().SetChannels(data_, image.channels);
+  data_.database.GetNotificationHub().AddUndelivered(data_, image.undelivered_notifications);
 }
 
-void Session::Close() {
+bool Session::DeliverNotifications() {
+  if (!data_.is_listening || (data_.active != nullptr && data_.active->block.GetState() != BlockState::kNone))
+    return false;
+  const auto delivered = data_.database.GetNotificationHub().Deliver(data_);
+  if (!delivered.empty()) SessionUndo::NoteDelivered(data_, delivered);
+  return !delivered.empty();
+}
+
+void Session::Close(bool is_moving) {
   if (!std::exchange(data_.is_registered, false)) return;
   data_.database.RemoveSession(data_);
   if (ActiveSession* session = data_.active) {
@@ -142,6 +157,9 @@ void Session::Close() {
     Deactivate();
   }
   data_.database.GetEngine().ReleaseSessionLocks(data_.engine_state);
+  data_.database.GetNotificationHub().SetChannels(data_, {});
+  if (!is_moving && !data_.settings->temporary_schema.empty())
+    data_.database.GetTemporarySchemaReaper().ScheduleDrop(std::string(data_.settings->temporary_schema));
 }
 
 ActiveSession& Session::Activate() {
@@ -381,9 +399,8 @@ void Session::StartStatement(Portal& portal, uint64_t row_limit) {
   session.last_statement_id = portal.prepared != nullptr ? portal.prepared->id : 0;
   data_.has_read_data |= portal.syntax == nullptr || portal.syntax->kind != ast::StatementKind::kTransaction;
   const std::lock_guard lock(data_.activity.lock);
-  if (std::exchange(session.is_statement_time_used, true)) {
-    session.statement_start_us = io::GetSystemClock().GetWallTimeUs();
-  }
+  if (session.is_statement_time_used) session.statement_start_us = io::GetSystemClock().GetWallTimeUs();
+  session.is_statement_time_used = true;
   session.statement_text = portal.text;
   data_.SetDeadline(data_.settings->statement_timeout_ns);
 }
@@ -452,6 +469,7 @@ char Session::BecomeReady() {
       Deactivate();
     }
   }
+  DeliverNotifications();
   if (data_.unnamed_statement != nullptr &&
       data_.unnamed_statement->text.size() > PlanCache::kMaxSharedTextBytes) {
     data_.unnamed_statement->DropPlans();  // The plan cache cannot reclaim them.
@@ -494,6 +512,9 @@ std::optional<Error> Session::GetTerminationError() const {
     case TerminationReason::kIdleInTransactionTimeout:
       return Error(sqlstate::kIdleInTransactionSessionTimeout,
                    "terminating connection due to idle-in-transaction timeout");
+    case TerminationReason::kNotificationBacklog:
+      return Error(sqlstate::kProgramLimitExceeded,
+                   "terminating connection because too many notifications are queued for it");
     case TerminationReason::kIdleSessionTimeout:
       return Error(sqlstate::kIdleSessionTimeout, "terminating connection due to idle-session timeout");
     default:

@@ -42,7 +42,9 @@ class Session {
   ~Session();
 
   // Applies the startup packet and sends the reported settings. If it throws, only destruction is allowed.
-  void Open(std::string_view user_name, const std::vector<std::pair<std::string, std::string>>& parameters);
+  // `owner_name` is that of the database's owner, or empty if that is `user_name`.
+  void Open(std::string_view user_name, const std::vector<std::pair<std::string, std::string>>& parameters,
+            std::string_view owner_name = "");
   // In place of Open: continues a session of another compute, and sends nothing.
   void Restore(const SessionImage& image);
   // Outside a statement and a transaction, and without a cursor. Capture returns nothing otherwise.
@@ -50,7 +52,8 @@ class Session {
   std::optional<SessionImage> Capture() const { return CaptureSessionImage(data_); }
   // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
   // end that with Database::TerminateSession first.
-  void Close();
+  // With `is_moving`, the temporary tables stay for the session's next compute.
+  void Close(bool is_moving = false);
 
   // The simple protocol.
   Progress RunQuery(std::string_view text);
@@ -80,6 +83,8 @@ class Session {
   std::string_view HandleError(Error& error);
   // Sends the settings that have changed, starts the idle timeout, and returns the status for ReadyForQuery.
   char BecomeReady();
+  // For a session that awaits its next request. Returns whether it may have sent any.
+  bool DeliverNotifications();
 
   OutputRequirements TakeOutputRequirements();
   // The output that the client has not sent yet has been discarded. Undoes its effects on the session and

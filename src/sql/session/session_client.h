@@ -64,6 +64,8 @@ class SessionClient {
   virtual void SendPortalSuspended() = 0;
   virtual void SendNotice(std::string_view severity, const Error& notice) = 0;
   virtual void SendParameterStatus(std::string_view name, std::string_view value) = 0;
+  virtual void SendNotification(uint32_t /*sender_id*/, std::string_view /*channel*/,
+                                std::string_view /*payload*/) {}
 
   virtual void SendCopyInResponse(bool is_binary, int column_count) = 0;
   virtual void SendCopyOutResponse(bool is_binary, int column_count) = 0;
@@ -86,6 +88,8 @@ class SessionClient {
   virtual void WakeForTermination() = 0;
   // The running statement was cancelled, or has timed out. If it is paused, Resume throws.
   virtual void WakeForInterruption() {}
+  // Session::DeliverNotifications may have something to send.
+  virtual void WakeForNotification() {}
 
  protected:
   ~SessionClient() = default;

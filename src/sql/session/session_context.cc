@@ -7,6 +7,7 @@
 #include "io/fiber.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
@@ -44,8 +45,16 @@ void SessionContext::Sleep(int64_t duration_ns) {
 }
 
 std::string SessionContext::GetDatabaseName() { return session_.data.database.GetName(); }
-std::string SessionContext::GetUserName() {
-  return std::string(*session_.data.settings->Find("session_authorization"));
+std::string SessionContext::GetUserName() { return std::string(session_.data.settings->user_name); }
+std::string SessionContext::GetOwnerName() { return std::string(session_.data.settings->owner_name); }
+bool SessionContext::IsOwnerCurrent() {
+  return session_.data.settings->user_name == session_.data.settings->owner_name;
+}
+std::string_view SessionContext::GetTemporarySchemaName() { return session_.data.settings->temporary_schema; }
+void SessionContext::SetTemporarySchemaName(std::string_view name) {
+  session_.block.ChangeSettings(
+      [&](const Settings& settings) { return settings.WithResetValue("temporary_schema", name); },
+      /*is_local=*/false);
 }
 int32_t SessionContext::GetBackendPid() {
   return static_cast<int32_t>(session_.data.engine_state.GetSessionId());
@@ -66,9 +75,9 @@ std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
 
 void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
   const std::string lower_name = ToLowerCase(name);
-  // The owner is the only role, so switching to it changes nothing.
-  if ((lower_name == "role" || lower_name == "session_authorization") && value == GetUserName())
-    value.reset();
+  if (lower_name == "role") return SetCurrentRole(session_, value.value_or("none"), is_local);
+  if (lower_name == "session_authorization" && (!value || value == session_.data.settings->Find(lower_name)))
+    return SetCurrentRole(session_, "none", is_local);
   if (lower_name == "transaction_isolation" || lower_name == "transaction_read_only" ||
       lower_name == "transaction_deferrable") {
     const std::string canonical_value =
@@ -110,17 +119,12 @@ void SessionContext::RememberSequenceValue(Oid sequence, int64_t value) {
 }
 
 int64_t SessionContext::GetCurrentSequenceValue(Oid sequence) {
+  const Table& table = GetSequence(sequence, privilege::kUsage | privilege::kSelect);
   for (const SequenceValue& entry : session_.data.sequence_values) {
     if (entry.sequence == sequence) return entry.value;
   }
-  const Table* table = GetCatalogSnapshot().FindTable(sequence);
-  if (table == nullptr)
-    ThrowError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", sequence);
-  if (table->kind != TableKind::kSequence) {
-    ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table->name);
-  }
   ThrowError(sqlstate::kObjectNotInPrerequisiteState,
-             "currval of sequence \"{}\" is not yet defined in this session", table->name);
+             "currval of sequence \"{}\" is not yet defined in this session", table.name);
 }
 
 int64_t SessionContext::GetLastSequenceValue() {

@@ -24,7 +24,8 @@ enum class TerminationReason : uint8_t {
   kNone,
   kAdministrator,
   kIdleInTransactionTimeout,
-  kIdleSessionTimeout
+  kIdleSessionTimeout,
+  kNotificationBacklog
 };
 
 // What other threads read: pg_stat_activity and the timeout service.
@@ -72,6 +73,7 @@ struct SessionData {
   Activity activity;
   uint32_t charged_bytes = 0;  // This session's part of the database's reservation for sessions.
   bool is_registered = false;  // In the database.
+  bool is_listening = false;   // The NotificationHub has its channels.
   // Since the last Session::TakeOutputRequirements.
   bool has_committed = false;
   bool has_read_data = false;

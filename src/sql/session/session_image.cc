@@ -80,6 +80,8 @@ std::optional<SessionImage> CaptureSessionImage(const SessionData& session) {
     image.advisory_locks.push_back({lock.key, lock.is_key_pair, lock.is_shared});
   }
   image.backend_start_us = session.activity.backend_start_us;
+  image.channels = session.database.GetNotificationHub().GetChannels(session);
+  image.undelivered_notifications = session.database.GetNotificationHub().ListUndelivered(session);
   return image;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "sql/session/notifications/notification_hub.h"
 #include "sql/session/session_data.h"
 
 namespace tusker::sql {
@@ -40,7 +41,14 @@ struct SessionImage {
   std::vector<SequenceValue> sequence_values;
   std::vector<AdvisoryLock> advisory_locks;  // One for each hold.
   int64_t backend_start_us = 0;
-  TUSKER_FIELDS(reset_settings, settings, statements, sequence_values, advisory_locks, backend_start_us)
+  std::vector<std::string> channels;
+  std::vector<Notification> undelivered_notifications;
+  TUSKER_FIELDS(reset_settings, settings, statements, sequence_values, advisory_locks, backend_start_us,
+                channels, undelivered_notifications)
+
+  // True if no other session may run on the new compute before this one is restored: it could take one of the
+  // locks, or send a notification that this one would miss.
+  bool MustBeRestoredFirst() const { return !advisory_locks.empty() || !channels.empty(); }
 };
 
 // Returns nothing while the session has a statement, a transaction or a cursor open.

@@ -8,6 +8,7 @@
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/routines/routine_call.h"
+#include "sql/session/session_roles.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/array.h"
 #include "transaction/engine.h"
@@ -81,32 +82,37 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
       row.statement_text = TruncateQuery(cached_text->second);
     }
     const bool is_idle = row.state != ActivityState::kActive;
-    sink.AddRow({MakeInteger(kDatabaseOid),
-                 MakeText(database.GetName()),
-                 MakeInteger(process_id),
-                 Value::Null(),
-                 MakeInteger(kOwnerRoleOid),
-                 MakeText(*row.settings->Find("session_authorization")),
-                 MakeText(*row.settings->Find("application_name")),
-                 Value::Null(),
-                 Value::Null(),
-                 Value::Null(),
-                 MakeTimestampOrNull(row.backend_start_us),
-                 MakeTimestampOrNull(row.transaction_start_us),
-                 MakeTimestampOrNull(row.statement_start_us),
-                 MakeTimestampOrNull(row.state_change_us),
-                 MakeTextOrNull(is_idle                   ? "Client"
-                                : row.is_waiting_for_lock ? "Lock"
-                                                          : ""),
-                 MakeTextOrNull(is_idle                   ? "ClientRead"
-                                : row.is_waiting_for_lock ? "object"
-                                                          : ""),
-                 MakeText(kStateNames[static_cast<size_t>(row.state)]),
-                 Value::Null(),
-                 Value::Null(),
-                 Value::Null(),
-                 MakeText(row.statement_text),
-                 MakeText("client backend")});
+    const std::string_view user_name = *row.settings->Find("session_authorization");
+    if (!CanInspectSessionsOf(GetSession(context.functions), user_name))
+      row.statement_text = "<insufficient privilege>";
+    sink.AddRow(
+        {MakeInteger(kDatabaseOid),
+         MakeText(database.GetName()),
+         MakeInteger(process_id),
+         Value::Null(),
+         MakeInteger(
+             FindRoleOid(context.functions.GetCatalogSnapshot(), user_name, context.functions).value_or(0)),
+         MakeText(user_name),
+         MakeText(*row.settings->Find("application_name")),
+         Value::Null(),
+         Value::Null(),
+         Value::Null(),
+         MakeTimestampOrNull(row.backend_start_us),
+         MakeTimestampOrNull(row.transaction_start_us),
+         MakeTimestampOrNull(row.statement_start_us),
+         MakeTimestampOrNull(row.state_change_us),
+         MakeTextOrNull(is_idle                   ? "Client"
+                        : row.is_waiting_for_lock ? "Lock"
+                                                  : ""),
+         MakeTextOrNull(is_idle                   ? "ClientRead"
+                        : row.is_waiting_for_lock ? "object"
+                                                  : ""),
+         MakeText(kStateNames[static_cast<size_t>(row.state)]),
+         Value::Null(),
+         Value::Null(),
+         Value::Null(),
+         MakeText(row.statement_text),
+         MakeText("client backend")});
   }
 }
 
@@ -194,7 +200,13 @@ Value GetBlockingPids(const FunctionCall& call, const Value* arguments) {
 
 Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database::*signal)(uint32_t)) {
   ActiveSession& session = GetSession(call.context);
-  const bool is_found = (session.data.database.*signal)(process_id);
+  SettingsPointer settings;
+  session.data.database.VisitSession(process_id,
+                                     [&](SessionData& other) { settings = ReadActivity(other).settings; });
+  if (settings != nullptr && !CanInspectSessionsOf(session, *settings->Find("session_authorization")))
+    ThrowError(sqlstate::kInsufficientPrivilege,
+               "permission denied to signal PID {}, which belongs to another role", process_id);
+  const bool is_found = settings != nullptr && (session.data.database.*signal)(process_id);
   if (!is_found)
     session.SendWarning(sqlstate::kWarning, fmt::format("PID {} is not a Tusker session", process_id));
   session.context.CheckInterrupts();

@@ -70,7 +70,7 @@ TEST_F(SessionTest, SettingsFollowTheTransaction) {
   EXPECT_EQ(Run("SET app.tenant = 7; SELECT current_setting('app.tenant')"), "7");
   EXPECT_EQ(Run("SET lock_timeout = 'soon'"), "ERROR 22023");
   EXPECT_EQ(Run("SET ROLE tusker; SET SESSION AUTHORIZATION tusker"), "SET");
-  EXPECT_EQ(Run("SET ROLE other"), "ERROR 0A000");
+  EXPECT_EQ(Run("SET ROLE other"), "ERROR 22023");
   EXPECT_EQ(Run("SET no_such_setting = 1"), "ERROR 42704");
   EXPECT_EQ(Run("SET server_version = '9'"), "ERROR 55P02");
   EXPECT_EQ(Run("SET DateStyle = 'German'"), "ERROR 0A000");

@@ -38,6 +38,18 @@ void SessionUndo::SaveStatement(const SessionData& session, std::string_view nam
       named != nullptr ? SavedStatement{named->statement, named->is_from_sql} : SavedStatement{});
 }
 
+void SessionUndo::SaveChannels(const SessionData& session) {
+  SessionUndo* undo = FindOrCreate(session);
+  if (undo != nullptr && !undo->channels_)
+    undo->channels_ = session.database.GetNotificationHub().GetChannels(session);
+}
+
+void SessionUndo::NoteDelivered(const SessionData& session,
+                                const std::vector<NotificationHub::QueuedBatch>& delivered) {
+  if (SessionUndo* undo = FindOrCreate(session))
+    std::ranges::copy(delivered, std::back_inserter(undo->delivered_));
+}
+
 void SessionUndo::NoteLockAcquired(const SessionData& session, const AdvisoryLock& lock) {
   SessionUndo* undo = FindOrCreate(session);
   if (undo == nullptr) return;
@@ -65,6 +77,8 @@ void SessionUndo::Apply(SessionData& session) {
 void SessionUndo::Restore(SessionData& session) {
   if (settings_ != nullptr) session.ReplaceSettings(std::move(settings_));
   if (sequence_values_) session.sequence_values = std::move(*sequence_values_);
+  if (channels_) session.database.GetNotificationHub().SetChannels(session, std::move(*channels_));
+  session.database.GetNotificationHub().Requeue(session, delivered_);
   PlanCache& cache = session.database.GetPlanCache();
   // Removing first keeps the table below its limit.
   for (const auto& [name, saved] : statements_) session.statements.Remove(cache, name);

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/session/notifications/notification_hub.h"
 #include "sql/session/session_data.h"
 
 namespace tusker::sql {
@@ -23,6 +24,11 @@ class SessionUndo {
   static void SaveSettings(const SessionData& session, const SettingsPointer& settings);
   static void SaveSequenceValues(const SessionData& session);
   static void SaveStatement(const SessionData& session, std::string_view name);
+  static void SaveChannels(const SessionData& session);
+
+  // Discarded notifications are sent again.
+  static void NoteDelivered(const SessionData& session,
+                            const std::vector<NotificationHub::QueuedBatch>& delivered);
 
   // Call these after the change of a session-level lock. A release is never undone, because another session
   // may have taken the lock.
@@ -45,6 +51,8 @@ class SessionUndo {
   SettingsPointer settings_;
   std::optional<std::vector<SequenceValue>> sequence_values_;
   std::map<std::string, SavedStatement> statements_;
+  std::optional<std::vector<std::string>> channels_;
+  std::vector<NotificationHub::QueuedBatch> delivered_;
   absl::btree_map<transaction::AdvisoryLock, uint32_t> hold_counts_;
 };
 

@@ -5,9 +5,12 @@
 #include "common/codec.h"
 #include "common/error.h"
 #include "common/units.h"
+#include "sql/catalog/identifiers.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/functions/unsupported_names.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/character_locale.h"
+#include "sql/types/format.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -52,6 +55,11 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
   const std::string_view time_zone_name = *Find("timezone");
   time_zone = time_zone_name == "UTC" ? TimeZone() : TimeZone::Find(time_zone_name).value_or(TimeZone());
   search_path = *Find("search_path");
+  const std::string_view session_user_name = *Find("session_authorization");
+  user_name = Find("role") == "none" ? session_user_name : *Find("role");
+  owner_name = Find("database_owner").value_or(session_user_name);
+  temporary_schema = Find("temporary_schema").value_or("");
+  ExtendSearchPath();
   extra_float_digits = std::stoi(std::string(*Find("extra_float_digits")));
   interval_style = Find("intervalstyle") == "iso_8601" ? IntervalStyle::kIso8601 : IntervalStyle::kPostgres;
   default_isolation = ParseIsolationLevel(*Find("default_transaction_isolation"));
@@ -62,12 +70,36 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
   sends_notices = sends_warnings && message_level != "warning";
 }
 
+void Settings::ExtendSearchPath() {
+  constexpr std::string_view kRolePrefix = "pg_role_";
+  // The last condition keeps a setting from imitating the extended path of another session.
+  if (user_name == owner_name && temporary_schema.empty() &&
+      search_path.find(kRolePrefix) == std::string_view::npos)
+    return;
+  std::vector<std::string> names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
+  if (!temporary_schema.empty()) {
+    const auto alias = std::ranges::find(names, kTemporarySchemaAlias);
+    names.emplace(alias != names.end() ? alias : names.begin(), temporary_schema);
+  }
+  for (const std::string& name : names) extended_search_path_ += QuoteIdentifier(name) + ",";
+  extended_search_path_ += fmt::format("{}{}_", kRolePrefix, temporary_schema);
+  for (const uint8_t byte : user_name) extended_search_path_ += fmt::format("{:02x}", byte);
+  search_path = extended_search_path_;
+}
+
+SettingsPointer Settings::WithResetValue(std::string_view name, std::string_view value) const {
+  SettingValues reset_values = reset_values_;
+  std::erase_if(reset_values, [&](const auto& entry) { return entry.first == name; });
+  if (!value.empty()) reset_values.emplace(FindPosition(reset_values, name), name, value);
+  return std::make_shared<Settings>(std::move(reset_values), values_);
+}
+
 int64_t Settings::GetDurationNs(std::string_view name) const {
   return GetSettingInteger(*FindSettingDefinition(name), *Find(name)) * kMillisecond;
 }
 
 size_t Settings::GetSizeBytes() const {
-  return sizeof *this + MeasureValues(reset_values_) + MeasureValues(values_);
+  return sizeof *this + MeasureValues(reset_values_) + MeasureValues(values_) + extended_search_path_.size();
 }
 
 void Settings::Assign(SettingValues& values, std::string_view name, std::string_view value) {

@@ -35,6 +35,10 @@ class Settings {
   SettingsPointer With(std::string_view name, std::optional<std::string_view> value) const;
   SettingsPointer WithAllReset() const { return std::make_shared<Settings>(reset_values_, SettingValues()); }
 
+  // For the state that follows the transaction like a setting, but that RESET ALL keeps: role and
+  // temporary_schema. Validates nothing. An empty `value` removes the entry.
+  SettingsPointer WithResetValue(std::string_view name, std::string_view value) const;
+
   // Empty if the setting is unknown, or is a custom one that was never set.
   std::optional<std::string_view> Find(std::string_view name) const;
   std::optional<std::string_view> FindResetValue(std::string_view name) const;
@@ -51,7 +55,12 @@ class Settings {
   int64_t idle_session_timeout_ns;
   int64_t log_min_duration_ns;  // Negative: off.
   TimeZone time_zone;
+  // With the temporary schema, and with a last element that names no schema but identifies the role. Sessions
+  // share a plan only if this is equal, which lets the binder check privileges.
   std::string_view search_path;
+  std::string_view user_name;  // Of the current role.
+  std::string_view owner_name;
+  std::string_view temporary_schema;
   int extra_float_digits;
   IntervalStyle interval_style;
   ast::IsolationLevel default_isolation;
@@ -62,9 +71,11 @@ class Settings {
 
  private:
   int64_t GetDurationNs(std::string_view name) const;
+  void ExtendSearchPath();
 
   const SettingValues reset_values_;
   const SettingValues values_;
+  std::string extended_search_path_;
 };
 
 ast::IsolationLevel ParseIsolationLevel(std::string_view canonical_value);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "sql/session/session_roles.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -48,11 +49,16 @@ void ApplyOptions(std::string_view options, SettingValues& values) {
 
 }  // namespace
 
-SettingValues MakeInitialSettings(std::string_view user_name,
-                                  const std::map<std::string, std::string>& database_defaults,
+SettingValues MakeInitialSettings(std::string_view user_name, std::string_view owner_name,
+                                  const CatalogSnapshot& catalog,
                                   const std::vector<std::pair<std::string, std::string>>& parameters) {
   SettingValues values = {{"session_authorization", std::string(user_name)}};
-  for (const auto& [name, value] : database_defaults) {
+  SettingValues defaults(catalog.GetDatabaseSettings().begin(), catalog.GetDatabaseSettings().end());
+  if (!owner_name.empty()) {
+    std::ranges::copy(AdmitRole(catalog, user_name).settings, std::back_inserter(defaults));
+    values.emplace(values.begin(), "database_owner", owner_name);
+  }
+  for (const auto& [name, value] : defaults) {
     try {
       Settings::Assign(values, name, value);
     } catch (const Error&) {

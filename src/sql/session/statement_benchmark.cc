@@ -30,6 +30,14 @@ Database& GetDatabase() {
         FROM generate_series(0, {0}) s, generate_series(1, 500) n;
       INSERT INTO orders SELECT n, n % {0}, 9950 FROM generate_series(0, {1}) n;
       INSERT INTO tickets SELECT o, n, md5(o::text) FROM generate_series(0, {1}) o, generate_series(1, 4) n;
+      CREATE FUNCTION read_sections(first_id int) RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE result int;
+        BEGIN
+          FOR n IN 0..9 LOOP SELECT sold INTO result FROM sections WHERE id = first_id + n; END LOOP;
+          RETURN result;
+        END $$;
+      CREATE FUNCTION sell(section int) RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN UPDATE sections SET sold = sold + 1 WHERE id = section; END $$;
       ANALYZE)",
                                    kSectionCount, kOrderCount));
     return test_database->GetDatabase();
@@ -72,6 +80,8 @@ BENCHMARK_CAPTURE(RunStatement, order_lookup, kOrderLookup, kOrderCount)->Thread
 BENCHMARK_CAPTURE(RunStatement, distinct_sort, kDistinctSort, kSectionCount)->Threads(1)->Threads(8);
 BENCHMARK_CAPTURE(RunStatement, claim, kClaim, kSectionCount);
 BENCHMARK_CAPTURE(RunStatement, sale, kSale, kSectionCount);
+BENCHMARK_CAPTURE(RunStatement, function_with_10_points, "SELECT read_sections({})", kSectionCount - 10);
+BENCHMARK_CAPTURE(RunStatement, function_with_counter, "SELECT sell({})", kSectionCount);
 BENCHMARK_CAPTURE(RunStatement, counter, "UPDATE sections SET sold = sold + 1 WHERE id = {}", kSectionCount);
 
 }  // namespace

@@ -3,8 +3,10 @@
 #include "common/check.h"
 #include "io/fiber.h"
 #include "memory/account.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/notifications/pending_notifications.h"
 #include "sql/session/session_undo.h"
 #include "sql/table/table_writer.h"
 
@@ -32,6 +34,17 @@ TransactionScope::TransactionScope(ActiveSession& session, transaction::Isolatio
       catalog(session.data.database.GetCatalog(), transaction),
       context{transaction, catalog, session.context, session.data.database.GetAccountant(),
               session.data.database.GetSpillSpace()} {}
+
+TransactionScope::~TransactionScope() = default;
+
+ChangeMark TransactionScope::GetMark() const {
+  return {catalog.GetMark(), notifications != nullptr ? notifications->GetMark() : 0};
+}
+
+void TransactionScope::RollbackTo(ChangeMark mark) {
+  catalog.RollbackTo(mark.catalog);
+  if (notifications != nullptr) notifications->RollbackTo(mark.notifications);
+}
 
 void TransactionBlock::BeginImplicit() {
   state_ = State::kImplicit;
@@ -169,8 +182,14 @@ void TransactionBlock::Commit() {
     state_ = State::kImplicit;
     savepoints_.clear();
     session_.EndPortalExecutions();
-    if (scope_->catalog.attachment != nullptr) RunDeferredChecks();
-    const uint64_t commit_lsn = scope_->catalog.Commit([this] { return scope_->transaction.Commit(); });
+    if (scope_->catalog.attachment != nullptr) RunAsStatement(CheckDeferredConstraints);
+    if (!session_.data.settings->temporary_schema.empty() && scope_->transaction.GetIdIfAssigned() != 0)
+      RunAsStatement(ApplyOnCommitActions);
+    uint64_t commit_lsn = 0;
+    const auto commit = [&] {
+      commit_lsn = scope_->catalog.Commit([this] { return scope_->transaction.Commit(); });
+    };
+    scope_->notifications != nullptr ? scope_->notifications->Commit(commit) : commit();
     if (commit_lsn != 0) {
       session_.data.has_committed = true;
       session_.data.database.GetEngine().ThrottleWriter();
@@ -179,16 +198,18 @@ void TransactionBlock::Commit() {
   End(/*is_committed=*/true);
 }
 
-void TransactionBlock::RunDeferredChecks() {
+void TransactionBlock::RunAsStatement(void (*action)(ExecutionContext&)) {
+  const ChangeMark mark = scope_->GetMark();
   transaction::Statement statement;
   scope_->transaction.BeginStatement(statement, {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
                                                  .allows_stackless_wait = false});
   while (true) {
     try {
-      CheckDeferredConstraints(scope_->context);
+      action(scope_->context);
       break;
     } catch (const transaction::RerunStatement&) {
     }
+    scope_->RollbackTo(mark);
     TUSKER_CHECK(scope_->transaction.PrepareRerun());
   }
   scope_->transaction.EndStatement(statement);
@@ -258,7 +279,7 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
   savepoints_.push_back({std::string(name),
                          ++savepoint_serial_,
                          scope.transaction.CreateSavepoint(),
-                         scope.catalog.GetMark(),
+                         scope.GetMark(),
                          {settings, settings_after_commit_ != nullptr ? settings_after_commit_ : settings},
                          is_read_only_});
 }
@@ -277,7 +298,7 @@ void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
     settings_after_commit_ = savepoint.settings.after_commit;
     session_.ReplaceSettings(savepoint.settings.current);
   }
-  scope_->catalog.RollbackTo(savepoint.catalog_mark);
+  scope_->RollbackTo(savepoint.change_mark);
   scope_->transaction.RollbackToSavepoint(savepoint.engine_savepoint);
 }
 

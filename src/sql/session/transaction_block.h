@@ -20,14 +20,26 @@
 namespace tusker::sql {
 
 struct ActiveSession;
+class PendingNotifications;
+
+// A position in the changes that a transaction keeps outside the engine.
+struct ChangeMark {
+  [[gnu::packed, gnu::aligned(4)]] size_t catalog = 0;
+  uint32_t notifications = 0;
+};
 
 // The objects that live from a transaction's first use of the engine to its end.
 struct TransactionScope {
   TransactionScope(ActiveSession& session, transaction::IsolationLevel level);
+  ~TransactionScope();
+
+  ChangeMark GetMark() const;
+  void RollbackTo(ChangeMark mark);
 
   transaction::Transaction transaction;
   CatalogTransaction catalog;
   ExecutionContext context;
+  std::unique_ptr<PendingNotifications> notifications;
 };
 
 class TransactionBlock {
@@ -91,13 +103,13 @@ class TransactionBlock {
     std::string name;
     int64_t serial;
     transaction::Savepoint engine_savepoint;
-    size_t catalog_mark;
+    ChangeMark change_mark;
     SettingsState settings;
     bool is_read_only;
   };
 
   void BeginImplicit();
-  void RunDeferredChecks();
+  void RunAsStatement(void (*action)(ExecutionContext&));
   void End(bool is_committed);
   std::string_view ExecuteEnd(const ast::TransactionStatement& statement);
   void CreateSavepoint(std::string_view name);

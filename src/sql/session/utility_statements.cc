@@ -1,14 +1,17 @@
 #include "sql/session/utility_statements.h"
 
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/executor/explain.h"
 #include "sql/expression/compiled_expression.h"
 #include "sql/functions/unsupported_names.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
+#include "sql/session/notifications/pending_notifications.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_statements.h"
+#include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
@@ -130,7 +133,7 @@ void StartShow(ActiveSession& session, Portal& portal) {
   }
 }
 
-void ExecuteDiscard(ActiveSession& session, ast::DiscardStatement::Scope scope) {
+void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatement::Scope scope) {
   using Scope = ast::DiscardStatement::Scope;
   if (scope == Scope::kAll) {
     if (session.IsInTransactionBlock()) {
@@ -140,6 +143,13 @@ void ExecuteDiscard(ActiveSession& session, ast::DiscardStatement::Scope scope) 
     ResetAllSettings(session);
     session.data.RemoveAllStatements();
     session.context.ReleaseAllAdvisoryLocks();
+    QueueNotificationCommand(session, PendingNotifications::Action::kUnlisten, "");
+    if (session.data.settings->Find("role") != "none") SwitchRole(session, "none", /*is_local=*/false);
+  }
+  if ((scope == Scope::kAll || scope == Scope::kTemporary) &&
+      !session.data.settings->temporary_schema.empty()) {
+    BeginEngineStatement(session, portal, {.allows_stackless_wait = false});
+    DropTemporarySchema(session.block.GetScope().context);
   }
   if (scope == Scope::kAll || scope == Scope::kSequences) {
     SessionUndo::SaveSequenceValues(session.data);
@@ -298,7 +308,7 @@ void StartUtilityStatement(ActiveSession& session, Portal& portal) {
     case Kind::kShow:
       return StartShow(session, portal);
     case Kind::kDiscard:
-      return ExecuteDiscard(session, statement.As<ast::DiscardStatement>().scope);
+      return ExecuteDiscard(session, portal, statement.As<ast::DiscardStatement>().scope);
     case Kind::kPrepare:
       return ExecutePrepare(session, portal);
     case Kind::kExecute: {
@@ -316,9 +326,10 @@ void StartUtilityStatement(ActiveSession& session, Portal& portal) {
       return CloseCursor(session, statement.As<ast::CloseCursorStatement>().name);
     case Kind::kExplain:
       return StartExplain(session, portal);
-    case Kind::kListen:
-      if (statement.As<ast::ListenStatement>().action == ast::ListenStatement::Action::kUnlisten) return;
-      ThrowNotSupported(statement.command_tag);
+    case Kind::kListen: {
+      const auto& command = statement.As<ast::ListenStatement>();
+      return QueueNotificationCommand(session, command.action, command.channel, command.payload);
+    }
     case Kind::kDo:
       return ExecuteDo(session, portal);
     case Kind::kCall:

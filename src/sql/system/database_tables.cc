@@ -1,4 +1,4 @@
-// The tables of pg_catalog that describe the database, its owner, schemas and types.
+// The tables of pg_catalog that describe the database, its schemas and types.
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/system/system_scan.h"
@@ -14,6 +14,7 @@ void ProduceDatabases(SystemScan& scan) {
   scan.AddRow({{"oid", kDatabaseOid},
                {"datname", scan.database_name},
                {"datdba", kOwnerRoleOid},
+               {"datacl", scan.MakeAccessList(SecuredKind::kDatabase, kDatabaseOid)},
                {"encoding", kUtf8Encoding},
                {"datlocprovider", 'c'},
                {"datallowconn", true},
@@ -21,26 +22,6 @@ void ProduceDatabases(SystemScan& scan) {
                {"dattablespace", kDefaultTablespaceOid},
                {"datcollate", "C"},
                {"datctype", GetCharacterLocaleName()}});
-}
-
-void ProduceDatabaseSettings(SystemScan& scan) {
-  std::vector<std::string> settings;
-  for (const auto& [name, value] : scan.catalog.GetDatabaseSettings()) settings.push_back(name + "=" + value);
-  if (!settings.empty())
-    scan.AddRow({{"setdatabase", kDatabaseOid}, {"setconfig", scan.MakeTextArray(settings)}});
-}
-
-void ProduceRoles(SystemScan& scan) {
-  scan.AddRow({{"rolname", scan.owner_name},
-               {"rolinherit", true},
-               {"rolcanlogin", true},
-               {"rolconnlimit", -1},
-               {"rolpassword", "********"},
-               {"oid", kOwnerRoleOid}});
-}
-
-void ProduceUsers(SystemScan& scan) {
-  scan.AddRow({{"usename", scan.owner_name}, {"usesysid", kOwnerRoleOid}, {"passwd", "********"}});
 }
 
 void ProduceTablespaces(SystemScan& scan) {
@@ -105,15 +86,11 @@ void ProduceCollations(SystemScan& scan) {
 }
 
 void ProduceSchemas(SystemScan& scan) {
-  // pg_dump expects these privileges on the schema "public", and dumps any difference as GRANT or REVOKE.
-  const std::string owner = QuoteIdentifier(scan.owner_name);
-  const std::string public_privileges[] = {owner + "=UC/" + owner, "=U/" + owner};
   for (const auto& [oid, schema] : scan.catalog.GetSchemas()) {
     scan.AddRow({{"oid", oid},
                  {"nspname", schema->name},
                  {"nspowner", schema->owner_oid},
-                 {"nspacl", schema->name == "public" ? scan.MakeTextArray(public_privileges, oid::kAclitem)
-                                                     : Value()}});
+                 {"nspacl", scan.MakeAccessList(SecuredKind::kSchema, oid, schema->name == "public")}});
   }
 }
 
@@ -182,19 +159,11 @@ void ProduceEnumLabels(SystemScan& scan) {
 }
 
 constexpr SystemProducer kProducers[] = {
-    {"pg_database", ProduceDatabases},
-    {"pg_db_role_setting", ProduceDatabaseSettings},
-    {"pg_roles", ProduceRoles},
-    {"pg_user", ProduceUsers},
-    {"pg_tablespace", ProduceTablespaces},
-    {"pg_am", ProduceAccessMethods},
-    {"pg_opclass", ProduceOperatorClasses},
-    {"pg_extension", ProduceExtensions},
-    {"pg_available_extensions", ProduceAvailableExtensions},
-    {"pg_collation", ProduceCollations},
-    {"pg_namespace", ProduceSchemas},
-    {"pg_type", ProduceTypes},
-    {"pg_enum", ProduceEnumLabels},
+    {"pg_database", ProduceDatabases},   {"pg_tablespace", ProduceTablespaces},
+    {"pg_am", ProduceAccessMethods},     {"pg_opclass", ProduceOperatorClasses},
+    {"pg_extension", ProduceExtensions}, {"pg_available_extensions", ProduceAvailableExtensions},
+    {"pg_collation", ProduceCollations}, {"pg_namespace", ProduceSchemas},
+    {"pg_type", ProduceTypes},           {"pg_enum", ProduceEnumLabels},
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/system/system_scan.h"
 
 namespace tusker::sql {
@@ -72,7 +73,9 @@ void ProduceTables(SystemScan& scan) {
         scan.AddRow({{"table_catalog", scan.database_name},
                      {"table_schema", scan.GetSchemaName(table.schema_oid)},
                      {"table_name", table.name},
-                     {"table_type", is_stored ? "BASE TABLE" : "VIEW"},
+                     {"table_type", !is_stored                                          ? "VIEW"
+                                    : IsTemporarySchema(scan.catalog, table.schema_oid) ? "LOCAL TEMPORARY"
+                                                                                        : "BASE TABLE"},
                      {"is_insertable_into", FormatYesOrNo(is_stored)},
                      {"is_typed", "NO"}});
       },

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/catalog/index_methods.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/parser/parser.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
@@ -31,6 +32,7 @@ bool HasTriggers(const SystemScan& scan, const Table& table) {
 void ProduceClasses(SystemScan& scan) {
   scan.VisitTables(
       [&](const Table& table) {
+        const char persistence = IsTemporarySchema(scan.catalog, table.schema_oid) ? 't' : 'p';
         const char kind = GetRelationKind(table);
         const TableStatistics* statistics = scan.catalog.FindStatistics(table.oid);
         const Value row_count =
@@ -44,8 +46,9 @@ void ProduceClasses(SystemScan& scan) {
                      {"relfilenode", kind == 'v' ? 0 : table.oid},
                      {"reltuples", row_count},
                      {"relhasindex", !table.indexes.empty()},
-                     {"relpersistence", 'p'},
+                     {"relpersistence", persistence},
                      {"relkind", kind},
+                     {"relacl", scan.MakeAccessList(GetSecuredKind(table), table.oid)},
                      {"relnatts", table.columns.size()},
                      {"relchecks", CountConstraints(table, ConstraintKind::kCheck)},
                      {"relhasrules", kind == 'v'},
@@ -61,7 +64,7 @@ void ProduceClasses(SystemScan& scan) {
                        {"relam", GetMethodInfo(index.method).oid},
                        {"relfilenode", index.oid},
                        {"reltuples", row_count},
-                       {"relpersistence", 'p'},
+                       {"relpersistence", persistence},
                        {"relkind", 'i'},
                        {"relnatts", index.keys.size() + index.included_columns.size()},
                        {"relispopulated", true},
@@ -284,7 +287,9 @@ void ProduceSequenceList(SystemScan& scan) {
   scan.VisitTables([&](const Table& table) {
     if (!table.sequence.has_value()) return;
     const SequenceOptions& options = *table.sequence;
-    const SequencePosition position = scan.context.catalog.GetSequencePosition(table);
+    const SequencePosition position = PrivilegeChecker(scan.catalog, scan.context.functions).CanRead(table)
+                                          ? scan.context.catalog.GetSequencePosition(table)
+                                          : SequencePosition();
     scan.AddRow({{"schemaname", scan.GetSchemaName(table.schema_oid)},
                  {"sequencename", table.name},
                  {"sequenceowner", scan.owner_name},

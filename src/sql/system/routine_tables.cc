@@ -73,6 +73,7 @@ void AddProcedureRow(SystemScan& scan, const Routine& routine) {
                {"proargmodes", has_modes ? MakeArray(oid::kChar, modes, arena) : Value()},
                {"proargnames", has_names ? scan.MakeTextArray(names) : Value()},
                {"prosrc", routine.body},
+               {"proacl", scan.MakeAccessList(SecuredKind::kRoutine, routine.oid)},
                {"proconfig", scan.MakeTextArray(settings)}});
 }
 

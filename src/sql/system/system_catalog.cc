@@ -11,7 +11,7 @@ namespace {
 SystemProducer::Function FindProducer(const TableLayout& layout) {
   for (const std::span<const SystemProducer> producers :
        {GetRelationProducers(), GetDatabaseProducers(), GetStatisticsProducers(), GetDependencyProducers(),
-        GetRoutineProducers(), GetInformationSchemaProducers()}) {
+        GetRoutineProducers(), GetRoleProducers(), GetInformationSchemaProducers()}) {
     for (const SystemProducer& producer : producers) {
       if (producer.table_name == layout.name) return producer.produce;
     }
@@ -51,6 +51,7 @@ void RegisterSystemCatalog(Catalog& catalog) {
   RegisterTables(catalog, kInformationSchemaOid, GetInformationSchemaLayouts());
   catalog.GetVirtualTables().SetSequenceRowProducer(ProduceSequenceRow);
   RegisterFunctions(GetSystemFunctions());
+  RegisterFunctions(GetPrivilegeFunctions());
   RegisterFunctions(GetRoutineDefinitionFunctions());
 }
 

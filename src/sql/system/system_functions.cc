@@ -5,6 +5,8 @@
 #include "common/error.h"
 #include "page/page.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/system/definitions.h"
@@ -96,7 +98,17 @@ Value GetSerialSequence(const FunctionCall& call, const Value* arguments) {
 Value GetRoleName(const FunctionCall& call, const Value* arguments) {
   const int64_t role = arguments[0].GetInteger();
   return CopyBytes(
-      call.arena, role == kOwnerRoleOid ? call.context.GetUserName() : fmt::format("unknown (OID={})", role));
+      call.arena,
+      FindRoleName(GetCatalog(call), role, call.context).value_or(fmt::format("unknown (OID={})", role)));
+}
+
+Value GetTemporarySchemaOid(const FunctionCall& call, const Value* /*arguments*/) {
+  const Schema* schema = GetCatalog(call).FindSchema(call.context.GetTemporarySchemaName());
+  return Value::FromInteger(schema != nullptr ? schema->oid : 0);
+}
+
+Value IsOtherTemporarySchema(const FunctionCall& call, const Value* arguments) {
+  return Value::FromBool(IsForeignTemporarySchema(GetCatalog(call), arguments[0].GetInteger(), call.context));
 }
 
 Value IsRelationVisible(const FunctionCall& call, const Value* arguments) {
@@ -145,24 +157,21 @@ Value GetColumnDescription(const FunctionCall& call, const Value* arguments) {
              : MakeTextOrNull(call, table->columns[index].comment);
 }
 
-// The only role owns everything.
 Value ReturnTrue(const FunctionCall& /*call*/, const Value* /*arguments*/) { return Value::FromBool(true); }
 // For objects of which there are none.
 Value ReturnNull(const FunctionCall& /*call*/, const Value* /*arguments*/) { return {}; }
-
-Value HasTablePrivilege(const FunctionCall& call, const Value* arguments) {
-  const Oid oid = GetRelationOid(call, arguments, call.argument_types.size() - 2);
-  return FindRelationName(GetCatalog(call), oid).has_value() ? Value::FromBool(true) : Value();
-}
 
 Value GetDefaultAcl(const FunctionCall& call, const Value* arguments) {
   constexpr std::pair<char, std::string_view> kOwnerPrivileges[] = {
       {'r', "arwdDxt"}, {'s', "rwU"}, {'n', "UC"}, {'d', "CTc"},
       {'f', "X"},       {'T', "U"},   {'l', "U"},  {'t', "C"}};
-  const std::string owner = QuoteIdentifier(call.context.GetUserName());
+  const std::string owner = QuoteIdentifier(call.context.GetOwnerName());
   std::vector<Value> items;
   for (const auto& [object_type, privileges] : kOwnerPrivileges) {
     if (object_type != arguments[0].GetInteger()) continue;
+    if (std::string_view("dflT").find(object_type) != std::string_view::npos)  // PUBLIC has privileges.
+      items.push_back(
+          CopyBytes(call.arena, fmt::format("={}/{}", object_type == 'd' ? "Tc" : privileges, owner)));
     items.push_back(CopyBytes(call.arena, fmt::format("{}={}/{}", owner, privileges, owner)));
   }
   return MakeArray(oid::kAclitem, items, call.arena);
@@ -297,21 +306,8 @@ constexpr Function kFunctions[] = {
     Define("col_description", {kOid, kInt4}, kText, GetColumnDescription),
     Define("shobj_description", {kOid, kName}, kText, ReturnNull),
     Define("acldefault", {oid::kChar, kOid}, oid::kAclitemArray, GetDefaultAcl),
-    Define("has_table_privilege", {kOid, kText}, kBool, HasTablePrivilege),
-    Define("has_table_privilege", {kText, kText}, kBool, HasTablePrivilege),
-    Define("has_table_privilege", {kName, kOid, kText}, kBool, HasTablePrivilege),
-    Define("has_table_privilege", {kName, kText, kText}, kBool, HasTablePrivilege),
-    Define("has_sequence_privilege", {kOid, kText}, kBool, HasTablePrivilege),
-    Define("has_sequence_privilege", {kText, kText}, kBool, HasTablePrivilege),
-    Define("has_any_column_privilege", {kOid, kText}, kBool, HasTablePrivilege),
-    Define("has_column_privilege", {kOid, oid::kInt2, kText}, kBool, ReturnTrue),
-    Define("has_schema_privilege", {kOid, kText}, kBool, ReturnTrue),
-    Define("has_schema_privilege", {kText, kText}, kBool, ReturnTrue),
-    Define("has_schema_privilege", {kName, kText, kText}, kBool, ReturnTrue),
-    Define("has_database_privilege", {kOid, kText}, kBool, ReturnTrue),
-    Define("has_database_privilege", {kText, kText}, kBool, ReturnTrue),
-    Define("pg_has_role", {kOid, kText}, kBool, ReturnTrue),
-    Define("pg_has_role", {kName, kText}, kBool, ReturnTrue),
+    Define("pg_my_temp_schema", {}, kOid, GetTemporarySchemaOid),
+    Define("pg_is_other_temp_schema", {kOid}, kBool, IsOtherTemporarySchema),
     Define("pg_relation_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kRelation>).Volatile(),
     Define("pg_table_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kRelation>).Volatile(),
     Define("pg_indexes_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kIndexes>).Volatile(),

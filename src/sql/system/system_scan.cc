@@ -1,6 +1,7 @@
 #include "sql/system/system_scan.h"
 
 #include "common/check.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/types/array.h"
 
 namespace tusker::sql {
@@ -10,7 +11,7 @@ SystemScan::SystemScan(ExecutionContext& execution_context, const Table& system_
       formatter(context.functions),
       catalog(formatter.GetCatalog()),
       database_name(context.functions.GetDatabaseName()),
-      owner_name(context.functions.GetUserName()),
+      owner_name(context.functions.GetOwnerName()),
       table_(system_table),
       sink_(sink),
       arena_(context.accountant, memory::Consumer::kOperators) {
@@ -63,7 +64,15 @@ void SystemScan::VisitTables(absl::FunctionRef<void(const Table&)> visit, bool i
     return;
   }
   if (includes_system) catalog.GetVirtualTables().VisitAll(visit);
-  for (const auto& [oid, table] : catalog.GetTables()) visit(*table);
+  const PrivilegeChecker checker(catalog, context.functions);
+  for (const auto& [oid, table] : catalog.GetTables()) {
+    // information_schema lists only what the session can use.
+    if (table_.schema_oid != kInformationSchemaOid ||
+        (checker.GetPrivileges(GetSecuredKind(*table), oid) != 0 &&
+         !IsForeignTemporarySchema(catalog, table->schema_oid, context.functions))) {
+      visit(*table);
+    }
+  }
 }
 
 }  // namespace tusker::sql

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/expression/execution_context.h"
 #include "sql/system/definitions.h"
@@ -41,6 +42,8 @@ class SystemScan {
   Value MakeTextOrNull(std::string_view text) { return text.empty() ? Value() : MakeText(text); }
   // NULL without elements.
   Value MakeTextArray(std::span<const std::string> elements, Oid element_type = oid::kText);
+  // NULL while the object has its initial privileges, unless `shows_initial_grants`.
+  Value MakeAccessList(SecuredKind kind, Oid object_oid, bool shows_initial_grants = false);
   Value MakeColumnNumberArray(std::span<const int> column_indexes);
   Value MakeIntegerVector(Oid element_type, std::span<const int64_t> elements);
 
@@ -74,6 +77,7 @@ std::span<const SystemProducer> GetDatabaseProducers();
 std::span<const SystemProducer> GetStatisticsProducers();
 std::span<const SystemProducer> GetDependencyProducers();
 std::span<const SystemProducer> GetRoutineProducers();
+std::span<const SystemProducer> GetRoleProducers();
 std::span<const SystemProducer> GetInformationSchemaProducers();
 
 inline Value MakeIntegerOrNull(std::optional<int64_t> integer) {

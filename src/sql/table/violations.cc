@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/privileges.h"
 #include "sql/expression/execution_context.h"
 #include "sql/types/format.h"
 
@@ -37,7 +38,9 @@ std::string DescribeFailingRow(ExecutionContext& context, const Table& table, st
 Error MakeConstraintError(ExecutionContext& context, SqlState state, const Table& table,
                           std::string_view constraint_name, std::string message, std::string detail) {
   Error error(state, std::move(message));
-  error.detail = std::move(detail);
+  // The detail shows values of a row.
+  if (PrivilegeChecker(*context.catalog.GetSnapshot(), context.functions).CanRead(table))
+    error.detail = std::move(detail);
   if (const Schema* schema = context.catalog.GetSnapshot()->FindSchema(table.schema_oid)) {
     error.schema_name = schema->name;
   }

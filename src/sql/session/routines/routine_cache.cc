@@ -1,5 +1,6 @@
 #include "sql/session/routines/routine_cache.h"
 
+#include "sql/catalog/privileges.h"
 #include "sql/parser/parser.h"
 #include "sql/plpgsql/compiler.h"
 #include "sql/session/database.h"
@@ -63,6 +64,8 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
   const Routine* routine = bind.context.catalog->FindRoutine(routine_oid);
   if (routine == nullptr)
     ThrowError(sqlstate::kUndefinedFunction, "function with OID {} has been dropped", routine_oid);
+  if (trigger_table == nullptr)
+    PrivilegeChecker(*bind.context.catalog, session.context).RequireExecution(*routine);
   entry = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), routine->name, "");
   entry->program =
       &plpgsql::CompileRoutine(*routine, argument_types, trigger_table, bind.context, entry->arena);

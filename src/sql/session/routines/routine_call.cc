@@ -11,6 +11,7 @@
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_cache.h"
 #include "sql/session/routines/routine_statements.h"
+#include "sql/session/session_roles.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
 #include "transaction/nested_statement.h"
@@ -80,18 +81,20 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
     return Value::Null();
   }
   is_volatile_ = program.is_volatile;
-  allows_transaction_control_ &= program.settings.empty() && !program.is_sql;
+  allows_transaction_control_ &= program.settings.empty() && !program.is_sql && !program.is_security_definer;
   GetContext().transaction.ForbidEarlyReply();
-  if (!program.settings.empty()) initial_settings_ = session_.data.settings;
+  const bool switches_role = program.is_security_definer && !session_.context.IsOwnerCurrent();
+  if (switches_role || !program.settings.empty()) initial_settings_ = session_.data.settings;
   try {
+    if (switches_role) SwitchRole(session_, initial_settings_->owner_name, /*is_local=*/true);
     for (const auto& [name, value] : program.settings)
       session_.context.SetSetting(name, value, /*is_local=*/true);
     const Value result = plpgsql::RunProgram(program, *this, invocation);
     for (const auto& [name, value] : program.settings)
       session_.context.SetSetting(name, initial_settings_->Find(name), /*is_local=*/true);
+    if (switches_role) SwitchRole(session_, *initial_settings_->Find("role"), /*is_local=*/true);
     return result;
-  } catch (const transaction::RerunStatement&) {
-    // After an error, the rollback restores the settings.
+  } catch (...) {
     if (initial_settings_ != nullptr) RestoreSettings(initial_settings_);
     throw;
   }
@@ -104,7 +107,7 @@ void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<v
   transaction::NestedStatement nested(scope.transaction,
                                       {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
                                        .allows_stackless_wait = allows_stackless_wait});
-  const auto catalog_mark = scope.catalog.GetMark();
+  const ChangeMark change_mark = scope.GetMark();
   const size_t output_mark = session_.data.client.GetOutputMark();
   while (true) {
     try {
@@ -112,7 +115,7 @@ void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<v
     } catch (const transaction::RerunStatement&) {
     }
     session_.data.client.DiscardOutput(output_mark);
-    scope.catalog.RollbackTo(catalog_mark);
+    scope.RollbackTo(change_mark);
     nested.PrepareRerun();
     session_.context.CheckInterrupts();
   }

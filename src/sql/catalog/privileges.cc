@@ -1,0 +1,184 @@
+#include "sql/catalog/privileges.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "sql/catalog/routine.h"
+#include "sql/catalog/temporary_schemas.h"
+#include "sql/types/format.h"
+#include "sql/types/text.h"
+
+namespace tusker::sql {
+namespace {
+
+// Both are in the order of the bits.
+constexpr std::string_view kPrivilegeLetters = "arwdDxtXUCTc";
+constexpr std::string_view kPrivilegeNames[] = {"insert",   "select",     "update",    "delete",
+                                                "truncate", "references", "trigger",   "execute",
+                                                "usage",    "create",     "temporary", "connect"};
+
+[[noreturn]] void ThrowPermissionDenied(const Table& table) {
+  ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}",
+             table.kind == TableKind::kView       ? "view"
+             : table.kind == TableKind::kSequence ? "sequence"
+                                                  : "table",
+             table.name);
+}
+
+}  // namespace
+
+PrivilegeMask FindPrivilege(std::string_view name) {
+  for (size_t index = 0; index < std::size(kPrivilegeNames); ++index) {
+    if (EqualsIgnoringCase(name, kPrivilegeNames[index])) return 1 << index;
+  }
+  return EqualsIgnoringCase(name, "temp") ? privilege::kTemporary : 0;
+}
+
+PrivilegeMask GetAllPrivileges(SecuredKind kind) {
+  switch (kind) {
+    case SecuredKind::kTable:
+      return privilege::kExecute - 1;
+    case SecuredKind::kSequence:
+      return privilege::kSelect | privilege::kUpdate | privilege::kUsage;
+    case SecuredKind::kRoutine:
+      return privilege::kExecute;
+    case SecuredKind::kSchema:
+      return privilege::kUsage | privilege::kCreate;
+    default:
+      return privilege::kCreate | privilege::kTemporary | privilege::kConnect;
+  }
+}
+
+GrantList GetInitialGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object_oid) {
+  if (kind == SecuredKind::kRoutine) return {{kPublicRoleOid, privilege::kExecute}};
+  if (kind == SecuredKind::kDatabase) return {{kPublicRoleOid, privilege::kTemporary | privilege::kConnect}};
+  const Schema* schema = kind == SecuredKind::kSchema ? catalog.FindSchema(object_oid) : nullptr;
+  // pg_dump expects this of any schema named "public", and dumps a difference as GRANT or REVOKE.
+  if (schema != nullptr && (object_oid < kFirstUserObjectOid || schema->name == "public"))
+    return {{kPublicRoleOid, privilege::kUsage}};
+  return {};
+}
+
+GrantList GetGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object_oid) {
+  const ObjectPrivileges* stored = catalog.FindPrivileges(object_oid);
+  return stored != nullptr && stored->grants.has_value() ? *stored->grants
+                                                         : GetInitialGrants(catalog, kind, object_oid);
+}
+
+std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,
+                               FunctionContext& session) {
+  if (name == session.GetOwnerName()) return kOwnerRoleOid;
+  for (const auto& [oid, predefined_name] : kPredefinedRoles) {
+    if (name == predefined_name) return oid;
+  }
+  const Role* role = catalog.FindRole(name);
+  return role != nullptr ? std::optional(role->oid) : std::nullopt;
+}
+
+Oid GetRoleOid(const CatalogSnapshot& catalog, std::string_view name, FunctionContext& session) {
+  if (const std::optional<Oid> oid = FindRoleOid(catalog, name, session)) return *oid;
+  ThrowError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
+}
+
+std::optional<std::string> FindRoleName(const CatalogSnapshot& catalog, Oid oid, FunctionContext& session) {
+  if (oid == kOwnerRoleOid) return session.GetOwnerName();
+  for (const auto& [predefined_oid, name] : kPredefinedRoles) {
+    if (oid == predefined_oid) return std::string(name);
+  }
+  const Role* role = catalog.FindRole(oid);
+  return role != nullptr ? std::optional(role->name) : std::nullopt;
+}
+
+std::vector<Oid> ListMemberships(const CatalogSnapshot& catalog, Oid role_oid, bool needs_inheritance) {
+  std::vector<Oid> oids = {role_oid};
+  for (size_t index = 0; index < oids.size(); ++index) {
+    const Role* role = catalog.FindRole(oids[index]);
+    if (role == nullptr || (needs_inheritance && !role->inherits)) continue;
+    for (const Oid parent_oid : role->parent_oids) {
+      if (std::ranges::count(oids, parent_oid) == 0) oids.push_back(parent_oid);
+    }
+  }
+  return oids;
+}
+
+std::vector<std::string> FormatGrants(const CatalogSnapshot& catalog, const GrantList& grants,
+                                      PrivilegeMask owner_privileges, FunctionContext& session) {
+  std::vector<std::string> items;
+  const auto add_item = [&](const Grant& grant) {
+    const std::optional<std::string> name = FindRoleName(catalog, grant.grantee_oid, session);
+    std::string& item = items.emplace_back(name.has_value() ? QuoteIdentifier(*name) + "=" : "=");
+    for (size_t index = 0; index < kPrivilegeLetters.size(); ++index) {
+      if ((grant.privileges >> index & 1) != 0) item += kPrivilegeLetters[index];
+    }
+    item += "/" + QuoteIdentifier(session.GetOwnerName());
+  };
+  if (owner_privileges != 0) add_item({kOwnerRoleOid, owner_privileges});
+  std::ranges::for_each(grants, add_item);
+  return items;
+}
+
+// A session whose role has been dropped keeps only the privileges of PUBLIC.
+PrivilegeChecker::PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session)
+    : PrivilegeChecker(catalog, session,
+                       session.IsOwnerCurrent()
+                           ? kOwnerRoleOid
+                           : FindRoleOid(catalog, session.GetUserName(), session).value_or(kPublicRoleOid)) {}
+
+PrivilegeChecker::PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session, Oid role_oid)
+    : catalog_(catalog),
+      session_(session),
+      role_oids_(ListMemberships(catalog, role_oid, /*needs_inheritance=*/true)) {}
+
+bool PrivilegeChecker::HasRole(Oid oid) const {
+  return oid == kPublicRoleOid || std::ranges::count(role_oids_, oid) > 0;
+}
+
+PrivilegeMask PrivilegeChecker::GetPrivileges(SecuredKind kind, Oid object_oid) const {
+  if (IsOwner()) return GetAllPrivileges(kind);
+  const Table* table = kind == SecuredKind::kTable || kind == SecuredKind::kSequence
+                           ? catalog_.FindTable(object_oid)
+                           : nullptr;
+  if (IsOwnTemporarySchema(catalog_, table != nullptr ? table->schema_oid : object_oid, session_))
+    return GetAllPrivileges(kind);
+  PrivilegeMask privileges = 0;
+  for (const Grant& grant : GetGrants(catalog_, kind, object_oid)) {
+    if (HasRole(grant.grantee_oid)) privileges |= grant.privileges;
+  }
+  const PrivilegeMask usage = kind == SecuredKind::kSchema ? privilege::kUsage : 0;
+  if (HasRole(kReadAllDataRoleOid) || (table != nullptr && table->kind == TableKind::kVirtual))
+    privileges |= privilege::kSelect | usage;
+  if (HasRole(kWriteAllDataRoleOid))
+    privileges |= privilege::kInsert | privilege::kUpdate | privilege::kDelete | usage;
+  return privileges & GetAllPrivileges(kind);
+}
+
+void PrivilegeChecker::RequireSchemaUsage(Oid schema_oid) const {
+  if ((GetPrivileges(SecuredKind::kSchema, schema_oid) & privilege::kUsage) == 0)
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}",
+               catalog_.FindSchema(schema_oid)->name);
+}
+
+void PrivilegeChecker::RequireExecution(const Routine& routine) const {
+  RequireSchemaUsage(routine.schema_oid);
+  if (GetPrivileges(SecuredKind::kRoutine, routine.oid) != 0) return;
+  ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}",
+             routine.is_procedure ? "procedure" : "function", routine.name);
+}
+
+void PrivilegeChecker::RequireAll(const Table& table, PrivilegeMask privileges) const {
+  RequireNoForeignTemporarySchema(catalog_, table.schema_oid, session_);
+  RequireSchemaUsage(table.schema_oid);
+  if (!IsOwner() && (GetPrivileges(GetSecuredKind(table), table.oid) & privileges) != privileges)
+    ThrowPermissionDenied(table);
+}
+
+void PrivilegeChecker::RequireSequenceAccess(const Table& sequence, PrivilegeMask privileges) const {
+  PrivilegeMask held = GetPrivileges(SecuredKind::kSequence, sequence.oid);
+  if (catalog_.IsIdentitySequence(sequence) &&
+      (GetPrivileges(SecuredKind::kTable, sequence.sequence->owner_table_oid) & privilege::kInsert) != 0) {
+    held |= privilege::kUsage;
+  }
+  if ((held & privileges) == 0) ThrowPermissionDenied(sequence);
+}
+
+}  // namespace tusker::sql

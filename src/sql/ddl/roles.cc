@@ -1,0 +1,164 @@
+#include "sql/ddl/roles.h"
+
+#include <algorithm>
+
+#include "io/random.h"
+#include "pgwire/scram.h"
+#include "sql/ddl/routines.h"
+#include "sql/types/format.h"
+#include "sql/types/text.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr int kMaxRoleCount = 1000;  // Lookups by name are linear.
+constexpr size_t kSaltBytes = 16;
+
+// Throws for the owner and the predefined roles, which have no descriptor.
+Role GetStoredRole(const SchemaChange& change, Oid oid) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  if (const Role* role = catalog->FindRole(oid)) return *role;
+  if (oid != kOwnerRoleOid) ThrowError(sqlstate::kReservedName, "cannot change a predefined role");
+  throw Error(sqlstate::kFeatureNotSupported, "changing the database's owner in SQL is not supported")
+      .WithHint("Use the tusker db commands for its password, and ALTER DATABASE for its settings.");
+}
+
+void SetRoleName(const SchemaChange& change, std::string_view name, Role& role) {
+  if (name.starts_with("pg_")) ThrowError(sqlstate::kReservedName, "role name \"{}\" is reserved", name);
+  if (FindRoleOid(*change.GetCatalog(), name, change.GetContext().functions).has_value())
+    ThrowError(sqlstate::kDuplicateObject, "role \"{}\" already exists", name);
+  role.name = name;
+}
+
+std::string MakePasswordVerifier(std::string_view password) {
+  constexpr size_t kMd5PasswordBytes = 35;
+  if (password.empty()) return "";
+  if (const std::optional<pgwire::ScramVerifier> verifier = pgwire::ParseScramSecret(password))
+    return Encode(*verifier);
+  if (password.starts_with("md5") && password.size() == kMd5PasswordBytes)
+    ThrowNotSupported("an MD5 password");
+  if (CountCharacters(password) != password.size())
+    ThrowNotSupported("a password with non-ASCII characters as plain text (use psql's \\password)");
+  return Encode(pgwire::MakeScramVerifier(password, io::GetSystemRandom().GenerateBytes(kSaltBytes)));
+}
+
+void SetMembership(const SchemaChange& change, Oid parent_oid, Oid member_oid, bool is_member) {
+  if (member_oid == kOwnerRoleOid) return;  // It has every privilege, and can switch to every role.
+  Role member = GetStoredRole(change, member_oid);
+  if (is_member &&
+      Contains(ListMemberships(*change.GetCatalog(), parent_oid, /*needs_inheritance=*/false), member_oid))
+    ThrowError(sqlstate::kInvalidGrantOperation, "role \"{}\" would become a member of itself", member.name);
+  std::erase(member.parent_oids, parent_oid);
+  if (is_member) member.parent_oids.push_back(parent_oid);
+  change.GetContext().catalog.PutRole(std::move(member));
+}
+
+void ApplyOption(const SchemaChange& change, const ast::Option& option, Role& role) {
+  if (option.name == "canlogin") {
+    role.can_log_in = ast::GetBooleanOption(option);
+  } else if (option.name == "inherit") {
+    role.inherits = ast::GetBooleanOption(option);
+  } else if (option.name == "password") {
+    role.password_verifier = MakePasswordVerifier(option.value);
+  } else if (option.name == "validUntil") {
+    memory::Arena arena;
+    role.password_expiry =
+        ParseText(oid::kTimestamptz, option.value, change.GetContext().functions, arena).GetInteger();
+  } else if (option.value != "false" && option.value != "-1" &&
+             !ContainsWord("addroleto rolemembers", option.name)) {
+    ThrowNotSupported(fmt::format("the role attribute {}", option.name));
+  }
+}
+
+void DefineRole(const SchemaChange& change, const ast::RoleStatement& statement, Role role) {
+  for (const ast::Option& option : statement.options) ApplyOption(change, option, role);
+  if (statement.setting != nullptr) ApplyStoredSetting(change, *statement.setting, role.settings);
+  if (!statement.new_name.empty()) SetRoleName(change, statement.new_name, role);
+  const Oid oid = role.oid;
+  change.GetContext().catalog.PutRole(std::move(role));
+  for (const ast::Option& option : statement.options) {
+    for (const std::string_view name : option.names) {
+      const Oid other_oid = GetWrittenRoleOid(change, name);
+      const bool is_parent = option.name == "addroleto";
+      SetMembership(change, is_parent ? other_oid : oid, is_parent ? oid : other_oid, /*is_member=*/true);
+    }
+  }
+}
+
+// Returns whether the role had any privilege.
+bool RevokeAllPrivileges(const SchemaChange& change, Oid role_oid) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  const auto is_own = [&](const Grant& grant) { return grant.grantee_oid == role_oid; };
+  bool had_privileges = false;
+  for (const auto& [oid, stored] : catalog->GetPrivileges()) {
+    ObjectPrivileges privileges = *stored;
+    size_t removed_count = privileges.grants.has_value() ? std::erase_if(*privileges.grants, is_own) : 0;
+    for (auto& [kind, grants] : privileges.default_grants) removed_count += std::erase_if(grants, is_own);
+    if (removed_count == 0) continue;
+    had_privileges = true;
+    change.Lock(oid, TableLockMode::kAccessShare);
+    if (change.GetCatalog()->FindPrivileges(oid) != nullptr)
+      change.GetContext().catalog.PutPrivileges(std::move(privileges));
+  }
+  return had_privileges;
+}
+
+void DropRole(const SchemaChange& change, const Role& role) {
+  FunctionContext& session = change.GetContext().functions;
+  if (role.name == session.GetUserName() || role.name == session.FindSetting("session_authorization"))
+    ThrowError(sqlstate::kObjectInUse, "current user cannot be dropped");
+  if (RevokeAllPrivileges(change, role.oid)) {
+    throw Error(sqlstate::kDependentObjectsStillExist,
+                fmt::format("role \"{}\" cannot be dropped because it has privileges", role.name))
+        .WithHint("DROP OWNED BY revokes them.");
+  }
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  for (const auto& [oid, member] : catalog->GetRoles()) {
+    if (Contains(member->parent_oids, role.oid)) SetMembership(change, role.oid, oid, /*is_member=*/false);
+  }
+  change.GetContext().catalog.Remove(CatalogChange::Kind::kRole, role.oid);
+}
+
+}  // namespace
+
+void LockRoles(const SchemaChange& change) { change.LockName(kPgCatalogSchemaOid, "pg_authid"); }
+
+Oid GetWrittenRoleOid(const SchemaChange& change, std::string_view name) {
+  FunctionContext& session = change.GetContext().functions;
+  return GetRoleOid(*change.GetCatalog(), name.empty() ? session.GetUserName() : std::string(name), session);
+}
+
+void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement) {
+  using Action = ast::RoleStatement::Action;
+  LockRoles(change);
+  for (const std::string_view name : statement.names) {
+    const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+    if (statement.action == Action::kCreate) {
+      if (std::distance(catalog->GetRoles().begin(), catalog->GetRoles().end()) >= kMaxRoleCount)
+        ThrowError(sqlstate::kProgramLimitExceeded, "a database can have at most {} roles", kMaxRoleCount);
+      Role role{.oid = change.AllocateOid(), .can_log_in = statement.is_user};
+      SetRoleName(change, name, role);
+      DefineRole(change, statement, std::move(role));
+    } else if (statement.if_exists &&
+               !FindRoleOid(*catalog, name, change.GetContext().functions).has_value()) {
+      change.ThrowOrSkip(/*is_conditional=*/true, sqlstate::kUndefinedObject,
+                         fmt::format("role \"{}\" does not exist", name));
+    } else {
+      const Role role = GetStoredRole(change, GetWrittenRoleOid(change, name));
+      if (statement.action == Action::kAlter) DefineRole(change, statement, role);
+      if (statement.action == Action::kDrop) DropRole(change, role);
+      if (statement.action == Action::kDropOwned) RevokeAllPrivileges(change, role.oid);
+    }
+  }
+}
+
+void GrantRole(SchemaChange& change, const ast::GrantRoleStatement& statement) {
+  LockRoles(change);
+  for (const std::string_view role : statement.roles) {
+    for (const std::string_view member : statement.members)
+      SetMembership(change, GetWrittenRoleOid(change, role), GetWrittenRoleOid(change, member),
+                    statement.is_grant);
+  }
+}
+
+}  // namespace tusker::sql

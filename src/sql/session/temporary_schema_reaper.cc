@@ -1,0 +1,82 @@
+#include "sql/session/temporary_schema_reaper.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "io/fiber.h"
+#include "sql/catalog/temporary_schemas.h"
+#include "sql/session/database.h"
+#include "sql/session/local_session.h"
+
+namespace tusker::sql {
+
+TemporarySchemaReaper::TemporarySchemaReaper(Database& database, io::EventLoop& loop)
+    : database_(database), loop_(loop) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = database.GetCatalog().GetSnapshot();
+  for (const auto& [oid, schema] : catalog->GetSchemas()) {
+    if (IsTemporarySchema(*catalog, oid)) ScheduleDrop(schema->name, kAdoptionTimeoutNs);
+  }
+}
+
+TemporarySchemaReaper::~TemporarySchemaReaper() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    changed_.NotifyAll();
+  }
+  fiber_.Join();
+}
+
+void TemporarySchemaReaper::ScheduleDrop(std::string schema_name, int64_t delay_ns) {
+  const std::lock_guard lock(mutex_);
+  due_times_ns_[std::move(schema_name)] = io::GetMonotonicNs() + delay_ns;
+  changed_.NotifyAll();
+  if (!std::exchange(is_running_, true)) fiber_.Spawn(loop_, [this] { DropScheduledSchemas(); });
+}
+
+bool TemporarySchemaReaper::Adopt(const std::string& schema_name) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (dropping_name_ == schema_name) return false;
+    due_times_ns_.erase(schema_name);
+  }
+  return database_.GetCatalog().GetSnapshot()->FindSchema(schema_name) != nullptr;
+}
+
+void TemporarySchemaReaper::DropScheduledSchemas() {
+  constexpr int64_t kRetryDelayNs = 5 * kSecond;
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_ && !due_times_ns_.empty()) {
+    const auto next =
+        std::ranges::min_element(due_times_ns_, {}, [](const auto& entry) { return entry.second; });
+    if (next->second > io::GetMonotonicNs()) {
+      changed_.WaitUntil(lock, next->second);
+      continue;
+    }
+    const std::string name = dropping_name_ = due_times_ns_.extract(next).key();
+    lock.unlock();
+    const bool is_dropped = TryDropSchema(name);
+    lock.lock();
+    dropping_name_.clear();
+    if (!is_dropped) due_times_ns_[name] = io::GetMonotonicNs() + kRetryDelayNs;
+  }
+  is_running_ = false;
+}
+
+bool TemporarySchemaReaper::TryDropSchema(const std::string& schema_name) {
+  try {
+    // The parameters override the database's defaults. The timeout lets the destructor end the fiber.
+    LocalSession(database_, "tusker",
+                 {{"lock_timeout", "1s"},
+                  {"statement_timeout", "0"},
+                  {"default_transaction_read_only", "off"},
+                  {"default_transaction_isolation", "read committed"}})
+        .RunAndDiscard(fmt::format("DROP SCHEMA IF EXISTS {} CASCADE", schema_name));
+    return true;
+  } catch (const Error& error) {
+    LogWarning("could not drop temporary schema {}, and will try again: {}", schema_name, error.message);
+    return false;
+  }
+}
+
+}  // namespace tusker::sql

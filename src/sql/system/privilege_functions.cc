@@ -1,0 +1,118 @@
+// has_table_privilege and its relatives.
+#include <algorithm>
+
+#include "common/error.h"
+#include "sql/catalog/catalog_function_context.h"
+#include "sql/catalog/privileges.h"
+#include "sql/system/system_functions.h"
+#include "sql/types/format.h"
+#include "sql/types/text.h"
+
+namespace tusker::sql {
+namespace {
+
+const CatalogSnapshot& GetCatalog(const FunctionCall& call) {
+  return static_cast<CatalogFunctionContext&>(call.context).GetCatalogSnapshot();
+}
+
+Oid GetRoleArgument(const FunctionCall& call, const Value* arguments, size_t index) {
+  if (call.argument_types[index].oid == oid::kOid) return arguments[index].GetInteger();
+  const std::string_view name = arguments[index].GetBytes();
+  return name == "public" ? kPublicRoleOid : GetRoleOid(GetCatalog(call), name, call.context);
+}
+
+// The first argument if `is_given`, or else the current role.
+Oid GetCheckedRole(const FunctionCall& call, const Value* arguments, bool is_given) {
+  return is_given ? GetRoleArgument(call, arguments, 0)
+                  : FindRoleOid(GetCatalog(call), call.context.GetUserName(), call.context)
+                        .value_or(kPublicRoleOid);
+}
+
+Oid GetObjectArgument(const FunctionCall& call, const Value* arguments, size_t index, SecuredKind kind) {
+  if (call.argument_types[index].oid == oid::kOid) return arguments[index].GetInteger();
+  const std::string_view name = arguments[index].GetBytes();
+  if (kind == SecuredKind::kDatabase) {
+    if (name != call.context.GetDatabaseName())
+      ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", name);
+    return kDatabaseOid;
+  }
+  if (kind == SecuredKind::kSchema)
+    return ParseText(oid::kRegnamespace, QuoteIdentifier(name), call.context, call.arena).GetInteger();
+  return ParseText(kind == SecuredKind::kRoutine ? oid::kRegprocedure : oid::kRegclass, name, call.context,
+                   call.arena)
+      .GetInteger();
+}
+
+PrivilegeMask ParsePrivilegeList(std::string_view text, SecuredKind kind, bool has_grant_option) {
+  constexpr std::string_view kGrantOption = " with grant option";
+  PrivilegeMask privileges = 0;
+  for (size_t start = 0; start <= text.size();) {
+    const size_t end = std::min(text.find(',', start), text.size());
+    std::string name = ToLowerCase(TrimSpace(text.substr(start, end - start)));
+    const bool needs_grant_option = name.ends_with(kGrantOption);
+    if (needs_grant_option) name.resize(name.size() - kGrantOption.size());
+    const PrivilegeMask named = FindPrivilege(name) & GetAllPrivileges(kind);
+    if (named == 0) ThrowError(sqlstate::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", name);
+    if (has_grant_option || !needs_grant_option) privileges |= named;
+    start = end + 1;
+  }
+  return privileges;
+}
+
+// A column has the privileges of its table.
+template <SecuredKind kind, bool has_column = false>
+Value HasPrivilege(const FunctionCall& call, const Value* arguments) {
+  const size_t object_index = call.argument_types.size() - (has_column ? 3 : 2);
+  const CatalogSnapshot& catalog = GetCatalog(call);
+  const PrivilegeChecker checker(catalog, call.context, GetCheckedRole(call, arguments, object_index > 0));
+  const Oid oid = GetObjectArgument(call, arguments, object_index, kind);
+  const PrivilegeMask privileges =
+      ParsePrivilegeList(arguments[call.argument_types.size() - 1].GetBytes(), kind, checker.IsOwner());
+  const bool exists = oid == kDatabaseOid || catalog.FindSchema(oid) != nullptr ||
+                      catalog.FindRoutine(oid) != nullptr || catalog.FindTable(oid) != nullptr ||
+                      catalog.FindIndex(oid).index != nullptr;
+  return exists ? Value::FromBool((checker.GetPrivileges(kind, oid) & privileges) != 0) : Value();
+}
+
+Value HasRole(const FunctionCall& call, const Value* arguments) {
+  const size_t role_index = call.argument_types.size() - 2;
+  const bool needs_inheritance =
+      ToLowerCase(arguments[role_index + 1].GetBytes()).find("member") == std::string::npos;
+  const Oid member_oid = GetCheckedRole(call, arguments, role_index > 0);
+  const Oid role_oid = GetRoleArgument(call, arguments, role_index);
+  return Value::FromBool(
+      member_oid == kOwnerRoleOid ||
+      std::ranges::count(ListMemberships(GetCatalog(call), member_oid, needs_inheritance), role_oid) > 0);
+}
+
+// Each takes an optional role, an object, for has_column_privilege a column, and a list of privileges.
+constexpr auto kFunctions = [] {
+  constexpr std::pair<std::string_view, ScalarFunction> kNames[] = {
+      {"has_table_privilege", HasPrivilege<SecuredKind::kTable>},
+      {"has_any_column_privilege", HasPrivilege<SecuredKind::kTable>},
+      {"has_sequence_privilege", HasPrivilege<SecuredKind::kSequence>},
+      {"has_function_privilege", HasPrivilege<SecuredKind::kRoutine>},
+      {"has_schema_privilege", HasPrivilege<SecuredKind::kSchema>},
+      {"has_database_privilege", HasPrivilege<SecuredKind::kDatabase>},
+      {"pg_has_role", HasRole}};
+  std::array<Function, (std::size(kNames) + 2) * 6> functions;
+  size_t count = 0;
+  const auto add = [&](std::string_view name, ScalarFunction scalar, auto... middle_types) {
+    functions[count++] = DefineScalar(name, {middle_types..., oid::kText}, oid::kBool, scalar).Stable();
+    for (const Oid role_type : {oid::kName, oid::kOid})
+      functions[count++] =
+          DefineScalar(name, {role_type, middle_types..., oid::kText}, oid::kBool, scalar).Stable();
+  };
+  for (const Oid object_type : {oid::kText, oid::kOid}) {
+    for (const auto& [name, scalar] : kNames) add(name, scalar, object_type);
+    for (const Oid column_type : {oid::kText, oid::kInt2})
+      add("has_column_privilege", HasPrivilege<SecuredKind::kTable, true>, object_type, column_type);
+  }
+  return functions;
+}();
+
+}  // namespace
+
+std::span<const Function> GetPrivilegeFunctions() { return kFunctions; }
+
+}  // namespace tusker::sql
