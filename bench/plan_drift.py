@@ -44,7 +44,6 @@ class Statement:
     name: str
     text: str
     uses_literals: bool
-    slow_since: typing.Optional[float] = None
     max_slow_seconds: float = 0
     max_cached_ms: float = 0
     max_fresh_ms: float = 0
@@ -61,9 +60,7 @@ class Statement:
             rows = connection.execute(text, values, prepare=False).fetchall()
         return (time.perf_counter() - start_time) * 1000, rows
 
-    def compare_plans(self, connection: Connection, fresh_tag: int, parameters: dict[str, int]) -> None:
-        start_time = time.monotonic()
-        self.execute(connection, fresh_tag, parameters)
+    def is_cached_plan_slow(self, connection: Connection, fresh_tag: int, parameters: dict[str, int]) -> bool:
         durations = []
         for _ in range(SAMPLE_COUNT):
             cached_ms, cached_rows = self.execute(connection, 0, parameters)
@@ -74,13 +71,16 @@ class Statement:
         cached_ms, fresh_ms = map(statistics.median, zip(*durations))
         self.max_cached_ms = max(self.max_cached_ms, cached_ms)
         self.max_fresh_ms = max(self.max_fresh_ms, fresh_ms)
-        is_slow = cached_ms > MAX_SLOWDOWN * fresh_ms
-        if is_slow and self.slow_since is None:
-            self.slow_since = start_time
-        if self.slow_since is not None:
-            self.max_slow_seconds = max(self.max_slow_seconds, time.monotonic() - self.slow_since)
-        if not is_slow:
-            self.slow_since = None
+        return cached_ms > MAX_SLOWDOWN * fresh_ms
+
+    def compare_plans(self, connection: Connection, fresh_tag: int, parameters: dict[str, int]) -> None:
+        """Repeats a slow statement until it recovers, or until it has clearly missed the limit."""
+        self.execute(connection, fresh_tag, parameters)
+        start_time = time.monotonic()
+        while self.is_cached_plan_slow(connection, fresh_tag, parameters):
+            self.max_slow_seconds = max(self.max_slow_seconds, time.monotonic() - start_time)
+            if self.max_slow_seconds > 2 * MAX_SLOW_SECONDS:
+                break
 
 
 def load_seats(connection: Connection, seat_count: int) -> None:

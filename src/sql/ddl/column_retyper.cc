@@ -114,7 +114,10 @@ bool KeepsStoredValues(const BoundExpression* transform, int column_index) {
 }  // namespace
 
 void ColumnRetyper::AddAction(const ast::AlterTableAction& action) {
-  original_->GetColumnIndex(action.name);
+  const Column& column = original_->columns[original_->GetColumnIndex(action.name)];
+  if (action.expression != nullptr && !column.generation_expression.empty())
+    ThrowError(sqlstate::kInvalidColumnDefinition,
+               "cannot specify USING when altering type of generated column \"{}\"", column.name);
   const Type type = change_.OpenType(action.column->type);
   RequireStorableType(action.name, type.oid);
   const BindContext context = change_.MakeBindContext();

@@ -1,5 +1,7 @@
 #include "sql/ddl/storage_options.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 namespace tusker::sql {
@@ -14,6 +16,11 @@ void StoreOptions(std::span<const ast::Option> options,
       ThrowError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", option.name);
     }
     if (option.name == "oids" && GetBooleanOption(option)) ThrowNotSupported("a table WITH OIDS");
+    if (int percent = 0;
+        option.name == "fillfactor" &&
+        (!absl::SimpleAtoi(std::string(option.value), &percent) || percent < 10 || percent > 100))
+      ThrowError(sqlstate::kInvalidParameterValue, "fillfactor must be an integer from 10 to 100, not \"{}\"",
+                 option.value);
     // Neither is an option of the relation itself.
     if (option.name == "oids" || option.name.starts_with("toast.")) continue;
     ResetStorageOptions({&option, 1}, stored_options);

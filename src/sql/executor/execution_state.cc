@@ -1,5 +1,7 @@
 #include "sql/executor/execution_state.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "sql/catalog/table_access.h"
 #include "sql/executor/cte_rows.h"
@@ -181,7 +183,25 @@ CteRows& ExecutionState::GetCte(const CtePlan& plan) {
 }
 
 TableWriter& ExecutionState::AddWriter(const Table& table) {
-  return *writers_.emplace_back(New<TableWriter>(context_, table));
+  TableWriter& writer = *writers_.emplace_back(New<TableWriter>(context_, table));
+  if (tree_.ctes.empty()) return writer;
+  const auto may_remove_parent = [&](const BoundQuery* query) {
+    const BoundModification* modification = query->modification;
+    return modification != nullptr && modification->kind != ModificationKind::kInsert &&
+           std::any_of(table.constraints.begin(), table.constraints.end(), [&](const Constraint& constraint) {
+             const auto assigns_key = [&](const BoundAssignment& assignment) {
+               return std::ranges::count(constraint.referenced_columns,
+                                         static_cast<int>(assignment.column_index)) > 0;
+             };
+             return constraint.referenced_table_oid == modification->target->table->oid &&
+                    (modification->kind == ModificationKind::kDelete ||
+                     std::ranges::any_of(modification->assignments, assigns_key));
+           });
+  };
+  if (may_remove_parent(plan_.GetStatement().query) ||
+      std::ranges::any_of(tree_.ctes, [&](const CtePlan* cte) { return may_remove_parent(cte->cte->query); }))
+    writer.PostponeParentChecks();
+  return writer;
 }
 
 Value ExecutionState::RunSubquery(uint32_t subplan_index, const Value* operands, EvaluationState& state) {

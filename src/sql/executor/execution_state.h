@@ -79,7 +79,12 @@ class ExecutionState final : public SubqueryRunner {
   CteRows& GetCte(const CtePlan& plan);
   // The writer is finished when the statement completes.
   TableWriter& AddWriter(const Table& table);
-  void CountModifiedRow() { ++row_count_; }
+  void CountModifiedRow(bool is_outermost) {
+    ++change_count_;
+    if (is_outermost) ++row_count_;
+  }
+  // The rows that the statement and its CTEs have changed so far, without those of routines.
+  uint64_t GetChangeCount() const { return change_count_; }
 
   // The object lives until the execution ends.
   template <typename T, typename... Arguments>
@@ -137,6 +142,7 @@ class ExecutionState final : public SubqueryRunner {
   const bool were_estimates_checked_ = plan_.ChecksEstimates();
   int64_t read_cost_ = 0;
   uint64_t row_count_ = 0;
+  uint64_t change_count_ = 0;
 };
 
 }  // namespace tusker::sql

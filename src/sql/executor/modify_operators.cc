@@ -11,7 +11,8 @@ namespace {
 
 using transaction::RowStatus;
 
-// An INSERT that is expected to have this many rows writes them in sorted batches.
+// An INSERT that is expected to have this many rows writes them in sorted batches, unless a CTE or a routine
+// could read the table meanwhile.
 constexpr double kMinBatchedRowCount = 500;
 
 // Yields the rows of its input that could be locked, with the columns of the locked versions.
@@ -111,10 +112,11 @@ class ModifyOperator : public Operator {
   // Evaluating an expression may have changed the row since it was locked. Writing from the locked version
   // would then restore a deleted row or leave index entries behind. As in PostgreSQL, the first change wins.
   bool IsLockedVersionObsolete(std::string_view key) {
-    if (!node_.may_run_modifying_cte && !node_.may_call_volatile_function) return false;
+    const bool has_cte_written = state_.GetChangeCount() != change_count_before_lock_;
+    if (!has_cte_written && !state_.GetTree().calls_routines) return false;
     if (!state_.GetTransaction().IsWrittenByCurrentStatement(node_.modification->target->table->tree_id, key))
       return false;
-    if (node_.may_run_modifying_cte) return true;
+    if (has_cte_written) return true;
     ThrowTriggeredDataChange();
   }
 
@@ -129,12 +131,11 @@ class ModifyOperator : public Operator {
     }
   }
 
-  void CountRow() {
-    if (node_.is_outermost) state_.CountModifiedRow();
-  }
+  void CountRow() { state_.CountModifiedRow(node_.is_outermost); }
 
   const ModifyNode& node_;
   const std::span<Value> row_;
+  uint64_t change_count_before_lock_ = 0;
   OperatorArena arena_;
 
  private:
@@ -149,7 +150,8 @@ class InsertOperator final : public ModifyOperator {
         input_(state.MakeOperator(*node.inputs[0])),
         on_conflict_(node.modification->on_conflict),
         is_batched_(on_conflict_ == nullptr && !node.modification->has_returning && node.is_outermost &&
-                    state.GetTree().ctes.empty() && node.estimate.row_count >= kMinBatchedRowCount) {}
+                    state.GetTree().ctes.empty() && !state.GetTree().calls_routines &&
+                    node.estimate.row_count >= kMinBatchedRowCount) {}
 
   void Open() override {
     BeginStatement(trigger_type::kInsert);
@@ -184,6 +186,7 @@ class InsertOperator final : public ModifyOperator {
   bool InsertOrResolveConflict() {
     while (!GetWriter().InsertUnlessConflicting(row_, on_conflict_->arbiters)) {
       if (!on_conflict_->is_update) return false;
+      change_count_before_lock_ = state_.GetChangeCount();
       const std::optional<transaction::Entry> existing = GetWriter().LockConflictingRow();
       if (!existing) continue;
       std::copy(row_.begin(), row_.end(), slots_ + on_conflict_->first_excluded_column);
@@ -219,6 +222,7 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
 
   bool Next() override {
     do {
+      change_count_before_lock_ = state_.GetChangeCount();
       if (is_incremented_ || !input_.Next()) return false;
       arena_.Reset();
     } while (!(node_.modification->kind == ModificationKind::kUpdate ? UpdateRow() : DeleteRow()));

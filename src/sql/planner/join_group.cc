@@ -136,9 +136,9 @@ void ReduceOuterJoins(JoinGroup& group, const ExpressionList& enclosing_conditio
 // A subquery is planned once, before the join search. It becomes lateral if a table with few selected rows
 // joins it on an indexed column, so that each of those rows does a lookup. Returns that equality, or null.
 const BoundExpression* FindLookupCondition(PlanningContext& context, const JoinGroup& group,
-                                           const JoinItem& item) {
+                                           const JoinItem& item, const ExpressionList& conditions) {
   constexpr double kMinValuesPerLookup = 10;
-  for (BoundExpression* conjunct : group.conjuncts) {
+  for (BoundExpression* conjunct : conditions) {
     const std::optional<ColumnComparison> match = MatchComparison(conjunct, item.columns);
     if (!match || match->comparison != Comparison::kEqual ||
         match->subject->kind != ExpressionKind::kColumn || match->operand->kind != ExpressionKind::kColumn) {
@@ -191,6 +191,7 @@ class GroupBuilder {
   enum class Position : uint8_t { kOutermost, kInSemiJoin, kNullable };
 
   void AddQuery(JoinGroup& group, BoundQuery& query, Position position) {
+    ReduceFullJoins(query);
     if (query.from != nullptr) AddFrom(group, *query.from, position);
     AddCondition(group, query.where);
   }
@@ -370,7 +371,9 @@ class GroupBuilder {
         // index or a hash table.
         const bool has_lateral_subquery =
             std::any_of(item.group->items.begin(), item.group->items.end(), [&](const JoinItem& nested) {
-              return nested.subquery != nullptr && nested.outer_columns.Intersects(other_columns);
+              return nested.subquery != nullptr &&
+                     (nested.outer_columns.Intersects(other_columns) ||
+                      FindLookupCondition(context_, group, nested, item.conditions) != nullptr);
             });
         std::erase_if(item.conditions, [&](BoundExpression* condition) {
           if (!has_lateral_subquery && other_columns.IsUsedBy(*condition)) return false;
@@ -383,7 +386,7 @@ class GroupBuilder {
       }
       if (item.plan != nullptr && item.plan->kind == PlanKind::kVirtualScan) RestrictVirtualScan(group, item);
       if (item.subquery == nullptr) continue;
-      const BoundExpression* lookup = FindLookupCondition(context_, group, item);
+      const BoundExpression* lookup = FindLookupCondition(context_, group, item, group.conjuncts);
       for (const JoinItem& other : group.items) {
         if (item.outer_columns.Intersects(other.columns)) other_columns.Remove(other.columns);
       }
@@ -395,6 +398,7 @@ class GroupBuilder {
         return is_pushed;
       });
       item.outer_columns.Remove(item.columns);
+      for (BoundExpression* conjunct : group.conjuncts) LimitByRowNumber(context_, item, conjunct);
       if (consumer != nullptr && group.items.size() == 1 && group.conjuncts.empty())
         PushLimit(context_, *consumer, *item.subquery);
       item.plan = PlanSubqueryItem(context_, *std::exchange(item.subquery, nullptr));

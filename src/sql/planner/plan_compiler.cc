@@ -73,6 +73,7 @@ class PlanCompiler {
     tree->node_count = node_count_;
     const BoundModification* modification = context_.statement.query->modification;
     tree->is_modification = modification != nullptr;
+    tree->calls_routines = !context_.statement.routine_calls.empty();
     tree->returns_rows = modification == nullptr || modification->has_returning;
     return tree;
   }
@@ -399,27 +400,11 @@ class PlanCompiler {
            });
   }
 
-  void FindInterveningWriters(ModifyNode& node) const {
-    const bool has_modifying_cte =
-        std::any_of(context_.ctes.begin(), context_.ctes.end(), [](const CtePlan* cte) {
-          return cte->cte->query->modification != nullptr && cte->cte->reference_count > 0;
-        });
-    const auto inspect = [&](const PlanExpression& expression) {
-      if (expression.bound == nullptr) return;
-      node.may_run_modifying_cte |= has_modifying_cte && ContainsExpression(*expression.bound, IsSubquery);
-      node.may_call_volatile_function |= IsVolatile(*expression.bound);
-    };
-    for (const Assignments* assignments : {&node.assignments, &node.conflict_assignments})
-      std::for_each(assignments->values.begin(), assignments->values.end(), inspect);
-    inspect(node.conflict_condition);
-    inspect(node.locks.recheck);
-  }
-
   Footprint VisitModify(ModifyNode& node, const ColumnSet& needed, ColumnSet& used) {
     const BoundModification& modification = *node.modification;
     const BoundFrom& target = *modification.target;
     const bool is_repeated = node.inputs[0]->estimate.row_count > 1;
-    FindInterveningWriters(node);
+
     CompileExpressions(node.assignments.values, used, is_repeated);
     if (modification.kind != ModificationKind::kInsert) {
       Footprint footprint = VisitLockedInput(node, node.locks, needed, used);

@@ -403,9 +403,7 @@ struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   // that row alone. See Transaction::ReplyEarly.
   bool can_reply_early = false;
   transaction::ColumnMask counter_columns = 0;  // Compiled. Not zero if such an UPDATE is an increment.
-  // Compiled. What else may write a row between its lock and its change, while expressions are evaluated.
-  bool may_run_modifying_cte = false;
-  bool may_call_volatile_function = false;
+
   Assignments assignments;
   RowLocks locks;  // UPDATE and DELETE.
   Assignments conflict_assignments;
@@ -433,6 +431,7 @@ struct PlanTree {
   uint32_t cache_count = 0;
   uint32_t node_count = 0;
   bool is_modification = false;
+  bool calls_routines = false;
   bool returns_rows = true;
 };
 

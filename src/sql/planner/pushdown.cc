@@ -73,6 +73,46 @@ void DeriveConditionsFromDisjunctions(PlanningContext& context, JoinGroup& group
   group.conjuncts.insert(group.conjuncts.end(), derived.begin(), derived.end());
 }
 
+void ReduceFullJoins(BoundQuery& query) {
+  if (query.where == nullptr) return;
+  const auto is_required = [&](BoundFrom* side) {
+    ColumnSet columns;
+    VisitFromItems(side,
+                   [&](const BoundFrom& item) { columns.AddRange(item.first_column, item.column_count); });
+    return RejectsNulls(*query.where, columns);
+  };
+  VisitFromItems(query.from, [&](BoundFrom& item) {
+    if (item.kind != FromKind::kJoin || item.join_kind != JoinKind::kFull) return;
+    if (is_required(item.left)) {
+      item.join_kind = JoinKind::kLeft;
+    } else if (is_required(item.right)) {
+      item.join_kind = JoinKind::kRight;
+    }
+  });
+}
+
+void LimitByRowNumber(PlanningContext& context, const JoinItem& item, BoundExpression* condition) {
+  BoundQuery* query = FindInlinedQuery(*item.subquery);
+  // Otherwise the subquery's rows are not those of the window, in its order.
+  if (query == nullptr || query->windows.size() != 1 || !query->windows[0].partition_by.empty() ||
+      !query->order_by.empty() || query->is_distinct || !query->set_calls.empty() || query->limit != nullptr)
+    return;
+  const std::optional<ColumnComparison> bound = MatchComparison(condition, item.columns);
+  if (!bound || bound->subject->kind != ExpressionKind::kColumn || !IsRowIndependent(*bound->operand) ||
+      !(IsUpperBound(bound->comparison) || bound->comparison == Comparison::kEqual))
+    return;
+  const BoundExpression& output =
+      *query->outputs[bound->subject->index - item.subquery->first_column].expression;
+  for (const BoundWindowCall& call : query->windows[0].calls) {
+    if (call.kind != WindowFunctionKind::kRowNumber || output.kind != ExpressionKind::kColumn ||
+        output.index != call.column)
+      continue;
+    query->limit = MakeExpression(
+        context.arena, ExpressionKind::kGreatest, oid::kInt8,
+        std::array{bound->operand, MakeConstant(context.arena, oid::kInt8, Value::FromInteger(0))});
+  }
+}
+
 void PushLimit(PlanningContext& context, const BoundQuery& query, const BoundFrom& item) {
   const auto can_repeat = [](const BoundExpression* count) {
     return count == nullptr || IsRowIndependent(*count);

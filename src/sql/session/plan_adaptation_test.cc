@@ -150,6 +150,9 @@ TEST_P(PlanAdaptationTest, PushesConditionsAndLimitsDown) {
        {"SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY rank) FROM seats) s WHERE rank = 7",
         "SELECT * FROM (SELECT DISTINCT ON (rank) * FROM seats ORDER BY rank, code) s WHERE rank = 7",
         "SELECT * FROM (TABLE seats UNION ALL TABLE seats) s ORDER BY rank DESC OFFSET 1 LIMIT 3",
+        "SELECT * FROM seats a FULL JOIN seats b USING (rank) WHERE b.id = 5",
+        "SELECT * FROM seats LEFT JOIN (SELECT rank, count(*) FROM seats GROUP BY 1) c USING (rank) WHERE id "
+        "< 3",
         "SELECT * FROM (SELECT * FROM seats ORDER BY rank) s LIMIT 3",
         "SELECT * FROM seats a JOIN seats b USING (rank) WHERE (a.id = 1 AND b.event_id = 0) OR (a.id = 2 "
         "AND b.event_id = 1)",
@@ -159,6 +162,10 @@ TEST_P(PlanAdaptationTest, PushesConditionsAndLimitsDown) {
                 AllOf(HasSubstr("Index"), Not(testing::ContainsRegex("rows=[0-9][0-9]"))))
         << query;
   }
+  EXPECT_THAT(
+      ExplainAnalyze(
+          "SELECT * FROM (SELECT code, row_number() OVER (ORDER BY rank) n FROM seats) s WHERE n < 5"),
+      Not(testing::ContainsRegex("rows=[0-9]{3}")));
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   triggers_ = table.triggers.empty() ? nullptr : &events_->GetTriggerRunner(context);
   row_ids_.Reset();
   failed_row_number_.reset();
+  postpones_parent_checks_ = false;
   old_values_.resize(table.columns.size());
   if (parent_lookups_.size() < program_->foreign_keys.size()) {
     parent_lookups_.resize(program_->foreign_keys.size());
@@ -437,7 +438,7 @@ void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row
   const std::span<Value> values = arena_.NewArray<Value>(constraint.columns.size());
   if (!GetChildKey(*context_, program_->table, constraint, row, values)) return;
   const bool is_deferred = IsDeferred(*context_, constraint);
-  if (!is_deferred) {
+  if (!is_deferred && !postpones_parent_checks_) {
     ParentLookup& lookup = parent_lookups_[foreign_key_index];
     if (!lookup.IsOpen()) lookup.Open(*context_, constraint);
     if (lookup.LockParent(values)) return;

@@ -26,6 +26,7 @@ class RowWriter {
   void BeginStatement(const TriggerEvent& event) {
     if (triggers_ != nullptr) triggers_->BeginStatement(*program_, event);
   }
+  void PostponeParentChecks() { postpones_parent_checks_ = true; }
   bool FireBeforeInsert(std::span<Value> row) {
     return triggers_ == nullptr || triggers_->FireBeforeRow(*program_, {trigger_type::kInsert}, {}, row);
   }
@@ -92,6 +93,7 @@ class RowWriter {
 
   std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.
   std::vector<std::string> deferred_keys_;    // Likewise: the key of this statement's last deferred check.
+  bool postpones_parent_checks_ = false;
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;
   TriggerRunner* triggers_ = nullptr;  // That of events_. Null if the table has no trigger.

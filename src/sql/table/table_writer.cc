@@ -41,6 +41,8 @@ void TableWriter::BeginStatement(uint8_t event, std::span<const int> assigned_co
   writer_->BeginStatement({event, assigned_columns});
 }
 
+void TableWriter::PostponeParentChecks() { writer_->PostponeParentChecks(); }
+
 bool TableWriter::FireBeforeInsert(std::span<Value> row) { return writer_->FireBeforeInsert(row); }
 
 void TableWriter::Insert(std::span<Value> row) {

@@ -30,6 +30,11 @@ class TableWriter {
   // trigger_type.
   void BeginStatement(uint8_t event, std::span<const int> assigned_columns = {});
 
+  // Looks up the parents of written rows in Finish instead of at once, for a statement that may go on to
+  // remove
+  // them. The foreign key then fails, instead of cascading to a row that the statement has just written.
+  void PostponeParentChecks();
+
   // Call it once for each row, before any of the insert methods. Returns false if a trigger cancels the
   // insert. The values that triggers set stay valid until the next call.
   bool FireBeforeInsert(std::span<Value> row);

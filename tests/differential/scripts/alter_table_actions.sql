@@ -48,3 +48,7 @@ INSERT INTO tuned VALUES (1);
 SET CONSTRAINTS child_key IMMEDIATE;
 ALTER TABLE child DROP CONSTRAINT child_key;
 COMMIT;
+ALTER TABLE pass ALTER code TYPE varchar USING 'x';
+ALTER TABLE tuned SET (fillfactor = 5);
+CREATE TABLE alike (LIKE tuned INCLUDING ALL);
+SELECT indisreplident FROM pg_index WHERE indrelid = 'alike'::regclass;

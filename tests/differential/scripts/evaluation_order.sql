@@ -35,3 +35,7 @@ SELECT concat(1, VARIADIC ARRAY[2, 3]);
 SELECT length(VARIADIC ARRAY['a']);
 SELECT concat(VARIADIC ARRAY[2, 3]), concat_ws('-', VARIADIC ARRAY[2, 3]), format('%s%s', VARIADIC ARRAY[2, 3]),
   jsonb_build_object(VARIADIC ARRAY['a', 'b']), jsonb_extract_path('{"a": 1}', VARIADIC ARRAY['a']);
+-- A bound on a row number stops the window early.
+SELECT * FROM (SELECT id, row_number() OVER w AS n, count(*) OVER w, lead(id) OVER w FROM hall WINDOW w AS (ORDER BY name, id)) s WHERE n <= 2;
+SELECT * FROM (SELECT row_number() OVER (ORDER BY id) AS n FROM hall OFFSET 1) s WHERE n = 3;
+SELECT * FROM (SELECT row_number() OVER (ORDER BY id) AS n FROM hall) s WHERE n < -1;

@@ -23,3 +23,22 @@ SELECT * FROM badge;
 INSERT INTO badge VALUES (1, 13, 1) ON CONFLICT (id) DO UPDATE SET (id, serial_number, scans) = ROW(excluded.*) RETURNING *;
 UPDATE badge SET (serial_number, scans) = ROW(v.*, DEFAULT) FROM (VALUES (14)) v(n) WHERE id = 1 RETURNING badge.*;
 UPDATE badge SET (serial_number, scans) = ROW(badge.*);
+-- A function that changes the row which its caller has locked.
+CREATE FUNCTION renumber(int) RETURNS int LANGUAGE sql AS 'UPDATE badge SET serial_number = serial_number + 1 WHERE id = $1 RETURNING 1';
+CREATE FUNCTION renumber_quietly(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN renumber($1); END';
+UPDATE badge SET scans = renumber(id);
+UPDATE badge SET scans = renumber_quietly(id);
+INSERT INTO badge VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET scans = renumber(1);
+WITH other AS (DELETE FROM badge WHERE false RETURNING id) UPDATE badge SET scans = renumber(id) + (SELECT count(*) FROM other);
+SELECT * FROM badge;
+-- A function sees the earlier rows of a large INSERT.
+CREATE FUNCTION count_badges() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM badge); END';
+INSERT INTO badge SELECT -n, -n, count_badges() FROM generate_series(1, 600) n;
+SELECT sum(scans) FROM badge;
+-- A new child fails if the statement goes on to remove its parent.
+CREATE TABLE scan (badge_id int REFERENCES badge ON DELETE CASCADE ON UPDATE CASCADE);
+WITH removed AS (DELETE FROM badge WHERE id = 1) INSERT INTO scan VALUES (1);
+WITH moved AS (UPDATE badge SET id = 2 WHERE id = 1) INSERT INTO scan VALUES (1);
+WITH added AS (INSERT INTO scan VALUES (1) RETURNING *) DELETE FROM badge WHERE id IN (TABLE added);
+WITH removed AS (DELETE FROM badge WHERE id < 0) INSERT INTO scan VALUES (1);
+SELECT * FROM scan;
