@@ -19,7 +19,7 @@ async function main() {
   console.log((await schema.getForeignKeyReferencesForTable("seats")).map((key) => key.referencedTableName));
 
   await sequelize.transaction(async (transaction) => {
-    const event = await Event.create({ title: "Fête" }, { transaction });
+    const [event] = await Event.findOrCreate({ where: { title: "Fête" }, transaction });
     await Seat.bulkCreate([1, 2].map((price) => ({ eventId: event.id, price, tags: ["a"] })), { transaction });
     const seat = await Seat.findOne({ lock: true, skipLocked: true, order: ["id"], transaction });
     await seat.increment("price", { transaction });

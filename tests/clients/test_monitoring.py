@@ -34,6 +34,14 @@ def test_statements_are_counted_without_their_constants(connection):
     assert connection.execute(query).fetchall() == []
 
 
+def test_other_roles_cannot_read_texts_or_reset(connection):
+    connection.execute("CREATE EXTENSION pg_stat_statements")
+    connection.execute("CREATE ROLE analyst; SET ROLE analyst")
+    assert set(connection.execute("SELECT query FROM pg_stat_statements")) == {("<insufficient privilege>",)}
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute("SELECT pg_stat_statements_reset()")
+
+
 def test_slow_statement_outlasts_many_fast_ones(connection):
     connection.execute("CREATE EXTENSION pg_stat_statements")
     connection.execute("SELECT pg_sleep(0.2)")

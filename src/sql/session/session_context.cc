@@ -11,6 +11,7 @@
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
+#include "sql/catalog/privileges.h"
 
 namespace tusker::sql {
 namespace {
@@ -29,7 +30,9 @@ int64_t SessionContext::GetClockTimestamp() {
   return UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
 }
 
-void SessionContext::ResetStatementStatistics() { session_.data.database.GetStatementStatistics().Reset(); }
+void SessionContext::ResetStatementStatistics() { if (!PrivilegeChecker(GetCatalogSnapshot(), *this).IsOwner())
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function pg_stat_statements_reset");
+  session_.data.database.GetStatementStatistics().Reset(); }
 
 void SessionContext::CheckInterrupts() {
   session_.data.engine_state.CheckInterruption();

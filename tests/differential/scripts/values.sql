@@ -34,3 +34,4 @@ SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n), mode() WITHIN GROUP (ORDE
 SELECT percentile_disc(2) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 3) n;
 SELECT percentile_cont(0.5, 1);
 SELECT sum() WITHIN GROUP (ORDER BY 1);
+SELECT regexp_match('aabbaaab', '(^){1,1}([a-c]){2,}?'), regexp_replace('babba', '(b){1,1}\1??.', '<\&>', 'g'), regexp_match('abb', '((a){1,1}?)(b*)'), to_char(48925, '9.999EEEE');

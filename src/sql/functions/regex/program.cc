@@ -12,6 +12,8 @@ Traits CombineTraits(Traits first, Traits second) {
           first.has_capture || second.has_capture, first.has_back_reference || second.has_back_reference};
 }
 
+bool IsSingleRepetition(const Node& node) { return node.kind == Node::Kind::kRepetition && node.min_count == 1 && node.max_count == 1; }
+
 }  // namespace
 
 Program::Program(std::string_view pattern_text, std::string_view pattern_flags)
@@ -38,6 +40,14 @@ Part* Program::AddConcatenation(const Part* left, const Part* right) {
       {Part::Kind::kConcatenation, CombineTraits(left->traits, right->traits), fragment, {left, right}});
 }
 
+// PostgreSQL ignores {1,1} and {1,1}? on a group that ends a sequence and has no preference of its own.
+const Node& Program::GetEffectiveChild(const Node& parent, const Node& child) {
+  if (parent.kind != Node::Kind::kSequence || &child != parent.children.back() || !IsSingleRepetition(child)) return child;
+  const Node& atom = *child.children[0];
+  const Traits traits = GetTraits(atom);
+  return atom.kind != Node::Kind::kBackReference && traits.NeedsDivision() && traits.preference == Preference::kNone ? atom : child;
+}
+
 Traits Program::GetTraits(const Node& node) {
   if (node.children.empty() || node.max_count == 0)
     return {.has_back_reference = node.kind == Node::Kind::kBackReference};
@@ -45,7 +55,7 @@ Traits Program::GetTraits(const Node& node) {
   io::CheckStackDepth();
   Traits traits{.preference = node.kind == Node::Kind::kAlternation ? Preference::kLongest : node.preference,
                 .has_capture = node.kind == Node::Kind::kCapture};
-  for (const Node* child : node.children) traits = CombineTraits(traits, GetTraits(*child));
+  for (const Node* child : node.children) traits = CombineTraits(traits, GetTraits(GetEffectiveChild(node, *child)));
   return node_traits_[&node] = traits;
 }
 
@@ -80,6 +90,7 @@ Part* Program::CompileSequence(const Node& sequence) {
     run.children.clear();
   };
   for (const Node* child : sequence.children) {
+    child = &GetEffectiveChild(sequence, *child);
     if (const Traits traits = CombineTraits(run_traits, GetTraits(*child)); traits.NeedsDivision()) {
       finish_run();
       parts.push_back(Compile(*child));
@@ -97,10 +108,11 @@ Part* Program::CompileSequence(const Node& sequence) {
 Part* Program::CompileRepetition(const Node& repetition) {
   const Traits traits = GetTraits(repetition);
   const Node& atom = *repetition.children[0];
-  const bool is_single = repetition.min_count == 1 && repetition.max_count == 1;
-  if (is_single &&
-      (repetition.preference == Preference::kNone || GetTraits(atom).preference == Preference::kNone))
-    return Compile(atom);
+  if (IsSingleRepetition(repetition) && (repetition.preference == Preference::kNone || GetTraits(atom).preference == Preference::kNone)) {
+    Part* part = Compile(atom);
+    part->traits = traits;
+    return part;
+  }
   if (repetition.min_count > 0 && !traits.has_back_reference) {
     // Groups capture the last iteration, so the earlier ones need not be told apart.
     Node earlier = repetition;

@@ -53,6 +53,7 @@ class Program {
   Part* AddPart(Part part) { return &parts_.emplace_back(std::move(part)); }
   Part* AddLeaf(const Node& node, Traits traits);
   Part* AddConcatenation(const Part* left, const Part* right);
+  const Node& GetEffectiveChild(const Node& parent, const Node& child);
   Traits GetTraits(const Node& node);
   Part* Compile(const Node& node);
   Part* CompileSequence(const Node& sequence);

@@ -78,7 +78,7 @@ class Parser {
     if (rest_.size() < 3 || !IsLetter(rest_[2]) || !Consume("(?")) return;
     const Text flags = rest_.substr(0, rest_.find(')'));
     rest_.remove_prefix(flags.size());
-    if (!Consume(")") || flags.find('g') != Text::npos || !ApplyFlags(flags))
+    if (!Consume(")") || flags.find_first_not_of("bceimnpqstwx") != Text::npos || !ApplyFlags(flags))
       ThrowInvalidPattern("invalid embedded option");
   }
 

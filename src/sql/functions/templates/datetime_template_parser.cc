@@ -195,6 +195,7 @@ class FieldReader {
     SkipSpaceBeforeNumber();
     const int64_t thousands = ReadInteger(Text::npos);
     if (!ConsumePrefix(rest_, ",")) FailValue();
+    SkipSpaceBeforeNumber();
     return thousands * 1000 + ReadInteger(3);
   }
 
@@ -266,8 +267,12 @@ void ApplyDayOfYear(const ParsedFields& fields, int64_t day_of_year, CivilDate& 
     civil = ConvertIsoDayOfYear(civil.year, day_of_year);
     return;
   }
-  const CivilDate day = ConvertDateToCivil(ConvertCivilToDate({civil.year, 1, 1}) + day_of_year - 1);
-  if (day.year != civil.year) fields.FailRange();
+  const int64_t date = ConvertCivilToDate({civil.year, 1, 1}) + day_of_year - 1;
+  // The month of a day just after the year is 13, which is an error only if no other month was given.
+  const int64_t surplus_days = date - ConvertCivilToDate({civil.year, 12, 31});
+  if (day_of_year < 1 || surplus_days > 31) fields.FailRange();
+  CivilDate day = ConvertDateToCivil(date);
+  if (surplus_days > 0) day.month = 13;
   if (civil.month <= 1) civil.month = day.month;
   if (civil.day <= 1) civil.day = day.day;
 }
@@ -294,7 +299,7 @@ int64_t ComputeDate(const ParsedFields& fields) {
   if (civil.month < 1 || civil.month > 12 || civil.day < 1 ||
       civil.day > (has_year ? GetDaysInMonth(civil.year, civil.month) : 31))
     fields.FailRange();
-  return CheckDate(ConvertCivilToDate(civil));
+  return ConvertCivilToDate(civil);
 }
 
 int64_t ComputeHour(const ParsedFields& fields) {
@@ -332,6 +337,7 @@ int64_t ParseWithTemplate(const FunctionCall& call, Text text, Text format) {
   const int64_t date = ComputeDate(fields);
   const int64_t time_us = ComputeTimeUs(fields, hour);
   const std::optional<TimeZone> zone = ComputeZone(fields);
+  CheckDate(date);
   if (call.result_type.oid == oid::kDate) return date;
   return RoundMicroseconds(
       ConvertLocalToUtc(ConvertDateToTimestamp(date) + time_us, zone.value_or(call.context.GetTimeZone())),

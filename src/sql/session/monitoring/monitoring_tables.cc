@@ -10,6 +10,7 @@
 #include "sql/system/system_scan.h"
 #include "sql/types/scalar_format.h"
 #include "transaction/engine.h"
+#include "sql/catalog/privileges.h"
 
 namespace tusker::sql {
 namespace {
@@ -78,6 +79,8 @@ void ProduceStatementRows(SystemScan& scan) {
   if (!FindInstalledExtension(scan.catalog, kStatementStatisticsExtensionName))
     ThrowError(sqlstate::kObjectNotInPrerequisiteState,
                "statements are counted only after CREATE EXTENSION pg_stat_statements");
+  // Entries do not record their role, so only the owner sees the texts.
+  const bool is_owner = PrivilegeChecker(scan.catalog, scan.context.functions).IsOwner();
   const auto make_milliseconds = [](auto duration_us) {
     return Value::FromFloat(static_cast<double>(duration_us) / 1000);
   };
@@ -90,7 +93,7 @@ void ProduceStatementRows(SystemScan& scan) {
                  {"dbid", kDatabaseOid},
                  {"toplevel", true},
                  {"queryid", entry.query_id},
-                 {"query", entry.text},
+                 {"query", is_owner ? std::string_view(entry.text) : "<insufficient privilege>"},
                  {"plans", 0},
                  {"total_plan_time", make_milliseconds(0)},
                  {"calls", entry.call_count},
