@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/schema_change.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 using Kind = ast::AlterTableAction::Kind;
 
 constexpr std::string_view kCounterOption = "counter";
+// Debian's PostgreSQL 15.20 sets pg_attver on every column, so its dumps have that option.
+constexpr std::string_view kIgnoredOptions = "n_distinct n_distinct_inherited pg_attver";
 // An increment is evaluated for each combination of the counters' lowest and highest values.
 constexpr int kMaxCounterCount = 8;
 // transaction::ColumnMask does not tell later columns apart.
@@ -28,7 +31,7 @@ void ChangeColumnOptions(const ast::AlterTableAction& action, Table& table, int 
   for (const ast::Option& option : action.options) {
     if (option.name == kCounterOption) {
       column.is_counter = is_set && GetBooleanOption(option);
-    } else if (is_set && option.name != "n_distinct" && option.name != "n_distinct_inherited") {
+    } else if (is_set && !ContainsWord(kIgnoredOptions, option.name)) {
       ThrowError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"", option.name);
     }
   }

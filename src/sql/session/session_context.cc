@@ -5,13 +5,13 @@
 #include "common/units.h"
 #include "io/clock.h"
 #include "io/fiber.h"
+#include "sql/catalog/privileges.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/text.h"
-#include "sql/catalog/privileges.h"
 
 namespace tusker::sql {
 namespace {
@@ -30,9 +30,11 @@ int64_t SessionContext::GetClockTimestamp() {
   return UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
 }
 
-void SessionContext::ResetStatementStatistics() { if (!PrivilegeChecker(GetCatalogSnapshot(), *this).IsOwner())
+void SessionContext::ResetStatementStatistics() {
+  if (!PrivilegeChecker(GetCatalogSnapshot(), *this).IsOwner())
     ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function pg_stat_statements_reset");
-  session_.data.database.GetStatementStatistics().Reset(); }
+  session_.data.database.GetStatementStatistics().Reset();
+}
 
 void SessionContext::CheckInterrupts() {
   session_.data.engine_state.CheckInterruption();

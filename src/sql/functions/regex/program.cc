@@ -12,7 +12,9 @@ Traits CombineTraits(Traits first, Traits second) {
           first.has_capture || second.has_capture, first.has_back_reference || second.has_back_reference};
 }
 
-bool IsSingleRepetition(const Node& node) { return node.kind == Node::Kind::kRepetition && node.min_count == 1 && node.max_count == 1; }
+bool IsSingleRepetition(const Node& node) {
+  return node.kind == Node::Kind::kRepetition && node.min_count == 1 && node.max_count == 1;
+}
 
 }  // namespace
 
@@ -42,10 +44,14 @@ Part* Program::AddConcatenation(const Part* left, const Part* right) {
 
 // PostgreSQL ignores {1,1} and {1,1}? on a group that ends a sequence and has no preference of its own.
 const Node& Program::GetEffectiveChild(const Node& parent, const Node& child) {
-  if (parent.kind != Node::Kind::kSequence || &child != parent.children.back() || !IsSingleRepetition(child)) return child;
+  if (parent.kind != Node::Kind::kSequence || &child != parent.children.back() || !IsSingleRepetition(child))
+    return child;
   const Node& atom = *child.children[0];
   const Traits traits = GetTraits(atom);
-  return atom.kind != Node::Kind::kBackReference && traits.NeedsDivision() && traits.preference == Preference::kNone ? atom : child;
+  return atom.kind != Node::Kind::kBackReference && traits.NeedsDivision() &&
+                 traits.preference == Preference::kNone
+             ? atom
+             : child;
 }
 
 Traits Program::GetTraits(const Node& node) {
@@ -55,7 +61,8 @@ Traits Program::GetTraits(const Node& node) {
   io::CheckStackDepth();
   Traits traits{.preference = node.kind == Node::Kind::kAlternation ? Preference::kLongest : node.preference,
                 .has_capture = node.kind == Node::Kind::kCapture};
-  for (const Node* child : node.children) traits = CombineTraits(traits, GetTraits(GetEffectiveChild(node, *child)));
+  for (const Node* child : node.children)
+    traits = CombineTraits(traits, GetTraits(GetEffectiveChild(node, *child)));
   return node_traits_[&node] = traits;
 }
 
@@ -108,7 +115,8 @@ Part* Program::CompileSequence(const Node& sequence) {
 Part* Program::CompileRepetition(const Node& repetition) {
   const Traits traits = GetTraits(repetition);
   const Node& atom = *repetition.children[0];
-  if (IsSingleRepetition(repetition) && (repetition.preference == Preference::kNone || GetTraits(atom).preference == Preference::kNone)) {
+  if (IsSingleRepetition(repetition) &&
+      (repetition.preference == Preference::kNone || GetTraits(atom).preference == Preference::kNone)) {
     Part* part = Compile(atom);
     part->traits = traits;
     return part;

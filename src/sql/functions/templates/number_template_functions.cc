@@ -151,7 +151,8 @@ std::string FormatScientific(const FunctionCall& call, Value value, const Number
     return ' ' + std::string(format.integer_digit_count, '#') + '.' + std::string(scale + 4, '#');
   if (is_float) return fmt::format("{: .{}e}", value.GetFloat(), scale);
   // PostgreSQL rounds an int4, unlike an int8, as a float: half to even.
-  if (call.argument_types[0].oid == kInt4) return fmt::format("{: .{}e}", static_cast<double>(value.GetInteger()), scale);
+  if (call.argument_types[0].oid == kInt4)
+    return fmt::format("{: .{}e}", static_cast<double>(value.GetInteger()), scale);
   const NumericDigits number(value);
   const int exponent = number.digits.empty() ? 0 : number.GetMagnitude() - 1;
   const Text digits = number.digits.substr(0, scale + 2);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "sql/catalog/installed_extensions.h"
+#include "sql/catalog/privileges.h"
 #include "sql/functions/adapter.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
@@ -10,7 +11,6 @@
 #include "sql/system/system_scan.h"
 #include "sql/types/scalar_format.h"
 #include "transaction/engine.h"
-#include "sql/catalog/privileges.h"
 
 namespace tusker::sql {
 namespace {
