@@ -28,6 +28,7 @@ struct BenchOptions {
   int peak_seconds = 0;
   int64_t data_bytes = 0;             // Replaces the 4 GB of the full scale. The hot set stays the same.
   std::string style = "interactive";  // See kApplicationStyles.
+  bool declares_counter = false;
   int machine_count = 1;
   std::optional<absl::Time> start_time;
   std::string variant;                      // Each scenario names its own.

@@ -194,6 +194,15 @@ bool IsLoaded(Connection& connection, const DatasetShape& shape) {
       "version");
 }
 
+void DeclareCounter(Connection& connection, bool is_counter) {
+  try {
+    connection.Execute(fmt::format("ALTER TABLE sections ALTER COLUMN sold {}", is_counter ? "SET (counter = true)" : "RESET (counter)"));
+  } catch (const SqlError& error) {
+    // A server without counter columns has none to reset.
+    if (is_counter || error.sqlstate != "0A000") throw;
+  }
+}
+
 }  // namespace
 
 DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
@@ -207,6 +216,7 @@ DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
 DatasetShape DatasetShape::ForOptions(const BenchOptions& options) {
   DatasetShape shape = ForScale(options.is_full_scale, options.data_bytes);
   shape.has_surrogate_keys = options.style == "surrogate-keys";
+  shape.declares_counter = options.declares_counter;
   return shape;
 }
 
@@ -224,6 +234,7 @@ Dataset PrepareDataset(const std::string& url, const DatasetShape& shape, double
                static_cast<double>(io::GetMonotonicNs() - start_ns) / kSecond);
   }
   connection.Execute("CREATE TABLE IF NOT EXISTS onsale_probes (value int)");
+  DeclareCounter(connection, shape.declares_counter);
   const auto get_maximum = [&](const char* column, const char* table) {
     return connection.Execute(fmt::format("SELECT coalesce(max({}), 0) FROM {}", column, table)).GetInteger();
   };

@@ -24,6 +24,7 @@ struct DatasetShape {
   int64_t hot_order_count = 0;
   // Seats have an id as their primary key, and three secondary indexes.
   bool has_surrogate_keys = false;
+  bool declares_counter = false;  // For sections.sold. Only Tusker has counter columns.
 
   // Full scale is 4 GB with a hot set of 300 MB. A nonzero `data_bytes` scales its cold rows.
   static DatasetShape ForScale(bool is_full_scale, int64_t data_bytes = 0);
