@@ -196,7 +196,8 @@ bool IsLoaded(Connection& connection, const DatasetShape& shape) {
 
 void DeclareCounter(Connection& connection, bool is_counter) {
   try {
-    connection.Execute(fmt::format("ALTER TABLE sections ALTER COLUMN sold {}", is_counter ? "SET (counter = true)" : "RESET (counter)"));
+    connection.Execute(fmt::format("ALTER TABLE sections ALTER COLUMN sold {}",
+                                   is_counter ? "SET (counter = true)" : "RESET (counter)"));
   } catch (const SqlError& error) {
     // A server without counter columns has none to reset.
     if (is_counter || error.sqlstate != "0A000") throw;

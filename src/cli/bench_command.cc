@@ -56,7 +56,8 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
       ->add_flag_callback(
           "--pipeline", [=] { options->style = "pipelined"; }, "The same as --style pipelined")
       ->excludes("--style");
-  command->add_flag("--counter", options->declares_counter, "Declare the sold seats of a section as a counter column");
+  command->add_flag("--counter", options->declares_counter,
+                    "Declare the sold seats of a section as a counter column");
   if (std::string_view(scenario.name) == "onsale") {
     command
         ->add_option("--machines", options->machine_count,

@@ -50,8 +50,8 @@ class Stream {
   // Sends now instead of at the end of the iteration.
   virtual void Flush() = 0;
   virtual size_t GetUnsentBytes() const = 0;
-  // Keeps a fraction of the round trip between two sends, even after Flush, so that a busy stream between
-  // machines sends fewer and larger packets. Output after a pause still leaves at once. Advisory.
+  // While packets queue on the way, keeps up to a round trip between a busy stream's sends, even after Flush,
+  // so that they are fewer and larger. Output after a pause still leaves at once. Advisory.
   virtual void EnableCoalescing() {}
 
   // True if the traffic never leaves this machine. False until the peer is known.

@@ -27,12 +27,9 @@ constexpr size_t kDirectWriteBytes = 64 * kKiB;
 constexpr int kMaxAcceptsPerEvent = 8;
 constexpr int64_t kAcceptRetryNs = 100 * kMillisecond;
 constexpr int64_t kDeliveryCheckIntervalNs = 5 * kSecond;
-// See journal/round-trips.md.
-constexpr int kSendsPerRoundTrip = 4;
-constexpr int64_t kMaxSendIntervalNs = 1 * kMillisecond;
-// A timer is no more precise than this, and would cost more than the packets that it saves.
-constexpr int64_t kMinSendIntervalNs = 100 * kMicrosecond;
-constexpr int64_t kRoundTripRefreshNs = 1 * kSecond;
+// So many sends may come early, so that only a steadily busy stream is delayed.
+constexpr int kMaxBurstSendCount = 8;
+constexpr int64_t kRoundTripRefreshNs = 50 * kMillisecond;
 
 class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
  public:
@@ -171,11 +168,11 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
       return true;
     }
     if (now_ns >= state.next_refresh_ns) {
-      const int64_t interval_ns = ReadMinRoundTripNs(descriptor_) / kSendsPerRoundTrip;
-      state.interval_ns = interval_ns < kMinSendIntervalNs ? 0 : std::min(interval_ns, kMaxSendIntervalNs);
+      state.interval_ns = ChooseSendIntervalNs(descriptor_);
       state.next_refresh_ns = now_ns + kRoundTripRefreshNs;
     }
-    state.next_send_ns = now_ns + state.interval_ns;
+    state.next_send_ns =
+        std::max(state.next_send_ns, now_ns - kMaxBurstSendCount * state.interval_ns) + state.interval_ns;
     return false;
   }
 

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint32_t kPeerTimeoutMs = 30'000;
 constexpr uint32_t kMaxAcknowledgementDelayMs = 1000;
+constexpr int64_t kMaxSendIntervalNs = 1 * kMillisecond;
+// A timer is no more precise than this, and would cost more than the packets that it saves.
+constexpr int64_t kMinSendIntervalNs = 100 * kMicrosecond;
 
 // All zero if `descriptor` is not a TCP socket.
 tcp_info ReadTcpInfo(int descriptor) {
@@ -34,9 +37,13 @@ DeliveryState ReadDeliveryState(int descriptor) {
   return is_lost ? DeliveryState::kPeerLost : DeliveryState::kPending;
 }
 
-int64_t ReadMinRoundTripNs(int descriptor) {
-  const uint32_t round_trip_us = ReadTcpInfo(descriptor).tcpi_min_rtt;
-  return round_trip_us == UINT32_MAX ? 0 : round_trip_us * kMicrosecond;
+int64_t ChooseSendIntervalNs(int descriptor) {
+  const tcp_info info = ReadTcpInfo(descriptor);
+  const int64_t min_round_trip_ns = info.tcpi_min_rtt * kMicrosecond;
+  // Up to twice the minimum, the mean may only show that the peer sends acknowledgements with its replies.
+  const int64_t queueing_ns = info.tcpi_rtt * kMicrosecond - 2 * min_round_trip_ns;
+  const int64_t interval_ns = std::min({queueing_ns / 2, min_round_trip_ns, kMaxSendIntervalNs});
+  return interval_ns < kMinSendIntervalNs ? 0 : interval_ns;
 }
 
 }  // namespace tusker::io

@@ -13,7 +13,8 @@ enum class DeliveryState {
 
 DeliveryState ReadDeliveryState(int descriptor);
 
-// The shortest recent round trip, or zero if it is not known.
-int64_t ReadMinRoundTripNs(int descriptor);
+// How far apart a busy stream's sends should be. Zero unless its packets queue on the way, which fewer and
+// larger ones relieve. See journal/round-trips.md.
+int64_t ChooseSendIntervalNs(int descriptor);
 
 }  // namespace tusker::io

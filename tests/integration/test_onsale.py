@@ -27,7 +27,9 @@ def test_onsale_from_three_client_machines_merges_their_records(cluster, databas
         ]
         for follower in followers:
             stack.callback(follower.kill)
-        report = cluster.run_json("bench", "onsale", "--url", database_url, "--machines", 3, *SHORT_RUN)
+        report = cluster.run_json(
+            "bench", "onsale", "--url", database_url, "--machines", 3, "--counter", *SHORT_RUN
+        )
         shares = [json.loads(follower.communicate(timeout=60)[0])["figures"] for follower in followers]
     assert all(check["passed"] for check in report["checks"])
     figures = report["figures"]
