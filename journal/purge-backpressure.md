@@ -31,3 +31,12 @@ competed with purge for the CPU allowance.
 
 The rule stops growth, but does not hurry a catch-up. After a snapshot of 60 s at 8 units, 329 MiB of undo shrank by only
 0.5 MiB/s while the writers went on at nearly full speed.
+
+## On separate machines
+
+The first slack was 8 MiB of undo, about a second of an on-sale. In an overloaded run on separate machines, beside long
+snapshots, every commit then took 1.04 s and throughput fell from 50,000 to 13,000 transactions/s. The likely cause is that purge read
+evicted undo pages one at a time, from one log.
+
+The slack is now four times the buffer pool, and a pass takes a page from each log in turn, so that their reads overlap. That
+run was not repeated with either change alone.

@@ -16,25 +16,26 @@ class PurgeThrottle {
     int64_t transaction_count = 0;  // That have settled since the oldest one that purge has not passed.
   };
 
-  static constexpr Backlog kSlack{.page_count = 1024, .transaction_count = 10'000};
+  // Undo takes only storage, so a peak may run ahead of purge for minutes. The rate of writes grows with the size.
+  static constexpr int64_t kSlackPagesPerPoolPage = 4;
+  static constexpr int64_t kSlackTransactionCount = 10'000;
 
   // Purge has done all that the snapshots allow.
   void Reset() { is_catching_up_ = false; }
 
   // After a pass that has left work. Returns true if writers must wait.
-  bool Update(Backlog backlog) {
-    const Backlog ceiling{backlog.page_count + kSlack.page_count,
-                          backlog.transaction_count + kSlack.transaction_count};
-    if (!is_catching_up_) limit_ = ceiling;
+  bool Update(Backlog backlog, int64_t pool_page_count) {
+    if (!is_catching_up_) lowest_ = backlog;
     is_catching_up_ = true;
-    limit_ = {std::min(limit_.page_count, ceiling.page_count),
-              std::min(limit_.transaction_count, ceiling.transaction_count)};
-    return backlog.page_count > limit_.page_count && backlog.transaction_count > limit_.transaction_count;
+    lowest_ = {std::min(lowest_.page_count, backlog.page_count),
+               std::min(lowest_.transaction_count, backlog.transaction_count)};
+    return backlog.page_count > lowest_.page_count + kSlackPagesPerPoolPage * pool_page_count &&
+           backlog.transaction_count > lowest_.transaction_count + kSlackTransactionCount;
   }
 
  private:
   bool is_catching_up_ = false;
-  Backlog limit_;
+  Backlog lowest_;  // Since purge last paused.
 };
 
 }  // namespace tusker::transaction

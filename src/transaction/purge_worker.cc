@@ -11,8 +11,8 @@
 namespace tusker::transaction {
 namespace {
 
-// Bounds one log's share of a pass, and the memory for its deleted keys.
-constexpr size_t kPagesPerBatch = 16;
+// Bounds the memory for a pass's deleted keys.
+constexpr size_t kPagesPerPass = 32;
 constexpr size_t kMaxGarbageItemCount = 256;
 constexpr size_t kDropPageCount = 64;
 // A successor reads one status page for about this many ids above the stored limit.
@@ -108,55 +108,64 @@ bool PurgeWorker::RunPass() {
   if (core_.transactions.IsRecovered(core_.transactions.GetSettledLimit())) return false;
   core_.writer.PublishHorizon(horizon_);
 
-  bool has_more_work = false;
   const TransactionId settled_limit = core_.transactions.GetSettledLimit();
-  TransactionId oldest_writer = settled_limit;
+  const std::optional<TransactionId> oldest_writer = PurgeLogs();
+  if (oldest_writer) {
+    const auto transaction_count = static_cast<int64_t>(settled_limit - std::min(settled_limit, *oldest_writer));
+    SetOverloaded(throttle_.Update({core_.undo_logs.GetPageCount(), transaction_count},
+                                   core_.pool.GetStatistics().limit_bytes / page::kPageBytes));
+  } else {
+    throttle_.Reset();
+    SetOverloaded(false);
+  }
+  StoreFinishedLimit(kFinishedLimitStep);
+  return CollectGarbage() || oldest_writer.has_value();
+}
+
+// A log is a chain, so only its next page can be read ahead. Taking a page from each log in turn overlaps those
+// reads. If this throws, repeating it does no harm.
+std::optional<TransactionId> PurgeWorker::PurgeLogs() {
+  std::vector<LogScan> scans;
   const UndoLogs::Positions tail_positions = core_.undo_logs.GetTailPositions();
   for (size_t log_index = 0; log_index < kShardCount; ++log_index) {
-    if (cursors_[log_index].position >= tail_positions[log_index] || !PurgeLog(log_index)) continue;
-    has_more_work = true;
-    oldest_writer = std::min(oldest_writer, last_purged_writer_);
+    UndoCursor& cursor = cursors_[log_index];
+    if (cursor.position >= tail_positions[log_index]) continue;
+    if (cursor.page_id == page::kNoPage) cursor = core_.undo_logs.GetFirstCursor(log_index);
+    scans.push_back({log_index, cursor});
   }
-  if (!has_more_work) throttle_.Reset();
-  SetOverloaded(has_more_work && throttle_.Update({core_.undo_logs.GetPageCount(),
-                                                   static_cast<int64_t>(settled_limit - oldest_writer)}));
-  StoreFinishedLimit(kFinishedLimitStep);
-  return CollectGarbage() || has_more_work;
+  DeletedKeys deleted_keys;
+  size_t open_count = scans.size();
+  for (size_t page_count = 0; page_count < kPagesPerPass && open_count != 0; page_count += open_count) {
+    for (LogScan& scan : scans) {
+      if (!scan.is_open) continue;
+      ScanPage(scan, deleted_keys);
+      open_count -= !scan.is_open;
+      io::YieldIfNeeded();
+    }
+  }
+  deleted_keys.Purge(core_.writer, horizon_);
+
+  std::optional<TransactionId> oldest_writer;
+  for (const LogScan& scan : scans) {
+    UndoCursor& stored_cursor = cursors_[scan.log_index];
+    for (const UndoCursor& page_start : scan.page_starts) {
+      buffer::MiniTransaction mini_transaction(core_.pool);
+      core_.undo_logs.Truncate(mini_transaction, scan.log_index, page_start, stored_cursor.page_id);
+      stored_cursor = page_start;
+    }
+    stored_cursor = scan.cursor;
+    if (scan.is_open) oldest_writer = std::min(oldest_writer.value_or(scan.last_writer), scan.last_writer);
+  }
+  return oldest_writer;
 }
 
-bool PurgeWorker::PurgeLog(size_t log_index) {
-  UndoCursor& stored_cursor = cursors_[log_index];
-  if (stored_cursor.page_id == page::kNoPage) stored_cursor = core_.undo_logs.GetFirstCursor(log_index);
-  UndoCursor cursor = stored_cursor;
-  std::vector<UndoCursor> page_starts;
-  PurgeRecords(cursor, page_starts);
-  for (const UndoCursor& page_start : page_starts) {
-    buffer::MiniTransaction mini_transaction(core_.pool);
-    core_.undo_logs.Truncate(mini_transaction, log_index, page_start, stored_cursor.page_id);
-    stored_cursor = page_start;
-  }
-  stored_cursor = cursor;
-  return page_starts.size() == kPagesPerBatch;
-}
-
-// Moves `cursor` past settled records, and notes where it entered each new page. Repeating it does no harm.
-void PurgeWorker::PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page_starts) {
-  struct DeletedKey {
-    TreeId tree;
-    uint32_t offset;
-    uint32_t length;
-  };
-  std::string key_bytes;
-  std::vector<DeletedKey> deleted_keys;
+// Moves the scan past the settled records of one page.
+void PurgeWorker::ScanPage(LogScan& scan, DeletedKeys& deleted_keys) {
   const auto visit = [&](UndoPointer pointer, const UndoRecord& record) {
     if (!core_.transactions.IsSettled(record.writer, horizon_)) return false;
-    last_purged_writer_ = record.writer;
+    scan.last_writer = record.writer;
     if (record.tree == kGarbageTree) should_find_garbage_ = true;
-    if (record.Has(UndoRecord::kDeletes)) {
-      deleted_keys.push_back(
-          {record.tree, static_cast<uint32_t>(key_bytes.size()), static_cast<uint32_t>(record.key.size())});
-      key_bytes.append(record.key);
-    }
+    if (record.Has(UndoRecord::kDeletes)) deleted_keys.Add(record.tree, record.key);
     if (record.Has(UndoRecord::kOwnsOverflow)) {
       buffer::MiniTransaction mini_transaction(core_.pool);
       if (UndoLogs::TakeOverflow(mini_transaction, pointer)) {
@@ -165,25 +174,8 @@ void PurgeWorker::PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page
     }
     return true;
   };
-  while (page_starts.size() < kPagesPerBatch &&
-         core_.undo_logs.ScanPage(cursor, visit) == UndoLogs::ScanResult::kEndOfPage) {
-    page_starts.push_back(cursor);
-    io::YieldIfNeeded();
-  }
-
-  const auto get_key = [&](const DeletedKey& key) {
-    return std::string_view(key_bytes).substr(key.offset, key.length);
-  };
-  std::sort(deleted_keys.begin(), deleted_keys.end(), [&](const DeletedKey& left, const DeletedKey& right) {
-    return left.tree != right.tree ? left.tree < right.tree : get_key(left) < get_key(right);
-  });
-  std::vector<std::string_view> keys;
-  for (size_t index = 0; index < deleted_keys.size(); ++index) {
-    keys.push_back(get_key(deleted_keys[index]));
-    if (index + 1 < deleted_keys.size() && deleted_keys[index + 1].tree == deleted_keys[index].tree) continue;
-    core_.writer.PurgeDeleted(deleted_keys[index].tree, keys, horizon_);
-    keys.clear();
-  }
+  scan.is_open = core_.undo_logs.ScanPage(scan.cursor, visit) == UndoLogs::ScanResult::kEndOfPage;
+  if (scan.is_open) scan.page_starts.push_back(scan.cursor);
 }
 
 void PurgeWorker::StoreFinishedLimit(TransactionId min_gain) {

@@ -5,9 +5,11 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "io/sync.h"
+#include "transaction/deleted_keys.h"
 #include "transaction/garbage.h"
 #include "transaction/purge_throttle.h"
 #include "transaction/undo_logs.h"
@@ -32,13 +34,23 @@ class PurgeWorker final : public volume::VolumeListener {
   void OnCommitPoint(page::Lsn commit_point) override;
 
  private:
+  // One log's progress in a pass.
+  struct LogScan {
+    size_t log_index;
+    UndoCursor cursor;
+    std::vector<UndoCursor> page_starts;  // Where it has entered a new page.
+    TransactionId last_writer = UINT64_MAX;
+    bool is_open = true;  // It may have more settled records.
+  };
+
   // These return true if they changed anything.
-  std::vector<Snapshot> SummarizeSnapshots();
   bool RunPass();
-  bool PurgeLog(size_t log_index);
   bool CollectGarbage();
 
-  void PurgeRecords(UndoCursor& cursor, std::vector<UndoCursor>& page_starts);
+  std::vector<Snapshot> SummarizeSnapshots();
+  // If work is left, returns the oldest writer that an unfinished log has reached.
+  std::optional<TransactionId> PurgeLogs();
+  void ScanPage(LogScan& scan, DeletedKeys& deleted_keys);
   void StoreFinishedLimit(TransactionId min_gain);
   void SetOverloaded(bool is_overloaded);
   bool HasBacklog() const;
@@ -49,7 +61,6 @@ class PurgeWorker final : public volume::VolumeListener {
   Snapshot horizon_;
   std::array<UndoCursor, kShardCount> cursors_;
   TransactionId stored_finished_limit_ = 0;
-  TransactionId last_purged_writer_ = 0;
   PurgeThrottle throttle_;
 
   // A tree is freed only after purge has passed every undo record that may name it.
