@@ -111,7 +111,7 @@ bool Cursor::Next() {
     bool is_newest_visible = header.writer < settled_limit_;
     if (!is_newest_visible && transaction_->core_.reader.IsNewestVisible(visibility_, header, commit_lsn)) {
       is_newest_visible = true;
-      transaction_->session_.RaiseDependencyLsn(commit_lsn);
+      transaction_->GetSession().RaiseDependencyLsn(commit_lsn);
     }
     if (is_newest_visible && header.Has(VersionHeader::kDeleted)) {
       has_entry = SkipDeletedEntry(entry.key, header.writer, commit_lsn);
@@ -151,7 +151,7 @@ bool Cursor::SkipDeletedEntry(std::string_view key, TransactionId writer, Lsn co
   if (++dead_run_.entry_count % DeadRanges::kReportInterval != 0) return Step();
   const auto next_key = transaction_->core_.dead_ranges.Advance(tree_, key, *visibility_.snapshot, dead_run_);
   if (!next_key) return Step();
-  transaction_->session_.RaiseDependencyLsn(oldest_reader.lsn);
+  transaction_->GetSession().RaiseDependencyLsn(oldest_reader.lsn);
   return tree_cursor_->SeekAtOrAfter(*next_key);
 }
 
@@ -161,7 +161,7 @@ bool Cursor::ResolveEntry(const btree::Entry& entry) {
   buffer::OverflowReference overflow = entry.overflow;
   VersionTrail trail;
   const bool is_live = reader.Resolve(visibility_, value_, overflow, trail);
-  transaction_->session_.RaiseDependencyLsn(trail.visible_commit_lsn);
+  transaction_->GetSession().RaiseDependencyLsn(trail.visible_commit_lsn);
   const size_t inline_bytes = value_.size();
   if (is_live) reader.AppendOverflow(value_, overflow, options_.columns);
   // A scan that keeps needing overflow values would otherwise wait for each in turn.

@@ -8,11 +8,11 @@
 #include <string_view>
 
 #include "btree/cursor.h"
-#include "transaction/dead_ranges.h"
+#include "transaction/purge/dead_ranges.h"
 #include "transaction/row.h"
 #include "transaction/transaction.h"
 #include "transaction/types.h"
-#include "transaction/version.h"
+#include "transaction/version/version.h"
 
 namespace tusker::transaction {
 

@@ -9,7 +9,7 @@
 #include "io/fiber.h"
 #include "transaction/atomic_maximum.h"
 #include "transaction/engine_core.h"
-#include "transaction/lock_monitor.h"
+#include "transaction/lock/lock_monitor.h"
 
 namespace tusker::transaction {
 namespace {

@@ -7,20 +7,20 @@
 #include <atomic>
 
 #include "transaction/counter/escrow_table.h"
-#include "transaction/dead_ranges.h"
 #include "transaction/engine.h"
-#include "transaction/garbage.h"
-#include "transaction/lock_table.h"
-#include "transaction/purge_worker.h"
-#include "transaction/retired_trees.h"
-#include "transaction/rollback_worker.h"
+#include "transaction/lock/lock_table.h"
+#include "transaction/lock/spilled_row_locks.h"
+#include "transaction/lock/table_locks.h"
+#include "transaction/outcome/status_log.h"
+#include "transaction/purge/dead_ranges.h"
+#include "transaction/purge/garbage.h"
+#include "transaction/purge/purge_worker.h"
+#include "transaction/purge/rollback_worker.h"
 #include "transaction/sequences.h"
-#include "transaction/snapshot_registry.h"
-#include "transaction/spilled_row_locks.h"
-#include "transaction/status_log.h"
-#include "transaction/table_locks.h"
-#include "transaction/version_reader.h"
-#include "transaction/version_writer.h"
+#include "transaction/snapshot/retired_trees.h"
+#include "transaction/snapshot/snapshot_registry.h"
+#include "transaction/version/version_reader.h"
+#include "transaction/version/version_writer.h"
 
 namespace tusker::transaction {
 

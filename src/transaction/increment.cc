@@ -39,31 +39,27 @@ bool RowIncrement::TryReserve() {
     while (result == Result::kSnapshotMoved) result = ReserveUnderLock();
     if (result == Result::kReserved) {
       CountRarePath("transaction.increment_reserved");
-      request->use_count = statement.attempt_number_;
-      request->is_internal = true;  // The version that the commit writes makes a stamp unnecessary.
+      // The version that the commit writes makes a stamp unnecessary.
+      transaction_.locks_.ClaimInternalLock(*request);
       return true;
     }
-    transaction_.ReleaseUnclaimedRequest(request);
+    transaction_.locks_.ReleaseUnclaimedRequest(request);
     if (result == Result::kRefused || attempt_number >= kMaxAttemptCount) return false;
     CountRarePath("transaction.increment_uncertain");
-    transaction_.WaitForHolders(GetRowLockName(tree_, key_));
+    transaction_.locks_.WaitForHolders(GetRowLockName(tree_, key_));
   }
 }
 
 LockRequest* RowIncrement::AcquireLock() {
-  const LockArguments arguments{transaction_.session_, GetRowLockName(tree_, key_),
-                                static_cast<uint8_t>(RowLockMode::kIncrement), /*is_session_level=*/false,
-                                transaction_.requests_};
-  LockGrant grant = transaction_.TryAcquire(arguments);
-  if (grant.request == nullptr) grant = transaction_.Acquire(arguments);
-  if (grant.request->mode != arguments.mode) return nullptr;
+  const LockGrant grant = transaction_.locks_.Acquire(GetRowLockName(tree_, key_), RowLockMode::kIncrement);
+  if (static_cast<RowLockMode>(grant.request->mode) != RowLockMode::kIncrement) return nullptr;
   const SpilledRowLocks::Conflict spilled = core_.spilled_locks.FindConflict(
       transaction_.id_, *transaction_.GetStatement().snapshot_, tree_, key_, RowLockMode::kIncrement);
   if (spilled.holder != 0) {
-    transaction_.ReleaseUnclaimedRequest(grant.request);
+    transaction_.locks_.ReleaseUnclaimedRequest(grant.request);
     return nullptr;
   }
-  if (transaction_.IsUnclaimed(*grant.request))
+  if (transaction_.locks_.IsUnclaimed(*grant.request))
     transaction_.HonorStamp(std::max(grant.stamp, spilled.stamp), /*is_required=*/true);
   return grant.request;
 }
@@ -119,7 +115,7 @@ RowIncrement::Result RowIncrement::ReserveUnderLock() {
     transaction_.TryAdvanceSnapshot();
     return Result::kRefused;
   }
-  if (trail.is_truncated) transaction_.session_.RaiseDependencyLsn(core_.GetNewestCommitLsn());
+  if (trail.is_truncated) transaction_.GetSession().RaiseDependencyLsn(core_.GetNewestCommitLsn());
   transaction_.RecordProtectedRead(tree_, key_, ~counter_columns_);
   const CommandId command = transaction_.GetWriteOrigin().command;
   transaction_.increments_->Add(std::move(pin), changes, command);
@@ -149,15 +145,9 @@ void RowIncrement::WritePendingIncrements(Transaction& transaction) {
   RowBuffer row;
   for (const EscrowAccount::RowName* name : transaction.increments_->ListUnwrittenRows()) {
     const auto& [tree, key] = *name;
-    const LockArguments arguments{transaction.session_,
-                                  {~GetRowLockName(tree, key).key, LockKind::kRow},
-                                  static_cast<uint8_t>(RowLockMode::kNoKeyUpdate),
-                                  /*is_session_level=*/false,
-                                  transaction.requests_};
-    LockGrant grant = transaction.TryAcquire(arguments);
-    if (grant.request == nullptr) grant = transaction.Acquire(arguments);
-    grant.request->use_count = statement.attempt_number_;
-    grant.request->is_internal = true;
+    const LockName lock_name{~GetRowLockName(tree, key).key, LockKind::kRow};
+    transaction.locks_.ClaimInternalLock(
+        *transaction.locks_.Acquire(lock_name, RowLockMode::kNoKeyUpdate).request);
     TUSKER_CHECK(transaction.Get(tree, key, row, {.view = ReadView::kLatest}));
     transaction.Write(
         {WriteRequest::Kind::kPut, tree, key, row.GetRow().GetBytes(), /*flags=*/0, /*is_locked=*/true});

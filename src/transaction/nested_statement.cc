@@ -28,7 +28,7 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
       saved_first_command_(statement_.start_.first_command),
       saved_command_limit_(statement_.command_limit_),
       saved_earlier_reads_(transaction.read_set_.GetEarlierExtent()),
-      first_lock_sequence_(transaction.next_lock_sequence_) {
+      first_lock_sequence_(transaction.locks_.GetNextSequence()) {
   transaction.StartCommand();  // First, because it may throw.
   saved_attempt_ = std::exchange(statement_.attempt_, {});
   if (parent_ != nullptr) {
@@ -50,15 +50,15 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
   transaction.early_reply_ = {};
   transaction.nested_ = this;
   if (saved_snapshot_ != &transaction.snapshot_) {
-    transaction.core_.snapshots.Take(private_snapshot_, transaction.session_.GetDependencyLsn());
+    transaction.core_.snapshots.Take(private_snapshot_, transaction.GetSession().GetDependencyLsn());
     statement_.snapshot_ = &private_snapshot_;
   }
 }
 
 NestedStatement::~NestedStatement() {
   // While the outermost statement unwinds for a rerun, it keeps every lock.
-  if (attempt_number_ > 1 && transaction_.wait_ == nullptr && !first_.is_outermost_rerun_)
-    transaction_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
+  if (attempt_number_ > 1 && !transaction_.locks_.IsWaiting() && !first_.is_outermost_rerun_)
+    transaction_.locks_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
   const Statement::Attempt nested = std::exchange(statement_.attempt_, std::move(saved_attempt_));
   Statement::Attempt& enclosing = statement_.attempt_;
   enclosing.read_count = AddCounts(enclosing.read_count, nested.read_count);
@@ -87,13 +87,10 @@ NestedStatement::~NestedStatement() {
 
 void NestedStatement::PrepareRerun() {
   // A pending lock wait is a stackless one, which needs the whole stack unwound.
-  if (transaction_.wait_ != nullptr || first_.is_outermost_rerun_) throw RerunStatement{};
+  if (transaction_.locks_.IsWaiting() || first_.is_outermost_rerun_) throw RerunStatement{};
   CountRarePath("transaction.nested_statement_rerun");
   ++attempt_number_;
-  for (LockRequest* request = transaction_.requests_;
-       request != nullptr && request->sequence >= first_lock_sequence_; request = request->owner_next) {
-    request->use_count = 0;
-  }
+  transaction_.locks_.UnclaimRequestsFrom(first_lock_sequence_);
   transaction_.UndoAttempt();
 }
 

@@ -32,6 +32,7 @@ class NestedStatement {
   void PrepareRerun();
 
  private:
+  friend class LockOwner;
   friend class Transaction;
 
   // Throws RerunStatement for the outermost statement, unless that cannot be rerun at `min_lsn`.

@@ -50,8 +50,8 @@ class SessionState {
 
  private:
   friend class Engine;
+  friend class LockOwner;
   friend class LockTable;
-  friend class Transaction;
 
   static constexpr uint16_t kNoBucket = 0xffff;
 

@@ -32,7 +32,7 @@ Statement::~Statement() {
 }
 
 Transaction::Transaction(Engine& engine, SessionState& session, IsolationLevel level)
-    : core_(*engine.core_), session_(session), table_locks_(session), level_(level) {}
+    : core_(*engine.core_), locks_(*this, session), level_(level) {}
 
 Transaction::~Transaction() { Abort(); }
 
@@ -53,13 +53,12 @@ void Transaction::AssignId() {
   const StatusLog::Assignment assignment = core_.status_log.AllocateId();
   id_ = assignment.id;
   status_page_ = assignment.status_page;
-  id_lock_ = core_.locks.AddHolder(
-      {session_, {id_, LockKind::kTransaction}, static_cast<uint8_t>(RowLockMode::kUpdate)});
+  locks_.LockTransactionId(id_);
 }
 
 TransactionId Transaction::GetOrAssignId() {
   if (id_ == 0) AssignId();
-  session_.RaiseDependencyLsn(core_.status_log.GetReservationLsn());
+  GetSession().RaiseDependencyLsn(core_.status_log.GetReservationLsn());
   return id_;
 }
 
@@ -77,7 +76,7 @@ void Transaction::BeginStatement(Statement& statement, const StatementOptions& o
   statement.transaction_ = this;
   statement.next_open_ = std::exchange(open_statements_, &statement);
   statement.options_ = options;
-  statement.start_ = {command_, next_lock_sequence_};
+  statement.start_ = {command_, locks_.GetNextSequence()};
   statement.initial_output_lsn_ = GetOutputLsn();
   early_reply_ = {};
   statement.command_limit_ = command_;
@@ -89,7 +88,7 @@ void Transaction::BeginStatement(Statement& statement, const StatementOptions& o
   const bool is_shared = level_ == IsolationLevel::kSnapshot && has_taken_snapshot_;
   statement.snapshot_ = is_shared ? &snapshot_ : &statement.private_snapshot_;
   if (!statement.snapshot_->IsRegistered())
-    core_.snapshots.Take(*statement.snapshot_, session_.GetDependencyLsn());
+    core_.snapshots.Take(*statement.snapshot_, GetSession().GetDependencyLsn());
 }
 
 void Transaction::ResumeStatement(Statement& statement) {
@@ -97,7 +96,7 @@ void Transaction::ResumeStatement(Statement& statement) {
   if (statement_ == &statement) return;
   LeaveStatement();
   StartCommand();
-  statement.start_ = {command_, next_lock_sequence_};
+  statement.start_ = {command_, locks_.GetNextSequence()};
   statement.initial_output_lsn_ = GetOutputLsn();
   early_reply_ = {};
   statement_ = &statement;
@@ -106,8 +105,7 @@ void Transaction::ResumeStatement(Statement& statement) {
 // Afterwards no statement is current.
 void Transaction::LeaveStatement() {
   if (statement_ == nullptr) return;
-  if (wait_ != nullptr) SettleWait();
-  if (statement_->attempt_number_ > 1 || has_unclaimed_session_locks_) ReleaseUnclaimedRequests();
+  locks_.EndStatement();
   statement_->attempt_number_ = 1;
   statement_->options_.is_rerunnable = false;
   statement_->attempt_.covered_ranges.clear();
@@ -135,7 +133,7 @@ void Transaction::ForbidRerun() {
 }
 
 bool Transaction::CanPreempt(const Statement& statement) const {
-  return statement_ == &statement && statement.options_.allows_stackless_wait && wait_ == nullptr &&
+  return statement_ == &statement && statement.options_.allows_stackless_wait && !locks_.IsWaiting() &&
          CanRerunOutermost();
 }
 
@@ -175,13 +173,13 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
   const bool is_shared = &snapshot == &snapshot_;
   if (is_shared && open_statements_->next_open_ != nullptr) return MoveResult::kRefused;
   if (is_shared && nested_ != nullptr && nested_->has_enclosing_scan_) return MoveResult::kRefused;
-  min_lsn = std::max(min_lsn, session_.GetDependencyLsn());
+  min_lsn = std::max(min_lsn, GetSession().GetDependencyLsn());
   MoveResult result = MoveResult::kMoved;
   if (is_shared && (read_set_.HasEarlierReads() || checks_statement)) {
     ScopedSnapshot candidate(core_.snapshots);
     core_.snapshots.Take(candidate, min_lsn);
     // Whether the check fails tells something about the commits up to the candidate.
-    session_.RaiseDependencyLsn(candidate.lsn);
+    GetSession().RaiseDependencyLsn(candidate.lsn);
     if (!read_set_.AreEarlierReadsUnchanged(core_, id_, snapshot, candidate) &&
         !IsMutationEnabled("advance_without_read_check")) {
       return MoveResult::kRefused;
@@ -195,7 +193,7 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
   } else {
     core_.snapshots.Take(snapshot, min_lsn);
   }
-  session_.RaiseDependencyLsn(snapshot.lsn);
+  GetSession().RaiseDependencyLsn(snapshot.lsn);
   if (is_shared) {
     CountRarePath("transaction.snapshot_advanced");
     core_.Count(&EngineStatistics::snapshot_advance_count);
@@ -208,7 +206,7 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
 void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
   const Statement& statement = GetStatement();
   // If this fails, a retry of the transaction starts at a snapshot that includes the conflicting commit.
-  session_.RaiseDependencyLsn(min_lsn);
+  GetSession().RaiseDependencyLsn(min_lsn);
   const bool may_need_rerun = statement.attempt_.has_read && !can_recheck;
   // Checking a few keys costs less than a rerun. The range of an open cursor is not recorded yet.
   const bool checks_statement =
@@ -249,7 +247,7 @@ void Transaction::HonorStamp(Lsn stamp, bool is_required) {
   const Statement& statement = GetStatement();
   if (stamp <= statement.snapshot_->lsn || IsMutationEnabled("ignore_lock_stamps")) return;
   CountRarePath("transaction.stamp_past_snapshot");
-  session_.RaiseDependencyLsn(stamp);
+  GetSession().RaiseDependencyLsn(stamp);
   const bool is_shared = statement.snapshot_ == &snapshot_;
   if (is_shared && is_required) {
     AdvanceSnapshot(stamp);
@@ -279,12 +277,12 @@ bool Transaction::PrepareRerun() {
   CountRarePath("transaction.statement_rerun");
   ++GetStatement().attempt_number_;
   UndoAttempt();
-  return wait_ == nullptr;
+  return !locks_.IsWaiting();
 }
 
 void Transaction::UndoAttempt() {
   Statement& statement = GetStatement();
-  for (const AdvisoryLock& lock : statement.attempt_.session_locks) UncountSessionLock(lock);
+  for (const AdvisoryLock& lock : statement.attempt_.session_locks) locks_.UncountSessionLock(lock);
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};
   read_set_.DiscardStatement();
@@ -314,31 +312,22 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   failed_undo_command_ = UINT32_MAX;
   // Not earlier, because other increments may then write on top of the row's newest version.
   if (increments_ != nullptr) increments_->UndoOverwrites(first_command);
-  if (!has_undone) return;
-  for (LockRequest* request = requests_; request != nullptr; request = request->owner_next) {
-    request->is_written = request->is_implicit = false;
-  }
-  core_.locks.EndBarriers(*id_lock_);
+  if (has_undone) locks_.NoteUndoneWrites();
 }
 
 Savepoint Transaction::CreateSavepoint() {
   has_savepoint_ = true;
   StartCommand();
-  return {command_, next_lock_sequence_};
+  return {command_, locks_.GetNextSequence()};
 }
 
 void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   TUSKER_CHECK(!is_finished_);
   CountRarePath("transaction.savepoint_rollback");
-  if (wait_ != nullptr) SettleWait();
   if (statement_ != nullptr) statement_->attempt_.covered_ranges.clear();
   if (has_unrecorded_read_) read_set_.Invalidate();
   UndoWrites(savepoint.first_command, /*were_reported=*/true);
-  if (lock_tree_ != 0) {
-    core_.spilled_locks.RollBack(id_, savepoint.first_lock_sequence);
-    core_.locks.EndBarriers(*id_lock_);
-  }
-  ReleaseLocks(savepoint.first_lock_sequence, /*should_stamp=*/false);
+  locks_.RollBackTo(savepoint.first_lock_sequence);
 }
 
 Lsn Transaction::Commit() {
@@ -355,7 +344,7 @@ Lsn Transaction::Commit() {
       Abort();
       throw;
     }
-    session_.RaiseDependencyLsn(lsn);
+    GetSession().RaiseDependencyLsn(lsn);
     if (increments_ != nullptr) increments_->SettleAsCommitted();
   }
   Finish();
@@ -382,9 +371,7 @@ void Transaction::Finish() {
   early_reply_ = {};
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
   increments_.reset();
-  if (lock_tree_ != 0) core_.spilled_locks.Release(id_);
-  ReleaseLocks(/*first_sequence=*/0, /*should_stamp=*/true);
-  if (id_lock_ != nullptr) core_.locks.Release(std::exchange(id_lock_, nullptr), /*stamp=*/0);
+  locks_.ReleaseAll();
   core_.snapshots.Release(snapshot_);
   if (charged_bytes_ != 0) core_.transaction_memory.Add(-int64_t{charged_bytes_});
 }

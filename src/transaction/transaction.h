@@ -20,7 +20,6 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
-#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -30,21 +29,17 @@
 #include <vector>
 
 #include "transaction/engine.h"
-#include "transaction/read_set.h"
+#include "transaction/lock/lock_owner.h"
 #include "transaction/row.h"
 #include "transaction/session_state.h"
-#include "transaction/snapshot.h"
-#include "transaction/table_lock_set.h"
+#include "transaction/snapshot/read_set.h"
+#include "transaction/snapshot/snapshot.h"
 #include "transaction/types.h"
 
 namespace tusker::transaction {
 
 class NestedStatement;
 class PendingIncrements;
-struct LockArguments;
-struct LockGrant;
-struct LockName;
-struct LockWait;
 struct VersionTrail;
 struct Visibility;
 struct WriteOrigin;
@@ -81,8 +76,10 @@ class Statement {
 
  private:
   friend class Cursor;
+  friend class LockOwner;
   friend class NestedStatement;
   friend class RowIncrement;
+  friend class RowLocker;
   friend class Transaction;
 
   static constexpr size_t kMaxRerunnableSessionLockCount = 256;
@@ -129,12 +126,12 @@ class Transaction {
   ~Transaction();
 
   Engine& GetEngine() const;
-  SessionState& GetSession() const { return session_; }
+  SessionState& GetSession() const { return locks_.GetSession(); }
   IsolationLevel GetIsolationLevel() const { return level_; }
   // True once a statement has needed a snapshot. The level may be set only before that.
   bool HasTakenSnapshot() const { return has_taken_snapshot_; }
   void SetIsolationLevel(IsolationLevel level);
-  void CheckInterruption() const { session_.CheckInterruption(); }
+  void CheckInterruption() const { GetSession().CheckInterruption(); }
 
   // True until it writes, or locks a table in a mode above kAccessShare.
   bool IsPlainReader() const { return id_ == 0 && !has_write_lock_; }
@@ -175,7 +172,9 @@ class Transaction {
   // Runs `task` once, on any thread and possibly inside this call, when the lock is granted or the wait fails
   // (deadlock, lock_timeout, Engine::Interrupt). `task` must only post work. Do not use or destroy the
   // transaction until it has run: to close the session, interrupt it first.
-  void NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task);
+  void NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task) {
+    locks_.NotifyWhenLockWaitEnds(std::move(task));
+  }
   // Throws the error of a failed wait. May park while another transaction briefly borrows the lock.
   void FinishLockWait();
 
@@ -242,8 +241,8 @@ class Transaction {
   void ForbidEarlyReply() { GetStatement().options_.is_in_transaction_block = false; }
   // What the session's output so far must wait for: its dependency LSN, or less after ReplyEarly.
   Lsn GetOutputLsn() const {
-    return early_reply_.dependency_lsn == session_.GetDependencyLsn() ? early_reply_.output_lsn
-                                                                      : session_.GetDependencyLsn();
+    return early_reply_.dependency_lsn == GetSession().GetDependencyLsn() ? early_reply_.output_lsn
+                                                                          : GetSession().GetDependencyLsn();
   }
 
   // Writes.
@@ -288,14 +287,18 @@ class Transaction {
   // For a table that the transaction has locked exclusively: advances the snapshot past its earlier writers,
   // or throws 40001.
   void RequireTableWritersVisible(uint32_t table_id);
-  bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy = WaitPolicy::kWait);
+  bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy = WaitPolicy::kWait) {
+    return locks_.LockAdvisory(lock, wait_policy);
+  }
   // Releases one hold of a session-level lock. Returns false if the session has none.
-  bool UnlockAdvisory(const AdvisoryLock& lock);
+  bool UnlockAdvisory(const AdvisoryLock& lock) { return locks_.UnlockAdvisory(lock); }
 
  private:
   friend class Cursor;
+  friend class LockOwner;
   friend class NestedStatement;
   friend class RowIncrement;
+  friend class RowLocker;
 
   enum class MoveResult : uint8_t { kRefused, kMoved, kMovedWithSameReads };
 
@@ -320,53 +323,18 @@ class Transaction {
   void UndoWrites(uint32_t first_command, bool were_reported);
   void Finish();
 
-  // transaction_locks.cc
-  LockGrant TryAcquire(const LockArguments& arguments);
-  LockGrant Acquire(LockArguments arguments);
-  void AdoptRequest(LockRequest* request);
-  bool IsUnclaimed(const LockRequest& request) const;
-  void ReleaseRequest(LockRequest*& link, Lsn stamp);
-  void ReleaseUnclaimedRequest(const LockRequest* request);
-  void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
-  void ReleaseUnclaimedRequests();
-  void ReleaseLocks(uint32_t first_sequence, bool should_stamp);
-  LockWait& NewWait();
-  void AwaitLock();
-  void ParkUntilWaitEnds();
-  void CompleteWait();
-  std::unique_ptr<LockWait> SettleWait();
-  void ThrowIfFailed(const LockWait& wait);
-  void WaitForHolders(LockName name);
-  void UncountSessionLock(const AdvisoryLock& lock);
-  void SpillRowLocks();
-
   // transaction_rows.cc
   Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);
   bool FindVersion(TreeId tree, std::string_view key, const Visibility& visibility, ColumnMask columns,
                    RowBuffer& row, VersionTrail& trail);
-  Visibility GetLockVisibility(const RowLockOptions& options, RegisteredSnapshot& latest_snapshot);
-  bool IsRowVisible(TreeId tree, std::string_view key, const RowLockOptions& options);
   void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
   void RecordProtectedRead(TreeId tree, std::string_view key, ColumnMask columns);
-  RowStatus ReportMissingRow(TreeId tree, std::string_view key, const RowLockOptions& options);
-  LockGrant AcquireRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
-                           RowStatus& status);
-  bool ShouldSkipEarlyRelease(RowLockMode mode, const VersionTrail& trail);
-  bool AdvanceForRowLock(TreeId tree, std::string_view key, const RowLockOptions& options,
-                         const VersionTrail& trail, Lsn stamp, RowStatus& status);
-  bool FindSuccessor(TreeId tree, std::string_view key, const RowLockOptions& options, ColumnMask columns,
-                     RowBuffer& row, VersionTrail trail);
-  void RecordLockedRead(TreeId tree, std::string_view key, const RowLockOptions& options, ColumnMask columns);
-  void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
-  void VisitRecentRowLocks(TreeId tree, std::string_view key, absl::FunctionRef<void(LockRequest&)> visit);
-  void MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode);
   WriteOrigin GetWriteOrigin();
   const std::string& CoverRange(TreeId tree);
   WriteResult Write(const WriteRequest& request);
   WriteResult WriteNewEntry(WriteRequest request);
 
   EngineCore& core_;
-  SessionState& session_;
   Statement* statement_ = nullptr;  // The current one.
   Statement* open_statements_ = nullptr;
   NestedStatement* nested_ = nullptr;  // The innermost one inside statement_.
@@ -382,21 +350,13 @@ class Transaction {
   uint32_t command_ = 0;                       // Of new writes.
   uint32_t failed_undo_command_ = UINT32_MAX;  // The target of a rollback that did not complete.
 
-  TableLockSet table_locks_;
-  LockRequest* id_lock_ = nullptr;   // Those who wait for this transaction's end wait for this lock.
-  LockRequest* requests_ = nullptr;  // Row and advisory locks, newest first.
-  std::unique_ptr<LockWait> wait_;
-  uint32_t next_lock_sequence_ = 1;
-  uint32_t row_lock_count_ = 0;   // In requests_.
-  uint32_t spillable_count_ = 0;  // Those with a spill key.
-  TreeId lock_tree_ = 0;
+  LockOwner locks_;
 
   IsolationLevel level_;
   bool has_taken_snapshot_ = false;
   bool has_savepoint_ = false;
   bool has_unrecorded_read_ = false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
   bool has_write_lock_ = false;
-  bool has_unclaimed_session_locks_ = false;
   bool is_finished_ = false;
 };
 

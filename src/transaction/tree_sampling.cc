@@ -3,7 +3,7 @@
 #include "io/fiber.h"
 #include "transaction/engine.h"
 #include "transaction/engine_core.h"
-#include "transaction/version.h"
+#include "transaction/version/version.h"
 
 namespace tusker::transaction {
 

@@ -7,7 +7,7 @@
 #include "tests/simulation/report.h"
 #include "transaction/cursor.h"
 #include "transaction/increment.h"
-#include "transaction/lock_request.h"
+#include "transaction/lock/lock_request.h"
 
 namespace tusker::simulation {
 namespace {

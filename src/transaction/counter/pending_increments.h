@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "transaction/counter/escrow_table.h"
-#include "transaction/version.h"
+#include "transaction/version/version.h"
 
 namespace tusker::transaction {
 

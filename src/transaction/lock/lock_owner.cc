@@ -1,0 +1,285 @@
+#include "transaction/lock/lock_owner.h"
+
+#include "transaction/engine_core.h"
+#include "transaction/nested_statement.h"
+
+namespace tusker::transaction {
+namespace {
+
+LockName GetName(const AdvisoryLock& lock) {
+  return {lock.key, lock.is_key_pair ? LockKind::kAdvisoryPair : LockKind::kAdvisory};
+}
+RowLockMode GetMode(const AdvisoryLock& lock) {
+  return lock.is_shared ? RowLockMode::kShare : RowLockMode::kUpdate;
+}
+
+// Returns the link that points to the lock's request, or to null.
+LockRequest*& FindLink(LockRequest*& requests, const AdvisoryLock& lock) {
+  LockRequest** link = &requests;
+  while (*link != nullptr &&
+         ((*link)->head->name != GetName(lock) || static_cast<RowLockMode>((*link)->mode) != GetMode(lock))) {
+    link = &(*link)->owner_next;
+  }
+  return *link;
+}
+
+}  // namespace
+
+LockOwner::LockOwner(Transaction& transaction, SessionState& session)
+    : transaction_(transaction), table_locks_(session) {}
+
+LockOwner::~LockOwner() = default;
+
+EngineCore& LockOwner::GetCore() const { return transaction_.core_; }
+
+LockGrant LockOwner::TryAcquire(LockName name, RowLockMode mode, bool is_session_level) {
+  const LockGrant grant =
+      GetCore().locks.Acquire({GetSession(), name, static_cast<uint8_t>(mode), is_session_level,
+                               is_session_level ? GetSession().session_locks_ : requests_});
+  if (grant.is_new) AdoptRequest(grant.request);
+  return grant;
+}
+
+LockGrant LockOwner::Acquire(LockName name, RowLockMode mode, bool is_session_level) {
+  // Most locks are free, and then need no LockWait.
+  if (const LockGrant grant = TryAcquire(name, mode, is_session_level); grant.request != nullptr)
+    return grant;
+  const LockGrant grant =
+      GetCore().locks.Acquire({GetSession(), name, static_cast<uint8_t>(mode), is_session_level,
+                               is_session_level ? GetSession().session_locks_ : requests_},
+                              &NewWait());
+  if (grant.request != nullptr) {
+    wait_.reset();
+    AdoptRequest(grant.request);
+    return grant;
+  }
+  AwaitLock();
+  // The request is now the owner's newest, and a second call reads its stamp.
+  return TryAcquire(name, mode, is_session_level);
+}
+
+// The request stays unclaimed until the operation that made it succeeds.
+void LockOwner::AdoptRequest(LockRequest* request) {
+  if (request->is_session_level) {
+    request->owner_next = std::exchange(GetSession().session_locks_, request);
+    has_unclaimed_session_locks_ = true;
+    return;
+  }
+  request->sequence = next_lock_sequence_;
+  next_lock_sequence_ += next_lock_sequence_ != UINT32_MAX;
+  request->owner_next = std::exchange(requests_, request);
+  row_lock_count_ += request->head->name.kind == LockKind::kRow;
+}
+
+bool LockOwner::IsUnclaimed(const LockRequest& request) const {
+  if (request.is_session_level) return request.use_count == 0;
+  return request.sequence >= transaction_.statement_->start_.first_lock_sequence &&
+         request.use_count != transaction_.statement_->attempt_number_;
+}
+
+void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key) {
+  if (!IsUnclaimed(request)) return;
+  request.use_count = transaction_.statement_->attempt_number_;
+  if (row_lock_count_ > static_cast<uint32_t>(GetCore().options.max_memory_row_locks) &&
+      request.spill_key == nullptr) {
+    request.spill_key = std::make_unique<std::string>(SpilledRowLocks::MakeKey(tree, key));
+    ++spillable_count_;
+  }
+}
+
+void LockOwner::ClaimInternalLock(LockRequest& request) {
+  request.use_count = transaction_.statement_->attempt_number_;
+  request.is_internal = true;
+}
+
+void LockOwner::SpillRowLocksIfNeeded() {
+  if (spillable_count_ < GetCore().options.max_memory_row_locks) return;
+  for (LockRequest** link = &requests_; *link != nullptr && spillable_count_ != 0;) {
+    const LockRequest& request = **link;
+    if (request.spill_key == nullptr) {
+      link = &(*link)->owner_next;
+      continue;
+    }
+    if (!request.is_implicit) {
+      if (lock_tree_ == 0)
+        lock_tree_ = GetCore().garbage.CreateTree(transaction_.GetWriteOrigin(), /*is_temporary=*/true);
+      GetCore().spilled_locks.Add(transaction_.id_, lock_tree_, *request.spill_key,
+                                  static_cast<RowLockMode>(request.mode), request.sequence);
+    }
+    ReleaseRequest(*link, /*stamp=*/0);
+  }
+}
+
+void LockOwner::VisitRecentRowLocks(TreeId tree, std::string_view key,
+                                    absl::FunctionRef<void(LockRequest&)> visit) {
+  constexpr int kMaxSearchCount = 16;
+  const LockName name = GetRowLockName(tree, key);
+  LockRequest* request = requests_;
+  for (int count = 0; request != nullptr && count < kMaxSearchCount; ++count, request = request->owner_next) {
+    if (request->head->name == name) visit(*request);
+  }
+}
+
+bool LockOwner::HoldsRecentUpdateLock(TreeId tree, std::string_view key) {
+  bool is_held = false;
+  VisitRecentRowLocks(tree, key, [&](const LockRequest& request) {
+    is_held |= static_cast<RowLockMode>(request.mode) == RowLockMode::kUpdate;
+  });
+  return is_held;
+}
+
+void LockOwner::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
+  VisitRecentRowLocks(tree, key, [&](LockRequest& request) {
+    request.is_written = true;
+    // A lock from before a savepoint must outlive the rollback of the write.
+    request.is_implicit |= request.mode <= static_cast<uint8_t>(implied_mode) &&
+                           request.sequence >= (transaction_.nested_ != nullptr
+                                                    ? transaction_.nested_->first_lock_sequence_
+                                                    : transaction_.statement_->start_.first_lock_sequence);
+  });
+}
+
+void LockOwner::NoteUndoneWrites() {
+  for (LockRequest* request = requests_; request != nullptr; request = request->owner_next) {
+    request->is_written = request->is_implicit = false;
+  }
+  GetCore().locks.EndBarriers(*id_lock_);
+}
+
+bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
+  Statement& statement = transaction_.GetStatement();
+  GetCore().lock_memory.WaitForRoom();
+  const bool had_unclaimed_session_locks = has_unclaimed_session_locks_;
+  const LockGrant grant = wait_policy == WaitPolicy::kSkip
+                              ? TryAcquire(GetName(lock), GetMode(lock), lock.is_session_level)
+                              : Acquire(GetName(lock), GetMode(lock), lock.is_session_level);
+  if (grant.request == nullptr) return false;
+  if (IsUnclaimed(*grant.request)) transaction_.HonorStamp(grant.stamp, /*is_required=*/true);
+  if (!lock.is_session_level) {
+    grant.request->use_count = statement.attempt_number_;
+    return true;
+  }
+  ++grant.request->use_count;
+  has_unclaimed_session_locks_ = had_unclaimed_session_locks;
+  if (statement.attempt_.session_locks.size() == Statement::kMaxRerunnableSessionLockCount)
+    transaction_.ForbidRerun();
+  if (statement.options_.is_rerunnable) statement.attempt_.session_locks.push_back(lock);
+  return true;
+}
+
+void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
+  LockRequest* request = FindLink(GetSession().session_locks_, lock);
+  if (request != nullptr && request->use_count > 0) --request->use_count;
+  has_unclaimed_session_locks_ = true;
+}
+
+bool LockOwner::UnlockAdvisory(const AdvisoryLock& lock) {
+  LockRequest*& link = FindLink(GetSession().session_locks_, lock);
+  if (link == nullptr || link->use_count == 0) return false;
+  transaction_.ForbidRerun();
+  if (--link->use_count == 0) ReleaseRequest(link, GetCore().GetNewestCommitLsn());
+  return true;
+}
+
+uint32_t LockOwner::FindTableLockSequence(uint32_t table_id, TableLockMode mode) const {
+  return TableLocks::FindSequence(table_locks_, table_id, mode);
+}
+
+bool LockOwner::AcquireTableLock(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy,
+                                 bool is_explicit) {
+  TableLockSet::Hold hold{nullptr, table_id, next_lock_sequence_, static_cast<uint8_t>(mode), is_explicit};
+  if (GetCore().table_locks.TryAcquireFast(table_locks_, hold)) {
+    ++next_lock_sequence_;
+    return true;
+  }
+  GetCore().lock_memory.WaitForRoom();
+  LockWait* wait = wait_policy == WaitPolicy::kWait ? &NewWait() : nullptr;
+  if (wait != nullptr) wait->is_explicit = is_explicit;
+  GetCore().table_locks.BeginRequest(table_id, mode);
+  hold.request =
+      GetCore().locks.Acquire({GetSession(), {table_id, LockKind::kTable}, hold.mode}, wait).request;
+  if (hold.request != nullptr) {
+    wait_.reset();
+    GetCore().table_locks.Add(table_locks_, hold);
+    ++next_lock_sequence_;
+  } else if (wait != nullptr) {
+    AwaitLock();
+  } else {
+    GetCore().table_locks.EndRequest(table_id, mode);
+    return false;
+  }
+  return true;
+}
+
+void LockOwner::LockTransactionId(TransactionId id) {
+  id_lock_ = GetCore().locks.AddHolder(
+      {GetSession(), {id, LockKind::kTransaction}, static_cast<uint8_t>(RowLockMode::kUpdate)});
+}
+
+void LockOwner::ReleaseRequest(LockRequest*& link, Lsn stamp) {
+  LockRequest* request = std::exchange(link, link->owner_next);
+  row_lock_count_ -= request->head->name.kind == LockKind::kRow;
+  spillable_count_ -= request->spill_key != nullptr;
+  GetCore().locks.Release(request, stamp);
+}
+
+// An unclaimed lock has protected nothing, so it leaves no stamp.
+void LockOwner::ReleaseUnclaimedRequest(const LockRequest* request) {
+  if (!IsUnclaimed(*request)) return;
+  LockRequest** link = &requests_;
+  while (*link != request) link = &(*link)->owner_next;
+  ReleaseRequest(*link, /*stamp=*/0);
+}
+
+void LockOwner::UnclaimRequestsFrom(uint32_t first_sequence) {
+  for (LockRequest* request = requests_; request != nullptr && request->sequence >= first_sequence;
+       request = request->owner_next) {
+    request->use_count = 0;
+  }
+}
+
+void LockOwner::ReleaseUnclaimedRequestsFrom(uint32_t first_sequence) {
+  for (LockRequest** link = &requests_; *link != nullptr && (*link)->sequence >= first_sequence;) {
+    IsUnclaimed(**link) ? ReleaseRequest(*link, /*stamp=*/0) : void(link = &(*link)->owner_next);
+  }
+}
+
+// Releases what only earlier attempts of the current statement needed.
+void LockOwner::EndStatement() {
+  if (wait_ != nullptr) SettleWait();
+  if (transaction_.statement_->attempt_number_ == 1 && !has_unclaimed_session_locks_) return;
+  ReleaseUnclaimedRequestsFrom(transaction_.statement_->start_.first_lock_sequence);
+  if (!has_unclaimed_session_locks_) return;
+  has_unclaimed_session_locks_ = false;
+  for (LockRequest** link = &GetSession().session_locks_; *link != nullptr;) {
+    IsUnclaimed(**link) ? ReleaseRequest(*link, /*stamp=*/0) : void(link = &(*link)->owner_next);
+  }
+}
+
+void LockOwner::RollBackTo(uint32_t first_sequence) {
+  if (wait_ != nullptr) SettleWait();
+  if (lock_tree_ != 0) {
+    GetCore().spilled_locks.RollBack(transaction_.id_, first_sequence);
+    GetCore().locks.EndBarriers(*id_lock_);
+  }
+  ReleaseLocks(first_sequence, /*should_stamp=*/false);
+}
+
+void LockOwner::ReleaseAll() {
+  if (lock_tree_ != 0) GetCore().spilled_locks.Release(transaction_.id_);
+  ReleaseLocks(/*first_sequence=*/0, /*should_stamp=*/true);
+  if (id_lock_ != nullptr) GetCore().locks.Release(std::exchange(id_lock_, nullptr), /*stamp=*/0);
+}
+
+// A rollback to a savepoint adds no stamps. Those of earlier holders stay, and the transaction must not be
+// made to advance by its own.
+void LockOwner::ReleaseLocks(uint32_t first_sequence, bool should_stamp) {
+  const Lsn stamp = should_stamp && requests_ != nullptr ? GetCore().GetNewestCommitLsn() : 0;
+  while (requests_ != nullptr && requests_->sequence >= first_sequence) {
+    ReleaseRequest(requests_, requests_->is_written || requests_->is_internal ? 0 : stamp);
+  }
+  GetCore().table_locks.Release(table_locks_, first_sequence,
+                                should_stamp ? &GetCore().status_log.GetNewestCommitLsn() : nullptr);
+}
+
+}  // namespace tusker::transaction

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <string_view>
+
+#include "transaction/lock/table_lock_set.h"
+
+namespace tusker::transaction {
+
+class Transaction;
+struct EngineCore;
+struct LockGrant;
+struct LockName;
+struct LockWait;
+
+// The locks that one transaction holds, and its wait for another. A new request is unclaimed until the
+// operation that made it succeeds. A rerun keeps its requests, and those that it does not claim again go at
+// the statement's end. Methods that wait throw like Transaction's.
+class LockOwner {
+ public:
+  LockOwner(Transaction& transaction, SessionState& session);
+  ~LockOwner();
+
+  SessionState& GetSession() const { return table_locks_.session; }
+  // Requests are numbered in their order, so that those of a statement or savepoint can be released.
+  uint32_t GetNextSequence() const { return next_lock_sequence_; }
+
+  // Row and advisory locks. TryAcquire returns no request if the lock is busy, and Acquire waits for it.
+  LockGrant TryAcquire(LockName name, RowLockMode mode, bool is_session_level = false);
+  LockGrant Acquire(LockName name, RowLockMode mode, bool is_session_level = false);
+  bool IsUnclaimed(const LockRequest& request) const;
+  void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
+  // For a lock that is never spilled, and leaves no stamp.
+  void ClaimInternalLock(LockRequest& request);
+  // Does nothing if it is claimed.
+  void ReleaseUnclaimedRequest(const LockRequest* request);
+  // Moves claimed row locks from memory to pages, if there are many.
+  void SpillRowLocksIfNeeded();
+  // These see only the newest requests, among which the lock of a row that is being written nearly always is.
+  // Missing it costs only a needless stamp or spill.
+  bool HoldsRecentUpdateLock(TreeId tree, std::string_view key);
+  void MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode);
+
+  // As in Transaction.
+  bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy);
+  bool UnlockAdvisory(const AdvisoryLock& lock);
+  // For a rerun, which will acquire the lock again.
+  void UncountSessionLock(const AdvisoryLock& lock);
+
+  // Table locks. The sequence is zero if the lock is not held, and only then may it be acquired.
+  uint32_t FindTableLockSequence(uint32_t table_id, TableLockMode mode) const;
+  bool AcquireTableLock(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy, bool is_explicit);
+
+  // Those who wait for the transaction's end wait for this lock.
+  void LockTransactionId(TransactionId id);
+  // Both wait for the present holders that conflict with kShare or `mode`, and block no new ones.
+  void WaitForHolders(LockName name);
+  void WaitForTableHolders(uint32_t table_id, TableLockMode mode);
+
+  // A wait outlives the call that started it only if that threw RerunStatement.
+  bool IsWaiting() const { return wait_ != nullptr; }
+  void NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task);
+  // After that task has run. Takes over the lock, or throws.
+  void CompleteWait();
+
+  // These follow the transaction's steps. Only RollBackTo may park.
+  void UnclaimRequestsFrom(uint32_t first_sequence);
+  void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
+  void EndStatement();
+  void NoteUndoneWrites();
+  void RollBackTo(uint32_t first_sequence);
+  void ReleaseAll();
+
+ private:
+  EngineCore& GetCore() const;
+  void AdoptRequest(LockRequest* request);
+  void ReleaseRequest(LockRequest*& link, Lsn stamp);
+  void ReleaseLocks(uint32_t first_sequence, bool should_stamp);
+  void VisitRecentRowLocks(TreeId tree, std::string_view key, absl::FunctionRef<void(LockRequest&)> visit);
+
+  // lock_owner_waits.cc
+  LockWait& NewWait();
+  void AwaitLock();
+  void ParkUntilWaitEnds();
+  std::unique_ptr<LockWait> SettleWait();
+  void ThrowIfFailed(const LockWait& wait);
+
+  Transaction& transaction_;
+  TableLockSet table_locks_;
+  LockRequest* id_lock_ = nullptr;
+  LockRequest* requests_ = nullptr;  // Row and advisory locks, newest first.
+  std::unique_ptr<LockWait> wait_;
+  uint32_t next_lock_sequence_ = 1;
+  uint32_t row_lock_count_ = 0;        // In requests_.
+  uint32_t spillable_count_ : 31 = 0;  // Those with a spill key.
+  bool has_unclaimed_session_locks_ : 1 = false;
+  TreeId lock_tree_ = 0;
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,75 @@
+// Table locks. The three weak modes do not conflict with each other, so while nobody wants a strong mode they
+// are only noted in the holder's thread shard. A strong request first moves such notes into the lock table.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <vector>
+
+#include "common/spin_lock.h"
+#include "transaction/lock/lock_table.h"
+#include "transaction/lock/stamp_map.h"
+#include "transaction/lock/table_lock_set.h"
+#include "transaction/thread_shard.h"
+
+namespace tusker::transaction {
+
+struct TableStamps {
+  Lsn required_lsn = 0;   // The snapshot must include it: LOCK TABLE was on one side of the conflict.
+  Lsn preferred_lsn = 0;  // Output must wait for it, but an older snapshot may go on.
+};
+
+// Thread-safe. Never parks.
+class TableLocks {
+ public:
+  explicit TableLocks(LockTable& locks) : locks_(locks) {}
+
+  // Returns zero if the lock is not held.
+  static uint32_t FindSequence(const TableLockSet& set, uint32_t table_id, TableLockMode mode);
+  // Adds `hold`, whose request is null, if the fast path is open for it.
+  bool TryAcquireFast(TableLockSet& set, TableLockSet::Hold hold);
+
+  // These surround a request to the lock table. Add takes over the duty to call EndRequest.
+  void BeginRequest(uint32_t table_id, TableLockMode mode);
+  void EndRequest(uint32_t table_id, TableLockMode mode);
+  void Add(TableLockSet& set, TableLockSet::Hold hold);
+
+  // Call it with the lock held. May leave out stamps up to `snapshot_lsn`.
+  TableStamps GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit, Lsn snapshot_lsn);
+  // Releases the locks with a sequence of at least `first_sequence`, and stamps them with `newest_commit_lsn`
+  // unless that is null.
+  void Release(TableLockSet& set, uint32_t first_sequence, const std::atomic<Lsn>* newest_commit_lsn);
+
+  void ListFastLocks(std::deque<LockDescription>& descriptions);
+
+ private:
+  static constexpr size_t kPartitionCount = 256;
+  static constexpr size_t kWriterStampCount = 61;
+
+  struct Partition {
+    std::atomic<uint32_t> strong_request_count{0};
+    std::atomic<Lsn> newest_stamp{0};
+  };
+  // Of kRowShare and kRowExclusive, for the tables with one hash.
+  struct WriterStamp {
+    uint32_t table_id = 0;
+    Lsn lsn = 0;
+    Lsn other_tables_lsn = 0;
+  };
+  struct alignas(64) Shard {
+    SpinLock lock;
+    TableLockSet* head = nullptr;
+    std::array<WriterStamp, kWriterStampCount> writer_stamps;
+  };
+
+  Shard& GetShard(const TableLockSet& set);
+  void AddLocked(Shard& shard, TableLockSet& set, TableLockSet::Hold hold);
+
+  LockTable& locks_;
+  std::array<Partition, kPartitionCount> partitions_;
+  std::array<Shard, kShardCount> shards_;
+  StampMap<2 * kLockModeCount> stamps_;  // Of the modes that are not weak. The second half is for LOCK TABLE.
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,172 @@
+#include "transaction/outcome/transaction_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+
+namespace tusker::transaction {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr TransactionId kIdCeilingStep = 64;
+constexpr int64_t kOverflowEntryBytes = 32;
+constexpr uint64_t kMovedState = 7;  // The slot's transaction is moving to the overflow map.
+
+// An unfinished state contains the id, so that a compare-and-swap cannot hit the slot's next transaction.
+uint64_t EncodeState(TransactionId id, Outcome outcome) {
+  return (outcome.IsFinished() ? outcome.lsn : id) << 3 | static_cast<uint64_t>(outcome.kind);
+}
+
+Outcome DecodeState(uint64_t state) {
+  Outcome outcome{static_cast<Kind>(state & 7)};
+  if (outcome.IsFinished()) outcome.lsn = state >> 3;
+  return outcome;
+}
+
+}  // namespace
+
+TransactionTable::TransactionTable(size_t slot_count, ShardedReservation& memory)
+    : memory_(memory),
+      slot_count_(slot_count),
+      slots_(std::make_unique<Slot[]>(slot_count)),
+      overflow_counts_(std::make_unique<std::atomic<uint32_t>[]>(slot_count)) {
+  TUSKER_CHECK(std::has_single_bit(slot_count));
+  memory_.Add(slot_count * (sizeof(Slot) + sizeof(uint32_t)));
+}
+
+void TransactionTable::Initialize(TransactionId first_id, std::vector<IdRange> aborted_ranges) {
+  first_id_ = first_id;
+  recovered_aborted_ranges_ = std::move(aborted_ranges);
+  memory_.Add(recovered_aborted_ranges_.capacity() * sizeof(IdRange));
+  next_id_ = id_ceiling_ = first_id;
+  settled_limit_ = finished_limit_ =
+      recovered_aborted_ranges_.empty() ? first_id : recovered_aborted_ranges_.front().begin;
+}
+
+TransactionId TransactionTable::TryAllocateId(TransactionId reserved_limit) {
+  const std::lock_guard lock(allocation_lock_);
+  const TransactionId id = next_id_.load(std::memory_order_relaxed);
+  if (id >= reserved_limit) return 0;
+  if (id >= id_ceiling_.load(std::memory_order_relaxed)) id_ceiling_.store(id + kIdCeilingStep);
+
+  const size_t slot_index = id & (slot_count_ - 1);
+  Slot& slot = slots_[slot_index];
+  const TransactionId evicted_id = slot.id.load(std::memory_order_relaxed);
+  if (evicted_id >= GetSettledLimit() && evicted_id != 0) {
+    CountRarePath("transaction.table_overflow");
+    const std::lock_guard overflow_lock(overflow_lock_);
+    overflow_counts_[slot_index].fetch_add(1);
+    overflow_.emplace_hint(overflow_.end(), evicted_id, slot.state.exchange(kMovedState));
+    memory_.Add(kOverflowEntryBytes);
+  }
+  slot.id.store(id, std::memory_order_release);
+  slot.state.store(EncodeState(id, {Kind::kActive}), std::memory_order_release);
+  next_id_.store(id + 1, std::memory_order_release);
+  return id;
+}
+
+void TransactionTable::SetOutcome(TransactionId id, Kind previous_kind, Outcome outcome) {
+  uint64_t expected_state = EncodeState(id, {previous_kind});
+  const uint64_t state = EncodeState(id, outcome);
+  if (slots_[id & (slot_count_ - 1)].state.compare_exchange_strong(expected_state, state)) return;
+  const std::lock_guard lock(overflow_lock_);
+  const auto entry = overflow_.find(id);
+  TUSKER_CHECK(entry != overflow_.end() && DecodeState(entry->second).kind == previous_kind);
+  entry->second = state;
+}
+
+uint64_t TransactionTable::LoadState(TransactionId id) const {
+  const size_t slot_index = id & (slot_count_ - 1);
+  const Slot& slot = slots_[slot_index];
+  if (slot.id.load() == id) {
+    const uint64_t state = slot.state.load();
+    if (state != kMovedState && slot.id.load() == id) return state;
+  }
+  if (overflow_counts_[slot_index].load() != 0) {
+    const std::lock_guard lock(overflow_lock_);
+    if (const auto entry = overflow_.find(id); entry != overflow_.end()) return entry->second;
+  }
+  return EncodeState(id, {Kind::kCommitted});
+}
+
+Outcome TransactionTable::LookUp(TransactionId id) const {
+  if (id < first_id_) return GetRecoveredOutcome(id);
+  for (SpinBackoff backoff;; backoff.Pause()) {
+    const Outcome outcome = DecodeState(LoadState(id));
+    // The committer is on another thread, and does not park in this state.
+    if (outcome.kind != Kind::kCommitting) return outcome;
+  }
+}
+
+Outcome TransactionTable::GetRecoveredOutcome(TransactionId id) const {
+  const auto range = std::partition_point(recovered_aborted_ranges_.begin(), recovered_aborted_ranges_.end(),
+                                          [id](const IdRange& candidate) { return candidate.end <= id; });
+  if (range == recovered_aborted_ranges_.end() || id < range->begin) return {Kind::kCommitted};
+  const Lsn end_lsn = recovery_end_lsn_.load();
+  return {end_lsn == 0 ? Kind::kAborted : Kind::kRolledBack, end_lsn};
+}
+
+bool TransactionTable::IsSettled(TransactionId id, const Snapshot& horizon) const {
+  if (id >= horizon.id_limit) return false;
+  const Outcome outcome = GetOutcome(id);
+  return outcome.IsFinished() && outcome.lsn <= horizon.lsn;
+}
+
+// Returns the first id in [begin, end) whose outcome fails `predicate`, or `end`. Skips dropped ids.
+template <typename Predicate>
+TransactionId TransactionTable::FindFirstFailing(TransactionId begin, TransactionId end,
+                                                 Predicate predicate) const {
+  if (begin < first_id_ && !predicate(GetRecoveredOutcome(recovered_aborted_ranges_.front().begin)))
+    return begin;
+  const TransactionId next_id = GetNextId();
+  const TransactionId ring_begin =
+      std::max(first_id_, next_id - std::min<TransactionId>(next_id, slot_count_));
+  if (begin < ring_begin) {
+    const std::lock_guard lock(overflow_lock_);
+    for (auto entry = overflow_.lower_bound(begin); entry != overflow_.end(); ++entry) {
+      if (entry->first >= std::min(ring_begin, end)) break;
+      if (!predicate(DecodeState(entry->second))) return entry->first;
+    }
+  }
+  TransactionId id = std::max(begin, ring_begin);
+  while (id < end && predicate(DecodeState(LoadState(id)))) ++id;
+  return std::max(begin, std::min(id, end));
+}
+
+void TransactionTable::Prune(std::span<const Snapshot> snapshots) {
+  const Snapshot& horizon = snapshots.front();
+  const TransactionId next_id = GetNextId();
+  finished_limit_.store(FindFirstFailing(finished_limit_.load(), next_id,
+                                         [](Outcome outcome) { return outcome.IsFinished(); }));
+  settled_limit_.store(
+      FindFirstFailing(GetSettledLimit(), std::min(next_id, horizon.id_limit),
+                       [&](Outcome outcome) { return outcome.IsFinished() && outcome.lsn <= horizon.lsn; }));
+
+  // Both the map and `snapshots` ascend by id, so one pass finds for each transaction the lowest LSN among
+  // the snapshots that were taken after it began.
+  constexpr int kEntriesPerLock = 256;
+  auto snapshot = snapshots.begin();
+  for (TransactionId resume_id = 0;;) {
+    const std::lock_guard lock(overflow_lock_);
+    auto entry = overflow_.lower_bound(resume_id);
+    for (int count = 0; count < kEntriesPerLock && entry != overflow_.end(); ++count) {
+      while (snapshot->id_limit <= entry->first) ++snapshot;
+      const Outcome outcome = DecodeState(entry->second);
+      if (outcome.IsFinished() && outcome.lsn <= snapshot->lsn) {
+        overflow_counts_[entry->first & (slot_count_ - 1)].fetch_sub(1);
+        entry = overflow_.erase(entry);
+        memory_.Add(-kOverflowEntryBytes);
+      } else {
+        ++entry;
+      }
+    }
+    if (entry == overflow_.end()) return;
+    resume_id = entry->first;
+  }
+}
+
+}  // namespace tusker::transaction

@@ -1,0 +1,128 @@
+#include "transaction/snapshot/read_set.h"
+
+#include "btree/cursor.h"
+#include "common/fault_injection.h"
+#include "io/fiber.h"
+#include "transaction/engine_core.h"
+#include "transaction/row.h"
+
+namespace tusker::transaction {
+namespace {
+
+// Compares what two snapshots see in entries.
+class ChangeDetector {
+ public:
+  ChangeDetector(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                 const Snapshot& new_snapshot)
+      : core_(core), old_visibility_{&old_snapshot, own_id}, new_visibility_{&new_snapshot, own_id} {}
+
+  bool HasKeyChanged(TreeId tree, std::string_view key, ColumnMask columns) {
+    buffer::OverflowReference overflow;
+    return btree::Tree(core_.pool, tree).Get(key, new_value_, &overflow) &&
+           HasEntryChanged(overflow, columns);
+  }
+
+  bool HasRangeChanged(TreeId tree, KeyRange range, ColumnMask columns) {
+    btree::Cursor cursor(btree::Tree(core_.pool, tree));
+    for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry; has_entry = cursor.Next()) {
+      const btree::Entry entry = cursor.GetEntry();
+      if (!range.upper.empty() && entry.key >= range.upper) break;
+      io::YieldIfNeeded();
+      if (VersionHeader::Decode(entry.value.data()).writer < core_.transactions.GetSettledLimit()) continue;
+      new_value_.assign(entry.value);
+      if (HasEntryChanged(entry.overflow, columns)) return true;
+    }
+    return false;
+  }
+
+ private:
+  // The entry's value is in new_value_.
+  bool HasEntryChanged(buffer::OverflowReference new_overflow, ColumnMask columns) {
+    old_value_ = new_value_;
+    buffer::OverflowReference old_overflow = new_overflow;
+    VersionTrail trail;
+    const bool was_live = core_.reader.Resolve(old_visibility_, old_value_, old_overflow, trail);
+    if (!trail.has_newer_commit) return false;
+    const bool is_live = core_.reader.Resolve(new_visibility_, new_value_, new_overflow, trail);
+    if (!was_live || !is_live) return was_live != is_live;
+    core_.reader.AppendOverflow(old_value_, old_overflow, columns);
+    core_.reader.AppendOverflow(new_value_, new_overflow, columns);
+    return !AreColumnsEqual(RowView(std::string_view(old_value_).substr(VersionHeader::kBytes)),
+                            RowView(std::string_view(new_value_).substr(VersionHeader::kBytes)), columns);
+  }
+
+  EngineCore& core_;
+  const Visibility old_visibility_;
+  const Visibility new_visibility_;
+  std::string old_value_;
+  std::string new_value_;
+};
+
+}  // namespace
+
+void ReadSet::AddKey(TreeId tree, std::string_view key, ColumnMask columns) {
+  Add(tree, {key, {}}, columns, /*is_single_key=*/true, 1);
+}
+
+void ReadSet::AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count) {
+  Add(tree, range, columns, /*is_single_key=*/false, entry_count);
+}
+
+void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count) {
+  const size_t offset = bytes_.size();
+  const size_t end_offset = offset + sizeof(RecordHeader) + range.lower.size() + range.upper.size();
+  if (current_.is_exceeded || end_offset > kMaxBytes || current_.entry_count + entry_count > kMaxEntryCount) {
+    current_.is_exceeded = true;
+    return;
+  }
+  bytes_.resize(end_offset);
+  char* position = bytes_.data() + offset;
+  Store<RecordHeader>(position, {columns, tree, static_cast<uint16_t>(range.lower.size()),
+                                 static_cast<uint16_t>(range.upper.size()), is_single_key});
+  position = std::copy(range.lower.begin(), range.lower.end(), position + sizeof(RecordHeader));
+  std::copy(range.upper.begin(), range.upper.end(), position);
+  current_.byte_count = end_offset;
+  current_.entry_count += entry_count;
+}
+
+ReadSet::Record ReadSet::ReadRecord(size_t& offset) const {
+  const auto header = Load<RecordHeader>(bytes_.data() + offset);
+  const char* lower = bytes_.data() + offset + sizeof header;
+  offset += sizeof header + header.lower_bytes + header.upper_bytes;
+  return {header, {{lower, header.lower_bytes}, {lower + header.lower_bytes, header.upper_bytes}}};
+}
+
+void ReadSet::DiscardStatement() {
+  current_ = earlier_;
+  bytes_.resize(earlier_.byte_count);
+}
+
+bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
+  if (current_.is_exceeded || current_.byte_count == earlier_.byte_count) return false;
+  for (size_t offset = earlier_.byte_count; offset < current_.byte_count;) {
+    const Record record = ReadRecord(offset);
+    if (!record.header.is_single_key || record.header.tree != tree || record.range.lower != key) return false;
+  }
+  return true;
+}
+
+bool ReadSet::AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                                const Snapshot& new_snapshot, size_t offset, const Extent& end) const {
+  if (end.is_exceeded) return new_snapshot.lsn == old_snapshot.lsn;
+  ChangeDetector detector(core, own_id, old_snapshot, new_snapshot);
+  while (offset < end.byte_count) {
+    const auto [header, range] = ReadRecord(offset);
+    if (core.retired_trees.IsRetiredBetween(header.tree, old_snapshot, new_snapshot) &&
+        !IsMutationEnabled("advance_past_retired_tree")) {
+      CountRarePath("transaction.read_tree_retired");
+      return false;
+    }
+    if (header.is_single_key ? detector.HasKeyChanged(header.tree, range.lower, header.columns)
+                             : detector.HasRangeChanged(header.tree, range, header.columns)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tusker::transaction

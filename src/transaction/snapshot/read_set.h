@@ -1,0 +1,83 @@
+// The key ranges and columns that a transaction has read, for deciding whether its snapshot may advance.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "transaction/snapshot/snapshot.h"
+
+namespace tusker::transaction {
+
+struct EngineCore;
+
+// Past either bound it stops recording, and counts as changed.
+class ReadSet {
+ public:
+  static constexpr size_t kMaxBytes = 8192;
+  static constexpr uint32_t kMaxEntryCount = 1 << 20;
+
+  // A prefix of the recorded reads.
+  struct Extent {
+    uint32_t entry_count = 0;
+    uint16_t byte_count = 0;
+    bool is_exceeded = false;
+  };
+
+  void AddKey(TreeId tree, std::string_view key, ColumnMask columns);
+  // `entry_count` is how many entries the range had, visible or not.
+  void AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count);
+  // For a read that cannot be recorded.
+  void Invalidate() { earlier_.is_exceeded = current_.is_exceeded = true; }
+
+  // The reads so far become those of earlier statements.
+  void StartStatement() { earlier_ = current_; }
+  void DiscardStatement();
+  // A nested statement restores the boundary that it has moved with StartStatement.
+  Extent GetEarlierExtent() const { return earlier_; }
+  void SetEarlierExtent(Extent extent) { earlier_ = extent; }
+  bool HasEarlierReads() const { return earlier_.byte_count != 0 || earlier_.is_exceeded; }
+  // True if the current statement has recorded reads, all of them of this key.
+  bool HasStatementReadOnly(TreeId tree, std::string_view key) const;
+
+  // True if both snapshots, which are registered, see the same in what was read. Both park.
+  bool AreEarlierReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                                const Snapshot& new_snapshot) const {
+    return AreReadsUnchanged(core, own_id, old_snapshot, new_snapshot, 0, earlier_);
+  }
+  bool AreStatementReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                                  const Snapshot& new_snapshot) const {
+    return AreReadsUnchanged(core, own_id, old_snapshot, new_snapshot, earlier_.byte_count, current_);
+  }
+
+  size_t GetHeapBytes() const { return bytes_.capacity() > kInlineBytes ? bytes_.capacity() : 0; }
+
+ private:
+  static constexpr size_t kInlineBytes = 48;
+
+  // Followed by the bytes of the bounds.
+  struct RecordHeader {
+    ColumnMask columns;
+    TreeId tree;
+    uint16_t lower_bytes;
+    uint16_t upper_bytes : 15;
+    uint16_t is_single_key : 1;
+  };
+  struct Record {
+    RecordHeader header;
+    KeyRange range;
+  };
+
+  void Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count);
+  bool AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
+                         const Snapshot& new_snapshot, size_t offset, const Extent& end) const;
+  // Moves `offset` past the record.
+  Record ReadRecord(size_t& offset) const;
+
+  absl::InlinedVector<char, kInlineBytes> bytes_;
+  Extent earlier_;
+  Extent current_;  // Includes earlier_.
+};
+
+}  // namespace tusker::transaction

@@ -1,0 +1,64 @@
+#include "transaction/version/version_reader.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/check.h"
+#include "io/fiber.h"
+#include "transaction/row.h"
+
+namespace tusker::transaction {
+
+bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
+                            buffer::OverflowReference& overflow, VersionTrail& trail) const {
+  std::string record_buffer;
+  for (size_t step_count = 1;; ++step_count) {
+    const VersionHeader header = VersionHeader::Decode(value.data());
+    const bool is_live = !header.Has(VersionHeader::kDeleted);
+    const bool is_own = header.writer == visibility.own_id && header.writer != kFrozenTransactionId;
+    if (!is_own) {
+      const Outcome outcome = transactions_.GetOutcome(header.writer);
+      if (IsCommitVisible(header.writer, outcome, *visibility.snapshot)) {
+        trail.visible_commit_lsn = outcome.lsn;
+        return is_live;
+      }
+      if (outcome.kind == Outcome::Kind::kCommitted) {
+        trail.has_newer_commit = true;
+        trail.newer_commit_lsn = std::max(trail.newer_commit_lsn, outcome.lsn);
+        trail.newer_flags |= header.flags;
+        trail.is_truncated =
+            step_count > visibility.max_passed_count && header.Has(VersionHeader::kHasPrevious);
+        if (trail.is_truncated) return true;
+      } else if (outcome.kind == Outcome::Kind::kActive) {
+        trail.active_writer = header.writer;
+        trail.active_flags |= header.flags;
+      }
+    } else if (visibility.command_limit == Visibility::kAllCommands) {
+      return is_live;
+    }
+    if (!header.Has(VersionHeader::kHasPrevious)) {
+      const bool is_visible = is_own && header.link < visibility.command_limit;
+      trail.has_hidden_own_version |= is_own && !is_visible;
+      return is_visible && is_live;
+    }
+    const UndoRecord record = undo_logs_.Read(header.link, record_buffer);
+    TUSKER_CHECK(record.writer == header.writer);
+    if (is_own) {
+      if (record.command < visibility.command_limit) return is_live;
+      trail.has_hidden_own_version = true;
+    }
+    record.RestorePreviousValue(value, overflow);
+    if (step_count > 64) io::YieldIfNeeded();
+  }
+}
+
+void VersionReader::AppendOverflowIfNeeded(std::string& value, const buffer::OverflowReference& overflow,
+                                           ColumnMask columns) const {
+  const std::string_view inline_row = std::string_view(value).substr(VersionHeader::kBytes);
+  if (columns < GetColumnBit(63) && RowView::HasColumns(inline_row, std::bit_width(columns))) return;
+  const size_t inline_bytes = value.size();
+  value.resize(inline_bytes + overflow.byte_count);
+  buffer::ReadOverflow(pool_, overflow, {value.data() + inline_bytes, overflow.byte_count});
+}
+
+}  // namespace tusker::transaction

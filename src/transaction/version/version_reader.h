@@ -1,0 +1,71 @@
+// Finds the version of an entry that a snapshot sees.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "btree/tree.h"
+#include "transaction/outcome/transaction_table.h"
+#include "transaction/version/undo_logs.h"
+#include "transaction/version/version.h"
+
+namespace tusker::transaction {
+
+// What a read found on its way from the newest version to the visible one.
+struct VersionTrail {
+  Lsn visible_commit_lsn = 0;       // Zero if it is known to be durable, or is the reader's own.
+  TransactionId active_writer = 0;  // Another transaction has an uncommitted version.
+  uint8_t active_flags = 0;
+  bool has_hidden_own_version = false;
+  bool has_newer_commit = false;
+  bool is_truncated = false;  // See Visibility::max_passed_count.
+  Lsn newer_commit_lsn = 0;   // Zero if it is known to be durable.
+  uint8_t newer_flags = 0;    // The union over the committed versions that the snapshot does not see.
+};
+
+// Thread-safe. Takes no latch, and may park and throw like the buffer pool.
+class VersionReader {
+ public:
+  VersionReader(buffer::BufferPool& pool, const TransactionTable& transactions, const UndoLogs& undo_logs)
+      : pool_(pool), transactions_(transactions), undo_logs_(undo_logs) {}
+
+  static bool IsCommitVisible(TransactionId writer, Outcome outcome, const Snapshot& snapshot) {
+    return outcome.kind == Outcome::Kind::kCommitted && outcome.lsn <= snapshot.lsn &&
+           writer < snapshot.id_limit;
+  }
+
+  // The common case, which needs no copy. False means that Resolve has to decide.
+  bool IsNewestVisible(const Visibility& visibility, const VersionHeader& header, Lsn& commit_lsn) const {
+    if (header.writer == visibility.own_id) {
+      return visibility.command_limit == Visibility::kAllCommands ||
+             (!header.Has(VersionHeader::kHasPrevious) && header.link < visibility.command_limit);
+    }
+    const Outcome outcome = transactions_.GetOutcome(header.writer);
+    commit_lsn = outcome.lsn;
+    return IsCommitVisible(header.writer, outcome, *visibility.snapshot);
+  }
+
+  // Replaces a copy of an entry by its visible version. Returns false if that is a delete, or there is none.
+  bool Resolve(const Visibility& visibility, std::string& value, buffer::OverflowReference& overflow,
+               VersionTrail& trail) const;
+  // Looks the entry up first.
+  bool Find(const Visibility& visibility, TreeId tree, std::string_view key, std::string& value,
+            buffer::OverflowReference& overflow, VersionTrail& trail) const {
+    return btree::Tree(pool_, tree).Get(key, value, &overflow) && Resolve(visibility, value, overflow, trail);
+  }
+  // Completes a resolved value, unless its inline part already holds all of `columns`.
+  void AppendOverflow(std::string& value, const buffer::OverflowReference& overflow,
+                      ColumnMask columns) const {
+    if (!overflow.IsEmpty()) AppendOverflowIfNeeded(value, overflow, columns);
+  }
+
+ private:
+  void AppendOverflowIfNeeded(std::string& value, const buffer::OverflowReference& overflow,
+                              ColumnMask columns) const;
+
+  buffer::BufferPool& pool_;
+  const TransactionTable& transactions_;
+  const UndoLogs& undo_logs_;
+};
+
+}  // namespace tusker::transaction
