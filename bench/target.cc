@@ -18,6 +18,9 @@ Target::Target(const BenchOptions& options) : options_(options), url_(options.ur
                       });
   url_ = exists ? GetApi().GetSavedUrl(name_) : GetApi().CreateDatabase({{"name", name_}});
   GetApi().WaitUntilServing(name_, 30 * kSecond);
+  const std::string path = ApiClient::GetDatabasePath(name_);
+  if (options.hold_seconds) GetApi().Call("PATCH", path, {{"hold_seconds", *options.hold_seconds}});
+  if (options.cpu_percent) GetApi().Call("PATCH", path, {{"cpu_percent", *options.cpu_percent}});
 }
 
 Target::~Target() {
@@ -53,12 +56,12 @@ void Target::SetBounds(int min_units, int max_units, bool waits) const {
   });
 }
 
-int Target::GetAvailableUnits() const {
+int Target::GetHostUnits() const {
   const json host = GetApi().Call("GET", ApiClient::GetDatabasePath(name_)).at("host");
   const json nodes = GetApi().Call("GET", "/v1/nodes").at("nodes");
   const auto node =
       std::find_if(nodes.begin(), nodes.end(), [&](const json& each) { return each.at("name") == host; });
-  return std::min(64, node->at("budget_units").get<int>());
+  return node->at("budget_units").get<int>();
 }
 
 int Target::GetComputePid() const {

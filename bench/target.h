@@ -31,8 +31,9 @@ struct BenchOptions {
   bool declares_counter = false;
   int machine_count = 1;
   std::optional<absl::Time> start_time;
-  std::string variant;                      // Each scenario names its own.
-  std::vector<std::string> resize_options;  // NAME=VALUE, for tusker_set_resize_option.
+  std::string variant;  // Each scenario names its own.
+  std::optional<int> hold_seconds;
+  std::optional<int> cpu_percent;
 
   admin::ApiClient* api = nullptr;                   // Null with --url.
   std::optional<admin::LocalCluster> local_cluster;  // Set if the cluster is on this machine.
@@ -55,7 +56,8 @@ class Target {
 
   void SetBounds(int min_units, int max_units, bool waits) const;
   // The most units that the database's host can grant, up to 64.
-  int GetAvailableUnits() const;
+  int GetAvailableUnits() const { return std::min(64, GetHostUnits()); }
+  int GetHostUnits() const;
 
   // Zero if the compute is not on this machine.
   int GetComputePid() const;

@@ -65,6 +65,8 @@ paths:
                 name: {type: string}
                 min_units: {type: integer}
                 max_units: {type: integer}
+                hold_seconds: &hold {type: integer, minimum: 0, maximum: 300}
+                cpu_percent: &cpu {type: integer, minimum: 20, maximum: 90}
                 storage_quota_mib: &quota {type: integer, description: Zero means none.}
                 isolation: {type: string, enum: [repeatable read, read committed]}
       responses: *responses
@@ -74,13 +76,13 @@ paths:
       summary: Get the placement and the columns of tusker_status
       responses: *responses
     patch:
-      summary: Change the bounds of the size, or the storage quota
+      summary: Change the bounds and options of the size, or the storage quota
       requestBody:
         content:
           application/json:
             schema:
               type: object
-              properties: {min_units: {type: integer}, max_units: {type: integer}, storage_quota_mib: *quota}
+              properties: {min_units: {type: integer}, max_units: {type: integer}, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota}
       responses: *responses
     delete:
       summary: Drop the database

@@ -62,3 +62,23 @@ It took about 128 s to get back to 2 units, against a target of 120, and sat at 
 ## Other bugs
 
 - The CPU average did not decay while the resizer slept, so an idle database grew to 5 units as soon as its maximum was raised.
+
+## The baselines
+
+The naive policies in this file, `shrink.md`, `growth.md` and `working-set.md` could be switched on by any tenant. Commit cfbb598 is
+the last release that has them, with `tusker_set_resize_option` and the `-naive` variants of the benchmarks.
+
+## A short job each minute
+
+Four statements of 1.7 s each minute held 17 units for 0.11 cores: each growth followed a shrink within a minute, so the hold
+doubled to five minutes. Even the plain hold of 30 s would cost 15 times the job.
+
+A hold protects the cache, and saves the 100 to 300 ms of growing again. So it is skipped for a burst of at most 15 s that follows
+a quiet time of three times its length and at least 10 s, where quiet means that the minimum size has enough CPU. The working set
+keeps its own hold. Bursts on top of a base load, and frequent ones, are held as before.
+
+## CPU across a shrink
+
+The burst allowance is 6% of 5 s at its own size. Spent at 8 units just before a shrink to 1, it is 26% of that window.
+Carrying it over as debt would pause the process for 1.8 s. Instead the process runs at the lower limit for up to 0.3 s before it
+reports the lower size.

@@ -8,7 +8,7 @@ and without a shared write for each access.
 ## Options
 
 - **Distinct pages in a window.** No model, but the answer depends on the window, the request rate and the cold traffic.
-  Kept as `estimator = distinct_pages`, for comparison.
+  Commit cfbb598 has it as `estimator = distinct_pages`.
 - **A miniature simulation of S3-FIFO for each of about 20 sizes.** Faithful, but about 25,000 queue entries and 20
   updates for each sampled access. Not built.
 - **LRU stack distances on a sample.** One structure gives every size, but LRU counts cold pages that S3-FIFO drops at
@@ -43,3 +43,16 @@ compares the excess of misses with its value when the shrink began, not with zer
 - A first access is a miss at every size, so the estimate rises only as fast as pages are touched twice. At 5,000
   transactions a second on a 300 MiB Zipf set it read 140 MiB after 10 s and 228 MiB after 30 s.
 - A bulk UPDATE is not a scan to the estimator. Running one twice over 400 MB raised the estimate to 500 MiB for over 10 s.
+
+## Repeated scans
+
+Ranges beyond 64 leaves and values beyond 256 KiB are read as scans, so a 96 MB hot set of them stayed at 1 unit. Counting scans like
+other accesses would let one report displace every score. So a second sampled table counts scans of a page that follow within 10 s, and
+passes on the third and later ones. The same hot set now gets 7 or 8 units and no misses. In the pool, a page that scans have read in
+three different seconds leaves the scan ring, so that a shrink keeps it.
+
+## The time that a miss costs
+
+The price of a unit was a number of misses, chosen where a read takes under 1 ms. Across zones it takes several, and the same miss
+ratio sets the tail latency. The price and the tolerance are now divided by the mean read latency in milliseconds, from 1 to 10. That
+average rises over 15 s and falls within one, so that a queue during a cold start does not count.

@@ -11,7 +11,9 @@ constexpr int64_t kMemoryIntervalNs = 10 * kMillisecond;
 constexpr char kStatusQuery[] =
     "SELECT units, resize_state, resize_reason, buffer_pool_bytes, working_set_bytes, memory_cap_bytes, "
     "page_hits, "
-    "page_misses, unit_seconds FROM tusker_status";
+    "page_misses, unit_seconds, buffer_pool_limit_bytes, clock_timestamp() FROM tusker_status";
+constexpr char kPeakUnitsQuery[] =
+    "SELECT coalesce(max(new_units), 1) FROM tusker_resize_history WHERE resized_at >= $1";
 
 }  // namespace
 
@@ -34,7 +36,7 @@ void Monitor::PollStatus() {
       Connection connection(target_.GetUrl());
       compute_pid_ = target_.GetComputePid();
       for (bool is_first = true; !is_stopping_; is_first = false) {
-        RecordStatus(connection.Execute(kStatusQuery), is_first);
+        RecordStatus(connection, is_first);
         io::SleepFor(kStatusIntervalNs);
       }
     } catch (const std::runtime_error& error) {
@@ -45,28 +47,47 @@ void Monitor::PollStatus() {
   }
 }
 
-void Monitor::RecordStatus(const QueryResult& status, bool is_new_process) {
-  const std::lock_guard lock(mutex_);
+void Monitor::RecordStatus(Connection& connection, bool is_new_process) {
+  // Samples that are taken while the query runs may belong to a later size than it reports.
+  std::unique_lock lock(mutex_);
+  const int64_t memory_bytes = std::exchange(unchecked_memory_bytes_, 0);
+  lock.unlock();
+  const QueryResult status = connection.Execute(kStatusQuery);
+  lock.lock();
   current_.units = static_cast<int>(status.GetInteger(0, 0));
   current_.max_units = std::max(current_.max_units, current_.units);
   current_.resize_state = status.GetText(0, 1);
   current_.resize_reason = status.GetText(0, 2);
   current_.buffer_pool_bytes = status.GetInteger(0, 3);
   current_.working_set_bytes = status.GetInteger(0, 4);
-  const int64_t previous_cap_bytes = std::exchange(current_.memory_cap_bytes, status.GetInteger(0, 5));
+  current_.memory_cap_bytes = status.GetInteger(0, 5);
   const int64_t hit_count = status.GetInteger(0, 6) - std::exchange(last_hit_count_, status.GetInteger(0, 6));
   const int64_t miss_count =
       status.GetInteger(0, 7) - std::exchange(last_miss_count_, status.GetInteger(0, 7));
   const double total_unit_seconds = std::atof(status.GetText(0, 8));
   const double unit_seconds = total_unit_seconds - std::exchange(last_unit_seconds_, total_unit_seconds);
-  const int64_t memory_bytes = std::exchange(unchecked_memory_bytes_, 0);
-  if (is_new_process) return;
+  // The samples began after the poll before the previous one.
+  const Poll first_poll =
+      std::exchange(polls_[0], std::exchange(polls_[1], {status.GetText(0, 10), status.GetInteger(0, 5)}));
+  if (is_new_process) {
+    polls_[0] = {};
+    return;
+  }
   current_.page_hit_count += hit_count;
   current_.page_miss_count += miss_count;
   current_.unit_seconds += unit_seconds;
-  const auto cap_bytes = static_cast<double>(std::max(previous_cap_bytes, current_.memory_cap_bytes));
+  int64_t cap_bytes = std::max({first_poll.cap_bytes, polls_[0].cap_bytes, polls_[1].cap_bytes});
+  if (memory_bytes > cap_bytes) {
+    // The size may have risen and fallen again between two polls.
+    const UnitScale scale{status.GetInteger(0, 9) / std::max(2, current_.units)};
+    lock.unlock();
+    const QueryResult peak = connection.ExecuteUnnamed(
+        kPeakUnitsQuery, {first_poll.time.empty() ? polls_[0].time : first_poll.time});
+    cap_bytes = std::max(cap_bytes, scale.GetMemoryCapBytes(static_cast<int>(peak.GetInteger())));
+    lock.lock();
+  }
   current_.max_cap_fraction =
-      std::max(current_.max_cap_fraction, static_cast<double>(memory_bytes) / cap_bytes);
+      std::max(current_.max_cap_fraction, static_cast<double>(memory_bytes) / static_cast<double>(cap_bytes));
 }
 
 void Monitor::SampleMemory() {

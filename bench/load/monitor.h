@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -24,7 +25,7 @@ struct ServerSecond {
   int64_t page_miss_count = 0;
   double unit_seconds = 0;
   int64_t max_memory_bytes = 0;  // From /proc, every 10 ms.
-  double max_cap_fraction = 0;   // Of a sample, over the larger of the caps read before and after it.
+  double max_cap_fraction = 0;   // Of a sample, over the largest cap between the polls around it.
   int64_t max_gateway_memory_bytes = 0;
   std::map<std::string, double> cpu_cores;  // By tier.
 };
@@ -39,8 +40,13 @@ class Monitor {
   ServerSecond TakeSecond();
 
  private:
+  struct Poll {
+    std::string time;
+    int64_t cap_bytes = 0;
+  };
+
   void PollStatus();
-  void RecordStatus(const QueryResult& status, bool is_new_process);
+  void RecordStatus(Connection& connection, bool is_new_process);
   void SampleMemory();
 
   const Target& target_;
@@ -49,6 +55,7 @@ class Monitor {
   std::atomic<int> compute_pid_{0};
   std::map<int, double> last_cpu_seconds_;
   int64_t last_take_ns_ = 0;
+  std::array<Poll, 2> polls_;  // The last two. Used only by status_thread_.
 
   std::mutex mutex_;
   ServerSecond current_;

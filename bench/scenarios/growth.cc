@@ -220,10 +220,6 @@ Report RunGrowth(const BenchOptions& options) {
   const Target target(options);
   if (options.variant == "scheduled" || options.variant == "cpu") RequireUnits(target, kMaxUnits);
   target.SetBounds(1, kMaxUnits, /*waits=*/false);
-  std::vector<std::string> resize_options;
-  if (options.variant.ends_with("-naive"))
-    resize_options = {"prewarm=off", "merge_misses=off", "read_ahead=off", "prefault=off"};
-  const ScopedResizeOptions scoped_options(target, options, resize_options);
   if (options.variant.starts_with("return")) return RunReturningLoad(options, target);
   if (options.variant == "cpu") return RunCpuStep(options, target);
   if (options.variant == "misses") return RunMissStorm(options, target);

@@ -168,8 +168,6 @@ Report RunOnSale(const BenchOptions& options) {
                      /*waits=*/true);
   }
 
-  std::optional<ScopedResizeOptions> resize_options;
-  if (!options.resize_options.empty()) resize_options.emplace(target, options);
   const int peak_seconds = plan.phases[2].duration_seconds;
   const int fault_second = plan.GetStartSecond("peak") + peak_seconds / 3;
   const Disturbance disturbance = FindDisturbance(options.variant);

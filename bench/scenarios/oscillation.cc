@@ -60,6 +60,7 @@ OscillationLoad OscillationLoad::ForOptions(const BenchOptions& options) {
 }
 
 Report RunOscillation(const BenchOptions& options) {
+  if (options.variant == "job") return RunPeriodicJob(options);
   const OscillationLoad load = OscillationLoad::ForOptions(options);
   const LoadPlan plan = MakePlan(options, load);
   const Target target(options);
@@ -78,14 +79,6 @@ Report RunOscillation(const BenchOptions& options) {
     return pattern;
   });
 
-  std::vector<std::string> resize_options;
-  if (options.variant == "naive" || options.variant == "no-hold") {
-    resize_options.emplace_back("scaling=follow_demand");
-  }
-  if (options.variant == "naive" || options.variant == "distinct-pages") {
-    resize_options.emplace_back("estimator=distinct_pages");
-  }
-  const ScopedResizeOptions scoped_options(target, options, resize_options);
   CoolDown(target, std::max(1, options.fixed_units), options.fixed_units > 0 ? options.fixed_units : 64);
 
   ResizeLog resize_log(target);

@@ -5,34 +5,6 @@
 #include "io/fiber.h"
 
 namespace tusker::bench {
-namespace {
-
-// `option` is NAME=VALUE.
-void SetResizeOption(const Target& target, const std::string& option) {
-  Connection connection(target.GetUrl());
-  connection.Prepare(
-      "set", "SELECT tusker_set_resize_option(trim(split_part($1, '=', 1)), trim(split_part($1, '=', 2)))");
-  connection.ExecutePrepared("set", {option});
-}
-
-}  // namespace
-
-ScopedResizeOptions::ScopedResizeOptions(const Target& target, const BenchOptions& options,
-                                         std::vector<std::string> scenario_options)
-    : target_(target) {
-  SetResizeOption(target_, "all=default");
-  scenario_options.insert(scenario_options.end(), options.resize_options.begin(),
-                          options.resize_options.end());
-  for (const std::string& option : scenario_options) SetResizeOption(target_, option);
-}
-
-ScopedResizeOptions::~ScopedResizeOptions() {
-  try {
-    SetResizeOption(target_, "all=default");
-  } catch (const SqlError& error) {
-    fmt::print(stderr, "cannot restore the resize options: {}\n", error.what());
-  }
-}
 
 ResizeLog::ResizeLog(const Target& target)
     : connection_(target.GetUrl()),

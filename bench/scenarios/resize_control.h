@@ -8,18 +8,6 @@
 
 namespace tusker::bench {
 
-// Sets resize options of the compute, and restores their defaults when it is destroyed.
-class ScopedResizeOptions {
- public:
-  // Sets `scenario_options`, and then those of --resize-option. Each is NAME=VALUE.
-  ScopedResizeOptions(const Target& target, const BenchOptions& options,
-                      std::vector<std::string> scenario_options = {});
-  ~ScopedResizeOptions();
-
- private:
-  const Target& target_;
-};
-
 struct Resize {
   double time_seconds;  // Since the ResizeLog was created.
   int old_units;

@@ -23,6 +23,8 @@ Report RunOnSale(const BenchOptions& options);
 Report RunShrink(const BenchOptions& options);
 Report RunGrowth(const BenchOptions& options);
 Report RunOscillation(const BenchOptions& options);
+Report RunPeriodicJob(const BenchOptions& options);
+Report RunPressure(const BenchOptions& options);
 Report RunSizes(const BenchOptions& options);
 Report RunCompare(const BenchOptions& options);
 Report RunFleet(const BenchOptions& options);

@@ -106,9 +106,6 @@ Report RunShrink(const BenchOptions& options) {
   const Target target(options);
   RequireUnits(target, kLargeUnits);
   if (is_stalled) target.GetLocalCluster();
-  std::vector<std::string> resize_options = {"prewarm=off"};
-  if (options.variant.ends_with("-naive")) resize_options.emplace_back("shrink_victims=address");
-  const ScopedResizeOptions scoped_options(target, options, resize_options);
   target.SetBounds(kLargeUnits, kLargeUnits, /*waits=*/true);
   const int64_t page_count = PrepareAccounts(target.GetUrl(), GetTableBytes(options, 768 * kMiB));
   const AccessPattern pattern{.hot_bytes = (options.variant.starts_with("exceeds") ? 300 : 96) * kMiB,

@@ -13,6 +13,7 @@ using Share = HostBudget::Share;
 // unit. If no other compute is about to return memory, the smaller amount is enough.
 constexpr int64_t kUsualGrantBytes = 48 * kMiB;
 constexpr int64_t kMinGrantBytes = kMiB;
+constexpr int64_t kMinGrantStepBytes = 64 * kMiB;
 // A compute that asks again this soon after a return had not finished its work, and keeps its position.
 constexpr int64_t kPositionLifetimeNs = 2 * kSecond;
 
@@ -125,7 +126,12 @@ void HostBudget::DistributeMemory(Remainder& remainder, std::set<DatabaseId>& ra
         std::min(remainder.ungranted.bytes,
                  std::max<int64_t>(remainder.uncommitted.bytes, 0) + old_committed_bytes - share.GetBytes());
     const int64_t missing_bytes = GetMissingBytes(share);
-    const int64_t added_bytes = std::clamp<int64_t>(available_bytes, 0, missing_bytes);
+    // A grant doubles only while the rest of the cap would still be free afterwards. The last of the host's
+    // memory goes to one compute in one piece, so that computes never wait for each other with half of what
+    // they need.
+    const int64_t step_bytes = std::max(kMinGrantStepBytes, share.GetBytes());
+    const bool is_step = share.scheduled_units == 0 && available_bytes >= step_bytes + missing_bytes;
+    const int64_t added_bytes = std::clamp<int64_t>(is_step ? step_bytes : available_bytes, 0, missing_bytes);
     if (added_bytes < std::min(missing_bytes, expects_return ? kUsualGrantBytes : kMinGrantBytes)) return;
     share.held_memory_bytes = added_bytes == missing_bytes ? kWholeCap : share.GetBytes() + added_bytes;
     share.needs_memory = false;

@@ -18,8 +18,7 @@ using control::kInitialMemoryBytes;
 
 // Reserved units (a minimum size, or a schedule that is near) are kept for their database, and so is the
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
-// with its whole memory cap. At the minimum size memory is granted in order of request, and at once up to the
-// cap, so that work which has begun does not wait for other work which has begun.
+// with its whole memory cap. At the minimum size memory is granted in order of request, in steps that double.
 class HostBudget {
  public:
   struct Request {

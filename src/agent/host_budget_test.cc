@@ -100,6 +100,22 @@ TEST_F(HostBudgetTest, GrantsMemoryInOrderOfRequest) {
   EXPECT_EQ(budget.Distribute(), Ids{1});
 }
 
+TEST_F(HostBudgetTest, DoublesLargeGrantsWhileWholeCapStaysFree) {
+  HostBudget budget({64, 8 * kGiB});
+  const auto request_memory = [&](DatabaseId id, int64_t held_bytes) {
+    budget.SetReservation({.database_id = id, .pool_bytes_per_unit = 1600 * kMiB}, 0);
+    HoldMemory(budget, id, held_bytes, true);
+    budget.Distribute();
+    return budget.GetShare(id).held_memory_bytes;
+  };
+  EXPECT_EQ(request_memory(1, 6 * kMiB), 70 * kMiB);
+  EXPECT_EQ(request_memory(1, 70 * kMiB), 140 * kMiB);
+  DatabaseId id = 2;
+  while (request_memory(id, 6 * kMiB) == 70 * kMiB) ++id;
+  EXPECT_GT(id, 60);
+  EXPECT_EQ(budget.GetShare(id).held_memory_bytes, kWholeCap);
+}
+
 TEST_F(HostBudgetTest, GrantsWhatIsLeftIfNobodyWillReturnMemory) {
   HostBudget budget({64, 64 * kMiB});
   HoldMemory(budget, 1, 40 * kMiB, false);

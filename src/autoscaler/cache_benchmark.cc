@@ -71,24 +71,20 @@ void WarmUp(buffer::BufferPool& pool, Workload& workload, int64_t scale) {
   workload.Run(pool, scale * 3'000'000);
 }
 
-// Arguments: the target in MiB, and whether victims are chosen by address.
+// The argument is the target in MiB.
 void BenchmarkHitRateAfterShrink(benchmark::State& state) {
   Cache cache(kGiB);
   Workload workload(1, 1);
   WarmUp(cache.pool, workload, 1);
   cache.pool.SetLimit(state.range(0) * kMiB);
   for ([[maybe_unused]] auto iteration : state) {
-    cache.pool.ShrinkToLimit(state.range(1) != 0 ? buffer::ShrinkPolicy::kByAddress
-                                                 : buffer::ShrinkPolicy::kByFrequency);
+    cache.pool.ShrinkToLimit();
   }
   state.counters["first_hit_rate"] = workload.Run(cache.pool, 10'000);
   workload.Run(cache.pool, 3'000'000);
   state.counters["steady_hit_rate"] = workload.Run(cache.pool, 1'000'000);
 }
-BENCHMARK(BenchmarkHitRateAfterShrink)
-    ->ArgsProduct({{128, 384}, {0, 1}})
-    ->Iterations(1)
-    ->Unit(benchmark::kMillisecond);
+BENCHMARK(BenchmarkHitRateAfterShrink)->Arg(128)->Arg(384)->Iterations(1)->Unit(benchmark::kMillisecond);
 
 // Runs `work` beside a reader, and adds the durations of the reader's slow accesses to `slow_access_ns`.
 template <typename Work>
@@ -166,7 +162,6 @@ void BenchmarkPredictedMissRatio(benchmark::State& state) {
   state.counters["miss_percent"] = 100 - hit_rate;
   state.counters["predicted_percent"] = 100 * curve.GetMissRatio(state.range(0) * kMiB);
   state.counters["working_set_mib"] = static_cast<double>(ChooseWorkingSetBytes(curve, UnitScale())) / kMiB;
-  state.counters["distinct_mib"] = static_cast<double>(curve.distinct_page_count * kPageBytes) / kMiB;
 }
 BENCHMARK(BenchmarkPredictedMissRatio)
     ->ArgsProduct({{32, 128, 256, 320, 512}, {1, 5}})

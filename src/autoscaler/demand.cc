@@ -8,6 +8,9 @@
 namespace tusker::autoscaler {
 namespace {
 
+// The price of a unit is the waiting time that it must save, expressed in misses of this latency. A faster
+// miss counts the same, because it still costs CPU time here and in storage.
+constexpr double kReferenceReadLatencyNs = 1.0 * kMillisecond;
 constexpr double kMissRatioPerUnit = 0.001;
 constexpr double kMinMissesPerSecondPerUnit = 20;
 // The curve is nearly flat around the cheapest size, so that size is noisy and its last units gain little.
@@ -22,9 +25,12 @@ int GetPoolUnits(double pool_bytes, const UnitScale& scale) {
 
 }  // namespace
 
-int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitScale& scale, double activity) {
+int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitScale& scale, double activity,
+                              double read_latency_ns) {
+  const double miss_weight = std::max(read_latency_ns / kReferenceReadLatencyNs, 1.0);
   const double unit_price =
-      std::max(kMissRatioPerUnit * curve.accesses_per_second * activity, kMinMissesPerSecondPerUnit);
+      std::max(kMissRatioPerUnit * curve.accesses_per_second * activity, kMinMissesPerSecondPerUnit) /
+      miss_weight;
   const double step_price =
       unit_price * static_cast<double>(curve.step_bytes) / static_cast<double>(scale.pool_bytes_per_unit);
   const auto get_cost = [&](size_t index) {
@@ -35,7 +41,7 @@ int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitSca
     if (get_cost(index) < get_cost(best_index)) best_index = index;
   }
   const double max_misses_per_second =
-      curve.misses_per_second[best_index] + kMissRatioTolerance * curve.accesses_per_second;
+      curve.misses_per_second[best_index] + kMissRatioTolerance * curve.accesses_per_second / miss_weight;
   while (best_index > 0 && curve.misses_per_second[best_index - 1] <= max_misses_per_second) --best_index;
   return static_cast<int64_t>(best_index) * curve.step_bytes;
 }

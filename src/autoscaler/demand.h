@@ -13,7 +13,7 @@ namespace tusker::autoscaler {
 // miss ratio, and at least 20 misses a second. `activity` (0 to 1) scales the curve's rates down when the
 // load has fallen faster than the curve decays.
 int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitScale& scale,
-                              double activity = 1);
+                              double activity = 1, double read_latency_ns = 0);
 
 // The smallest size whose pool holds the working set with a margin.
 int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale);

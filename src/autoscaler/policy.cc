@@ -24,6 +24,13 @@ constexpr int64_t kReversalWindowNs = 60 * kSecond;
 // Longer than any gap that counts as a reversal, so that a lengthened hold does not keep an idle database
 // large.
 constexpr int64_t kIdleHoldNs = 70 * kSecond;
+// A job is a burst that is this short, and that followed a quiet time of several times its length. Holding
+// its size would cost far more than the job, and CPU and statement memory, unlike a cache, need no warming
+// up.
+constexpr int64_t kMaxJobNs = 15 * kSecond;
+constexpr int64_t kMinQuietBeforeJobNs = 10 * kSecond;
+constexpr int64_t kQuietPerJobFactor = 3;
+constexpr int64_t kBurstEndDelayNs = 150 * kMillisecond;
 constexpr int kNewLoadFactor = 2;
 constexpr double kMaxExcessMissRatio = 0.01;
 
@@ -54,11 +61,28 @@ int64_t GetHoldNs(const Settings& settings, const State& state) {
 }
 
 // Records `demand_units`, and returns the highest demand within `hold_ns`.
-int UpdatePeaks(State& state, int64_t now_ns, int demand_units, int64_t hold_ns) {
-  while (!state.peaks.empty() && state.peaks.back().units <= demand_units) state.peaks.pop_back();
-  std::erase_if(state.peaks, [&](const State::Peak& peak) { return now_ns - peak.time_ns >= hold_ns; });
-  state.peaks.push_back({now_ns, demand_units});
-  return state.peaks.front().units;
+int UpdatePeaks(std::vector<State::Peak>& peaks, int64_t now_ns, int demand_units, int64_t hold_ns) {
+  while (!peaks.empty() && peaks.back().units <= demand_units) peaks.pop_back();
+  std::erase_if(peaks, [&](const State::Peak& peak) { return now_ns - peak.time_ns >= hold_ns; });
+  peaks.push_back({now_ns, demand_units});
+  return peaks.front().units;
+}
+
+// Returns true if a job has just ended.
+bool UpdateBurst(const Settings& settings, State& state, const Inputs& inputs) {
+  if (GetCpuUnits(settings, inputs.cpu_cores) > inputs.min_units) {
+    if (!std::exchange(state.is_in_burst, true)) {
+      state.burst_start_ns = inputs.now_ns;
+      state.quiet_before_burst_ns = inputs.now_ns - state.burst_end_ns;
+      state.units_before_burst = state.target_units;
+    }
+    state.burst_end_ns = inputs.now_ns;
+  }
+  if (!state.is_in_burst || inputs.now_ns - state.burst_end_ns < kBurstEndDelayNs) return false;
+  state.is_in_burst = false;
+  const int64_t duration_ns = state.burst_end_ns - state.burst_start_ns;
+  return duration_ns <= kMaxJobNs &&
+         state.quiet_before_burst_ns >= std::max(kQuietPerJobFactor * duration_ns, kMinQuietBeforeJobNs);
 }
 
 void Grow(const Settings& settings, State& state, int64_t now_ns, const Demand& demand) {
@@ -118,6 +142,7 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int64_t now_ns = inputs.now_ns;
   if (!std::exchange(state.is_started, true)) {
     state.last_step_ns = state.hold_start_ns = state.last_busy_ns = now_ns;
+    state.burst_end_ns = now_ns - kQuietPerJobFactor * kMaxJobNs;
     state.target_units = inputs.units;
     state.reason = "initial size";
   }
@@ -145,14 +170,26 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
 
   if (now_ns - state.last_busy_ns >= kIdleHoldNs) state.hold_doubling_count = 0;
   const int64_t hold_ns = GetHoldNs(settings, state);
-  const int peak_units = UpdatePeaks(state, now_ns, demand.units, hold_ns);
+  const int peak_units = UpdatePeaks(state.peaks, now_ns, demand.units, hold_ns);
+  const int peak_cache_units =
+      UpdatePeaks(state.cache_peaks, now_ns, std::min(inputs.cache_units, inputs.units), hold_ns);
+  const bool has_job_ended = UpdateBurst(settings, state, inputs);
+  const int units_after_job =
+      std::max({state.units_before_burst, peak_cache_units, inputs.memory_units, inputs.min_units});
   const int goal_units = std::max(static_cast<int>(peak_units * kShrinkMargin), inputs.min_units);
 
-  if (demand.units > state.target_units) {
+  if (has_job_ended && units_after_job < state.target_units) {
+    state.target_units = units_after_job;
+    state.reason = fmt::format("a job of {:.1f} s has ended",
+                               static_cast<double>(state.burst_end_ns - state.burst_start_ns) / kSecond);
+    state.average_cpu_cores = inputs.cpu_cores;
+    state.peaks = state.cache_peaks;
+    state.is_shrinking = false;
+  } else if (demand.units > state.target_units) {
     Grow(settings, state, now_ns, demand);
-  } else if (needed_units < state.target_units && (settings.follows_demand || inputs.is_host_short)) {
+  } else if (needed_units < state.target_units && inputs.is_host_short) {
     state.target_units = needed_units;
-    state.reason = (inputs.is_host_short ? "the host is short; " : "") + demand.reason;
+    state.reason = "the host is short; " + demand.reason;
   } else if (state.target_units > inputs.units && needed_units < state.target_units &&
              now_ns - state.hold_start_ns >= kShrinkStepIntervalNs) {
     state.target_units = std::max(needed_units, inputs.units);  // Growth that was not granted is not held.
@@ -169,7 +206,8 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
       inputs.is_idle &&
       (state.target_units == inputs.min_units ||
        (peak_units == demand.units && !state.is_shrinking && now_ns - state.hold_start_ns >= hold_ns));
-  return {std::move(state), is_settled};
+  const bool is_step_urgent = state.is_in_burst;
+  return {std::move(state), is_settled && !is_step_urgent, is_step_urgent};
 }
 
 }  // namespace tusker::autoscaler

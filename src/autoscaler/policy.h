@@ -16,9 +16,6 @@ struct Settings {
   int64_t hold_ns = 30 * kSecond;
   // The hold doubles, up to this, whenever growth follows a shrink within a minute.
   int64_t max_hold_ns = 300 * kSecond;
-  // Sets the size to the demand at every step. It saves the unit-seconds of the hold, but reverses direction
-  // on any noise, so it is only the baseline of `tusker bench oscillation` (journal/autoscaler.md).
-  bool follows_demand = false;
 };
 
 struct Inputs {
@@ -49,7 +46,14 @@ struct State {
   int64_t last_step_ns = 0;
   double average_cpu_cores = 0;
   bool was_cpu_saturated = false;
-  std::vector<Peak> peaks;  // The highest demand since each time: times ascend and units descend.
+  std::vector<Peak> peaks;        // The highest demand since each time: times ascend and units descend.
+  std::vector<Peak> cache_peaks;  // The same for the working set alone.
+  // A burst is a time during which the CPU of the minimum size does not suffice.
+  bool is_in_burst = false;
+  int64_t burst_start_ns = 0;
+  int64_t burst_end_ns = 0;
+  int64_t quiet_before_burst_ns = 0;
+  int units_before_burst = 0;
   int hold_doubling_count = 0;
   int64_t hold_start_ns = 0;
   int64_t last_busy_ns = 0;
@@ -66,6 +70,8 @@ struct Decision {
   State state;  // Has the size to move to, and the reason for it.
   // True if, without new load, no later step would choose another size.
   bool is_settled = false;
+  // True if the next step should come soon, even if the database is idle.
+  bool is_step_urgent = false;
 };
 
 // Call it about every second while there is work, and sooner on signs of a shortage.

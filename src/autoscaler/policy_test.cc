@@ -72,11 +72,33 @@ TEST(PolicyTest, NoiseAndBurstsReverseAtMostFourTimesInTenMinutes) {
     TraceReplay replay;
     replay.Run(600, get_cpu_cores);
     EXPECT_LE(replay.reversal_count, 4) << period_seconds;
-    TraceReplay naive;
-    naive.settings.follows_demand = true;
-    naive.Run(600, get_cpu_cores);
-    EXPECT_GT(naive.reversal_count, 15) << period_seconds;
+    TraceReplay without_hold;
+    without_hold.settings.hold_ns = 0;
+    without_hold.Run(600, get_cpu_cores);
+    EXPECT_GT(without_hold.reversal_count, 15) << period_seconds;
   }
+}
+
+TEST(PolicyTest, PeriodicJobIsNotHeldButItsWorkingSetIs) {
+  for (const int cache_units : {1, 4}) {
+    TraceReplay replay;
+    for (int minute = 0; minute < 5; ++minute) {
+      replay.inputs.cache_units = cache_units;
+      replay.Run(2, 4.0);
+      EXPECT_GE(replay.inputs.units, 16);
+      replay.inputs.cache_units = 1;
+      replay.Run(0.3, 0.0);
+      EXPECT_EQ(replay.inputs.units, cache_units);
+      replay.Run(57.7, 0.0);
+      EXPECT_EQ(replay.inputs.units, 1);
+    }
+  }
+}
+
+TEST(PolicyTest, FrequentBurstsFromIdleAreHeld) {
+  TraceReplay replay;
+  replay.Run(600, [](double seconds) { return static_cast<int>(seconds) % 10 < 2 ? 4.0 : 0.0; });
+  EXPECT_LE(replay.reversal_count, 2);
 }
 
 TEST(PolicyTest, IdleDatabaseShrinksDespiteLengthenedHold) {
@@ -155,6 +177,36 @@ TEST(DemandTest, MemoryUnitsInvertTheCap) {
     EXPECT_EQ(GetMemoryUnits(scale.GetMemoryCapBytes(units), scale), units);
     EXPECT_EQ(GetMemoryUnits(scale.GetMemoryCapBytes(units) + 1, scale), units + 1);
   }
+}
+
+TEST(DemandTest, SlowReadsJustifyLargerCache) {
+  // Each unit saves 50 misses a second, which is 0.05 point.
+  buffer::MissRatioCurve curve;
+  curve.step_bytes = UnitScale().pool_bytes_per_unit;
+  curve.accesses_per_second = 100'000;
+  for (int units = 0; units <= 20; ++units) curve.misses_per_second.push_back(1000 - 50 * units);
+  EXPECT_EQ(ChooseWorkingSetBytes(curve, UnitScale(), /*activity=*/1, 0.3 * kMillisecond), 0);
+  EXPECT_GE(ChooseWorkingSetBytes(curve, UnitScale(), /*activity=*/1, 5.0 * kMillisecond),
+            18 * curve.step_bytes);
+}
+
+TEST(DemandTest, OnlyRepeatedScansBelongToWorkingSet) {
+  buffer::WorkingSetEstimator estimator(kGiB / page::kPageBytes);
+  int64_t now_ns = 1000 * kSecond;
+  int64_t access_count = 0;
+  const auto scan = [&](int scan_count) {
+    buffer::MissRatioCurve curve;
+    for (int index = 0; index < scan_count; ++index) {
+      for (page::PageId page_id = 1; page_id <= 96 * kMiB / page::kPageBytes; ++page_id) {
+        now_ns += 80 * kMicrosecond;
+        if (estimator.IsSampled(page_id)) access_count += estimator.RecordScanAccess(page_id, now_ns);
+      }
+      curve = estimator.GetCurve(now_ns, access_count);
+    }
+    return static_cast<double>(ChooseWorkingSetBytes(curve, UnitScale()));
+  };
+  EXPECT_EQ(scan(2), 0);
+  EXPECT_NEAR(scan(5), 96 * kMiB, 15 * kMiB);
 }
 
 TEST(DemandTest, WorkingSetFollowsHotSetAndIgnoresColdTraffic) {

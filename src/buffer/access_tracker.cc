@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/units.h"
 #include "io/fiber.h"
 
 namespace tusker::buffer {
@@ -44,6 +45,18 @@ uint8_t AccessTracker::GetFrequency(PageUsage usage) const {
   return age < 8 ? usage.frequency >> age : 0;
 }
 
+void AccessTracker::RecordScanAccess(Frame& frame, page::PageId page_id) {
+  // Scans do not advance the tick, or one large scan would decay every frequency. So they use the clock.
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (estimator_.IsSampled(page_id)) repeated_scan_count_ += estimator_.RecordScanAccess(page_id, now_ns);
+  PageUsage usage = frame.usage.load(std::memory_order_relaxed);
+  const auto second = static_cast<uint8_t>(now_ns / kSecond % 8);
+  if (usage.scan_count > 0 && usage.scan_second == second) return;
+  usage.scan_second = second;
+  ++usage.scan_count;
+  frame.usage.store(usage, std::memory_order_relaxed);
+}
+
 void AccessTracker::UpdateUsage(Frame& frame, page::PageId page_id, PageUsage usage) {
   const uint8_t frequency = GetFrequency(usage);
   if (estimator_.IsSampled(page_id)) {
@@ -52,6 +65,8 @@ void AccessTracker::UpdateUsage(Frame& frame, page::PageId page_id, PageUsage us
     return;
   }
   PageUsage new_usage = MakeUsage(frequency == UINT8_MAX ? frequency : frequency + 1, /*is_unused=*/false);
+  new_usage.scan_second = usage.scan_second;
+  new_usage.scan_count = usage.scan_count;
   // The access that a page was loaded for is not a reuse, unless the page was known to be hot before.
   const bool is_first_use = usage.is_unused && usage.frequency == 0;
   new_usage.references = is_first_use ? 0 : std::min<int>(usage.references + 1, PageUsage::kMaxReferences);
@@ -68,7 +83,8 @@ int64_t AccessTracker::GetAccessCount(AccessHint hint) const {
 }
 
 MissRatioCurve AccessTracker::GetMissRatioCurve() {
-  return estimator_.GetCurve(io::GetMonotonicNs(), GetAccessCount(AccessHint::kNormal));
+  return estimator_.GetCurve(io::GetMonotonicNs(),
+                             GetAccessCount(AccessHint::kNormal) + GetRepeatedScanCount());
 }
 
 }  // namespace tusker::buffer

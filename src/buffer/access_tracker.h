@@ -23,9 +23,10 @@ class AccessTracker {
   void RecordAccess(Frame& frame, page::PageId page_id, AccessHint hint) {
     if (thread_index_ == 0) AssignThreadIndex();
     ThreadCounters& counters = thread_counters_[thread_index_ % thread_counters_.size()];
-    if (hint == AccessHint::kScan) {
+    if (hint == AccessHint::kScan &&
+        frame.usage.load(std::memory_order_relaxed).scan_count < PageUsage::kRepeatedScanCount) {
       Increment(counters.scan_access_count);
-      return;
+      return RecordScanAccess(frame, page_id);
     }
     if (Increment(counters.access_count) % kAccessesPerTick == 0) AdvanceTick();
     const PageUsage usage = frame.usage.load(std::memory_order_relaxed);
@@ -39,6 +40,7 @@ class AccessTracker {
   uint8_t GetFrequency(PageUsage usage) const;
 
   int64_t GetAccessCount(AccessHint hint) const;
+  int64_t GetRepeatedScanCount() const { return repeated_scan_count_.load(std::memory_order_relaxed); }
   MissRatioCurve GetMissRatioCurve();
 
  private:
@@ -57,6 +59,7 @@ class AccessTracker {
   }
   static void AssignThreadIndex();
   void AdvanceTick();
+  void RecordScanAccess(Frame& frame, page::PageId page_id);
   void UpdateUsage(Frame& frame, page::PageId page_id, PageUsage usage);
 
   static constinit inline thread_local uint32_t thread_index_ = 0;
@@ -66,6 +69,7 @@ class AccessTracker {
   std::atomic<uint16_t> epoch_{0};
   std::atomic<uint32_t> epoch_start_tick_{0};
   std::atomic<uint32_t> ticks_per_epoch_{1};
+  alignas(64) std::atomic<int64_t> repeated_scan_count_{0};
   alignas(64) WorkingSetEstimator estimator_;
 };
 

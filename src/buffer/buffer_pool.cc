@@ -84,13 +84,7 @@ void BufferPool::SetLimit(int64_t limit_bytes) {
   state_->allocator.AddSpareChunksInBackground();
 }
 
-ShrinkResult BufferPool::ShrinkToLimit(ShrinkPolicy policy) {
-  return state_->allocator.ShrinkToLimit(policy);
-}
-
-void BufferPool::SetMissControl(MissControl miss_control) {
-  state_->miss_control.store(miss_control, std::memory_order_relaxed);
-}
+ShrinkResult BufferPool::ShrinkToLimit() { return state_->allocator.ShrinkToLimit(); }
 
 PoolStatistics BufferPool::GetStatistics() const {
   PoolStatistics statistics;
@@ -103,6 +97,7 @@ PoolStatistics BufferPool::GetStatistics() const {
   const int64_t access_count = state_->accesses.GetAccessCount(AccessHint::kNormal) +
                                state_->accesses.GetAccessCount(AccessHint::kScan);
   statistics.hit_count = std::max<int64_t>(access_count - statistics.miss_count, 0);
+  statistics.repeated_scan_count = state_->accesses.GetRepeatedScanCount();
   statistics.eviction_count = state_->allocator.GetEvictionCount();
   statistics.moved_page_count = state_->moved_page_count.load(std::memory_order_relaxed);
   return statistics;

@@ -54,6 +54,9 @@ struct PoolStatistics {
   int64_t miss_count = 0;       // Accesses that waited for storage.
   int64_t scan_miss_count = 0;  // The part of those with AccessHint::kScan.
   int64_t read_count = 0;       // Requests to storage, prefetches included.
+  int64_t read_time_ns = 0;     // Summed over those that have been answered.
+  // An estimate of the accesses of scans to pages that are scanned repeatedly, and have not stayed cached.
+  int64_t repeated_scan_count = 0;
   int64_t eviction_count = 0;
   int64_t moved_page_count = 0;
   int64_t reads_in_flight = 0;
@@ -68,20 +71,6 @@ struct ShrinkResult {
 
   Status status = Status::kDone;
   int64_t uncommitted_page_count = 0;  // An upper bound.
-};
-
-enum class ShrinkPolicy : uint8_t {
-  kByFrequency,
-  // Drops whatever the last chunks hold. It saves the copying and loses most of the hot set, so it is only
-  // the baseline of `tusker bench shrink` (journal/shrink.md).
-  kByAddress,
-};
-
-// Each of these is turned off only to measure what it gains, by `tusker bench growth` (journal/growth.md).
-struct alignas(4) MissControl {
-  bool merges_misses = true;  // If false, each miss on a page that is being read sends a redundant request.
-  bool reads_ahead = true;    // If false, Prefetch declines.
-  bool prefaults = true;      // If false, a chunk is added and faulted in by the miss that needs it.
 };
 
 struct RankedPage {
@@ -139,9 +128,7 @@ class BufferPool {
   // A higher limit applies at once, and cancels a shrink in progress. After a lower one, call ShrinkToLimit.
   void SetLimit(int64_t limit_bytes);
   // Releases the chunks above the limit, as far as is safe now. Yields often, and may sleep briefly.
-  ShrinkResult ShrinkToLimit(ShrinkPolicy policy = ShrinkPolicy::kByFrequency);
-
-  void SetMissControl(MissControl miss_control);
+  ShrinkResult ShrinkToLimit();
 
   PoolStatistics GetStatistics() const;
   MissRatioCurve GetMissRatioCurve();

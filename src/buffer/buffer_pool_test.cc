@@ -133,12 +133,6 @@ TEST_F(BufferPoolTest, ShrinkKeepsHotPages) {
   EXPECT_LE(test_pool_.GetAccountant().GetUsedBytes(), 130 * 8 * kKiB);
 }
 
-TEST_F(BufferPoolTest, ShrinkByAddressLosesHotPages) {
-  HeatPages(100, 10);
-  test_pool_.Resize(128, ShrinkPolicy::kByAddress);
-  EXPECT_LT(CountCached(100, 10), 20U);
-}
-
 TEST_F(BufferPoolTest, ScanAndOneTimeReadsLeaveHotPagesCached) {
   HeatPages(700, 1);
   for (PageId page_id = 10000; page_id < 20000; ++page_id) ReadNumber(page_id, AccessHint::kScan);

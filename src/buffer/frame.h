@@ -23,20 +23,24 @@ namespace tusker::buffer {
 
 enum class AccessHint : uint8_t {
   kNormal,
-  // Part of a large scan: the page is evicted first, and does not count toward the working set.
+  // Part of a large scan: the page is evicted first, and does not count toward the working set, unless scans
+  // read it repeatedly.
   kScan,
 };
 
 // How a page has been used. Updated without a lock; a lost update is harmless.
 struct alignas(8) PageUsage {
   static constexpr uint8_t kMaxReferences = 3;
+  // From this scan_count on, the accesses of scans count like any others.
+  static constexpr uint8_t kRepeatedScanCount = 3;
 
-  uint32_t tick = 0;           // AccessTracker's clock at the last counted access.
-  uint16_t epoch = 0;          // The decay epoch in which `frequency` was last updated.
-  uint8_t frequency = 0;       // Saturating, and halved in each epoch. Ranks the pages in a shrink.
-  uint8_t references : 2 = 0;  // S3-FIFO's counter.
-  uint8_t is_unused : 1 = 0;   // Loaded, and not accessed since.
-  uint8_t reserved_bits : 5 = 0;
+  uint32_t tick = 0;            // AccessTracker's clock at the last counted access.
+  uint16_t epoch = 0;           // The decay epoch in which `frequency` was last updated.
+  uint8_t frequency = 0;        // Saturating, and halved in each epoch. Ranks the pages in a shrink.
+  uint8_t references : 2 = 0;   // S3-FIFO's counter.
+  uint8_t is_unused : 1 = 0;    // Loaded, and not accessed since.
+  uint8_t scan_second : 3 = 0;  // Of the last access by a scan, modulo 8.
+  uint8_t scan_count : 2 = 0;   // In how many different seconds scans have read the page since it was loaded.
 };
 
 enum class FrameQueue : uint8_t {

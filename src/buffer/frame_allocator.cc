@@ -107,8 +107,7 @@ bool FrameAllocator::NeedsSpareChunk() const {
 
 void FrameAllocator::AddSpareChunksInBackground() {
   if (background_loop_ == nullptr || is_background_growth_pending_.load(std::memory_order_relaxed) ||
-      !NeedsSpareChunk() || !pool_.GetMissControl().prefaults || !CanAddChunk() ||
-      is_background_growth_pending_.exchange(true)) {
+      !NeedsSpareChunk() || !CanAddChunk() || is_background_growth_pending_.exchange(true)) {
     return;
   }
   // One chunk for each task, so that the loop's other work runs in between.
@@ -190,9 +189,9 @@ void FrameAllocator::EmptyFrame(Frame& frame) {
   pool_.frames.Unlatch(frame, /*is_changed=*/true);
 }
 
-ShrinkResult FrameAllocator::ShrinkToLimit(ShrinkPolicy policy) {
+ShrinkResult FrameAllocator::ShrinkToLimit() {
   const std::lock_guard lock(resize_mutex_);
-  return PoolShrinker(pool_, policy, /*may_park=*/true).Shrink([this] { return limit_chunk_count_.load(); });
+  return PoolShrinker(pool_, /*may_park=*/true).Shrink([this] { return limit_chunk_count_.load(); });
 }
 
 int64_t FrameAllocator::Reclaim(int64_t bytes) {
@@ -205,9 +204,7 @@ int64_t FrameAllocator::Reclaim(int64_t bytes) {
   if (accountant_.GetGrantBytes() != memory::Accountant::kUnlimited) min_chunk_count = 1;
   const int64_t target_chunk_count =
       std::max(chunk_count_ - (bytes + GetChargedChunkBytes() - 1) / GetChargedChunkBytes(), min_chunk_count);
-  PoolShrinker(pool_, ShrinkPolicy::kByFrequency, /*may_park=*/false).Shrink([&] {
-    return target_chunk_count;
-  });
+  PoolShrinker(pool_, /*may_park=*/false).Shrink([&] { return target_chunk_count; });
   return old_bytes - reservation_.GetBytes();
 }
 

@@ -40,7 +40,7 @@ class FrameAllocator final : public memory::Reclaimer {
   // No page with a higher LSN may be evicted.
   page::Lsn GetMaxEvictableLsn() const;
 
-  ShrinkResult ShrinkToLimit(ShrinkPolicy policy);
+  ShrinkResult ShrinkToLimit();
   int64_t Reclaim(int64_t bytes) override;
 
   void SetEvictionHandler(std::function<void()> handler) { eviction_handler_ = std::move(handler); }

@@ -14,7 +14,6 @@ struct MissRatioCurve {
 
   int64_t step_bytes = 1;
   double accesses_per_second = 0;
-  int64_t distinct_page_count = 0;        // Accessed in the last second.
   std::vector<double> misses_per_second;  // Element i is for a pool of i * step_bytes. Never rises.
 };
 

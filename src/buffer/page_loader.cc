@@ -44,21 +44,18 @@ page::Lsn PageLoader::GetMinReadLsn(page::PageId page_id) const {
   return IsMutationEnabled("evict_above_commit_point") ? std::min(lsn, pool_.volume.GetCommitPoint()) : lsn;
 }
 
-void PageLoader::ReadAndDiscard(page::PageId page_id) {
-  read_count_.fetch_add(1, std::memory_order_relaxed);
-  io::Event reply;
-  pool_.volume.ReadPage(page_id, GetMinReadLsn(page_id),
-                        [&reply](const absl::StatusOr<std::string_view>& /*content*/) { reply.Set(); });
-  reply.Wait();
-}
-
 void PageLoader::StartRead(Frame& frame) {
   reads_in_flight_.fetch_add(1, std::memory_order_relaxed);
   read_count_.fetch_add(1, std::memory_order_relaxed);
   const page::PageId page_id = frame.GetPageId();
   pool_.volume.ReadPage(page_id, GetMinReadLsn(page_id),
-                        [&frame, lifetime = pool_.lifetime, this](absl::StatusOr<std::string_view> content) {
-                          lifetime->RunIfAlive([&] { FinishRead(frame, content); });
+                        [&frame, lifetime = pool_.lifetime, start_ns = io::GetMonotonicNs(),
+                         this](absl::StatusOr<std::string_view> content) {
+                          lifetime->RunIfAlive([&] {
+                            read_time_ns_.fetch_add(io::GetMonotonicNs() - start_ns,
+                                                    std::memory_order_relaxed);
+                            FinishRead(frame, content);
+                          });
                         });
 }
 
@@ -112,12 +109,10 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
       if ((version & Frame::kLatchedBit) == 0) return {frame, pool_.frames.GetData(*frame), version};
       if (FrameTable::SpinOnLatch(*frame, version)) continue;
       const bool is_loading = frame->is_loading.load(std::memory_order_relaxed);
-      const bool is_merged_miss = is_loading && known_failed_read_count < 0;
       if (is_loading) count_miss();
       if (is_loading && request.pool_for_miss_scope != nullptr)
         MissScope::NotifyMiss(*request.pool_for_miss_scope);
       if (request.held_latch_count > 0) parked_latch_count_ += request.held_latch_count;
-      if (is_merged_miss && !pool_.GetMissControl().merges_misses) ReadAndDiscard(request.page_id);
       pool_.frames.ParkOnLatch(*frame, version);
       if (request.held_latch_count > 0) parked_latch_count_ -= request.held_latch_count;
       continue;
@@ -162,9 +157,7 @@ int64_t PageLoader::GetMaxPrefetchCount() const {
 
 bool PageLoader::Prefetch(page::PageId page_id, AccessHint hint) {
   if (page_id == page::kNoPage || pool_.page_table.Find(page_id) != nullptr) return true;
-  if (reads_in_flight_.load(std::memory_order_relaxed) >= GetMaxPrefetchCount() ||
-      !pool_.GetMissControl().reads_ahead)
-    return false;
+  if (reads_in_flight_.load(std::memory_order_relaxed) >= GetMaxPrefetchCount()) return false;
   Frame* frame = pool_.allocator.TryAcquireFrame();
   if (frame == nullptr) return false;
   if (InstallFrame(*frame, page_id, hint, pool_.accesses.MakeUsage(0, /*is_unused=*/true))) StartRead(*frame);
@@ -184,6 +177,7 @@ void PageLoader::FillStatistics(PoolStatistics& statistics) const {
   statistics.miss_count = miss_count_.load(std::memory_order_relaxed);
   statistics.scan_miss_count = scan_miss_count_.load(std::memory_order_relaxed);
   statistics.read_count = read_count_.load(std::memory_order_relaxed);
+  statistics.read_time_ns = read_time_ns_.load(std::memory_order_relaxed);
   statistics.reads_in_flight = reads_in_flight_.load(std::memory_order_relaxed);
 }
 

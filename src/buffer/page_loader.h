@@ -48,7 +48,6 @@ class PageLoader {
   // Latches the empty `frame` and enters it for the page. Frees it and returns false if the page has one.
   bool InstallFrame(Frame& frame, page::PageId page_id, AccessHint hint, PageUsage usage);
   page::Lsn GetMinReadLsn(page::PageId page_id) const;
-  void ReadAndDiscard(page::PageId page_id);
   void StartRead(Frame& frame);
   void FinishRead(Frame& frame, const absl::StatusOr<std::string_view>& content);
   Frame* TryAcquireFrame(const PageRequest& request);
@@ -60,6 +59,7 @@ class PageLoader {
   alignas(64) std::atomic<int64_t> parked_latch_count_{0};
   alignas(64) std::atomic<int64_t> reads_in_flight_{0};
   std::atomic<int64_t> read_count_{0};
+  std::atomic<int64_t> read_time_ns_{0};
   std::atomic<int64_t> failed_read_count_{0};
   std::atomic<int64_t> miss_count_{0};
   std::atomic<int64_t> scan_miss_count_{0};

@@ -104,7 +104,7 @@ void PoolShrinker::EmptyChunk(int64_t chunk_index) {
   for (size_t offset = 0; offset < frames_per_chunk; ++offset) {
     Frame& frame = pool_.frames.GetFrame(chunk_index * frames_per_chunk + offset);
     if (frame.GetPageId() == page::kNoPage) continue;
-    if (policy_ != ShrinkPolicy::kByAddress || !TryEvict(frame)) TryMove(frame);
+    TryMove(frame);
     YieldIfAllowed();
   }
 }
@@ -124,8 +124,7 @@ ShrinkResult PoolShrinker::Shrink(absl::FunctionRef<int64_t()> get_target_chunk_
   const auto is_cancelled = [&] { return get_target_chunk_count() > goal_chunk_count; };
 
   allocator.is_shrinking_ = true;
-  if (policy_ == ShrinkPolicy::kByFrequency &&
-      (allocator.chunk_count_ - goal_chunk_count) * kRankedShrinkDivisor > allocator.chunk_count_) {
+  if ((allocator.chunk_count_ - goal_chunk_count) * kRankedShrinkDivisor > allocator.chunk_count_) {
     const auto kept_page_count = static_cast<size_t>(goal_chunk_count * frames_per_chunk);
     if (pool_.queues.GetResidentCount() > kept_page_count) EvictByFrequency(kept_page_count, is_cancelled);
   }

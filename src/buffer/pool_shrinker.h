@@ -12,8 +12,7 @@ namespace tusker::buffer {
 // The caller holds FrameAllocator's resize mutex. Never waits for a latch, and holds at most two.
 class PoolShrinker {
  public:
-  PoolShrinker(PoolState& pool, ShrinkPolicy policy, bool may_park)
-      : pool_(pool), policy_(policy), may_park_(may_park) {}
+  PoolShrinker(PoolState& pool, bool may_park) : pool_(pool), may_park_(may_park) {}
 
   // The target is read again after each chunk, so raising it cancels the rest of the work.
   ShrinkResult Shrink(absl::FunctionRef<int64_t()> get_target_chunk_count);
@@ -28,7 +27,6 @@ class PoolShrinker {
   void YieldIfAllowed() const;
 
   PoolState& pool_;
-  const ShrinkPolicy policy_;
   const bool may_park_;
 };
 

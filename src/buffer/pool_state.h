@@ -57,12 +57,9 @@ struct PoolState {
     return page;
   }
 
-  MissControl GetMissControl() const { return miss_control.load(std::memory_order_relaxed); }
-
   volume::Volume& volume;
   memory::Accountant& accountant;
   const std::shared_ptr<PoolLifetime> lifetime = std::make_shared<PoolLifetime>();
-  std::atomic<MissControl> miss_control{MissControl{}};
   FrameTable frames;
   PageTable page_table;
   EvictionQueues queues;

@@ -18,17 +18,22 @@ constexpr int64_t kDecayIntervalNs = 100 * kMillisecond;
 constexpr double kBucketsPerDoubling = 16;
 // A page also hits while it is in S3-FIFO's small queue, a tenth of the pool, whatever its score.
 constexpr size_t kSmallQueueDivisor = 10;
+// A scan of a page repeats an earlier one if it follows within these bounds. A shorter gap belongs to the
+// same operation. Two scans are common, as in a load and its index build, so only the third counts.
+constexpr uint32_t kMinScanGapMs = 20;
+constexpr uint32_t kMaxScanGapMs = 10'000;
+constexpr uint32_t kRepeatedScanCount = 3;
+constexpr uint32_t kScanTimeMask = (1U << 30) - 1;
 
 }  // namespace
 
 WorkingSetEstimator::WorkingSetEstimator(size_t expected_frame_count)
     : sample_mask_(std::max<size_t>(std::bit_ceil(2 * expected_frame_count) / kEntryCount, 16) - 1),
-      entries_(kEntryCount) {}
+      entries_(kEntryCount),
+      scanned_pages_(kEntryCount) {}
 
 WorkingSetEstimator::Entry& WorkingSetEstimator::FindEntryOrVictim(page::PageId page_id) {
-  // Neighboring ids share a set, so that a small database touches little of the table.
-  const size_t set_index = page_id / (sample_mask_ + 1) % (kEntryCount / kWayCount);
-  Entry* const set = &entries_[set_index * kWayCount];
+  Entry* const set = &entries_[GetSetIndex(page_id) * kWayCount];
   Entry* victim = set;
   for (Entry* entry = set; entry != set + kWayCount; ++entry) {
     if (entry->page_id == page_id || entry->page_id == page::kNoPage) return *entry;
@@ -74,11 +79,34 @@ void WorkingSetEstimator::RecordAccess(page::PageId page_id, int64_t now_ns) {
     priority += std::log2(1 + std::exp2(entry.priority - now));
   }
   rank_histogram_[bin] += 1;
-  distinct_count_ += entry.page_id != page_id ||
-                     static_cast<int32_t>(entry.last_sample_number - second_start_sample_number_) <= 0;
   if (entry.page_id != page::kNoPage) --bucket_counts_[GetBucket(entry.priority)];
   AddToBucket(priority);
   entry = {page_id, sample_number_, priority};
+}
+
+int64_t WorkingSetEstimator::RecordScanAccess(page::PageId page_id, int64_t now_ns) {
+  const uint32_t now_ms = static_cast<uint32_t>(now_ns / kMillisecond) & kScanTimeMask;
+  {
+    const std::lock_guard lock(lock_);
+    const auto get_age_ms = [&](const ScannedPage& page) {
+      return (now_ms - page.last_scan_ms) & kScanTimeMask;
+    };
+    ScannedPage* const set = &scanned_pages_[GetSetIndex(page_id) * kWayCount];
+    ScannedPage* page = std::find_if(set, set + kWayCount, [&](const ScannedPage& candidate) {
+      return candidate.page_id == page_id || candidate.page_id == page::kNoPage;
+    });
+    if (page == set + kWayCount) {
+      page = std::max_element(set, set + kWayCount, [&](const ScannedPage& left, const ScannedPage& right) {
+        return get_age_ms(left) < get_age_ms(right);
+      });
+    }
+    const uint32_t gap_ms = page->page_id == page_id ? get_age_ms(*page) : UINT32_MAX;
+    const uint32_t earlier_count = gap_ms <= kMaxScanGapMs ? page->scan_count : 0;
+    *page = {page_id, now_ms, std::min(earlier_count + (gap_ms < kMinScanGapMs ? 0 : 1), kRepeatedScanCount)};
+    if (gap_ms < kMinScanGapMs || page->scan_count < kRepeatedScanCount) return 0;
+  }
+  RecordAccess(page_id, now_ns);
+  return static_cast<int64_t>(sample_mask_ + 1);
 }
 
 void WorkingSetEstimator::Decay(int64_t now_ns) {
@@ -86,11 +114,6 @@ void WorkingSetEstimator::Decay(int64_t now_ns) {
   const double factor = std::exp2(-static_cast<double>(elapsed_ns) / kHistogramHalfLifeNs);
   for (float& count : rank_histogram_) count = count < 1e-6 ? 0 : static_cast<float>(count * factor);
   last_decay_ns_ += elapsed_ns;
-  if (now_ns - second_start_ns_ >= kSecond) {
-    previous_distinct_count_ = std::exchange(distinct_count_, 0);
-    second_start_ns_ = now_ns;
-    second_start_sample_number_ = sample_number_;
-  }
 }
 
 MissRatioCurve WorkingSetEstimator::GetCurve(int64_t now_ns, int64_t access_count) {
@@ -113,7 +136,6 @@ MissRatioCurve WorkingSetEstimator::GetCurve(int64_t now_ns, int64_t access_coun
 
   const double window_seconds = kHistogramHalfLifeNs / kSecond / std::log(2.0);
   curve.accesses_per_second = weighted_access_count_ / window_seconds;
-  curve.distinct_page_count = previous_distinct_count_ * sample_divisor;
   double miss_count = 0;
   for (size_t bin = kBinCount + 1; bin-- > 0;) {
     miss_count += rank_histogram_[bin];

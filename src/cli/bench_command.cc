@@ -70,8 +70,8 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
         },
         "When to start, so that the on-sales of several databases coincide");
   }
-  command->add_option("--resize-option", options->resize_options,
-                      "NAME=VALUE for tusker_set_resize_option, during shrink, growth or oscillation");
+  command->add_option("--hold-seconds", options->hold_seconds, "As for `tusker db resize`");
+  command->add_option("--cpu-percent", options->cpu_percent, "As for `tusker db resize`");
   if (!scenario.variants.empty()) {
     options->variant = scenario.variants[0];
     command->add_option("--variant", options->variant)

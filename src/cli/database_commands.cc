@@ -52,6 +52,10 @@ class DatabaseCommands {
     const auto add_bounds = [&](CLI::App* command) {
       command->add_option("--min-units", self->min_units_, "The smallest size");
       command->add_option("--max-units", self->max_units_, "The largest size");
+      command->add_option("--hold-seconds", self->hold_seconds_,
+                          "How long demand must be low before a shrink (30)");
+      command->add_option("--cpu-percent", self->cpu_percent_,
+                          "The part of its cores that a size is chosen to use (70)");
       command->add_option("--storage-quota-mib", self->storage_quota_mib_,
                           "The limit of its data; 0 for none");
       return command;
@@ -124,6 +128,8 @@ class DatabaseCommands {
     json bounds = json::object();
     if (min_units_) bounds["min_units"] = *min_units_;
     if (max_units_) bounds["max_units"] = *max_units_;
+    if (hold_seconds_) bounds["hold_seconds"] = *hold_seconds_;
+    if (cpu_percent_) bounds["cpu_percent"] = *cpu_percent_;
     if (storage_quota_mib_) bounds["storage_quota_mib"] = *storage_quota_mib_;
     return bounds;
   }
@@ -216,8 +222,9 @@ class DatabaseCommands {
   }
 
   void Resize() {
-    if (!min_units_ && !max_units_ && !storage_quota_mib_ && !waits_)
-      throw std::runtime_error("give --min-units, --max-units, --storage-quota-mib or --wait");
+    if (!min_units_ && !max_units_ && !hold_seconds_ && !cpu_percent_ && !storage_quota_mib_ && !waits_)
+      throw std::runtime_error(
+          "give --min-units, --max-units, --hold-seconds, --cpu-percent, --storage-quota-mib or --wait");
     const json database = GetApi().Call("PATCH", GetPath(), GetBounds());
     if (!waits_) return;
     std::string printed_reason;
@@ -254,6 +261,8 @@ class DatabaseCommands {
   std::string name_;
   std::optional<int> min_units_;
   std::optional<int> max_units_;
+  std::optional<int> hold_seconds_;
+  std::optional<int> cpu_percent_;
   std::optional<int> storage_quota_mib_;
   std::optional<std::string> isolation_;
   ImportOptions import_options_;

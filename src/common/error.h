@@ -46,6 +46,9 @@ class Error : public std::exception {
   int query_offset = -1;  // Byte offset into the statement text, or -1.
 };
 
+// At most the first 64 KiB, ending at a UTF-8 character.
+std::string_view TruncateErrorField(std::string_view text);
+
 [[noreturn]] void ThrowFormattedError(SqlState state, fmt::string_view format, fmt::format_args arguments);
 
 template <typename... Arguments>

@@ -20,6 +20,8 @@ void SpinBackoff::Pause() {
   attempt_count_ = std::min(attempt_count_ + 1, kSpinCount + kMaxSleepShift);
 }
 
+constinit thread_local int held_lock_count = 0;
+
 void SpinLock::LockContended() {
   SpinBackoff backoff;
   do {

@@ -16,6 +16,16 @@ class SpinBackoff {
   int attempt_count_ = 0;
 };
 
+// The spin locks that the calling thread holds, and in tusker-compute also its mutexes. While it is positive,
+// an allocation must not wait for memory.
+extern constinit thread_local int held_lock_count asm("tusker_held_lock_count");
+
+// Addresses the variable through the thread register each time. A compiler may keep the address of a
+// thread_local across a call in which the fiber moves to another thread.
+inline void CountHeldLocks(int change) {
+  asm volatile("addl %0, %%fs:tusker_held_lock_count@tpoff" : : "ir"(change) : "memory", "cc");
+}
+
 class SpinLock {
  public:
   void lock() {
@@ -23,10 +33,15 @@ class SpinLock {
       LockContended();
   }
   bool try_lock() {
-    return !is_locked_.load(std::memory_order_relaxed) &&
-           !is_locked_.exchange(true, std::memory_order_acquire);
+    if (is_locked_.load(std::memory_order_relaxed) || is_locked_.exchange(true, std::memory_order_acquire))
+      return false;
+    CountHeldLocks(1);
+    return true;
   }
-  void unlock() { is_locked_.store(false, std::memory_order_release); }
+  void unlock() {
+    CountHeldLocks(-1);
+    is_locked_.store(false, std::memory_order_release);
+  }
 
  private:
   void LockContended();

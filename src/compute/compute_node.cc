@@ -8,6 +8,7 @@
 #include "compute/prewarm_script.h"
 #include "io/environment.h"
 #include "io/fiber.h"
+#include "resizing/allocation_guard.h"
 #include "sql/session/local_session.h"
 #include "sql/system/system_catalog.h"
 
@@ -55,6 +56,7 @@ absl::Status ComputeNode::Start() {
           .has_uncommitted_log = [this] { return volume_->GetCommitPoint() < volume_->GetAppendedLsn(); }});
   pool_.emplace(*volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
   resizer_.emplace(background_loop_, *pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
+  resizing::SetGuardedAccountant(&accountant_);  // The process ends without destroying this object.
   scheduler_.SetPressureHandler([this] { resizer_->NotifyCpuPressure(); });
   scheduler_.ThrottleLoop(background_loop_);
   scheduler_.PaceLoop(volume_thread_.GetLoop(), kVolumeMaxMeanIdleNs);
@@ -190,7 +192,7 @@ int64_t ComputeNode::ProbeWorker() {
 resizing::CpuCounters ComputeNode::GetCpuCounters() {
   const CpuLimiter& limiter = scheduler_.GetCpuLimiter();
   return {scheduler_.GetCpuDemandNs(), scheduler_.GetBacklogNs(), limiter.GetThrottledNs(),
-          limiter.IsDraining()};
+          limiter.IsDraining(), limiter.GetSpentBurstNs()};
 }
 
 void ComputeNode::SetCpuCores(double cpu_cores) {

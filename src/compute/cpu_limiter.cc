@@ -79,6 +79,7 @@ void CpuLimiter::SetCores(double cores) {
   const std::lock_guard lock(lock_);
   bucket_.SetCores(cores);
   level_.store(bucket_.GetLevel(), std::memory_order_relaxed);
+  spent_burst_ns_.store(bucket_.GetSpentNs(), std::memory_order_relaxed);
 }
 
 void CpuLimiter::SampleAndPause(int64_t now_ns) {
@@ -100,6 +101,7 @@ int64_t CpuLimiter::Sample(int64_t now_ns) {
   const int64_t pause_ns = std::min(bucket_.GetPauseNs(), kMaxPauseSliceNs);
   const bool is_draining = bucket_.IsDraining();
   level_.store(bucket_.GetLevel(), std::memory_order_relaxed);
+  spent_burst_ns_.store(bucket_.GetSpentNs(), std::memory_order_relaxed);
   const int64_t interval_ns = is_draining ? kFastSampleIntervalNs : kSlowSampleIntervalNs;
   next_sample_ns_.store(pause_ns > 0 ? 0 : now_ns + interval_ns, std::memory_order_relaxed);
   if (pause_ns > 0 && now_ns + pause_ns > paused_until_ns_) {

@@ -36,6 +36,7 @@ class TokenBucket {
   // How long all threads must pause to repay the debt, with a small surplus. Zero if there is no debt.
   int64_t GetPauseNs() const;
   BurstLevel GetLevel() const;
+  int64_t GetSpentNs() const { return static_cast<int64_t>(full_level_ns_ - tokens_ns_); }
   bool IsDraining() const { return GetLevel() <= BurstLevel::kDraining; }
 
  private:
@@ -67,6 +68,7 @@ class CpuLimiter {
 
   // Cumulative wall time during which the process was in debt.
   int64_t GetThrottledNs() const { return throttled_ns_.load(std::memory_order_relaxed); }
+  int64_t GetSpentBurstNs() const { return spent_burst_ns_.load(std::memory_order_relaxed); }
   BurstLevel GetLevel() const { return level_.load(std::memory_order_relaxed); }
   bool IsDraining() const { return GetLevel() <= BurstLevel::kDraining; }
 
@@ -77,6 +79,7 @@ class CpuLimiter {
   std::function<void()> pressure_handler_;
   std::atomic<int64_t> next_sample_ns_{0};
   std::atomic<int64_t> throttled_ns_{0};
+  std::atomic<int64_t> spent_burst_ns_{0};
   std::atomic<BurstLevel> level_{BurstLevel::kFull};
 
   SpinLock lock_;

@@ -5,12 +5,15 @@
 
 #include "common/error.h"
 #include "common/units.h"
+#include "io/fiber.h"
 #include "memory/account.h"
 
 namespace tusker::compute {
 namespace {
 
 constexpr int64_t kMaxOverdrawnStackCount = 1024;
+constexpr int64_t kStallNs = 100 * kMillisecond;
+constexpr int64_t kStackShareDivisor = 16;
 
 // A stack and its guard are two mappings, and a process that reaches vm.max_map_count cannot even allocate.
 // An eighth is left for the allocator and the background fibers.
@@ -48,7 +51,17 @@ void FiberBudget::Extend() {
   if (base_limit_ + extension_ >= max_stack_count_) return;
   // Each of the jobs may also reserve what a small statement can.
   constexpr int64_t kStepBytes = kStepCount * (kStackChargeBytes + memory::AccountScope::kMaxSmallBytes);
-  if (!accountant_.HasRoomForNewWork(kStepBytes)) return accountant_.ReportNewWork(kStepBytes);
+  // While jobs still end, the load is only too high, and stacks in the place of hot pages would make that
+  // worse.
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (seen_progress_count_.exchange(progress_count_) != progress_count_) seen_progress_ns_ = now_ns;
+  const bool exceeds_share = extension_ * kStackChargeBytes > accountant_.GetCapBytes() / kStackShareDivisor;
+  const bool spares_working_set = exceeds_share && now_ns - seen_progress_ns_ < kStallNs;
+  if (!accountant_.HasRoomForNewWork(
+          kStepBytes + (spares_working_set ? accountant_.GetProtectedPoolBytes() : 0),
+          /*yields_to_waiter=*/exceeds_share))
+    return accountant_.ReportNewWork(kStepBytes +
+                                     (spares_working_set ? memory::Accountant::kMinBufferPoolBytes : 0));
   if (is_extending_.exchange(true)) return;
   try {
     // Only proves that the room exists: AddParkedJob charges the stacks.

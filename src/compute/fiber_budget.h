@@ -53,6 +53,8 @@ class FiberBudget {
   std::atomic<int64_t> extension_{0};
   std::atomic<int64_t> parked_count_{0};
   std::atomic<int64_t> progress_count_{0};
+  std::atomic<int64_t> seen_progress_count_{0};  // By Extend.
+  std::atomic<int64_t> seen_progress_ns_{0};
   std::atomic<bool> is_extending_{false};
 
   std::mutex mutex_;

@@ -4,11 +4,23 @@
 
 namespace tusker::control {
 
+int64_t GetGrowthTimeUs(const Assignment& assignment, const Schedule& schedule) {
+  // What 64 reads in flight deliver at 5 ms each.
+  constexpr int64_t kPrewarmBytesPerSecond = 100 * kMiB;
+  const int64_t pool_bytes = UnitScale{assignment.pool_bytes_per_unit}.GetPoolLimitBytes(schedule.units);
+  return schedule.start_time_us -
+         std::max(kMinScheduleLeadUs, pool_bytes / kPrewarmBytesPerSecond * (kSecond / kMicrosecond));
+}
+
+int64_t GetReservationTimeUs(const Assignment& assignment, const Schedule& schedule) {
+  constexpr int64_t kShrinkAllowanceUs = 105 * kSecond / kMicrosecond;
+  return GetGrowthTimeUs(assignment, schedule) - kShrinkAllowanceUs;
+}
+
 int GetScheduledUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us) {
   int units = 0;
   for (const Schedule& schedule : assignment.schedules) {
-    if (schedule.start_time_us - kScheduleReservationLeadUs <= last_time_us &&
-        first_time_us < schedule.end_time_us) {
+    if (GetReservationTimeUs(assignment, schedule) <= last_time_us && first_time_us < schedule.end_time_us) {
       units = std::max(units, schedule.units);
     }
   }

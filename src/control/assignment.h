@@ -48,16 +48,21 @@ struct Assignment {
   // If not empty, the compute stores it as the database's default_transaction_isolation before it serves. The
   // controller then clears it.
   std::string initial_isolation;
+  int hold_seconds = 30;  // How long demand must be low before a shrink.
+  int cpu_percent = 70;   // The part of its cores that a size is chosen to use.
   TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
                 pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes,
-                storage_quota_bytes, initial_isolation)
+                storage_quota_bytes, initial_isolation, hold_seconds, cpu_percent)
 
   bool operator==(const Assignment&) const = default;
 };
 
-// A host keeps a schedule's units free from this long before its start, so that neighbors have time to
-// shrink.
-inline constexpr int64_t kScheduleReservationLeadUs = 120 * kSecond / kMicrosecond;
+inline constexpr int64_t kMinScheduleLeadUs = 15 * kSecond / kMicrosecond;
+
+// When the compute applies the schedule, so that its pool can be filled by the start.
+int64_t GetGrowthTimeUs(const Assignment& assignment, const Schedule& schedule);
+// From when the host keeps the schedule's units free, so that neighbors have time to shrink.
+int64_t GetReservationTimeUs(const Assignment& assignment, const Schedule& schedule);
 
 // The most units that its schedules reserve at any moment of the interval, or zero.
 int GetScheduledUnits(const Assignment& assignment, int64_t first_time_us, int64_t last_time_us);

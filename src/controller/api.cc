@@ -143,7 +143,8 @@ absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
 
 DatabaseSettings ParseSettings(const json& body) {
   return {GetOptionalInteger(body, "min_units"), GetOptionalInteger(body, "max_units"),
-          GetOptionalInteger(body, "storage_quota_mib")};
+          GetOptionalInteger(body, "storage_quota_mib"), GetOptionalInteger(body, "hold_seconds"),
+          GetOptionalInteger(body, "cpu_percent")};
 }
 
 absl::Status MakeUnknownNodeError(const std::string& name) {
@@ -363,7 +364,9 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
                       {"host", record.host},
                       {"generation", assignment.generation},
                       {"min_units", assignment.min_units},
-                      {"max_units", assignment.max_units}};
+                      {"max_units", assignment.max_units},
+                      {"hold_seconds", assignment.hold_seconds},
+                      {"cpu_percent", assignment.cpu_percent}};
   if (assignment.storage_quota_bytes != 0)
     description["storage_quota_bytes"] = assignment.storage_quota_bytes;
   for (const storage::Member& member : assignment.members)

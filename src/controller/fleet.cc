@@ -29,6 +29,14 @@ absl::Status ApplySettings(const DatabaseSettings& settings, control::Assignment
       return absl::InvalidArgumentError(R"(isolation must be "read committed" or "repeatable read")");
     assignment.initial_isolation = *settings.isolation;
   }
+  assignment.hold_seconds = settings.hold_seconds.value_or(assignment.hold_seconds);
+  if (assignment.hold_seconds < 0 || assignment.hold_seconds > 300)
+    return absl::InvalidArgumentError(
+        fmt::format("hold_seconds is {}, but must be from 0 to 300", assignment.hold_seconds));
+  assignment.cpu_percent = settings.cpu_percent.value_or(assignment.cpu_percent);
+  if (assignment.cpu_percent < 20 || assignment.cpu_percent > 90)
+    return absl::InvalidArgumentError(
+        fmt::format("cpu_percent is {}, but must be from 20 to 90", assignment.cpu_percent));
   const int min_units = assignment.min_units = settings.min_units.value_or(assignment.min_units);
   const int max_units = assignment.max_units = settings.max_units.value_or(assignment.max_units);
   if (1 <= min_units && min_units <= max_units && max_units <= kMaxUnits) return absl::OkStatus();

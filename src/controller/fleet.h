@@ -21,6 +21,8 @@ struct DatabaseSettings {
   std::optional<int> min_units;
   std::optional<int> max_units;
   std::optional<int> storage_quota_mib;
+  std::optional<int> hold_seconds;
+  std::optional<int> cpu_percent;
   std::optional<std::string> isolation;  // Only for a new database.
 };
 

@@ -43,7 +43,7 @@ int64_t FindPeakSum(const std::vector<const control::Assignment*>& assignments, 
   std::vector<int64_t> times_us = {now_us};
   for (const control::Assignment* assignment : assignments) {
     for (const control::Schedule& schedule : assignment->schedules) {
-      times_us.push_back(std::max(now_us, schedule.start_time_us - control::kScheduleReservationLeadUs));
+      times_us.push_back(std::max(now_us, control::GetReservationTimeUs(*assignment, schedule)));
     }
   }
   int64_t peak_sum = 0;

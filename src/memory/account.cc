@@ -42,6 +42,7 @@ AccountScope::AccountScope(Accountant& accountant, Account& account, int64_t sta
 }
 
 AccountScope::~AccountScope() {
+  last_allocation_.Shrink(last_allocation_.GetBytes());
   if (HasClaim()) account_.claim_->activity = Claim::Activity::kAwaitingClient;
   io::SetAccountScope(nullptr);
 }
@@ -49,6 +50,7 @@ AccountScope::~AccountScope() {
 void AccountScope::EndStatement() {
   AccountScope* scope = io::GetAccountScope();
   if (scope == nullptr) return;
+  scope->last_allocation_.Shrink(scope->last_allocation_.GetBytes());
   scope->held_bytes_ = 0;
   scope->account_.Clear();
 }
@@ -68,6 +70,13 @@ bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, 
   if (claim.admitted_bytes >= required_bytes) return true;
   return accountant_.GetArbiter().Admit(claim, {required_bytes, desired_bytes, Claim::kAllBytes},
                                         std::move(callbacks));
+}
+
+void AccountScope::CoverAllocation(int64_t bytes) {
+  last_allocation_.Shrink(last_allocation_.GetBytes());
+  accountant_.SetMeasureInterval(0);
+  accountant_.CountAllocation(bytes);
+  last_allocation_.Grow(bytes);
 }
 
 bool AccountScope::IsCovered(int64_t bytes) const {
@@ -150,6 +159,7 @@ RestartScope::~RestartScope() {
 }
 
 void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
+  scope_->last_allocation_.Shrink(scope_->last_allocation_.GetBytes());
   Claim& claim = scope_->GetClaim();
   const int64_t held_bytes = std::min(scope_->held_bytes_, initial_bytes_);
   const int64_t retained_bytes = held_bytes > kMaxUnbudgetedRetainedBytes ? held_bytes : 0;

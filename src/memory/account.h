@@ -6,9 +6,10 @@
 #include <functional>
 #include <memory>
 
+#include "memory/accountant.h"
+
 namespace tusker::memory {
 
-class Accountant;
 class RestartScope;
 struct Claim;
 
@@ -59,7 +60,10 @@ class AccountScope {
   // like Reservation::Grow.
   [[nodiscard]] bool RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks);
 
-  Accountant& GetAccountant() const { return accountant_; }
+  // Reserves for an allocation whose owner does not, until the next such call or the end of the statement. By
+  // then its memory has been measured as Consumer::kRuntime. Parks and throws like Reservation::Grow.
+  void CoverAllocation(int64_t bytes);
+
   int64_t GetStartNs() const { return start_ns_; }
 
  private:
@@ -87,6 +91,7 @@ class AccountScope {
   int64_t start_ns_;
   int64_t held_bytes_ = 0;
   RestartScope* restart_scope_ = nullptr;
+  Reservation last_allocation_{accountant_, Consumer::kOperators};
 };
 
 // A region of a statement that can be undone, to give its memory to an older statement, and run again.

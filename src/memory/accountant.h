@@ -132,6 +132,7 @@ class Accountant {
   void SetAdmissionCap(int64_t cap_bytes) { admission_cap_bytes_ = cap_bytes; }
   // While the size can grow, the pool does not give up this much: it holds the working set.
   void SetProtectedPoolBytes(int64_t bytes) { protected_pool_bytes_ = bytes; }
+  int64_t GetProtectedPoolBytes() const { return protected_pool_bytes_; }
 
   // The host may grant less than the cap. Charges then stay within `bytes`, which is kUnlimited at first.
   // Each call also answers the pending request, if there is one.

@@ -297,7 +297,8 @@ bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
 }
 
 // The claim that retains most is exempt, so it can always reach at least half of the capacity and finish.
-bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const {
+bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
+                              std::optional<int64_t> stalled_since_ns) const {
   if (claim.CanRestart() || budget_bytes_ - claim.budget_bytes <= capacity_bytes / 2 ||
       IsMutationEnabled("unbounded_retained_memory")) {
     return true;
@@ -309,6 +310,10 @@ bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t 
     // A statement that has paused for its client has sent output, so it can no longer restart.
     const bool is_paused = !holder->IsWaiting() && holder->activity == Claim::Activity::kAwaitingClient;
     const int64_t retained_bytes = is_paused ? holder->budget_bytes.load() : holder->GetRetainedBytes();
+    if (stalled_since_ns && !holder->IsWaiting() && holder->wait_end_ns <= *stalled_since_ns) {
+      capacity_bytes -= retained_bytes;
+      continue;
+    }
     other_bytes += retained_bytes;
     largest_other_bytes = std::max(largest_other_bytes, retained_bytes);
   }
@@ -360,9 +365,11 @@ void Arbiter::ResolveStall(const Pass& pass) {
   for (Claim* claim : candidates) {
     if (claim->too_large_since_ns || (!is_stalled && claim != bypasser_)) continue;
     const int64_t target_bytes = std::max(claim->request.required_bytes, claim->budget_bytes.load());
-    // While every holder is in the queue, the limit on retained memory cannot be the cause of the stall.
+    const int64_t max_capacity_bytes =
+        accountant_.GetMaxCapBytes(claim->start_ns) - Accountant::kFixedReserveBytes - pass.fixed_bytes;
     if (!Fits(*claim, target_bytes, capacity_bytes) ||
-        (stall_ns == 0 && !IsRetentionSafe(*claim, target_bytes, capacity_bytes))) {
+        !IsRetentionSafe(*claim, target_bytes, std::min(capacity_bytes, max_capacity_bytes),
+                         pass.now_ns - stall_ns)) {
       if (claim == bypasser_) bypasser_ = nullptr;
       continue;
     }
@@ -427,6 +434,7 @@ void Arbiter::Grant(Claim& claim, int64_t budget_bytes) {
 void Arbiter::EndWait(Claim& claim, Outcome outcome) {
   waiters_.erase(&claim);
   claim.outcome = outcome;
+  claim.wait_end_ns = io::GetMonotonicNs();
   claim.activity = Claim::Activity::kRunning;
   if (claim.IsParked()) return claim.decided.NotifyOne();
   pending_wakes_.push_back(std::exchange(claim.callbacks, {}).wake);

@@ -60,6 +60,7 @@ struct Claim {
   Outcome outcome = Outcome::kGranted;
   std::optional<Error> failure;
   int64_t wait_start_ns = 0;
+  int64_t wait_end_ns = 0;
   std::optional<int64_t> too_large_since_ns;
   WaitCallbacks callbacks;  // Empty if a fiber waits on `decided`.
   io::ConditionVariable decided;
@@ -123,7 +124,9 @@ class Arbiter {
   Pass BeginPass();
   void DecideRequest(Pass& pass, Claim& claim);
   bool RefuseIfTooLarge(const Pass& pass, Claim& claim);
-  bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const;
+  // Holders that have been outside the queue since `stalled_since_ns` count as state of the database.
+  bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
+                       std::optional<int64_t> stalled_since_ns = {}) const;
   void PreemptWaiters(Pass& pass);
   void ResolveStall(const Pass& pass);
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);

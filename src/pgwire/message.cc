@@ -26,12 +26,12 @@ void AppendErrorMessage(std::string& output, Severity severity, const Error& err
                         std::string_view query_text) {
   MessageWriter writer(output, severity < Severity::kError ? 'N' : 'E');
   const auto add_field = [&](char code, std::string_view text) {
-    if (!text.empty()) writer.AddByte(code).AddString(text);
+    if (!text.empty()) writer.AddByte(code).AddString(TruncateErrorField(text));
   };
   add_field('S', kSeverityNames[static_cast<int>(severity)]);
   add_field('V', kSeverityNames[static_cast<int>(severity)]);
   add_field('C', error.sqlstate.GetCode());
-  writer.AddByte('M').AddString(error.message);
+  writer.AddByte('M').AddString(TruncateErrorField(error.message));
   add_field('D', error.detail);
   add_field('H', error.hint);
   if (error.query_offset >= 0 && !query_text.empty()) {

@@ -14,6 +14,8 @@ using memory::Consumer;
 constexpr double kSaturatedBacklogFraction = 0.5;
 constexpr double kIdleCpuCores = 0.03;
 constexpr double kIdleMissesPerSecond = 20;
+constexpr int64_t kMaxReadLatencyNs = 10 * kMillisecond;
+constexpr double kLatencyRiseSeconds = 15;
 // Cached plans beyond this are dropped in a shrink, so they are no reason to stay large.
 constexpr int64_t kNeededPlanBytes = 2 * kMiB;
 
@@ -23,7 +25,7 @@ void LoadSampler::Reset(int64_t now_ns) {
   last_sample_ns_ = now_ns;
   last_cpu_ = host_.GetCpuCounters();
   last_pool_ = pool_.GetStatistics();
-  accesses_per_second_ = misses_per_second_ = 0;
+  accesses_per_second_ = misses_per_second_ = repeated_scans_per_second_ = 0;
 }
 
 int LoadSampler::GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const {
@@ -48,7 +50,18 @@ void LoadSampler::SampleCpu(double interval_seconds, autoscaler::Inputs& inputs)
   last_cpu_ = cpu;
 }
 
-LoadSample LoadSampler::TakeSample(int64_t now_ns, const ResizeOptions& options) {
+// It rises slowly and falls quickly, so that it follows the distance to storage and not a queue or a stall.
+void LoadSampler::SampleReadLatency(double interval_seconds, const buffer::PoolStatistics& pool) {
+  const int64_t read_count =
+      pool.read_count - pool.reads_in_flight - last_pool_.read_count + last_pool_.reads_in_flight;
+  if (read_count <= 0) return;
+  const auto latency_ns = static_cast<double>(
+      std::min((pool.read_time_ns - last_pool_.read_time_ns) / read_count, kMaxReadLatencyNs));
+  const double averaging_seconds = latency_ns > read_latency_ns_ ? kLatencyRiseSeconds : 1;
+  read_latency_ns_ += (latency_ns - read_latency_ns_) * (1 - std::exp(-interval_seconds / averaging_seconds));
+}
+
+LoadSample LoadSampler::TakeSample(int64_t now_ns) {
   LoadSample sample{{.now_ns = now_ns}};
   autoscaler::Inputs& inputs = sample.inputs;
   const double interval_seconds =
@@ -64,21 +77,23 @@ LoadSample LoadSampler::TakeSample(int64_t now_ns, const ResizeOptions& options)
                  pool.hit_count + pool.miss_count - last_pool_.hit_count - last_pool_.miss_count);
   update_average(misses_per_second_,
                  pool.miss_count - pool.scan_miss_count - last_pool_.miss_count + last_pool_.scan_miss_count);
+  update_average(repeated_scans_per_second_, pool.repeated_scan_count - last_pool_.repeated_scan_count);
+  SampleReadLatency(interval_seconds, pool);
   last_pool_ = pool;
   inputs.is_idle = inputs.cpu_cores < kIdleCpuCores && misses_per_second_ < kIdleMissesPerSecond;
 
   const buffer::MissRatioCurve curve = pool_.GetMissRatioCurve();
   const double activity =
       std::clamp(2 * accesses_per_second_ / std::max(curve.accesses_per_second, 1.0), 0.0, 1.0);
-  sample.working_set_bytes = options.counts_distinct_pages
-                                 ? curve.distinct_page_count * static_cast<int64_t>(page::kPageBytes)
-                                 : autoscaler::ChooseWorkingSetBytes(curve, scale_, activity);
+  sample.working_set_bytes = autoscaler::ChooseWorkingSetBytes(curve, scale_, activity, read_latency_ns_);
   inputs.cache_units = autoscaler::GetCacheUnits(sample.working_set_bytes, scale_);
   // The margin in `cache_units` absorbs the estimate's noise, so it is no reason to grow. When the hot set
   // moves, the estimate overshoots for seconds, and growth in step with the misses does not follow it.
   if (sample.working_set_bytes > pool.limit_bytes) {
-    inputs.max_cache_growth_units =
-        autoscaler::GetFillableUnits(pool.resident_bytes - pool.scan_ring_bytes, misses_per_second_, scale_);
+    // Repeated scans fill the pool through its scan ring, and mostly by reading ahead, which is no miss.
+    const int64_t unused_bytes = repeated_scans_per_second_ < kIdleMissesPerSecond ? pool.scan_ring_bytes : 0;
+    inputs.max_cache_growth_units = autoscaler::GetFillableUnits(
+        pool.resident_bytes - unused_bytes, misses_per_second_ + repeated_scans_per_second_, scale_);
   }
   if (misses_per_second_ >= kIdleMissesPerSecond) {
     inputs.excess_miss_ratio =

@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "autoscaler/policy.h"
-#include "resizing/resize_options.h"
 #include "resizing/resizer.h"
 
 namespace tusker::resizing {
@@ -22,13 +21,14 @@ class LoadSampler {
 
   // Forgets everything that has happened so far.
   void Reset(int64_t now_ns);
-  LoadSample TakeSample(int64_t now_ns, const ResizeOptions& options);
+  LoadSample TakeSample(int64_t now_ns);
 
   // The smallest size that holds the other consumers, those that wait, and a pool of `pool_bytes`.
   int GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const;
 
  private:
   void SampleCpu(double interval_seconds, autoscaler::Inputs& inputs);
+  void SampleReadLatency(double interval_seconds, const buffer::PoolStatistics& pool);
 
   buffer::BufferPool& pool_;
   memory::Accountant& accountant_;
@@ -40,6 +40,8 @@ class LoadSampler {
   // Averages over about a second.
   double accesses_per_second_ = 0;
   double misses_per_second_ = 0;
+  double repeated_scans_per_second_ = 0;
+  double read_latency_ns_ = 0;
 };
 
 }  // namespace tusker::resizing

@@ -23,6 +23,8 @@ struct CpuCounters {
   int64_t backlog_ns = 0;    // Time during which runnable work waited for a worker.
   int64_t throttled_ns = 0;  // Time during which the limit paused the process.
   bool is_burst_draining = false;
+  int64_t spent_burst_ns =
+      0;  // Not cumulative: what has been used beyond the limit, and not yet made up for.
 };
 
 // What the Resizer needs from the rest of the compute. Thread-safe. Only RunPrewarmSql may park.
@@ -79,8 +81,8 @@ class Resizer {
   // Call it when the CPU limit is about to pause the process.
   void NotifyCpuPressure();
 
-  // Adds tusker_status, tusker_resize_history, tusker_memory and tusker_miss_ratio_curve, and the functions
-  // tusker_prewarm and tusker_set_resize_option. Call it once per process, before the first session.
+  // Adds tusker_status, tusker_resize_history, tusker_memory and tusker_miss_ratio_curve, and the function
+  // tusker_prewarm. Call it once per process, before the first session.
   void RegisterSqlObjects(sql::VirtualTableRegistry& registry);
 
  private:

@@ -1,5 +1,6 @@
 #include "resizing/resizer.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -12,10 +13,10 @@
 #include "io/fiber.h"
 #include "io/system_loop.h"
 #include "memory/account.h"
+#include "resizing/allocation_guard.h"
 #include "resizing/history_store.h"
 #include "resizing/hot_page_list.h"
 #include "resizing/memory_monitor.h"
-#include "resizing/resize_options.h"
 #include "resizing/schedules.h"
 
 namespace tusker::resizing {
@@ -146,7 +147,7 @@ TEST_F(ResizerTest, PartialGrantIsReportedAsDelay) {
 
 TEST_F(ResizerTest, ScheduleRaisesMinimumAndPrewarms) {
   StartAt(1);
-  const int64_t start_us = io::GetSystemClock().GetWallTimeUs() + kScheduleLeadUs + 100'000;
+  const int64_t start_us = io::GetSystemClock().GetWallTimeUs() + control::kMinScheduleLeadUs + 100'000;
   config_.assignment.schedules = {{1, start_us, start_us + 60'000'000, 24, "SELECT 1"}};
   resizer_->SetAssignment(config_.assignment);
   EXPECT_TRUE(WaitForUnits(24));
@@ -229,13 +230,33 @@ TEST(HotPageListTest, LightTrafficDoesNotAgeOutPeak) {
   EXPECT_GE(GetHotPageCount(test_pool.GetPool()), 1020);
 }
 
-TEST(ResizeOptionsTest, RejectsUnknownNamesAndValues) {
-  ResizeOptions options;
-  options.Set("hold_seconds", "5");
-  EXPECT_EQ(options.autoscaler.hold_ns, 5 * kSecond);
-  for (const char* value : {"", "-1", "5s", "301"}) EXPECT_THROW(options.Set("hold_seconds", value), Error);
-  EXPECT_THROW(options.Set("prewarm", "yes"), Error);
-  EXPECT_THROW(options.Set("unknown", "on"), Error);
+template <typename T>
+struct CheckingAllocator : std::allocator<T> {
+  CheckingAllocator() = default;
+  template <typename Other>
+  CheckingAllocator(const CheckingAllocator<Other>& /*other*/) {}  // NOLINT(google-explicit-constructor)
+
+  T* allocate(size_t count) {  // NOLINT(readability-identifier-naming)
+    EXPECT_TRUE(count * sizeof(T) < 64 * kKiB || IsHashTableSize(count * sizeof(T))) << count * sizeof(T);
+    return std::allocator<T>::allocate(count);
+  }
+};
+
+template <typename Value>
+void FillHashTable() {
+  absl::flat_hash_map<int, Value, std::hash<int>, std::equal_to<>,
+                      CheckingAllocator<std::pair<const int, Value>>>
+      table;
+  for (size_t count = 1; count < 100'000; count *= 2) table.reserve(count);
+}
+
+TEST(AllocationGuardTest, RecognizesTheArraysOfHashTables) {
+  FillHashTable<int>();
+  FillHashTable<std::array<int, 2>>();
+  FillHashTable<std::string>();
+  FillHashTable<std::array<int64_t, 30>>();
+  for (const size_t size_bytes : {size_t{1} << 20, (size_t{1} << 20) + 1, size_t{40'000'001}})
+    EXPECT_FALSE(IsHashTableSize(size_bytes));
 }
 
 }  // namespace

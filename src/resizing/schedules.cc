@@ -4,11 +4,11 @@
 
 namespace tusker::resizing {
 
-ScheduleState EvaluateSchedules(std::span<const control::Schedule> schedules, int64_t now_us) {
+ScheduleState EvaluateSchedules(const control::Assignment& assignment, int64_t now_us) {
   ScheduleState state;
-  for (const control::Schedule& schedule : schedules) {
+  for (const control::Schedule& schedule : assignment.schedules) {
     if (now_us >= schedule.end_time_us) continue;
-    int64_t change_us = schedule.start_time_us - kScheduleLeadUs;
+    int64_t change_us = control::GetGrowthTimeUs(assignment, schedule);
     if (now_us >= change_us) {
       state.active_schedules.push_back(&schedule);
       state.min_units = std::max(state.min_units, schedule.units);

@@ -1,5 +1,7 @@
 #include "resizing/size_controller.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -24,6 +26,9 @@ constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
 constexpr int64_t kBlockedReleaseIntervalNs = 200 * kMillisecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
+// For each core. With a full bucket it stays within 10% of 5 s.
+constexpr double kToleratedBurstNs = 0.15 * kSecond;
+constexpr int64_t kMaxRepaymentNs = 300 * kMillisecond;
 constexpr int64_t kPlanShareDivisor = 24;
 constexpr int64_t kMinLogBufferBytes = 2 * kMiB;
 
@@ -93,8 +98,7 @@ void SizeController::RunDecisions() {
     ReadMailbox();
     if (is_stopping_) break;
     const int64_t now_ns = GetNowNs();
-    const ScheduleState schedules =
-        EvaluateSchedules(assignment_.schedules, loop_.GetClock().GetWallTimeUs());
+    const ScheduleState schedules = EvaluateSchedules(assignment_, loop_.GetClock().GetWallTimeUs());
     const int min_units =
         std::min(std::max(assignment_.min_units, schedules.min_units), assignment_.max_units);
     const bool is_out_of_bounds = target_units_ < min_units || target_units_ > assignment_.max_units;
@@ -134,8 +138,6 @@ void SizeController::ReadMailbox() {
     host_max_expiry_ns_ = host_max_units_ > 0 ? GetNowNs() + kHostMaxLifetimeNs : 0;
   }
   is_stopping_ = mailbox_.is_stopping;
-  options_ = mailbox_.options;
-  pool_.SetMissControl(options_.miss_control);
 }
 
 void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedules) {
@@ -158,7 +160,7 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
     memory_monitor_.Measure();
   }
 
-  last_sample_ = sampler_.TakeSample(now_ns, options_);
+  last_sample_ = sampler_.TakeSample(now_ns);
   accountant_.SetProtectedPoolBytes(
       std::min(last_sample_.working_set_bytes, scale_.GetPoolLimitBytes(units_)));
   autoscaler::Inputs& inputs = last_sample_.inputs;
@@ -166,9 +168,12 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   inputs.min_units = min_units_;
   inputs.max_units = assignment_.max_units;
   inputs.is_host_short = std::exchange(is_host_short_, false);
-  autoscaler::Decision decision = autoscaler::Decide(options_.autoscaler, std::move(policy_), inputs);
+  const autoscaler::Settings settings{.cpu_utilization = assignment_.cpu_percent / 100.0,
+                                      .hold_ns = assignment_.hold_seconds * kSecond};
+  autoscaler::Decision decision = autoscaler::Decide(settings, std::move(policy_), inputs);
   policy_ = std::move(decision.state);
   is_settled_ = decision.is_settled;
+  is_step_urgent_ = decision.is_step_urgent;
   const bool is_scheduled =
       policy_.target_units > target_units_ && policy_.target_units == schedules.min_units;
   if (is_scheduled)
@@ -215,7 +220,7 @@ void SizeController::MoveTowardTarget() {
 
   if (const int units = std::min(granted_units_, next_units_); units > units_) {
     ApplySize(units);
-    if (options_.prewarms) prewarmer_.StartPrewarm();
+    prewarmer_.StartPrewarm();
   }
   ApplyLimits();
   if (const int requested_units = std::max({units_, next_units_, target_units_});
@@ -232,7 +237,7 @@ void SizeController::MoveTowardTarget() {
 
 void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
   if (schedules.active_schedules.empty()) prewarmed_schedule_ids_.clear();
-  if (units_ < min_units_ || !options_.prewarms) return;
+  if (units_ < min_units_) return;
   for (const control::Schedule* schedule : schedules.active_schedules) {
     if (schedule->prewarm_sql.empty() || !prewarmed_schedule_ids_.insert(schedule->id).second) continue;
     fibers_.Spawn(loop_, [this, id = schedule->id, sql = schedule->prewarm_sql] {
@@ -256,8 +261,9 @@ void SizeController::WaitForNextDecision(const ScheduleState& schedules) {
   }
   const bool may_sleep = is_settled_ && units_ == target_units_ && last_release_ns_ > policy_.last_busy_ns &&
                          grant_trimmer_.IsSettled();
-  const int64_t interval_ns =
-      last_sample_.inputs.is_idle && units_ <= target_units_ ? kIdleIntervalNs : kBusyIntervalNs;
+  const int64_t interval_ns = last_sample_.inputs.is_idle && units_ <= target_units_ && !is_step_urgent_
+                                  ? kIdleIntervalNs
+                                  : kBusyIntervalNs;
 
   std::unique_lock lock(mutex_);
   if (may_sleep) {
@@ -290,8 +296,23 @@ void SizeController::RunShrinks() {
   PublishStatus();
 }
 
+// A burst is a small part of 5 s at its own size, but not at a much smaller one. A pause at that size could
+// last seconds, so the process instead runs at the lower limit for a moment while it still reports the larger
+// size.
+void SizeController::RepayCpuBurst(int units) {
+  const double excess_ns = static_cast<double>(host_.GetCpuCounters().spent_burst_ns) -
+                           kToleratedBurstNs * UnitScale::GetCpuCores(units);
+  if (excess_ns <= 0) return;
+  const int64_t deadline_ns =
+      GetNowNs() +
+      std::min(static_cast<int64_t>(excess_ns / UnitScale::GetCpuCores(units_ - units)), kMaxRepaymentNs);
+  host_.SetCpuCores(UnitScale::GetCpuCores(units));
+  while (next_units_ <= units && !is_stopping_ && shrink_retry_.WaitUntil(deadline_ns)) {
+  }
+}
+
 std::string SizeController::TryShrink(int units) {
-  const buffer::ShrinkResult result = pool_.ShrinkToLimit(options_.shrink_policy);
+  const buffer::ShrinkResult result = pool_.ShrinkToLimit();
   if (next_units_ > units) return {};
   if (result.status == buffer::ShrinkResult::Status::kAwaitingQuorum) {
     return fmt::format("the log of up to {} modified pages is not yet durable on a quorum of storage nodes",
@@ -313,6 +334,10 @@ std::string SizeController::TryShrink(int units) {
     memory_monitor_.Purge();
     accountant_.Reclaim(get_excess_bytes());
   }
+  if (next_units_ > units) return {};
+  if (get_excess_bytes() <= 0) RepayCpuBurst(units);
+  const absl::Cleanup restore_cpu = [this] { host_.SetCpuCores(UnitScale::GetCpuCores(units_)); };
+  if (get_excess_bytes() > 0) accountant_.Reclaim(get_excess_bytes());
   if (next_units_ > units) return {};
   // Lowered before the last check, so that no reservation can slip in between.
   accountant_.SetCap(scale_.GetMemoryCapBytes(units), scale_.GetMemoryCapBytes(ceiling_units_));

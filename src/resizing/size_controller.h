@@ -15,7 +15,6 @@
 #include "resizing/load_sampler.h"
 #include "resizing/memory_monitor.h"
 #include "resizing/prewarmer.h"
-#include "resizing/resize_options.h"
 #include "resizing/resizer.h"
 #include "resizing/schedules.h"
 
@@ -37,7 +36,6 @@ class SizeController {
     bool is_host_short = false;
     int host_max_units = 0;
     bool is_stopping = false;
-    ResizeOptions options;
   };
 
   SizeController(io::EventLoop& loop, buffer::BufferPool& pool, memory::Accountant& accountant,
@@ -82,6 +80,8 @@ class SizeController {
   void RunShrinks();
   // Returns why the shrink is delayed, or nothing if it is done or was cancelled.
   std::string TryShrink(int units);
+  // Parks until the CPU time that the present size has used in advance is paid for.
+  void RepayCpuBurst(int units);
   // Keeps the plans of a past peak from displacing the pool of `units`.
   void TrimPlans(int units);
   std::string DescribeMemoryShortage(int units) const;
@@ -111,7 +111,6 @@ class SizeController {
 
   // The rest is used only on the loop.
   alignas(64) control::Assignment assignment_;
-  ResizeOptions options_;
   MemoryMonitor memory_monitor_;
   GrantTrimmer grant_trimmer_;
   LoadSampler sampler_;
@@ -119,6 +118,7 @@ class SizeController {
   autoscaler::State policy_;
   LoadSample last_sample_;
   bool is_settled_ = false;
+  bool is_step_urgent_ = false;
   bool is_host_short_ = false;
   bool is_stopping_ = false;
   int64_t last_release_ns_ = 0;

@@ -94,18 +94,8 @@ Value PrewarmRelation(const sql::FunctionCall& call, const Value* arguments) {
                                         index != nullptr ? index->tree_id : table->tree_id));
 }
 
-Value SetResizeOption(const sql::FunctionCall& /*call*/, const Value* arguments) {
-  function_controller->UpdateMailbox([&](SizeController::Mailbox& mailbox) {
-    mailbox.options.Set(arguments[0].GetBytes(), arguments[1].GetBytes());
-  });
-  return arguments[1];
-}
-
 constexpr sql::Function kFunctions[] = {
     sql::DefineScalar("tusker_prewarm", {sql::oid::kRegclass}, sql::oid::kInt8, PrewarmRelation).Volatile(),
-    sql::DefineScalar("tusker_set_resize_option", {sql::oid::kText, sql::oid::kText}, sql::oid::kText,
-                      SetResizeOption)
-        .Volatile(),
 };
 
 }  // namespace

@@ -4,8 +4,6 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from history.check_resources import CPU_WINDOW_SECONDS, check_resources, get_cpu_fractions
 from history.resource_monitor import ResourceMonitor
 from history.session import Session
@@ -36,25 +34,23 @@ def test_busy_compute_stays_within_its_caps(cluster, database_name, database_url
     assert list(check_resources(samples)) == []
 
 
-@pytest.mark.parametrize("victims", ["frequency", "address"])
-def test_hot_pages_stay_cached_through_resizes(cluster, database_name, database_url, victims):
-    """`address` is the naive shrink of docs/resizing.md, which shows that the check can fail."""
+def test_hot_pages_stay_cached_through_resizes(cluster, database_name, database_url):
     cluster.resize_database(database_name, 16, 16)
     with contextlib.closing(Session(database_url, "history")) as session:
-        def count_hot_misses():
+        def count_misses(first_id=1):
             [(earlier_count,)] = session.execute("select page_misses from tusker_status")
             session.execute("select sum((select length(padding) from items where id = n)) "
-                            f"from generate_series(1, {ROW_COUNT}, {HOT_ROW_STRIDE}) n")
+                            f"from generate_series({first_id}, {ROW_COUNT}, {HOT_ROW_STRIDE}) n")
             return session.execute("select page_misses from tusker_status")[0][0] - earlier_count
 
-        session.execute(f"select tusker_set_resize_option('shrink_victims', '{victims}'), "
-                        "tusker_set_resize_option('prewarm', 'off')")
         session.execute("create table items (id int primary key, padding text); insert into items "
                         f"select n, repeat(md5(n::text), 30) from generate_series(1, {ROW_COUNT}) n")
         for _ in range(10):
-            count_hot_misses()
+            count_misses()
         miss_counts = []
         for units in (2, 64, 1, 8):
             cluster.resize_database(database_name, units, units)
-            miss_counts.append(count_hot_misses())
-    assert (max(miss_counts) <= 0.02 * ROW_COUNT / HOT_ROW_STRIDE) == (victims == "frequency"), miss_counts
+            miss_counts.append(count_misses())
+        # As many other pages, which were cached but not hot, show that the check can fail.
+        cold_miss_count = count_misses(first_id=HOT_ROW_STRIDE // 2)
+    assert max(miss_counts) <= 0.02 * ROW_COUNT / HOT_ROW_STRIDE < cold_miss_count, miss_counts

@@ -291,7 +291,7 @@ def test_schedule_prewarms_named_rows(loaded, tmp_path):
 
 def test_schedule_survives_a_restart_of_the_cluster_and_can_be_cancelled(start_cluster):
     cluster = start_cluster()
-    url = cluster.create_database("scheduled")
+    cluster.create_database("scheduled")
     # It takes effect 15 s before its start.
     start_time = datetime.now(timezone.utc) + timedelta(seconds=20)
     schedule = cluster.run_json("db", "schedule", "scheduled", "--at", start_time.isoformat(), "--units", 12,
@@ -304,8 +304,7 @@ def test_schedule_survives_a_restart_of_the_cluster_and_can_be_cancelled(start_c
     assert "schedule" in cluster.run("db", "history", "scheduled").stdout
     assert re.search(r"scheduled +12 +stable", cluster.run("top").stdout)
     cluster.run("db", "unschedule", "scheduled", schedule["id"])
-    with psycopg.connect(url, autocommit=True) as connection:
-        connection.execute("SELECT tusker_set_resize_option('hold_seconds', '0')")
+    cluster.run("db", "resize", "scheduled", "--hold-seconds", 0)
     wait_until(lambda: cluster.get_database_status("scheduled")["units"] < 12)
 
 

@@ -19,9 +19,9 @@ std::unique_ptr<BufferPool> TestPool::MakePool(volume::Volume& volume, int64_t l
           .limit_bytes = limit_bytes, .max_limit_bytes = 256 * kMiB, .frames_per_chunk = kFramesPerChunk});
 }
 
-ShrinkResult TestPool::Resize(size_t frame_count, ShrinkPolicy policy) {
+ShrinkResult TestPool::Resize(size_t frame_count) {
   pool_->SetLimit(static_cast<int64_t>(frame_count * page::kPageBytes));
-  return pool_->ShrinkToLimit(policy);
+  return pool_->ShrinkToLimit();
 }
 
 void TestPool::Flush() { volume_->WaitForCommitPoint(volume_->GetAppendedLsn(), io::kNoDeadline); }

@@ -19,7 +19,7 @@ class TestPool {
   memory::Accountant& GetAccountant() { return accountant_; }
   BufferPool& GetPool() { return *pool_; }
 
-  ShrinkResult Resize(size_t frame_count, ShrinkPolicy policy = ShrinkPolicy::kByFrequency);
+  ShrinkResult Resize(size_t frame_count);
   void Flush();
   // Replaces the pool by an empty one, on what is durable and `surviving_tail_count` mini-transactions more.
   void Crash(size_t surviving_tail_count = 0);
