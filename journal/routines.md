@@ -1,0 +1,36 @@
+# Statements inside functions
+
+## Problem
+
+Snapshot advance reruns a statement, and a stackless lock wait unwinds it. Both assumed that a statement contains no other.
+
+| Design | Outcome |
+| --- | --- |
+| The whole call is one statement, with a new command id for each inner one | Rejected. Every conflict on a hot row would repeat the whole call while it holds that row's lock, and `READ COMMITTED` would have one snapshot for all inner statements. |
+| `transaction::NestedStatement` takes the place of the current statement | Chosen. A conflict reruns only the inner statement. |
+
+To an inner statement, the function's earlier reads are those of earlier statements. If one has changed, a client's transaction would
+fail with 40001. But no client has seen these reads, so the outermost statement is rerun instead. In
+`tests/integration/test_routine_load.py`, 16 sessions read and then update one row 1,500 times without an abort.
+
+A stackless wait unwinds the whole call, because the interpreter's state is on the fiber's stack. The call keeps its locks and runs again.
+
+An advance of the snapshot for handlers of `unique_violation` was written and removed: the engine does that under any savepoint.
+
+## Sharing
+
+Programs and their statements are entries of the plan cache, so they need no eviction or invalidation of their own. Variables are the
+parameters of an inner statement. An expression that reads no table is compiled with the program, and runs without a plan.
+
+## Cost
+
+Instructions in process, from cachegrind: the difference between 22,000 and 2,000 runs, on the schema of `statement_benchmark.cc` with
+40 sections. The outer statement is a cached one of the simple protocol, without the formatting of results. These are not timings.
+
+| Statement | Instructions |
+| --- | --- |
+| `SELECT 1` | 6,972 |
+| A point query | 10,338 |
+| A function that loops over 10 point queries | 69,221 |
+| An `UPDATE` of one row, with its commit | 24,969 |
+| A function with only that `UPDATE` | 28,526 |
