@@ -25,8 +25,8 @@ comparison that finds the very value being written counts as success.
 ## Failover asks the compute, not only the agent
 
 A silent agent does not mean a dead host, and a failover closes every session. The controller first tries a handshake with the database's
-compute, and leaves it alone if it answers. A new leader learns compute addresses from agents, so if an agent dies while the leadership
-changes, its databases fail over although their computes live. That costs sessions, not data.
+compute, and leaves it alone if it answers. A controller learns compute addresses from agents, so if an agent dies while the only controller
+restarts, its databases fail over although their computes live. That costs sessions, not data.
 
 The heartbeat timeout used to count from the start of the leadership. If the agents reached the new leader late, as when a deposed one still
 held them, the first to arrive would have been given every other host's databases. It now counts from when at least one agent is connected. This
