@@ -65,6 +65,9 @@ etcd transaction covers all three. It holds a salt, from which the password is d
 password. The simulator found that a deposed leader could read its successor's receipt and then answer "does not exist" from its own records. It now confirms
 its leadership after reading the receipt.
 
+It also found a controller that kept calling an agent on a pooled connection that had died in a partition, so every move to that host timed out. A pool now
+pings a channel after a timeout, and replaces it if the ping is still unanswered at the next one.
+
 ## Shared disks
 
 A fixed quota is either too small for the largest database or no bound for 3,000. Both spill files and volumes are limited in proportion to the space that is

@@ -1,7 +1,5 @@
 #include "control/agent_client.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "common/status.h"
@@ -17,9 +15,11 @@ constexpr int64_t kCpuRequestTimeoutNs = 3 * kSecond;
 
 }  // namespace
 
-AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig& config, Handlers handlers)
+AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig& config, Handlers handlers,
+                         int pid)
     : loop_(environment.loop),
       handlers_(std::move(handlers)),
+      pid_(pid),
       report_{.database_id = config.assignment.database_id,
               .generation = config.assignment.generation,
               .waiting_for = "starting",
@@ -208,7 +208,7 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
                                         return handlers_.hand_over();
                                       });
   } else if (message.type == DescribeCompute::kType) {
-    ComputeDescription description{.pid = getpid(), .waiting_for = report_.waiting_for};
+    ComputeDescription description{.pid = pid_, .waiting_for = report_.waiting_for};
     if (!report_.address.empty()) {
       const auto request = Decode<DescribeCompute>(message.payload);
       if (handlers_.get_status) description.status = handlers_.get_status();

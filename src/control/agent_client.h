@@ -1,6 +1,8 @@
 // A compute's connection to the agent of its host.
 #pragma once
 
+#include <unistd.h>
+
 #include <functional>
 #include <string>
 
@@ -35,7 +37,8 @@ class AgentClient {
   };
 
   // Create it before opening the volume, so that status output can say what the compute waits for.
-  AgentClient(const io::Environment& environment, const ComputeConfig& config, Handlers handlers);
+  AgentClient(const io::Environment& environment, const ComputeConfig& config, Handlers handlers,
+              int pid = getpid());
   ~AgentClient();
 
   void ReportWaiting(std::string waiting_for);
@@ -73,6 +76,7 @@ class AgentClient {
 
   io::EventLoop& loop_;
   const Handlers handlers_;
+  const int pid_;
   ComputeReport report_;
   int64_t accumulated_through_ns_ = 0;
   bool is_memory_request_answered_ = false;

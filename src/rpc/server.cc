@@ -35,4 +35,11 @@ std::shared_ptr<Channel> ChannelPool::GetChannel(const std::string& address) {
   return channel;
 }
 
+// After a partition or a power loss, TCP can take 30 s to give up on a connection whose peer is back. A ping
+// tells such a connection from a peer that is only slow to answer.
+void ChannelPool::HandleTimeout(Channel& channel, bool was_silent) {
+  if (!channel.HasUnansweredPing()) return channel.SendPing();
+  if (was_silent) channel.Close();
+}
+
 }  // namespace tusker::rpc

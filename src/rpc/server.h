@@ -41,10 +41,16 @@ class ChannelPool {
   template <typename Request>
   absl::StatusOr<typename Request::Reply> Call(const std::string& address, const Request& request,
                                                int64_t timeout_ns) {
-    return GetChannel(address)->Call(request, timeout_ns);
+    const std::shared_ptr<Channel> channel = GetChannel(address);
+    const bool was_silent = channel->HasUnansweredPing();
+    auto reply = channel->Call(request, timeout_ns);
+    if (absl::IsDeadlineExceeded(reply.status())) HandleTimeout(*channel, was_silent);
+    return reply;
   }
 
  private:
+  static void HandleTimeout(Channel& channel, bool was_silent);
+
   const io::Environment environment_;
   const std::string cluster_key_;
   std::map<std::string, std::shared_ptr<Channel>> channels_;

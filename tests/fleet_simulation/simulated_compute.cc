@@ -50,7 +50,8 @@ void SimulatedCompute::Start(const std::string& config_path) {
   agent_.emplace(
       environment_, config_,
       control::AgentClient::Handlers{.hand_over = [this] { return HandOver(); },
-                                     .get_status = [] { return control::ComputeStatus{.units = 2}; }});
+                                     .get_status = [] { return control::ComputeStatus{.units = 2}; }},
+      /*pid=*/1);
   const control::Assignment& assignment = config_.assignment;
   auto volume =
       volume::QuorumVolume::Open(environment_, accountant_,

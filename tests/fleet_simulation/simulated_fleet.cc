@@ -127,10 +127,10 @@ json SimulatedFleet::CallApi(const std::string& method, const std::string& path,
   for (;; leader_zone_ = (leader_zone_ + 1) % kZoneCount) {
     const auto response =
         api_clients_[leader_zone_].Send(request, GetGenerator().DrawUniform(kSecond, 8 * kSecond));
-    if (response.ok() && response->status != 503 && !GetGenerator().DrawOneIn(kLostReplyInterval)) {
-      Trace("{} {} {}: {}", method, path, request.body, response->body);
+    Trace("{} {} {} to zone {}: {}", method, path, request.body, leader_zone_,
+          response.ok() ? response->body : response.status().ToString());
+    if (response.ok() && response->status != 503 && !GetGenerator().DrawOneIn(kLostReplyInterval))
       return json::parse(response->body);
-    }
     io::SleepFor(20 * kMillisecond);
   }
 }
