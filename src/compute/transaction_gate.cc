@@ -14,7 +14,7 @@ namespace {
 // continues any, and 20,000 may wait for one lock, so a stall trades this guarantee for more transactions.
 constexpr std::array<int64_t, 3> kAllowanceBytes = {4 * kKiB, kKiB, 0};
 // After the last stall, transactions also get this much of the room that is kept for small statements.
-constexpr int64_t kLastResortBytes = kMiB;
+constexpr int64_t kLastResortBytes = 2 * kMiB;
 constexpr int64_t kStallNs = kSecond;
 constexpr int64_t kProgressDivisor = 16;
 // While the gate is closed to make room for a large statement, one batch still passes this often.

@@ -20,6 +20,10 @@ constexpr int64_t kBudgetStepBytes = 64 * kKiB;
 constexpr int64_t kMaxUnusedBudgetBytes = kMiB;
 // A waiter that retains no more than this needs no budget: the transaction gate has allowed for it.
 constexpr int64_t kMaxUnbudgetedRetainedBytes = 8 * kKiB;
+// A lock waiter that holds this much watches for a shortage. It notices its lock at most a quarter later.
+constexpr int64_t kMinReleasedBytes = 128 * kKiB;
+constexpr int64_t kMinLockPollIntervalNs = 100 * kMicrosecond;
+constexpr int64_t kMaxLockPollIntervalNs = 10 * kMillisecond;
 
 int64_t RoundUpToStep(int64_t bytes) {
   return (bytes + kBudgetStepBytes - 1) / kBudgetStepBytes * kBudgetStepBytes;
@@ -59,9 +63,16 @@ void AccountScope::EndTransaction() {
   if (AccountScope* scope = io::GetAccountScope()) scope->start_ns_ = io::GetMonotonicNs();
 }
 
-bool AccountScope::ShouldReleaseForLockWait() {
+bool AccountScope::ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting) {
   const AccountScope* scope = io::GetAccountScope();
-  return scope != nullptr && scope->accountant_.IsShort();
+  if (scope == nullptr) return false;
+  const LockWaitScope lock_wait;
+  for (int64_t interval_ns = kMinLockPollIntervalNs; !scope->accountant_.IsShort();
+       interval_ns = std::min(interval_ns * 5 / 4, kMaxLockPollIntervalNs)) {
+    if (scope->held_bytes_ < kMinReleasedBytes || !is_waiting()) return false;
+    io::SleepFor(interval_ns);
+  }
+  return true;
 }
 
 bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks) {

@@ -2,6 +2,8 @@
 // keep them from waiting for each other. README.md has the rules.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -52,8 +54,9 @@ class AccountScope {
   // Returns the budget. What stays reserved, such as a cursor or a plan, becomes state of the database.
   static void EndStatement();
   static void EndTransaction();
-  // True if a statement that can be undone should not keep its memory and its stack during a lock wait.
-  static bool ShouldReleaseForLockWait();
+  // True if a statement that can be undone should not keep its memory and its stack during a lock wait. The
+  // lock's holder may need that memory only later, so a large statement parks here while `is_waiting`.
+  static bool ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting);
 
   // Admits a statement that is still in the gateway: promises `desired_bytes` to it, or less at a small size,
   // but at least `required_bytes`. Returns false if `callbacks` now wait; call it again afterwards. Throws

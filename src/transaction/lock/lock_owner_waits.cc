@@ -43,8 +43,9 @@ void LockOwner::AwaitLock() {
       statement.attempt_.write_count +
               (transaction_.nested_ != nullptr ? transaction_.nested_->enclosing_write_count_ : 0) <=
           kMaxStacklessWriteCount;
-  if ((prefers_rerun || memory::AccountScope::ShouldReleaseForLockWait()) &&
-      statement.options_.allows_stackless_wait && transaction_.CanRerunOutermost()) {
+  if (statement.options_.allows_stackless_wait && transaction_.CanRerunOutermost() &&
+      (prefers_rerun || memory::AccountScope::ShouldReleaseForLockWait(
+                            [this] { return transaction_.GetSession().IsWaitingForLock(); }))) {
     CountRarePath("transaction.stackless_lock_wait");
     transaction_.Preempt();
   }
