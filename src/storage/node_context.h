@@ -64,6 +64,9 @@ struct NodeContext {
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};
   RateLimiter scrub_rate{fibers, options.scrub_bytes_per_second};
   SharingDetector log_sharing{kSecond};
+  // Of reads and appends. Short, so that the occasional queries of idle databases do not slow a busy one's
+  // reads.
+  SharingDetector disk_sharing{20 * kMillisecond};
   std::atomic<int> reading_connection_count{0};
   std::atomic<bool> is_journal_over_target{false};
 

@@ -101,7 +101,7 @@ struct StorageNodeOptions {
   int64_t idle_free_space_bytes = kMiB;
 
   // The connections that have page reads waiting get equal shares. The disk serves requests in order, so
-  // reads delay every journal write; the lower limit applies while several volumes commit. See
+  // reads delay every journal write; the lower limit applies while several volumes are in use. See
   // journal/storage-isolation.md.
   int max_concurrent_reads = 32;
   int max_concurrent_reads_while_shared = 8;

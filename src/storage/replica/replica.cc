@@ -144,7 +144,11 @@ void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::
   stream_end_lsn_ = std::max(stream_end_lsn_, message.start_lsn + frame.size());
   stored_.RaiseCommitPoint(message.commit_point);
   is_member_catching_up_ = message.is_member_catching_up;
-  if (!frame.empty()) context_.log_sharing.RecordUse(message.volume_id, context_.fibers.GetNowNs());
+  if (!frame.empty()) {
+    const int64_t now_ns = context_.fibers.GetNowNs();
+    context_.log_sharing.RecordUse(message.volume_id, now_ns);
+    context_.disk_sharing.RecordUse(message.volume_id, now_ns);
+  }
 
   if (message.start_lsn + frame.size() > stored_.GetLog().GetEndLsn() && !frame.empty()) {
     early_frames_.Add(message.start_lsn, frame);

@@ -14,6 +14,7 @@ constexpr int kMinReaderCount = 2;
 bool PageReadQueue::AddRequest(const rpc::Message& message) {
   const auto request = Decode<GetPageRequest>(message.payload);
   if (!request.has_value() || message.call_id == 0) return false;
+  context_.disk_sharing.RecordUse(request->volume_id, context_.fibers.GetNowNs());
   reads_.push_back({*request, message.call_id});
   if (reader_count_ < GetMaxReaderCount())
     context_.fibers.Start([queue = shared_from_this()] { queue->ServeQueuedReads(); });
@@ -22,7 +23,7 @@ bool PageReadQueue::AddRequest(const rpc::Message& message) {
 
 int PageReadQueue::GetMaxReaderCount() const {
   const StorageNodeOptions& options = context_.options;
-  const int node_limit = context_.log_sharing.IsShared(context_.fibers.GetNowNs())
+  const int node_limit = context_.disk_sharing.IsShared(context_.fibers.GetNowNs())
                              ? options.max_concurrent_reads_while_shared
                              : options.max_concurrent_reads;
   return std::max(kMinReaderCount, node_limit / std::max(1, context_.reading_connection_count.load()));
