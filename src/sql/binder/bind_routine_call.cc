@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/binder/routine_binder.h"
+#include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/parser/parser.h"
@@ -94,7 +95,7 @@ std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, con
                                                      const ast::FromItem* from_item) {
   std::vector<RowField> fields;
   if (routine.result_type.table_oid != 0) {
-    fields = GetRowFields(*binder_.context_.catalog->FindTable(routine.result_type.table_oid));
+    fields = GetRowFields(*context_.catalog->FindTable(routine.result_type.table_oid));
   } else if (routine.result_type.oid == oid::kRecord) {
     for (const RoutineParameter& parameter : routine.parameters) {
       if (!IsOutputMode(parameter.mode)) continue;
@@ -113,7 +114,7 @@ std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, con
                needs_declarations ? "required" : "only allowed");
   }
   for (const ast::ColumnDeclaration& column : from_item->column_declarations)
-    fields.push_back({column.name, BindTypeName(column.type, binder_.context_)});
+    fields.push_back({column.name, BindTypeName(column.type, context_)});
   return fields;
 }
 
@@ -138,7 +139,7 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     }
     if (IsOutputMode(parameter.mode)) {
       output_indexes.push_back(argument_index);
-      const Table* row_type = binder_.context_.catalog->FindTable(parameter.type.table_oid);
+      const Table* row_type = context_.catalog->FindTable(parameter.type.table_oid);
       output_shapes.push_back(row_type != nullptr ? CopyRowShape(GetRowFields(*row_type), arena_)
                                                   : RowShape());
       output_name = parameter.name;
@@ -147,9 +148,9 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     const Oid type = SubstitutePolymorphicType(parameter.type.oid, candidate.signature->argument_types,
                                                resolved.argument_types);
     if (values.empty()) {
-      const ScopedAssignment search_path(binder_.context_.search_path, SearchPath());
+      const ScopedAssignment search_path(context_.search_path, SearchPath());
       const ast::Expression& value =
-          *ParseExpression(parameter.default_expression, binder_.syntax_arena_, binder_.context_.accountant);
+          *ParseExpression(parameter.default_expression, state_.syntax_arena, context_.accountant);
       arguments.push_back(
           binder_.BindStandalone(value, {.usage = ExpressionUsage::kDefault, .target_type = type}));
     } else if (parameter.mode == ParameterMode::kVariadic) {
@@ -160,16 +161,15 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   }
   const RowShape fields = CopyRowShape(GetResultFields(routine, resolved, from_item), arena_);
   candidate.signature->result_fields = fields;
-  if (output_shapes.size() > 1)
-    candidate.signature->output_parameter_fields = binder_.CopyArray(output_shapes);
-  candidate.signature->output_argument_indexes = binder_.CopyArray(output_indexes);
+  if (output_shapes.size() > 1) candidate.signature->output_parameter_fields = CopyArray(output_shapes);
+  candidate.signature->output_argument_indexes = CopyArray(output_indexes);
   if (routine.returns_set || from_item != nullptr) {
     std::vector<OutputColumn> columns;
     for (const RowField& field : fields) columns.push_back({field.name, field.type.oid, field.type.typmod});
     if (columns.empty() && !output_name.empty())
       columns.push_back({arena_.Copy(output_name), resolved.result_type});
     candidate.function->kind = FunctionKind::kSetReturning;
-    candidate.function->output_columns = binder_.CopyArray(columns);
+    candidate.function->output_columns = CopyArray(columns);
   }
   return {std::move(resolved), std::move(arguments)};
 }
@@ -177,8 +177,8 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
 std::vector<const Routine*> RoutineBinder::FindCalledRoutines(const ast::Expression& syntax) const {
   if (syntax.kind != ast::ExpressionKind::kCall) return {};
   const ast::NameList names = syntax.names;
-  return FindRoutines(*binder_.context_.catalog, names.size() > 1 ? names[names.size() - 2] : "",
-                      names.back(), binder_.context_.search_path);
+  return FindRoutines(*context_.catalog, names.size() > 1 ? names[names.size() - 2] : "", names.back(),
+                      context_.search_path);
 }
 
 std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast::Expression& syntax,
@@ -192,7 +192,7 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
   std::vector<BoundExpression*> arguments;
   std::vector<Oid> types;
   for (const ast::Expression* argument : syntax.arguments) {
-    arguments.push_back(binder_.Bind(IsNamed(argument) ? *argument->arguments[0] : *argument));
+    arguments.push_back(binder_.expressions.Bind(IsNamed(argument) ? *argument->arguments[0] : *argument));
     types.push_back(arguments.back()->type.oid);
   }
 
@@ -212,11 +212,11 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
   const bool includes_builtins =
       syntax.names.size() == 1 && (types.empty() || !IsNamed(syntax.arguments.back()));
   ResolvedFunction resolved = RunAtLocation(syntax.location, [&] {
-    return ResolveFunction(name, types, &binder_.context_.functions, functions, includes_builtins);
+    return ResolveFunction(name, types, &context_.functions, functions, includes_builtins);
   });
   for (size_t index = 0; index < arguments.size(); ++index)
     arguments[index] =
-        binder_.AcceptAnyType(binder_.Convert(arguments[index], resolved.argument_types[index]));
+        binder_.types.AcceptAnyType(binder_.types.Convert(arguments[index], resolved.argument_types[index]));
 
   const RoutineSignature* signature = resolved.function->routine;
   std::erase_if(candidates, [&](const Candidate& candidate) {
@@ -234,12 +234,12 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
   if (resolved.result_type == oid::kTrigger)
     ThrowAt(syntax.location, sqlstate::kFeatureNotSupported,
             "trigger functions can only be called as triggers");
-  binder_.statement_.routine_calls.push_back({signature->oid, syntax.location});
+  statement_.routine_calls.push_back({signature->oid, syntax.location});
   if (const Routine& routine = *candidates[0].routine; routine.language == RoutineLanguage::kNative) {
     resolved.function = &GetExtensionFunction(routine.name, signature->argument_types);
     return ResolvedCall{std::move(resolved), std::move(arguments)};
   }
-  if (is_procedure_call) binder_.statement_.procedure = resolved.function;
+  if (is_procedure_call) statement_.procedure = resolved.function;
   return BindCandidate(candidates[0], std::move(resolved), arguments, from_item);
 }
 

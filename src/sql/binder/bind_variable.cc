@@ -1,20 +1,21 @@
 // References to the variables of the routine that runs the statement.
 #include "sql/binder/routine_binder.h"
+#include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
 
 // The queries of views and the expressions of tables have a root scope of their own.
 bool RoutineBinder::AreVariablesVisible() const {
-  const Scope* root = binder_.scope_;
+  const Scope* root = scope_;
   while (root->parent != nullptr) root = root->parent;
-  return root->depth == 0 && binder_.views_.empty();
+  return root->depth == 0 && state_.views.empty();
 }
 
 BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string_view name, int location) {
-  const std::span<const StatementVariable> variables = binder_.options_.variables->variables;
+  const std::span<const StatementVariable> variables = options_.variables->variables;
   for (uint32_t index = 0; index < variables.size(); ++index) {
     if (variables[index].label != label || variables[index].name != name) continue;
-    BoundExpression* parameter = binder_.MakeNode(ExpressionKind::kParameter, variables[index].type, {});
+    BoundExpression* parameter = MakeNode(ExpressionKind::kParameter, variables[index].type, {});
     parameter->index = index;
     parameter->location = location;
     return parameter;
@@ -25,19 +26,20 @@ BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string
 bool RoutineBinder::IsColumn(const ast::Expression& syntax) {
   const ast::NameList names = syntax.names;
   if (syntax.kind == ast::ExpressionKind::kColumn && names.size() > 1) {
-    const VisibleRelation* relation = binder_.FindRelation(names.first(names.size() - 1), syntax.location);
+    const VisibleRelation* relation =
+        binder_.names.FindRelation(names.first(names.size() - 1), syntax.location);
     return relation != nullptr &&
-           binder_.FindColumnInRelation(*relation, names.back(), syntax.location) != nullptr;
+           binder_.names.FindColumnInRelation(*relation, names.back(), syntax.location) != nullptr;
   }
-  for (const Scope* scope = binder_.scope_; scope != nullptr && syntax.kind == ast::ExpressionKind::kColumn;
+  for (const Scope* scope = scope_; scope != nullptr && syntax.kind == ast::ExpressionKind::kColumn;
        scope = scope->parent) {
-    if (binder_.FindColumnInScope(*scope, names[0], syntax.location) != nullptr) return true;
+    if (binder_.names.FindColumnInScope(*scope, names[0], syntax.location) != nullptr) return true;
   }
-  return binder_.FindRelation(names, syntax.location) != nullptr;
+  return binder_.names.FindRelation(names, syntax.location) != nullptr;
 }
 
 BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
-  if (binder_.options_.variables == nullptr || !AreVariablesVisible()) return nullptr;
+  if (options_.variables == nullptr || !AreVariablesVisible()) return nullptr;
   const int location = syntax.location;
   if (syntax.kind == ast::ExpressionKind::kParameter)
     return FindVariable("", fmt::format("${}", syntax.integer), location);
@@ -50,7 +52,7 @@ BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
   if (variable == nullptr || field_names.size() > 1 || (needs_fields && variable->type.oid != oid::kRecord))
     return nullptr;
 
-  const VariableConflict conflict = binder_.options_.variables->conflict;
+  const VariableConflict conflict = options_.variables->conflict;
   if (conflict != VariableConflict::kUseVariable && IsColumn(syntax)) {
     if (conflict == VariableConflict::kUseColumn) return nullptr;
     throw Error(sqlstate::kAmbiguousColumn, fmt::format("column reference \"{}\" is ambiguous", names.back()))
@@ -63,15 +65,15 @@ BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", record_name);
   if (field_names.empty()) return variable;
   for (size_t index = 0; index < shape->arguments.size(); ++index) {
-    if (shape->field_names[index] == field_names[0]) return binder_.MakeField(variable, *shape, index);
+    if (shape->field_names[index] == field_names[0]) return binder_.names.MakeField(variable, *shape, index);
   }
   ThrowError(sqlstate::kUndefinedColumn, "record \"{}\" has no field \"{}\"", record_name, field_names[0]);
 }
 
 const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& expression) {
   RowShape fields;
-  if (expression.kind == ExpressionKind::kParameter && binder_.options_.variables != nullptr) {
-    fields = binder_.options_.variables->variables[expression.index].fields;
+  if (expression.kind == ExpressionKind::kParameter && options_.variables != nullptr) {
+    fields = options_.variables->variables[expression.index].fields;
   } else if (expression.kind == ExpressionKind::kFunction && expression.function->routine != nullptr) {
     fields = expression.function->routine->result_fields;
   }
@@ -82,7 +84,7 @@ const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   std::vector<BoundOutput> outputs;
   for (const RowField& field : fields)
     outputs.push_back({arena_.Copy(field.name), MakeConstant(arena_, field.type, {})});
-  return outputs.empty() ? nullptr : binder_.MakeRow(outputs);
+  return outputs.empty() ? nullptr : binder_.names.MakeRow(outputs);
 }
 
 }  // namespace tusker::sql

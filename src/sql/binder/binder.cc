@@ -134,7 +134,7 @@ BoundExpression* BindExpression(std::string_view text, const ExpressionRequest& 
 
 BoundExpression* BindColumnDefault(const Column& column, const BindContext& context,
                                    BoundStatement& statement) {
-  BoundExpression* bound = StatementBinder(context, {}, statement).BindDefault(column);
+  BoundExpression* bound = StatementBinder(context, {}, statement).modifications.BindDefault(column);
   statement.expressions.push_back(bound);
   return bound;
 }

@@ -23,6 +23,12 @@ struct BindContext {
   memory::Accountant* accountant = nullptr;  // Charged for the result, as Consumer::kPlans, unless null.
 };
 
+// For the syntax trees of text that the catalog stores.
+inline memory::Arena MakeSyntaxArena(const BindContext& context) {
+  if (context.accountant == nullptr) return {};
+  return {*context.accountant, memory::Consumer::kParser};
+}
+
 struct BindOptions {
   // Whether $n may occur. `parameter_types` may be shorter than needed, and 0 or unknown means: infer it.
   bool allows_parameters = false;

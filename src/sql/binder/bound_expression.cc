@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "io/fiber.h"
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binder_part.h"
 #include "sql/functions/routine_signature.h"
 #include "sql/types/compare.h"
 

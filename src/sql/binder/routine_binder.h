@@ -4,18 +4,15 @@
 #include <optional>
 #include <vector>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binder_part.h"
 #include "sql/binder/variables.h"
 #include "sql/catalog/routine.h"
 
 namespace tusker::sql {
 
-// Has no state of its own.
-class RoutineBinder {
+class RoutineBinder : BinderPart {
  public:
-  using ResolvedCall = StatementBinder::ResolvedCall;
-
-  explicit RoutineBinder(StatementBinder& binder) : binder_(binder), arena_(binder.arena_) {}
+  using BinderPart::BinderPart;
 
   // bind_routine_call.cc
 
@@ -46,9 +43,6 @@ class RoutineBinder {
   bool AreVariablesVisible() const;
   bool IsColumn(const ast::Expression& syntax);
   BoundExpression* FindVariable(std::string_view label, std::string_view name, int location);
-
-  StatementBinder& binder_;
-  memory::Arena& arena_;
 };
 
 }  // namespace tusker::sql

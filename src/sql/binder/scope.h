@@ -151,7 +151,7 @@ enum class ColumnRole : uint8_t { kInput, kGroupKey, kAggregate, kWindow, kSetCa
 struct ColumnOrigin {
   uint32_t depth = 0;  // Of the scope that defines it.
   ColumnRole role = ColumnRole::kInput;
-  bool is_witness = false;  // See StatementBinder::ReserveWitness.
+  bool is_witness = false;  // See NameResolver::ReserveWitness.
   int16_t column_number = 0;
   Oid table_oid = 0;
   const BoundExpression* record_shape = nullptr;  // For a record: the kRow that has its fields.

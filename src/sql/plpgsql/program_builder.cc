@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/bind_error.h"
+#include "sql/binder/binder.h"
 #include "sql/catalog/routine.h"
 #include "sql/parser/parser.h"
 #include "sql/plpgsql/token_stream.h"

@@ -1,4 +1,5 @@
-// The items of FROM.
+#include "sql/binder/from_binder.h"
+
 #include "io/fiber.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
@@ -42,7 +43,7 @@ bool IsSetFunctionName(std::string_view name) {
 
 }  // namespace
 
-const Table& StatementBinder::GetTable(const ast::QualifiedName& name) {
+const Table& FromBinder::GetTable(const ast::QualifiedName& name) {
   if (!name.database.empty() && name.database != context_.functions.GetDatabaseName()) {
     ThrowNotSupported("a cross-database reference");
   }
@@ -51,13 +52,13 @@ const Table& StatementBinder::GetTable(const ast::QualifiedName& name) {
   });
 }
 
-BoundFrom* StatementBinder::NewFrom(FromKind kind, std::string_view alias) {
+BoundFrom* FromBinder::NewFrom(FromKind kind, std::string_view alias) {
   return arena_.New<BoundFrom>(BoundFrom{.kind = kind,
                                          .alias = arena_.Copy(alias),
                                          .first_column = static_cast<ColumnId>(statement_.columns.size())});
 }
 
-BoundFrom* StatementBinder::MakeTableItem(const Table& table, std::string_view alias) {
+BoundFrom* FromBinder::MakeTableItem(const Table& table, std::string_view alias) {
   BoundFrom* item = NewFrom(FromKind::kTable, alias.empty() ? table.name : alias);
   item->table = &table;
   for (const Column& column : table.columns) {
@@ -69,18 +70,18 @@ BoundFrom* StatementBinder::MakeTableItem(const Table& table, std::string_view a
 }
 
 // `name` must live as long as the statement. `output` is what the column copies, or null.
-void StatementBinder::AddOutputColumn(BoundFrom& item, std::string_view name, Type type,
-                                      const BoundOutput* output) {
+void FromBinder::AddOutputColumn(BoundFrom& item, std::string_view name, Type type,
+                                 const BoundOutput* output) {
   const ColumnId id = AddColumn(name, type, ColumnRole::kInput, &item);
   TUSKER_CHECK(id == item.first_column + item.column_count);
   ++item.column_count;
   if (output == nullptr) return;
   origins_[id].table_oid = output->table_oid;
   origins_[id].column_number = output->column_number;
-  origins_[id].record_shape = FindRecordShape(*output->expression);
+  origins_[id].record_shape = binder_.names.FindRecordShape(*output->expression);
 }
 
-BoundFrom* StatementBinder::MakeSubqueryItem(BoundQuery* query, std::string_view alias) {
+BoundFrom* FromBinder::MakeSubqueryItem(BoundQuery* query, std::string_view alias) {
   BoundFrom* item = NewFrom(FromKind::kSubquery, alias);
   item->query = query;
   for (const BoundOutput& output : query->outputs.first(query->visible_count)) {
@@ -89,7 +90,7 @@ BoundFrom* StatementBinder::MakeSubqueryItem(BoundQuery* query, std::string_view
   return item;
 }
 
-BoundFrom* StatementBinder::MakeJoin(BoundFrom* left, BoundFrom* right) {
+BoundFrom* FromBinder::MakeJoin(BoundFrom* left, BoundFrom* right) {
   if (left == nullptr) return right;
   BoundFrom* join = NewFrom(FromKind::kJoin, "");
   join->left = left;
@@ -97,11 +98,12 @@ BoundFrom* StatementBinder::MakeJoin(BoundFrom* left, BoundFrom* right) {
   return join;
 }
 
-VisibleRelation StatementBinder::MakeVisible(BoundFrom& item, ast::NameList column_aliases) {
+VisibleRelation FromBinder::MakeVisible(BoundFrom& item, ast::NameList column_aliases) {
   size_t column_count = item.column_count;
   const Table* table = item.kind == FromKind::kTable ? item.table : nullptr;
-  if (item.table != nullptr && !views_.empty()) {  // A view does not see columns that were added after it.
-    for (const ViewDependency& dependency : views_.back()->view->dependencies) {
+  if (item.table != nullptr &&
+      !state_.views.empty()) {  // A view does not see columns that were added after it.
+    for (const ViewDependency& dependency : state_.views.back()->view->dependencies) {
       if (dependency.table_oid == item.table->oid)
         column_count = std::min<size_t>(column_count, dependency.column_count);
     }
@@ -122,7 +124,7 @@ VisibleRelation StatementBinder::MakeVisible(BoundFrom& item, ast::NameList colu
 }
 
 // Two tables of different schemas may have the same name, if neither has an alias.
-void StatementBinder::CheckNameConflicts(const Namespace& left, const Namespace& right) {
+void FromBinder::CheckNameConflicts(const Namespace& left, const Namespace& right) {
   for (const VisibleRelation& added : right) {
     for (const VisibleRelation& existing : left) {
       if (added.name.empty() || added.name != existing.name) continue;
@@ -133,8 +135,8 @@ void StatementBinder::CheckNameConflicts(const Namespace& left, const Namespace&
 }
 
 // The result's `table` is the view, although its kind is kSubquery.
-BoundFrom* StatementBinder::BindView(const Table& view) {
-  if (std::count(views_.begin(), views_.end(), &view) > 0) {
+BoundFrom* FromBinder::BindView(const Table& view) {
+  if (std::count(state_.views.begin(), state_.views.end(), &view) > 0) {
     ThrowError(sqlstate::kInvalidObjectDefinition, "infinite recursion detected in rules for relation \"{}\"",
                view.name);
   }
@@ -142,9 +144,10 @@ BoundFrom* StatementBinder::BindView(const Table& view) {
   {
     const ScopedAssignment search_path(context_.search_path, SearchPath());
     const ScopeGuard guard(*this, /*sees_outer_names=*/false);
-    views_.push_back(&view);
-    query = BindQuery(*ParseQuery(view.view->query, syntax_arena_, context_.accountant));
-    views_.pop_back();
+    state_.views.push_back(&view);
+    query =
+        binder_.queries.BindQuery(*ParseQuery(view.view->query, state_.syntax_arena, context_.accountant));
+    state_.views.pop_back();
   }
   if (query->visible_count != view.columns.size()) {
     ThrowError(sqlstate::kInvalidObjectDefinition,
@@ -160,21 +163,21 @@ BoundFrom* StatementBinder::BindView(const Table& view) {
   return item;
 }
 
-BoundFrom* StatementBinder::BindNamedItem(const ast::FromItem& syntax, Namespace& names) {
-  BoundFrom* item = syntax.table.schema.empty() ? BindCteReference(syntax) : nullptr;
+BoundFrom* FromBinder::BindNamedItem(const ast::FromItem& syntax, Namespace& names) {
+  BoundFrom* item = syntax.table.schema.empty() ? binder_.ctes.BindCteReference(syntax) : nullptr;
   if (item == nullptr) {
     const Table& table = GetTable(syntax.table);
     AddRelation(table, kAccessShareLock);
     RequirePrivileges(table, privilege::kSelect);
     item = table.kind == TableKind::kView ? BindView(table) : MakeTableItem(table, "");
   }
-  ReserveWitness(*item);
+  binder_.names.ReserveWitness(*item);
   if (!syntax.alias.empty()) item->alias = arena_.Copy(syntax.alias);
   names.push_back(MakeVisible(*item, syntax.column_aliases));
   return item;
 }
 
-BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace& names) {
+BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& names) {
   const ScopedAssignment lateral(scope_->is_lateral_active, true);
   const ScopedAssignment clause(scope_->clause, Clause::kFromFunction);
   // All arguments are bound first, because the item's column ids must be consecutive.
@@ -184,17 +187,18 @@ BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace
     const std::string_view name = InferColumnName(*call);
     const bool is_plain_call = call->kind == ast::ExpressionKind::kCall && call->call == nullptr;
     std::optional<ResolvedCall> resolved =
-        is_plain_call ? RoutineBinder(*this).ResolveCall(*call, &syntax) : std::nullopt;
+        is_plain_call ? binder_.routines.ResolveCall(*call, &syntax) : std::nullopt;
     if (resolved && resolved->resolved.function->kind == FunctionKind::kSetReturning) {
       calls.push_back(std::move(*resolved));
     } else if (!is_plain_call || !IsSetFunctionName(name)) {
-      calls.push_back({{}, {ResolveUnknown(Bind(*call))}});
-    } else if (GetUnqualifiedName(call->names, call->location, "function") == "unnest" &&
+      calls.push_back({{}, {binder_.types.ResolveUnknown(binder_.expressions.Bind(*call))}});
+    } else if (binder_.operators.GetUnqualifiedName(call->names, call->location, "function") == "unnest" &&
                call->arguments.size() > 1) {
-      for (BoundExpression* array : BindAll(call->arguments))
-        calls.push_back(ResolveCall(name, {array}, call->location));
+      for (BoundExpression* array : binder_.expressions.BindAll(call->arguments))
+        calls.push_back(binder_.calls.ResolveCall(name, {array}, call->location));
     } else {
-      calls.push_back(ResolveCall(name, BindCallArguments(name, *call), call->location));
+      calls.push_back(
+          binder_.calls.ResolveCall(name, binder_.calls.BindCallArguments(name, *call), call->location));
     }
     call_names.resize(calls.size(), arena_.Copy(name));
   }
@@ -206,13 +210,13 @@ BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace
     const Function* function = call.resolved.function;
     item->calls[index] =
         function != nullptr
-            ? AddSetCallColumns(call, ColumnRole::kInput, item)
+            ? binder_.calls.AddSetCallColumns(call, ColumnRole::kInput, item)
             : BoundSetCall{nullptr, CopyArray(call.arguments),
                            AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
     if (function != nullptr && function->routine != nullptr) {
       ColumnId id = item->calls[index].first_column;
       for (const RowShape fields : function->routine->output_parameter_fields)
-        origins_[id++].record_shape = RoutineBinder(*this).MakeRecordShape(fields);
+        origins_[id++].record_shape = binder_.routines.MakeRecordShape(fields);
     }
     const bool has_named_columns = function != nullptr && !function->output_columns.empty();
     if (calls.size() == 1 && !has_named_columns) statement_.columns[item->first_column].name = item->alias;
@@ -226,9 +230,9 @@ BoundFrom* StatementBinder::BindFunctions(const ast::FromItem& syntax, Namespace
 }
 
 // Sets the condition of USING or NATURAL. Returns the merged columns, then the rest of each side.
-std::vector<VisibleColumn> StatementBinder::MergeJoinColumns(const ast::FromItem& syntax,
-                                                             const VisibleRelation& left,
-                                                             const VisibleRelation& right, BoundFrom& join) {
+std::vector<VisibleColumn> FromBinder::MergeJoinColumns(const ast::FromItem& syntax,
+                                                        const VisibleRelation& left,
+                                                        const VisibleRelation& right, BoundFrom& join) {
   std::vector<std::string_view> names(syntax.using_columns.begin(), syntax.using_columns.end());
   for (const VisibleColumn& column : syntax.is_natural ? left.columns : std::span<VisibleColumn>()) {
     const auto has_name = [&](const VisibleColumn& other) { return other.name == column.name; };
@@ -242,18 +246,19 @@ std::vector<VisibleColumn> StatementBinder::MergeJoinColumns(const ast::FromItem
                  *name);
     }
     const VisibleColumn& left_column = left.columns[FindJoinColumn(left, *name, "left")];
-    Expressions sides = {UseColumn(left_column, -1),
-                         UseColumn(right.columns[FindJoinColumn(right, *name, "right")], -1)};
+    Expressions sides = {binder_.names.UseColumn(left_column, -1),
+                         binder_.names.UseColumn(right.columns[FindJoinColumn(right, *name, "right")], -1)};
     Expressions converted = sides;
-    const Type type = ConvertToCommonType(converted, "JOIN/USING");
-    conditions.push_back(MakeOperator("=", sides[0], sides[1], -1));
+    const Type type = binder_.types.ConvertToCommonType(converted, "JOIN/USING");
+    conditions.push_back(binder_.operators.MakeOperator("=", sides[0], sides[1], -1));
     const bool prefers_right =
         join.join_kind == JoinKind::kRight ||
         (join.join_kind == JoinKind::kInner && converted[0] != sides[0] && converted[1] == sides[1]);
     BoundExpression* merged = join.join_kind == JoinKind::kFull
                                   ? MakeExpression(arena_, Kind::kCoalesce, type, converted)
                                   : converted[prefers_right ? 1 : 0];
-    columns.push_back({.name = left_column.name, .merged = Convert(merged, type, CastContext::kExplicit)});
+    columns.push_back(
+        {.name = left_column.name, .merged = binder_.types.Convert(merged, type, CastContext::kExplicit)});
   }
   join.condition = MakeConjunction(arena_, conditions);
   for (const VisibleRelation* side : {&left, &right}) {
@@ -268,7 +273,7 @@ std::vector<VisibleColumn> StatementBinder::MergeJoinColumns(const ast::FromItem
   return columns;
 }
 
-BoundFrom* StatementBinder::BindJoin(const ast::FromItem& syntax, Namespace& names) {
+BoundFrom* FromBinder::BindJoin(const ast::FromItem& syntax, Namespace& names) {
   const bool is_left_nullable = syntax.join_kind == JoinKind::kRight || syntax.join_kind == JoinKind::kFull;
   const bool is_right_nullable = syntax.join_kind == JoinKind::kLeft || syntax.join_kind == JoinKind::kFull;
   const auto bind_side = [&](const ast::FromItem& side, Namespace& side_names, bool is_nullable) {
@@ -297,7 +302,7 @@ BoundFrom* StatementBinder::BindJoin(const ast::FromItem& syntax, Namespace& nam
   result.columns = CopyArray(MergeJoinColumns(syntax, inputs[left_count - 1], inputs.back(), *join));
   if (syntax.condition != nullptr) {
     const ScopedAssignment relations(scope_->relations, inputs);
-    join->condition = BindCondition(Clause::kJoinCondition, syntax.condition, "JOIN/ON");
+    join->condition = binder_.expressions.BindCondition(Clause::kJoinCondition, syntax.condition, "JOIN/ON");
   }
   for (size_t index = 0; index < inputs.size() && syntax.alias.empty(); ++index) {
     if (inputs[index].name.empty()) continue;
@@ -319,7 +324,7 @@ BoundFrom* StatementBinder::BindJoin(const ast::FromItem& syntax, Namespace& nam
 }
 
 // Appends the names that the item defines to `names`, which is empty.
-BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace& names) {
+BoundFrom* FromBinder::BindFromItem(const ast::FromItem& syntax, Namespace& names) {
   io::CheckStackDepth();
   context_.functions.CheckInterrupts();
   switch (syntax.kind) {
@@ -327,7 +332,7 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
       return BindNamedItem(syntax, names);
     case ast::FromKind::kFunctions:
       if (syntax.column_declarations.empty() ||
-          !RoutineBinder(*this).FindCalledRoutines(*syntax.calls[0]).empty())
+          !binder_.routines.FindCalledRoutines(*syntax.calls[0]).empty())
         return BindFunctions(syntax, names);
       break;
     case ast::FromKind::kJoin:
@@ -337,10 +342,11 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
   }
   const bool is_function = syntax.kind == ast::FromKind::kFunctions;
   const ScopedAssignment lateral(scope_->is_lateral_active, syntax.is_lateral || is_function);
-  BoundFrom* item =
-      MakeSubqueryItem(is_function ? BindJsonRecords(syntax) : BindQuery(*syntax.query), syntax.alias);
+  BoundFrom* item = MakeSubqueryItem(
+      is_function ? binder_.json_records.BindJsonRecords(syntax) : binder_.queries.BindQuery(*syntax.query),
+      syntax.alias);
   if (is_function && syntax.alias.empty()) item->alias = item->query->from->alias;
-  ReserveWitness(*item);
+  binder_.names.ReserveWitness(*item);
   for (const ColumnId id : item->query->outer_columns)
     item->is_lateral |= origins_[id].depth == scope_->depth;
   names.push_back(MakeVisible(*item, syntax.column_aliases));
@@ -348,7 +354,7 @@ BoundFrom* StatementBinder::BindFromItem(const ast::FromItem& syntax, Namespace&
 }
 
 // `leftmost` is the target of UPDATE or DELETE, which is already in the scope.
-BoundFrom* StatementBinder::BindFromList(std::span<ast::FromItem* const> items, BoundFrom* leftmost) {
+BoundFrom* FromBinder::BindFromList(std::span<ast::FromItem* const> items, BoundFrom* leftmost) {
   if (items.size() > kMaxFromItemCount) {
     ThrowError(sqlstate::kStatementTooComplex, "FROM can have at most {} items", kMaxFromItemCount);
   }

@@ -1,4 +1,5 @@
-// Window functions and their frames.
+#include "sql/binder/window_binder.h"
+
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
 
@@ -29,7 +30,7 @@ Oid GetRangeOffsetType(Oid key) {
 }  // namespace
 
 // Replaces references to the first `visible_window_count` windows of the WINDOW clause by their contents.
-ast::Window StatementBinder::ExpandWindow(const ast::Window& syntax, size_t visible_window_count) {
+ast::Window WindowBinder::ExpandWindow(const ast::Window& syntax, size_t visible_window_count) {
   const std::span<const ast::Window> windows = scope_->named_windows;
   const bool is_definition = visible_window_count < windows.size();
   const bool is_plain_reference = !is_definition && !syntax.name.empty();
@@ -57,13 +58,14 @@ ast::Window StatementBinder::ExpandWindow(const ast::Window& syntax, size_t visi
   return window;
 }
 
-BoundFrameEdge StatementBinder::BindFrameEdge(const ast::FrameEdge& syntax, BoundWindow& window) {
+BoundFrameEdge WindowBinder::BindFrameEdge(const ast::FrameEdge& syntax, BoundWindow& window) {
   BoundFrameEdge edge{syntax.kind};
   if (syntax.offset == nullptr) return edge;
   const int location = syntax.offset->location;
-  BoundExpression* offset = BindIn(Clause::kWindowFrame, *syntax.offset);
+  BoundExpression* offset = binder_.expressions.BindIn(Clause::kWindowFrame, *syntax.offset);
   if (window.frame_mode != FrameMode::kRange) {
-    edge.offset = ConvertToCount(offset, window.frame_mode == FrameMode::kRows ? "ROWS" : "GROUPS");
+    edge.offset =
+        binder_.types.ConvertToCount(offset, window.frame_mode == FrameMode::kRows ? "ROWS" : "GROUPS");
     return edge;
   }
   if (window.order_by.size() != 1) {
@@ -72,7 +74,8 @@ BoundFrameEdge StatementBinder::BindFrameEdge(const ast::FrameEdge& syntax, Boun
   }
   BoundSortKey& key = window.order_by[0];
   const Oid offset_type = GetRangeOffsetType(key.expression->type.oid);
-  if (offset_type != oid::kInvalid) edge.offset = TryConvert(offset, offset_type, CastContext::kImplicit);
+  if (offset_type != oid::kInvalid)
+    edge.offset = binder_.types.TryConvert(offset, offset_type, CastContext::kImplicit);
   if (edge.offset == nullptr) {
     ThrowAt(location, sqlstate::kFeatureNotSupported,
             "RANGE with offset PRECEDING/FOLLOWING is not supported for column type {} and offset type {}",
@@ -86,22 +89,25 @@ BoundFrameEdge StatementBinder::BindFrameEdge(const ast::FrameEdge& syntax, Boun
     ThrowNotSupported("a subquery in the offset of RANGE");
   }
   // In numeric, the limit of an integer key cannot overflow.
-  if (key.expression->type.oid == oid::kInt8) key.expression = Convert(key.expression, oid::kNumeric);
+  if (key.expression->type.oid == oid::kInt8)
+    key.expression = binder_.types.Convert(key.expression, oid::kNumeric);
   const bool subtracts = (syntax.kind == FrameEdgeKind::kPreceding) != key.is_descending;
-  edge.range_limit = MakeOperator(subtracts ? "-" : "+", key.expression, edge.offset, location);
+  edge.range_limit =
+      binder_.operators.MakeOperator(subtracts ? "-" : "+", key.expression, edge.offset, location);
   const Oid limit_type = edge.range_limit->type.oid;
-  key.expression = Convert(key.expression, limit_type);
-  edge.range_less = FindOperator("<", limit_type, limit_type, location).function;
-  edge.range_greater = FindOperator(">", limit_type, limit_type, location).function;
+  key.expression = binder_.types.Convert(key.expression, limit_type);
+  edge.range_less = binder_.operators.FindOperator("<", limit_type, limit_type, location).function;
+  edge.range_greater = binder_.operators.FindOperator(">", limit_type, limit_type, location).function;
   return edge;
 }
 
-BoundWindow StatementBinder::BindWindow(const ast::Window& syntax) {
+BoundWindow WindowBinder::BindWindow(const ast::Window& syntax) {
   const ScopedAssignment clause(scope_->clause, Clause::kWindowDefinition);
   BoundWindow window;
-  window.order_by = BindSortKeys(syntax.order_by);
-  window.partition_by = CopyArray(BindAll(syntax.partition_by));
-  for (BoundExpression*& key : window.partition_by) CheckComparable(*(key = ResolveUnknown(key)), "equality");
+  window.order_by = binder_.calls.BindSortKeys(syntax.order_by);
+  window.partition_by = CopyArray(binder_.expressions.BindAll(syntax.partition_by));
+  for (BoundExpression*& key : window.partition_by)
+    binder_.types.CheckComparable(*(key = binder_.types.ResolveUnknown(key)), "equality");
   if (syntax.frame_mode == FrameMode::kGroups && window.order_by.empty()) {
     ThrowAt(syntax.location, sqlstate::kWindowingError, "GROUPS mode requires an ORDER BY clause");
   }
@@ -115,7 +121,7 @@ BoundWindow StatementBinder::BindWindow(const ast::Window& syntax) {
   return window;
 }
 
-BoundExpression* StatementBinder::BindWindowCall(const ast::Expression& syntax, const ResolvedCall& call) {
+BoundExpression* WindowBinder::BindWindowCall(const ast::Expression& syntax, const ResolvedCall& call) {
   const ast::CallOptions& options = *syntax.call;
   const Function& function = *call.resolved.function;
   if (options.is_distinct) ThrowNotSupported("DISTINCT in a window function");
@@ -124,12 +130,12 @@ BoundExpression* StatementBinder::BindWindowCall(const ast::Expression& syntax, 
   if (bound.kind == WindowFunctionKind::kAggregate) bound.aggregate = &function;
   if (options.filter != nullptr && bound.aggregate == nullptr)
     ThrowNotSupported("FILTER on a non-aggregate window function");
-  bound.filter = BindCondition(Clause::kFilter, options.filter, "FILTER");
+  bound.filter = binder_.expressions.BindCondition(Clause::kFilter, options.filter, "FILTER");
   for (const BoundExpression* argument : bound.arguments) {
     if (UsesColumn(*argument, *scope_, ColumnRole::kWindow)) {
       ThrowAt(argument->location, sqlstate::kWindowingError, "window function calls cannot be nested");
     }
-    RejectSetCalls(*argument, "window function calls");
+    binder_.expressions.RejectSetCalls(*argument, "window function calls");
   }
   if (const ClauseRules& rules = GetRules(*scope_); !rules.allows_windows) {
     ThrowAt(syntax.location, sqlstate::kWindowingError, "window functions are not allowed in {}", rules.name);

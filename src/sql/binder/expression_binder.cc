@@ -1,4 +1,5 @@
-// Expressions other than names, operators and calls.
+#include "sql/binder/expression_binder.h"
+
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
 
@@ -15,7 +16,7 @@ bool IsByteOrderCollation(std::string_view name) {
 
 }  // namespace
 
-BoundExpression* StatementBinder::Bind(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::Bind(const ast::Expression& syntax) {
   io::CheckStackDepth();
   context_.functions.CheckInterrupts();
   BoundExpression* bound = BindByKind(syntax);
@@ -23,17 +24,17 @@ BoundExpression* StatementBinder::Bind(const ast::Expression& syntax) {
   return bound;
 }
 
-BoundExpression* StatementBinder::BindIn(Clause clause, const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindIn(Clause clause, const ast::Expression& syntax) {
   const ScopedAssignment assignment(scope_->clause, clause);
   return Bind(syntax);
 }
 
-BoundExpression* StatementBinder::BindCondition(Clause clause, const ast::Expression* syntax,
-                                                std::string_view construct) {
-  return syntax == nullptr ? nullptr : ConvertToBoolean(BindIn(clause, *syntax), construct);
+BoundExpression* ExpressionBinder::BindCondition(Clause clause, const ast::Expression* syntax,
+                                                 std::string_view construct) {
+  return syntax == nullptr ? nullptr : binder_.types.ConvertToBoolean(BindIn(clause, *syntax), construct);
 }
 
-StatementBinder::Expressions StatementBinder::BindAll(ast::ExpressionList list) {
+ExpressionBinder::Expressions ExpressionBinder::BindAll(ast::ExpressionList list) {
   Expressions bound;
   bound.reserve(list.size());
   for (const ast::Expression* syntax : list) bound.push_back(Bind(*syntax));
@@ -41,72 +42,73 @@ StatementBinder::Expressions StatementBinder::BindAll(ast::ExpressionList list) 
 }
 
 // DEFAULT gives a null pointer.
-StatementBinder::Expressions StatementBinder::BindExpandingStars(ast::ExpressionList list) {
+ExpressionBinder::Expressions ExpressionBinder::BindExpandingStars(ast::ExpressionList list) {
   Expressions bound;
   std::vector<BoundOutput> expanded;
   for (const ast::Expression* syntax : list) {
     expanded.clear();
-    if (!ExpandStar(*syntax, expanded))
+    if (!binder_.names.ExpandStar(*syntax, expanded))
       bound.push_back(syntax->kind == Syntax::kDefault ? nullptr : Bind(*syntax));
     for (const BoundOutput& output : expanded) bound.push_back(output.expression);
   }
   return bound;
 }
 
-void StatementBinder::RejectSetCalls(const BoundExpression& expression, std::string_view construct) {
+void ExpressionBinder::RejectSetCalls(const BoundExpression& expression, std::string_view construct) {
   if (scope_->set_calls.empty() || !UsesColumn(expression, *scope_, ColumnRole::kSetCall)) return;
   ThrowAt(expression.location, sqlstate::kFeatureNotSupported,
           "set-returning functions are not allowed in {}", construct);
 }
 
 // A row IS NULL if every field is, and IS NOT NULL if no field is.
-BoundExpression* StatementBinder::MakeNullTest(BoundExpression* operand, bool is_negated) {
+BoundExpression* ExpressionBinder::MakeNullTest(BoundExpression* operand, bool is_negated) {
   const Kind kind = is_negated ? Kind::kIsNotNull : Kind::kIsNull;
-  const BoundExpression* shape = FindRecordShape(*operand);
+  const BoundExpression* shape = binder_.names.FindRecordShape(*operand);
   if (shape != nullptr && shape->arguments.empty() && !is_negated) return MakeInteger(oid::kBool, 1);
   if (shape == nullptr || shape->arguments.empty())
-    return MakeNode(kind, oid::kBool, {AcceptAnyType(operand)});
+    return MakeNode(kind, oid::kBool, {binder_.types.AcceptAnyType(operand)});
   Bindings bindings;
-  if (operand->kind != Kind::kRow) operand = MakeReusable(operand, bindings);
+  if (operand->kind != Kind::kRow) operand = binder_.operators.MakeReusable(operand, bindings);
   Expressions tests;
   for (size_t index = 0; index < shape->arguments.size(); ++index) {
-    tests.push_back(MakeNode(kind, oid::kBool, {MakeField(operand, *shape, index)}));
+    tests.push_back(MakeNode(kind, oid::kBool, {binder_.names.MakeField(operand, *shape, index)}));
   }
-  return ApplyBindings(bindings, MakeJunction(Kind::kAnd, tests));
+  return binder_.operators.ApplyBindings(bindings, binder_.operators.MakeJunction(Kind::kAnd, tests));
 }
 
-BoundExpression* StatementBinder::BindTest(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindTest(const ast::Expression& syntax) {
   BoundExpression* operand = Bind(*syntax.arguments[0]);
   if (syntax.kind == Syntax::kIsNull) return MakeNullTest(operand, syntax.is_negated);
   if (syntax.kind == Syntax::kIsUnknown) {
-    return MakeNullTest(ConvertToBoolean(operand, "IS UNKNOWN"), syntax.is_negated);
+    return MakeNullTest(binder_.types.ConvertToBoolean(operand, "IS UNKNOWN"), syntax.is_negated);
   }
   const bool is_true = syntax.kind == Syntax::kIsTrue;
-  operand = ConvertToBoolean(operand, is_true ? "IS TRUE" : "IS FALSE");
-  return MakeNot(MakeNode(is_true ? Kind::kIsTrue : Kind::kIsFalse, oid::kBool, {operand}),
-                 syntax.is_negated);
+  operand = binder_.types.ConvertToBoolean(operand, is_true ? "IS TRUE" : "IS FALSE");
+  return binder_.operators.MakeNot(MakeNode(is_true ? Kind::kIsTrue : Kind::kIsFalse, oid::kBool, {operand}),
+                                   syntax.is_negated);
 }
 
-BoundExpression* StatementBinder::BindCase(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindCase(const ast::Expression& syntax) {
   ast::ExpressionList branches = syntax.arguments;
   Bindings bindings;
   BoundExpression* operand = nullptr;
   if (syntax.kind == Syntax::kSimpleCase) {
-    operand = ResolveUnknown(Bind(*branches[0]));
+    operand = binder_.types.ResolveUnknown(Bind(*branches[0]));
     RejectSetCalls(*operand, "CASE");
-    operand = MakeReusable(operand, bindings);
+    operand = binder_.operators.MakeReusable(operand, bindings);
     branches = branches.subspan(1);
   }
   Expressions conditions;
   Expressions results = {nullptr};  // PostgreSQL considers the ELSE result first for the common type.
   for (; branches.size() > 1; branches = branches.subspan(2)) {
     BoundExpression* condition = Bind(*branches[0]);
-    if (operand != nullptr) condition = MakeOperator("=", operand, condition, branches[0]->location);
-    conditions.push_back(ConvertToBoolean(condition, "CASE/WHEN"));
+    if (operand != nullptr)
+      condition = binder_.operators.MakeOperator("=", operand, condition, branches[0]->location);
+    conditions.push_back(binder_.types.ConvertToBoolean(condition, "CASE/WHEN"));
     results.push_back(Bind(*branches[1]));
   }
   results[0] = Bind(*branches[0]);
-  const Type type = ConvertToCommonType(results, "CASE");
+  const Type type = binder_.types.ConvertToCommonType(results, "CASE");
   Expressions arguments;
   for (size_t index = 0; index < conditions.size(); ++index) {
     arguments.insert(arguments.end(), {conditions[index], results[index + 1]});
@@ -114,17 +116,18 @@ BoundExpression* StatementBinder::BindCase(const ast::Expression& syntax) {
   arguments.push_back(results[0]);
   BoundExpression* result = MakeExpression(arena_, Kind::kCase, type, arguments);
   RejectSetCalls(*result, "CASE");
-  return ApplyBindings(bindings, result);
+  return binder_.operators.ApplyBindings(bindings, result);
 }
 
-BoundExpression* StatementBinder::BindCast(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindCast(const ast::Expression& syntax) {
   const Type target = BindTypeName(*syntax.type, context_);
   const ast::Expression& operand = *syntax.arguments[0];
   const bool is_typed_array = operand.kind == Syntax::kArray && IsArrayType(target.oid);
-  return Convert(is_typed_array ? BindArray(operand, target) : Bind(operand), target, CastContext::kExplicit);
+  return binder_.types.Convert(is_typed_array ? BindArray(operand, target) : Bind(operand), target,
+                               CastContext::kExplicit);
 }
 
-BoundExpression* StatementBinder::BindCollate(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindCollate(const ast::Expression& syntax) {
   BoundExpression* operand = Bind(*syntax.arguments[0]);
   const Oid type = operand->type.oid;
   if (type != oid::kUnknown && !IsCollatable(type)) {
@@ -139,7 +142,7 @@ BoundExpression* StatementBinder::BindCollate(const ast::Expression& syntax) {
 }
 
 // With a `target`, from an enclosing cast, the elements are converted explicitly.
-BoundExpression* StatementBinder::BindArray(const ast::Expression& syntax, std::optional<Type> target) {
+BoundExpression* ExpressionBinder::BindArray(const ast::Expression& syntax, std::optional<Type> target) {
   io::CheckStackDepth();
   Expressions elements;
   bool is_nested = false;
@@ -155,12 +158,12 @@ BoundExpression* StatementBinder::BindArray(const ast::Expression& syntax, std::
     type = Type(GetArrayType(element_oid), target->typmod);
     const Type element_type(is_nested ? type.oid : element_oid, type.typmod);
     for (BoundExpression*& element : elements)
-      element = Convert(element, element_type, CastContext::kExplicit);
+      element = binder_.types.Convert(element, element_type, CastContext::kExplicit);
   } else {
     if (elements.empty()) {
       ThrowAt(syntax.location, sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
     }
-    type = ConvertToCommonType(elements, "ARRAY");
+    type = binder_.types.ConvertToCommonType(elements, "ARRAY");
     const Oid element_oid = type.oid;
     if (!is_nested) type.oid = GetArrayType(element_oid);
     if (type.oid == oid::kInvalid) {
@@ -172,24 +175,25 @@ BoundExpression* StatementBinder::BindArray(const ast::Expression& syntax, std::
 }
 
 // The fields may still be unknown, for a comparison of rows. BindByKind resolves them for any other use.
-BoundExpression* StatementBinder::BindRow(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindRow(const ast::Expression& syntax) {
   std::vector<BoundOutput> fields;
   for (BoundExpression* field : BindExpandingStars(syntax.arguments)) {
     if (field == nullptr)
       ThrowAt(syntax.location, sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
     fields.push_back({arena_.Copy(fmt::format("f{}", fields.size() + 1)), field});
   }
-  BoundExpression* row = MakeRow(fields);
+  BoundExpression* row = binder_.names.MakeRow(fields);
   row->is_explicit = true;
   return row;
 }
 
-BoundExpression* StatementBinder::ConvertSubscript(BoundExpression* subscript) {
-  if (BoundExpression* result = TryConvert(subscript, oid::kInt4, CastContext::kAssignment)) return result;
+BoundExpression* ExpressionBinder::ConvertSubscript(BoundExpression* subscript) {
+  if (BoundExpression* result = binder_.types.TryConvert(subscript, oid::kInt4, CastContext::kAssignment))
+    return result;
   ThrowAt(subscript->location, sqlstate::kDatatypeMismatch, "array subscript must have type integer");
 }
 
-BoundExpression* StatementBinder::BindSubscript(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindSubscript(const ast::Expression& syntax) {
   BoundExpression* container = Bind(*syntax.arguments[0]);
   const Type type = container->type;
   const bool is_slice = syntax.kind == Syntax::kSlice;
@@ -197,21 +201,22 @@ BoundExpression* StatementBinder::BindSubscript(const ast::Expression& syntax) {
   if (type.oid == oid::kJsonb && !is_slice) {
     Expressions path = BindAll(subscripts);
     for (BoundExpression*& step : path) {
-      step = ResolveUnknown(step);
+      step = binder_.types.ResolveUnknown(step);
       if (GetTypeCategory(step->type.oid) != 'S' && !IsIntegerType(step->type.oid)) {
         ThrowAt(step->location, sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
                 GetTypeName(step->type.oid));
       }
-      step = Convert(step, oid::kText, CastContext::kExplicit);
+      step = binder_.types.Convert(step, oid::kText, CastContext::kExplicit);
     }
-    return MakeOperator("#>", container, MakeExpression(arena_, Kind::kArray, oid::kTextArray, path),
-                        syntax.location);
+    return binder_.operators.MakeOperator(
+        "#>", container, MakeExpression(arena_, Kind::kArray, oid::kTextArray, path), syntax.location);
   }
   if (type.oid == oid::kName && !is_slice && subscripts.size() == 1) {  // pg_dump reads typname[0].
     BoundExpression* one = MakeInteger(oid::kInt4, 1);
     BoundExpression* position =
-        MakeOperator("+", ConvertSubscript(Bind(*subscripts[0])), one, syntax.location);
-    return Convert(MakeCall("substr", {container, position, one}), oid::kChar, CastContext::kExplicit);
+        binder_.operators.MakeOperator("+", ConvertSubscript(Bind(*subscripts[0])), one, syntax.location);
+    return binder_.types.Convert(binder_.calls.MakeCall("substr", {container, position, one}), oid::kChar,
+                                 CastContext::kExplicit);
   }
   if (!IsArrayType(type.oid)) {
     ThrowAt(syntax.location, sqlstate::kDatatypeMismatch,
@@ -232,23 +237,23 @@ BoundExpression* StatementBinder::BindSubscript(const ast::Expression& syntax) {
                         Type(is_slice ? GetArrayType(element) : element, type.typmod), arguments);
 }
 
-BoundQuery* StatementBinder::BindSubqueryBody(const ast::Expression& syntax) {
+BoundQuery* ExpressionBinder::BindSubqueryBody(const ast::Expression& syntax) {
   const ClauseRules& rules = GetRules(*scope_);
   if (!rules.allows_subqueries) {
     ThrowAt(syntax.location, sqlstate::kFeatureNotSupported, "cannot use subquery in {}", rules.name);
   }
-  return BindQuery(*syntax.query);
+  return binder_.queries.BindQuery(*syntax.query);
 }
 
-BoundExpression* StatementBinder::MakeScalarSubquery(BoundQuery* query) {
+BoundExpression* ExpressionBinder::MakeScalarSubquery(BoundQuery* query) {
   BoundExpression* expression = MakeNode(Kind::kScalarSubquery, query->outputs[0].expression->type, {});
   expression->subquery = query;
   return expression;
 }
 
-BoundExpression* StatementBinder::BindSubquery(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindSubquery(const ast::Expression& syntax) {
   BoundQuery* query = BindSubqueryBody(syntax);
-  subquery_syntax_.emplace_back(query, syntax.query);
+  state_.subquery_syntax.emplace_back(query, syntax.query);
   if (syntax.kind == Syntax::kExists) {
     BoundExpression* exists = MakeNode(Kind::kExists, oid::kBool, {});
     exists->subquery = query;
@@ -269,7 +274,7 @@ BoundExpression* StatementBinder::BindSubquery(const ast::Expression& syntax) {
   return expression;
 }
 
-BoundExpression* StatementBinder::BindByKind(const ast::Expression& syntax) {
+BoundExpression* ExpressionBinder::BindByKind(const ast::Expression& syntax) {
   switch (syntax.kind) {
     case Syntax::kNull:
       return MakeConstant(arena_, oid::kUnknown, Value::Null());
@@ -278,48 +283,48 @@ BoundExpression* StatementBinder::BindByKind(const ast::Expression& syntax) {
     case Syntax::kInteger:
     case Syntax::kNumber:
     case Syntax::kString:
-      return BindLiteral(syntax);
+      return binder_.types.BindLiteral(syntax);
     case Syntax::kParameter:
-      return BindParameter(syntax);
+      return binder_.types.BindParameter(syntax);
     case Syntax::kColumn:
     case Syntax::kStar:
-      return BindColumn(syntax);
+      return binder_.names.BindColumn(syntax);
     case Syntax::kField:
-      return BindField(syntax);
+      return binder_.names.BindField(syntax);
     case Syntax::kDefault:
       ThrowAt(syntax.location, sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
     case Syntax::kCall:
-      return BindCall(syntax);
+      return binder_.calls.BindCall(syntax);
     case Syntax::kValueFunction:
-      return BindValueFunction(syntax);
+      return binder_.calls.BindValueFunction(syntax);
     case Syntax::kNamedArgument:
       ThrowNotSupported("a named argument of this function");
     case Syntax::kOperator:
     case Syntax::kIsDistinct:
     case Syntax::kNullIf:
-      return BindOperator(syntax);
+      return binder_.operators.BindOperator(syntax);
     case Syntax::kAnyArray:
     case Syntax::kAllArray:
-      return BindArrayComparison(syntax);
+      return binder_.operators.BindArrayComparison(syntax);
     case Syntax::kAnySubquery:
     case Syntax::kAllSubquery:
-      return BindSubqueryComparison(syntax);
+      return binder_.operators.BindSubqueryComparison(syntax);
     case Syntax::kIn:
-      return BindInList(syntax);
+      return binder_.operators.BindInList(syntax);
     case Syntax::kBetween:
     case Syntax::kBetweenSymmetric:
-      return BindBetween(syntax);
+      return binder_.operators.BindBetween(syntax);
     case Syntax::kAnd:
     case Syntax::kOr: {
       const bool is_and = syntax.kind == Syntax::kAnd;
       Expressions conditions;
       for (const ast::Expression* argument : syntax.arguments) {
-        conditions.push_back(ConvertToBoolean(Bind(*argument), is_and ? "AND" : "OR"));
+        conditions.push_back(binder_.types.ConvertToBoolean(Bind(*argument), is_and ? "AND" : "OR"));
       }
-      return MakeJunction(is_and ? Kind::kAnd : Kind::kOr, conditions);
+      return binder_.operators.MakeJunction(is_and ? Kind::kAnd : Kind::kOr, conditions);
     }
     case Syntax::kNot:
-      return MakeNot(ConvertToBoolean(Bind(*syntax.arguments[0]), "NOT"));
+      return binder_.operators.MakeNot(binder_.types.ConvertToBoolean(Bind(*syntax.arguments[0]), "NOT"));
     case Syntax::kIsNull:
     case Syntax::kIsTrue:
     case Syntax::kIsFalse:
@@ -327,7 +332,7 @@ BoundExpression* StatementBinder::BindByKind(const ast::Expression& syntax) {
       return BindTest(syntax);
     case Syntax::kCoalesce: {
       Expressions arguments = BindAll(syntax.arguments);
-      const Type type = ConvertToCommonType(arguments, "COALESCE");
+      const Type type = binder_.types.ConvertToCommonType(arguments, "COALESCE");
       BoundExpression* result = MakeExpression(arena_, Kind::kCoalesce, type, arguments);
       RejectSetCalls(*result, "COALESCE");
       return result;
@@ -336,8 +341,8 @@ BoundExpression* StatementBinder::BindByKind(const ast::Expression& syntax) {
     case Syntax::kLeast: {
       const bool is_greatest = syntax.kind == Syntax::kGreatest;
       Expressions arguments = BindAll(syntax.arguments);
-      const Type type = ConvertToCommonType(arguments, is_greatest ? "GREATEST" : "LEAST");
-      CheckComparable(*arguments[0], "ordering");
+      const Type type = binder_.types.ConvertToCommonType(arguments, is_greatest ? "GREATEST" : "LEAST");
+      binder_.types.CheckComparable(*arguments[0], "ordering");
       return MakeExpression(arena_, is_greatest ? Kind::kGreatest : Kind::kLeast, type, arguments);
     }
     case Syntax::kCase:
@@ -351,7 +356,7 @@ BoundExpression* StatementBinder::BindByKind(const ast::Expression& syntax) {
       return BindArray(syntax, std::nullopt);
     case Syntax::kRow: {
       BoundExpression* row = BindRow(syntax);
-      for (BoundExpression*& field : row->arguments) field = AcceptAnyType(field);
+      for (BoundExpression*& field : row->arguments) field = binder_.types.AcceptAnyType(field);
       return row;
     }
     case Syntax::kSubscript:

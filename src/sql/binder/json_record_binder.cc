@@ -1,4 +1,5 @@
-// json_to_record and its relatives, whose columns come from a column definition list.
+#include "sql/binder/json_record_binder.h"
+
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -17,20 +18,22 @@ constexpr Function kRequireObject =
 
 }  // namespace
 
-BoundExpression* StatementBinder::ExtractJsonField(ColumnId object, std::string_view name, Type type) {
+BoundExpression* JsonRecordBinder::ExtractJsonField(ColumnId object, std::string_view name, Type type) {
   if (IsArrayType(type.oid)) ThrowNotSupported("an array in the column definition list of a JSON function");
   BoundExpression* key = MakeConstant(arena_, oid::kText, Value::FromBytes(name));
-  BoundExpression* field = MakeOperator("->>", MakeReference(object), key, -1);
+  BoundExpression* field = binder_.operators.MakeOperator("->>", MakeReference(object), key, -1);
   if (type.oid == oid::kJson || type.oid == oid::kJsonb) {  // JSON's null still becomes NULL.
-    BoundExpression* value = MakeOperator("->", MakeReference(object), key, -1);
-    field = MakeNode(Kind::kCase, value->type,
-                     {MakeNullTest(field, true), value, MakeConstant(arena_, value->type, {})});
+    BoundExpression* value = binder_.operators.MakeOperator("->", MakeReference(object), key, -1);
+    field = MakeNode(
+        Kind::kCase, value->type,
+        {binder_.expressions.MakeNullTest(field, true), value, MakeConstant(arena_, value->type, {})});
   }
-  return Convert(Convert(field, type.oid, CastContext::kExplicit), type, CastContext::kAssignment);
+  return binder_.types.Convert(binder_.types.Convert(field, type.oid, CastContext::kExplicit), type,
+                               CastContext::kAssignment);
 }
 
 // Returns SELECT (object ->> 'column')::type, ... FROM json_array_elements(argument) object.
-BoundQuery* StatementBinder::BindJsonRecords(const ast::FromItem& syntax) {
+BoundQuery* JsonRecordBinder::BindJsonRecords(const ast::FromItem& syntax) {
   const ast::Expression& call = *syntax.calls[0];
   const std::string_view name = InferColumnName(call);
   const std::string prefix = name.starts_with("jsonb") ? "jsonb" : "json";
@@ -41,24 +44,25 @@ BoundQuery* StatementBinder::BindJsonRecords(const ast::FromItem& syntax) {
   }
   const ScopeGuard guard(*this);
   BoundQuery& query = *arena_.New<BoundQuery>();
-  const ResolvedCall elements = ResolveCall(
-      prefix + "_array_elements", {BindIn(Clause::kFromFunction, *call.arguments[0])}, call.location);
-  BoundFrom& item = *(query.from = NewFrom(FromKind::kFunctions, name));
-  BoundSetCall source = AddSetCallColumns(elements, ColumnRole::kInput, &item);
+  const ResolvedCall elements = binder_.calls.ResolveCall(
+      prefix + "_array_elements", {binder_.expressions.BindIn(Clause::kFromFunction, *call.arguments[0])},
+      call.location);
+  BoundFrom& item = *(query.from = binder_.from_items.NewFrom(FromKind::kFunctions, name));
+  BoundSetCall source = binder_.calls.AddSetCallColumns(elements, ColumnRole::kInput, &item);
   if (!is_set) source.function = nullptr;  // The argument itself is the only object.
   item.calls = CopyArray<BoundSetCall>({source});
   item.column_count = 1;
   query.where = MakeNode(Kind::kFunction, oid::kBool,
-                         {MakeCall(prefix + "_typeof", {MakeReference(item.first_column)})});
+                         {binder_.calls.MakeCall(prefix + "_typeof", {MakeReference(item.first_column)})});
   query.where->function = &kRequireObject;
   for (const ast::ColumnDeclaration& column : syntax.column_declarations) {
     const std::string_view column_name = arena_.Copy(column.name);
     const Type type = BindTypeName(column.type, context_);
     scope_->outputs.push_back({column_name, ExtractJsonField(item.first_column, column_name, type)});
-    CheckOutputCount(scope_->outputs.size());
+    binder_.queries.CheckOutputCount(scope_->outputs.size());
   }
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
-  FinishQuery(query, /*keeps_unknown=*/false);
+  binder_.queries.FinishQuery(query, /*keeps_unknown=*/false);
   return &query;
 }
 

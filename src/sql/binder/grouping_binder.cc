@@ -1,14 +1,15 @@
-// GROUP BY, and the rewriting of the clauses that are evaluated after it.
+#include "sql/binder/grouping_binder.h"
+
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
 
 // A set-returning function that is grouped by runs before the grouping, as a lateral item of FROM.
-void StatementBinder::MoveSetCallToFrom(BoundQuery& query) {
+void GroupingBinder::MoveSetCallToFrom(BoundQuery& query) {
   if (scope_->set_calls.size() != 1) ThrowNotSupported("GROUP BY with several set-returning functions");
   const BoundSetCall call = scope_->set_calls[0];
-  BoundFrom* item = NewFrom(FromKind::kFunctions, call.function->name);
+  BoundFrom* item = binder_.from_items.NewFrom(FromKind::kFunctions, call.function->name);
   item->calls = CopyArray(std::exchange(scope_->set_calls, {}));
   item->first_column = call.first_column;
   item->column_count = call.column_count;
@@ -17,16 +18,16 @@ void StatementBinder::MoveSetCallToFrom(BoundQuery& query) {
     origins_[id].role = ColumnRole::kInput;
     statement_.columns[id].from = item;
   }
-  query.from = MakeJoin(query.from, item);
+  query.from = binder_.from_items.MakeJoin(query.from, item);
 }
 
-void StatementBinder::BindGroupBy(const ast::Query& syntax, BoundQuery& query) {
+void GroupingBinder::BindGroupBy(const ast::Query& syntax, BoundQuery& query) {
   query.is_grouped = syntax.has_empty_grouping_set || !syntax.group_by.empty();
   const size_t output_count = scope_->outputs.size();
   std::vector<uint32_t> key_outputs;
   bool has_set_call = false;
   for (const ast::Expression* key : syntax.group_by) {
-    const uint32_t index = FindOrAddOutput(*key, Clause::kGroupBy, "GROUP BY", query);
+    const uint32_t index = binder_.queries.FindOrAddOutput(*key, Clause::kGroupBy, "GROUP BY", query);
     if (std::count(key_outputs.begin(), key_outputs.end(), index) > 0) continue;
     key_outputs.push_back(index);
     BoundExpression* expression = scope_->outputs[index].expression;
@@ -53,7 +54,7 @@ void StatementBinder::BindGroupBy(const ast::Query& syntax, BoundQuery& query) {
 }
 
 // A column that depends on a grouped primary key becomes a key itself.
-void StatementBinder::CheckGrouped(ColumnId id, int location, bool is_in_subquery) {
+void GroupingBinder::CheckGrouped(ColumnId id, int location, bool is_in_subquery) {
   const auto is_key = [&](ColumnId column) {
     return std::any_of(scope_->group_keys.begin(), scope_->group_keys.end(),
                        [&](const BoundGroupKey& key) { return key.column == column; });
@@ -77,7 +78,7 @@ void StatementBinder::CheckGrouped(ColumnId id, int location, bool is_in_subquer
           item.alias, column.name);
 }
 
-BoundExpression* StatementBinder::RewriteGrouped(BoundExpression* expression) {
+BoundExpression* GroupingBinder::RewriteGrouped(BoundExpression* expression) {
   if (expression == nullptr || expression->kind == Kind::kConstant || expression->kind == Kind::kParameter) {
     return expression;
   }
@@ -102,7 +103,7 @@ BoundExpression* StatementBinder::RewriteGrouped(BoundExpression* expression) {
   return copy;
 }
 
-void StatementBinder::ApplyGrouping(BoundQuery& query) {
+void GroupingBinder::ApplyGrouping(BoundQuery& query) {
   BoundQuery later_clauses{.having = query.having,
                            .windows = query.windows,
                            .set_calls = query.set_calls,

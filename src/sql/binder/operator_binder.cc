@@ -1,4 +1,5 @@
-// Operators, and the constructs that are defined in terms of them.
+#include "sql/binder/operator_binder.h"
+
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/installed_extensions.h"
 
@@ -38,8 +39,8 @@ void CheckSubqueryWidth(const BoundQuery& query, size_t expected_count, int loca
 }  // namespace
 
 // All functions and operators are built in, so a qualifier only has to name a system schema.
-std::string_view StatementBinder::GetUnqualifiedName(ast::NameList names, int location,
-                                                     std::string_view object_kind) {
+std::string_view OperatorBinder::GetUnqualifiedName(ast::NameList names, int location,
+                                                    std::string_view object_kind) {
   if (names.size() == 1) return names[0];
   const std::string_view schema = names[names.size() - 2];
   if (schema == "pg_catalog" || schema == "information_schema") return names.back();
@@ -55,7 +56,7 @@ std::string_view StatementBinder::GetUnqualifiedName(ast::NameList names, int lo
           names.back());
 }
 
-ResolvedFunction StatementBinder::FindOperator(std::string_view name, Oid left, Oid right, int location) {
+ResolvedFunction OperatorBinder::FindOperator(std::string_view name, Oid left, Oid right, int location) {
   // Stored expressions do not qualify operators, so these are found whatever the search path.
   const std::span<const Function> extension_operators =
       FindInstalledExtension(*context_.catalog, kTrigramExtensionName) ? GetTrigramOperators()
@@ -64,7 +65,7 @@ ResolvedFunction StatementBinder::FindOperator(std::string_view name, Oid left, 
       location, [&] { return ResolveOperator(name, left, right, &context_.functions, extension_operators); });
 }
 
-ResolvedFunction StatementBinder::FindPredicate(std::string_view name, Oid left, Oid right, int location) {
+ResolvedFunction OperatorBinder::FindPredicate(std::string_view name, Oid left, Oid right, int location) {
   ResolvedFunction resolved = FindOperator(name, left, right, location);
   if (resolved.result_type != oid::kBool) {
     ThrowAt(location, sqlstate::kWrongObjectType, "op ANY/ALL requires operator to yield boolean");
@@ -73,8 +74,8 @@ ResolvedFunction StatementBinder::FindPredicate(std::string_view name, Oid left,
 }
 
 // `left` is null for a prefix operator.
-BoundExpression* StatementBinder::MakeOperator(std::string_view name, BoundExpression* left,
-                                               BoundExpression* right, int location) {
+BoundExpression* OperatorBinder::MakeOperator(std::string_view name, BoundExpression* left,
+                                              BoundExpression* right, int location) {
   if (left != nullptr && IsRowConstructor(*left) && IsRowConstructor(*right)) {
     return MakeRowComparison(name, *left, *right, location);
   }
@@ -82,9 +83,9 @@ BoundExpression* StatementBinder::MakeOperator(std::string_view name, BoundExpre
       FindOperator(name, left == nullptr ? oid::kInvalid : left->type.oid, right->type.oid, location);
   const auto convert = [&](BoundExpression* operand, Oid type) {
     if (operand->kind == Kind::kRow) {
-      for (BoundExpression*& field : operand->arguments) field = AcceptAnyType(field);
+      for (BoundExpression*& field : operand->arguments) field = binder_.types.AcceptAnyType(field);
     }
-    BoundExpression* converted = AcceptAnyType(Convert(operand, type));
+    BoundExpression* converted = binder_.types.AcceptAnyType(binder_.types.Convert(operand, type));
     if (operand->type.oid == oid::kDate && converted != operand &&
         resolved.function->comparison != Comparison::kNone)
       converted->function = &GetSaturatingDateConversion();
@@ -100,19 +101,19 @@ BoundExpression* StatementBinder::MakeOperator(std::string_view name, BoundExpre
   if (left != nullptr && name == "||" && result->type.oid == oid::kText &&
       resolved.argument_types[0] != resolved.argument_types[1]) {
     for (BoundExpression*& operand : result->arguments)
-      operand = Convert(operand, oid::kText, CastContext::kExplicit);
+      operand = binder_.types.Convert(operand, oid::kText, CastContext::kExplicit);
     result->function = FindOperator(name, oid::kText, oid::kText, location).function;
   }
   return result;
 }
 
 // (a, b) < (x, y) becomes a <= x AND (a < x OR (a = x AND b < y)). The first term is for indexes.
-BoundExpression* StatementBinder::MakeRowComparison(std::string_view name, const BoundExpression& left,
-                                                    const BoundExpression& right, int location) {
+BoundExpression* OperatorBinder::MakeRowComparison(std::string_view name, const BoundExpression& left,
+                                                   const BoundExpression& right, int location) {
   CheckRowLengths(left, right, location);
   const size_t field_count = left.arguments.size();
   const auto compare = [&](std::string_view symbol, BoundExpression* first, BoundExpression* second) {
-    return ConvertToBoolean(MakeOperator(symbol, first, second, location), "a row comparison");
+    return binder_.types.ConvertToBoolean(MakeOperator(symbol, first, second, location), "a row comparison");
   };
   if (name == "=" || name == "<>" || field_count == 1) {
     Expressions terms;
@@ -139,8 +140,8 @@ BoundExpression* StatementBinder::MakeRowComparison(std::string_view name, const
   return ApplyBindings(bindings, result);
 }
 
-BoundExpression* StatementBinder::MakeDistinctTest(BoundExpression* left, BoundExpression* right,
-                                                   int location) {
+BoundExpression* OperatorBinder::MakeDistinctTest(BoundExpression* left, BoundExpression* right,
+                                                  int location) {
   if (left->kind == Kind::kRow && right->kind == Kind::kRow) {
     CheckRowLengths(*left, *right, location);
     Expressions terms;
@@ -154,7 +155,7 @@ BoundExpression* StatementBinder::MakeDistinctTest(BoundExpression* left, BoundE
   return test;
 }
 
-BoundExpression* StatementBinder::MakeJunction(Kind kind, const Expressions& conditions) {
+BoundExpression* OperatorBinder::MakeJunction(Kind kind, const Expressions& conditions) {
   if (conditions.size() == 1) return conditions[0];
   Expressions terms;
   for (BoundExpression* condition : conditions) {
@@ -167,12 +168,12 @@ BoundExpression* StatementBinder::MakeJunction(Kind kind, const Expressions& con
   return MakeExpression(arena_, kind, oid::kBool, terms);
 }
 
-BoundExpression* StatementBinder::MakeNot(BoundExpression* condition, bool is_negated) {
+BoundExpression* OperatorBinder::MakeNot(BoundExpression* condition, bool is_negated) {
   return is_negated ? MakeNode(Kind::kNot, oid::kBool, {condition}) : condition;
 }
 
 // Returns an expression for `operand` that may occur several times inside ApplyBindings(bindings, ...).
-BoundExpression* StatementBinder::MakeReusable(BoundExpression* operand, Bindings& bindings) {
+BoundExpression* OperatorBinder::MakeReusable(BoundExpression* operand, Bindings& bindings) {
   if (operand->kind == Kind::kRow) {
     BoundExpression* row = MakeExpression(arena_, Kind::kRow, operand->type, operand->arguments);
     row->field_names = operand->field_names;
@@ -193,7 +194,7 @@ BoundExpression* StatementBinder::MakeReusable(BoundExpression* operand, Binding
   return variable;
 }
 
-BoundExpression* StatementBinder::ApplyBindings(const Bindings& bindings, BoundExpression* body) {
+BoundExpression* OperatorBinder::ApplyBindings(const Bindings& bindings, BoundExpression* body) {
   for (const auto& [variable, value] : bindings) {
     body = MakeNode(Kind::kLet, body->type, {value, body});
     body->index = variable;
@@ -201,39 +202,43 @@ BoundExpression* StatementBinder::ApplyBindings(const Bindings& bindings, BoundE
   return body;
 }
 
-BoundExpression* StatementBinder::BindOperator(const ast::Expression& syntax) {
+BoundExpression* OperatorBinder::BindOperator(const ast::Expression& syntax) {
   const int location = syntax.location;
   const std::string_view name = GetUnqualifiedName(syntax.names, location, "operator");
-  if (syntax.arguments.size() == 1) return MakeOperator(name, nullptr, Bind(*syntax.arguments[0]), location);
+  if (syntax.arguments.size() == 1)
+    return MakeOperator(name, nullptr, binder_.expressions.Bind(*syntax.arguments[0]), location);
   const ast::Expression& left_syntax = *syntax.arguments[0];
   const ast::Expression& right_syntax = *syntax.arguments[1];
 
   if (syntax.kind == Syntax::kIsDistinct &&
       (left_syntax.kind == Syntax::kNull || right_syntax.kind == Syntax::kNull)) {
-    BoundExpression* operand = Bind(right_syntax.kind == Syntax::kNull ? left_syntax : right_syntax);
+    BoundExpression* operand =
+        binder_.expressions.Bind(right_syntax.kind == Syntax::kNull ? left_syntax : right_syntax);
     return MakeNode(syntax.is_negated ? Kind::kIsNull : Kind::kIsNotNull, oid::kBool,
-                    {AcceptAnyType(operand)});
+                    {binder_.types.AcceptAnyType(operand)});
   }
   if (syntax.kind == Syntax::kOperator && left_syntax.kind == Syntax::kRow &&
       right_syntax.kind == Syntax::kScalarSubquery) {
     // The subquery returns its row as one record.
-    BoundExpression* left = BindRow(left_syntax);
-    BoundQuery* query = WrapQuery(BindSubqueryBody(right_syntax));
+    BoundExpression* left = binder_.expressions.BindRow(left_syntax);
+    BoundQuery* query = binder_.queries.WrapQuery(binder_.expressions.BindSubqueryBody(right_syntax));
     CheckSubqueryWidth(*query, left->arguments.size(), location);
-    const BoundExpression& shape = *MakeRow({query->outputs.begin(), query->outputs.end()});
+    const BoundExpression& shape = *binder_.names.MakeRow({query->outputs.begin(), query->outputs.end()});
     query->outputs = CopyArray<BoundOutput>({{"row", CopyNode(shape)}});
     query->visible_count = 1;
     Bindings bindings;
-    BoundExpression* record = MakeReusable(MakeScalarSubquery(query), bindings);
+    BoundExpression* record = MakeReusable(binder_.expressions.MakeScalarSubquery(query), bindings);
     std::vector<BoundOutput> fields;
     for (size_t index = 0; index < shape.arguments.size(); ++index)
-      fields.push_back({"", MakeField(record, shape, index)});
-    return ApplyBindings(bindings, MakeRowComparison(name, *left, *MakeRow(fields), location));
+      fields.push_back({"", binder_.names.MakeField(record, shape, index)});
+    return ApplyBindings(bindings, MakeRowComparison(name, *left, *binder_.names.MakeRow(fields), location));
   }
 
   const bool compares_rows = IsRowComparison(syntax);
-  BoundExpression* left = compares_rows ? BindRow(left_syntax) : Bind(left_syntax);
-  BoundExpression* right = compares_rows ? BindRow(right_syntax) : Bind(right_syntax);
+  BoundExpression* left =
+      compares_rows ? binder_.expressions.BindRow(left_syntax) : binder_.expressions.Bind(left_syntax);
+  BoundExpression* right =
+      compares_rows ? binder_.expressions.BindRow(right_syntax) : binder_.expressions.Bind(right_syntax);
   if (syntax.kind == Syntax::kIsDistinct)
     return MakeNot(MakeDistinctTest(left, right, location), syntax.is_negated);
   if (syntax.kind == Syntax::kNullIf && left->kind == Kind::kRow) ThrowNotSupported("NULLIF of rows");
@@ -245,18 +250,20 @@ BoundExpression* StatementBinder::BindOperator(const ast::Expression& syntax) {
   return result;
 }
 
-BoundExpression* StatementBinder::BindBetween(const ast::Expression& syntax) {
+BoundExpression* OperatorBinder::BindBetween(const ast::Expression& syntax) {
   const bool is_symmetric = syntax.kind == Syntax::kBetweenSymmetric;
   const bool compares_rows = IsRowComparison(syntax);
   Bindings bindings;
   Expressions operands;
   for (const ast::Expression* argument : syntax.arguments) {
-    BoundExpression* operand = compares_rows ? BindRow(*argument) : Bind(*argument);
+    BoundExpression* operand =
+        compares_rows ? binder_.expressions.BindRow(*argument) : binder_.expressions.Bind(*argument);
     operands.push_back(operands.empty() || is_symmetric ? MakeReusable(operand, bindings) : operand);
   }
   const auto compare = [&](std::string_view name, size_t bound_index) {
     // The first comparison may have inferred the type of a parameter.
-    if (syntax.arguments[0]->kind == Syntax::kParameter) operands[0] = Bind(*syntax.arguments[0]);
+    if (syntax.arguments[0]->kind == Syntax::kParameter)
+      operands[0] = binder_.expressions.Bind(*syntax.arguments[0]);
     return MakeOperator(name, operands[0], operands[bound_index], syntax.location);
   };
   const auto make_range = [&](size_t lower, size_t upper) {
@@ -271,15 +278,17 @@ BoundExpression* StatementBinder::BindBetween(const ast::Expression& syntax) {
 
 // The items without columns of this query are converted to one type, if there are several and they have one.
 // Each of the others gets its own comparison.
-BoundExpression* StatementBinder::BindInList(const ast::Expression& syntax) {
+BoundExpression* OperatorBinder::BindInList(const ast::Expression& syntax) {
   const bool compares_rows = IsRowComparison(syntax);
-  BoundExpression* operand = compares_rows ? BindRow(*syntax.arguments[0]) : Bind(*syntax.arguments[0]);
+  BoundExpression* operand = compares_rows ? binder_.expressions.BindRow(*syntax.arguments[0])
+                                           : binder_.expressions.Bind(*syntax.arguments[0]);
   Expressions items;
   Expressions constants;
   Expressions others;
   std::vector<Oid> types = {operand->type.oid};
   for (const ast::Expression* item_syntax : syntax.arguments.subspan(1)) {
-    BoundExpression* item = items.emplace_back(compares_rows ? BindRow(*item_syntax) : Bind(*item_syntax));
+    BoundExpression* item = items.emplace_back(compares_rows ? binder_.expressions.BindRow(*item_syntax)
+                                                             : binder_.expressions.Bind(*item_syntax));
     const bool is_constant = !UsesColumn(*item, *scope_, ColumnRole::kInput);
     (is_constant ? constants : others).push_back(item);
     if (is_constant) types.push_back(item->type.oid);
@@ -295,8 +304,8 @@ BoundExpression* StatementBinder::BindInList(const ast::Expression& syntax) {
   if (has_list) {
     const ResolvedFunction equality = FindPredicate("=", operand->type.oid, common, syntax.location);
     for (BoundExpression*& item : constants)
-      item = Convert(Convert(item, common), equality.argument_types[1]);
-    constants.insert(constants.begin(), Convert(operand, equality.argument_types[0]));
+      item = binder_.types.Convert(binder_.types.Convert(item, common), equality.argument_types[1]);
+    constants.insert(constants.begin(), binder_.types.Convert(operand, equality.argument_types[0]));
     BoundExpression* list = MakeExpression(arena_, Kind::kInList, oid::kBool, constants);
     list->function = equality.function;
     terms.push_back(MakeNot(list, syntax.is_negated));
@@ -307,9 +316,9 @@ BoundExpression* StatementBinder::BindInList(const ast::Expression& syntax) {
   return ApplyBindings(bindings, MakeJunction(syntax.is_negated ? Kind::kAnd : Kind::kOr, terms));
 }
 
-BoundExpression* StatementBinder::BindArrayComparison(const ast::Expression& syntax) {
-  BoundExpression* operand = Bind(*syntax.arguments[0]);
-  BoundExpression* array = Bind(*syntax.arguments[1]);
+BoundExpression* OperatorBinder::BindArrayComparison(const ast::Expression& syntax) {
+  BoundExpression* operand = binder_.expressions.Bind(*syntax.arguments[0]);
+  BoundExpression* array = binder_.expressions.Bind(*syntax.arguments[1]);
   const Oid element = array->type.oid == oid::kUnknown ? oid::kUnknown : GetElementType(array->type.oid);
   if (element == oid::kInvalid) {
     ThrowAt(syntax.location, sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
@@ -322,22 +331,23 @@ BoundExpression* StatementBinder::BindArrayComparison(const ast::Expression& syn
       ThrowAt(syntax.location, sqlstate::kUndefinedObject, "could not find array type for data type {}",
               GetTypeName(expected));
     }
-    array = Convert(array, GetArrayType(expected));
+    array = binder_.types.Convert(array, GetArrayType(expected));
   }
-  BoundExpression* result = MakeNode(syntax.kind == Syntax::kAnyArray ? Kind::kAnyArray : Kind::kAllArray,
-                                     oid::kBool, {Convert(operand, resolved.argument_types[0]), array});
+  BoundExpression* result =
+      MakeNode(syntax.kind == Syntax::kAnyArray ? Kind::kAnyArray : Kind::kAllArray, oid::kBool,
+               {binder_.types.Convert(operand, resolved.argument_types[0]), array});
   result->function = resolved.function;
   return result;
 }
 
-BoundExpression* StatementBinder::BindSubqueryComparison(const ast::Expression& syntax) {
-  BoundQuery* query = BindSubqueryBody(syntax);
+BoundExpression* OperatorBinder::BindSubqueryComparison(const ast::Expression& syntax) {
+  BoundQuery* query = binder_.expressions.BindSubqueryBody(syntax);
   Expressions operands;
   if (syntax.arguments[0]->kind == Syntax::kRow) {
-    const std::span<BoundExpression*> fields = BindRow(*syntax.arguments[0])->arguments;
+    const std::span<BoundExpression*> fields = binder_.expressions.BindRow(*syntax.arguments[0])->arguments;
     operands.assign(fields.begin(), fields.end());
   } else {
-    operands.push_back(Bind(*syntax.arguments[0]));
+    operands.push_back(binder_.expressions.Bind(*syntax.arguments[0]));
   }
   CheckSubqueryWidth(*query, operands.size(), syntax.location);
   std::string_view name = GetUnqualifiedName(syntax.names, syntax.location, "operator");
@@ -356,14 +366,14 @@ BoundExpression* StatementBinder::BindSubqueryComparison(const ast::Expression& 
       ThrowAt(syntax.location, sqlstate::kDatatypeMismatch,
               "row comparison operator must yield type boolean");
     }
-    operands[index] = Convert(operands[index], resolved.argument_types[0]);
+    operands[index] = binder_.types.Convert(operands[index], resolved.argument_types[0]);
     output_types.emplace_back(resolved.argument_types[1]);
     functions.push_back(resolved.function);
   }
   BoundExpression* result =
       MakeExpression(arena_, is_any ? Kind::kAnySubquery : Kind::kAllSubquery, oid::kBool, operands);
-  result->subquery = ConvertOutputs(query, output_types);
-  subquery_syntax_.emplace_back(result->subquery, syntax.query);
+  result->subquery = binder_.queries.ConvertOutputs(query, output_types);
+  state_.subquery_syntax.emplace_back(result->subquery, syntax.query);
   result->function = functions[0];
   result->functions = CopyArray(functions).data();
   return MakeNot(result, is_not_in);

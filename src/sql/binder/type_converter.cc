@@ -1,4 +1,5 @@
-// Literals, parameters and conversions between types.
+#include "sql/binder/type_converter.h"
+
 #include <charconv>
 
 #include "sql/binder/routine_binder.h"
@@ -41,8 +42,8 @@ std::optional<uint32_t> FindLiteral(std::span<const Literal> literals, const ast
 
 }  // namespace
 
-BoundExpression* StatementBinder::MakeLiteralParameter(uint32_t literal_index, bool is_negated,
-                                                       BoundExpression* constant) {
+BoundExpression* TypeConverter::MakeLiteralParameter(uint32_t literal_index, bool is_negated,
+                                                     BoundExpression* constant) {
   constant->kind = Kind::kParameter;
   constant->is_literal = true;
   constant->index = statement_.literal_template.AddParameter(literal_index, constant->type, is_negated);
@@ -52,7 +53,7 @@ BoundExpression* StatementBinder::MakeLiteralParameter(uint32_t literal_index, b
 }
 
 // A string's type is not known yet, so it stays a kConstant, whose `index` is that of the scanned literal.
-BoundExpression* StatementBinder::BindLiteral(const ast::Expression& syntax) {
+BoundExpression* TypeConverter::BindLiteral(const ast::Expression& syntax) {
   BoundExpression* constant = nullptr;
   bool is_negative = false;
   if (syntax.kind == ast::ExpressionKind::kString) {
@@ -81,8 +82,8 @@ BoundExpression* StatementBinder::BindLiteral(const ast::Expression& syntax) {
   return constant;
 }
 
-BoundExpression* StatementBinder::BindParameter(const ast::Expression& syntax) {
-  if (BoundExpression* variable = RoutineBinder(*this).BindVariable(syntax)) return variable;
+BoundExpression* TypeConverter::BindParameter(const ast::Expression& syntax) {
+  if (BoundExpression* variable = binder_.routines.BindVariable(syntax)) return variable;
   if (!options_.allows_parameters || syntax.integer < 1 || syntax.integer > kMaxParameterCount) {
     ThrowAt(syntax.location, sqlstate::kUndefinedParameter, "there is no parameter ${}", syntax.integer);
   }
@@ -95,7 +96,7 @@ BoundExpression* StatementBinder::BindParameter(const ast::Expression& syntax) {
 }
 
 // Only an interval's input needs its typmod. TryConvert applies the others.
-BoundExpression* StatementBinder::ConvertUnknown(const BoundExpression& expression, Type target) {
+BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression, Type target) {
   BoundExpression* result = CopyNode(expression);
   result->type = target.oid;
   if (expression.kind == Kind::kParameter) {
@@ -119,8 +120,8 @@ BoundExpression* StatementBinder::ConvertUnknown(const BoundExpression& expressi
 }
 
 // Returns null if `cast_context` does not allow the conversion.
-BoundExpression* StatementBinder::TryConvert(BoundExpression* expression, Type target,
-                                             CastContext cast_context) {
+BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type target,
+                                           CastContext cast_context) {
   if (target.oid == oid::kUnknown) return expression->type.oid == oid::kUnknown ? expression : nullptr;
   if (expression->type.oid == oid::kUnknown) expression = ConvertUnknown(*expression, target);
   const bool is_explicit = cast_context == CastContext::kExplicit;
@@ -141,14 +142,13 @@ BoundExpression* StatementBinder::TryConvert(BoundExpression* expression, Type t
   return result;
 }
 
-BoundExpression* StatementBinder::Convert(BoundExpression* expression, Type target,
-                                          CastContext cast_context) {
+BoundExpression* TypeConverter::Convert(BoundExpression* expression, Type target, CastContext cast_context) {
   if (BoundExpression* result = TryConvert(expression, target, cast_context)) return result;
   ThrowAt(expression->location, sqlstate::kCannotCoerce, "cannot cast type {} to {}",
           GetTypeName(expression->type.oid), GetTypeName(target.oid));
 }
 
-BoundExpression* StatementBinder::ConvertToBoolean(BoundExpression* expression, std::string_view construct) {
+BoundExpression* TypeConverter::ConvertToBoolean(BoundExpression* expression, std::string_view construct) {
   BoundExpression* result = TryConvert(expression, oid::kBool, CastContext::kAssignment);
   if (result == nullptr) {
     ThrowAt(expression->location, sqlstate::kDatatypeMismatch,
@@ -161,7 +161,7 @@ BoundExpression* StatementBinder::ConvertToBoolean(BoundExpression* expression, 
   return result;
 }
 
-BoundExpression* StatementBinder::ConvertToCount(BoundExpression* expression, std::string_view construct) {
+BoundExpression* TypeConverter::ConvertToCount(BoundExpression* expression, std::string_view construct) {
   BoundExpression* result = TryConvert(expression, oid::kInt8, CastContext::kAssignment);
   if (result == nullptr) {
     ThrowAt(expression->location, sqlstate::kDatatypeMismatch,
@@ -174,8 +174,8 @@ BoundExpression* StatementBinder::ConvertToCount(BoundExpression* expression, st
   return result;
 }
 
-BoundExpression* StatementBinder::ConvertForAssignment(BoundExpression* expression, Type target,
-                                                       std::string_view column_name) {
+BoundExpression* TypeConverter::ConvertForAssignment(BoundExpression* expression, Type target,
+                                                     std::string_view column_name) {
   if (BoundExpression* result = TryConvert(expression, target, CastContext::kAssignment)) return result;
   const std::string subject = column_name.empty() ? "parameter" : fmt::format("column \"{}\"", column_name);
   Error error(sqlstate::kDatatypeMismatch,
@@ -185,12 +185,12 @@ BoundExpression* StatementBinder::ConvertForAssignment(BoundExpression* expressi
   throw std::move(error).WithHint("You will need to rewrite or cast the expression.");
 }
 
-BoundExpression* StatementBinder::ResolveUnknown(BoundExpression* expression) {
+BoundExpression* TypeConverter::ResolveUnknown(BoundExpression* expression) {
   return expression->type.oid == oid::kUnknown ? ConvertUnknown(*expression, oid::kText) : expression;
 }
 
 // For a context that takes any type, and so says nothing about the type of a parameter.
-BoundExpression* StatementBinder::AcceptAnyType(BoundExpression* expression) {
+BoundExpression* TypeConverter::AcceptAnyType(BoundExpression* expression) {
   if (expression->type.oid != oid::kUnknown || expression->kind != Kind::kParameter)
     return ResolveUnknown(expression);
   untyped_parameters_.push_back(expression);
@@ -199,8 +199,20 @@ BoundExpression* StatementBinder::AcceptAnyType(BoundExpression* expression) {
   return placeholder;
 }
 
-Type StatementBinder::ConvertToCommonType(std::span<BoundExpression*> expressions,
-                                          std::string_view construct) {
+void TypeConverter::FinishParameters() {
+  const std::vector<Type>& types = statement_.parameter_types;
+  for (const BoundExpression* parameter : untyped_parameters_) {
+    if (types[parameter->index].oid == oid::kUnknown) continue;
+    ThrowAt(parameter->location, sqlstate::kAmbiguousParameter,
+            "could not determine data type of parameter ${}", parameter->index + 1);
+  }
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (types[index].oid != oid::kUnknown) continue;
+    ThrowError(sqlstate::kIndeterminateDatatype, "could not determine data type of parameter ${}", index + 1);
+  }
+}
+
+Type TypeConverter::ConvertToCommonType(std::span<BoundExpression*> expressions, std::string_view construct) {
   std::vector<Type> types;
   for (const BoundExpression* expression : expressions) types.push_back(expression->type);
   const Type common = RunAtLocation(expressions.back()->location,
@@ -209,8 +221,8 @@ Type StatementBinder::ConvertToCommonType(std::span<BoundExpression*> expression
   return common;
 }
 
-void StatementBinder::CheckComparable(const BoundExpression& expression, std::string_view operator_kind) {
-  if (const BoundExpression* shape = FindRecordShape(expression)) {
+void TypeConverter::CheckComparable(const BoundExpression& expression, std::string_view operator_kind) {
+  if (const BoundExpression* shape = binder_.names.FindRecordShape(expression)) {
     for (const BoundExpression* field : shape->arguments) CheckComparable(*field, operator_kind);
   }
   if (IsComparable(expression.type.oid)) return;

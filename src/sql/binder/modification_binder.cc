@@ -1,4 +1,5 @@
-// INSERT, UPDATE and DELETE.
+#include "sql/binder/modification_binder.h"
+
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
 #include "sql/types/array.h"
@@ -49,11 +50,11 @@ bool ContainsAll(std::span<BoundExpression* const> set, std::span<BoundExpressio
 
 }  // namespace
 
-std::vector<uint32_t> StatementBinder::GetInsertedColumns(const ast::Query& syntax,
-                                                          const ModificationTarget& target) {
+std::vector<uint32_t> ModificationBinder::GetInsertedColumns(const ast::Query& syntax,
+                                                             const ModificationTarget& target) {
   std::vector<uint32_t> columns;
   const auto add_column = [&](std::string_view name, int location) {
-    const uint32_t index = GetTargetColumn(target, name, location);
+    const uint32_t index = TargetBinder::GetTargetColumn(target, name, location);
     if (std::count(columns.begin(), columns.end(), index) > 0) {
       ThrowAt(location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
     }
@@ -75,17 +76,17 @@ std::vector<uint32_t> StatementBinder::GetInsertedColumns(const ast::Query& synt
   return columns;
 }
 
-BoundExpression* StatementBinder::BindDefault(const Column& column) {
+BoundExpression* ModificationBinder::BindDefault(const Column& column) {
   for (const auto& [known_column, value] : defaults_) {
     if (known_column == &column) return value;
   }
   BoundExpression* value = MakeConstant(arena_, column.GetType(), Value::Null());
   if (column.default_sequence_oid != 0) {
-    value = MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
-    value = ConvertForAssignment(value, column.GetType(), column.name);
+    value = binder_.calls.MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
+    value = binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
   } else if (!column.default_expression.empty()) {
-    value = BindStandalone(
-        *ParseExpression(column.default_expression, syntax_arena_, context_.accountant),
+    value = binder_.BindStandalone(
+        *ParseExpression(column.default_expression, state_.syntax_arena, context_.accountant),
         {.usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name});
   }
   defaults_.emplace_back(&column, value);
@@ -93,10 +94,10 @@ BoundExpression* StatementBinder::BindDefault(const Column& column) {
 }
 
 // `value` is null for DEFAULT.
-BoundExpression* StatementBinder::ConvertInsertedValue(const ast::Query& syntax, const Column& column,
-                                                       BoundExpression* value) {
+BoundExpression* ModificationBinder::ConvertInsertedValue(const ast::Query& syntax, const Column& column,
+                                                          BoundExpression* value) {
   if (value == nullptr) return BindDefault(column);
-  value = ConvertForAssignment(value, column.GetType(), column.name);
+  value = binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
   if (column.identity != IdentityKind::kNone && syntax.overriding == ast::Overriding::kUserValue)
     return BindDefault(column);
   if (!column.generation_expression.empty() ||
@@ -108,9 +109,9 @@ BoundExpression* StatementBinder::ConvertInsertedValue(const ast::Query& syntax,
 }
 
 // This and BindInsertQuery set query.from, and return the values of the first of `columns`.
-StatementBinder::Expressions StatementBinder::BindInsertValues(const ast::Query& syntax,
-                                                               std::span<const uint32_t> columns,
-                                                               BoundQuery& query) {
+ModificationBinder::Expressions ModificationBinder::BindInsertValues(const ast::Query& syntax,
+                                                                     std::span<const uint32_t> columns,
+                                                                     BoundQuery& query) {
   const Table& table = *query.modification->target->table;
   const std::span<ast::ExpressionList> rows = syntax.source->rows;
   const ScopedAssignment clause(scope_->clause,
@@ -118,7 +119,7 @@ StatementBinder::Expressions StatementBinder::BindInsertValues(const ast::Query&
   Expressions values;
   size_t value_count = 0;
   for (const ast::ExpressionList row_syntax : rows) {
-    const Expressions row = BindExpandingStars(row_syntax);
+    const Expressions row = binder_.expressions.BindExpandingStars(row_syntax);
     if (values.empty()) value_count = row.size();
     if (row.size() != value_count) {
       ThrowAt(row_syntax[0]->location, sqlstate::kSyntaxError, "VALUES lists must all be the same length");
@@ -129,11 +130,12 @@ StatementBinder::Expressions StatementBinder::BindInsertValues(const ast::Query&
     }
   }
   if (rows.size() > 1) {
-    query.from = NewFrom(FromKind::kValues, "*VALUES*");
+    query.from = binder_.from_items.NewFrom(FromKind::kValues, "*VALUES*");
     query.from->row_count = static_cast<uint32_t>(rows.size());
     query.from->values = CopyArray(values);
     for (const uint32_t index : columns.first(value_count)) {
-      AddOutputColumn(*query.from, table.columns[index].name, table.columns[index].GetType(), nullptr);
+      binder_.from_items.AddOutputColumn(*query.from, table.columns[index].name,
+                                         table.columns[index].GetType(), nullptr);
     }
   } else if (!scope_->set_calls.empty()) {  // VALUES (generate_series(1, 9)) is a SELECT.
     auto* select = arena_.New<BoundQuery>();
@@ -141,7 +143,7 @@ StatementBinder::Expressions StatementBinder::BindInsertValues(const ast::Query&
     select->visible_count = static_cast<uint32_t>(value_count);
     select->outputs = arena_.NewArray<BoundOutput>(value_count);
     for (size_t index = 0; index < value_count; ++index) select->outputs[index] = {"?column?", values[index]};
-    query.from = MakeSubqueryItem(select, "*SELECT*");
+    query.from = binder_.from_items.MakeSubqueryItem(select, "*SELECT*");
   } else {
     return values;
   }
@@ -151,18 +153,18 @@ StatementBinder::Expressions StatementBinder::BindInsertValues(const ast::Query&
   return values;
 }
 
-StatementBinder::Expressions StatementBinder::BindInsertQuery(const ast::Query& syntax,
-                                                              std::span<const uint32_t> columns,
-                                                              BoundQuery& query) {
+ModificationBinder::Expressions ModificationBinder::BindInsertQuery(const ast::Query& syntax,
+                                                                    std::span<const uint32_t> columns,
+                                                                    BoundQuery& query) {
   const Table& table = *query.modification->target->table;
-  BoundQuery* source = BindQuery(*syntax.source, {.keeps_unknown = true});
+  BoundQuery* source = binder_.queries.BindQuery(*syntax.source, {.keeps_unknown = true});
   CheckValueCount(syntax, source->visible_count, columns.size());
   for (size_t index = 0; index < source->visible_count; ++index) {
     BoundExpression*& output = source->outputs[index].expression;
     if (output->type.oid == oid::kUnknown)
-      output = ConvertUnknown(*output, table.columns[columns[index]].GetType());
+      output = binder_.types.ConvertUnknown(*output, table.columns[columns[index]].GetType());
   }
-  query.from = MakeSubqueryItem(source, "*SELECT*");
+  query.from = binder_.from_items.MakeSubqueryItem(source, "*SELECT*");
   Expressions values;
   for (uint32_t index = 0; index < source->visible_count; ++index) {
     BoundExpression* value =
@@ -172,8 +174,8 @@ StatementBinder::Expressions StatementBinder::BindInsertQuery(const ast::Query& 
   return values;
 }
 
-void StatementBinder::BindInsertSource(const ast::Query& syntax, const ModificationTarget& target,
-                                       BoundQuery& query) {
+void ModificationBinder::BindInsertSource(const ast::Query& syntax, const ModificationTarget& target,
+                                          BoundQuery& query) {
   const Table& table = *query.modification->target->table;
   const std::vector<uint32_t> columns = GetInsertedColumns(syntax, target);
   Expressions values;
@@ -193,8 +195,8 @@ void StatementBinder::BindInsertSource(const ast::Query& syntax, const Modificat
 }
 
 // SET (a, b) = (SELECT ...) evaluates the subquery once for each column.
-BoundExpression* StatementBinder::BindAssignedValue(const ast::Assignment& assignment) {
-  if (assignment.source_index < 0) return Bind(*assignment.value);
+BoundExpression* ModificationBinder::BindAssignedValue(const ast::Assignment& assignment) {
+  if (assignment.source_index < 0) return binder_.expressions.Bind(*assignment.value);
   const auto check_value_count = [&](size_t value_count) {
     if (value_count == static_cast<size_t>(assignment.source_count)) return;
     ThrowAt(assignment.value->location, sqlstate::kSyntaxError,
@@ -202,22 +204,22 @@ BoundExpression* StatementBinder::BindAssignedValue(const ast::Assignment& assig
   };
   if (assignment.value->kind ==
       ast::ExpressionKind::kRow) {  // It has a *, whose width the parser cannot know.
-    const Expressions fields = BindExpandingStars(assignment.value->arguments);
+    const Expressions fields = binder_.expressions.BindExpandingStars(assignment.value->arguments);
     check_value_count(fields.size());
     return fields[assignment.source_index];
   }
-  BoundQuery* query = WrapQuery(BindSubqueryBody(*assignment.value));
+  BoundQuery* query = binder_.queries.WrapQuery(binder_.expressions.BindSubqueryBody(*assignment.value));
   check_value_count(query->visible_count);
   if (assignment.source_count > 1 && IsVolatile(*query)) {
     ThrowNotSupported("a volatile function in the subquery of a multiple-column assignment");
   }
   query->outputs = query->outputs.subspan(assignment.source_index, 1);
   query->visible_count = 1;
-  return MakeScalarSubquery(query);
+  return binder_.expressions.MakeScalarSubquery(query);
 }
 
-BoundExpression* StatementBinder::AssignElement(const ast::Assignment& assignment, BoundExpression* array,
-                                                BoundExpression* value) {
+BoundExpression* ModificationBinder::AssignElement(const ast::Assignment& assignment, BoundExpression* array,
+                                                   BoundExpression* value) {
   const Type type = array->type;
   if (type.oid == oid::kJsonb) ThrowNotSupported("assignment to a subscript of jsonb");
   if (!IsArrayType(type.oid)) {
@@ -228,17 +230,17 @@ BoundExpression* StatementBinder::AssignElement(const ast::Assignment& assignmen
     ThrowError(sqlstate::kProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed ({})",
                kMaxArrayDimensions);
   }
-  Expressions arguments = {
-      array, ConvertForAssignment(value, Type(GetElementType(type.oid), type.typmod), assignment.column)};
-  for (BoundExpression* subscript : BindAll(assignment.subscripts))
-    arguments.push_back(ConvertSubscript(subscript));
+  Expressions arguments = {array, binder_.types.ConvertForAssignment(
+                                      value, Type(GetElementType(type.oid), type.typmod), assignment.column)};
+  for (BoundExpression* subscript : binder_.expressions.BindAll(assignment.subscripts))
+    arguments.push_back(binder_.expressions.ConvertSubscript(subscript));
   BoundExpression* result = MakeExpression(arena_, Kind::kFunction, type, arguments);
   result->function = &kSetElement;
   return result;
 }
 
-std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast::Assignment> assignments,
-                                                            const ModificationTarget& target) {
+std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const ast::Assignment> assignments,
+                                                               const ModificationTarget& target) {
   const ScopedAssignment clause(scope_->clause, Clause::kUpdateSet);
   // All values are bound before any is converted, which decides the types of parameters as in PostgreSQL.
   Expressions values;
@@ -249,7 +251,7 @@ std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast:
   std::vector<BoundAssignment> bound;
   for (size_t position = 0; position < assignments.size(); ++position) {
     const ast::Assignment& assignment = assignments[position];
-    const uint32_t index = GetTargetColumn(target, assignment.column, assignment.location);
+    const uint32_t index = TargetBinder::GetTargetColumn(target, assignment.column, assignment.location);
     const Column& column = target.item->table->columns[index];
     BoundExpression* value = values[position];
     if (value != nullptr &&
@@ -266,8 +268,8 @@ std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast:
     }
     BoundExpression*& result = earlier->expression;
     if (assignment.subscripts.empty()) {
-      result =
-          value == nullptr ? BindDefault(column) : ConvertForAssignment(value, column.GetType(), column.name);
+      result = value == nullptr ? BindDefault(column)
+                                : binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
     } else {
       if (value == nullptr) ThrowNotSupported("setting an array element to DEFAULT");
       result = AssignElement(
@@ -278,7 +280,8 @@ std::span<BoundAssignment> StatementBinder::BindAssignments(std::span<const ast:
 }
 
 // An index qualifies if it has exactly the given keys.
-std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& syntax, BoundFrom& target) {
+std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflict& syntax,
+                                                            BoundFrom& target) {
   const Table& table = *target.table;
   if (!syntax.constraint_name.empty()) {
     const Constraint* constraint = table.FindConstraint(syntax.constraint_name);
@@ -300,16 +303,16 @@ std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& 
               "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause");
     }
     BoundExpression* key = element.expression != nullptr
-                               ? BindIn(Clause::kIndexKey, *element.expression)
-                               : FindColumnInScope(*scope_, element.column, syntax.location);
+                               ? binder_.expressions.BindIn(Clause::kIndexKey, *element.expression)
+                               : binder_.names.FindColumnInScope(*scope_, element.column, syntax.location);
     if (key == nullptr)
       ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "column \"{}\" does not exist", element.column);
-    keys.push_back(ResolveUnknown(key));
+    keys.push_back(binder_.types.ResolveUnknown(key));
   }
 
   const auto bind_stored = [&](const std::string& text, ExpressionUsage usage) {
-    return BindStandalone(*ParseExpression(text, syntax_arena_, context_.accountant),
-                          {usage, &table, target.first_column});
+    return binder_.BindStandalone(*ParseExpression(text, state_.syntax_arena, context_.accountant),
+                                  {usage, &table, target.first_column});
   };
   const auto is_match = [&](const Index& index) {
     Expressions index_keys;
@@ -327,8 +330,8 @@ std::vector<const Index*> StatementBinder::InferArbiters(const ast::OnConflict& 
   return arbiters;
 }
 
-BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax,
-                                                 const ModificationTarget& target) {
+BoundOnConflict* ModificationBinder::BindOnConflict(const ast::OnConflict& syntax,
+                                                    const ModificationTarget& target) {
   if (syntax.is_update && syntax.index_elements.empty() && syntax.constraint_name.empty()) {
     ThrowAt(syntax.location, sqlstate::kSyntaxError,
             "ON CONFLICT DO UPDATE requires inference specification or constraint name");
@@ -336,20 +339,21 @@ BoundOnConflict* StatementBinder::BindOnConflict(const ast::OnConflict& syntax,
   auto* conflict = arena_.New<BoundOnConflict>();
   conflict->arbiters = CopyArray(InferArbiters(syntax, *target.item));
   conflict->has_target = !syntax.index_elements.empty() || !syntax.constraint_name.empty();
-  conflict->index_predicate = BindCondition(Clause::kIndexPredicate, syntax.index_predicate, "WHERE");
+  conflict->index_predicate =
+      binder_.expressions.BindCondition(Clause::kIndexPredicate, syntax.index_predicate, "WHERE");
   conflict->is_update = syntax.is_update;
   if (!syntax.is_update) return conflict;
-  BoundFrom* excluded = MakeTableItem(*target.item->table, "excluded");
+  BoundFrom* excluded = binder_.from_items.MakeTableItem(*target.item->table, "excluded");
   conflict->first_excluded_column = excluded->first_column;
-  scope_->relations.push_back(MakeVisible(*excluded));
+  scope_->relations.push_back(binder_.from_items.MakeVisible(*excluded));
   conflict->assignments = BindAssignments(syntax.assignments, target);
-  conflict->condition = BindCondition(Clause::kWhere, syntax.condition, "WHERE");
+  conflict->condition = binder_.expressions.BindCondition(Clause::kWhere, syntax.condition, "WHERE");
   scope_->relations.pop_back();
   return conflict;
 }
 
-void StatementBinder::BindModification(const ast::Query& syntax, BoundQuery& query) {
-  const ModificationTarget target = BindModificationTarget(syntax);
+void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& query) {
+  const ModificationTarget target = binder_.targets.BindModificationTarget(syntax);
   statement_.has_modification = true;
   BoundModification& modification = *(query.modification = arena_.New<BoundModification>());
   modification.target = target.item;
@@ -362,16 +366,16 @@ void StatementBinder::BindModification(const ast::Query& syntax, BoundQuery& que
   if (!is_insert) {
     modification.kind =
         syntax.kind == ast::QueryKind::kUpdate ? ModificationKind::kUpdate : ModificationKind::kDelete;
-    query.from = BindFromList(syntax.from, target.item);
-    BoundExpression* const conditions[] = {target.condition,
-                                           BindCondition(Clause::kWhere, syntax.where, "WHERE")};
+    query.from = binder_.from_items.BindFromList(syntax.from, target.item);
+    BoundExpression* const conditions[] = {
+        target.condition, binder_.expressions.BindCondition(Clause::kWhere, syntax.where, "WHERE")};
     query.where = MakeConjunction(arena_, conditions);
   }
-  BindTargets(syntax.targets, Clause::kReturning);
+  binder_.queries.BindTargets(syntax.targets, Clause::kReturning);
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
   if (syntax.kind == ast::QueryKind::kUpdate)
     modification.assignments = BindAssignments(syntax.assignments, target);
-  RequireModificationPrivileges(target, modification);
+  binder_.targets.RequireModificationPrivileges(target, modification);
 }
 
 }  // namespace tusker::sql

@@ -1,4 +1,5 @@
-// Calls of scalar functions, aggregates and set-returning functions.
+#include "sql/binder/call_binder.h"
+
 #include "sql/binder/ordered_set_call.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
@@ -35,14 +36,14 @@ void CheckPlainCall(const ast::Expression& syntax) {
 
 }  // namespace
 
-StatementBinder::Expressions StatementBinder::BindCallArguments(std::string_view name,
-                                                                const ast::Expression& syntax) {
+CallBinder::Expressions CallBinder::BindCallArguments(std::string_view name, const ast::Expression& syntax) {
   if (syntax.arguments.size() > kMaxArgumentCount) {
     ThrowAt(syntax.location, sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
             kMaxArgumentCount);
   }
   constexpr size_t kCount = std::size(kMakeIntervalParameters);
-  if (name != "make_interval" || syntax.arguments.size() > kCount) return BindAll(syntax.arguments);
+  if (name != "make_interval" || syntax.arguments.size() > kCount)
+    return binder_.expressions.BindAll(syntax.arguments);
   Expressions arguments(kCount);
   for (size_t index = 0; index < syntax.arguments.size(); ++index) {
     const ast::Expression* argument = syntax.arguments[index];
@@ -56,37 +57,37 @@ StatementBinder::Expressions StatementBinder::BindCallArguments(std::string_view
       ThrowAt(syntax.location, sqlstate::kUndefinedFunction,
               "function make_interval with these arguments does not exist");
     }
-    arguments[position] = Bind(*argument);
+    arguments[position] = binder_.expressions.Bind(*argument);
   }
   std::replace(arguments.begin(), arguments.end(), static_cast<BoundExpression*>(nullptr),
                MakeInteger(oid::kInt4, 0));
   return arguments;
 }
 
-StatementBinder::ResolvedCall StatementBinder::ResolveCall(std::string_view name, Expressions arguments,
-                                                           int location) {
+CallBinder::ResolvedCall CallBinder::ResolveCall(std::string_view name, Expressions arguments, int location) {
   std::vector<Oid> types;
   for (const BoundExpression* argument : arguments) types.push_back(argument->type.oid);
   ResolvedFunction resolved =
       RunAtLocation(location, [&] { return ResolveFunction(name, types, &context_.functions); });
   for (size_t index = 0; index < arguments.size(); ++index) {
-    arguments[index] = AcceptAnyType(Convert(arguments[index], resolved.argument_types[index]));
+    arguments[index] =
+        binder_.types.AcceptAnyType(binder_.types.Convert(arguments[index], resolved.argument_types[index]));
   }
   return {std::move(resolved), std::move(arguments)};
 }
 
-BoundExpression* StatementBinder::MakeScalarCall(const ResolvedCall& call) {
+BoundExpression* CallBinder::MakeScalarCall(const ResolvedCall& call) {
   BoundExpression* result =
       MakeExpression(arena_, Kind::kFunction, call.resolved.result_type, call.arguments);
   result->function = call.resolved.function;
   return result;
 }
 
-BoundExpression* StatementBinder::MakeCall(std::string_view name, Expressions arguments, int location) {
+BoundExpression* CallBinder::MakeCall(std::string_view name, Expressions arguments, int location) {
   return MakeScalarCall(ResolveCall(name, std::move(arguments), location));
 }
 
-BoundExpression* StatementBinder::BindValueFunction(const ast::Expression& syntax) {
+BoundExpression* CallBinder::BindValueFunction(const ast::Expression& syntax) {
   static constexpr std::pair<std::string_view, Oid> kTimeFunctions[] = {
       {"current_timestamp", oid::kTimestamptz},
       {"localtimestamp", oid::kTimestamp},
@@ -98,30 +99,32 @@ BoundExpression* StatementBinder::BindValueFunction(const ast::Expression& synta
   for (const auto& [keyword, type] : kTimeFunctions) {
     if (keyword != name) continue;
     const auto precision = static_cast<int32_t>(std::min(syntax.integer, kMaxPrecision));
-    return Convert(MakeCall("now", {}), Type(type, precision), CastContext::kExplicit);
+    return binder_.types.Convert(MakeCall("now", {}), Type(type, precision), CastContext::kExplicit);
   }
   if (name == "current_catalog") return MakeCall("current_database", {});
   return MakeCall(name == "user" || name == "current_role" ? "current_user" : name, {});
 }
 
-BoundExpression* StatementBinder::BindCall(const ast::Expression& syntax) {
-  if (std::optional<ResolvedCall> call = RoutineBinder(*this).ResolveCall(syntax))
+BoundExpression* CallBinder::BindCall(const ast::Expression& syntax) {
+  if (std::optional<ResolvedCall> call = binder_.routines.ResolveCall(syntax))
     return BindResolvedCall(syntax, std::move(*call));
-  const ast::Expression& rewritten = RewriteOrderedSetCall(syntax, syntax_arena_);
-  const std::string_view name = GetUnqualifiedName(rewritten.names, rewritten.location, "function");
+  const ast::Expression& rewritten = RewriteOrderedSetCall(syntax, state_.syntax_arena);
+  const std::string_view name =
+      binder_.operators.GetUnqualifiedName(rewritten.names, rewritten.location, "function");
   Expressions arguments = BindCallArguments(name, rewritten);
 
   if (arguments.size() == 1 && rewritten.call == nullptr) {
     if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
     // date(x) is x::date.
     if (const TypeInfo* type = FindBuiltinType(name); type != nullptr && FindFunctions(name).empty()) {
-      if (BoundExpression* cast = TryConvert(arguments[0], type->oid, CastContext::kExplicit)) return cast;
+      if (BoundExpression* cast = binder_.types.TryConvert(arguments[0], type->oid, CastContext::kExplicit))
+        return cast;
     }
   }
   return BindResolvedCall(rewritten, ResolveCall(name, std::move(arguments), rewritten.location));
 }
 
-BoundExpression* StatementBinder::BindResolvedCall(const ast::Expression& syntax, ResolvedCall call) {
+BoundExpression* CallBinder::BindResolvedCall(const ast::Expression& syntax, ResolvedCall call) {
   const std::string_view name = syntax.names.back();
   CheckVariadicArgument(syntax, *call.resolved.function);
   const FunctionKind kind = call.resolved.function->kind;
@@ -139,33 +142,35 @@ BoundExpression* StatementBinder::BindResolvedCall(const ast::Expression& syntax
     ThrowAt(syntax.location, sqlstate::kWrongObjectType,
             "{}(*) must be used to call a parameterless aggregate function", name);
   }
-  if (syntax.call != nullptr && syntax.call->over != nullptr) return BindWindowCall(syntax, call);
+  if (syntax.call != nullptr && syntax.call->over != nullptr)
+    return binder_.windows.BindWindowCall(syntax, call);
   if (kind == FunctionKind::kWindow) {
     ThrowAt(syntax.location, sqlstate::kWrongObjectType, "window function {} requires an OVER clause", name);
   }
   return BindAggregate(syntax, std::move(call));
 }
 
-std::span<BoundSortKey> StatementBinder::BindSortKeys(std::span<const ast::SortKey> keys) {
+std::span<BoundSortKey> CallBinder::BindSortKeys(std::span<const ast::SortKey> keys) {
   std::vector<BoundSortKey> bound;
   for (const ast::SortKey& key : keys) {
-    bound.push_back({ResolveUnknown(Bind(*key.expression)), key.is_descending, key.nulls_first});
-    CheckComparable(*bound.back().expression, "ordering");
+    bound.push_back({binder_.types.ResolveUnknown(binder_.expressions.Bind(*key.expression)),
+                     key.is_descending, key.nulls_first});
+    binder_.types.CheckComparable(*bound.back().expression, "ordering");
   }
   return CopyArray(bound);
 }
 
-BoundExpression* StatementBinder::BindAggregate(const ast::Expression& syntax, ResolvedCall call) {
+BoundExpression* CallBinder::BindAggregate(const ast::Expression& syntax, ResolvedCall call) {
   const int location = syntax.location;
   BoundAggregate aggregate{.function = call.resolved.function, .arguments = CopyArray(call.arguments)};
   Expressions inputs = std::move(call.arguments);
   if (const ast::CallOptions* options = syntax.call) {
     aggregate.is_distinct = options->is_distinct;
-    aggregate.filter = BindCondition(Clause::kFilter, options->filter, "FILTER");
+    aggregate.filter = binder_.expressions.BindCondition(Clause::kFilter, options->filter, "FILTER");
     aggregate.order_by = BindSortKeys(options->order_by);
   }
   if (aggregate.is_distinct) {
-    for (const BoundExpression* argument : inputs) CheckComparable(*argument, "equality");
+    for (const BoundExpression* argument : inputs) binder_.types.CheckComparable(*argument, "equality");
     for (BoundSortKey& key : aggregate.order_by) {
       const auto argument = std::find_if(inputs.begin(), inputs.end(), [&](const auto* input) {
         const bool is_converted = input->kind == Kind::kCast && !input->is_explicit;
@@ -197,7 +202,7 @@ BoundExpression* StatementBinder::BindAggregate(const ast::Expression& syntax, R
       ThrowAt(input->location, sqlstate::kGroupingError,
               "aggregate function calls cannot contain window function calls");
     }
-    RejectSetCalls(*input, "aggregate function calls");
+    binder_.expressions.RejectSetCalls(*input, "aggregate function calls");
   }
   if (!GetRules(*owner).allows_aggregates) {
     ThrowAt(location, sqlstate::kGroupingError, "aggregate functions are not allowed in {}",
@@ -219,8 +224,7 @@ BoundExpression* StatementBinder::BindAggregate(const ast::Expression& syntax, R
   return MakeReference(aggregate.column, location);
 }
 
-BoundSetCall StatementBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole role,
-                                                const BoundFrom* from) {
+BoundSetCall CallBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole role, const BoundFrom* from) {
   const Function& function = *call.resolved.function;
   BoundSetCall bound{&function, CopyArray(call.arguments), static_cast<ColumnId>(statement_.columns.size())};
   if (function.output_columns.empty()) AddColumn(function.name, call.resolved.result_type, role, from);
@@ -233,7 +237,7 @@ BoundSetCall StatementBinder::AddSetCallColumns(const ResolvedCall& call, Column
   return bound;
 }
 
-BoundExpression* StatementBinder::BindSetCall(const ast::Expression& syntax, const ResolvedCall& call) {
+BoundExpression* CallBinder::BindSetCall(const ast::Expression& syntax, const ResolvedCall& call) {
   if (const ClauseRules& rules = GetRules(*scope_); !rules.allows_set_functions) {
     ThrowAt(syntax.location, sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
             rules.name);
@@ -257,7 +261,7 @@ BoundExpression* StatementBinder::BindSetCall(const ast::Expression& syntax, con
   for (ColumnId id = bound.first_column; id < bound.first_column + bound.column_count; ++id) {
     fields.push_back({statement_.columns[id].name, MakeReference(id, syntax.location)});
   }
-  return MakeRow(fields);
+  return binder_.names.MakeRow(fields);
 }
 
 }  // namespace tusker::sql

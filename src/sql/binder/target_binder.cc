@@ -1,4 +1,5 @@
-// The table that INSERT, UPDATE or DELETE changes, which the statement may name through a simple view.
+#include "sql/binder/target_binder.h"
+
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/privileges.h"
 #include "sql/parser/parser.h"
@@ -31,8 +32,8 @@ bool IsSingleTableSelect(const ast::Query& query) {
 }  // namespace
 
 // Returns the index in the stored table of the column that `name` assigns to.
-uint32_t StatementBinder::GetTargetColumn(const ModificationTarget& target, std::string_view name,
-                                          int location) {
+uint32_t TargetBinder::GetTargetColumn(const ModificationTarget& target, std::string_view name,
+                                       int location) {
   for (const VisibleColumn& column : target.relation.columns) {
     if (column.name != name) continue;
     if (column.merged == nullptr) return column.id - target.item->first_column;
@@ -44,27 +45,28 @@ uint32_t StatementBinder::GetTargetColumn(const ModificationTarget& target, std:
 }
 
 // Binds the view's select list and WHERE in the current scope, which has no relation yet.
-void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& target) {
+void TargetBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& target) {
   const Table& view = *target.named_table;
-  const ast::Query& definition = *ParseQuery(view.view->query, syntax_arena_, context_.accountant);
+  const ast::Query& definition = *ParseQuery(view.view->query, state_.syntax_arena, context_.accountant);
   if (!IsSingleTableSelect(definition)) ThrowNotUpdatable(view);
   if (syntax.on_conflict != nullptr) ThrowNotSupported("ON CONFLICT on a view");
   const ScopedAssignment search_path(context_.search_path, SearchPath());
   const ScopedAssignment parent(scope_->parent, nullptr);
   const ScopedAssignment ctes(scope_->ctes, {});
   const ast::FromItem& source = *definition.from[0];
-  const Table& table = GetTable(source.table);
+  const Table& table = binder_.from_items.GetTable(source.table);
   CheckModifiable(table);
   AddRelation(table, kRowExclusiveLock);
 
-  views_.push_back(&view);
-  target.item = MakeTableItem(table, source.alias);
-  const ScopedAssignment relations(scope_->relations, {MakeVisible(*target.item, source.column_aliases)});
+  state_.views.push_back(&view);
+  target.item = binder_.from_items.MakeTableItem(table, source.alias);
+  const ScopedAssignment relations(scope_->relations,
+                                   {binder_.from_items.MakeVisible(*target.item, source.column_aliases)});
   scope_->named_windows = definition.windows;
-  BindTargets(definition.targets, Clause::kSelectList);
+  binder_.queries.BindTargets(definition.targets, Clause::kSelectList);
   if (syntax.kind != ast::QueryKind::kInsert)
-    target.condition = BindCondition(Clause::kWhere, definition.where, "WHERE");
-  views_.pop_back();
+    target.condition = binder_.expressions.BindCondition(Clause::kWhere, definition.where, "WHERE");
+  state_.views.pop_back();
   if (scope_->non_scalar_call_count > 0 || !scope_->aggregates.empty()) ThrowNotUpdatable(view);
 
   const std::vector<BoundOutput> outputs = std::exchange(scope_->outputs, {});
@@ -73,7 +75,7 @@ void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarge
                      .columns = arena_.NewArray<VisibleColumn>(outputs.size()),
                      .has_alias = true};
   for (size_t index = 0; index < outputs.size(); ++index) {
-    BoundExpression* value = ResolveUnknown(outputs[index].expression);
+    BoundExpression* value = binder_.types.ResolveUnknown(outputs[index].expression);
     // Each reference to the column shares `value`.
     if (IsVolatile(*value) ||
         ContainsExpression(*value, [](const auto& node) { return node.subquery != nullptr; })) {
@@ -84,8 +86,8 @@ void StatementBinder::BindTargetView(const ast::Query& syntax, ModificationTarge
   }
 }
 
-void StatementBinder::RequireModificationPrivileges(const ModificationTarget& target,
-                                                    const BoundModification& modification) {
+void TargetBinder::RequireModificationPrivileges(const ModificationTarget& target,
+                                                 const BoundModification& modification) {
   const bool is_insert = modification.kind == ModificationKind::kInsert;
   PrivilegeMask privileges = is_insert                                        ? privilege::kInsert
                              : modification.kind == ModificationKind::kUpdate ? privilege::kUpdate
@@ -100,16 +102,16 @@ void StatementBinder::RequireModificationPrivileges(const ModificationTarget& ta
   RequirePrivileges(*target.named_table, privileges);
 }
 
-StatementBinder::ModificationTarget StatementBinder::BindModificationTarget(const ast::Query& syntax) {
-  ModificationTarget target{.named_table = &GetTable(syntax.target->table)};
+TargetBinder::ModificationTarget TargetBinder::BindModificationTarget(const ast::Query& syntax) {
+  ModificationTarget target{.named_table = &binder_.from_items.GetTable(syntax.target->table)};
   AddRelation(*target.named_table, kRowExclusiveLock);
   if (target.named_table->kind == TableKind::kView) {
     BindTargetView(syntax, target);
     return target;
   }
   CheckModifiable(*target.named_table);
-  target.item = MakeTableItem(*target.named_table, syntax.target->alias);
-  target.relation = MakeVisible(*target.item);
+  target.item = binder_.from_items.MakeTableItem(*target.named_table, syntax.target->alias);
+  target.relation = binder_.from_items.MakeVisible(*target.item);
   return target;
 }
 

@@ -1,4 +1,5 @@
-// References to columns, whole rows and the fields of records.
+#include "sql/binder/name_resolver.h"
+
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/record.h"
@@ -29,15 +30,15 @@ const Table* GetStoredTable(const VisibleRelation& relation) {
 
 }  // namespace
 
-BoundExpression* StatementBinder::UseColumn(const VisibleColumn& column, int location) {
+BoundExpression* NameResolver::UseColumn(const VisibleColumn& column, int location) {
   if (column.merged == nullptr) return MakeReference(column.id, location);
   BoundExpression* merged = CopyNode(*column.merged);
   merged->location = location;
   return merged;
 }
 
-BoundExpression* StatementBinder::FindColumnInRelation(const VisibleRelation& relation, std::string_view name,
-                                                       int location) {
+BoundExpression* NameResolver::FindColumnInRelation(const VisibleRelation& relation, std::string_view name,
+                                                    int location) {
   const VisibleColumn* match = nullptr;
   for (const VisibleColumn& column : relation.columns) {
     if (column.name != name) continue;
@@ -55,7 +56,7 @@ BoundExpression* StatementBinder::FindColumnInRelation(const VisibleRelation& re
   return nullptr;
 }
 
-BoundExpression* StatementBinder::FindColumnInScope(const Scope& scope, std::string_view name, int location) {
+BoundExpression* NameResolver::FindColumnInScope(const Scope& scope, std::string_view name, int location) {
   BoundExpression* match = nullptr;
   for (const VisibleRelation& relation : scope.relations) {
     if (!relation.shows_columns || !IsVisible(scope, relation)) continue;
@@ -70,7 +71,7 @@ BoundExpression* StatementBinder::FindColumnInScope(const Scope& scope, std::str
 }
 
 // `names` is [[database.]schema.]relation.
-const VisibleRelation* StatementBinder::FindRelation(ast::NameList names, int location) {
+const VisibleRelation* NameResolver::FindRelation(ast::NameList names, int location) {
   if (names.size() > 3)
     ThrowAt(location, sqlstate::kSyntaxError, "improper qualified name (too many dotted names)");
   if (names.size() == 3 && names[0] != context_.functions.GetDatabaseName()) {
@@ -98,14 +99,14 @@ const VisibleRelation* StatementBinder::FindRelation(ast::NameList names, int lo
   return nullptr;
 }
 
-const VisibleRelation& StatementBinder::GetRelation(ast::NameList names, int location) {
+const VisibleRelation& NameResolver::GetRelation(ast::NameList names, int location) {
   if (const VisibleRelation* relation = FindRelation(names, location)) return *relation;
   ThrowAt(location, sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", names.back());
 }
 
 // A witness is a column that is null exactly if an outer join found no row of its item. Few queries need one,
 // so an item only reserves the id after its last.
-void StatementBinder::ReserveWitness(BoundFrom& item) {
+void NameResolver::ReserveWitness(BoundFrom& item) {
   if (scope_->nullable_side_depth == 0) return;
   const ColumnId id = AddColumn("matched", oid::kBool, ColumnRole::kInput, &item);
   TUSKER_CHECK(id == item.first_column + item.column_count);
@@ -113,7 +114,7 @@ void StatementBinder::ReserveWitness(BoundFrom& item) {
 }
 
 // Turns `item` into (SELECT *, true FROM item), keeping its ids.
-void StatementBinder::AddWitness(BoundFrom& item) {
+void NameResolver::AddWitness(BoundFrom& item) {
   const ScopeGuard guard(*this);
   scope_->depth = origins_[item.first_column].depth + 1;
   BoundQuery& query = *arena_.New<BoundQuery>();
@@ -129,7 +130,7 @@ void StatementBinder::AddWitness(BoundFrom& item) {
   }
   scope_->outputs.push_back({"matched", MakeInteger(oid::kBool, 1)});
   query.visible_count = ++item.column_count;
-  FinishQuery(query, /*keeps_unknown=*/false);
+  binder_.queries.FinishQuery(query, /*keeps_unknown=*/false);
   item.kind = FromKind::kSubquery;
   item.query = &query;
   item.table = nullptr;
@@ -137,8 +138,8 @@ void StatementBinder::AddWitness(BoundFrom& item) {
 }
 
 // `value` is not made of one column, so an outer join would not turn it into NULL by itself.
-BoundExpression* StatementBinder::PropagateOuterJoinNull(const VisibleRelation& relation,
-                                                         BoundExpression* value) {
+BoundExpression* NameResolver::PropagateOuterJoinNull(const VisibleRelation& relation,
+                                                      BoundExpression* value) {
   if (!relation.is_nullable) return value;
   BoundFrom* from = relation.from;
   BoundExpression* witness = nullptr;
@@ -163,7 +164,7 @@ BoundExpression* StatementBinder::PropagateOuterJoinNull(const VisibleRelation& 
       {MakeNode(Kind::kIsNotNull, oid::kBool, {witness}), value, MakeConstant(arena_, value->type, {})});
 }
 
-BoundExpression* StatementBinder::MakeRow(const std::vector<BoundOutput>& fields) {
+BoundExpression* NameResolver::MakeRow(const std::vector<BoundOutput>& fields) {
   constexpr size_t kMaxFieldCount = 1664;
   if (fields.size() > kMaxFieldCount) {
     ThrowError(sqlstate::kTooManyColumns, "ROW expressions can have at most {} entries", kMaxFieldCount);
@@ -179,7 +180,7 @@ BoundExpression* StatementBinder::MakeRow(const std::vector<BoundOutput>& fields
   return row;
 }
 
-BoundExpression* StatementBinder::MakeWholeRow(const VisibleRelation& relation, int location) {
+BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, int location) {
   // The "row" of a function that returns a scalar is that scalar.
   if (relation.from != nullptr && relation.from->kind == FromKind::kFunctions &&
       relation.columns.size() == 1) {
@@ -199,13 +200,15 @@ BoundExpression* StatementBinder::MakeWholeRow(const VisibleRelation& relation, 
     fields.push_back({column.name, MakeReference(id, location)});
   }
   BoundExpression* row = MakeRow(fields);
-  whole_rows_.push_back({views_.empty() ? nullptr : views_.back(), row->field_names, relation.columns});
+  whole_rows_.push_back(
+      {state_.views.empty() ? nullptr : state_.views.back(), row->field_names, relation.columns});
   return PropagateOuterJoinNull(relation, row);
 }
 
-std::vector<std::string_view> StatementBinder::GetSelectableFieldNames(const BoundExpression& shape) const {
+std::vector<std::string_view> NameResolver::GetSelectableFieldNames(const BoundExpression& shape) const {
   for (const WholeRowFields& row : whole_rows_) {
-    if (row.view != (views_.empty() ? nullptr : views_.back()) || row.field_names != shape.field_names)
+    if (row.view != (state_.views.empty() ? nullptr : state_.views.back()) ||
+        row.field_names != shape.field_names)
       continue;
     std::vector<std::string_view> names;
     for (const VisibleColumn& column : row.columns) names.push_back(column.name);
@@ -214,14 +217,14 @@ std::vector<std::string_view> StatementBinder::GetSelectableFieldNames(const Bou
   return {shape.field_names, shape.field_names + shape.arguments.size()};
 }
 
-BoundExpression* StatementBinder::SelectNamedField(BoundExpression* record, const BoundExpression& shape,
-                                                   size_t index) {
+BoundExpression* NameResolver::SelectNamedField(BoundExpression* record, const BoundExpression& shape,
+                                                size_t index) {
   VisitColumns(*shape.arguments[index], [&](ColumnId id) { statement_.columns[id].is_named = true; });
   return MakeField(record, shape, index);
 }
 
-BoundExpression* StatementBinder::BindColumn(const ast::Expression& syntax) {
-  if (BoundExpression* variable = RoutineBinder(*this).BindVariable(syntax)) return variable;
+BoundExpression* NameResolver::BindColumn(const ast::Expression& syntax) {
+  if (BoundExpression* variable = binder_.routines.BindVariable(syntax)) return variable;
   const int location = syntax.location;
   if (scope_->clause == Clause::kDefault) {
     ThrowAt(location, sqlstate::kFeatureNotSupported, "cannot use column reference in DEFAULT expression");
@@ -245,10 +248,11 @@ BoundExpression* StatementBinder::BindColumn(const ast::Expression& syntax) {
 }
 
 // Appends the columns of *, relation.* or (record).*. Returns false for any other expression.
-bool StatementBinder::ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs) {
+bool NameResolver::ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs) {
   BoundExpression* record = nullptr;
-  if (syntax.kind == ast::ExpressionKind::kField && syntax.text.empty()) record = Bind(*syntax.arguments[0]);
-  if (syntax.kind == ast::ExpressionKind::kStar) record = RoutineBinder(*this).BindVariable(syntax);
+  if (syntax.kind == ast::ExpressionKind::kField && syntax.text.empty())
+    record = binder_.expressions.Bind(*syntax.arguments[0]);
+  if (syntax.kind == ast::ExpressionKind::kStar) record = binder_.routines.BindVariable(syntax);
   if (record != nullptr) {
     const BoundExpression* shape = FindRecordShape(*record);
     if (shape == nullptr) {
@@ -281,7 +285,7 @@ bool StatementBinder::ExpandStar(const ast::Expression& syntax, std::vector<Boun
 }
 
 // Returns a kRow with the names and types of the fields of `expression`, or null if they are not known.
-const BoundExpression* StatementBinder::FindRecordShape(const BoundExpression& expression) {
+const BoundExpression* NameResolver::FindRecordShape(const BoundExpression& expression) {
   if (expression.type.oid != oid::kRecord) return nullptr;
   switch (expression.kind) {
     case Kind::kRow:
@@ -290,7 +294,7 @@ const BoundExpression* StatementBinder::FindRecordShape(const BoundExpression& e
       return origins_[expression.index].record_shape;
     case Kind::kParameter:
     case Kind::kFunction:
-      return RoutineBinder(*this).FindRecordShape(expression);
+      return binder_.routines.FindRecordShape(expression);
     case Kind::kScalarSubquery:
       return FindRecordShape(*expression.subquery->outputs[0].expression);
     case Kind::kCase: {
@@ -303,8 +307,8 @@ const BoundExpression* StatementBinder::FindRecordShape(const BoundExpression& e
   }
 }
 
-BoundExpression* StatementBinder::MakeField(BoundExpression* record, const BoundExpression& shape,
-                                            size_t index) {
+BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExpression& shape,
+                                         size_t index) {
   if (record->kind == Kind::kRow) return record->arguments[index];
   BoundExpression* field = MakeNode(Kind::kFunction, shape.arguments[index]->type,
                                     {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))});
@@ -312,9 +316,9 @@ BoundExpression* StatementBinder::MakeField(BoundExpression* record, const Bound
   return field;
 }
 
-BoundExpression* StatementBinder::BindField(const ast::Expression& syntax) {
+BoundExpression* NameResolver::BindField(const ast::Expression& syntax) {
   if (syntax.text.empty()) ThrowNotSupported("row expansion with .* in this place");
-  BoundExpression* record = Bind(*syntax.arguments[0]);
+  BoundExpression* record = binder_.expressions.Bind(*syntax.arguments[0]);
   if (record->type.oid != oid::kRecord) {
     ThrowAt(syntax.location, sqlstate::kWrongObjectType,
             "column notation .{} applied to type {}, which is not a composite type", syntax.text,

@@ -1,4 +1,5 @@
-// SELECT and VALUES, and the clauses that all kinds of query share.
+#include "sql/binder/query_binder.h"
+
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/privileges.h"
@@ -17,18 +18,18 @@ std::string_view GetClauseName(RowLockStrength strength) {
 
 }  // namespace
 
-void StatementBinder::CheckOutputCount(size_t output_count) {
+void QueryBinder::CheckOutputCount(size_t output_count) {
   if (output_count > kMaxOutputCount) {
     ThrowError(sqlstate::kTooManyColumns, "target lists can have at most {} entries", kMaxOutputCount);
   }
 }
 
-void StatementBinder::BindTargets(std::span<const ast::Target> targets, Clause clause) {
+void QueryBinder::BindTargets(std::span<const ast::Target> targets, Clause clause) {
   const ScopedAssignment assignment(scope_->clause, clause);
   std::vector<BoundOutput>& outputs = scope_->outputs;
   for (const ast::Target& target : targets) {
-    if (!ExpandStar(*target.expression, outputs)) {
-      BoundExpression* expression = Bind(*target.expression);
+    if (!binder_.names.ExpandStar(*target.expression, outputs)) {
+      BoundExpression* expression = binder_.expressions.Bind(*target.expression);
       std::string_view name = target.alias;
       if (name.empty() && target.expression->kind == ast::ExpressionKind::kScalarSubquery) {
         name = expression->subquery->outputs[0].name;  // It may come from a *.
@@ -45,8 +46,8 @@ void StatementBinder::BindTargets(std::span<const ast::Target> targets, Clause c
 }
 
 // For a query whose FROM is one item that the user did not write.
-void StatementBinder::SelectAllColumns(BoundQuery& query) {
-  scope_->relations.push_back(MakeVisible(*query.from));
+void QueryBinder::SelectAllColumns(BoundQuery& query) {
+  scope_->relations.push_back(binder_.from_items.MakeVisible(*query.from));
   for (const VisibleColumn& column : scope_->relations.back().columns) {
     const ColumnOrigin& origin = origins_[column.id];
     scope_->outputs.push_back(
@@ -56,14 +57,14 @@ void StatementBinder::SelectAllColumns(BoundQuery& query) {
 }
 
 // An item of ORDER BY, GROUP BY or DISTINCT ON is the name of an output, its position, or an expression.
-uint32_t StatementBinder::FindOrAddOutput(const ast::Expression& syntax, Clause clause,
-                                          std::string_view construct, const BoundQuery& query) {
+uint32_t QueryBinder::FindOrAddOutput(const ast::Expression& syntax, Clause clause,
+                                      std::string_view construct, const BoundQuery& query) {
   std::vector<BoundOutput>& outputs = scope_->outputs;
   std::optional<uint32_t> match;
   if (syntax.kind == ast::ExpressionKind::kColumn && syntax.names.size() == 1) {
     const std::string_view name = syntax.names[0];
-    const bool is_input =
-        clause == Clause::kGroupBy && FindColumnInScope(*scope_, name, syntax.location) != nullptr;
+    const bool is_input = clause == Clause::kGroupBy &&
+                          binder_.names.FindColumnInScope(*scope_, name, syntax.location) != nullptr;
     for (uint32_t index = 0; index < query.visible_count && !is_input; ++index) {
       if (outputs[index].name != name) continue;
       if (match && !IsEquivalent(outputs[*match].expression, outputs[index].expression)) {
@@ -81,19 +82,19 @@ uint32_t StatementBinder::FindOrAddOutput(const ast::Expression& syntax, Clause 
     ThrowAt(syntax.location, sqlstate::kSyntaxError, "non-integer constant in {}", construct);
   }
   if (!match) {
-    BoundExpression* expression = BindIn(clause, syntax);
+    BoundExpression* expression = binder_.expressions.BindIn(clause, syntax);
     match = 0;
     while (*match < outputs.size() && !IsEquivalent(outputs[*match].expression, expression)) ++*match;
     if (*match == outputs.size()) outputs.push_back({"?column?", expression});
     CheckOutputCount(outputs.size());
   }
   BoundExpression*& expression = outputs[*match].expression;
-  expression = ResolveUnknown(expression);
-  CheckComparable(*expression, construct == "ORDER BY" ? "ordering" : "equality");
+  expression = binder_.types.ResolveUnknown(expression);
+  binder_.types.CheckComparable(*expression, construct == "ORDER BY" ? "ordering" : "equality");
   return *match;
 }
 
-std::vector<BoundOutputKey> StatementBinder::BindOrderBy(const ast::Query& syntax, const BoundQuery& query) {
+std::vector<BoundOutputKey> QueryBinder::BindOrderBy(const ast::Query& syntax, const BoundQuery& query) {
   std::vector<BoundOutputKey> keys;
   for (const ast::SortKey& key : syntax.order_by) {
     const uint32_t index = FindOrAddOutput(*key.expression, Clause::kOrderBy, "ORDER BY", query);
@@ -108,8 +109,8 @@ std::vector<BoundOutputKey> StatementBinder::BindOrderBy(const ast::Query& synta
   return keys;
 }
 
-void StatementBinder::BindDistinct(const ast::Query& syntax, std::vector<BoundOutputKey>& order_by,
-                                   BoundQuery& query) {
+void QueryBinder::BindDistinct(const ast::Query& syntax, std::vector<BoundOutputKey>& order_by,
+                               BoundQuery& query) {
   std::vector<BoundOutput>& outputs = scope_->outputs;
   query.is_distinct = syntax.is_distinct;
   if (query.is_distinct) {
@@ -119,7 +120,8 @@ void StatementBinder::BindDistinct(const ast::Query& syntax, std::vector<BoundOu
     }
     if (outputs.empty()) ThrowError(sqlstate::kSyntaxError, "SELECT DISTINCT must have at least one column");
     for (BoundOutput& output : outputs)
-      CheckComparable(*(output.expression = ResolveUnknown(output.expression)), "equality");
+      binder_.types.CheckComparable(*(output.expression = binder_.types.ResolveUnknown(output.expression)),
+                                    "equality");
   }
   std::vector<uint32_t> missing;  // Keys of DISTINCT ON that are not yet in the prefix of `order_by`.
   for (const ast::Expression* key : syntax.distinct_on) {
@@ -136,10 +138,13 @@ void StatementBinder::BindDistinct(const ast::Query& syntax, std::vector<BoundOu
   for (const uint32_t index : missing) order_by.push_back({index});
 }
 
-void StatementBinder::BindLimit(const ast::Query& syntax, BoundQuery& query) {
+void QueryBinder::BindLimit(const ast::Query& syntax, BoundQuery& query) {
   if (syntax.offset != nullptr)
-    query.offset = ConvertToCount(BindIn(Clause::kLimit, *syntax.offset), "OFFSET");
-  if (syntax.limit != nullptr) query.limit = ConvertToCount(BindIn(Clause::kLimit, *syntax.limit), "LIMIT");
+    query.offset =
+        binder_.types.ConvertToCount(binder_.expressions.BindIn(Clause::kLimit, *syntax.offset), "OFFSET");
+  if (syntax.limit != nullptr)
+    query.limit =
+        binder_.types.ConvertToCount(binder_.expressions.BindIn(Clause::kLimit, *syntax.limit), "LIMIT");
   query.with_ties = syntax.with_ties;
   if (query.with_ties && syntax.limit != nullptr && syntax.limit->kind == ast::ExpressionKind::kNull) {
     ThrowError(sqlstate::kInvalidRowCountInLimitClause,
@@ -147,7 +152,7 @@ void StatementBinder::BindLimit(const ast::Query& syntax, BoundQuery& query) {
   }
 }
 
-void StatementBinder::CheckLockable(const BoundQuery& query, const ast::LockingClause& clause) {
+void QueryBinder::CheckLockable(const BoundQuery& query, const ast::LockingClause& clause) {
   std::string_view obstacle;
   if (!query.set_calls.empty()) obstacle = "set-returning functions in the target list";
   if (!query.windows.empty()) obstacle = "window functions";
@@ -161,8 +166,8 @@ void StatementBinder::CheckLockable(const BoundQuery& query, const ast::LockingC
 }
 
 // Locks the tables under `item`, which is in the FROM of `query`.
-void StatementBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::LockingClause& clause,
-                               bool is_nullable) {
+void QueryBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::LockingClause& clause,
+                           bool is_nullable) {
   if (item == nullptr) return;
   io::CheckStackDepth();
   if (item->kind == FromKind::kJoin) {
@@ -171,10 +176,10 @@ void StatementBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::Lo
     LockItem(query, item->right, clause, is_nullable || kind == JoinKind::kLeft || kind == JoinKind::kFull);
   } else if (item->kind == FromKind::kSubquery) {
     CheckLockable(*item->query, clause);
-    const ScopedAssignment views(views_, views_);
+    const ScopedAssignment views(state_.views, state_.views);
     if (item->table != nullptr) {
       RequirePrivileges(*item->table, privilege::kUpdate);
-      views_.push_back(item->table);
+      state_.views.push_back(item->table);
     }
     LockItem(*item->query, item->query->from, clause, is_nullable);
   } else if (item->kind == FromKind::kTable) {
@@ -193,7 +198,7 @@ void StatementBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::Lo
   }
 }
 
-void StatementBinder::BindLocking(const ast::Query& syntax, BoundQuery& query) {
+void QueryBinder::BindLocking(const ast::Query& syntax, BoundQuery& query) {
   for (const ast::LockingClause& clause : syntax.locking) {
     const std::string_view clause_name = GetClauseName(clause.strength);
     if (syntax.kind == ast::QueryKind::kValues) {
@@ -223,12 +228,12 @@ void StatementBinder::BindLocking(const ast::Query& syntax, BoundQuery& query) {
   }
 }
 
-void StatementBinder::BindValues(const ast::Query& syntax, BoundQuery& query) {
+void QueryBinder::BindValues(const ast::Query& syntax, BoundQuery& query) {
   const ScopedAssignment clause(scope_->clause, Clause::kValues);
   Expressions values;
   size_t column_count = 0;
   for (const ast::ExpressionList row_syntax : syntax.rows) {
-    const Expressions row = BindExpandingStars(row_syntax);
+    const Expressions row = binder_.expressions.BindExpandingStars(row_syntax);
     if (std::count(row.begin(), row.end(), nullptr) > 0) {
       ThrowAt(row_syntax[0]->location, sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
     }
@@ -239,20 +244,20 @@ void StatementBinder::BindValues(const ast::Query& syntax, BoundQuery& query) {
     values.insert(values.end(), row.begin(), row.end());
   }
   CheckOutputCount(column_count);
-  BoundFrom& item = *(query.from = NewFrom(FromKind::kValues, "*VALUES*"));
+  BoundFrom& item = *(query.from = binder_.from_items.NewFrom(FromKind::kValues, "*VALUES*"));
   item.row_count = static_cast<uint32_t>(syntax.rows.size());
   item.values = CopyArray(values);
   values.resize(item.row_count);
   for (size_t column = 0; column < column_count; ++column) {
     for (size_t row = 0; row < item.row_count; ++row) values[row] = item.values[row * column_count + column];
-    const Type type = ConvertToCommonType(values, "VALUES");
+    const Type type = binder_.types.ConvertToCommonType(values, "VALUES");
     for (size_t row = 0; row < item.row_count; ++row) item.values[row * column_count + column] = values[row];
-    AddOutputColumn(item, arena_.Copy(fmt::format("column{}", column + 1)), type, nullptr);
+    binder_.from_items.AddOutputColumn(item, arena_.Copy(fmt::format("column{}", column + 1)), type, nullptr);
   }
   SelectAllColumns(query);
 }
 
-void StatementBinder::BindSelect(const ast::Query& syntax, BoundQuery& query) {
+void QueryBinder::BindSelect(const ast::Query& syntax, BoundQuery& query) {
   if (syntax.windows.size() > kMaxWindowCount) {
     ThrowError(sqlstate::kStatementTooComplex, "WINDOW can have at most {} definitions", kMaxWindowCount);
   }
@@ -264,18 +269,18 @@ void StatementBinder::BindSelect(const ast::Query& syntax, BoundQuery& query) {
       ThrowAt(window.location, sqlstate::kWindowingError, "window \"{}\" is already defined", window.name);
     }
   }
-  query.from = BindFromList(syntax.from);
+  query.from = binder_.from_items.BindFromList(syntax.from);
   BindTargets(syntax.targets, Clause::kSelectList);
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
-  query.where = BindCondition(Clause::kWhere, syntax.where, "WHERE");
-  query.having = BindCondition(Clause::kHaving, syntax.having, "HAVING");
+  query.where = binder_.expressions.BindCondition(Clause::kWhere, syntax.where, "WHERE");
+  query.having = binder_.expressions.BindCondition(Clause::kHaving, syntax.having, "HAVING");
 }
 
 // Moves what the scope has collected into `query`.
-void StatementBinder::FinishQuery(BoundQuery& query, bool keeps_unknown) {
+void QueryBinder::FinishQuery(BoundQuery& query, bool keeps_unknown) {
   for (size_t index = 0; index < scope_->outputs.size(); ++index) {
     BoundExpression*& expression = scope_->outputs[index].expression;
-    if (!keeps_unknown || index >= query.visible_count) expression = ResolveUnknown(expression);
+    if (!keeps_unknown || index >= query.visible_count) expression = binder_.types.ResolveUnknown(expression);
   }
   query.ctes = CopyArray(scope_->bound_ctes);
   query.outputs = CopyArray(scope_->outputs);
@@ -287,7 +292,7 @@ void StatementBinder::FinishQuery(BoundQuery& query, bool keeps_unknown) {
     query.windows[index].calls = CopyArray(scope_->windows[index].calls);
   }
   query.is_grouped |= !query.aggregates.empty() || query.having != nullptr;
-  if (query.is_grouped) ApplyGrouping(query);
+  if (query.is_grouped) binder_.grouping.ApplyGrouping(query);
   if (scope_->depth == 0) return;
 
   std::vector<ColumnId> outer_columns;
@@ -310,18 +315,19 @@ void StatementBinder::FinishQuery(BoundQuery& query, bool keeps_unknown) {
   query.outer_columns = CopyArray(outer_columns);
 }
 
-BoundQuery* StatementBinder::BindQuery(const ast::Query& syntax, const QueryOptions& options) {
+BoundQuery* QueryBinder::BindQuery(const ast::Query& syntax, const QueryOptions& options) {
   const ScopeGuard guard(*this);
   BoundQuery& query = *arena_.New<BoundQuery>();
-  BindWith(syntax);
+  binder_.ctes.BindWith(syntax);
   if (syntax.IsModification()) {
-    BindModification(syntax, query);
+    binder_.modifications.BindModification(syntax, query);
   } else {
     if (syntax.kind == ast::QueryKind::kSelect) BindSelect(syntax, query);
     if (syntax.kind == ast::QueryKind::kValues) BindValues(syntax, query);
-    if (syntax.kind == ast::QueryKind::kSetOperation) BindSetOperation(syntax, options.cte, query);
+    if (syntax.kind == ast::QueryKind::kSetOperation)
+      binder_.ctes.BindSetOperation(syntax, options.cte, query);
     std::vector<BoundOutputKey> order_by = BindOrderBy(syntax, query);
-    BindGroupBy(syntax, query);
+    binder_.grouping.BindGroupBy(syntax, query);
     BindDistinct(syntax, order_by, query);
     query.order_by = CopyArray(order_by);
     query.defers_set_calls =
@@ -337,10 +343,10 @@ BoundQuery* StatementBinder::BindQuery(const ast::Query& syntax, const QueryOpti
 }
 
 // Returns SELECT * FROM (query). No output of `query` may be unknown.
-BoundQuery* StatementBinder::WrapQuery(BoundQuery* query) {
+BoundQuery* QueryBinder::WrapQuery(BoundQuery* query) {
   const ScopeGuard guard(*this);
   auto* wrapper = arena_.New<BoundQuery>();
-  wrapper->from = MakeSubqueryItem(query, "*SELECT*");
+  wrapper->from = binder_.from_items.MakeSubqueryItem(query, "*SELECT*");
   SelectAllColumns(*wrapper);
   wrapper->outputs = CopyArray(scope_->outputs);
   wrapper->outer_columns = query->outer_columns;
@@ -348,16 +354,18 @@ BoundQuery* StatementBinder::WrapQuery(BoundQuery* query) {
 }
 
 // Converts the visible outputs implicitly. A conversion must not affect what is sorted or made distinct.
-BoundQuery* StatementBinder::ConvertOutputs(BoundQuery* query, std::span<const Type> types) {
+BoundQuery* QueryBinder::ConvertOutputs(BoundQuery* query, std::span<const Type> types) {
   bool needs_cast = false;
   for (size_t index = 0; index < types.size(); ++index) {
     BoundExpression*& expression = query->outputs[index].expression;
-    if (expression->type.oid == oid::kUnknown) expression = ConvertUnknown(*expression, types[index].oid);
+    if (expression->type.oid == oid::kUnknown)
+      expression = binder_.types.ConvertUnknown(*expression, types[index].oid);
     needs_cast |= expression->type.oid != types[index].oid;
   }
   if (needs_cast && (query->is_distinct || !query->order_by.empty())) query = WrapQuery(query);
   for (size_t index = 0; index < types.size(); ++index) {
-    query->outputs[index].expression = Convert(query->outputs[index].expression, types[index].oid);
+    query->outputs[index].expression =
+        binder_.types.Convert(query->outputs[index].expression, types[index].oid);
   }
   return query;
 }

@@ -1,4 +1,5 @@
-// WITH, and the set operations of which recursive queries are made.
+#include "sql/binder/cte_binder.h"
+
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -27,7 +28,7 @@ void CheckRecursiveReference(const CteEntry& entry, const Scope* scope, const Sc
 
 }  // namespace
 
-void StatementBinder::BindWith(const ast::Query& syntax) {
+void CteBinder::BindWith(const ast::Query& syntax) {
   if (syntax.ctes.size() > kMaxCteCount) {
     ThrowError(sqlstate::kStatementTooComplex, "WITH can have at most {} queries", kMaxCteCount);
   }
@@ -51,7 +52,7 @@ void StatementBinder::BindWith(const ast::Query& syntax) {
   }
 }
 
-void StatementBinder::SetCteColumns(CteEntry& entry, const BoundQuery& query) {
+void CteBinder::SetCteColumns(CteEntry& entry, const BoundQuery& query) {
   const ast::NameList aliases = entry.syntax->column_aliases;
   if (aliases.size() > query.visible_count) {
     ThrowAt(entry.syntax->location, sqlstate::kInvalidColumnReference,
@@ -69,7 +70,7 @@ void StatementBinder::SetCteColumns(CteEntry& entry, const BoundQuery& query) {
 }
 
 // `query` is the UNION of the two terms.
-void StatementBinder::SplitRecursiveQuery(CteEntry& entry, const BoundQuery& query) {
+void CteBinder::SplitRecursiveQuery(CteEntry& entry, const BoundQuery& query) {
   if (!query.order_by.empty() || query.limit != nullptr || query.offset != nullptr || !query.ctes.empty()) {
     ThrowNotSupported("WITH, ORDER BY, LIMIT or OFFSET on a recursive query");
   }
@@ -93,10 +94,10 @@ void StatementBinder::SplitRecursiveQuery(CteEntry& entry, const BoundQuery& que
 }
 
 // The current scope is the one that defines `entry`.
-void StatementBinder::BindCte(CteEntry& entry) {
+void CteBinder::BindCte(CteEntry& entry) {
   entry.state = CteEntry::State::kBinding;
   entry.bound->query =
-      BindQuery(*entry.syntax->query, {.cte = scope_->has_recursive_ctes ? &entry : nullptr});
+      binder_.queries.BindQuery(*entry.syntax->query, {.cte = scope_->has_recursive_ctes ? &entry : nullptr});
   if (entry.self_reference_count > 0) {
     SplitRecursiveQuery(entry, *entry.bound->query);
   } else {
@@ -107,7 +108,7 @@ void StatementBinder::BindCte(CteEntry& entry) {
 }
 
 // Returns null if no visible CTE has the item's name.
-BoundFrom* StatementBinder::BindCteReference(const ast::FromItem& syntax) {
+BoundFrom* CteBinder::BindCteReference(const ast::FromItem& syntax) {
   for (Scope* owner = scope_; owner != nullptr; owner = owner->parent) {
     for (CteEntry& entry : owner->ctes) {
       if (entry.syntax->name != syntax.table.name) continue;
@@ -133,12 +134,13 @@ BoundFrom* StatementBinder::BindCteReference(const ast::FromItem& syntax) {
       } else {
         ++entry.bound->reference_count;
       }
-      BoundFrom* item = NewFrom(is_recursive ? FromKind::kWorkTable : FromKind::kCte, entry.syntax->name);
+      BoundFrom* item = binder_.from_items.NewFrom(is_recursive ? FromKind::kWorkTable : FromKind::kCte,
+                                                   entry.syntax->name);
       item->cte = entry.bound;
       for (size_t index = 0; index < entry.column_names.size(); ++index) {
         const bool has_origin = entry.self_reference_count == 0;
-        AddOutputColumn(*item, entry.column_names[index], entry.column_types[index],
-                        has_origin ? &query->outputs[index] : nullptr);
+        binder_.from_items.AddOutputColumn(*item, entry.column_names[index], entry.column_types[index],
+                                           has_origin ? &query->outputs[index] : nullptr);
       }
       return item;
     }
@@ -147,17 +149,17 @@ BoundFrom* StatementBinder::BindCteReference(const ast::FromItem& syntax) {
 }
 
 // `cte` is the entry of WITH RECURSIVE that this is the query of, or null.
-void StatementBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQuery& query) {
+void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQuery& query) {
   const std::string_view name = GetOperatorName(syntax.set_operator);
   if (!syntax.left->locking.empty() || !syntax.right->locking.empty()) {
     ThrowError(sqlstate::kFeatureNotSupported, "a locking clause is not allowed with UNION/INTERSECT/EXCEPT");
   }
-  BoundQuery* left = BindQuery(*syntax.left, {.keeps_unknown = true});
+  BoundQuery* left = binder_.queries.BindQuery(*syntax.left, {.keeps_unknown = true});
   if (cte != nullptr && syntax.set_operator == SetOperator::kUnion) {
     SetCteColumns(*cte, *left);
     cte->state = CteEntry::State::kInRecursiveTerm;
   }
-  BoundQuery* right = BindQuery(*syntax.right, {.keeps_unknown = true});
+  BoundQuery* right = binder_.queries.BindQuery(*syntax.right, {.keeps_unknown = true});
   if (left->visible_count != right->visible_count) {
     ThrowError(sqlstate::kSyntaxError, "each {} query must have the same number of columns", name);
   }
@@ -168,21 +170,21 @@ void StatementBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, 
     types.push_back(RunAtLocation(right_output.location,
                                   [&] { return ResolveCommonType(sides, name, &context_.functions); }));
   }
-  left = ConvertOutputs(left, types);
-  right = ConvertOutputs(right, types);
+  left = binder_.queries.ConvertOutputs(left, types);
+  right = binder_.queries.ConvertOutputs(right, types);
 
-  BoundFrom& item = *(query.from = NewFrom(FromKind::kSetOperation, ""));
+  BoundFrom& item = *(query.from = binder_.from_items.NewFrom(FromKind::kSetOperation, ""));
   item.set_operator = syntax.set_operator;
   item.is_all = syntax.is_all;
   item.left_query = left;
   item.right_query = right;
   for (size_t index = 0; index < types.size(); ++index) {
     if (!syntax.is_all || syntax.set_operator != SetOperator::kUnion) {
-      CheckComparable(*left->outputs[index].expression, "equality");
+      binder_.types.CheckComparable(*left->outputs[index].expression, "equality");
     }
-    AddOutputColumn(item, left->outputs[index].name, types[index], nullptr);
+    binder_.from_items.AddOutputColumn(item, left->outputs[index].name, types[index], nullptr);
   }
-  SelectAllColumns(query);
+  binder_.queries.SelectAllColumns(query);
 }
 
 }  // namespace tusker::sql

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "sql/binder/binder_part.h"
+
+namespace tusker::sql {
+
+// Resolves references to columns, whole rows and the fields of records.
+class NameResolver : BinderPart {
+ public:
+  using BinderPart::BinderPart;
+
+  BoundExpression* BindColumn(const ast::Expression& syntax);
+  BoundExpression* UseColumn(const VisibleColumn& column, int location);
+  BoundExpression* FindColumnInRelation(const VisibleRelation& relation, std::string_view name, int location);
+  BoundExpression* FindColumnInScope(const Scope& scope, std::string_view name, int location);
+  const VisibleRelation* FindRelation(ast::NameList names, int location);
+  void ReserveWitness(BoundFrom& item);
+  bool ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs);
+  BoundExpression* MakeRow(const std::vector<BoundOutput>& fields);
+  const BoundExpression* FindRecordShape(const BoundExpression& expression);
+  BoundExpression* MakeField(BoundExpression* record, const BoundExpression& shape, size_t index);
+  BoundExpression* BindField(const ast::Expression& syntax);
+
+ private:
+  const VisibleRelation& GetRelation(ast::NameList names, int location);
+  BoundExpression* MakeWholeRow(const VisibleRelation& relation, int location);
+  void AddWitness(BoundFrom& item);
+  BoundExpression* PropagateOuterJoinNull(const VisibleRelation& relation, BoundExpression* value);
+  std::vector<std::string_view> GetSelectableFieldNames(const BoundExpression& shape) const;
+  BoundExpression* SelectNamedField(BoundExpression* record, const BoundExpression& shape, size_t index);
+
+  std::vector<WholeRowFields> whole_rows_;
+};
+
+}  // namespace tusker::sql
