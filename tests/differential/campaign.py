@@ -62,10 +62,11 @@ class SeedRun:
             self.differences.append(difference)
         return difference is None
 
-    def check_tables(self, last_change: str) -> bool:
+    def check_tables(self, last_change: str, includes_indexes: bool = True) -> bool:
         """Compares the rows of every table, and the entries of every index."""
         scans = [f"SELECT * FROM {table.name}" for table in self.tables]
-        scans += [index.format_scan(table.name) for table in self.tables for index in table.indexes]
+        if includes_indexes:
+            scans += [index.format_scan(table.name) for table in self.tables for index in table.indexes]
         return all(self.check_text(f"{scan} /* after: {last_change} */") for scan in scans)
 
     def check_read(self, root: Node, template: Request) -> None:
@@ -143,14 +144,15 @@ class SeedRun:
         if not self.check_text(text):
             return False
         if self.servers.error_count == error_count:
-            if not self.check_tables(text):
+            # The scan of an index that was just dropped with its column would abort the transaction.
+            if not self.check_tables(text, includes_indexes=False):
                 return False
             if not is_undone:
                 update_model()
         self.check_text("ROLLBACK" if is_undone else "COMMIT")
         for root, template in self.recent_reads:
             self.check_read(root, template)
-        return True
+        return self.check_tables(text)
 
     def run(self, statement_count: int) -> None:
         self.tables, statements = generate_schema(self.random)
