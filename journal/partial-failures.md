@@ -65,7 +65,8 @@ etcd transaction covers all three. It holds a salt, from which the password is d
 password. The simulator found that a deposed leader could read its successor's receipt and then answer "does not exist" from its own records. It now confirms
 its leadership after reading the receipt.
 
-It also found a controller that kept calling an agent on a pooled connection that had died in a partition, so every move to that host timed out. A pool now
+It also found a controller that kept calling an agent on a pooled connection that had died in a power loss, so every move to that host timed out. Real TCP ends
+such a connection within 30 s; the simulated network wrongly never did, which is fixed too. A pool now
 pings a channel after a timeout, and replaces it if the ping is still unanswered at the next one.
 
 ## Shared disks

@@ -201,7 +201,12 @@ void LocalCluster::WaitUntilListening(const LocalNode& node) const {
   const int64_t deadline_ns = io::GetMonotonicNs() + kStartTimeoutNs;
   // Serving its metrics is the last step of a node's start.
   const std::string& address = node.metrics_address.empty() ? node.address : node.metrics_address;
-  for (int attempt_count = 1; GetPid(node) == 0 || !IsListening(address);) {
+  // On a busy machine, a process that was killed goes on listening for a while.
+  const auto is_running = [&] {
+    const std::optional<ProcessInfo> process = ReadProcessInfo(GetPid(node));
+    return process && !process->is_exiting;
+  };
+  for (int attempt_count = 1; !is_running() || !IsListening(address);) {
     io::SleepFor(kPollIntervalNs);
     if (GetPid(node) == 0) io::SleepFor(kRestartDelayNs);
     const bool has_exited = GetPid(node) == 0;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <string>
 #include <vector>
@@ -35,8 +36,12 @@ std::optional<ProcessInfo> ReadProcessInfo(int pid) {
   const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 2), ' ');
   const auto get_field = [&](size_t number) { return std::stoull(fields.at(number - 3)); };
   if (fields[0] == "Z" && get_field(20) <= 1) return std::nullopt;
-  return ProcessInfo{get_field(22), static_cast<double>(get_field(14) + get_field(15)) /
-                                        static_cast<double>(sysconf(_SC_CLK_TCK))};
+  constexpr uint64_t kExitingFlags = 0x404;  // PF_EXITING and PF_SIGNALED.
+  const bool is_exiting = (get_field(9) & kExitingFlags) != 0 || (get_field(31) & (1U << (SIGKILL - 1))) != 0;
+  return ProcessInfo{
+      get_field(22),
+      static_cast<double>(get_field(14) + get_field(15)) / static_cast<double>(sysconf(_SC_CLK_TCK)),
+      is_exiting};
 }
 
 int64_t ReadMemoryBytes(int pid) {

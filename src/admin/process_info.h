@@ -9,6 +9,7 @@ namespace tusker::admin {
 struct ProcessInfo {
   uint64_t start_ticks = 0;  // Since boot. With the pid, it identifies the process.
   double cpu_seconds = 0;
+  bool is_exiting = false;  // It was killed, and may still hold its sockets.
 };
 
 // Nothing if the process has exited.

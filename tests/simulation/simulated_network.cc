@@ -219,6 +219,8 @@ void SimulatedNetwork::RemoveProcess(Process& process, bool is_power_loss) {
     // Segments that have left the host may still arrive, however late.
     std::list<Segment>& segments = endpoint->outgoing_segments;
     segments.resize(scheduler_.GetGenerator().DrawIndex(segments.size() + 1));
+    // If its close was lost too, the restarted host must still answer the peer with a reset.
+    endpoint->has_sent_close = false;
   }
 }
 
