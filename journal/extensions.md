@@ -28,3 +28,10 @@ index keeps an empty tree, so that dropping, truncating and rewriting need no sp
 
 They were numbered in order of registration, and stored views refer to them. Adding a system table would have broken every
 existing view of `pg_stat_activity`. The released OIDs are now listed, and new ones derive from the name.
+
+## pg_stat_statements
+
+Counters on the plan cache's entries would need no hashing, but would miss utility statements and vanish on eviction. So each
+finished statement hashes its tokens and updates one of 16 locked tables. A pipelined point read took 1.41 to 2.10 us of the
+compute's CPU without that (median 1.76) and 1.82 to 2.30 us with it (median 2.11), in five alternating runs of 800,000 on a
+busy machine. Because of that cost and up to 1 MiB for each compute, counting is off until `CREATE EXTENSION`.

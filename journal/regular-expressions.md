@@ -30,9 +30,26 @@ The first 30,000 statements of `tests/differential/patterns.py` gave 25 differen
 hour `012` of a negative interval. In the other four PostgreSQL finds no match although there is one: if a pattern has a back
 reference, it can skip an empty match at the very end of the text. Tusker finds that match, and the generator avoids the case.
 
+Two million more gave 24 differences, of which 10 had one cause: `{1,1}` on a group passes its preference to the rest of the
+sequence, unless the group is last. After those fixes a million statements gave no different value.
+
 The template parser had been written from PostgreSQL's manual and tested on a list of examples. The manual leaves out rules
 that decide ordinary inputs, such as a skipped space standing in for a literal. Generating a template, formatting a value with
 it and parsing the text with a similar template tests those rules.
+
+## Speed
+
+CPU nanoseconds for each of 500,000 rows of 44 bytes, including about 50 for the scan. These are two alternating runs on a busy
+machine, so only large ratios mean something.
+
+| Expression | RE2 | Ours |
+| --- | --- | --- |
+| `t ~ '7.*9z'` | 180, 180 | 180, 160 |
+| `regexp_match(t, '(\w+)@(\w+)\.(com\|org)')` | 620, 540 | 1,180, 1,200 |
+| `regexp_replace(t, '\d+', '', 'g')` | 1,480, 1,380 | 1,060, 1,020 |
+
+Capturing is slower because each group scans the rest of the match again. Skipping the backward scan when the forward one
+finds a single offset gained nothing measurable, and was dropped.
 
 ## Letter case
 

@@ -122,7 +122,8 @@ class PatternGenerator:
         if self._random.random() < 0.1:
             offset = self._random.randint(0, len(pattern))
             pattern = pattern[:offset] + self._random.choice("()]{}*?\\|-^,") + pattern[offset:]
-            pattern = re.sub(r"\[[.=]", "[", pattern)  # Named collating elements are not supported.
+            # Named collating elements and the basic syntax are not supported.
+            pattern = re.sub(r"\[[.=]", "[", pattern).replace("(?b", "(?a")
         if re.search(r"\\\d", pattern):
             pattern = f"(?:{pattern})."  # With a back reference, PostgreSQL misses an empty match at the end.
         arguments = f"{self._generate_text()}, {quote_text(pattern)}"

@@ -88,6 +88,8 @@ def generate_expressions(reference):
 @pytest.mark.parametrize("part", range(PART_COUNT))
 def test_large_inputs(cluster, database_name, database_url, connection, reference_url, part):
     with psycopg.connect(reference_url, autocommit=True) as reference:
+        for server, name in itertools.product((reference, connection), ("pg_trgm", "pgcrypto", "uuid-ossp")):
+            server.execute(f'CREATE EXTENSION "{name}"')
         expressions = list(generate_expressions(reference))[part::PART_COUNT]
     for type_name, values in VALUES.items():
         for index, value in enumerate(values):
