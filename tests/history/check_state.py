@@ -48,7 +48,8 @@ def check_caught_errors(transactions: list[Transaction]) -> Iterator[Violation]:
         if len(set(transaction.presence_readings)) > 1:
             yield Violation("non-repeatable-read", transaction.describe())
         if transaction.session_states and transaction.session_states[0] != transaction.session_states[1]:
-            yield Violation("failed-statement-effect", transaction.describe())
+            kind = "lost-session-state" if transaction.workload == "temporary" else "failed-statement-effect"
+            yield Violation(kind, transaction.describe())
 
 
 def check_xact_statuses(transactions: list[Transaction], committed_ids: set[int],

@@ -11,6 +11,7 @@ from history import check_state
 from history.check_availability import check_availability, check_errors, check_read_durability, get_stalls
 from history.check_counters import check_counters
 from history.check_lists import ListChecker
+from history.check_notifications import check_notifications
 from history.check_resources import check_resources, get_cpu_fractions, get_memory_cap_bytes
 from history.onsale import check_onsale
 from history.records import Round, Violation, read_round
@@ -32,6 +33,7 @@ def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     violations += check_state.check_xact_statuses(record.transactions, committed_ids, state)
     violations += check_state.check_bank(record, committed_ids, state)
     violations += check_counters(record, committed_ids, state)
+    violations += check_notifications(record, committed_ids)
     violations += check_state.check_final_state(record, state)
     return violations, committed_ids
 
@@ -75,6 +77,7 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
     counts["seconds"] = round(record.end - record.start)
     for transaction in record.transactions:
         counts["transactions"] += transaction.workload != "connect"
+        counts["notifications"] += len(transaction.notifications)
         if transaction.is_writer():
             counts[f"{transaction.outcome} writers"] += 1
             if transaction.outcome == "unknown" and transaction.id in committed_ids:

@@ -14,11 +14,13 @@ from pathlib import Path
 import psycopg
 
 from history import schema
-from history.counter_workload import COUNTER_CLIENT_COUNT, CounterClient
+from history.counter_workload import (COUNTER_CLIENT_COUNT, DECLARED_COUNTER_CLIENT_COUNT, CounterClient,
+                                      DeclaredCounterClient)
 from history.error_workload import ERROR_CLIENT_COUNT, ErrorClient
 from history.escrow_workload import ESCROW_CLIENT_COUNT, EscrowClient
 from history.onsale import OnSale
 from history.records import Round, get_history_path, read_transactions, write_round
+from history.routine_workload import ROUTINE_CLIENT_COUNT, ListenerClient, RoutineClient, TemporaryTableClient
 from history.session import run_with_retries
 from history.workload import Client, WorkloadOptions
 
@@ -31,7 +33,9 @@ def _run_clients(options: WorkloadOptions, round_number: int, process_index: int
     start_barrier.wait(60)
     round_start = time.monotonic()
     client_types = [*[Client] * options.client_count, *[CounterClient] * COUNTER_CLIENT_COUNT,
-                    *[ErrorClient] * ERROR_CLIENT_COUNT, *[EscrowClient] * ESCROW_CLIENT_COUNT]
+                    *[ErrorClient] * ERROR_CLIENT_COUNT, *[EscrowClient] * ESCROW_CLIENT_COUNT,
+                    *[DeclaredCounterClient] * DECLARED_COUNTER_CLIENT_COUNT,
+                    *[RoutineClient] * ROUTINE_CLIENT_COUNT, ListenerClient, TemporaryTableClient]
 
     def run_client(index: int) -> None:
         with gzip.open(get_history_path(round_directory, index), "wt", compresslevel=1) as output:

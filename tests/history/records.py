@@ -21,7 +21,7 @@ TICKET_QUOTA = 5
 ESCROW_LIMIT = 12
 # Of the additional clients. The checks of availability require progress of the main ones.
 SIDE_WORKLOADS = ("counter", "sale", "unlock", "recheck", "toggle", "ddl", "session", "escrow",
-                  "escrow-upgrade")
+                  "escrow-upgrade", "declared-counter", "routine", "listen", "temporary")
 
 
 @dataclass(slots=True)
@@ -70,8 +70,12 @@ class Transaction:
     escrow_change: int = 0
     escrow_reading: tuple[int, int] | None = None  # The declared counter, and the sum of the shares.
     presence_readings: list[bool] = field(default_factory=list)  # Of one row, by queries and by errors.
-    # The expected and the actual setting, currval and number of advisory locks.
+    # The expected and the actual setting, currval and number of advisory locks. In the workload "temporary",
+    # they are the role, its number of privileges on the accounts, and the temporary table's row count.
     session_states: tuple[tuple[str, int, int], tuple[str, int, int]] | None = None
+    listen_time: float | None = None  # When this session's LISTEN was acknowledged.
+    notifications: list[tuple[float, int]] = field(default_factory=list)  # Time and the sender's id.
+    invisible_receipt_ids: list[int] = field(default_factory=list)  # Of those senders, in the next query.
 
     def get_appends(self) -> list[tuple[int, int]]:
         """Returns the appends that a commit would save."""

@@ -14,6 +14,8 @@ RETAINED_ROUND_COUNT = 4
 FIRST_EVENT_KEY = ROUND_STRIDE // 2
 LOCK_ROW_COUNT = 8
 ITEM_COUNT = 3
+CHANNEL_NAME = "history_channel"
+ROLE_NAME = "history_role"
 
 # Accounts take 1 KB each. The padding of a list changes its length with every append, and every 64th list
 # is larger than a page.
@@ -32,7 +34,9 @@ INDEX_DEFINITIONS = {
 TABLES = f"""
     drop table if exists history_lists, history_accounts, history_receipts, history_probes,
                          history_counters, history_tickets, history_locks, history_table_lock,
-                         history_items, history_children, history_escrow, history_shares;
+                         history_items, history_children, history_escrow, history_shares,
+                         history_declared_counters, history_messages;
+    drop role if exists {ROLE_NAME};
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
     create table history_accounts (id int primary key, branch int not null, balance bigint not null,
@@ -54,8 +58,48 @@ TABLES = f"""
     alter table history_escrow alter value set (counter = true);
     insert into history_escrow values (1, 0);
     create table history_shares (client int primary key, amount int not null);
+    create table history_declared_counters (key bigint primary key, value bigint not null);
+    alter table history_declared_counters alter value set (counter = true);
+    create table history_messages (id bigint primary key);
+    create role {ROLE_NAME};
+    grant select, insert on history_receipts to {ROLE_NAME};
+    grant usage on sequence history_receipts_sequence_value_seq to {ROLE_NAME};
     create table history_probes (id int primary key, probe_count bigint not null);
     insert into history_probes values (1, 0)
+"""
+# history_append overwrites a list with what it has read plus one element. An exception undoes its first
+# attempt, with that attempt's receipt and notification. Nobody else has the id of that receipt.
+ROUTINES = f"""
+    create or replace function history_announce() returns trigger language plpgsql as $$
+    begin
+      insert into history_receipts (id, indexed_id) values (new.id, new.id);
+      perform pg_notify('{CHANNEL_NAME}', new.id::text);
+      return null;
+    end $$;
+    create trigger history_announce after insert on history_messages
+      for each row execute function history_announce();
+    create or replace function history_write(receipt_id bigint, list_key bigint, prefix bigint[],
+                                             element bigint) returns void language sql as $$
+      insert into history_messages values (receipt_id);
+      insert into history_lists
+        values (list_key, list_key, prefix || element, element, {make_list_padding("list_key", "element")})
+        on conflict (key) do update
+        set elements = excluded.elements, last_element = excluded.last_element, padding = excluded.padding
+    $$;
+    create or replace function history_append(receipt_id bigint, list_key bigint, undone_element bigint,
+                                              element bigint) returns bigint[] language plpgsql as $$
+    declare
+      prefix bigint[] := coalesce((select elements from history_lists where key = list_key), '{{}}');
+    begin
+      begin
+        perform history_write(receipt_id + {ROUND_STRIDE // 2}, list_key, prefix, undone_element);
+        raise 'undo the first attempt';
+      exception when raise_exception then
+        null;
+      end;
+      perform history_write(receipt_id, list_key, prefix, element);
+      return prefix;
+    end $$
 """
 
 
@@ -65,7 +109,10 @@ def get_application_name(round_number: int) -> str:
 
 def create_tables(session: Session, account_count: int) -> None:
     """Account `id` is in branch `id % branch_count`, so each account of a branch is on another page."""
-    session.execute("; ".join([TABLES, *INDEX_DEFINITIONS.values()]))
+    session.execute("; ".join([TABLES, ROUTINES, *INDEX_DEFINITIONS.values()]))
+    for table in ("history_escrow", "history_declared_counters"):
+        _require_in_plan(session, f"update {table} set value = value + 1 where key = 1 and value < 9",
+                         "Row Lock: INCREMENT")
     branch_count = account_count // ACCOUNTS_PER_BRANCH
     for first_id in range(0, account_count, 10_000):
         last_id = min(first_id + 10_000, account_count) - 1
@@ -81,16 +128,22 @@ def prepare_round(session: Session, round_number: int) -> None:
     """Keeps the lists and receipts of RETAINED_ROUND_COUNT rounds before `round_number`."""
     session.execute("delete from history_counters; delete from history_tickets; "
                     "update history_escrow set value = 0; delete from history_shares; "
+                    "delete from history_declared_counters; delete from history_messages; "
+                    f"insert into history_declared_counters values ({round_number * ROUND_STRIDE + 1}, 0); "
                     f"insert into history_counters values ({round_number * ROUND_STRIDE}, 0, null)")
     end = (round_number - RETAINED_ROUND_COUNT) * ROUND_STRIDE
     session.execute(f"delete from history_lists where key < {end}")
     session.execute(f"delete from history_receipts where id < {end}")
 
 
-def _read_index(session: Session, query: str, index_name: str) -> list[Any]:
+def _require_in_plan(session: Session, query: str, expected_text: str) -> None:
     plan = str(session.execute(f"explain {query}"))
-    if index_name not in plan:
-        raise RuntimeError(f"the plan of '{query}' does not use {index_name}: {plan}")
+    if expected_text not in plan:
+        raise RuntimeError(f"the plan of '{query}' does not use {expected_text}: {plan}")
+
+
+def _read_index(session: Session, query: str, index_name: str) -> list[Any]:
+    _require_in_plan(session, query, index_name)
     return session.execute(query)
 
 
@@ -120,6 +173,7 @@ def read_state(session: Session, round_number: int, xids: list[int]) -> Database
         session, "select id, balance from history_accounts where branch >= 0 order by branch, balance",
         "history_accounts_index")
     state.counters = session.execute("select key, value from history_counters union all "
+                                     "select key, value from history_declared_counters union all "
                                      "select event, count(*) from history_tickets group by event")
     [(state.escrow_value,)] = session.execute("select value from history_escrow")
     for table, padding in (("history_accounts", ACCOUNT_PADDING),

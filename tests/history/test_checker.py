@@ -345,6 +345,7 @@ def test_onsale_report(impact, failed_check, error_code, disconnect_count, expec
     ({"presence_readings": [True, True], "session_states": (("1", 1, 0), ("1", 1, 0))}, set()),
     ({"presence_readings": [True, False]}, {"non-repeatable-read"}),
     ({"session_states": (("1", 1, 0), ("1", 1, 1))}, {"failed-statement-effect"}),
+    ({"workload": "temporary", "session_states": (("a", 0, 2), ("a", 0, 0))}, {"lost-session-state"}),
     ({"escrow_reading": (ESCROW_LIMIT, ESCROW_LIMIT)}, set()),
     ({"escrow_reading": (3, 2)}, {"wrong-counter"}),
     ({"escrow_reading": (ESCROW_LIMIT + 1, ESCROW_LIMIT + 1)}, {"oversell"}),
@@ -353,6 +354,27 @@ def test_onsale_report(impact, failed_check, error_code, disconnect_count, expec
 ])
 def test_caught_errors_and_declared_counter(fields, expected):
     assert get_violation_kinds(make_round([T(**fields)])) == expected
+
+
+@pytest.mark.parametrize("sender_ids, fields, expected", [
+    ([1, 2], {}, set()),
+    ([1], {}, set()),
+    ([2], {"listen_time": 1.5}, set()),
+    ([2], {}, {"lost-notification"}),
+    ([1], {"start": 10}, {"lost-notification"}),
+    ([2, 1], {}, {"wrong-notification"}),
+    ([1, 1], {}, {"wrong-notification"}),
+    ([1, 2, 3], {}, {"wrong-notification"}),
+    ([1, 2], {"invisible_receipt_ids": [2]}, {"stale-read"}),
+    ([], {"notifications": [(0.5, 1)]}, {"undurable-read"}),
+])
+def test_notifications(sender_ids, fields, expected):
+    senders = [T(workload="routine", has_receipt=True, start=start, end=start + 1, outcome=outcome)
+               for start, outcome in [(1, "acknowledged"), (3, "acknowledged"), (3, "unknown")]]
+    poll_fields = {"start": 5, "listen_time": 0, "notifications": [(5, number) for number in sender_ids]}
+    poll = T(workload="listen", **poll_fields | fields)
+    last_poll = T(workload="listen", listen_time=poll.listen_time, start=11)
+    assert get_violation_kinds(make_round([*senders, poll, last_poll], receipt_ids=[1, 2])) == expected
 
 
 def test_onsale_must_finish_its_checks():

@@ -36,7 +36,8 @@ def test_resizes_under_load(tmp_path):
     assert not report.violation_counts, report.examples
     assert report.counts["size changes"] > 0
     assert report.counts["page misses"] > 0
-    for workload in ("counter", "sale", "recheck", "session", "escrow"):
+    assert report.counts["notifications"] > 0
+    for workload in ("counter", "sale", "recheck", "session", "escrow", "declared-counter", "temporary"):
         assert report.counts[f"{workload} readings"] > 0
 
 
