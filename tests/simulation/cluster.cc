@@ -105,6 +105,7 @@ void Cluster::CrashNode(Node& node, CrashKind kind) {
     network_.RemoveProcess(*node.process, kind == CrashKind::kPowerLoss);
   }
   node.failed_sync_count_at_crash = node.disk.GetFailedSyncCount();
+  node.refused_write_count_at_crash = node.disk.GetRefusedWriteCount();
   node.writer_count_at_crash = writers_.size();
   node.process = nullptr;
   node.server = nullptr;

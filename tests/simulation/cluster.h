@@ -44,6 +44,7 @@ struct Node {
   storage::StorageNode* server = nullptr;  // Null until it has recovered. A crash leaks it.
   bool has_failed = false;                 // It stopped after a disk error, and waits for CrashNode.
   int boot_count = 0;
+  int64_t refused_write_count_at_crash = 0;
   int64_t failed_sync_count_at_crash = 0;
   size_t writer_count_at_crash = 0;  // How many writers had been started when it last crashed.
 };

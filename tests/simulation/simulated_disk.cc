@@ -44,11 +44,6 @@ bool IsInDirectory(std::string_view path, std::string_view directory) {
   return path.substr(0, path.rfind('/')) == directory;
 }
 
-absl::Status MakeFullError() {
-  CountRarePath("simulator.write_refused");
-  return absl::ResourceExhaustedError("no space left on the simulated disk");
-}
-
 }  // namespace
 
 class SimulatedDisk::SimulatedFile final : public io::File {
@@ -93,7 +88,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 
   absl::Status Allocate(uint64_t offset, uint64_t byte_count) override {
     disk_.WaitForChange();
-    if (disk_.is_full_) return MakeFullError();
+    if (disk_.is_full_) return disk_.RefuseWrite();
     Content& content = inode_->written;
     SetSize(content, std::max(content.size_bytes, offset + byte_count));
     for (size_t index = offset / kBlockBytes; index < CountBlocks(offset + byte_count); ++index) {
@@ -141,7 +136,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
     while (!bytes.empty()) {
       const size_t index = offset / kBlockBytes;
       const std::string_view part = bytes.substr(0, kBlockBytes - offset % kBlockBytes);
-      if (disk_.is_full_ && GetBlock(content, index) == nullptr) return MakeFullError();
+      if (disk_.is_full_ && GetBlock(content, index) == nullptr) return disk_.RefuseWrite();
       SetSize(content, std::max(content.size_bytes, offset + part.size()));
       content.blocks[index] = OverwriteBlock(content.blocks[index], offset % kBlockBytes, part);
       inode_->dirty_blocks.insert(index);
@@ -186,6 +181,12 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 
 void SimulatedDisk::WaitForDevice() { io::SleepFor(generator_.DrawUniform(kMinLatencyNs, max_latency_ns_)); }
 
+absl::Status SimulatedDisk::RefuseWrite() {
+  ++refused_write_count_;
+  CountRarePath("simulator.write_refused");
+  return absl::ResourceExhaustedError("no space left on the simulated disk");
+}
+
 void SimulatedDisk::WaitForChange() {
   ++step_count_;
   WaitForDevice();
@@ -197,7 +198,7 @@ absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::Open(const std::string&
   WaitForDevice();
   if (!names_.contains(path)) {
     if (!options.create) return absl::NotFoundError(path);
-    if (is_full_) return MakeFullError();
+    if (is_full_) return RefuseWrite();
     names_[path] = std::make_shared<Inode>();
   }
   return std::make_unique<SimulatedFile>(*this, names_[path], options.direct);

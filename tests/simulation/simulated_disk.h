@@ -52,6 +52,7 @@ class SimulatedDisk final : public io::Disk {
   // The next sync or durable write fails. Its blocks may be lost, and no later sync writes them.
   void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
   int64_t GetFailedSyncCount() const { return failed_sync_count_; }
+  int64_t GetRefusedWriteCount() const { return refused_write_count_; }
   void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
 
   // Rises when a change starts and again when it ends: the crash points of a scenario.
@@ -68,6 +69,7 @@ class SimulatedDisk final : public io::Disk {
 
   void WaitForDevice();
   void WaitForChange();
+  absl::Status RefuseWrite();
   Block TearBlock(const Block& old_block, const Block& new_block);
 
   Generator& generator_;
@@ -76,6 +78,7 @@ class SimulatedDisk final : public io::Disk {
   int64_t max_latency_ns_ = 500 * kMicrosecond;
   int64_t step_count_ = 0;
   int64_t failed_sync_count_ = 0;
+  int64_t refused_write_count_ = 0;
   bool is_full_ = false;
   bool fails_next_sync_ = false;
 };

@@ -133,7 +133,9 @@ SimulatedNetwork::Port* SimulatedNetwork::FindPort(const Endpoint& endpoint) {
 std::unique_ptr<io::Stream> SimulatedNetwork::Connect(io::EventLoop& loop, const std::string& address) {
   auto* const client =
       new Endpoint{.host = process_hosts_.at(&loop), .process = static_cast<Process*>(&loop)};
-  client->peer = new Endpoint{.host = std::stoul(address), .peer = client, .port = ParsePort(address)};
+  // The addresses in a stored directory of a real cluster lead to the last host, on which nothing listens.
+  const HostId host = std::min(std::stoul(address), hosts_.size() - 1);
+  client->peer = new Endpoint{.host = host, .peer = client, .port = ParsePort(address)};
   endpoints_.insert(endpoints_.end(), {client, client->peer});
   Send(*client, {Segment::Kind::kOpen});
   return std::make_unique<SimulatedStream>(*this, *client);
