@@ -59,3 +59,19 @@ and always leaves room for a smaller one. The simulator exercises it; it was not
 
 A bulk load turns the journal over every few seconds, and each turn forces a checkpoint of every other volume that has written.
 Copying their frames forward would write less, but would queue in front of their own commits.
+
+## A rate limit for bulk loads
+
+A volume's log is now limited to 40 MiB/s while another volume writes. On the 32-core machine, with 64 MiB for each of six nodes on
+one disk, three alternating runs of `Neighbor/disturbance:1` gave:
+
+| Code | Load, MiB/s | Neighbor's commit p50, ms | Commit p99, ms | Worst second's p99, ms |
+| --- | --- | --- | --- | --- |
+| Before the retained log | 79-106 | 3.1-3.7 | 6.9-9.5 | 8-14 |
+| Limit of 48 MiB/s; checkpoint progress counted in map leaves (another machine) | 52-53 | 1.9-2.0 | 8.4-10.5 | 12-17 |
+| Limit of 40 MiB/s; progress counted in pages (e65965d) | 47-48 | 1.3-1.8 | 6.5-8.6 | 13-25 |
+
+The median halved, but the tail did not improve. Each byte is now written three times on each of six nodes, so the limited load still takes
+0.9 GB/s of that one disk, about what the old load took. The load exceeds its limit because log that has already committed is never held back.
+A limit low enough for a shared disk would also throttle an on-sale of 150,000 transactions/s. Telling the two apart by their bytes
+for each commit was not tried.

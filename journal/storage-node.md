@@ -1,5 +1,7 @@
 # The storage node: one journal, redo in memory, copy-on-write pages
 
+This describes format 1. [storage-deltas.md](storage-deltas.md) and [storage-catch-up.md](storage-catch-up.md) record what format 2 changed.
+
 ## Problem
 
 A node must acknowledge a commit after one fsync, for thousands of volumes, and serve any page with bounded replay.

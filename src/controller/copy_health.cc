@@ -28,10 +28,10 @@ std::vector<std::pair<std::string, storage::LaggingCopy>> ListReports(const Node
 
 const char* GetStateName(const storage::VolumeStatus& copy, storage::Lsn lag_bytes) {
   if (copy.trust == storage::Trust::kEmpty) return "rebuilding";
-  // A copy that is cut off from the writer does not know that it lags.
-  return copy.is_lagging || copy.trust != storage::Trust::kTrusted || (lag_bytes > 0 && !copy.has_writer)
-             ? "lagging"
-             : "current";
+  // A node of release 0.1.0 does not set `is_lagging`, and a copy that is cut off from the writer cannot.
+  const bool is_lagging = copy.is_lagging || copy.is_catching_up || copy.trust != storage::Trust::kTrusted ||
+                          (lag_bytes > 0 && !copy.has_writer);
+  return is_lagging ? "lagging" : "current";
 }
 
 }  // namespace
