@@ -35,12 +35,17 @@ def reserve_ports() -> PortBlock:
     return ports
 
 
+def read_script(version: int) -> str:
+    """Each format's data is that of its predecessor, changed by a script of its own."""
+    return "".join((DIRECTORY / f"format_{number}.sql").read_text() for number in range(1, version + 1))
+
+
 def make_archive(version: int) -> None:
     # The small redo memory forces checkpoints, so that the data is partly in pages and partly in the journal.
     flags = ["--gateways", "1", "--node-flag", "storage:--redo-memory-mib=8"]
     with Cluster(*flags, ports=reserve_ports()) as cluster:
         url = cluster.create_database(DATABASE_NAME, min_units=2, max_units=9)
-        run_psql(url, (DIRECTORY / f"format_{version}.sql").read_text())
+        run_psql(url, read_script(version))
         run_psql(url, f"ALTER DATABASE {DATABASE_NAME} SET lock_timeout = '7s'")
         cluster.run("db", "schedule", DATABASE_NAME, "--at", "2100-01-01T00:00:00Z", "--units=8", "--for=1h")
         # The crash leaves this transaction for the next opening to roll back. The commit flushes its log.

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from formats.make_archive import DATABASE_NAME, DIRECTORY, reserve_ports
+from formats.make_archive import DATABASE_NAME, DIRECTORY, read_script, reserve_ports
 from support.clients import run_psql
 from support.cluster import Cluster
 
@@ -31,9 +31,15 @@ def read_through_indexes(url):
         return sorted(results)
 
 
-def test_format_1(reference_url):
-    run_psql(reference_url, (DIRECTORY / "format_1.sql").read_text())
-    with Cluster(ports=reserve_ports(), archive=DIRECTORY / "format_1.tar.xz") as cluster:
+def test_stored_formats(postgresql):
+    # The archives have the same ports, so they cannot be separate tests that run in parallel.
+    for version in (1, 2):
+        verify_archive(postgresql.create_database(), version)
+
+
+def verify_archive(reference_url, version):
+    run_psql(reference_url, read_script(version))
+    with Cluster(ports=reserve_ports(), archive=DIRECTORY / f"format_{version}.tar.xz") as cluster:
         url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
         assert run_psql(url, READS) == run_psql(reference_url, READS)
         assert read_through_indexes(url) == read_through_indexes(reference_url)

@@ -1,5 +1,5 @@
-// What a volume's size costs a node, on the disk of TMPDIR. The page file has the whole map and bitmap of a volume
-// of that size, but holes instead of pages, so 400 GiB take 0.8.
+// What a volume's size costs a node, on the disk of TMPDIR. The page file has the whole map and bitmap of a
+// volume of that size, but holes instead of pages, so 400 GiB take 0.8.
 #include <benchmark/benchmark.h>
 
 #include "common/check.h"
@@ -57,7 +57,8 @@ void IdleVolume(benchmark::State& state) {
     state.counters[name + "_reads"] = static_cast<double>(resources.read_block_count);
   };
   const auto checkpoint_page = [&](PageStore& store) {
-    const std::vector<PageUpdate> updates{{page_count - 1, CopyBlock(std::string(page::kPageBytes, 1).data())}};
+    const std::vector<PageUpdate> updates{
+        {page_count - 1, CopyBlock(std::string(page::kPageBytes, 1).data())}};
     TUSKER_CHECK(store.Update(updates, CachePolicy::kNoFill, [](int64_t, double) {}).ok());
     root = store.Flush().value();
   };
