@@ -45,7 +45,7 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
   statement_.options_ = {
       .lock_timeout_ns = options.lock_timeout_ns,
       .allows_stackless_wait = options.allows_stackless_wait && saved_options_.allows_stackless_wait};
-  statement_.start_.first_command = statement_.command_limit_ = transaction.command_;
+  first_command_ = statement_.start_.first_command = statement_.command_limit_ = transaction.command_;
   transaction.read_set_.StartStatement();
   transaction.early_reply_ = {};
   transaction.nested_ = this;
@@ -65,6 +65,13 @@ NestedStatement::~NestedStatement() {
   enclosing.write_count = AddCounts(enclosing.write_count, nested.write_count);
   enclosing.has_nested_statements = true;
   enclosing.has_nested_writes |= nested.write_count != 0;
+  if (nested.write_count != 0) {
+    ++transaction_.command_;  // StartCommand leaves room for one such step at each level of nesting.
+    if (enclosing.is_nested_command == nullptr)
+      enclosing.is_nested_command = std::make_unique<std::vector<bool>>();
+    enclosing.is_nested_command->resize(first_command_ - saved_first_command_, false);
+    enclosing.is_nested_command->resize(transaction_.command_ - saved_first_command_, true);
+  }
   // has_scanned stays as it was, because the closed cursors have recorded their ranges.
   enclosing.has_read |= nested.has_read && saved_snapshot_ == &transaction_.snapshot_;
   const bool is_rerunnable = saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&

@@ -59,6 +59,7 @@ class NestedStatement {
 
   RegisteredSnapshot private_snapshot_;
   const uint32_t first_lock_sequence_;
+  uint32_t first_command_ = 0;
   uint32_t attempt_number_ = 1;
   bool is_outermost_rerun_ = false;  // Set in first_.
 };

@@ -63,8 +63,10 @@ TransactionId Transaction::GetOrAssignId() {
 }
 
 void Transaction::StartCommand() {
-  if (command_ >= Visibility::kAllCommands - 2) {
-    ThrowError(sqlstate::kProgramLimitExceeded, "cannot have more than 2^32-3 commands in a transaction");
+  constexpr CommandId kMaxCommandCount = 4'000'000'000;
+  if (command_ >= kMaxCommandCount) {
+    ThrowError(sqlstate::kProgramLimitExceeded, "cannot have more than {} commands in a transaction",
+               kMaxCommandCount);
   }
   ++command_;
 }
@@ -97,6 +99,7 @@ void Transaction::ResumeStatement(Statement& statement) {
   LeaveStatement();
   StartCommand();
   statement.start_ = {command_, locks_.GetNextSequence()};
+  statement.attempt_.is_nested_command = nullptr;
   statement.initial_output_lsn_ = GetOutputLsn();
   early_reply_ = {};
   statement_ = &statement;

@@ -22,6 +22,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <forward_list>
 #include <memory>
 #include <span>
 #include <string>
@@ -98,7 +99,10 @@ class Statement {
     bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
     bool has_nested_statements = false;
     bool has_nested_writes = false;
-    std::vector<CoveredRange> covered_ranges;
+    // Indexed by command, from start_.first_command: true for those of nested statements that wrote.
+    // Null until there is one, because thousands of lock waiters each keep an Attempt.
+    std::unique_ptr<std::vector<bool>> is_nested_command;
+    std::forward_list<CoveredRange> covered_ranges;
     std::vector<AdvisoryLock> session_locks;  // One element for each acquisition.
   };
 
@@ -262,7 +266,8 @@ class Transaction {
   // conflicting row with ReadView::kLatest under READ COMMITTED.
   bool FindDuplicate(TreeId tree, std::string_view key, RowBuffer* duplicate = nullptr);
   // True if the current statement wrote the newest version: "cannot affect row a second time".
-  bool IsWrittenByCurrentStatement(TreeId tree, std::string_view key);
+  // If `is_nested` is not null, it receives whether a nested statement made the first of those writes.
+  bool IsWrittenByCurrentStatement(TreeId tree, std::string_view key, bool* is_nested = nullptr);
   // Both require that LockRow has locked the row: with kUpdate for a delete or a change to a unique column,
   // otherwise with at least kNoKeyUpdate. `is_moved` says that the row is inserted again under another key.
   void Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column = false);

@@ -129,12 +129,12 @@ WriteOrigin Transaction::GetWriteOrigin() {
 
 // Returns the lowest key that the current statement can insert without an undo record.
 const std::string& Transaction::CoverRange(TreeId tree) {
-  std::vector<Statement::CoveredRange>& ranges = GetStatement().attempt_.covered_ranges;
+  std::forward_list<Statement::CoveredRange>& ranges = GetStatement().attempt_.covered_ranges;
   for (const Statement::CoveredRange& range : ranges) {
     if (range.tree == tree) return range.lowest_key;
   }
-  ranges.push_back({tree, core_.writer.CoverRange(GetWriteOrigin(), tree)});
-  return ranges.back().lowest_key;
+  ranges.push_front({tree, core_.writer.CoverRange(GetWriteOrigin(), tree)});
+  return ranges.front().lowest_key;
 }
 
 // Never returns kBlocked or kConflict.
@@ -208,13 +208,18 @@ bool Transaction::FindDuplicate(TreeId tree, std::string_view key, RowBuffer* du
   }
 }
 
-bool Transaction::IsWrittenByCurrentStatement(TreeId tree, std::string_view key) {
+bool Transaction::IsWrittenByCurrentStatement(TreeId tree, std::string_view key, bool* is_nested) {
   const Statement& statement = GetStatement();
   if (statement.attempt_.write_count == 0) return false;
   RowBuffer row;
   VersionTrail trail;
   FindVersion(tree, key, {statement.snapshot_, id_, statement.start_.first_command}, /*columns=*/0, row,
               trail);
+  if (is_nested != nullptr && trail.has_hidden_own_version) {
+    const size_t index = trail.first_hidden_command - statement.start_.first_command;
+    const std::vector<bool>* flags = statement.attempt_.is_nested_command.get();
+    *is_nested = flags != nullptr && index < flags->size() && (*flags)[index];
+  }
   return trail.has_hidden_own_version;
 }
 

@@ -25,6 +25,8 @@ struct BoundSetCall {
   std::span<BoundExpression*> arguments;
   ColumnId first_column = 0;
   uint32_t column_count = 1;
+  // The last column is not the function's. It is NULL only in the rows that pad it beside a longer set.
+  bool has_witness = false;
 };
 
 struct BoundCte {

@@ -251,17 +251,22 @@ BoundExpression* CallBinder::BindSetCall(const ast::Expression& syntax, const Re
     return IsSameFunction(other.function, call.resolved.function) &&
            IsEquivalent(other.arguments, call.arguments);
   });
-  const BoundSetCall bound = existing != calls.end()
-                                 ? *existing
-                                 : calls.emplace_back(AddSetCallColumns(call, ColumnRole::kSetCall, nullptr));
+  BoundSetCall& bound = existing != calls.end()
+                            ? *existing
+                            : calls.emplace_back(AddSetCallColumns(call, ColumnRole::kSetCall, nullptr));
   const RoutineSignature* routine = bound.function->routine;
   if (bound.column_count == 1 && (routine == nullptr || routine->result_fields.empty()))
     return MakeReference(bound.first_column, syntax.location);
+  if (!std::exchange(bound.has_witness, true)) {
+    AddColumn("witness", oid::kBool, ColumnRole::kSetCall, nullptr);
+    ++bound.column_count;
+  }
+  const ColumnId witness = bound.first_column + bound.column_count - 1;
   std::vector<BoundOutput> fields;
-  for (ColumnId id = bound.first_column; id < bound.first_column + bound.column_count; ++id) {
+  for (ColumnId id = bound.first_column; id < witness; ++id) {
     fields.push_back({statement_.columns[id].name, MakeReference(id, syntax.location)});
   }
-  return binder_.names.MakeRow(fields);
+  return binder_.names.MakeNullUnless(MakeReference(witness, syntax.location), binder_.names.MakeRow(fields));
 }
 
 }  // namespace tusker::sql

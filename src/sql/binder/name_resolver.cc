@@ -159,6 +159,10 @@ BoundExpression* NameResolver::PropagateOuterJoinNull(const VisibleRelation& rel
       AddWitness(*from);
     witness = MakeReference(from->first_column + from->column_count - 1);
   }
+  return MakeNullUnless(witness, value);
+}
+
+BoundExpression* NameResolver::MakeNullUnless(BoundExpression* witness, BoundExpression* value) {
   return MakeNode(
       Kind::kCase, value->type,
       {MakeNode(Kind::kIsNotNull, oid::kBool, {witness}), value, MakeConstant(arena_, value->type, {})});

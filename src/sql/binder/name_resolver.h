@@ -17,6 +17,8 @@ class NameResolver : BinderPart {
   void ReserveWitness(BoundFrom& item);
   bool ExpandStar(const ast::Expression& syntax, std::vector<BoundOutput>& outputs);
   BoundExpression* MakeRow(const std::vector<BoundOutput>& fields);
+  // `value`, or NULL where `witness` is NULL.
+  BoundExpression* MakeNullUnless(BoundExpression* witness, BoundExpression* value);
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
   BoundExpression* MakeField(BoundExpression* record, const BoundExpression& shape, size_t index);
   BoundExpression* BindField(const ast::Expression& syntax);

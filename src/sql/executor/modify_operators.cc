@@ -21,8 +21,7 @@ class LockRowsOperator final : public Operator {
   LockRowsOperator(ExecutionState& state, const PlanNode& node, const RowLocks& locks)
       : Operator(state),
         locks_(locks),
-        modifies_each_row_once_(node.kind == PlanKind::kModify && node.inputs[0]->kind == PlanKind::kScan &&
-                                state.GetTree().ctes.empty()),
+        is_for_modification_(node.kind == PlanKind::kModify),
         input_(state.MakeOperator(*node.inputs[0])),
         input_row_(state, locks.written_columns),
         rows_(locks.targets.size()) {}
@@ -62,8 +61,11 @@ class LockRowsOperator final : public Operator {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);
       }
-      if (status == RowStatus::kSelfModified && modifies_each_row_once_ && transaction.HasNestedWrites())
-        ThrowTriggeredDataChange();
+      if (status == RowStatus::kSelfModified && is_for_modification_ && transaction.HasNestedWrites()) {
+        bool is_nested = false;
+        transaction.IsWrittenByCurrentStatement(target.from->table->tree_id, GetKey(index), &is_nested);
+        if (is_nested) ThrowTriggeredDataChange();
+      }
       if (status != RowStatus::kLocked && status != RowStatus::kChanged) return false;
       has_changed |= status == RowStatus::kChanged;
       LoadFields(target.loads, GetRow(index), slots_);
@@ -75,7 +77,7 @@ class LockRowsOperator final : public Operator {
   }
 
   const RowLocks& locks_;
-  const bool modifies_each_row_once_;  // So only a routine can have changed a row before its turn.
+  const bool is_for_modification_;
   Operator* const input_;
   SlotBackup input_row_;
   absl::InlinedVector<transaction::RowBuffer, 1> rows_;  // Parallel to locks_.targets.

@@ -101,6 +101,7 @@ class SetCallOperator final : public Operator {
       if (generators_[index] != nullptr &&
           generators_[index]->GenerateRow(row_arena_, slots_ + call.first_column)) {
         has_row = true;
+        if (call.has_witness) slots_[call.first_column + call.column_count - 1] = Value::FromBool(true);
       } else {
         generators_[index] = nullptr;
         std::fill_n(slots_ + call.first_column, call.column_count, Value::Null());

@@ -49,7 +49,7 @@ SetCallNode* MakeSetCalls(PlanningContext& context, PlanNode* input, std::span<B
     call.call = &calls[index];
     call.arguments = SimplifyAll(context, calls[index].arguments);
     call.argument_types = context.GetTypes(call.arguments);
-    call.result_type = calls[index].column_count == 1
+    call.result_type = calls[index].column_count == (calls[index].has_witness ? 2 : 1)
                            ? context.statement.columns[calls[index].first_column].type
                            : oid::kRecord;
     row_count = std::max(row_count, EstimateSetRowCount(call));

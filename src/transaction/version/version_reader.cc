@@ -39,6 +39,7 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
     if (!header.Has(VersionHeader::kHasPrevious)) {
       const bool is_visible = is_own && header.link < visibility.command_limit;
       trail.has_hidden_own_version |= is_own && !is_visible;
+      if (is_own && !is_visible) trail.first_hidden_command = static_cast<CommandId>(header.link);
       return is_visible && is_live;
     }
     const UndoRecord record = undo_logs_.Read(header.link, record_buffer);
@@ -46,6 +47,7 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
     if (is_own) {
       if (record.command < visibility.command_limit) return is_live;
       trail.has_hidden_own_version = true;
+      trail.first_hidden_command = record.command;
     }
     record.RestorePreviousValue(value, overflow);
     if (step_count > 64) io::YieldIfNeeded();

@@ -17,6 +17,7 @@ struct VersionTrail {
   TransactionId active_writer = 0;  // Another transaction has an uncommitted version.
   uint8_t active_flags = 0;
   bool has_hidden_own_version = false;
+  CommandId first_hidden_command = 0;  // Of the oldest such version.
   bool has_newer_commit = false;
   bool is_truncated = false;  // See Visibility::max_passed_count.
   Lsn newer_commit_lsn = 0;   // Zero if it is known to be durable.

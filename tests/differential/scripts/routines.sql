@@ -190,3 +190,6 @@ SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname IN ('add', 'zone', 'ad
 SELECT routine_name::text, routine_type::text, data_type::text FROM information_schema.routines WHERE routine_schema = 'script_routines';
 DROP TABLE seats CASCADE;
 SELECT cheap(1);
+CREATE FUNCTION two_pairs(OUT a int, OUT b int) RETURNS SETOF record LANGUAGE sql AS 'VALUES (1, 2), (NULL, NULL)';
+SELECT two_pairs(), (two_pairs()).b, json_each('{"a": 1}')::text, generate_series(1, 3);
+SELECT two_pairs()::text, count(*) GROUP BY 1;
