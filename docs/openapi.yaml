@@ -117,6 +117,23 @@ paths:
           application/json:
             schema: {type: object, required: [name], properties: {name: {type: string}}}
       responses: *responses
+  /v1/databases/{name}/clone:
+    parameters: *name
+    post:
+      summary: Start copying the database. The reply has the `id` and the `url` of the new one.
+      description: The body also takes the settings of a PATCH, which override those of the source.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [name], properties: {name: {type: string}}}
+      responses: *responses
+  /v1/creations/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      summary: Get the `stage` of a new database that is being copied, and the `done_bytes` and `total_bytes` of that stage
+      description: The stages are `copying pages`, `applying log` and `complete`. If the copy has failed, the reply is 409.
+      responses: *responses
   /v1/databases/{name}/log:
     parameters: *name
     get:

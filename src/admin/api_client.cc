@@ -103,6 +103,21 @@ std::string ApiClient::CreateDatabase(const json& settings) {
   return SaveUrl(settings.at("name"), Call("POST", "/v1/databases", settings));
 }
 
+std::string ApiClient::SeedDatabase(const std::string& path, const json& settings) {
+  const json reply = Call("POST", path, settings);
+  // The work goes on if this process ends, so the password is saved first.
+  std::string url = SaveUrl(settings.at("name"), reply);
+  for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
+    const json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
+    if (progress.at("stage") == "complete") return url;
+    if (io::GetMonotonicNs() < print_time_ns) continue;
+    print_time_ns = io::GetMonotonicNs() + kSecond;
+    fmt::print(stderr, "{}: {} of about {} MiB\n", progress.value("stage", ""),
+               progress.at("done_bytes").get<int64_t>() / kMiB,
+               progress.at("total_bytes").get<int64_t>() / kMiB);
+  }
+}
+
 std::string ApiClient::RotatePassword(const std::string& name) {
   return SaveUrl(name, Call("POST", GetDatabasePath(name) + "/password"));
 }

@@ -33,6 +33,9 @@ class ApiClient {
   // Both save the URL and return it.
   std::string CreateDatabase(const nlohmann::json& settings);
   std::string RotatePassword(const std::string& name);
+  // Posts `settings` to `path`, which clones or restores a database, and saves the URL. Prints the progress
+  // on standard error, and returns the URL once the new database is complete.
+  std::string SeedDatabase(const std::string& path, const nlohmann::json& settings);
   std::string GetSavedUrl(const std::string& name) const;
   void DropDatabase(const std::string& name, bool purges);
   void UndropDatabase(const std::string& name);

@@ -71,6 +71,10 @@ class DatabaseCommands {
                        "import", "Create a database from a copy of a PostgreSQL one, and print its URL",
                        &DatabaseCommands::Import)),
                    self->import_options_);
+    add_bounds(add_command("clone", "Copy a database while it serves, and print the copy's URL",
+                           &DatabaseCommands::Clone))
+        ->add_option("NEW_NAME", self->new_name_)
+        ->required();
     add_command("rename", "Rename a database; its sessions stay open", &DatabaseCommands::Rename)
         ->add_option("NEW_NAME", self->new_name_)
         ->required();
@@ -162,6 +166,13 @@ class DatabaseCommands {
     PrintUrlText(*url);
     WaitUntilServing();
   }
+  void SeedDatabase(const std::string& action, json settings) {
+    settings["name"] = new_name_;
+    PrintUrlText(GetApi().SeedDatabase(GetPath() + action, settings));
+    name_ = new_name_;
+    WaitUntilServing();
+  }
+  void Clone() { SeedDatabase("/clone", GetBounds()); }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
   void Drop() { GetApi().DropDatabase(name_, purges_); }

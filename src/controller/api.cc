@@ -10,6 +10,7 @@
 #include "common/crypto.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
+#include "controller/clone_plan.h"
 #include "controller/copy_health.h"
 #include "io/parallel.h"
 #include "storage_protocol/copy_comparison.h"
@@ -191,6 +192,8 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
       {"POST", "/v1/databases/*/rename", &Api::RenameDatabase},
+      {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true},
+      {"GET", "/v1/creations/*", &Api::GetCreation},
       {"GET", "/v1/databases/*/log", &Api::GetLog},
       {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
       {"POST", "/v1/databases/*/rebuild", &Api::RebuildDatabase},
@@ -403,8 +406,12 @@ Api::Result Api::ListDatabases(const Call& call) {
 
 Api::Result Api::MakeUrlReply(const std::string& name, const std::string& password) const {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
-  return json{{"url", fmt::format("postgresql://{}:{}@{}/{}", record.assignment.owner_name, password,
-                                  client_address_, name)}};
+  return json{{"url", FormatUrl(record.assignment, password)}};
+}
+
+std::string Api::FormatUrl(const control::Assignment& assignment, const std::string& password) const {
+  return fmt::format("postgresql://{}:{}@{}/{}", assignment.owner_name, password, client_address_,
+                     assignment.database_name);
 }
 
 Api::Result Api::CreateDatabase(const Call& call) {
@@ -449,6 +456,39 @@ Api::Result Api::MoveDatabase(const Call& call) {
 
 Api::Result Api::RenameDatabase(const Call& call) {
   return MakeHandoverReply(mover_.RenameDatabase(call.arguments[0], call.body.at("name"), call.receipt));
+}
+
+Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan) {
+  // Like the password, the id is the same for every attempt.
+  const Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1,
+                                 call.body.at("name"), ParseSettings(call.body), call.password};
+  if (!call.is_applied) {
+    TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, make_plan());
+    TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, call.receipt));
+  }
+  TUSKER_RETURN_IF_ERROR(seeder_.GetProgress(creation.id).status());
+  const DatabaseRecord* const record = store_.FindDatabase(creation.id);
+  if (record == nullptr) return absl::FailedPreconditionError("the new database was dropped");
+  return json{{"id", fmt::format("{:016x}", creation.id)},
+              {"url", FormatUrl(record->assignment, call.password)}};
+}
+
+Api::Result Api::CloneDatabase(const Call& call) {
+  return StartSeeding(call, [&]() -> absl::StatusOr<SeedPlan> {
+    TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord source, fleet_.GetReadyDatabase(call.arguments[0]));
+    return PlanClone(nodes_, source);
+  });
+}
+
+Api::Result Api::GetCreation(const Call& call) {
+  constexpr const char* kStageNames[] = {"copying pages", "applying log", "complete"};
+  control::DatabaseId id = 0;
+  if (!absl::SimpleHexAtoi(call.arguments[0], &id))
+    return absl::InvalidArgumentError("a database's id has 16 hexadecimal digits");
+  TUSKER_ASSIGN_OR_RETURN(const Seeder::Progress progress, seeder_.GetProgress(id));
+  return json{{"stage", kStageNames[static_cast<int>(progress.stage)]},
+              {"done_bytes", progress.done_bytes},
+              {"total_bytes", progress.total_bytes}};
 }
 
 Api::Result Api::GetLog(const Call& call) {

@@ -8,6 +8,7 @@
 #include "controller/auditor.h"
 #include "controller/membership.h"
 #include "controller/mover.h"
+#include "controller/seeder.h"
 #include "service/http.h"
 
 namespace tusker::controller {
@@ -22,6 +23,7 @@ class Api {
     Auditor& auditor;
     Membership& membership;
     UsageLedger& usage;
+    Seeder& seeder;
   };
 
   // `client_address` is the host:port in the URLs of databases.
@@ -34,6 +36,7 @@ class Api {
         auditor_(components.auditor),
         membership_(components.membership),
         usage_(components.usage),
+        seeder_(components.seeder),
         token_(std::move(token)),
         client_address_(std::move(client_address)),
         cluster_key_(std::move(cluster_key)),
@@ -62,6 +65,8 @@ class Api {
   Result UndropDatabase(const Call& call);
   Result MoveDatabase(const Call& call);
   Result RenameDatabase(const Call& call);
+  Result CloneDatabase(const Call& call);
+  Result GetCreation(const Call& call);
   Result GetLog(const Call& call);
   Result RecoverDatabase(const Call& call);
   Result RebuildDatabase(const Call& call);
@@ -74,6 +79,8 @@ class Api {
   Result AddSchedule(const Call& call);
   Result RemoveSchedule(const Call& call);
 
+  Result StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan);
+  std::string FormatUrl(const control::Assignment& assignment, const std::string& password) const;
   Result MakeUrlReply(const std::string& name, const std::string& password) const;
   nlohmann::json DescribeDatabase(const DatabaseRecord& record, bool includes_status);
 
@@ -84,6 +91,7 @@ class Api {
   Auditor& auditor_;
   Membership& membership_;
   UsageLedger& usage_;
+  Seeder& seeder_;
   std::string token_;
   const std::string client_address_;
   const std::string cluster_key_;

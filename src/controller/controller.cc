@@ -27,7 +27,8 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       rebalancer_(store_, nodes_, hosts_, mover_),
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
                           options_.rebalance_delay_ns),
-      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_}, credentials_.api_token,
+      seeder_(store_, nodes_, fleet_),
+      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_}, credentials_.api_token,
            options_.client_address, options_.cluster_key, environment.random) {}
 
 absl::Status Controller::Start() {

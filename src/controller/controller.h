@@ -70,6 +70,7 @@ class Controller {
   Reconciler reconciler_;
   Rebalancer rebalancer_;
   StorageRebalancer storage_rebalancer_;
+  Seeder seeder_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

@@ -69,39 +69,84 @@ pgwire::ScramVerifier Fleet::MakeVerifier(const std::string& password) const {
   return verifier;
 }
 
-absl::Status Fleet::CreateDatabase(const std::string& name, const DatabaseSettings& settings,
-                                   const std::string& password, const Receipt& receipt) {
-  TUSKER_RETURN_IF_ERROR(ValidateDatabaseName(name));
-  DatabaseRecord record{.assignment = options_.defaults, .create_time_us = GetWallTimeUs()};
+absl::Status Fleet::CheckNameIsFree(const std::string& name) const {
+  if (store_.FindLiveDatabase(name) == nullptr && !seeding_ids_.contains(name)) return absl::OkStatus();
+  return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
+}
+
+absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creation,
+                                                          const control::Assignment& defaults,
+                                                          const Receipt& receipt) {
+  TUSKER_RETURN_IF_ERROR(ValidateDatabaseName(creation.name));
+  DatabaseRecord record{.assignment = defaults, .create_time_us = GetWallTimeUs()};
   control::Assignment& assignment = record.assignment;
-  assignment.max_units = std::max(assignment.max_units, settings.min_units.value_or(0));
-  TUSKER_RETURN_IF_ERROR(ApplySettings(settings, assignment));
-  const auto lock = LockName(name);
-  const auto check_name_is_free = [&] {
-    if (store_.FindLiveDatabase(name) == nullptr) return absl::OkStatus();
-    return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
-  };
-  TUSKER_RETURN_IF_ERROR(check_name_is_free());
+  assignment.max_units = std::max(assignment.max_units, creation.settings.min_units.value_or(0));
+  assignment.min_units = std::clamp(creation.settings.max_units.value_or(kMaxUnits), 1, assignment.min_units);
+  TUSKER_RETURN_IF_ERROR(ApplySettings(creation.settings, assignment));
+  TUSKER_RETURN_IF_ERROR(CheckNameIsFree(creation.name));
 
-  record.verifier = MakeVerifier(password);
-  assignment.database_id = environment_.random.GenerateUint64() | 1;
-  assignment.database_name = name;
+  record.verifier = MakeVerifier(creation.password);
+  assignment.database_id = creation.id;
+  assignment.database_name = creation.name;
   assignment.generation = 1;
-  TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(),
-                                                                         assignment.database_id)));
+  TUSKER_ASSIGN_OR_RETURN(assignment.members,
+                          ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
   TUSKER_ASSIGN_OR_RETURN(record.host, hosts_.ChooseHost(assignment));
+  TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
+  store_.MarkAudited(creation.id);
+  return assignment;
+}
 
-  TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {}));
-  store_.MarkAudited(assignment.database_id);
-  TUSKER_RETURN_IF_ERROR(CreateVolume(assignment));
+absl::Status Fleet::MarkReady(const control::Assignment& assignment, const Receipt& receipt) {
+  std::string host;
   TUSKER_RETURN_IF_ERROR(UpdateLocked(assignment.database_id, {receipt}, [&](DatabaseRecord& created) {
+    host = created.host;
     // The name's lock does not exclude a controller that led in between.
     if (std::exchange(created.state, DatabaseState::kReady) != DatabaseState::kCreating)
       return MakeNotLeaderError();
-    return check_name_is_free();
+    return CheckNameIsFree(assignment.database_name);
   }));
-  LogInfo("created database {} on {}", name, record.host);
+  LogInfo("created database {} on {}", assignment.database_name, host);
   return absl::OkStatus();
+}
+
+absl::Status Fleet::CreateDatabase(const std::string& name, const DatabaseSettings& settings,
+                                   const std::string& password, const Receipt& receipt) {
+  const auto lock = LockName(name);
+  const Creation creation{environment_.random.GenerateUint64() | 1, name, settings, password};
+  TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
+                          StoreNewRecord(creation, options_.defaults, {}));
+  TUSKER_RETURN_IF_ERROR(CreateVolume(assignment));
+  return MarkReady(assignment, receipt);
+}
+
+absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& creation,
+                                                               const control::Assignment& source,
+                                                               const Receipt& receipt) {
+  control::Assignment defaults = options_.defaults;
+  defaults.owner_name = source.owner_name;
+  defaults.min_units = source.min_units;
+  defaults.max_units = source.max_units;
+  defaults.storage_quota_bytes = source.storage_quota_bytes;
+  defaults.hold_seconds = source.hold_seconds;
+  defaults.cpu_percent = source.cpu_percent;
+  const auto lock = LockName(creation.name);
+  auto assignment = StoreNewRecord(creation, defaults, receipt);
+  if (assignment.ok()) seeding_ids_[creation.name] = creation.id;
+  return assignment;
+}
+
+bool Fleet::IsSeeding(const control::Assignment& assignment) const {
+  const auto position = seeding_ids_.find(assignment.database_name);
+  return position != seeding_ids_.end() && position->second == assignment.database_id;
+}
+
+absl::Status Fleet::EndSeededDatabase(const control::Assignment& assignment,
+                                      const absl::Status& seeding_status) {
+  const auto lock = LockName(assignment.database_name);
+  if (!IsSeeding(assignment)) return absl::AbortedError("the new database was dropped");
+  seeding_ids_.erase(assignment.database_name);
+  return seeding_status.ok() ? MarkReady(assignment, {}) : seeding_status;
 }
 
 absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
@@ -138,6 +183,9 @@ absl::Status Fleet::SetPassword(const std::string& name, const std::string& pass
 absl::Status Fleet::DropDatabase(const std::string& name, bool purges, const Receipt& receipt) {
   const auto lock = LockName(name);
   const DatabaseRecord* record = store_.FindLiveDatabase(name);
+  if (const auto seeding = seeding_ids_.extract(name);
+      seeding && record == nullptr && store_.FindDatabase(seeding.mapped()) != nullptr)
+    return PurgeLocked(seeding.mapped(), receipt);
   if (record == nullptr && purges) record = FindDroppedDatabase(name);
   if (record == nullptr) return MakeNotFoundError(name);
   const control::DatabaseId id = record->assignment.database_id;
@@ -181,7 +229,8 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id) {
   const bool is_in_grace_period =
       record->state == DatabaseState::kDropped &&
       GetWallTimeUs() - record->drop_time_us < options_.drop_grace_period_ns / kMicrosecond;
-  if (record->state == DatabaseState::kReady || is_in_grace_period) return absl::OkStatus();
+  if (record->state == DatabaseState::kReady || is_in_grace_period || IsSeeding(record->assignment))
+    return absl::OkStatus();
   // The record may predate the end of the creation, or an undrop.
   if (record->state != DatabaseState::kPurging && !store_.IsAudited(id)) return absl::OkStatus();
   const auto lock = LockName(record->assignment.database_name);

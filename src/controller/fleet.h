@@ -39,6 +39,12 @@ class Fleet {
     control::Handover handover;
     absl::Status* agent_refusal = nullptr;  // Receives the result of NodeRegistry::PublishDatabase.
   };
+  struct Creation {
+    control::DatabaseId id = 0;
+    std::string name;
+    DatabaseSettings settings;
+    std::string password;
+  };
 
   Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
         StorageLoads& storage_loads, FleetOptions options)
@@ -51,6 +57,13 @@ class Fleet {
 
   absl::Status CreateDatabase(const std::string& name, const DatabaseSettings& settings,
                               const std::string& password, const Receipt& receipt);
+  // Stores a record in kCreating that inherits the owner and the limits of `source`. Until EndSeededDatabase,
+  // its name is taken, and only DropDatabase purges it.
+  absl::StatusOr<control::Assignment> BeginSeededDatabase(const Creation& creation,
+                                                          const control::Assignment& source,
+                                                          const Receipt& receipt);
+  // Makes the database ready if `seeding_status` is OK.
+  absl::Status EndSeededDatabase(const control::Assignment& assignment, const absl::Status& seeding_status);
   absl::Status SetPassword(const std::string& name, const std::string& password, const Receipt& receipt);
   absl::Status DropDatabase(const std::string& name, bool purges, const Receipt& receipt);
   absl::Status UndropDatabase(const std::string& name, const Receipt& receipt);
@@ -67,6 +80,7 @@ class Fleet {
   // Removes the settings that are for one opening from the databases that now serve.
   void ClearOpeningSettings();
 
+  absl::Status CheckNameIsFree(const std::string& name) const;
   absl::StatusOr<DatabaseRecord> GetReadyDatabase(const std::string& name) const;
   control::ComputeDescription DescribeCompute(const DatabaseRecord& record, bool includes_history);
 
@@ -89,6 +103,11 @@ class Fleet {
   absl::Status PurgeIfDue(control::DatabaseId id);
 
  private:
+  // These two need the lock of the database's name.
+  absl::StatusOr<control::Assignment> StoreNewRecord(const Creation& creation,
+                                                     const control::Assignment& defaults,
+                                                     const Receipt& receipt);
+  absl::Status MarkReady(const control::Assignment& assignment, const Receipt& receipt);
   absl::Status UpdateReadyDatabase(const std::string& name, const Receipt& receipt, const Mutation& mutate);
   absl::Status StoreAndPublish(const DatabaseRecord& record, const Update& update);
   absl::Status CreateVolume(const control::Assignment& assignment);
@@ -96,6 +115,7 @@ class Fleet {
   absl::Status PurgeLocked(control::DatabaseId id, const Receipt& receipt);
   // The most recently dropped database of this name, or null.
   const DatabaseRecord* FindDroppedDatabase(const std::string& name) const;
+  bool IsSeeding(const control::Assignment& assignment) const;
   pgwire::ScramVerifier MakeVerifier(const std::string& password) const;
   int64_t GetWallTimeUs() const { return environment_.GetClock().GetWallTimeUs(); }
 
@@ -106,6 +126,7 @@ class Fleet {
   StorageLoads& storage_loads_;
   const FleetOptions options_;
   KeyedMutex name_mutex_;
+  std::map<std::string, control::DatabaseId> seeding_ids_;  // By name.
   io::FiberMutex schedule_mutex_;  // Makes checking and storing a reservation atomic.
 };
 

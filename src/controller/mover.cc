@@ -92,8 +92,7 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
   const auto first_lock = fleet_.LockName(std::min(name, new_name));
   const auto second_lock = fleet_.LockName(std::max(name, new_name));
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
-  if (store_.FindLiveDatabase(new_name) != nullptr)
-    return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", new_name));
+  TUSKER_RETURN_IF_ERROR(fleet_.CheckNameIsFree(new_name));
   Fleet::Update update{receipt};
   return fleet_.UpdateLocked(current.assignment.database_id, update, [&](DatabaseRecord& record) {
     TUSKER_RETURN_IF_ERROR(HandOver(record, update.handover));

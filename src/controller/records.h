@@ -8,7 +8,7 @@
 namespace tusker::controller {
 
 enum class DatabaseState : uint8_t {
-  kCreating,  // Its volume is being created. No client has its password.
+  kCreating,  // Its volume is being created. No client can connect.
   kReady,
   kDropped,  // Its compute is stopped, and its data is kept for the grace period.
   kPurging,  // Its copies are being deleted.

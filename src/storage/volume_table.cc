@@ -5,6 +5,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "storage/seeding/live_source.h"
 
 namespace tusker::storage {
 
@@ -106,9 +107,17 @@ absl::StatusOr<std::shared_ptr<Replica>> VolumeTable::FindOrCreate(VolumeId volu
   if (replicas_.contains(volume_id)) {
     return absl::UnavailableError(fmt::format("volume {} is being deleted", volume_id));
   }
+  // The volume's writer has started without this copy.
+  if (CancelSeeding(volume_id))
+    return absl::UnavailableError(fmt::format("the seeding of volume {} is being cancelled", volume_id));
   if (is_empty) CountRarePath("empty_copy_created");
   VolumeRecord record{.identity = identity, .is_empty = is_empty, .is_root_current = true};
   record.checkpoint.configuration.members = identity.first_members;
+  return CreateReplica(volume_id, std::move(record));
+}
+
+std::shared_ptr<Replica> VolumeTable::CreateReplica(VolumeId volume_id, VolumeRecord record) {
+  const bool is_empty = record.is_empty;
   auto replica =
       std::make_shared<Replica>(context_, volume_id, ReplayedVolume{.record = std::move(record)}, !is_empty);
   replica->GetStored().SaveRecord();
@@ -116,7 +125,53 @@ absl::StatusOr<std::shared_ptr<Replica>> VolumeTable::FindOrCreate(VolumeId volu
   return replica;
 }
 
+absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& request) {
+  const VolumeId volume_id = request.volume.volume_id;
+  if (const auto position = seedings_.find(volume_id); position != seedings_.end())
+    return position->second->PollProgress(request.end_lsn);
+  if (const auto replica = Find(volume_id);
+      replica != nullptr && replica->GetTrust() != Trust::kEmpty &&
+      replica->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn) {
+    return SeedProgress{SeedStage::kComplete};
+  }
+  if (request.end_lsn.has_value() || replicas_.contains(volume_id))
+    return absl::AbortedError("the seeding was interrupted");
+  if (volume_id == 0 || request.origin.members.empty())
+    return absl::InvalidArgumentError("a seeding needs a volume id and the members of its origin");
+  if (request.origin.redo_version > page::kRedoVersion) {
+    return absl::AbortedError(fmt::format("the source has redo version {}, but this node applies version {}",
+                                          request.origin.redo_version, page::kRedoVersion));
+  }
+  const Member& local_node = *FindMember(request.volume.members, context_.options.name);
+  const auto seeding =
+      std::make_shared<Seeding>(context_, request, MakeLiveSource(context_, request.origin, local_node));
+  seedings_.emplace(volume_id, seeding);
+  context_.fibers.StartDeferred([this, volume_id, seeding] { RunSeeding(volume_id, *seeding); });
+  return seeding->PollProgress(std::nullopt);
+}
+
+void VolumeTable::RunSeeding(VolumeId volume_id, Seeding& seeding) {
+  absl::StatusOr<VolumeRecord> record = seeding.BuildVolume();
+  if (!record.ok()) {
+    LogWarning("volume {} was not seeded: {}", volume_id, GetStatusMessage(record.status()));
+  } else if (!context_.fibers.IsStopping()) {
+    CreateReplica(volume_id, *std::move(record));
+  }
+  while (seeding.HasUnreportedError() && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
+  }
+  seedings_.erase(volume_id);
+}
+
+bool VolumeTable::CancelSeeding(VolumeId volume_id) {
+  const auto position = seedings_.find(volume_id);
+  if (position == seedings_.end()) return false;
+  position->second->Cancel();
+  return true;
+}
+
 void VolumeTable::Delete(VolumeId volume_id) {
+  while (CancelSeeding(volume_id) && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
+  }
   if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
     replica->GetStored().Delete();
     if (context_.fibers.IsStopping()) return;

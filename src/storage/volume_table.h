@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "storage/maintenance.h"
+#include "storage/seeding/seeding.h"
 
 namespace tusker::storage {
 
@@ -23,17 +24,25 @@ class VolumeTable {
   // Returns the existing copy, or a new one whose record is on its way to the journal.
   absl::StatusOr<std::shared_ptr<Replica>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
                                                         bool is_empty);
+  // This node must be one of the request's members. In stage kComplete, the volume's record is on its way to
+  // the journal. A failure of the seeding is kAborted.
+  absl::StatusOr<SeedProgress> SeedVolume(const SeedVolumeRequest& request);
   // Parks.
   void Delete(VolumeId volume_id);
 
  private:
   void AddReplica(const std::shared_ptr<Replica>& replica);
+  std::shared_ptr<Replica> CreateReplica(VolumeId volume_id, VolumeRecord record);
+  void RunSeeding(VolumeId volume_id, Seeding& seeding);
+  // Returns true if the volume has a seeding, which still owns its files.
+  bool CancelSeeding(VolumeId volume_id);
   void RemoveOrphanedPageFiles();
   void AdoptLogFiles();
 
   NodeContext& context_;
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.
   Replicas replicas_;
+  absl::btree_map<VolumeId, std::shared_ptr<Seeding>> seedings_;  // Of volumes that have no replica.
 };
 
 }  // namespace tusker::storage

@@ -4,6 +4,7 @@
 #include "common/check.h"
 #include "storage_protocol/messages.h"
 #include "storage_protocol/quorum.h"
+#include "storage_protocol/seeding.h"
 
 namespace tusker::storage {
 namespace {
@@ -50,6 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                ScrubRequest, PageHashesRequest, PageHashes, InspectRequest, FenceRequest, AttachRequest,
                ReplicaState, AcknowledgementMessage, FencedMessage, AdmitMessage, GetPageRequest,
                RetireMessage, NodeRestartedMessage, FetchLogRequest, FetchLogReply, FetchPagesRequest,
-               FetchPagesReply>(data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});
+               SeedVolumeRequest, SeedProgress, FetchPagesReply>(
+      data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});
   return 0;
 }

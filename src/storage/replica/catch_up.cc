@@ -126,28 +126,14 @@ bool ExtendLog(Replica& replica, absl::FunctionRef<std::string(Lsn)> read) {
   return has_progressed;
 }
 
-std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesReply& reply, uint64_t lineage_id) {
-  std::vector<PageImage> images;
-  for (const page::PageId page_id : reply.page_ids) {
-    const char* bytes = reply.images.data() + images.size() * page::kPageBytes;
-    const bool is_unwritten = std::string_view(bytes, page::kPageBytes) == GetZeroBlock()->GetView();
-    if (!is_unwritten && !page::VerifyPageChecksum(bytes, lineage_id, page_id)) return std::nullopt;
-    images.push_back({page_id, CopyBlock(bytes)});
-  }
-  return images;
-}
-
 // Returns nothing if the peer fails, or its reply does not verify.
 std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member& peer,
                                                  const FetchPagesRequest& request, uint64_t& next_page_id) {
   const auto reply = CallPeer(replica.GetContext(), peer, request);
-  if (!reply.ok() || reply->images.size() != reply->page_ids.size() * page::kPageBytes ||
-      reply->next_page_id <= request.first_page_id) {
-    return std::nullopt;
-  }
+  if (!reply.ok()) return std::nullopt;
   const uint64_t lineage_id = replica.GetStored().GetRecord().identity.lineage_id;
   auto images =
-      replica.GetContext().background_workers.Call([&] { return VerifyImages(*reply, lineage_id); });
+      replica.GetContext().background_workers.Call([&] { return VerifyImages(request, *reply, lineage_id); });
   if (images.has_value()) next_page_id = reply->next_page_id;
   return images;
 }
@@ -307,6 +293,21 @@ bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& pee
 }
 
 }  // namespace
+
+std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& request,
+                                                   const FetchPagesReply& reply, uint64_t lineage_id) {
+  if (reply.images.size() != reply.page_ids.size() * page::kPageBytes ||
+      reply.next_page_id <= request.first_page_id)
+    return std::nullopt;
+  std::vector<PageImage> images;
+  for (const page::PageId page_id : reply.page_ids) {
+    const char* bytes = reply.images.data() + images.size() * page::kPageBytes;
+    const bool is_unwritten = std::string_view(bytes, page::kPageBytes) == GetZeroBlock()->GetView();
+    if (!is_unwritten && !page::VerifyPageChecksum(bytes, lineage_id, page_id)) return std::nullopt;
+    images.push_back({page_id, CopyBlock(bytes)});
+  }
+  return images;
+}
 
 void CatchUp(Replica& replica) {
   for (int failure_count = 0; NeedsLog(replica);) {

@@ -2,6 +2,8 @@
 // no peer can help.
 #pragma once
 
+#include "storage/pages/page_service.h"
+
 namespace tusker::storage {
 
 class Replica;
@@ -14,5 +16,9 @@ void CatchUp(Replica& replica);
 void SpoolLog(Replica& replica);
 
 void RepairDamagedPages(Replica& replica);
+
+// Returns nothing if the reply is malformed, or a page fails its checksum. Never parks.
+std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& request,
+                                                   const FetchPagesReply& reply, uint64_t lineage_id);
 
 }  // namespace tusker::storage

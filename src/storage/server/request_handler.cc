@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/fault_injection.h"
+#include "common/status.h"
 #include "storage/pages/page_verification.h"
 #include "storage/replica/peer_service.h"
 #include "storage_protocol/quorum.h"
@@ -39,6 +40,8 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<FetchPagesRequest>(channel, message);
     case CreateVolumeRequest::kType:
       return StartCall<CreateVolumeRequest>(channel, message);
+    case SeedVolumeRequest::kType:
+      return StartCall<SeedVolumeRequest>(channel, message);
     case DeleteVolumeRequest::kType:
       return StartCall<DeleteVolumeRequest>(channel, message);
     case SaveCatalogEntryRequest::kType:
@@ -178,13 +181,27 @@ absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& r
   return ServeFetchPages(context_, (*replica)->GetStored(), request);
 }
 
-absl::StatusOr<EmptyReply> RequestHandler::Serve(const CreateVolumeRequest& request,
-                                                 rpc::Channel& /*channel*/) {
+absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& request) const {
   if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
   if (FindMember(request.members, context_.options.name) == nullptr) {
     return absl::InvalidArgumentError(
         fmt::format("node {} is not a member of volume {}", context_.options.name, request.volume_id));
   }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& request,
+                                                   rpc::Channel& /*channel*/) {
+  TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume));
+  TUSKER_ASSIGN_OR_RETURN(const SeedProgress progress, volumes_.SeedVolume(request));
+  if (progress.stage == SeedStage::kComplete)
+    TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
+  return progress;
+}
+
+absl::StatusOr<EmptyReply> RequestHandler::Serve(const CreateVolumeRequest& request,
+                                                 rpc::Channel& /*channel*/) {
+  TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request));
   const VolumeIdentity identity{request.database_name, HashInteger(request.volume_id), request.members};
   const auto replica = volumes_.FindOrCreate(request.volume_id, identity, false);
   if (!replica.ok()) return replica.status();

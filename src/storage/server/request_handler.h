@@ -27,6 +27,7 @@ class RequestHandler {
   bool HandleNotice(const rpc::Message& message);
 
   absl::StatusOr<EmptyReply> Serve(const CreateVolumeRequest& request, rpc::Channel& channel);
+  absl::StatusOr<SeedProgress> Serve(const SeedVolumeRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const DeleteVolumeRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const SaveCatalogEntryRequest& request, rpc::Channel& channel);
   absl::StatusOr<NodeStatus> Serve(const NodeStatusRequest& request, rpc::Channel& channel);
@@ -45,6 +46,7 @@ class RequestHandler {
   bool IsLogThread() const { return io::EventLoop::GetCurrent() == &context_.environment.loop; }
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
 
+  absl::Status ValidateNewVolume(const CreateVolumeRequest& request) const;
   absl::StatusOr<std::shared_ptr<Replica>> FindReplica(VolumeId volume_id) const;
   absl::StatusOr<std::shared_ptr<Replica>> FindReplicaToFence(const FenceRequest& request);
   // Waits until what it reports is durable. `replica` may be null.

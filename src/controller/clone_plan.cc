@@ -1,0 +1,83 @@
+#include "controller/clone_plan.h"
+
+#include <fmt/core.h>
+
+#include "io/fiber.h"
+#include "io/parallel.h"
+#include "storage_protocol/quorum.h"
+
+namespace tusker::controller {
+namespace {
+
+using storage::ReplicaState;
+using LogPosition = std::pair<storage::Epoch, storage::Lsn>;
+
+constexpr int64_t kCallTimeoutNs = 2 * kSecond;
+constexpr int64_t kPlanTimeoutNs = 10 * kSecond;
+constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
+
+std::vector<ReplicaState> InspectCopies(NodeRegistry& nodes, const std::vector<storage::Member>& members,
+                                        storage::VolumeId volume_id) {
+  std::vector<ReplicaState> states;
+  io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
+    const storage::Member& member = members[index];
+    if (!nodes.IsUp(member.name)) return;
+    auto state = nodes.GetChannels().Call(member.address, storage::InspectRequest{volume_id}, kCallTimeoutNs);
+    if (state.ok() && state->node_name == member.name && state->trust != storage::Trust::kEmpty)
+      states.push_back(*std::move(state));
+  });
+  return states;
+}
+
+// The nodes hear of a commit after its client does, so their commit points are too low. But the highest log
+// of sufficient copies has every commit. Returns nothing if `states` are not sufficient.
+std::optional<LogPosition> FindHighestLogEnd(const std::vector<ReplicaState>& states,
+                                             int max_rollback_nodes) {
+  if (states.empty()) return std::nullopt;
+  const auto get_end = [](const ReplicaState& state) {
+    return LogPosition(state.log.GetLastEpoch(), state.log.end_lsn);
+  };
+  const ReplicaState& highest = *std::ranges::max_element(states, {}, get_end);
+  const storage::Configuration& configuration = highest.log.configuration;
+  storage::Votes votes;
+  for (const ReplicaState& state : states)
+    votes.push_back({storage::GetSetMask(configuration, state.node_name), state.trust, 1});
+  if (storage::FindSufficientValue(configuration, votes, max_rollback_nodes) == 0) return std::nullopt;
+  return get_end(highest);
+}
+
+uint64_t FetchStoredBytes(NodeRegistry& nodes, const storage::Member& member, storage::VolumeId volume_id) {
+  const auto status = nodes.GetChannels().Call(
+      member.address, storage::NodeStatusRequest{.volume_ids = {volume_id}}, kCallTimeoutNs);
+  return status.ok() && !status->volumes.empty() ? status->volumes[0].stored_bytes : 0;
+}
+
+}  // namespace
+
+absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
+  const storage::VolumeId volume_id = source.assignment.database_id;
+  const std::vector<storage::Member> members = source.ListAllMembers();
+  std::optional<LogPosition> required;
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + kPlanTimeoutNs; io::GetMonotonicNs() < deadline_ns;
+       io::SleepFor(kPollIntervalNs)) {
+    const std::vector<ReplicaState> states = InspectCopies(nodes, members, volume_id);
+    if (!required.has_value()) required = FindHighestLogEnd(states, source.assignment.max_rollback_nodes);
+    if (!required.has_value()) continue;
+    for (const ReplicaState& state : states) {
+      // A later writer may have cut the required tail, but only a part that was never acknowledged.
+      if (LogPosition(storage::GetEpochAt(state.log.history, state.commit_point), state.commit_point) <
+          *required)
+        continue;
+      return SeedPlan{source.assignment,
+                      {volume_id, state.identity.lineage_id, storage::FindRedoVersion(state.log.history),
+                       state.commit_point, members},
+                      FetchStoredBytes(nodes, *FindMember(members, state.node_name), volume_id)};
+    }
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("the last commit of database \"{}\" is unknown: {}", source.assignment.database_name,
+                  required.has_value() ? "its writer has not committed the end of its log"
+                                       : "too few of its storage nodes answer"));
+}
+
+}  // namespace tusker::controller

@@ -1,0 +1,112 @@
+#include "controller/seeder.h"
+
+#include "common/log.h"
+#include "common/status.h"
+#include "io/fiber.h"
+#include "io/parallel.h"
+
+namespace tusker::controller {
+namespace {
+
+using storage::SeedStage;
+
+constexpr int64_t kPollIntervalNs = 50 * kMillisecond;
+constexpr int64_t kCallTimeoutNs = 3 * kSecond;
+constexpr int64_t kNodeTimeoutNs = 15 * kSecond;
+constexpr int64_t kErrorRetentionNs = 600 * kSecond;
+
+absl::Status MakeInterruptedError() {
+  return absl::FailedPreconditionError("the new database was dropped, or the leading controller changed");
+}
+
+}  // namespace
+
+struct Seeder::Copy {
+  storage::Member member;
+  int64_t reply_time_ns = 0;
+  storage::SeedProgress progress;
+  absl::Status failure;
+};
+
+absl::Status Seeder::StartSeeding(const Fleet::Creation& creation, const SeedPlan& plan,
+                                  const Receipt& receipt) {
+  const int64_t term = store_.GetTerm();
+  TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
+                          fleet_.BeginSeededDatabase(creation, plan.settings, receipt));
+  seedings_[creation.id] = Progress{.total_bytes = plan.estimated_bytes};
+  io::EventLoop::GetCurrent()->SpawnFiber([this, assignment, plan, term] {
+    const absl::Status status = fleet_.EndSeededDatabase(assignment, SeedVolume(assignment, plan, term));
+    if (!status.ok()) {
+      LogWarning("cannot create database {}: {}", assignment.database_name, GetStatusMessage(status));
+      seedings_[assignment.database_id] = absl::FailedPreconditionError(status.message());
+      io::SleepFor(kErrorRetentionNs);
+    }
+    seedings_.erase(assignment.database_id);
+  });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Seeder::Progress> Seeder::GetProgress(control::DatabaseId id) const {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  if (record != nullptr && record->state == DatabaseState::kReady) return Progress{SeedStage::kComplete};
+  const auto position = seedings_.find(id);
+  return position != seedings_.end() ? position->second : MakeInterruptedError();
+}
+
+void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
+  if (copy.progress.stage == SeedStage::kComplete) return;
+  const auto reply = nodes_.GetChannels().Call(copy.member.address, request, kCallTimeoutNs);
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (reply.ok()) {
+    copy.progress = *reply;
+    copy.reply_time_ns = now_ns;
+  } else if (absl::IsAborted(reply.status()) || !nodes_.IsUp(copy.member.name) ||
+             now_ns - copy.reply_time_ns > kNodeTimeoutNs) {
+    copy.failure = reply.status();
+  }
+}
+
+absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, int64_t term) {
+  const control::DatabaseId id = assignment.database_id;
+  storage::SeedVolumeRequest request{{id, assignment.database_name, assignment.members}, plan.origin};
+  std::vector<Copy> copies;
+  copies.reserve(assignment.members.size());
+  for (const storage::Member& member : assignment.members) copies.push_back({member, io::GetMonotonicNs()});
+  for (std::string failures;; io::SleepFor(kPollIntervalNs)) {
+    const DatabaseRecord* const record = store_.FindDatabase(id);
+    if (term != store_.GetTerm() || record == nullptr || record->state != DatabaseState::kCreating)
+      return MakeInterruptedError();
+    if (copies.size() < storage::kWriteQuorum) {
+      return absl::FailedPreconditionError(
+          fmt::format("fewer than {} storage nodes can build the volume{}", storage::kWriteQuorum, failures));
+    }
+    io::ForEachConcurrently(copies.size(), copies.size(),
+                            [&](size_t index) { PollCopy(request, copies[index]); });
+    // The first writer rebuilds the copies that are left out.
+    std::erase_if(copies, [&](const Copy& copy) {
+      if (!copy.failure.ok())
+        failures += fmt::format("; {}: {}", copy.member.name, GetStatusMessage(copy.failure));
+      return !copy.failure.ok();
+    });
+    if (copies.size() < storage::kWriteQuorum) continue;
+
+    const storage::SeedProgress slowest =
+        std::ranges::min(copies, {}, [](const Copy& copy) {
+          return std::tuple(copy.progress.stage, copy.progress.applied_lsn, copy.progress.copied_page_count);
+        }).progress;
+    if (slowest.stage == SeedStage::kComplete) return absl::OkStatus();
+    if (slowest.stage == SeedStage::kCopyingPages) {
+      const uint64_t copied_bytes = slowest.copied_page_count * page::kPageBytes;
+      seedings_[id] = Progress{slowest.stage, copied_bytes, std::max(copied_bytes, plan.estimated_bytes)};
+      continue;
+    }
+    const storage::Lsn start_lsn = plan.origin.start_lsn;
+    if (!request.end_lsn.has_value()) {
+      request.end_lsn = start_lsn;
+      for (const Copy& copy : copies) request.end_lsn = std::max(*request.end_lsn, copy.progress.min_end_lsn);
+    }
+    seedings_[id] = Progress{slowest.stage, slowest.applied_lsn - start_lsn, *request.end_lsn - start_lsn};
+  }
+}
+
+}  // namespace tusker::controller

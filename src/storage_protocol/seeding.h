@@ -1,0 +1,43 @@
+// Seeding builds a copy of a new volume from page images and log of another. docs/storage.md has the
+// protocol.
+#pragma once
+
+#include "storage_protocol/messages.h"
+
+namespace tusker::storage {
+
+// Where the contents of a new volume come from.
+struct SeedOrigin {
+  VolumeId volume_id = 0;
+  uint64_t lineage_id = 0;
+  uint32_t redo_version = 0;
+  Lsn start_lsn = 0;  // Committed. Every page image includes the log through here.
+  std::vector<Member> members;
+  TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members)
+};
+
+enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };
+
+struct SeedProgress {
+  SeedStage stage = SeedStage::kCopyingPages;
+  uint64_t copied_page_count = 0;
+  Lsn min_end_lsn = 0;  // The start LSN, or that of the newest image. Final after kCopyingPages.
+  Lsn applied_lsn = 0;
+  TUSKER_FIELDS(stage, copied_page_count, min_end_lsn, applied_lsn)
+};
+
+// Starts the seeding if `end_lsn` is absent, and reports its progress or its error. Repeat it: a node
+// abandons a seeding that is not polled. Once the members have their pages, give all of them the same
+// `end_lsn`, at least their highest `min_end_lsn`. Like CreateVolumeRequest, it must never follow the first
+// writer's start.
+struct SeedVolumeRequest {
+  static constexpr uint16_t kType = 8;
+  using Reply = SeedProgress;
+
+  CreateVolumeRequest volume;
+  SeedOrigin origin;
+  std::optional<Lsn> end_lsn;
+  TUSKER_FIELDS(volume, origin, end_lsn)
+};
+
+}  // namespace tusker::storage

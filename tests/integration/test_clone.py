@@ -1,0 +1,152 @@
+"""db clone."""
+
+import signal
+import subprocess
+
+import psycopg
+import pytest
+from control_plane_support import (
+    call_api,
+    create_with_row,
+    find_leader,
+    list_databases,
+    list_page_files,
+    make_api_caller,
+    query_value,
+    signal_all,
+    start_nodes,
+)
+from transfer_load import TransferLoad, create_accounts, read_transfer_counts
+
+from support.cluster import wait_until
+
+ACCOUNT_COUNT = 40000
+
+
+def create_source(cluster, name="source"):
+    url = cluster.create_database(name, min_units=8)
+    create_accounts(url, ACCOUNT_COUNT)
+    return url
+
+
+def check_clone(url, acknowledged_counts):
+    counts = read_transfer_counts(url, ACCOUNT_COUNT)
+    assert all(count >= acknowledged for count, acknowledged in zip(counts, acknowledged_counts))
+    return counts
+
+
+def verify_copies(cluster, name):
+    wait_until(lambda: str(cluster.get_database_status(name)["copies"]).count("current") == 6, 60)
+    cluster.run("db", "verify", name)
+
+
+def test_a_clone_under_load_is_consistent_and_independent(cluster):
+    url = create_source(cluster, "original")
+    with TransferLoad(url, ACCOUNT_COUNT) as load, psycopg.connect(url) as uncommitted:
+        uncommitted.execute("INSERT INTO accounts SELECT -n, 1 FROM generate_series(1, 5000) n")
+        load.wait_for_commits()
+        acknowledged_counts = load.get_acknowledged_counts()
+        clone_url = cluster.run("db", "clone", "original", "cloned").stdout.strip()
+        uncommitted.rollback()
+        counts = check_clone(clone_url, acknowledged_counts)
+        load.wait_for_commits()
+    assert read_transfer_counts(clone_url, ACCOUNT_COUNT) == counts
+    assert clone_url == cluster.run("db", "url", "cloned").stdout.strip()
+    assert cluster.get_database_status("cloned")["min_units"] == 8
+
+    with TransferLoad(clone_url, ACCOUNT_COUNT) as clone_load:
+        clone_load.wait_for_commits()
+    assert read_transfer_counts(url, ACCOUNT_COUNT) == load.get_acknowledged_counts()
+    cluster.drop_database("original")
+    verify_copies(cluster, "cloned")
+    second_url = cluster.run("db", "clone", "cloned", "cloned_again", "--max-units", 4).stdout.strip()
+    assert read_transfer_counts(second_url, ACCOUNT_COUNT) == clone_load.get_acknowledged_counts()
+    cluster.drop_database("cloned")
+    cluster.drop_database("cloned_again")
+
+
+def test_a_clone_has_the_last_commit_of_an_idle_database(cluster, database_name, connection):
+    call_leader = make_api_caller(cluster)
+    connection.execute("CREATE TABLE t (id int)")
+    for row_count in range(1, 6):
+        connection.execute("INSERT INTO t VALUES (1)")
+        reply = call_leader("POST", f"/v1/databases/{database_name}/clone", {"name": "latest"})
+        path = f"/v1/creations/{reply['id']}"
+        wait_until(lambda path=path: call_leader("GET", path)["stage"] == "complete")
+        assert query_value(reply["url"], "SELECT count(*) FROM t") == row_count
+        cluster.drop_database("latest")
+
+
+def test_clone_refuses_wrong_names(cluster, database_name):
+    for source, target, expected in [
+        ("absent", "target", "does not exist"),
+        (database_name, database_name, "already exists"),
+        (database_name, "a/b", "a database name has"),
+    ]:
+        result = cluster.run("db", "clone", source, target, check=False)
+        assert result.returncode == 1 and expected in result.stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, signal_number):
+    cluster = start_cluster()
+    url = create_source(cluster)
+    names = ("storage-1", "storage-2")
+    pids = [cluster.get_node(name)["pid"] for name in names]
+    compute_pid = cluster.get_database_status("source")["pid"]
+    with TransferLoad(url, ACCOUNT_COUNT) as load:
+        load.wait_for_commits()
+        acknowledged_counts = load.get_acknowledged_counts()
+        reply = call_api(cluster, "POST", "/v1/databases/source/clone", {"name": "target"})
+        wait_until(lambda: any(str(int(reply["id"], 16)) in path.name for path in list_page_files(cluster)))
+        signal_all(pids, signal_number)
+        signal_all([compute_pid])
+        wait_until(lambda: "target" in list_databases(cluster), 60)
+        check_clone(reply["url"], acknowledged_counts)
+        load.wait_for_commits()
+        # The paused nodes go on to copy pages that are newer than the clone.
+        if signal_number == signal.SIGSTOP:
+            signal_all(pids, signal.SIGCONT)
+        else:
+            start_nodes(cluster, *names)
+        with TransferLoad(reply["url"], ACCOUNT_COUNT):
+            verify_copies(cluster, "target")
+    check_clone(reply["url"], acknowledged_counts)
+
+
+@pytest.mark.parametrize("fault", ["controller", "storage", "drop"])
+def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
+    cluster = start_cluster()
+    create_with_row(cluster, "source")
+    call_leader = make_api_caller(cluster)
+    leader = find_leader(cluster)
+    nodes = cluster.get_nodes("storage")
+
+    def find_target():
+        databases = call_leader("GET", "/v1/databases")["databases"]
+        return next((database for database in databases if database["name"] == "target"), None)
+
+    # Each call to a paused node takes seconds, which keeps the clone running.
+    signal_all([nodes[5]["pid"]], signal.SIGSTOP)
+    command = cluster.make_command("db", "clone", "source", "target")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr.readline().startswith("copying pages: ")
+        target = find_target()
+        assert target["state"] == "creating"
+        assert "already exists" in cluster.run("db", "create", "target", check=False).stderr
+        victims = {"controller": [leader], "storage": nodes[:2], "drop": []}[fault]
+        signal_all([node["pid"] for node in victims])
+        if fault == "drop":
+            cluster.run("db", "drop", "target")
+        if fault == "controller":
+            start_nodes(cluster, leader["name"])
+        output, errors = process.communicate(timeout=60)
+    assert process.returncode == 1 and output == ""
+    assert {"controller": "controller changed", "storage": "fewer than 4", "drop": "dropped"}[fault] in errors
+
+    signal_all([nodes[5]["pid"]], signal.SIGCONT)
+    if fault == "storage":
+        start_nodes(cluster, *(node["name"] for node in victims))
+    wait_until(lambda: not any(str(int(target["id"], 16)) in path.name for path in list_page_files(cluster)))
+    assert [database["name"] for database in cluster.run_json("db", "list")["databases"]] == ["source"]
+    assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1
