@@ -134,6 +134,11 @@ paths:
       summary: Get the `stage` of a new database that is being copied, and the `done_bytes` and `total_bytes` of that stage
       description: The stages are `copying pages`, `applying log` and `complete`. If the copy has failed, the reply is 409.
       responses: *responses
+  /v1/databases/{name}/upgrade:
+    parameters: *name
+    post:
+      summary: Try once to replace the compute, if its status has `is_outdated`. Repeat the request while the reply has `waiting_for`.
+      responses: *responses
   /v1/databases/{name}/log:
     parameters: *name
     get:

@@ -180,12 +180,15 @@ void Agent::HandleClose(rpc::Channel& channel) {
 
 absl::StatusOr<control::ComputeDescription> Agent::DescribeCompute(const control::DescribeCompute& request) {
   const Compute* const compute = FindCompute(request.database_id);
-  if (compute == nullptr || compute->channel == nullptr)
-    return control::ComputeDescription{.waiting_for = DescribeWait(request.database_id)};
-  const int pid = compute->process->GetPid();
-  absl::StatusOr<control::ComputeDescription> description =
-      std::shared_ptr(compute->channel)->Call(request, kCallTimeoutNs);
-  if (!description.ok()) return control::ComputeDescription{pid, "its compute does not answer"};
+  const int pid = compute != nullptr ? compute->process->GetPid() : 0;
+  const bool is_outdated = pid != 0 && !launcher_.IsRunningProgram(pid, options_.compute_program);
+  control::ComputeDescription description{.waiting_for = DescribeWait(request.database_id)};
+  if (compute != nullptr && compute->channel != nullptr) {
+    description = std::shared_ptr(compute->channel)
+                      ->Call(request, kCallTimeoutNs)
+                      .value_or(control::ComputeDescription{pid, "its compute does not answer"});
+  }
+  description.is_outdated = is_outdated;
   return description;
 }
 

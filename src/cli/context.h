@@ -47,6 +47,7 @@ class Context {
 void AddClusterCommands(CLI::App& app, Context& context);
 void AddConfigureCommand(CLI::App& app);
 void AddDatabaseCommands(CLI::App& app, Context& context);
+void AddUpgradeCommand(CLI::App& app, Context& context);
 void AddUsageCommand(CLI::App& app, Context& context);
 void AddTopCommand(CLI::App& app, Context& context);
 void AddBenchCommand(CLI::App& app, Context& context);

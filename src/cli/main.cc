@@ -37,6 +37,7 @@ int main(int argument_count, char** arguments) {
   cli::AddClusterCommands(app, context);
   cli::AddConfigureCommand(app);
   cli::AddDatabaseCommands(app, context);
+  cli::AddUpgradeCommand(app, context);
   cli::AddUsageCommand(app, context);
   cli::AddTopCommand(app, context);
   cli::AddBenchCommand(app, context);

@@ -66,7 +66,8 @@ struct ComputeDescription {
   ComputeStatus status;
   std::vector<ResizeEvent> history;
   int64_t worker_stall_ns = 0;  // For how long its first worker is known not to have run a task.
-  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns)
+  bool is_outdated = false;  // Set by the agent: the process does not run the program that is installed now.
+  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated)
 };
 
 // Controller to agent, and agent to compute.

@@ -194,6 +194,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/rename", &Api::RenameDatabase},
       {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true},
       {"GET", "/v1/creations/*", &Api::GetCreation},
+      {"POST", "/v1/databases/*/upgrade", &Api::UpgradeCompute},
       {"GET", "/v1/databases/*/log", &Api::GetLog},
       {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
       {"POST", "/v1/databases/*/rebuild", &Api::RebuildDatabase},
@@ -378,6 +379,7 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
   if (!includes_status || record.state != DatabaseState::kReady) return description;
   const control::ComputeDescription compute = fleet_.DescribeCompute(record, false);
   description["pid"] = compute.pid != 0 ? json(compute.pid) : json();
+  description["is_outdated"] = compute.is_outdated;
   if (record.is_rebuilding) {
     description.update(
         {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
@@ -447,9 +449,15 @@ Api::Result Api::UndropDatabase(const Call& call) {
 }
 
 Api::Result Api::MoveDatabase(const Call& call) {
-  const std::string& name = call.arguments[0];
-  const absl::Status status = mover_.MoveDatabase(name, call.body.at("host"));
-  if (!status.ok()) return MakeHandoverReply(status);
+  return ReplyWhenServing(call.arguments[0], mover_.MoveDatabase(call.arguments[0], call.body.at("host")));
+}
+
+Api::Result Api::UpgradeCompute(const Call& call) {
+  return ReplyWhenServing(call.arguments[0], mover_.UpgradeCompute(call.arguments[0]));
+}
+
+Api::Result Api::ReplyWhenServing(const std::string& name, const absl::Status& handover_status) {
+  if (!handover_status.ok()) return MakeHandoverReply(handover_status);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(name));
   return MakeHandoverReply(mover_.WaitUntilServing(name, record.host));
 }

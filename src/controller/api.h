@@ -67,6 +67,8 @@ class Api {
   Result RenameDatabase(const Call& call);
   Result CloneDatabase(const Call& call);
   Result GetCreation(const Call& call);
+  Result UpgradeCompute(const Call& call);
+  Result ReplyWhenServing(const std::string& name, const absl::Status& handover_status);
   Result GetLog(const Call& call);
   Result RecoverDatabase(const Call& call);
   Result RebuildDatabase(const Call& call);

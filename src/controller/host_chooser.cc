@@ -16,6 +16,17 @@ bool HostChooser::CanTakeDatabases(const NodeRecord& node) const {
          !nodes_.IsUnreachable(node.name);
 }
 
+uint16_t HostChooser::GetRequiredVersion(control::DatabaseId id) const {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  if (const NodeRecord* host = record != nullptr ? store_.FindNode(record->host) : nullptr)
+    return host->protocol_version;
+  uint16_t version = 0;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == control::NodeRole::kAgent) version = std::max(version, node.protocol_version);
+  }
+  return version;
+}
+
 void HostChooser::AvoidHost(const std::string& host) {
   avoidance_ends_ns_[host] = clock_.GetMonotonicNs() + kAvoidanceNs;
 }
@@ -68,15 +79,25 @@ absl::Status HostChooser::CheckRoom(const std::string& host, HostLoad load,
 absl::StatusOr<std::string> HostChooser::ChooseHost(
     const control::Assignment& assignment, absl::FunctionRef<bool(const std::string&)> is_allowed) const {
   std::map<std::string, HostLoad> loads = SumLoads(assignment.database_id);
-  std::vector<std::tuple<bool, double, std::string>> ranks;
+  const uint16_t required_version = GetRequiredVersion(assignment.database_id);
+  bool has_older_host = false;
+  std::vector<std::tuple<bool, int, double, std::string>> ranks;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (!CanTakeDatabases(node) || !is_allowed(name)) continue;
-    ranks.emplace_back(IsAvoided(name),
+    if (node.protocol_version < required_version) {
+      has_older_host = true;
+      continue;
+    }
+    // An old agent starts new computes once the package is replaced, so its databases may need a new host
+    // too.
+    ranks.emplace_back(IsAvoided(name), -node.protocol_version,
                        static_cast<double>(loads[name].units) / std::max(node.budget_units, 1), name);
   }
-  if (ranks.empty()) return absl::UnavailableError("no compute host is up");
+  if (ranks.empty())
+    return absl::UnavailableError(has_older_host ? "no upgraded compute host is up"
+                                                 : "no compute host is up");
   std::sort(ranks.begin(), ranks.end());
-  for (const auto& [is_avoided, utilization, name] : ranks) {
+  for (const auto& [is_avoided, negated_version, utilization, name] : ranks) {
     if (is_avoided != std::get<bool>(ranks[0])) break;
     if (CheckRoom(name, std::move(loads[name]), assignment).ok()) return name;
   }

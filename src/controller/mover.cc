@@ -39,6 +39,8 @@ absl::Status Mover::CheckDestination(const DatabaseRecord& record, const std::st
     return absl::FailedPreconditionError(
         fmt::format("hosts {} and {} must be up, and the latter not draining", record.host, host));
   }
+  if (destination->protocol_version < hosts_.GetRequiredVersion(record.assignment.database_id))
+    return MakeDestinationError(host, absl::UnavailableError("it runs an older release than " + record.host));
   TUSKER_RETURN_IF_ERROR(hosts_.CheckHostHasRoom(host, record.assignment));
   return PrepareHost(host, record.assignment);
 }
@@ -100,6 +102,30 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
     record.assignment.database_name = new_name;
     return absl::OkStatus();
   });
+}
+
+absl::Status Mover::UpgradeCompute(const std::string& name) {
+  const auto lock = fleet_.LockName(name);
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  // The new compute raises the stored format, after which the database cannot fail over to an older host.
+  for (const auto& [host, node] : store_.GetNodes()) {
+    if (node.protocol_version < control::kReconcilingPeerVersion &&
+        (host == current.host || hosts_.CanTakeDatabases(node))) {
+      return absl::FailedPreconditionError(
+          fmt::format("the agent of host {} runs an older release; upgrade or drain that host first", host));
+    }
+  }
+  const control::ComputeDescription compute = fleet_.DescribeCompute(current, false);
+  // An agent that does not answer has not said that the compute is current.
+  if (!compute.waiting_for.empty()) return absl::AbortedError(compute.waiting_for);
+  if (!compute.is_outdated) return absl::OkStatus();
+  TUSKER_RETURN_IF_ERROR(PrepareHost(current.host, current.assignment));
+  Fleet::Update update;
+  TUSKER_RETURN_IF_ERROR(
+      fleet_.UpdateLocked(current.assignment.database_id, update,
+                          [&](DatabaseRecord& record) { return HandOver(record, update.handover); }));
+  LogInfo("replaced the outdated compute of database {}", name);
+  return absl::OkStatus();
 }
 
 absl::Status Mover::WaitUntilServing(const std::string& name, const std::string& host) {

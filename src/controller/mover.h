@@ -4,7 +4,7 @@
 
 namespace tusker::controller {
 
-// Replaces a database's compute while its sessions stay open. Each function parks. The first two fail with
+// Replaces a database's compute while its sessions stay open. Each function parks. The first three fail with
 // kAborted, having changed nothing, while the sessions cannot be handed over.
 class Mover {
  public:
@@ -14,6 +14,8 @@ class Mover {
   // To `host` or, if that is empty, the best one.
   absl::Status MoveDatabase(const std::string& name, const std::string& host);
   absl::Status RenameDatabase(const std::string& name, const std::string& new_name, const Receipt& receipt);
+  // Replaces the compute on the same host, unless it runs the installed program already.
+  absl::Status UpgradeCompute(const std::string& name);
   // Fails with kAborted if the compute is still starting after a few seconds, and with kFailedPrecondition if
   // the database has failed over to another host.
   absl::Status WaitUntilServing(const std::string& name, const std::string& host);

@@ -174,6 +174,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   record.zone = request.zone;
   record.address = request.address;
   record.budget_units = request.budget_units;
+  record.protocol_version = channel->GetPeerVersion();
   if (stored == nullptr && request.role == NodeRole::kGateway) {
     std::set<uint32_t> used_indexes;
     for (const control::GatewayPeer& peer : MakeRouteUpdate(false).gateways) used_indexes.insert(peer.index);

@@ -48,6 +48,8 @@ void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
 
     const std::string* destination = nullptr;
     for (const auto& [name, report] : reports) {
+      const NodeRecord* const node = store_.FindNode(name);
+      if (node == nullptr || node->protocol_version < hosts_.GetRequiredVersion(id)) continue;
       const bool has_room = !IsShort(report) && report.free_units >= needed_units &&
                             report.free_bytes >= needed_bytes &&
                             hosts_.CheckHostHasRoom(name, record->assignment).ok();

@@ -61,7 +61,10 @@ struct NodeRecord {
   int budget_units = 0;
   uint32_t gateway_index = 0;
   bool is_draining = false;  // It gets nothing new, and what it has moves away.
-  TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining)
+  // Of an agent or gateway: rpc::Channel::GetPeerVersion at its last registration. A release whose computes
+  // raise a stored format must raise it too.
+  uint16_t protocol_version = 1;
+  TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining, protocol_version)
 
   bool operator==(const NodeRecord&) const = default;
 };

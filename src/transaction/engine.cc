@@ -14,13 +14,17 @@
 namespace tusker::transaction {
 namespace {
 
+void WriteFormatVersion(buffer::MiniTransaction& mini_transaction) {
+  mini_transaction.WriteValue<uint64_t>(mini_transaction.Latch(kRootPage), kFormatVersionOffset,
+                                        kFormatVersion);
+}
+
 void FormatVolume(buffer::BufferPool& pool) {
   buffer::MiniTransaction mini_transaction(pool);
   for (const TreeId tree : {kCatalogTree, kGarbageTree, kStatusTree, kSequenceTree}) {
     btree::Tree::CreateAt(mini_transaction, tree);
   }
-  mini_transaction.WriteValue<uint64_t>(mini_transaction.Latch(kRootPage), kFormatVersionOffset,
-                                        kFormatVersion);
+  WriteFormatVersion(mini_transaction);
 }
 
 AdvisoryLock DescribeSessionLock(const LockRequest& request) {
@@ -41,9 +45,13 @@ Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Account
   const RootPage root = RootPage::Read(pool);
   if (root.format_version == 0) {
     FormatVolume(pool);
-  } else if (root.format_version != kFormatVersion) {
+  } else if (root.format_version < kFormatVersion) {
+    // The log survives as a prefix, so no later write of this engine can be durable without this one.
+    buffer::MiniTransaction mini_transaction(pool);
+    WriteFormatVersion(mini_transaction);
+  } else if (root.format_version > kFormatVersion) {
     ThrowError(sqlstate::kFeatureNotSupported,
-               "the volume has transaction format version {}, but this program supports only version {}",
+               "the volume has transaction format version {}, but this program supports at most version {}",
                root.format_version, kFormatVersion);
   }
   core.undo_logs.Open(root);

@@ -32,6 +32,7 @@ class Machine final : public agent::ProcessLauncher {
 
   absl::StatusOr<int> Spawn(const std::vector<std::string>& arguments, const std::string& log_path) override;
   int FindLockHolder(const std::string& path) override;
+  bool IsRunningProgram(int /*pid*/, const std::string& /*program_path*/) override { return true; }
   std::unique_ptr<service::ProcessHandle> Watch(int pid,
                                                 service::ProcessHandle::ExitHandler on_exit) override;
 

@@ -46,9 +46,14 @@ class Cluster:
     """Starts with `tusker up *up_arguments`. `close` stops it, and fails if a process crashed."""
 
     def __init__(
-        self, *up_arguments: str, ports: PortBlock | None = None, archive: Path | None = None
+        self,
+        *up_arguments: str,
+        ports: PortBlock | None = None,
+        archive: Path | None = None,
+        bin_directory: Path = BIN_DIRECTORY,
     ) -> None:
         """`archive` is a tar file with the initial contents of the data directory."""
+        self.bin_directory = bin_directory
         self._ports = ports or PortBlock()
         self._database_numbers = itertools.count(1)
         self.port = self._ports.first_port
@@ -70,7 +75,7 @@ class Cluster:
         self.close()
 
     def make_command(self, *arguments: object) -> list[str]:
-        return [str(BIN_DIRECTORY / "tusker"), "--data-dir", str(self.data_directory), *map(str, arguments)]
+        return list(map(str, [self.bin_directory / "tusker", "--data-dir", self.data_directory, *arguments]))
 
     def run(
         self, *arguments: object, check: bool = True, timeout: float = 300

@@ -1,0 +1,54 @@
+// tusker upgrade.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/context.h"
+#include "io/fiber.h"
+
+namespace tusker::cli {
+namespace {
+
+using admin::ApiClient;
+using nlohmann::json;
+
+constexpr int64_t kMinRetryDelayNs = 200 * kMillisecond;
+constexpr int64_t kMaxRetryDelayNs = 5 * kSecond;
+
+std::vector<std::string> ListRunningDatabases(ApiClient& api) {
+  const json databases = api.Call("GET", "/v1/databases").at("databases");
+  std::vector<std::string> names;
+  for (const json& database : databases) {
+    if (database.at("state") == "ready") names.push_back(database.at("name"));
+  }
+  return names;
+}
+
+// Works in rounds, so that a database with a long transaction does not delay the others.
+void UpgradeComputes(ApiClient& api, std::vector<std::string> names) {
+  for (int64_t delay_ns = kMinRetryDelayNs;; delay_ns = std::min(2 * delay_ns, kMaxRetryDelayNs)) {
+    for (const std::string& name : std::exchange(names, {})) {
+      const json reply = api.Call("POST", ApiClient::GetDatabasePath(name) + "/upgrade");
+      if (!reply.contains("waiting_for")) continue;
+      fmt::print(stderr, "waiting for {}: {}\n", name, reply.value("waiting_for", ""));
+      names.push_back(name);
+    }
+    if (names.empty()) return;
+    io::SleepFor(delay_ns);
+  }
+}
+
+}  // namespace
+
+void AddUpgradeCommand(CLI::App& app, Context& context) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  CLI::App* const command = app.add_subcommand(
+      "upgrade", "Replace the computes that do not run their host's installed program; sessions stay open");
+  command->add_option("NAME", *names, "The databases (all)");
+  command->callback([&context, names] {
+    ApiClient& api = context.GetApi();
+    UpgradeComputes(api, names->empty() ? ListRunningDatabases(api) : *names);
+  });
+}
+
+}  // namespace tusker::cli

@@ -1,0 +1,218 @@
+"""The procedure of docs/upgrading.md, from the programs in TUSKER_OLD_BIN_DIR to this build."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from history.cluster_control import COMPUTE, ClusterControl
+from history.onsale import OnSale
+from history.records import Round
+from support.cluster import BIN_DIRECTORY, Cluster, wait_until
+
+pytestmark = pytest.mark.skipif(
+    "TUSKER_OLD_BIN_DIR" not in os.environ, reason="TUSKER_OLD_BIN_DIR does not name the previous release"
+)
+
+OLD_DIRECTORY = Path(os.environ.get("TUSKER_OLD_BIN_DIR", "")).resolve()
+ONSALE_RATE = float(os.environ.get("TUSKER_ONSALE_RATE", 1500))
+ONSALE_SESSION_COUNT = int(os.environ.get("TUSKER_ONSALE_SESSIONS", 500))
+ONSALE_SECONDS = float(os.environ.get("TUSKER_ONSALE_SECONDS", 60))
+DATABASE_NAME = "tickets"
+
+
+class MixedCluster(Cluster):
+    """Starts with the programs of `bin_directory`, and with one database."""
+
+    def __init__(self, *up_arguments, bin_directory=OLD_DIRECTORY):
+        super().__init__(*up_arguments, bin_directory=bin_directory)
+        self.url = self.create_database(DATABASE_NAME)
+        self.control = ClusterControl(self, DATABASE_NAME)
+
+    def get_release_directory(self, name):
+        self.control.refresh()
+        return Path(f"/proc/{self.control.nodes[name]['pid']}/exe").resolve().parent
+
+    def start_node(self, name, bin_directory=BIN_DIRECTORY):
+        command = [bin_directory / "tusker", "--data-dir", self.data_directory, "node", "start", name]
+        subprocess.run(command, check=True, timeout=150)
+
+    def restart_node(self, name, bin_directory=BIN_DIRECTORY, downtime_seconds=0, is_wiped=False):
+        """Like systemctl, it leaves an agent's computes running."""
+        self.control.refresh()
+        self.control.kill([name])
+        if is_wiped:
+            self.control.wipe(name)
+        time.sleep(downtime_seconds)
+        self.start_node(name, bin_directory)
+        if name.startswith("storage"):
+            wait_until(lambda: self.control.is_trusted(name), 60, f"{name} is trusted")
+        wait_until(lambda: all(node.get("state", "up") == "up" for node in self.get_nodes() if node["pid"]))
+        assert self.get_release_directory(name) == bin_directory
+
+    def drain_gateway(self, name):
+        self.signal_node(name, signal.SIGUSR1)
+        wait_until(lambda: "draining" in (self.data_directory / f"nodes/{name}/log").read_text())
+
+
+@contextlib.contextmanager
+def run_stateful_session(url, key):
+    """Commits on one connection throughout, and requires that its session state and every commit survive."""
+    is_stopped = threading.Event()
+
+    def commit_until_stopped(connection):
+        commit_count, max_seconds = 0, 0
+        while not is_stopped.wait(0.01) or commit_count == 0:
+            start_time = time.monotonic()
+            with connection.transaction():
+                commit_count += 1
+                assert connection.execute("EXECUTE increment").fetchone() == (commit_count, "Asia/Tokyo")
+            max_seconds = max(max_seconds, time.monotonic() - start_time)
+        print(f"session {key}: {commit_count} commits, the slowest in {max_seconds:.3f} s")
+
+    with psycopg.connect(url, autocommit=True) as connection, ThreadPoolExecutor(1) as executor:
+        connection.execute(f"""
+            CREATE TABLE session_{key} AS SELECT 0 AS total; SET TimeZone = 'Asia/Tokyo';
+            SELECT pg_advisory_lock({key}); PREPARE increment AS
+            UPDATE session_{key} SET total = total + 1 RETURNING total, current_setting('TimeZone')""")
+        future = executor.submit(commit_until_stopped, connection)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        future.result()
+        assert connection.execute(f"SELECT pg_advisory_unlock({key})").fetchone() == (True,)
+        connection.execute(f"DROP TABLE session_{key}")
+
+
+def require_catch_up(cluster, name, bin_directory):
+    for fault in ({"downtime_seconds": 2}, {"is_wiped": True}):
+        cluster.restart_node(name, bin_directory, **fault)
+        cluster.run("db", "verify", DATABASE_NAME)
+
+
+def upgrade_storage_nodes(cluster, has_faults):
+    for number in range(1, 7):
+        cluster.restart_node(f"storage-{number}")
+        if has_faults and number == 1:  # All of its peers are old.
+            require_catch_up(cluster, "storage-1", BIN_DIRECTORY)
+        if has_faults and number == 5:  # All of its peers are new.
+            require_catch_up(cluster, "storage-6", OLD_DIRECTORY)
+
+
+@pytest.mark.parametrize("has_faults", [False, True])
+def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_faults):
+    with MixedCluster("--compute-hosts", "2", "--controllers", "2", "--gateways", "5") as cluster:
+        cluster.run("node", "stop", "gateway-5")
+        old_gateways = [f"gateway-{number}" for number in range(1, 5)]
+        record = Round(number=1, seed=0, account_count=0)
+        onsale = OnSale(cluster.url, ONSALE_RATE, ONSALE_SESSION_COUNT, ONSALE_SECONDS, record, tmp_path)
+        with onsale, run_stateful_session(cluster.url, key=1):
+            start_time = time.monotonic()
+            upgrade_storage_nodes(cluster, has_faults)
+            cluster.restart_node("controller-1")
+            if has_faults:  # The old controller leads again, after the new one has.
+                time.sleep(3)
+                cluster.restart_node("controller-1", downtime_seconds=5)
+            for name in ("controller-2", "agent-1", "agent-2"):
+                cluster.restart_node(name)
+            cluster.bin_directory = BIN_DIRECTORY
+            assert cluster.get_release_directory(COMPUTE) == OLD_DIRECTORY
+            cluster.run("upgrade")
+            assert cluster.get_release_directory(COMPUTE) == BIN_DIRECTORY
+
+            cluster.start_node("gateway-5")
+            for name in old_gateways:
+                cluster.drain_gateway(name)
+            with run_stateful_session(cluster.url, key=2):
+                for host in ("agent-1", "agent-2") * has_faults:  # Through gateways of both releases.
+                    cluster.run("db", "move", DATABASE_NAME, "--host", host)
+            upgrade_seconds = time.monotonic() - start_time
+        print(f"the upgrade took {upgrade_seconds:.1f} s: {record.onsale_report.get('figures')}")
+        assert upgrade_seconds < ONSALE_SECONDS, "the peak ended before the upgrade did"
+        assert [check for check in record.onsale_report["checks"] if not check["passed"]] == []
+        for name in old_gateways:
+            wait_until(lambda: cluster.get_release_directory(name) == BIN_DIRECTORY)
+        cluster.run("db", "verify", DATABASE_NAME)
+
+
+def query_upper_case(url):
+    with psycopg.connect(url) as connection:
+        return connection.execute("SELECT upper('é')").fetchone()[0]
+
+
+def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
+    with MixedCluster("--compute-hosts", "2", "--gateways", "2") as cluster:
+        with psycopg.connect(cluster.url) as connection:  # An empty database would take the new locale.
+            connection.execute("CREATE TABLE t (name text)")
+        cluster.run("db", "move", DATABASE_NAME, "--host", "agent-2")
+        upgrade_storage_nodes(cluster, has_faults=False)
+        for name in ("controller-1", "agent-1"):
+            cluster.restart_node(name)
+        cluster.bin_directory = BIN_DIRECTORY
+        new_urls = [cluster.create_database(name) for name in ("a", "b", "c")]
+        with run_stateful_session(cluster.url, key=1):
+            cluster.run("db", "move", DATABASE_NAME, "--host", "agent-1")
+            for command in (["db", "move", DATABASE_NAME, "--host", "agent-2"], ["upgrade"]):
+                with pytest.raises(RuntimeError, match="older release"):
+                    cluster.run(*command)
+
+        def list_hosts():
+            return {database["host"] for database in cluster.run_json("db", "list")["databases"]}
+
+        cluster.run("node", "stop", "agent-1")
+        cluster.restart_node("controller-1")  # It has never had a connection to agent-1.
+        time.sleep(6)
+        assert list_hosts() == {"agent-1"}
+        cluster.restart_node("agent-2")
+        wait_until(lambda: list_hosts() == {"agent-2"})
+        assert [query_upper_case(url) for url in (cluster.url, *new_urls)] == ["é", "É", "É", "É"]
+
+
+def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
+    def install_compute(bin_directory):
+        (tmp_path / "tusker-compute").unlink()
+        (tmp_path / "tusker-compute").symlink_to(bin_directory / "tusker-compute")
+        cluster.control.refresh()
+        cluster.control.kill([COMPUTE])
+
+    shutil.copytree(OLD_DIRECTORY, tmp_path, dirs_exist_ok=True, copy_function=os.symlink)
+    for name in ("tusker", "tusker-agent"):  # These start the programs beside their real path.
+        (tmp_path / name).unlink()
+        shutil.copy(OLD_DIRECTORY / name, tmp_path)
+    with MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster:
+        install_compute(BIN_DIRECTORY)
+        with psycopg.connect(cluster.url) as connection:
+            connection.execute("CREATE TABLE t (n int); ALTER TABLE t ALTER n SET (counter = true)")
+        install_compute(OLD_DIRECTORY)
+        (log_path,) = cluster.data_directory.glob("nodes/*/data/computes/*/log")
+        wait_until(lambda: "transaction format version 2" in log_path.read_text())
+        with pytest.raises(psycopg.OperationalError):
+            psycopg.connect(cluster.url, connect_timeout=2)
+        install_compute(BIN_DIRECTORY)
+        with psycopg.connect(cluster.url) as connection:
+            assert connection.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+def test_new_gateway_serves_an_old_compute_and_its_successor():
+    with MixedCluster("--gateways", "1") as cluster:
+        for name in ("controller-1", "agent-1", "gateway-1"):
+            cluster.restart_node(name)
+        cluster.bin_directory = BIN_DIRECTORY
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            psycopg.connect(cluster.url, user="unknown")
+        with run_stateful_session(cluster.url, key=1), psycopg.connect(cluster.url) as connection:
+            assert connection.execute(f"SELECT length('{'x' * 8000}')").fetchone() == (8000,)
+            connection.commit()
+            assert cluster.get_release_directory(COMPUTE) == OLD_DIRECTORY
+            cluster.run("upgrade")
+            connection.execute("CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+            assert connection.execute("SELECT get_one()").fetchone() == (1,)
