@@ -51,7 +51,8 @@ struct LinkHello {
   static constexpr uint16_t kType = 100;
 
   uint64_t database_id = 0;
-  TUSKER_FIELDS(database_id)
+  bool requests_compression = false;  // See batch_compression.h.
+  TUSKER_FIELDS(database_id, requests_compression)
 };
 
 // The gateway has sent the client AuthenticationOk and BackendKeyData. The compute continues with
