@@ -6,7 +6,6 @@
 #include "common/log.h"
 #include "compute/link_server.h"
 #include "io/fiber.h"
-#include "pgwire/batch_compression.h"
 
 namespace tusker::compute {
 namespace {
@@ -49,7 +48,6 @@ void Link::HandleMessage(const rpc::Message& message) {
     const auto hello = Decode<pgwire::LinkHello>(message.payload);
     has_hello_ =
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
-    compresses_batches_ = has_hello_ && hello->requests_compression;
     if (!has_hello_) Close();
     return;
   }
@@ -351,9 +349,7 @@ void Link::WriteBatch() {
     channel_->Send(pgwire::kLinkBatch, rest.substr(0, rest.size() - reader.GetRemaining().size()));
     rest = reader.GetRemaining();
   }
-  if (const auto compressed = compresses_batches_ ? pgwire::CompressBatch(rest) : std::nullopt) {
- channel_->Send(pgwire::kCompressedLinkBatch, *compressed); } else {
- channel_->Send(pgwire::kLinkBatch, rest); }
+  channel_->Send(pgwire::kLinkBatch, rest);
   channel_->Flush();
   sending_batch_.clear();
   if (sending_batch_.capacity() > kMaxRetainedBatchBytes) sending_batch_.shrink_to_fit();

@@ -97,7 +97,6 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Used only on the link's worker.
   std::shared_ptr<rpc::Channel> channel_;
   bool has_hello_ = false;
-  bool compresses_batches_ = false;
   std::string sending_batch_;
   io::TimerId hold_timer_;
   io::TimerId gate_timer_;

@@ -83,7 +83,7 @@ absl::Status Database::OpenLink() {
                                              {.key = gateway_.GetOptions().cluster_key,
                                               .compute_address = address,
                                               .database_id = route_.database_id},
-                                             route_.database_id, gateway_.GetOptions().compresses_results, io::GetMonotonicNs() + kAttemptTimeoutNs);
+                                             route_.database_id, io::GetMonotonicNs() + kAttemptTimeoutNs);
   if (link == nullptr || generation != route_.generation || !AddLink(std::move(link))) {
     return absl::UnavailableError("its compute process does not answer");
   }

@@ -30,10 +30,6 @@ struct GatewayOptions {
   std::string certificate_path;
   std::string key_path;
   bool allows_remote_plaintext = false;
-  // Has computes compress their results, which shortens the queues of a congested link. It is off because the
-  // length of a compressed packet tells an eavesdropper something about its contents, even under TLS. Turn it on
-  // where the link's bandwidth is short or costly, and the network is trusted. See journal/round-trips.md.
-  bool compresses_results = false;
   size_t links_per_database = 1;  // More links mean smaller batches (journal/scheduler.md).
   size_t max_connection_count = 16000;
   int64_t max_buffered_bytes = 256 * kMiB;

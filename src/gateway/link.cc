@@ -1,7 +1,6 @@
 #include "gateway/link.h"
 
 #include "common/error.h"
-#include "pgwire/batch_compression.h"
 
 namespace tusker::gateway {
 namespace {
@@ -20,7 +19,7 @@ Error MakeComputeLostError() {
 }
 
 std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pgwire::LinkTicket& ticket,
-                                    control::DatabaseId database_id, bool requests_compression, int64_t deadline_ns) {
+                                    control::DatabaseId database_id, int64_t deadline_ns) {
   auto link = std::make_shared<Link>(environment.loop);
   Link* const self = link.get();
   link->database_id_ = database_id;
@@ -31,10 +30,10 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
   link->channel_ = rpc::Channel::Connect(
       environment, std::move(stream), ticket.key,
       {.on_message = [self](rpc::Channel&,
-                            const rpc::Message& message) { self->HandleMessage(message); },
+                            const rpc::Message& message) { self->HandleBatch(message.payload); },
        .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
        .on_close = [self](rpc::Channel&, const absl::Status&) { self->Close(MakeComputeLostError()); }});
-  link->channel_->Send(pgwire::LinkHello{ticket.database_id, requests_compression});
+  link->channel_->Send(pgwire::LinkHello{ticket.database_id});
   link->handshake_ended_.WaitUntil(deadline_ns);
   if (!link->IsOpen()) return nullptr;
   link->StartIdleTimer();
@@ -106,13 +105,6 @@ void Link::Pause() {
   for (const auto& [id, client] : clients_) client->PauseInput();
   Send({pgwire::RecordKind::kPause});
   if (clients_.empty()) StartIdleTimer();
-}
-
-void Link::HandleMessage(const rpc::Message& message) {
-  if (message.type != pgwire::kCompressedLinkBatch) return HandleBatch(message.payload);
-  const std::optional<std::string> batch = pgwire::DecompressBatch(message.payload);
-  if (!batch) return Close(MakeComputeLostError());
-  HandleBatch(*batch);
 }
 
 void Link::HandleBatch(std::string_view batch) {

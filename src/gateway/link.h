@@ -19,7 +19,7 @@ class Link final : public std::enable_shared_from_this<Link> {
   // Parks until the compute has authenticated, and returns null if it did not by the deadline.
   // A ticket without an id holds the cluster key. `database_id` is that of the gateway's route.
   static std::shared_ptr<Link> Connect(const io::Environment& environment, const pgwire::LinkTicket& ticket,
-                                       control::DatabaseId database_id, bool requests_compression, int64_t deadline_ns);
+                                       control::DatabaseId database_id, int64_t deadline_ns);
 
   explicit Link(io::EventLoop& loop) : loop_(loop) {}
   ~Link();
@@ -49,7 +49,6 @@ class Link final : public std::enable_shared_from_this<Link> {
   void Close(const Error& error);
 
  private:
-  void HandleMessage(const rpc::Message& message);
   void HandleBatch(std::string_view batch);
   void Pause();
   void AppendToBatch(pgwire::LinkRecord record);

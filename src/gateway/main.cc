@@ -44,7 +44,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--tls-key", options.key_path, "PEM file");
   app.add_flag("--allow-remote-plaintext", options.allows_remote_plaintext,
                "Accept other machines without TLS");
-  app.add_flag("--compress-results", options.compresses_results, "Have computes compress what they send");
   app.add_option("--links-per-database", options.links_per_database)->check(CLI::Range(1, 16));
   app.add_option("--max-connections", options.max_connection_count)->check(CLI::Range(1, 19000));
   app.add_option("--buffer-mib", buffer_mib, "Limit of the output that clients have not read")

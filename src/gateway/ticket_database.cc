@@ -31,7 +31,7 @@ absl::Status TicketDatabase::OpenLink() {
   // Another compute serves the database now. In a move, the old link would have been paused before.
   if (Link* old_link = FindLeastLoadedLink()) old_link->Close(MakeComputeLostError());
   const std::shared_ptr<Link> link = Link::Connect(gateway_.GetEnvironment(), ticket_, GetRoute().database_id,
-                                                   gateway_.GetOptions().compresses_results, io::GetMonotonicNs() + kLinkTimeoutNs);
+                                                   io::GetMonotonicNs() + kLinkTimeoutNs);
   if (link == nullptr || !AddLink(link))
     return absl::UnavailableError("its compute does not answer at " + ticket_.compute_address);
   gateway_.GetLoop().SpawnFiber(

@@ -1,1 +1,1 @@
-tusker_library(pgwire DEPENDS rpc lz4)
+tusker_library(pgwire DEPENDS rpc)

@@ -51,8 +51,7 @@ struct LinkHello {
   static constexpr uint16_t kType = 100;
 
   uint64_t database_id = 0;
-  bool requests_compression = false;  // See batch_compression.h.
-  TUSKER_FIELDS(database_id, requests_compression)
+  TUSKER_FIELDS(database_id)
 };
 
 // The gateway has sent the client AuthenticationOk and BackendKeyData. The compute continues with

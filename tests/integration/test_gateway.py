@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import random
 import signal
 import socket
 import ssl
@@ -183,13 +182,3 @@ def test_interruption_frees_the_locks_of_a_client_that_has_stopped_reading(datab
             stalled.connection.cancel()
         assert connection.execute("UPDATE events SET sold = sold + 2 RETURNING sold").fetchone() == (2,)
         assert stalled.receive().endswith("E(57014) Z(E)")
-
-
-def test_compressed_results_arrive_unchanged(start_cluster):
-    cluster = start_cluster("--gateways", "1", "--node-flag", "gateway:--compress-results")
-    with psycopg.connect(cluster.create_database("a")) as connection:
-        for length in (10, 1000, 1100, 60_000, 262_000, 263_000, 3_000_000):
-            for value in (random.Random(length).randbytes(length), b"seat " * (length // 5)):
-                assert connection.execute("SELECT %b", [value], binary=True).fetchone() == (value,)
-        rows = connection.execute("SELECT i, 'Row ' || i FROM generate_series(1, 50000) AS i").fetchall()
-        assert rows == [(number, f"Row {number}") for number in range(1, 50001)]
