@@ -106,6 +106,7 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
                                          GetHitPercent(result.seconds[peak_second].server) >= 98);
   }
   report.CheckNoFailures(result);
+  workload.AddLatencyFigures(result, report);
   workload.CheckResults(target.GetUrl(), report);
   return report;
 }
