@@ -61,3 +61,17 @@ whether its planner simplified a CASE, and `age()` of an infinite timestamp retu
 Concurrent transactions on the same tables, tables that spill or outgrow the pool, sessions in a time zone
 other than UTC (only the scripts change it), and statement text with several errors, where the two servers
 sometimes report different ones.
+
+## What the first generator missed
+
+It never let a CTE and its statement write one row, gave `ALTER TABLE` one action without `USING`, had no
+set-returning function in a select list, and always had a table that could start a join. It compared tables but
+not indexes. With those added, 29 of 30 seeds differ on release 0.1.0: 20 on overlapping writes, and the others on
+`DISTINCT ON`, `ALTER TABLE`, `ON CONFLICT` and the crash of a lateral join.
+
+Overlapping writes need care to have one right answer. The outer write changes one row, because which row runs the
+CTE depends on the scan order. PostgreSQL also checks `NOT NULL` on a row that it then skips, so a CTE that runs last
+assigns only valid values.
+
+`tests/sql/test_syntax_fields.py` covers the clauses that were accepted and ignored, which no comparison of results
+can find until someone thinks of the clause.

@@ -10,6 +10,7 @@
 
 #include "btree/cursor.h"
 #include "btree/entry_editor.h"
+#include "btree/range_estimate.h"
 #include "buffer/testing/test_pool.h"
 
 namespace tusker::btree {
@@ -120,6 +121,19 @@ TEST_F(TreeTest, AscendingInsertsFillLeaves) {
   EXPECT_LE(GetPageCount(), 103U);
   EXPECT_NEAR(GetTree().EstimateSize().entry_count, 8100, 800);
   EXPECT_NEAR(GetTree().EstimatePosition(MakeKey(2025)), 0.25, 0.02);
+}
+
+TEST_F(TreeTest, CountsShortRangesExactlyAndLongOnesApproximately) {
+  constexpr uint64_t kEntryCount = 50'000;
+  for (uint64_t number = 0; number < kEntryCount; ++number)
+    GetTree().Put(MakeKey(number), std::string(86, 'v'));
+  EXPECT_EQ(EstimateEntryCount(GetTree(), MakeKey(7), MakeKey(7)), 0);
+  EXPECT_EQ(EstimateEntryCount(GetTree(), MakeKey(900), MakeKey(7)), 0);
+  for (uint64_t first = 0; first + 70 < kEntryCount; first += 37)
+    ASSERT_EQ(EstimateEntryCount(GetTree(), MakeKey(first), MakeKey(first + 70)), 70) << first;
+  EXPECT_EQ(EstimateEntryCount(GetTree(), MakeKey(kEntryCount - 50), ""), 50);
+  EXPECT_NEAR(EstimateEntryCount(GetTree(), MakeKey(100), MakeKey(20'100)), 20'000, 2000);
+  EXPECT_NEAR(EstimateEntryCount(GetTree(), "", ""), kEntryCount, 5000);
 }
 
 TEST_F(TreeTest, InterleavedAscendingRunsFillLeaves) {

@@ -9,6 +9,7 @@ import re
 import typing
 
 from .equality_queries import EqualityQueryGenerator
+from .index_queries import IndexQueryGenerator
 from .outcome import Difference, Protocol, Request, ServerPair
 from .patterns import PatternGenerator
 from .queries import QueryGenerator
@@ -20,6 +21,7 @@ from .writes import WriteGenerator
 
 SCRIPT_DIRECTORY = pathlib.Path(__file__).parent / "scripts"
 MAX_DIFFERENCES_PER_SEED = 5
+QUERY_GENERATORS = [*[QueryGenerator] * 4, *[EqualityQueryGenerator] * 2, IndexQueryGenerator]
 
 
 @dataclasses.dataclass
@@ -94,7 +96,7 @@ class SeedRun:
             root = generate_scalar_query(self.random)
             template = Request("", self.random.choice(list(Protocol)), is_ordered=True)
         else:
-            generator_type = self.random.choice([QueryGenerator, QueryGenerator, EqualityQueryGenerator])
+            generator_type = self.random.choice(QUERY_GENERATORS)
             root, is_ordered = generator_type(self.random, self.tables + self.views).generate_statement()
             protocol = self.random.choice([Protocol.SIMPLE, Protocol.SIMPLE, Protocol.EXTENDED])
             template = Request("", protocol, is_ordered=is_ordered)

@@ -143,7 +143,7 @@ class QueryGenerator:
         if depth > 0 and self.remaining_item_count > 0 and self.is_chosen(0.3):
             return self.generate_subquery_predicate(operand, scope, depth - 1)
         if len(scope) > 2 and self.is_chosen(0.05):
-            return self.generate_row_comparison(scope)
+            return self.generate_row_comparison(self.random.sample(scope[:4], self.random.choice([2, 2, 3])))
         if family != "int4[]" and self.is_chosen(0.06):
             elements = join_parts(make_literal(self.random, family) for _ in range(self.random.randint(1, 3)))
             quantifier = self.random.choice(["= ANY", "= ANY", "<> ALL"])
@@ -164,8 +164,7 @@ class QueryGenerator:
         others = [generate_other() for _ in range(template.count("%") - 1)]
         return make_node(template, operand, *others, family="bool")
 
-    def generate_row_comparison(self, scope: list[Column]) -> Node:
-        columns = self.random.sample(scope[:4], self.random.choice([2, 2, 3]))
+    def generate_row_comparison(self, columns: list[Column]) -> Node:
         names = ", ".join(column.name for column in columns)
         values = join_parts(make_literal(self.random, column.family) for column in columns)
         return make_node(f"(({names}) {self.random.choice(COMPARISONS[4:])} (%))", values, family="bool")

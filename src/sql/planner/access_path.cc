@@ -27,6 +27,8 @@ constexpr double kUnrestrictedProbability = 0.01;
 constexpr size_t kMaxUnionBranchCount = 100'000;
 constexpr size_t kMaxBoundArmCount = 64;
 constexpr double kSeeksPerSkippedValue = 5;
+// Estimates cannot tell a filter that accepts every row from one that rejects this share.
+constexpr double kMinRejectedFraction = 0.2;
 
 // A conjunct in the form that an index can evaluate.
 struct Restriction {
@@ -477,7 +479,8 @@ class AccessPlanner {
     path.scanned_row_count = scanned_count;
     path.estimate = {row_count, seek_cost, range_count * seek_cost + std::max(scanned_count, 1.0) * row_cost};
     if (!path.filters.empty())
-      cost::AddRejectionRisk(path.estimate, 1 - row_count / std::max(scanned_count, 1.0),
+      cost::AddRejectionRisk(path.estimate,
+                             std::max(kMinRejectedFraction, 1 - row_count / std::max(scanned_count, 1.0)),
                              context_.options.observed_cost);
   }
 

@@ -52,9 +52,10 @@ inline double GetPartialCost(const Estimate& estimate, double fraction) {
 // shown.
 inline void AddRejectionRisk(Estimate& estimate, double rejected_fraction, double observed_cost) {
   constexpr double kLeadingFraction = 0.005;
-  const double rejected_cost =
-      std::max(rejected_fraction, 0.0) * (estimate.total_cost - estimate.startup_cost);
-  estimate.startup_cost += std::min(rejected_cost, std::max(rejected_cost * kLeadingFraction, observed_cost));
+  if (rejected_fraction <= 0) return;
+  const double run_cost = estimate.total_cost - estimate.startup_cost;
+  estimate.startup_cost +=
+      std::min(run_cost, std::max(run_cost * rejected_fraction * kLeadingFraction, observed_cost));
 }
 
 // Keeps products of estimates finite.

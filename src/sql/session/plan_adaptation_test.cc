@@ -69,6 +69,12 @@ TEST_P(PlanAdaptationTest, LearnsThatMatchingRowsComeLast) {
   EXPECT_THAT(Explain("EXECUTE best(3)"), Not(HasSubstr("by_rank")));
 }
 
+TEST_P(PlanAdaptationTest, AvoidsAFilterThatSeemsToAcceptEveryRow) {
+  Execute(R"(CREATE INDEX by_status ON seats (status); UPDATE seats SET status = 'sold' WHERE id < 3000;
+    PREPARE claim AS SELECT code FROM seats WHERE status = 'free' ORDER BY id LIMIT 2)");
+  EXPECT_THAT(Explain("EXECUTE claim"), HasSubstr("by_status"));
+}
+
 TEST_P(PlanAdaptationTest, SamplesColumnsForAnExpensiveJoin) {
   Execute("UPDATE seats SET cart_id = id");
   EXPECT_THAT(Explain("SELECT b.code FROM seats a JOIN seats b ON b.id = a.rank WHERE a.cart_id IS NULL"),
