@@ -61,6 +61,10 @@ enum class ExpressionKind : uint8_t {
   kAllSubquery,  // Always one argument.
 };
 
+// All collations order by bytes, and differ only in whether letters outside ASCII have case and classes. Of
+// two operands, the one with the higher value decides.
+enum class CollationKind : uint8_t { kDefault, kImplicitAscii, kExplicitDefault, kExplicitAscii };
+
 struct BoundExpression {
   ExpressionKind kind = ExpressionKind::kConstant;
   // kCast: written by the user, so a string that is too long is truncated instead of refused.
@@ -69,6 +73,7 @@ struct BoundExpression {
   // kParameter: stands for a literal of the text, and `value` is that of the statement being bound. A plan
   // may use it for estimates. If the plan is right only for that value, call BoundStatement::PinLiteral.
   bool is_literal = false;
+  CollationKind collate_clause = CollationKind::kDefault;  // Only the binder reads it, to choose functions.
   uint32_t index = 0;
   int location = -1;  // Byte offset into the statement text, or -1.
   Type type;

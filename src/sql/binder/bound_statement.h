@@ -20,6 +20,7 @@ struct BoundColumn {
   const BoundFrom* from = nullptr;  // The item that defines it, if any.
   bool is_referenced = false;       // Some expression reads it.
   bool is_named = false;            // Some expression reads it other than as part of a whole row.
+  bool has_ascii_collation = false;
 };
 
 // A table, view or sequence that the statement names, directly or through a view.

@@ -1,5 +1,6 @@
 #include "sql/binder/call_binder.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/ordered_set_call.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
@@ -73,6 +74,7 @@ CallBinder::ResolvedCall CallBinder::ResolveCall(std::string_view name, Expressi
     arguments[index] =
         binder_.types.AcceptAnyType(binder_.types.Convert(arguments[index], resolved.argument_types[index]));
   }
+  resolved.function = ApplyCollation(statement_, resolved.function, arguments);
   return {std::move(resolved), std::move(arguments)};
 }
 
@@ -219,6 +221,8 @@ BoundExpression* CallBinder::BindAggregate(const ast::Expression& syntax, Resolv
     }
   }
   aggregate.column = AddColumn(aggregate.function->name, call.resolved.result_type, ColumnRole::kAggregate);
+  statement_.columns[aggregate.column].has_ascii_collation =
+      HasAsciiCollation(statement_, aggregate.arguments);
   origins_[aggregate.column].depth = owner->depth;
   owner->aggregates.push_back(aggregate);
   return MakeReference(aggregate.column, location);
@@ -227,7 +231,11 @@ BoundExpression* CallBinder::BindAggregate(const ast::Expression& syntax, Resolv
 BoundSetCall CallBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole role, const BoundFrom* from) {
   const Function& function = *call.resolved.function;
   BoundSetCall bound{&function, CopyArray(call.arguments), static_cast<ColumnId>(statement_.columns.size())};
-  if (function.output_columns.empty()) AddColumn(function.name, call.resolved.result_type, role, from);
+  if (function.output_columns.empty()) {
+    AddColumn(function.name, call.resolved.result_type, role, from);
+    statement_.columns[bound.first_column].has_ascii_collation =
+        HasAsciiCollation(statement_, call.arguments);
+  }
   for (const OutputColumn& column : function.output_columns) {
     AddColumn(column.name,
               {column.type == oid::kAnyElement ? call.resolved.element_type : column.type, column.typmod},

@@ -1,5 +1,6 @@
 #include "sql/binder/cte_binder.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -183,6 +184,8 @@ void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQ
       binder_.types.CheckComparable(*left->outputs[index].expression, "equality");
     }
     binder_.from_items.AddOutputColumn(item, left->outputs[index].name, types[index], nullptr);
+    statement_.columns[item.first_column + index].has_ascii_collation = HasAsciiCollation(
+        statement_, std::array{left->outputs[index].expression, right->outputs[index].expression});
   }
   binder_.queries.SelectAllColumns(query);
 }

@@ -1,6 +1,7 @@
 #include "sql/binder/expression_binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -20,6 +21,8 @@ BoundExpression* ExpressionBinder::Bind(const ast::Expression& syntax) {
   io::CheckStackDepth();
   context_.functions.CheckInterrupts();
   BoundExpression* bound = BindByKind(syntax);
+  if (bound->function != nullptr)
+    bound->function = ApplyCollation(statement_, bound->function, bound->arguments);
   if (bound->location < 0) bound->location = syntax.location;
   return bound;
 }
@@ -138,7 +141,10 @@ BoundExpression* ExpressionBinder::BindCollate(const ast::Expression& syntax) {
     ThrowAt(syntax.location, sqlstate::kUndefinedObject,
             "collation \"{}\" for encoding \"UTF8\" does not exist", syntax.names.back());
   }
-  return operand;
+  BoundExpression* result = CopyNode(*operand);
+  const bool is_default = syntax.names.back() == "default" || syntax.names.back() == "C.utf8";
+  result->collate_clause = is_default ? CollationKind::kExplicitDefault : CollationKind::kExplicitAscii;
+  return result;
 }
 
 // With a `target`, from an enclosing cast, the elements are converted explicitly.

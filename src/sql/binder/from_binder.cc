@@ -1,6 +1,7 @@
 #include "sql/binder/from_binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/privileges.h"
@@ -63,6 +64,7 @@ BoundFrom* FromBinder::MakeTableItem(const Table& table, std::string_view alias)
   item->table = &table;
   for (const Column& column : table.columns) {
     ColumnOrigin& origin = origins_[AddColumn(column.name, column.GetType(), ColumnRole::kInput, item)];
+    statement_.columns.back().has_ascii_collation = column.collation_oid != 0;
     origin.table_oid = table.oid;
     origin.column_number = static_cast<int16_t>(++item->column_count);
   }
@@ -76,6 +78,7 @@ void FromBinder::AddOutputColumn(BoundFrom& item, std::string_view name, Type ty
   TUSKER_CHECK(id == item.first_column + item.column_count);
   ++item.column_count;
   if (output == nullptr) return;
+  statement_.columns[id].has_ascii_collation = HasAsciiCollation(statement_, {&output->expression, 1});
   origins_[id].table_oid = output->table_oid;
   origins_[id].column_number = output->column_number;
   origins_[id].record_shape = binder_.names.FindRecordShape(*output->expression);

@@ -1,6 +1,7 @@
 #include "sql/binder/grouping_binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -47,6 +48,8 @@ void GroupingBinder::BindGroupBy(const ast::Query& syntax, BoundQuery& query) {
     const ColumnId column =
         is_input ? expression->index
                  : AddColumn(scope_->outputs[index].name, expression->type, ColumnRole::kGroupKey);
+    if (!is_input)
+      statement_.columns[column].has_ascii_collation = HasAsciiCollation(statement_, {&expression, 1});
     scope_->group_keys.push_back({expression, column});
   }
   scope_->outputs.resize(output_count);

@@ -1,5 +1,6 @@
 #include "sql/binder/operator_binder.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/installed_extensions.h"
 
@@ -368,7 +369,8 @@ BoundExpression* OperatorBinder::BindSubqueryComparison(const ast::Expression& s
     }
     operands[index] = binder_.types.Convert(operands[index], resolved.argument_types[0]);
     output_types.emplace_back(resolved.argument_types[1]);
-    functions.push_back(resolved.function);
+    functions.push_back(ApplyCollation(statement_, resolved.function,
+                                       std::array{operands[index], query->outputs[index].expression}));
   }
   BoundExpression* result =
       MakeExpression(arena_, is_any ? Kind::kAnySubquery : Kind::kAllSubquery, oid::kBool, operands);

@@ -1,6 +1,7 @@
 #include "sql/binder/query_binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/privileges.h"
 
@@ -253,6 +254,8 @@ void QueryBinder::BindValues(const ast::Query& syntax, BoundQuery& query) {
     const Type type = binder_.types.ConvertToCommonType(values, "VALUES");
     for (size_t row = 0; row < item.row_count; ++row) item.values[row * column_count + column] = values[row];
     binder_.from_items.AddOutputColumn(item, arena_.Copy(fmt::format("column{}", column + 1)), type, nullptr);
+    statement_.columns[item.first_column + column].has_ascii_collation =
+        HasAsciiCollation(statement_, values);
   }
   SelectAllColumns(query);
 }

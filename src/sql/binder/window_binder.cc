@@ -1,6 +1,7 @@
 #include "sql/binder/window_binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -162,6 +163,7 @@ BoundExpression* WindowBinder::BindWindowCall(const ast::Expression& syntax, con
     }
   }
   bound.column = AddColumn(function.name, call.resolved.result_type, ColumnRole::kWindow);
+  statement_.columns[bound.column].has_ascii_collation = HasAsciiCollation(statement_, bound.arguments);
   pending->calls.push_back(bound);
   return MakeReference(bound.column, syntax.location);
 }

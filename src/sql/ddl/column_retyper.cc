@@ -151,12 +151,17 @@ void ColumnRetyper::Apply() {
     columns.push_back({column_index, transform});
   }
 
+  // lower() and regular expressions depend on the collation.
+  const auto has_new_collation = [&](const Table& edited, int column_index) {
+    return edited.columns[column_index].collation_oid != table->columns[column_index].collation_oid;
+  };
   bool changes_values = false;
   bool changes_entries = false;
   for (const auto& [column_index, transform] : columns) {
     changes_values |= !KeepsStoredValues(transform, column_index);
     changes_entries |= RetypeIndexes(change_, definition, column_index) &&
-                       definition.columns[column_index].type_oid != table->columns[column_index].type_oid;
+                       (definition.columns[column_index].type_oid != table->columns[column_index].type_oid ||
+                        has_new_collation(definition, column_index));
   }
   // The rows still have the bytes of the columns that this statement has dropped, which USING may read.
   Table source = *table;
@@ -166,7 +171,9 @@ void ColumnRetyper::Apply() {
                                    : change_.PutTable(std::move(definition));
   if (changes_values) change_.GetContext().catalog.Remove(CatalogChange::Kind::kStatistics, table->oid);
   for (const auto& [column_index, transform] : columns)
-    RecheckConstraints(change_, *altered, column_index, !KeepsStoredValues(transform, column_index));
+    RecheckConstraints(
+        change_, *altered, column_index,
+        !KeepsStoredValues(transform, column_index) || has_new_collation(*altered, column_index));
 }
 
 }  // namespace tusker::sql

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "sql/binder/collation.h"
 #include "sql/catalog/syntax_walker.h"
 #include "sql/catalog/view_aliases.h"
 #include "sql/ddl/columns.h"
@@ -254,6 +255,8 @@ void AppendOutputColumns(const BoundStatement& statement, ast::NameList names, T
     AppendColumn(table, {.name = std::string(index < names.size() ? names[index] : output.name),
                          .type_oid = output.expression->type.oid,
                          .typmod = output.expression->type.typmod});
+    if (output.expression->type.oid != oid::kName && HasAsciiCollation(statement, {&output.expression, 1}))
+      table.columns.back().collation_oid = kCCollationOid;
   }
 }
 

@@ -194,11 +194,11 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
     for (size_t index = 0; index < tests_.size(); ++index) {
       const ColumnTest& test = tests_[index];
       const Value arguments[] = {operands[index], row_[index]};
-      const Value result =
-          test.function->is_strict && (arguments[0].IsNull() || arguments[1].IsNull())
-              ? Value::Null()
-              : test.function->scalar(
-                    {state_.GetContext().functions, arena_, test.argument_types, oid::kBool}, arguments);
+      const Value result = test.function->is_strict && (arguments[0].IsNull() || arguments[1].IsNull())
+                               ? Value::Null()
+                               : test.function->scalar({state_.GetContext().functions, arena_,
+                                                        test.argument_types, oid::kBool, test.function},
+                                                       arguments);
       if (!result.IsNull() && !result.GetBool()) return result;
       has_null |= result.IsNull();
     }

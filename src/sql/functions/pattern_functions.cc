@@ -2,6 +2,7 @@
 #include "common/error.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
+#include "sql/functions/collated_functions.h"
 #include "sql/functions/owned_value.h"
 #include "sql/functions/regex/regular_expression.h"
 #include "sql/types/array.h"
@@ -65,8 +66,8 @@ bool MatchesLikeIgnoringCase(const FunctionCall& call, Text text, Text pattern) 
 }
 
 template <bool kIgnoresCase>
-bool MatchesExpression(const FunctionCall& /*call*/, Text text, Text pattern) {
-  return RegularExpression(pattern, kIgnoresCase ? "i" : "").Matches(text);
+bool MatchesExpression(const FunctionCall& call, Text text, Text pattern) {
+  return RegularExpression(pattern, kIgnoresCase ? "i" : "", GetCollationLocale(call)).Matches(text);
 }
 
 template <auto kMatches>
@@ -145,7 +146,7 @@ Text RejectGlobal(std::optional<Text> flags) {
 template <typename Visitor>
 void VisitMatches(const FunctionCall& call, Text text, Text pattern, Text flags, Visitor visit,
                   size_t start = 0) {
-  const RegularExpression expression(pattern, flags);
+  const RegularExpression expression(pattern, flags, GetCollationLocale(call));
   for (Groups groups; expression.Search(text, start, groups) && visit(groups);) {
     call.context.CheckInterrupts();
     start = groups[0].end() - text.begin();
@@ -173,10 +174,11 @@ Value FindFirstMatch(const FunctionCall& call, Text text, Text pattern, std::opt
   return matches.empty() ? Value::Null() : matches[0];
 }
 
-Value ExtractSubstring(Text text, Text pattern) {
+Value ExtractSubstring(const FunctionCall& call, Text text, Text pattern) {
   Groups groups;
-  return RegularExpression(pattern, "").Search(text, 0, groups) ? MakeGroup(groups[groups.size() > 1 ? 1 : 0])
-                                                                : Value::Null();
+  return RegularExpression(pattern, "", GetCollationLocale(call)).Search(text, 0, groups)
+             ? MakeGroup(groups[groups.size() > 1 ? 1 : 0])
+             : Value::Null();
 }
 
 using OptionalInteger = std::optional<int64_t>;
@@ -285,8 +287,8 @@ RowGenerator* OpenList(const FunctionCall& call, const Value* arguments) {
                            kCollect(call, arguments[0].GetBytes(), arguments[1].GetBytes(), flags));
 }
 
-bool MatchesWithFlags(Text text, Text pattern, std::optional<Text> flags) {
-  return RegularExpression(pattern, RejectGlobal(flags)).Matches(text);
+bool MatchesWithFlags(const FunctionCall& call, Text text, Text pattern, std::optional<Text> flags) {
+  return RegularExpression(pattern, RejectGlobal(flags), GetCollationLocale(call)).Matches(text);
 }
 
 int64_t CountMatches(const FunctionCall& call, Text text, Text pattern, OptionalInteger start,
@@ -328,8 +330,8 @@ constexpr auto kFunctions = JoinTables(
         Define<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText),
         Define<ExtractSubstring>("substring", {kText, kText}, kText),
         Define("substring", {kText, kText, kText}, kText,
-               [](Text text, Text pattern, Text escape) {
-                 return ExtractSubstring(text, ConvertSimilarPattern(pattern, escape));
+               [](const FunctionCall& call, Text text, Text pattern, Text escape) {
+                 return ExtractSubstring(call, text, ConvertSimilarPattern(pattern, escape));
                }),
         Define<MatchesWithFlags>("regexp_like", {kText, kText}, kBool),
         Define<MatchesWithFlags>("regexp_like", {kText, kText, kText}, kBool),

@@ -6,6 +6,7 @@
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
 #include "sql/functions/cast.h"
+#include "sql/functions/collated_functions.h"
 #include "sql/functions/owned_value.h"
 #include "sql/types/array.h"
 #include "sql/types/character_locale.h"
@@ -156,21 +157,25 @@ Text ConvertCharacters(const FunctionCall& call, Text text, Converter convert) {
   return result.Get();
 }
 
-template <char (*kConvertByte)(char), uint32_t (*kConvertCodePoint)(uint32_t)>
+template <char (*kConvertByte)(char), uint32_t (*kConvertCodePoint)(uint32_t, CharacterLocale)>
 Text ConvertCase(const FunctionCall& call, Text text) {
   if (std::ranges::any_of(text, [](char byte) { return (byte & 0x80) != 0; }))
-    return ConvertCharacters(call, text, kConvertCodePoint);
+    return ConvertCharacters(call, text, [locale = GetCollationLocale(call)](uint32_t code_point) {
+      return kConvertCodePoint(code_point, locale);
+    });
   char* const bytes = call.arena.Allocate(text.size());
   std::transform(text.begin(), text.end(), bytes, kConvertByte);
   return {bytes, text.size()};
 }
 
 Text CapitalizeWords(const FunctionCall& call, Text text) {
-  return ConvertCharacters(call, text, [is_inside_word = false](uint32_t code_point) mutable {
-    code_point = is_inside_word ? ToLowerCodePoint(code_point) : ToUpperCodePoint(code_point);
-    is_inside_word = IsInCharacterClass(code_point, CharacterClass::kAlnum);
-    return code_point;
-  });
+  return ConvertCharacters(
+      call, text, [locale = GetCollationLocale(call), is_inside_word = false](uint32_t code_point) mutable {
+        code_point =
+            is_inside_word ? ToLowerCodePoint(code_point, locale) : ToUpperCodePoint(code_point, locale);
+        is_inside_word = IsInCharacterClass(code_point, CharacterClass::kAlnum, locale);
+        return code_point;
+      });
 }
 
 Text Translate(const FunctionCall& call, Text text, Text from, Text to) {

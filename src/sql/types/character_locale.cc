@@ -17,8 +17,9 @@ std::atomic<CharacterLocale> current_locale = CharacterLocale::kUnicode;
 
 // The C library has the tables that PostgreSQL uses too. They are mapped at the first character outside
 // ASCII.
-locale_t GetLibraryLocale(uint32_t code_point) {
-  if (code_point < 0x80 || GetCharacterLocale() == CharacterLocale::kAscii) {
+locale_t GetLibraryLocale(uint32_t code_point, CharacterLocale collation_locale) {
+  if (code_point < 0x80 || collation_locale == CharacterLocale::kAscii ||
+      GetCharacterLocale() == CharacterLocale::kAscii) {
     static auto* const ascii_locale = newlocale(LC_CTYPE_MASK, "C", nullptr);
     return ascii_locale;
   }
@@ -40,8 +41,9 @@ std::string_view GetCharacterLocaleName() {
   return GetCharacterLocale() == CharacterLocale::kAscii ? "C" : kUnicodeLocaleName;
 }
 
-bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class) {
-  auto* const locale = GetLibraryLocale(code_point);
+bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class,
+                        CharacterLocale collation_locale) {
+  auto* const locale = GetLibraryLocale(code_point, collation_locale);
   switch (character_class) {
     using enum CharacterClass;
     case kAlnum:
@@ -76,14 +78,14 @@ bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class) {
   TUSKER_UNREACHABLE();
 }
 
-uint32_t ToLowerCodePoint(uint32_t code_point) {
+uint32_t ToLowerCodePoint(uint32_t code_point, CharacterLocale collation_locale) {
   return code_point < 0x80 ? ToLower(static_cast<char>(code_point))
-                           : towlower_l(code_point, GetLibraryLocale(code_point));
+                           : towlower_l(code_point, GetLibraryLocale(code_point, collation_locale));
 }
 
-uint32_t ToUpperCodePoint(uint32_t code_point) {
+uint32_t ToUpperCodePoint(uint32_t code_point, CharacterLocale collation_locale) {
   return code_point < 0x80 ? ToUpper(static_cast<char>(code_point))
-                           : towupper_l(code_point, GetLibraryLocale(code_point));
+                           : towupper_l(code_point, GetLibraryLocale(code_point, collation_locale));
 }
 
 }  // namespace tusker::sql

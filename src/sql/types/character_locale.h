@@ -36,8 +36,10 @@ inline constexpr std::string_view kCharacterClassNames[] = {"alnum", "alpha", "a
                                                             "digit", "graph", "lower",  "print", "punct",
                                                             "space", "upper", "xdigit", "word"};
 
-bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class);
-uint32_t ToLowerCodePoint(uint32_t code_point);
-uint32_t ToUpperCodePoint(uint32_t code_point);
+// `collation_locale` is kAscii under COLLATE "C". Otherwise the database's locale applies.
+bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class,
+                        CharacterLocale collation_locale = CharacterLocale::kUnicode);
+uint32_t ToLowerCodePoint(uint32_t code_point, CharacterLocale collation_locale = CharacterLocale::kUnicode);
+uint32_t ToUpperCodePoint(uint32_t code_point, CharacterLocale collation_locale = CharacterLocale::kUnicode);
 
 }  // namespace tusker::sql

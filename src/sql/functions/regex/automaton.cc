@@ -142,8 +142,9 @@ size_t Automaton::GetSizeBytes() const {
 Automaton::Neighbor Automaton::ClassifyNeighbor(uint32_t code_point) const {
   if (code_point == 0) return Neighbor::kNone;
   if (code_point == '\n') return Neighbor::kNewline;
-  return has_word_anchor_ && IsInCharacterClass(code_point, CharacterClass::kWord) ? Neighbor::kWord
-                                                                                   : Neighbor::kOther;
+  return has_word_anchor_ && IsInCharacterClass(code_point, CharacterClass::kWord, pattern_.locale)
+             ? Neighbor::kWord
+             : Neighbor::kOther;
 }
 
 bool Automaton::IsAnchorSatisfied(Anchor anchor, Neighbor before, Neighbor after) {

@@ -201,7 +201,8 @@ class Matcher {
         const uint32_t left = ConsumeCodePoint(expected);
         const uint32_t right = ConsumeCodePoint(rest);
         if (left != right &&
-            (!program_.pattern.ignores_case || ToLowerCodePoint(left) != ToLowerCodePoint(right)))
+            (!program_.pattern.ignores_case || ToLowerCodePoint(left, program_.pattern.locale) !=
+                                                   ToLowerCodePoint(right, program_.pattern.locale)))
           return false;
       }
     }

@@ -18,8 +18,11 @@ bool IsSingleRepetition(const Node& node) {
 
 }  // namespace
 
-Program::Program(std::string_view pattern_text, std::string_view pattern_flags)
-    : text(pattern_text), flags(pattern_flags), pattern(ParsePattern(text, flags)), automaton(pattern) {
+Program::Program(std::string_view pattern_text, std::string_view pattern_flags, CharacterLocale locale)
+    : text(pattern_text),
+      flags(pattern_flags),
+      pattern(ParsePattern(text, flags, locale)),
+      automaton(pattern) {
   root = Compile(*pattern.root);
   node_traits_ = {};
   automaton.FinishBuilding();

@@ -36,7 +36,7 @@ struct Part {
 
 class Program {
  public:
-  Program(std::string_view pattern_text, std::string_view pattern_flags);
+  Program(std::string_view pattern_text, std::string_view pattern_flags, CharacterLocale locale);
 
   size_t GetSizeBytes() const {
     return text.size() + automaton.GetSizeBytes() + parts_.size() * sizeof(Part);

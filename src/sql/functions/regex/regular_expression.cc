@@ -16,15 +16,17 @@ thread_local size_t cached_bytes = 0;
 
 }  // namespace
 
-RegularExpression::RegularExpression(std::string_view pattern, std::string_view flags) {
+RegularExpression::RegularExpression(std::string_view pattern, std::string_view flags,
+                                     CharacterLocale locale) {
   for (auto entry = cached_programs.end(); entry != cached_programs.begin();) {
-    if (--entry; (*entry)->text != pattern || (*entry)->flags != flags) continue;
+    if (--entry; (*entry)->text != pattern || (*entry)->flags != flags || (*entry)->pattern.locale != locale)
+      continue;
     program_ = std::move(*entry);
     cached_programs.erase(entry);
     cached_bytes -= program_->GetSizeBytes();
     return;
   }
-  program_ = std::make_unique<regex::Program>(pattern, flags);
+  program_ = std::make_unique<regex::Program>(pattern, flags, locale);
 }
 
 RegularExpression::~RegularExpression() {

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/types/character_locale.h"
+
 namespace tusker::sql {
 namespace regex {
 class Program;
@@ -14,7 +16,7 @@ class RegularExpression {
  public:
   // `flags` are those of regexp_match(), and g. Reuses the calling thread's recent compilations. Throws 2201B
   // if `pattern` is invalid.
-  RegularExpression(std::string_view pattern, std::string_view flags);
+  RegularExpression(std::string_view pattern, std::string_view flags, CharacterLocale locale);
   ~RegularExpression();
 
   bool Matches(std::string_view text) const;

@@ -41,7 +41,8 @@ class Parser {
  public:
   explicit Parser(Text text) : rest_(text) {}
 
-  Pattern Parse(Text flags) && {
+  Pattern Parse(Text flags, CharacterLocale locale) && {
+    pattern_.locale = locale;
     if (!ApplyFlags(flags))
       ThrowError(sqlstate::kInvalidParameterValue, "invalid regular expression option: \"{}\"", flags);
     if (!is_literal_) ParsePrefix();
@@ -104,6 +105,7 @@ class Parser {
   const Node* AddSet(CharacterSet set) {
     if (set.is_negated && !dot_matches_newline_) set.ranges.emplace_back('\n', '\n');
     MergeRanges(set);
+    set.locale = pattern_.locale;
     const auto [entry, is_new] = set_indexes_.try_emplace(set, pattern_.sets.size());
     if (is_new) {
       size_bytes_ += sizeof set + set.ranges.size() * sizeof set.ranges[0];
@@ -117,7 +119,8 @@ class Parser {
     if (!pattern_.ignores_case) return;
     for (uint32_t code_point = first; code_point <= std::min(last, kMaxCasedCodePoint); ++code_point) {
       interruption_.AddSteps();
-      for (const uint32_t other : {ToLowerCodePoint(code_point), ToUpperCodePoint(code_point)}) {
+      for (const uint32_t other :
+           {ToLowerCodePoint(code_point, pattern_.locale), ToUpperCodePoint(code_point, pattern_.locale)}) {
         if (other < first || other > last) set.ranges.emplace_back(other, other);
       }
     }
@@ -369,17 +372,17 @@ bool CharacterSet::Contains(uint32_t code_point) const {
   bool is_listed = range != ranges.end() && range->first <= code_point;
   for (uint32_t rest = classes | complemented_classes; rest != 0 && !is_listed; rest &= rest - 1) {
     const auto character_class = static_cast<CharacterClass>(std::countr_zero(rest));
-    is_listed = ((IsInCharacterClass(code_point, character_class) ? classes : complemented_classes) &
+    is_listed = ((IsInCharacterClass(code_point, character_class, locale) ? classes : complemented_classes) &
                  GetClassBit(character_class)) != 0;
   }
   return is_listed != is_negated;
 }
 
-Pattern ParsePattern(std::string_view text, std::string_view flags) {
+Pattern ParsePattern(std::string_view text, std::string_view flags, CharacterLocale locale) {
   if (text.size() > kMaxPatternBytes)
     ThrowError(sqlstate::kProgramLimitExceeded, "regular expression is longer than {} bytes",
                kMaxPatternBytes);
-  return Parser(text).Parse(flags);
+  return Parser(text).Parse(flags, locale);
 }
 
 void ThrowInvalidPattern(std::string_view reason) {

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "sql/types/character_locale.h"
+
 namespace tusker::sql::regex {
 
 struct CharacterSet {
@@ -17,6 +19,7 @@ struct CharacterSet {
   uint16_t classes = 0;                               // One bit for each CharacterClass.
   uint16_t complemented_classes = 0;
   bool is_negated = false;
+  CharacterLocale locale = CharacterLocale::kUnicode;
 };
 
 enum class Anchor : uint8_t {
@@ -70,10 +73,11 @@ struct Pattern {
   std::vector<const Node*> groups;  // The body of group 1 is first.
   bool ignores_case = false;
   bool has_back_reference = false;
+  CharacterLocale locale = CharacterLocale::kUnicode;  // That of the collation.
 };
 
 // `flags` are those of regexp_match(), and g. Throws 2201B if `text` is invalid.
-Pattern ParsePattern(std::string_view text, std::string_view flags);
+Pattern ParsePattern(std::string_view text, std::string_view flags, CharacterLocale locale);
 
 [[noreturn]] void ThrowInvalidPattern(std::string_view reason);
 

@@ -1,0 +1,44 @@
+#include "sql/binder/collation.h"
+
+#include <algorithm>
+
+#include "io/fiber.h"
+#include "sql/functions/collated_functions.h"
+
+namespace tusker::sql {
+namespace {
+
+CollationKind DeriveCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands) {
+  io::CheckStackDepth();
+  CollationKind result = CollationKind::kDefault;
+  for (const BoundExpression* operand : operands) {
+    if (!IsCollatable(operand->type.oid) && operand->type.oid != oid::kUnknown) continue;
+    const bool is_implicit_ascii =
+        operand->type.oid == oid::kName ||
+        (operand->kind == ExpressionKind::kColumn && statement.columns[operand->index].has_ascii_collation) ||
+        (operand->subquery != nullptr &&
+         HasAsciiCollation(statement, {&operand->subquery->outputs[0].expression, 1}));
+    if (is_implicit_ascii) result = std::max(result, CollationKind::kImplicitAscii);
+    result = std::max(result, operand->collate_clause != CollationKind::kDefault
+                                  ? operand->collate_clause
+                                  : DeriveCollation(statement, operand->arguments));
+  }
+  return result;
+}
+
+}  // namespace
+
+bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands) {
+  const CollationKind kind = DeriveCollation(statement, operands);
+  return kind == CollationKind::kImplicitAscii || kind == CollationKind::kExplicitAscii;
+}
+
+const Function* ApplyCollation(const BoundStatement& statement, const Function* function,
+                               std::span<BoundExpression* const> operands) {
+  // In an ASCII database both are the same, and must keep matching the same indexes.
+  if (GetCharacterLocale() == CharacterLocale::kAscii) return function;
+  const Function* variant = FindAsciiVariant(*function);
+  return variant != nullptr && HasAsciiCollation(statement, operands) ? variant : function;
+}
+
+}  // namespace tusker::sql
