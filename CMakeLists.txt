@@ -11,8 +11,8 @@ add_custom_target(programs)
 
 # A directory may depend only on those before it.
 set(TUSKER_DIRECTORIES
-    src/common src/io src/rpc src/service src/memory src/page src/storage_protocol src/storage src/volume src/buffer
-    src/btree src/transaction src/pgwire
+    src/common src/io src/rpc src/service src/memory src/page src/storage_protocol src/archive src/storage
+    src/volume src/buffer src/btree src/transaction src/pgwire
     src/sql/types src/sql/functions src/sql/parser src/sql/catalog src/sql/binder src/sql/expression
     src/sql/table src/sql/system src/sql/planner src/sql/executor src/sql/plpgsql
     src/sql/copy src/sql/ddl src/sql/session

@@ -68,6 +68,7 @@ paths:
                 hold_seconds: &hold {type: integer, minimum: 0, maximum: 300}
                 cpu_percent: &cpu {type: integer, minimum: 20, maximum: 90}
                 storage_quota_mib: &quota {type: integer, description: Zero means none.}
+                archive_retention_seconds: &retention {type: integer, minimum: 0, description: Zero means no archive.}
                 isolation: {type: string, enum: [repeatable read, read committed]}
       responses: *responses
   /v1/databases/{name}:
@@ -82,7 +83,7 @@ paths:
           application/json:
             schema:
               type: object
-              properties: {min_units: {type: integer}, max_units: {type: integer}, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota}
+              properties: {min_units: {type: integer}, max_units: {type: integer}, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota, archive_retention_seconds: *retention}
       responses: *responses
     delete:
       summary: Drop the database
@@ -126,6 +127,23 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [name], properties: {name: {type: string}}}
+      responses: *responses
+  /v1/databases/{name}/restore:
+    parameters: *name
+    post:
+      summary: Start restoring the database from the archive, under a new name. Otherwise it is like a clone.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, time]
+              properties: {name: {type: string}, time: {type: string, description: An RFC 3339 time or `latest`.}}
+      responses: *responses
+  /v1/databases/{name}/archive:
+    parameters: *name
+    get:
+      summary: Get the `restorable` ranges, each with a `start_time` and an `end_time`, and the state of archiving
       responses: *responses
   /v1/creations/{id}:
     parameters:

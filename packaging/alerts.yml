@@ -27,6 +27,15 @@ groups:
         for: 5m
         annotations:
           summary: "The copy of {{ $labels.database }} on {{ $labels.node }} is {{ $value }} bytes of log behind."
+      - alert: TuskerArchiveBehind
+        expr: tusker_controller_archives_behind > 0
+        for: 1m
+        annotations:
+          summary: "The archives of {{ $value }} databases fail, or are more than 10 s behind."
+      - alert: TuskerArchiveGap
+        expr: increase(tusker_controller_archive_gaps_total[1h]) > 0
+        annotations:
+          summary: "Log was dropped before it was archived, so some moments cannot be restored."
       - alert: TuskerStorageDiskFull
         expr: tusker_storage_disk_full == 1
         annotations:

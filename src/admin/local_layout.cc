@@ -137,6 +137,7 @@ class LayoutBuilder {
                         {"etcd-ca", root_ + "/etcd.crt"},
                         {"etcd-certificate", root_ + "/etcd.crt"},
                         {"etcd-key", root_ + "/etcd.key"}});
+    if (!settings_.archive_directory.empty()) node.config["archive-dir"] = settings_.archive_directory;
   }
 
   void AddStorageNode(int index) {

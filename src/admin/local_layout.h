@@ -29,11 +29,12 @@ struct LocalSettings {
   std::string storage_cpus;
   std::vector<std::string> node_flags;          // Each is ROLE:FLAG, such as storage:--journal-mib=64.
   std::map<std::string, double> round_trip_ms;  // By the kind of link. Empty: no delays.
+  std::string archive_directory;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, format_version, port, storage_node_count,
                                                 compute_host_count, gateway_count, controller_count,
                                                 host_budget_units, compute_cpus, storage_cpus, node_flags,
-                                                round_trip_ms)
+                                                round_trip_ms, archive_directory)
 
 struct LocalNode {
   std::string name;

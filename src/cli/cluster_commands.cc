@@ -79,6 +79,12 @@ void AddUpCommand(CLI::App& app, Context& context) {
   add_integer("--controllers", "controller_count", 1, admin::kMaxControllerCount, "One leads at a time (1)");
   add_integer("--host-units", "host_budget_units", 1, 1 << 20,
               "Each host's budget (what its CPUs and memory can back)");
+  command->add_option_function<std::string>(
+      "--archive-dir",
+      [=](const std::string& path) {
+        (*overrides)["archive_directory"] = path.empty() ? "" : std::filesystem::absolute(path).string();
+      },
+      "Archive the databases there, for db restore");
   add_text("--compute-cpus", "compute_cpus", "CPUs for gateways and computes, such as 0-15");
   add_text("--storage-cpus", "storage_cpus", "CPUs for the other nodes");
   command

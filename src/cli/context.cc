@@ -29,6 +29,14 @@ std::string FormatField(const std::string& name, const json& object) {
     }
     return text;
   }
+  if (name == "restorable") {
+    std::string text;
+    for (const json& range : value) {
+      text += fmt::format("{}{} to {}", text.empty() ? "" : ", and after a gap ",
+                          FormatField("start_time", range), FormatField("end_time", range));
+    }
+    return text.empty() ? "-" : text;
+  }
   if (name.ends_with("_bytes")) return fmt::format("{:.1f} MiB", value.get<double>() / kMiB);
   if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
   return value.dump();
@@ -127,7 +135,7 @@ void Context::PrintRows(const json& document, const std::string& rows_key,
 
 void Context::PrintFields(const json& object) const {
   if (prints_json_) return fmt::print("{}\n", object.dump(2));
-  for (const auto& [name, value] : object.items()) fmt::print("{:<25}{}\n", name, FormatField(name, object));
+  for (const auto& [name, value] : object.items()) fmt::print("{:<24} {}\n", name, FormatField(name, object));
 }
 
 }  // namespace tusker::cli

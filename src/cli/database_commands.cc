@@ -29,6 +29,12 @@ std::string ParseIsolationFlag(const std::string& text) {
   throw CLI::ValidationError("--isolation", fmt::format("\"{}\" is not snapshot or read-committed", text));
 }
 
+// Returns seconds.
+int64_t ParseRetentionFlag(const std::string& text) {
+  if (absl::StripAsciiWhitespace(text) == "0") return 0;
+  return absl::ToInt64Seconds(absl::Ceil(ParseDurationFlag(text), absl::Seconds(1)));
+}
+
 void AddImportFlags(CLI::App& command, ImportOptions& options) {
   command.add_option("--from", options.source_url, "The URL of the source, which is only read")->required();
   command.add_option("--jobs", options.job_count, "Tables that are copied at once (4)")
@@ -58,6 +64,8 @@ class DatabaseCommands {
                           "The part of its cores that a size is chosen to use (70)");
       command->add_option("--storage-quota-mib", self->storage_quota_mib_,
                           "The limit of its data; 0 for none");
+      command->add_option("--archive-retention", self->archive_retention_,
+                          "How far back it can be restored (7d); 0 for no archive");
       return command;
     };
     const auto add_creation_flags = [&](CLI::App* command) {
@@ -75,6 +83,14 @@ class DatabaseCommands {
                            &DatabaseCommands::Clone))
         ->add_option("NEW_NAME", self->new_name_)
         ->required();
+    CLI::App* const restore =
+        add_bounds(add_command("restore", "Create a database from the archive of another, and print its URL",
+                               &DatabaseCommands::Restore));
+    restore
+        ->add_option("--at", self->start_text_,
+                     "-10m, \"2027-03-01 10:00\" (local), 2027-03-01T10:00:00Z, or latest")
+        ->required();
+    restore->add_option("--to", self->new_name_, "The name of the new database")->required();
     add_command("rename", "Rename a database; its sessions stay open", &DatabaseCommands::Rename)
         ->add_option("NEW_NAME", self->new_name_)
         ->required();
@@ -135,6 +151,7 @@ class DatabaseCommands {
     if (hold_seconds_) bounds["hold_seconds"] = *hold_seconds_;
     if (cpu_percent_) bounds["cpu_percent"] = *cpu_percent_;
     if (storage_quota_mib_) bounds["storage_quota_mib"] = *storage_quota_mib_;
+    if (archive_retention_) bounds["archive_retention_seconds"] = ParseRetentionFlag(*archive_retention_);
     return bounds;
   }
 
@@ -173,6 +190,14 @@ class DatabaseCommands {
     WaitUntilServing();
   }
   void Clone() { SeedDatabase("/clone", GetBounds()); }
+  void Restore() {
+    json settings = GetBounds();
+    settings["time"] = absl::AsciiStrToLower(absl::StripAsciiWhitespace(start_text_));
+    if (settings["time"] != "latest")
+      settings["time"] = absl::FormatTime(ParseTimeFlag(start_text_, absl::Now(), absl::LocalTimeZone()),
+                                          absl::UTCTimeZone());
+    SeedDatabase("/restore", settings);
+  }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
   void Drop() { GetApi().DropDatabase(name_, purges_); }
@@ -226,16 +251,26 @@ class DatabaseCommands {
     context_.PrintRows(GetApi().Call("GET", "/v1/databases?status=true"), "databases",
                        {"name", "state", "host", "units", "min_units", "max_units", "session_count"});
   }
-  void PrintStatus() { context_.PrintFields(GetApi().Call("GET", GetPath())); }
+  void PrintStatus() {
+    json status = GetApi().Call("GET", GetPath());
+    try {
+      if (status.contains("archive_retention_seconds"))
+        status.update(GetApi().Call("GET", GetPath() + "/archive"));
+    } catch (const std::runtime_error& error) {
+      status["archive_error"] = error.what();  // An archive that hangs must not hide the other fields.
+    }
+    context_.PrintFields(status);
+  }
   void PrintHistory() {
     context_.PrintRows(GetApi().Call("GET", GetPath() + "/history"), "history",
                        {"time", "old_units", "new_units", "reason"});
   }
 
   void Resize() {
-    if (!min_units_ && !max_units_ && !hold_seconds_ && !cpu_percent_ && !storage_quota_mib_ && !waits_)
+    if (GetBounds().empty() && !waits_)
       throw std::runtime_error(
-          "give --min-units, --max-units, --hold-seconds, --cpu-percent, --storage-quota-mib or --wait");
+          "give --min-units, --max-units, --hold-seconds, --cpu-percent, --storage-quota-mib, "
+          "--archive-retention or --wait");
     const json database = GetApi().Call("PATCH", GetPath(), GetBounds());
     if (!waits_) return;
     std::string printed_reason;
@@ -276,6 +311,7 @@ class DatabaseCommands {
   std::optional<int> cpu_percent_;
   std::optional<int> storage_quota_mib_;
   std::optional<std::string> isolation_;
+  std::optional<std::string> archive_retention_;
   ImportOptions import_options_;
   std::string new_name_;
   int line_count_ = 100;

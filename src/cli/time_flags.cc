@@ -52,7 +52,8 @@ absl::Time ParseTimeFlag(const std::string& text, absl::Time now, absl::TimeZone
       if (absl::ParseTime(date_format + time_format + " %Ez", normalized, &time, nullptr)) return time;
       if (!absl::ParseTime(date_format + time_format, normalized, &time, nullptr)) continue;
       const absl::TimeZone::TimeInfo local = local_zone.At(absl::ToCivilSecond(time, absl::UTCTimeZone()));
-      if (local.kind == absl::TimeZone::TimeInfo::UNIQUE) return local.pre;
+      if (local.kind == absl::TimeZone::TimeInfo::UNIQUE)
+        return local.pre + absl::UTCTimeZone().At(time).subsecond;
       throw std::runtime_error(fmt::format(
           "\"{}\" falls in a change of daylight saving time; add an offset such as +01:00", text));
     }

@@ -23,6 +23,7 @@ TEST(TimeFlagsTest, AcceptsDatesDaysAndThePast) {
   const absl::TimeZone zone = absl::FixedTimeZone(3600);
   const absl::Time midnight = absl::FromCivil(absl::CivilDay(2027, 1, 1), zone);
   EXPECT_EQ(ParseTimeFlag("2027-01-01", absl::UnixEpoch(), zone), midnight);
+  EXPECT_EQ(ParseTimeFlag("2027-01-01 00:00:00.25", midnight, zone), midnight + absl::Milliseconds(250));
   EXPECT_EQ(ParseTimeFlag("-1h", midnight, zone), midnight - absl::Hours(1));
   EXPECT_EQ(ParseTimeFlag("+2d", midnight, zone), midnight + absl::Hours(48));
   EXPECT_EQ(ParseTimeFlag("-1 day 6 hours", midnight, zone), midnight - absl::Hours(30));

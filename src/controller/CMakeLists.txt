@@ -1,1 +1,1 @@
-tusker_library(controller DEPENDS control service volume PROGRAM tusker-controller)
+tusker_library(controller DEPENDS archive control service volume PROGRAM tusker-controller)

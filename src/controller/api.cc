@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "archive/restore_point.h"
 #include "common/crypto.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
@@ -17,6 +18,7 @@
 
 namespace tusker::controller {
 
+using archive::FormatTime;
 using control::NodeRole;
 using nlohmann::json;
 
@@ -73,10 +75,6 @@ std::optional<int> GetOptionalInteger(const json& object, const char* name) {
     throw std::invalid_argument(fmt::format("{} must be a 32-bit integer", name));
   }
   return value.get<int>();
-}
-
-std::string FormatTime(int64_t time_us) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
 }
 
 int64_t ParseTimeUs(const json& object, const char* name) {
@@ -143,9 +141,10 @@ absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
 }
 
 DatabaseSettings ParseSettings(const json& body) {
-  return {GetOptionalInteger(body, "min_units"), GetOptionalInteger(body, "max_units"),
-          GetOptionalInteger(body, "storage_quota_mib"), GetOptionalInteger(body, "hold_seconds"),
-          GetOptionalInteger(body, "cpu_percent")};
+  return {
+      GetOptionalInteger(body, "min_units"),         GetOptionalInteger(body, "max_units"),
+      GetOptionalInteger(body, "storage_quota_mib"), GetOptionalInteger(body, "hold_seconds"),
+      GetOptionalInteger(body, "cpu_percent"),       GetOptionalInteger(body, "archive_retention_seconds")};
 }
 
 absl::Status MakeUnknownNodeError(const std::string& name) {
@@ -193,6 +192,8 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
       {"POST", "/v1/databases/*/rename", &Api::RenameDatabase},
       {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true},
+      {"POST", "/v1/databases/*/restore", &Api::RestoreDatabase, true},
+      {"GET", "/v1/databases/*/archive", &Api::GetArchive},
       {"GET", "/v1/creations/*", &Api::GetCreation},
       {"POST", "/v1/databases/*/upgrade", &Api::UpgradeCompute},
       {"GET", "/v1/databases/*/log", &Api::GetLog},
@@ -371,6 +372,7 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
                       {"max_units", assignment.max_units},
                       {"hold_seconds", assignment.hold_seconds},
                       {"cpu_percent", assignment.cpu_percent}};
+  if (archives_.IsEnabled()) description["archive_retention_seconds"] = record.archive_retention_seconds;
   if (assignment.storage_quota_bytes != 0)
     description["storage_quota_bytes"] = assignment.storage_quota_bytes;
   for (const storage::Member& member : assignment.members)
@@ -487,6 +489,14 @@ Api::Result Api::CloneDatabase(const Call& call) {
     return PlanClone(nodes_, source);
   });
 }
+
+Api::Result Api::RestoreDatabase(const Call& call) {
+  const int64_t time_us =
+      call.body.at("time") == "latest" ? archive::kLatestTimeUs : ParseTimeUs(call.body, "time");
+  return StartSeeding(call, [&] { return archives_.PlanRestore(call.arguments[0], time_us); });
+}
+
+Api::Result Api::GetArchive(const Call& call) { return archives_.DescribeArchive(call.arguments[0]); }
 
 Api::Result Api::GetCreation(const Call& call) {
   constexpr const char* kStageNames[] = {"copying pages", "applying log", "complete"};

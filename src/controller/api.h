@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/archive_manager.h"
 #include "controller/auditor.h"
 #include "controller/membership.h"
 #include "controller/mover.h"
@@ -24,6 +25,7 @@ class Api {
     Membership& membership;
     UsageLedger& usage;
     Seeder& seeder;
+    ArchiveManager& archives;
   };
 
   // `client_address` is the host:port in the URLs of databases.
@@ -37,6 +39,7 @@ class Api {
         membership_(components.membership),
         usage_(components.usage),
         seeder_(components.seeder),
+        archives_(components.archives),
         token_(std::move(token)),
         client_address_(std::move(client_address)),
         cluster_key_(std::move(cluster_key)),
@@ -66,6 +69,8 @@ class Api {
   Result MoveDatabase(const Call& call);
   Result RenameDatabase(const Call& call);
   Result CloneDatabase(const Call& call);
+  Result RestoreDatabase(const Call& call);
+  Result GetArchive(const Call& call);
   Result GetCreation(const Call& call);
   Result UpgradeCompute(const Call& call);
   Result ReplyWhenServing(const std::string& name, const absl::Status& handover_status);
@@ -94,6 +99,7 @@ class Api {
   Membership& membership_;
   UsageLedger& usage_;
   Seeder& seeder_;
+  ArchiveManager& archives_;
   std::string token_;
   const std::string client_address_;
   const std::string cluster_key_;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/status.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 #include "storage_protocol/quorum.h"
@@ -52,9 +53,7 @@ uint64_t FetchStoredBytes(NodeRegistry& nodes, const storage::Member& member, st
   return status.ok() && !status->volumes.empty() ? status->volumes[0].stored_bytes : 0;
 }
 
-}  // namespace
-
-absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
+absl::StatusOr<ReplicaState> WaitForCurrentCopy(NodeRegistry& nodes, const DatabaseRecord& source) {
   const storage::VolumeId volume_id = source.assignment.database_id;
   const std::vector<storage::Member> members = source.ListAllMembers();
   std::optional<LogPosition> required;
@@ -68,16 +67,29 @@ absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& so
       if (LogPosition(storage::GetEpochAt(state.log.history, state.commit_point), state.commit_point) <
           *required)
         continue;
-      return SeedPlan{source.assignment,
-                      {volume_id, state.identity.lineage_id, storage::FindRedoVersion(state.log.history),
-                       state.commit_point, members},
-                      FetchStoredBytes(nodes, *FindMember(members, state.node_name), volume_id)};
+      return state;
     }
   }
   return absl::FailedPreconditionError(
       fmt::format("the last commit of database \"{}\" is unknown: {}", source.assignment.database_name,
                   required.has_value() ? "its writer has not committed the end of its log"
                                        : "too few of its storage nodes answer"));
+}
+
+}  // namespace
+
+absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
+  TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
+  return archive::GetPosition(state.log.history, state.commit_point);
+}
+
+absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
+  TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
+  const storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
+                                   storage::FindRedoVersion(state.log.history), state.commit_point,
+                                   source.ListAllMembers()};
+  return SeedPlan{source.assignment, origin,
+                  FetchStoredBytes(nodes, *FindMember(origin.members, state.node_name), origin.volume_id)};
 }
 
 }  // namespace tusker::controller

@@ -28,8 +28,9 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
                           options_.rebalance_delay_ns),
       seeder_(store_, nodes_, fleet_),
-      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_}, credentials_.api_token,
-           options_.client_address, options_.cluster_key, environment.random) {}
+      archives_(environment, store_, nodes_, options_.archive_directory),
+      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_},
+           credentials_.api_token, options_.client_address, options_.cluster_key, environment.random) {}
 
 absl::Status Controller::Start() {
   TUSKER_RETURN_IF_ERROR(nodes_.Listen(
@@ -54,6 +55,10 @@ absl::Status Controller::Start() {
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
+  if (archives_.IsEnabled()) {
+    RunWhileLeading(1 * kSecond, [this] { archives_.AssignTasks(); });
+    RunWhileLeading(500 * kMillisecond, [this] { archives_.SaveCatalog(); });
+  }
   return absl::OkStatus();
 }
 
@@ -108,12 +113,13 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
       {"tusker_controller_is_leader", static_cast<double>(store_.IsLeader())}};
   if (!store_.IsLeader()) return samples;
   samples.push_back({"tusker_controller_databases", static_cast<double>(store_.GetDatabases().size())});
+  archives_.AddSamples(samples);
   double changing_count = 0;
   double degraded_count = 0;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady) continue;
     changing_count += record.next_members.empty() ? 0 : 1;
-    degraded_count += CountCurrentCopies(nodes_, record.assignment) <= storage::kWriteQuorum ? 1 : 0;
+    degraded_count += ListCurrentCopies(nodes_, record.assignment).size() <= storage::kWriteQuorum ? 1 : 0;
     AddCopyLagSamples(nodes_, record.assignment, samples);
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});

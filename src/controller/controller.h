@@ -29,6 +29,10 @@ struct ControllerOptions {
   std::vector<std::string> etcd_urls;
   std::string cluster_key;
   FleetOptions fleet;
+  // Enables restores to any moment. It is off by default because it needs a file system that the controllers
+  // and storage nodes share, with room for a week of log. Set it wherever the data matters. See
+  // journal/archive.md.
+  std::string archive_directory;
   int64_t replace_delay_ns = 600 * kSecond;
   int64_t rebalance_delay_ns = 60 * kSecond;
   int64_t inventory_interval_ns = 60 * kSecond;
@@ -71,6 +75,7 @@ class Controller {
   Rebalancer rebalancer_;
   StorageRebalancer storage_rebalancer_;
   Seeder seeder_;
+  ArchiveManager archives_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

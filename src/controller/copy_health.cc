@@ -36,13 +36,15 @@ const char* GetStateName(const storage::VolumeStatus& copy, storage::Lsn lag_byt
 
 }  // namespace
 
-size_t CountCurrentCopies(const NodeRegistry& nodes, const control::Assignment& assignment) {
+std::vector<std::string> ListCurrentCopies(const NodeRegistry& nodes, const control::Assignment& assignment) {
   const auto reports = ListReports(nodes, assignment);
   const bool has_writer =
       std::ranges::any_of(reports, [](const auto& report) { return report.second.has_writer; });
-  return std::ranges::count_if(reports, [&](const auto& report) {
-    return !report.second.is_lagging && report.second.has_writer == has_writer;
-  });
+  std::vector<std::string> names;
+  for (const auto& [name, copy] : reports) {
+    if (!copy.is_lagging && copy.has_writer == has_writer) names.push_back(name);
+  }
+  return names;
 }
 
 void AddCopyLagSamples(const NodeRegistry& nodes, const control::Assignment& assignment,

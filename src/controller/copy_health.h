@@ -9,7 +9,7 @@
 namespace tusker::controller {
 
 // The members that are up and could acknowledge the next commit promptly, as of their last reports.
-size_t CountCurrentCopies(const NodeRegistry& nodes, const control::Assignment& assignment);
+std::vector<std::string> ListCurrentCopies(const NodeRegistry& nodes, const control::Assignment& assignment);
 
 // Adds a sample for each copy that lags. The others have none, which spares six series for each database.
 void AddCopyLagSamples(const NodeRegistry& nodes, const control::Assignment& assignment,

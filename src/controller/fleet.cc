@@ -19,7 +19,12 @@ constexpr size_t kSaltBytes = 16;
 constexpr int64_t kStorageCallTimeoutNs = 10 * kSecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 
-absl::Status ApplySettings(const DatabaseSettings& settings, control::Assignment& assignment) {
+absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) {
+  record.archive_retention_seconds =
+      settings.archive_retention_seconds.value_or(record.archive_retention_seconds);
+  if (record.archive_retention_seconds < 0)
+    return absl::InvalidArgumentError("archive_retention_seconds is negative");
+  control::Assignment& assignment = record.assignment;
   if (settings.storage_quota_mib) {
     if (*settings.storage_quota_mib < 0) return absl::InvalidArgumentError("storage_quota_mib is negative");
     assignment.storage_quota_bytes = *settings.storage_quota_mib * kMiB;
@@ -82,7 +87,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   control::Assignment& assignment = record.assignment;
   assignment.max_units = std::max(assignment.max_units, creation.settings.min_units.value_or(0));
   assignment.min_units = std::clamp(creation.settings.max_units.value_or(kMaxUnits), 1, assignment.min_units);
-  TUSKER_RETURN_IF_ERROR(ApplySettings(creation.settings, assignment));
+  TUSKER_RETURN_IF_ERROR(ApplySettings(creation.settings, record));
   TUSKER_RETURN_IF_ERROR(CheckNameIsFree(creation.name));
 
   record.verifier = MakeVerifier(creation.password);
@@ -265,7 +270,7 @@ absl::Status Fleet::ChangeSettings(const std::string& name, const DatabaseSettin
                                    const Receipt& receipt) {
   return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     control::Assignment& assignment = record.assignment;
-    TUSKER_RETURN_IF_ERROR(ApplySettings(settings, assignment));
+    TUSKER_RETURN_IF_ERROR(ApplySettings(settings, record));
     for (const control::Schedule& schedule : assignment.schedules) {
       if (schedule.units > assignment.max_units && schedule.end_time_us > GetWallTimeUs()) {
         return absl::FailedPreconditionError(fmt::format("schedule {} needs {} units, more than max_units {}",

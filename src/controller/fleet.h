@@ -23,6 +23,7 @@ struct DatabaseSettings {
   std::optional<int> storage_quota_mib;
   std::optional<int> hold_seconds;
   std::optional<int> cpu_percent;
+  std::optional<int> archive_retention_seconds;
   std::optional<std::string> isolation;  // Only for a new database.
 };
 

@@ -65,6 +65,10 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1800));
   app.add_option("--usage-retention-days", options.usage_retention_days, "How long the hourly usage is kept")
       ->check(CLI::Range(1, 400));
+  app.add_option("--archive-dir", options.archive_directory,
+                 "The archive, which every controller and storage node has at this path")
+      ->check(
+          [](const std::string& path) { return path.starts_with('/') ? "" : "it is not an absolute path"; });
   service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 

@@ -30,8 +30,9 @@ struct DatabaseRecord {
   bool is_rebuilding = false;
   // The last one under which the controller itself opened the volume.
   uint64_t controller_generation = 0;
+  int archive_retention_seconds = 7 * 24 * 3600;  // With zero, the database is not archived.
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
-                next_members, version, is_rebuilding, controller_generation)
+                next_members, version, is_rebuilding, controller_generation, archive_retention_seconds)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.

@@ -102,7 +102,7 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
     }
     const storage::Lsn start_lsn = plan.origin.start_lsn;
     if (!request.end_lsn.has_value()) {
-      request.end_lsn = start_lsn;
+      request.end_lsn = plan.origin.archive_end_lsn;
       for (const Copy& copy : copies) request.end_lsn = std::max(*request.end_lsn, copy.progress.min_end_lsn);
     }
     seedings_[id] = Progress{slowest.stage, slowest.applied_lsn - start_lsn, *request.end_lsn - start_lsn};

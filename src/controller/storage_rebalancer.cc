@@ -25,7 +25,7 @@ bool StorageRebalancer::CanMove(const DatabaseRecord& record) const {
   return store_.IsAudited(assignment.database_id) &&
          control::GetScheduledUnits(assignment, now_us, now_us + kScheduleMarginUs) == 0 &&
          nodes_.GetComputeSummary(assignment.database_id).granted_units <= 2 * assignment.min_units &&
-         CountCurrentCopies(nodes_, assignment) == storage::kMemberCount;
+         ListCurrentCopies(nodes_, assignment).size() == storage::kMemberCount;
 }
 
 std::optional<std::vector<storage::Member>> StorageRebalancer::PlanMove(const DatabaseRecord& record,

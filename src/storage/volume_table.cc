@@ -5,6 +5,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "storage/seeding/archive_source.h"
 #include "storage/seeding/live_source.h"
 
 namespace tusker::storage {
@@ -136,15 +137,17 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
   }
   if (request.end_lsn.has_value() || replicas_.contains(volume_id))
     return absl::AbortedError("the seeding was interrupted");
-  if (volume_id == 0 || request.origin.members.empty())
-    return absl::InvalidArgumentError("a seeding needs a volume id and the members of its origin");
+  if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_directory.empty())
+    return absl::InvalidArgumentError("a seeding needs a volume id and either members or an archive");
   if (request.origin.redo_version > page::kRedoVersion) {
     return absl::AbortedError(fmt::format("the source has redo version {}, but this node applies version {}",
                                           request.origin.redo_version, page::kRedoVersion));
   }
   const Member& local_node = *FindMember(request.volume.members, context_.options.name);
-  const auto seeding =
-      std::make_shared<Seeding>(context_, request, MakeLiveSource(context_, request.origin, local_node));
+  const auto seeding = std::make_shared<Seeding>(context_, request,
+                                                 request.origin.members.empty()
+                                                     ? MakeArchiveSource(context_, request.origin)
+                                                     : MakeLiveSource(context_, request.origin, local_node));
   seedings_.emplace(volume_id, seeding);
   context_.fibers.StartDeferred([this, volume_id, seeding] { RunSeeding(volume_id, *seeding); });
   return seeding->PollProgress(std::nullopt);

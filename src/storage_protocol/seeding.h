@@ -11,9 +11,13 @@ struct SeedOrigin {
   VolumeId volume_id = 0;
   uint64_t lineage_id = 0;
   uint32_t redo_version = 0;
-  Lsn start_lsn = 0;  // Committed. Every page image includes the log through here.
-  std::vector<Member> members;
-  TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members)
+  Lsn start_lsn = 0;            // Committed. Every page image includes the log through here.
+  std::vector<Member> members;  // For a clone. A restore has the other fields instead.
+  std::string archive_directory;
+  std::string image_name;
+  Lsn archive_end_lsn = 0;
+  TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members, archive_directory, image_name,
+                archive_end_lsn)
 };
 
 enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };

@@ -2,6 +2,7 @@
 //
 // The first byte selects a message of the storage protocol, and the rest is its payload.
 #include "common/check.h"
+#include "storage_protocol/archiving.h"
 #include "storage_protocol/messages.h"
 #include "storage_protocol/quorum.h"
 #include "storage_protocol/seeding.h"
@@ -51,7 +52,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                ScrubRequest, PageHashesRequest, PageHashes, InspectRequest, FenceRequest, AttachRequest,
                ReplicaState, AcknowledgementMessage, FencedMessage, AdmitMessage, GetPageRequest,
                RetireMessage, NodeRestartedMessage, FetchLogRequest, FetchLogReply, FetchPagesRequest,
-               SeedVolumeRequest, SeedProgress, FetchPagesReply>(
+               SeedVolumeRequest, SeedProgress, AssignArchiveTasksRequest, ArchiveReport, FetchPagesReply>(
       data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});
   return 0;
 }

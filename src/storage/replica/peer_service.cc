@@ -24,6 +24,8 @@ Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
   return matching_end;
 }
 
+}  // namespace
+
 absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request,
                                              size_t max_page_count) {
   auto page_ids = pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_page_count + 1);
@@ -47,8 +49,6 @@ absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPage
   }
   return reply;
 }
-
-}  // namespace
 
 absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored,
                                             const FetchLogRequest& request) {

@@ -6,6 +6,10 @@
 
 namespace tusker::storage {
 
+// Builds the next pages of the request's range. Call it on a background thread. Parks.
+absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request,
+                                             size_t max_page_count);
+
 // Both are called on the log thread, and park while a background thread does their work.
 absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored,
                                             const FetchLogRequest& request);

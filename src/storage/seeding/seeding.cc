@@ -30,7 +30,8 @@ Seeding::Seeding(NodeContext& context, const SeedVolumeRequest& request, std::un
       start_lsn_(request.origin.start_lsn),
       record_(MakeRecord(request)),
       pages_(std::make_shared<PageService>(context, request.volume.volume_id, record_)),
-      spool_(context.retention, request.volume.volume_id),
+      spool_resources_(context.retention),
+      spool_(spool_resources_, request.volume.volume_id),
       progress_{.min_end_lsn = start_lsn_, .applied_lsn = start_lsn_},
       poll_time_ns_(context.fibers.GetNowNs()) {
   spool_.PinFrom(start_lsn_);

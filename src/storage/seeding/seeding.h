@@ -33,6 +33,8 @@ class Seeding {
   const Lsn start_lsn_;
   VolumeRecord record_;
   const std::shared_ptr<PageService> pages_;
+  // Apart from the node's total, so that the spool displaces no log that other volumes retain.
+  RetentionResources spool_resources_;
   RetainedLog spool_;
   std::optional<Lsn> end_lsn_;
   SeedProgress progress_;

@@ -42,6 +42,8 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<CreateVolumeRequest>(channel, message);
     case SeedVolumeRequest::kType:
       return StartCall<SeedVolumeRequest>(channel, message);
+    case AssignArchiveTasksRequest::kType:
+      return StartCall<AssignArchiveTasksRequest>(channel, message);
     case DeleteVolumeRequest::kType:
       return StartCall<DeleteVolumeRequest>(channel, message);
     case SaveCatalogEntryRequest::kType:
@@ -179,6 +181,11 @@ absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& r
   if (!replica.ok()) return replica.status();
   (*replica)->NoteActivity();
   return ServeFetchPages(context_, (*replica)->GetStored(), request);
+}
+
+absl::StatusOr<ArchiveReport> RequestHandler::Serve(const AssignArchiveTasksRequest& request,
+                                                    rpc::Channel& /*channel*/) {
+  return archive_service_.AssignTasks(request);
 }
 
 absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& request) const {

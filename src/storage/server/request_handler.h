@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "storage/volume_table.h"
+#include "storage/archiving/archive_service.h"
 
 namespace tusker::storage {
 
@@ -28,6 +28,7 @@ class RequestHandler {
 
   absl::StatusOr<EmptyReply> Serve(const CreateVolumeRequest& request, rpc::Channel& channel);
   absl::StatusOr<SeedProgress> Serve(const SeedVolumeRequest& request, rpc::Channel& channel);
+  absl::StatusOr<ArchiveReport> Serve(const AssignArchiveTasksRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const DeleteVolumeRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const SaveCatalogEntryRequest& request, rpc::Channel& channel);
   absl::StatusOr<NodeStatus> Serve(const NodeStatusRequest& request, rpc::Channel& channel);
@@ -54,6 +55,7 @@ class RequestHandler {
 
   NodeContext& context_;
   VolumeTable& volumes_;
+  ArchiveService archive_service_{context_, volumes_};
 };
 
 }  // namespace tusker::storage

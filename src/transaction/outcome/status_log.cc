@@ -108,6 +108,7 @@ void StatusLog::FreeExpiredPage() {
   editor.Commit();
 }
 
+// archive::ParseCommitTimeUs recognizes a commit by the shape of this redo.
 Lsn StatusLog::Commit(const Assignment& assignment) {
   const TransactionId id = assignment.id;
   const int64_t time_us = clock_.GetWallTimeUs();

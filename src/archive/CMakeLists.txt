@@ -1,0 +1,1 @@
+tusker_library(archive DEPENDS storage_protocol lz4)

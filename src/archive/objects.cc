@@ -1,0 +1,99 @@
+#include "archive/objects.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <array>
+
+#include "page/operation.h"
+#include "page/redo.h"
+
+namespace tusker::archive {
+namespace {
+
+using Numbers = std::array<uint64_t, 8>;
+
+// The numbers that follow the kind. The caller checks the name by formatting it again.
+Numbers ParseNumbers(const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name, absl::MaxSplits('-', Numbers().size()));
+  Numbers numbers{};
+  for (size_t index = 1; index < parts.size() && absl::SimpleAtoi(parts[index], &numbers[index - 1]);)
+    ++index;
+  return numbers;
+}
+
+template <typename Object>
+std::optional<Object> CheckName(const std::string& name, const Object& object) {
+  return object.FormatName() == name ? std::optional(object) : std::nullopt;
+}
+
+std::string FormatPosition(const Position& position) {
+  return fmt::format("{}-{}-{}", position.generation, position.counter, position.lsn);
+}
+
+}  // namespace
+
+Position GetPosition(const storage::History& history, Lsn lsn) {
+  const storage::Epoch epoch = storage::GetEpochAt(history, lsn);
+  return {epoch.generation, epoch.counter, lsn};
+}
+
+std::string LogObject::FormatName() const {
+  return fmt::format("log-{}-{}-{}-{}", FormatPosition(start), FormatPosition(end), max_commit_time_us,
+                     nonce);
+}
+
+std::optional<LogObject> LogObject::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  const LogObject object{{numbers[0], numbers[1], numbers[2]},
+                         {numbers[3], numbers[4], numbers[5]},
+                         static_cast<int64_t>(numbers[6]),
+                         numbers[7]};
+  return object.start < object.end && object.start.lsn < object.end.lsn ? CheckName(name, object)
+                                                                        : std::nullopt;
+}
+
+std::string ImageObject::FormatName() const {
+  return fmt::format("image-{}-{}-{}-{}", FormatPosition(start), min_end_lsn, time_us, nonce);
+}
+
+std::optional<ImageObject> ImageObject::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  return CheckName(
+      name,
+      ImageObject{
+          {numbers[0], numbers[1], numbers[2]}, numbers[3], static_cast<int64_t>(numbers[4]), numbers[5]});
+}
+
+std::string PagesObject::FormatName() const {
+  return fmt::format("pages-{}-{}-{}", FormatPosition(start), nonce, leaf_index);
+}
+
+std::optional<PagesObject> PagesObject::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  return CheckName(
+      name, PagesObject{{numbers[0], numbers[1], numbers[2]}, numbers[3], static_cast<uint32_t>(numbers[4])});
+}
+
+// The redo of transaction::StatusLog::Commit, which is part of the stored format: on one page, a write of the
+// time right after the header, and a write of one byte.
+std::optional<int64_t> ParseCommitTimeUs(const storage::LogEntry& entry) {
+  page::RedoReader redo_reader(entry.body);
+  page::RedoRecord record;
+  if (entry.kind != storage::EntryKind::kRedo || !redo_reader.ReadRecord(record) ||
+      !redo_reader.GetRemaining().empty())
+    return std::nullopt;
+  ByteReader reader(record.body);
+  const auto read_is_write = [&] {
+    return reader.Read<page::OperationCode>() == page::OperationCode::kWrite;
+  };
+  if (!read_is_write() || reader.ReadVarint() != page::kPageHeaderBytes) return std::nullopt;
+  const std::string_view time = reader.ReadLengthPrefixed();
+  if (time.size() != sizeof(int64_t) || !read_is_write()) return std::nullopt;
+  reader.ReadVarint();
+  if (reader.ReadLengthPrefixed().size() != 1 || !reader.IsAtEnd()) return std::nullopt;
+  return Load<int64_t>(time.data());
+}
+
+}  // namespace tusker::archive

@@ -1,0 +1,68 @@
+// The objects of one volume. Their names hold all that a listing needs to plan a restore.
+#pragma once
+
+#include <optional>
+
+#include "storage_protocol/log_format.h"
+
+namespace tusker::archive {
+
+using storage::Lsn;
+
+// The end of a log entry, with the epoch of its writer. Later entries compare higher.
+struct Position {
+  uint64_t generation = 0;
+  uint64_t counter = 0;
+  Lsn lsn = 0;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+Position GetPosition(const storage::History& history, Lsn lsn);
+
+// Contains whole, committed log entries.
+struct LogObject {
+  Position start;
+  Position end;
+  int64_t max_commit_time_us = 0;  // Zero if no transaction commits in it.
+  uint64_t nonce = 0;
+
+  std::string FormatName() const;
+  static std::optional<LogObject> ParseName(const std::string& name);
+};
+
+// Contains a Manifest. With the log from `start` through at least `min_end_lsn`, it yields a volume.
+struct ImageObject {
+  Position start;
+  Lsn min_end_lsn = 0;
+  int64_t time_us = 0;  // When its last page had been read.
+  uint64_t nonce = 0;
+
+  std::string FormatName() const;
+  static std::optional<ImageObject> ParseName(const std::string& name);
+};
+
+// Contains a storage::FetchPagesReply with pages of one leaf of the page map.
+struct PagesObject {
+  Position start;  // This and `nonce` are those of the image that wrote it.
+  uint64_t nonce = 0;
+  uint32_t leaf_index = 0;
+
+  std::string FormatName() const;
+  static std::optional<PagesObject> ParseName(const std::string& name);
+};
+
+struct Manifest {
+  uint64_t lineage_id = 0;
+  uint32_t redo_version = 0;
+  // Of PagesObjects: those of the previous image, unless this one is full, and then its own. Later ones win.
+  std::vector<std::string> object_names;
+  uint64_t page_count = 0;    // In all of them.
+  uint64_t stored_bytes = 0;  // An estimate of the volume's size.
+  TUSKER_FIELDS(lineage_id, redo_version, object_names, page_count, stored_bytes)
+};
+
+// The writer's wall-clock time, if `entry` commits a transaction.
+std::optional<int64_t> ParseCommitTimeUs(const storage::LogEntry& entry);
+
+}  // namespace tusker::archive

@@ -1,0 +1,71 @@
+#include "archive/restore_point.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace tusker::archive {
+namespace {
+
+// Concurrent commits read the clock in another order than they reach the log, and the hosts' clocks differ.
+constexpr int64_t kMaxClockSkewUs = 5 * kSecond / kMicrosecond;
+
+absl::Status MakeRangeError(const VolumeIndex& index) {
+  std::string ranges;
+  for (const VolumeIndex::TimeRange& range : index.ListTimeRanges()) {
+    ranges += fmt::format("{} {} to {}", ranges.empty() ? "" : ", and after a gap",
+                          FormatTime(range.start_time_us), FormatTime(range.end_time_us));
+  }
+  return absl::OutOfRangeError("the archive lacks the objects for that time; it can restore" +
+                               (ranges.empty() ? " nothing" : ranges));
+}
+
+// The start of the first commit after `time_us`, which `log` must have.
+absl::StatusOr<Lsn> FindLaterCommit(const ObjectStore& store, const LogObject& log, int64_t time_us) {
+  TUSKER_ASSIGN_OR_RETURN(const std::string frame, store.ReadObject(log.FormatName()));
+  storage::FrameReader reader(log.start.lsn, frame);
+  for (storage::LogEntry entry; reader.ReadEntry(entry);) {
+    if (ParseCommitTimeUs(entry) > time_us) return entry.start_lsn;
+  }
+  return store.MakeDamageError(log.FormatName());
+}
+
+}  // namespace
+
+std::string FormatTime(int64_t time_us) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
+}
+
+absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t time_us,
+                                              std::optional<Position> volume_end) {
+  TUSKER_ASSIGN_OR_RETURN(const VolumeIndex index, VolumeIndex::Load(store));
+  if (time_us == kLatestTimeUs && !volume_end.has_value()) volume_end = index.GetEnd();
+  for (auto image = index.GetImages().rbegin(); image != index.GetImages().rend(); ++image) {
+    if (image->time_us > time_us) continue;
+    const std::vector<LogObject> logs = index.ListLogFrom(image->start);
+    const auto later =
+        std::ranges::find_if(logs, [&](const LogObject& log) { return log.max_commit_time_us > time_us; });
+    const Position end = index.FindLogEnd(image->start);
+    RestorePoint point{*image, end.lsn};
+    if (later != logs.end()) {
+      if (std::any_of(later, logs.end(), [&](const LogObject& log) {
+            return log.max_commit_time_us != 0 && log.max_commit_time_us < time_us - kMaxClockSkewUs;
+          })) {
+        return absl::FailedPreconditionError(
+            "that time is ambiguous, because the writer's clock was set back across it");
+      }
+      TUSKER_ASSIGN_OR_RETURN(point.end_lsn, FindLaterCommit(store, *later, time_us));
+    } else {
+      const bool is_range_end =
+          image->time_us == time_us || std::ranges::count(logs, time_us, &LogObject::max_commit_time_us) > 0;
+      if (!is_range_end && (!volume_end.has_value() || end < *volume_end)) continue;
+    }
+    if (point.end_lsn >= image->min_end_lsn && point.end_lsn > 0) return point;
+  }
+  return MakeRangeError(index);
+}
+
+}  // namespace tusker::archive

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "archive/volume_index.h"
+
+namespace tusker::archive {
+
+// As a time: the end of the archive, whatever the volume committed after it.
+inline constexpr int64_t kLatestTimeUs = INT64_MAX;
+
+struct RestorePoint {
+  ImageObject image;
+  Lsn end_lsn = 0;
+};
+
+// Finds the longest prefix of the log without a commit after `time_us`. `volume_end`, if it is known, covers
+// every commit of the volume through that time. Fails with kOutOfRange if the archive cannot show that it has
+// all of those. Parks.
+absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t time_us,
+                                              std::optional<Position> volume_end);
+
+// RFC 3339, in UTC.
+std::string FormatTime(int64_t time_us);
+
+}  // namespace tusker::archive

@@ -1,0 +1,121 @@
+#include "archive/restore_point.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "io/sync.h"
+#include "io/system_loop.h"
+#include "page/operation.h"
+#include "page/redo.h"
+
+namespace tusker::archive {
+namespace {
+
+constexpr int64_t kMinuteUs = 60'000'000;
+
+std::string MakeCommitEntry(int64_t time_us) {
+  std::string time;
+  Append<int64_t>(time, time_us);
+  char body[64];
+  char* end = page::EncodeOperation(body, page::Operation::Write(page::kPageHeaderBytes, time));
+  end = page::EncodeOperation(end, page::Operation::Write(100, "x"));
+  std::string redo;
+  page::AppendRecord(redo, {7, 1, {body, end}});
+  std::string entry;
+  Append<uint32_t>(entry, storage::MakeEntryHeader(storage::EntryKind::kRedo, redo.size()));
+  return entry + redo;
+}
+
+// Positions count commits, and times are in minutes.
+class RestorePointTest : public testing::Test {
+ protected:
+  RestorePointTest() { std::filesystem::create_directories(directory_ + "/" + kCatalogPrefix); }
+  ~RestorePointTest() override { std::filesystem::remove_all(directory_); }
+
+  Position MakePosition(uint64_t commit_count, uint64_t generation = 1) const {
+    return {generation, 0, commit_count * entry_bytes_};
+  }
+  void WriteObject(const std::string& name, const std::string& contents) {
+    io::RunOnFiber(thread_.GetLoop(),
+                   [&] { ASSERT_EQ(store_.WriteObject(name, contents), absl::OkStatus()); });
+  }
+  void WriteLog(Position start, const std::vector<int64_t>& minutes) {
+    LogObject log{start, start, std::ranges::max(minutes) * kMinuteUs};
+    std::string frame;
+    for (const int64_t minute : minutes) frame += MakeCommitEntry(minute * kMinuteUs);
+    log.end.lsn += frame.size();
+    WriteObject(log.FormatName(), frame);
+  }
+  void WriteImage(Position start, uint64_t min_commit_count, int64_t minute) {
+    WriteObject(ImageObject{start, min_commit_count * entry_bytes_, minute * kMinuteUs}.FormatName(),
+                Encode(Manifest()));
+  }
+  // The commit counts at the image and at the end, or the error's code.
+  std::string DescribePoint(int64_t time_us, std::optional<Position> volume_end = {}) {
+    absl::StatusOr<RestorePoint> point;
+    io::RunOnFiber(thread_.GetLoop(), [&] { point = FindRestorePoint(store_, time_us, volume_end); });
+    if (!point.ok()) return absl::StatusCodeToString(point.status().code());
+    return std::to_string(point->image.start.lsn / entry_bytes_) + "-" +
+           std::to_string(point->end_lsn / entry_bytes_);
+  }
+
+  const uint64_t entry_bytes_ = MakeCommitEntry(0).size();
+  const std::string directory_ = testing::TempDir() + "archive-" + std::to_string(getpid());
+  io::LoopThread thread_{"test"};
+  const ObjectStore store_ = OpenVolumeStore(io::GetSystemDisk(), directory_, 1);
+};
+
+TEST_F(RestorePointTest, EndsBeforeTheFirstLaterCommit) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20});
+  WriteLog(MakePosition(0), {10, 20, 30});  // Of a second archiver.
+  WriteLog(MakePosition(2), {30, 40, 50});
+  WriteImage(MakePosition(2), 4, 35);  // Its node's clock is slow.
+  EXPECT_EQ(DescribePoint(20 * kMinuteUs - 1), "0-1");
+  EXPECT_EQ(DescribePoint(20 * kMinuteUs), "0-2");
+  EXPECT_EQ(DescribePoint(36 * kMinuteUs), "0-3");
+  EXPECT_EQ(DescribePoint(45 * kMinuteUs), "2-4");
+  EXPECT_EQ(DescribePoint(50 * kMinuteUs), "2-5");
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "2-5");
+  EXPECT_EQ(DescribePoint(60 * kMinuteUs), "OUT_OF_RANGE");
+  EXPECT_EQ(DescribePoint(60 * kMinuteUs, MakePosition(6)), "OUT_OF_RANGE");
+  EXPECT_EQ(DescribePoint(60 * kMinuteUs, MakePosition(5)), "2-5");
+}
+
+TEST_F(RestorePointTest, DoesNotJoinLogOfAnotherEpochAtTheSameLsn) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20});
+  WriteLog(MakePosition(2, 2), {30, 40});
+  EXPECT_EQ(DescribePoint(35 * kMinuteUs), "OUT_OF_RANGE");
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "OUT_OF_RANGE");
+  WriteImage(MakePosition(2, 2), 2, 28);
+  EXPECT_EQ(DescribePoint(35 * kMinuteUs), "2-3");
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs, MakePosition(4, 2)), "OUT_OF_RANGE");
+}
+
+TEST_F(RestorePointTest, RefusesATimeThatTheClockPassedTwice) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 500});
+  WriteLog(MakePosition(2), {30});
+  EXPECT_EQ(DescribePoint(20 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(40 * kMinuteUs), "FAILED_PRECONDITION");
+}
+
+TEST(ObjectFormatTest, DetectsEveryDamagedByteAndAWrongName) {
+  const std::string contents(1000, 'x');
+  const std::string bytes = EncodeObject("key", contents);
+  EXPECT_LT(bytes.size(), contents.size() / 10);
+  EXPECT_EQ(DecodeObject("key", bytes).value_or(""), contents);
+  EXPECT_FALSE(DecodeObject("other", bytes).ok());
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    std::string damaged = bytes;
+    damaged[index] ^= 1;
+    EXPECT_FALSE(DecodeObject("key", damaged).ok());
+    EXPECT_FALSE(DecodeObject("key", bytes.substr(0, index)).ok());
+  }
+}
+
+}  // namespace
+}  // namespace tusker::archive

@@ -1,0 +1,92 @@
+#include "archive/volume_index.h"
+
+#include <algorithm>
+#include <set>
+
+#include "io/blocking.h"
+
+namespace tusker::archive {
+
+VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(names)) {
+  std::vector<LogObject> logs;
+  for (const std::string& name : names_) {
+    if (const auto log = LogObject::ParseName(name)) {
+      logs.push_back(*log);
+      end_ = std::max(end_, log->end);
+    } else if (const auto image = ImageObject::ParseName(name)) {
+      images_.push_back(*image);
+      end_ = std::max(end_, image->start);
+    }
+  }
+  std::ranges::sort(images_, {},
+                    [](const ImageObject& image) { return std::pair(image.start, image.time_us); });
+  std::ranges::sort(logs, std::greater(), &LogObject::start);
+  for (const LogObject& log : logs) {
+    LogRun run{log, log.end, log.max_commit_time_us};
+    if (const auto next = runs_.find(log.end); next != runs_.end())
+      run = {log, next->second.end, std::max(log.max_commit_time_us, next->second.max_commit_time_us)};
+    if (LogRun& longest = runs_[log.start]; longest.end < run.end) longest = run;
+  }
+}
+
+absl::StatusOr<VolumeIndex> VolumeIndex::Load(const ObjectStore& store) {
+  TUSKER_ASSIGN_OR_RETURN(std::vector<std::string> names, store.ListObjects());
+  absl::StatusOr<VolumeIndex> index;
+  // A week of a busy volume has over 100,000 objects, which must not hold up the caller's loop.
+  io::RunBlocking([&] { index = VolumeIndex(std::move(names)); });
+  return index;
+}
+
+std::vector<LogObject> VolumeIndex::ListLogFrom(Position start) const {
+  std::vector<LogObject> logs;
+  for (auto run = runs_.find(start); run != runs_.end(); run = runs_.find(logs.back().end))
+    logs.push_back(run->second.first_object);
+  return logs;
+}
+
+Position VolumeIndex::FindLogEnd(Position start) const {
+  const auto run = runs_.find(start);
+  return run != runs_.end() ? run->second.end : start;
+}
+
+std::vector<VolumeIndex::TimeRange> VolumeIndex::ListTimeRanges() const {
+  std::vector<TimeRange> ranges;
+  std::optional<Position> previous_end;
+  for (const ImageObject& image : images_) {
+    const Position end = FindLogEnd(image.start);
+    if (end.lsn < image.min_end_lsn) continue;
+    if (std::exchange(previous_end, end) != end) ranges.push_back({image.time_us});
+    const int64_t commit_time_us = end == image.start ? 0 : runs_.at(image.start).max_commit_time_us;
+    ranges.back().end_time_us = std::max({ranges.back().end_time_us, image.time_us, commit_time_us});
+  }
+  return ranges;
+}
+
+absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const {
+  Position first_needed;
+  for (const ImageObject& image : images_) {
+    if (image.time_us > time_us) break;
+    if (FindLogEnd(image.start) >= FindLogEnd(first_needed)) first_needed = image.start;
+  }
+  std::set<std::string> used_names;
+  for (const ImageObject& image : images_) {
+    if (image.start < first_needed) {
+      TUSKER_RETURN_IF_ERROR(store.RemoveObject(image.FormatName()));
+      continue;
+    }
+    TUSKER_ASSIGN_OR_RETURN(const Manifest manifest, store.ReadStruct<Manifest>(image.FormatName()));
+    used_names.insert(manifest.object_names.begin(), manifest.object_names.end());
+  }
+  for (const std::string& name : names_) {
+    const std::string stem = name.substr(0, name.find('.'));  // An interrupted write leaves a suffix.
+    const auto log = LogObject::ParseName(stem);
+    const auto pages = PagesObject::ParseName(stem);
+    if ((log.has_value() && log->end <= first_needed) ||
+        (pages.has_value() && pages->start < first_needed && !used_names.contains(name))) {
+      TUSKER_RETURN_IF_ERROR(store.RemoveObject(name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::archive

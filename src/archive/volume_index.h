@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "archive/object_store.h"
+#include "archive/objects.h"
+
+namespace tusker::archive {
+
+// What follows from the names of a volume's objects.
+class VolumeIndex {
+ public:
+  struct TimeRange {
+    int64_t start_time_us = 0;
+    int64_t end_time_us = 0;  // Of the last commit, or of a later image.
+  };
+
+  explicit VolumeIndex(std::vector<std::string> names);
+  // Parks.
+  static absl::StatusOr<VolumeIndex> Load(const ObjectStore& store);
+
+  // In log order.
+  const std::vector<ImageObject>& GetImages() const { return images_; }
+  // The highest position of any log object or image.
+  Position GetEnd() const { return end_; }
+  // The consecutive objects from `start` on that reach furthest.
+  std::vector<LogObject> ListLogFrom(Position start) const;
+  Position FindLogEnd(Position start) const;
+  // The times that can be restored. There are gaps between them.
+  std::vector<TimeRange> ListTimeRanges() const;
+  // Removes the objects that no restore to `time_us` or later needs. Parks.
+  absl::Status RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const;
+
+ private:
+  struct LogRun {
+    LogObject first_object;
+    Position end;
+    int64_t max_commit_time_us = 0;
+  };
+
+  std::vector<std::string> names_;
+  std::vector<ImageObject> images_;
+  std::map<Position, LogRun> runs_;  // By start.
+  Position end_;
+};
+
+}  // namespace tusker::archive

@@ -1,0 +1,33 @@
+#include "storage/archiving/archive_service.h"
+
+namespace tusker::storage {
+
+ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& request) {
+  ArchiveReport report{.new_gap_count = std::exchange(resources_.new_gap_count, 0)};
+  auto old_archivers = std::exchange(archivers_, {});
+  const bool is_same_directory = std::exchange(directory_, request.directory) == request.directory;
+  for (const ArchiveTask& task : request.tasks) {
+    std::shared_ptr<VolumeArchiver>& archiver = archivers_[task.volume_id];
+    if (is_same_directory) archiver = std::move(old_archivers[task.volume_id]);
+    if (archiver == nullptr) archiver = std::make_shared<VolumeArchiver>(resources_, directory_, task);
+    archiver->SetTask(task);
+    if (ArchiveLag lag = archiver->GetLag(); lag.lag_ns > 0 || !lag.error.empty())
+      report.lags.push_back(std::move(lag));
+  }
+  for (const auto& [volume_id, archiver] : old_archivers) {
+    if (archiver != nullptr) archiver->Cancel();
+  }
+  if (!archivers_.empty() && !std::exchange(is_polling_, true))
+    resources_.context.fibers.Start([this] { PollVolumes(); });
+  return report;
+}
+
+// Polling keeps the archive out of the path of an append.
+void ArchiveService::PollVolumes() {
+  while (!archivers_.empty() && resources_.context.fibers.Sleep(kSecond)) {
+    for (const auto& [volume_id, archiver] : archivers_) archiver->Advance(volumes_.Find(volume_id));
+  }
+  is_polling_ = false;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,235 @@
+#include "storage/archiving/volume_archiver.h"
+
+#include "common/log.h"
+#include "io/fiber.h"
+#include "storage/replica/peer_service.h"
+
+namespace tusker::storage {
+namespace {
+
+using archive::Position;
+
+// Log waits this long for more to share its object, unless it fills one.
+constexpr int64_t kBatchDelayNs = 3 * kSecond;
+constexpr uint64_t kLogObjectBytes = 8 * kMiB;
+// An image follows as much log as the volume has data, which bounds both its cost and a restore's replay.
+constexpr uint64_t kMinLogBytesPerImage = 256 * kMiB;
+constexpr int64_t kMaxImageIntervalSeconds = int64_t{24} * 3600;
+constexpr int64_t kMicrosecondsPerSecond = kSecond / kMicrosecond;
+
+Position GetCommittedEnd(const StoredVolume& stored) {
+  return archive::GetPosition(stored.GetLog().GetHistory(), stored.GetPages().GetEndLsn());
+}
+
+uint64_t GetStoredBytes(const StoredVolume& stored) {
+  return stored.GetRecord().root.block_count * page::kPageBytes;
+}
+
+}  // namespace
+
+VolumeArchiver::VolumeArchiver(ArchiveResources& resources, const std::string& directory,
+                               const ArchiveTask& task)
+    : resources_(resources),
+      context_(resources.context),
+      store_(archive::OpenVolumeStore(context_.environment.disk, directory, task.volume_id)),
+      task_(task) {}
+
+ArchiveLag VolumeArchiver::GetLag() const {
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  return {task_.volume_id,
+          now_ns - std::min(unarchived_since_ns_.value_or(now_ns), unrestorable_since_ns_.value_or(now_ns)),
+          GetStatusMessage(log_status_.ok() ? image_status_ : log_status_)};
+}
+
+void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
+  if (is_running_) return;
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  if (!unarchived_since_ns_.has_value()) unarchived_since_ns_ = now_ns;
+  if (replica == nullptr || replica->GetTrust() == Trust::kEmpty) {
+    log_status_ = absl::UnavailableError("the archiving node has no copy of the volume");
+    return;
+  }
+  const Position committed = GetCommittedEnd(replica->GetStored());
+  const bool has_image_work = image_ != nullptr ? image_->has_all_pages : unrestorable_since_ns_.has_value();
+  if (!has_image_work && committed <= end_.value_or(Position())) {
+    unarchived_since_ns_.reset();
+    log_status_ = absl::OkStatus();
+    return;
+  }
+  if (!has_image_work && end_.has_value() && committed.lsn < end_->lsn + kLogObjectBytes &&
+      now_ns - *unarchived_since_ns_ < kBatchDelayNs) {
+    return;
+  }
+  is_running_ = true;
+  context_.fibers.StartDeferred([this, self = shared_from_this(), replica] {
+    const std::lock_guard lock(resources_.log_slots);
+    const absl::Status status = ArchiveLog(replica);
+    if (std::exchange(log_status_, status).ok() && !status.ok())
+      LogWarning("volume {} cannot be archived: {}", task_.volume_id, GetStatusMessage(status));
+    is_running_ = false;
+  });
+}
+
+absl::Status VolumeArchiver::LoadEnd() {
+  TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
+                          CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
+  end_ = index.GetEnd();
+  for (const archive::ImageObject& image : index.GetImages()) {
+    if (index.FindLogEnd(image.start) == end_ && end_->lsn >= image.min_end_lsn) last_image_ = image;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica) {
+  StoredVolume& stored = replica->GetStored();
+  if (!end_.has_value()) TUSKER_RETURN_IF_ERROR(LoadEnd());
+  const Lsn first_lsn = stored.FindFirstReadableLsn();
+  const int64_t start_ns = context_.fibers.GetNowNs();
+  const Position committed = GetCommittedEnd(stored);
+  if (committed < *end_) return absl::OkStatus();  // The previous archiver was ahead of this copy.
+  if (end_->lsn < first_lsn || archive::GetPosition(stored.GetLog().GetHistory(), end_->lsn) != end_) {
+    if (end_->lsn != 0) {
+      LogWarning("volume {}: the archive has a gap from LSN {} to {}", task_.volume_id, end_->lsn,
+                 committed.lsn);
+      ++resources_.new_gap_count;
+    }
+    end_ = committed;
+    last_image_.reset();
+    image_ = nullptr;
+  }
+  if (!last_image_.has_value() && !unrestorable_since_ns_.has_value())
+    unrestorable_since_ns_ = unarchived_since_ns_;
+  if (image_ == nullptr && !is_cancelled_ && IsImageDue(stored)) StartImage(replica);
+  while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(stored, committed.lsn));
+  unarchived_since_ns_ = start_ns;
+  const bool is_image_complete =
+      image_ != nullptr && image_->has_all_pages && end_->lsn >= image_->object.min_end_lsn;
+  return is_image_complete ? PublishImage() : absl::OkStatus();
+}
+
+absl::Status VolumeArchiver::WriteLogObject(StoredVolume& stored, Lsn max_end_lsn) {
+  archive::LogObject object{.start = *end_, .nonce = context_.environment.random.GenerateUint64()};
+  std::vector<SharedBytes> frames;
+  Lsn lsn = object.start.lsn;
+  while (lsn < std::min(max_end_lsn, object.start.lsn + kLogObjectBytes)) {
+    TUSKER_ASSIGN_OR_RETURN(std::vector<SharedBytes> parts,
+                            stored.ReadLog(lsn, max_end_lsn, context_.options.fetch_log_bytes));
+    if (parts.empty()) return absl::CancelledError("the volume was deleted");
+    for (SharedBytes& part : parts) lsn += frames.emplace_back(std::move(part)).view.size();
+    io::Yield();
+  }
+  object.end = archive::GetPosition(stored.GetLog().GetHistory(), lsn);
+  TUSKER_RETURN_IF_ERROR(CallWorker([&] {
+    std::string contents;
+    contents.reserve(lsn - object.start.lsn);
+    for (const SharedBytes& frame : std::exchange(frames, {})) contents += frame.view;
+    FrameReader reader(object.start.lsn, contents);
+    for (LogEntry entry; reader.ReadEntry(entry);)
+      object.max_commit_time_us =
+          std::max(object.max_commit_time_us, archive::ParseCommitTimeUs(entry).value_or(0));
+    return store_.WriteObject(object.FormatName(), contents);
+  }));
+  end_ = object.end;
+  return absl::OkStatus();
+}
+
+bool VolumeArchiver::IsImageDue(const StoredVolume& stored) const {
+  if (!last_image_.has_value()) return true;
+  const int64_t age_us = context_.environment.GetClock().GetWallTimeUs() - last_image_->time_us;
+  return end_->lsn - last_image_->start.lsn >= std::max(kMinLogBytesPerImage, GetStoredBytes(stored)) ||
+         age_us / kMicrosecondsPerSecond >= std::min(kMaxImageIntervalSeconds, task_.retention_seconds / 2);
+}
+
+void VolumeArchiver::StartImage(const std::shared_ptr<Replica>& replica) {
+  const StoredVolume& stored = replica->GetStored();
+  image_ = std::make_shared<PendingImage>(
+      PendingImage{{*end_, end_->lsn, task_.create_time_us, context_.environment.random.GenerateUint64()},
+                   last_image_,
+                   {stored.GetRecord().identity.lineage_id, page::kRedoVersion}});
+  image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
+  if (image_->has_all_pages) return;
+  context_.fibers.StartDeferred([this, self = shared_from_this(), replica, image = image_] {
+    const std::lock_guard lock(resources_.image_slots);
+    const absl::Status status = WritePages(*replica, *image);
+    if (!status.ok()) context_.background_workers.Run([&] { RemovePages(*image); });
+    if (image != image_) return;
+    image_status_ = status;
+    image->has_all_pages = status.ok();
+    if (!status.ok()) image_ = nullptr;
+  });
+}
+
+absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
+  StoredVolume& stored = replica.GetStored();
+  archive::Manifest& manifest = image.manifest;
+  manifest.stored_bytes = GetStoredBytes(stored);
+  FetchPagesRequest request;
+  if (image.base.has_value()) {
+    auto base = CallWorker([&] { return store_.ReadStruct<archive::Manifest>(image.base->FormatName()); });
+    // A full image lets the superseded pages expire.
+    if (base.ok() && base->page_count * page::kPageBytes <= 2 * manifest.stored_bytes + kLogObjectBytes) {
+      manifest.object_names = std::move(base->object_names);
+      manifest.page_count = base->page_count;
+      request.changed_after_lsn = image.base->start.lsn;
+    }
+  }
+  for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
+    const archive::PagesObject object{image.object.start, image.object.nonce,
+                                      static_cast<uint32_t>(page_id / kMapFanout)};
+    FetchPagesReply leaf;
+    for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
+      if (&image != image_.get()) return absl::CancelledError("the image was abandoned");
+      replica.NoteActivity();
+      request.first_page_id = page_id;
+      TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
+        TUSKER_ASSIGN_OR_RETURN(
+            const FetchPagesReply reply,
+            CollectPages(stored.GetPages(), request, context_.options.pages_per_transfer));
+        for (size_t offset = 0; offset < reply.images.size(); offset += page::kPageBytes)
+          image.object.min_end_lsn =
+              std::max(image.object.min_end_lsn, page::GetPageLsn(&reply.images[offset]));
+        leaf.page_ids.insert(leaf.page_ids.end(), reply.page_ids.begin(), reply.page_ids.end());
+        leaf.images += reply.images;
+        leaf.next_page_id = page_id = reply.next_page_id;
+        context_.scrub_rate.Pace(std::ssize(reply.images));
+        return absl::OkStatus();
+      }));
+    }
+    if (leaf.page_ids.empty()) continue;
+    TUSKER_RETURN_IF_ERROR(CallWorker([&] { return store_.WriteObject(object.FormatName(), Encode(leaf)); }));
+    manifest.object_names.push_back(object.FormatName());
+    manifest.page_count += leaf.page_ids.size();
+  }
+  image.object.time_us = context_.environment.GetClock().GetWallTimeUs();
+  image.object.min_end_lsn = std::max(image.object.min_end_lsn, stored.GetKnownCommitPoint());
+  return absl::OkStatus();
+}
+
+void VolumeArchiver::RemovePages(const PendingImage& image) {
+  for (const std::string& name : image.manifest.object_names) {
+    const auto object = archive::PagesObject::ParseName(name);
+    // One that stays expires with the log of its time.
+    if (object.has_value() && object->nonce == image.object.nonce) store_.RemoveObject(name).IgnoreError();
+  }
+}
+
+absl::Status VolumeArchiver::PublishImage() {
+  const std::shared_ptr<PendingImage> image = image_;
+  TUSKER_RETURN_IF_ERROR(
+      CallWorker([&] { return store_.WriteObject(image->object.FormatName(), Encode(image->manifest)); }));
+  last_image_ = image->object;
+  image_ = nullptr;
+  unrestorable_since_ns_.reset();
+  if (image->object.start.lsn == 0) return absl::OkStatus();
+  const int64_t expiry_time_us = image->object.time_us - task_.retention_seconds * kMicrosecondsPerSecond;
+  context_.fibers.StartDeferred([this, self = shared_from_this(), expiry_time_us] {
+    const std::lock_guard lock(resources_.image_slots);
+    image_status_ = CallWorker([&]() -> absl::Status {
+      TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
+      return index.RemoveObjectsBefore(store_, expiry_time_us);
+    });
+  });
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::storage

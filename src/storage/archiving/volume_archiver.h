@@ -1,0 +1,69 @@
+// Copies one volume's committed log, and from time to time its pages, to the archive. It only reads the
+// volume and pins nothing, so a slow archive cannot delay a commit. Log thread only.
+#pragma once
+
+#include "archive/volume_index.h"
+#include "storage/replica/replica.h"
+#include "storage_protocol/archiving.h"
+
+namespace tusker::storage {
+
+// What the archivers of a node share.
+struct ArchiveResources {
+  NodeContext& context;
+  Semaphore log_slots{16};
+  Semaphore image_slots{2};
+  uint64_t new_gap_count = 0;
+};
+
+class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
+ public:
+  VolumeArchiver(ArchiveResources& resources, const std::string& directory, const ArchiveTask& task);
+
+  void SetTask(const ArchiveTask& task) { task_ = task; }
+  // Starts the work that is due. `replica` is null if the node has no copy. Never parks.
+  void Advance(const std::shared_ptr<Replica>& replica);
+  void Cancel() {
+    is_cancelled_ = true;
+    image_ = nullptr;
+  }
+  ArchiveLag GetLag() const;
+
+ private:
+  // An image that is being written. It is abandoned once `image_` no longer points to it.
+  struct PendingImage {
+    archive::ImageObject object;
+    std::optional<archive::ImageObject> base;
+    archive::Manifest manifest;
+    bool has_all_pages = false;
+  };
+
+  template <typename Body>
+  auto CallWorker(Body body) {
+    return context_.background_workers.Call(body);
+  }
+  absl::Status ArchiveLog(const std::shared_ptr<Replica>& replica);
+  absl::Status LoadEnd();
+  absl::Status WriteLogObject(StoredVolume& stored, Lsn max_end_lsn);
+  bool IsImageDue(const StoredVolume& stored) const;
+  void StartImage(const std::shared_ptr<Replica>& replica);
+  absl::Status WritePages(Replica& replica, PendingImage& image);
+  void RemovePages(const PendingImage& image);
+  absl::Status PublishImage();
+
+  ArchiveResources& resources_;
+  NodeContext& context_;
+  const archive::ObjectStore store_;
+  ArchiveTask task_;
+  std::optional<archive::Position> end_;            // Of the archive. Absent until it has been listed.
+  std::optional<archive::ImageObject> last_image_;  // The newest from which the log reaches `end_`.
+  std::shared_ptr<PendingImage> image_;
+  std::optional<int64_t> unarchived_since_ns_;
+  std::optional<int64_t> unrestorable_since_ns_;  // Set while the archived log has no image before it.
+  bool is_cancelled_ = false;
+  bool is_running_ = false;
+  absl::Status log_status_;
+  absl::Status image_status_;
+};
+
+}  // namespace tusker::storage

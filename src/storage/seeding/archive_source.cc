@@ -1,0 +1,95 @@
+#include "storage/seeding/archive_source.h"
+
+#include <fmt/core.h>
+
+#include "archive/volume_index.h"
+#include "io/parallel.h"
+#include "storage/replica/catch_up.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr size_t kConcurrentLeafCount = 4;  // Each takes up to 16 MiB.
+
+class ArchiveSource final : public SeedSource {
+ public:
+  ArchiveSource(NodeContext& context, SeedOrigin origin)
+      : workers_(context.background_workers),
+        origin_(std::move(origin)),
+        store_(archive::OpenVolumeStore(context.environment.disk, origin_.archive_directory,
+                                        origin_.volume_id)) {}
+
+  absl::Status ReadPages(ImageSink sink) override {
+    TUSKER_ASSIGN_OR_RETURN(const std::vector<Names> leaves, workers_.Call([&] { return ListLeaves(); }));
+    absl::Status status;
+    io::ForEachConcurrently(leaves.size(), kConcurrentLeafCount, [&](size_t index) {
+      if (!status.ok()) return;
+      const auto images = workers_.Call([&] { return ReadLeaf(leaves[index]); });
+      status.Update(images.ok() ? sink(*images) : images.status());
+    });
+    return status;
+  }
+
+  absl::StatusOr<std::string> ReadLog(Lsn start_lsn) override {
+    if (start_lsn >= origin_.archive_end_lsn) return "";
+    return workers_.Call([&] { return ReadLogObject(start_lsn); });
+  }
+
+ private:
+  using Names = std::vector<std::string>;
+
+  absl::StatusOr<std::vector<Names>> ListLeaves() const {
+    TUSKER_ASSIGN_OR_RETURN(const auto manifest, store_.ReadStruct<archive::Manifest>(origin_.image_name));
+    std::vector<Names> leaves;
+    for (const std::string& name : manifest.object_names) {
+      const auto object = archive::PagesObject::ParseName(name);
+      if (!object.has_value() || object->leaf_index >= kPageIdLimit / kMapFanout)
+        return store_.MakeDamageError(origin_.image_name);
+      leaves.resize(std::max<size_t>(leaves.size(), object->leaf_index + 1));
+      leaves[object->leaf_index].push_back(name);
+    }
+    return leaves;
+  }
+
+  absl::StatusOr<std::vector<PageImage>> ReadLeaf(const Names& names) const {
+    std::vector<PageImage> newest_images(kMapFanout);
+    for (const std::string& name : names) {
+      TUSKER_ASSIGN_OR_RETURN(const auto contents, store_.ReadStruct<FetchPagesReply>(name));
+      auto images = VerifyImages({}, contents, origin_.lineage_id);
+      if (!images.has_value()) return store_.MakeDamageError(name);
+      for (PageImage& image : *images) std::swap(newest_images[image.page_id % kMapFanout], image);
+    }
+    std::erase_if(newest_images, [](const PageImage& image) { return image.block == nullptr; });
+    return newest_images;
+  }
+
+  absl::StatusOr<std::string> ReadLogObject(Lsn start_lsn) {
+    if (const auto image = archive::ImageObject::ParseName(origin_.image_name);
+        image.has_value() && logs_.empty()) {
+      TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
+      logs_ = index.ListLogFrom(image->start);
+    }
+    const auto matches = std::ranges::equal_range(
+        logs_, start_lsn, {}, [](const archive::LogObject& log) { return log.start.lsn; });
+    if (matches.empty())
+      return absl::DataLossError(fmt::format("the archive's log object at LSN {} is missing", start_lsn));
+    const archive::LogObject& log = matches.front();
+    TUSKER_ASSIGN_OR_RETURN(std::string frame, store_.ReadObject(log.FormatName()));
+    if (frame.size() != log.end.lsn - start_lsn || !IsWellFormedFrame(start_lsn, frame))
+      return store_.MakeDamageError(log.FormatName());
+    return frame;
+  }
+
+  WorkerPool& workers_;
+  const SeedOrigin origin_;
+  const archive::ObjectStore store_;
+  std::vector<archive::LogObject> logs_;
+};
+
+}  // namespace
+
+std::unique_ptr<SeedSource> MakeArchiveSource(NodeContext& context, SeedOrigin origin) {
+  return std::make_unique<ArchiveSource>(context, std::move(origin));
+}
+
+}  // namespace tusker::storage
