@@ -77,6 +77,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
     stream_->SetReading(false);
     gateway_.CancelAndClose(handshake_->GetCancelRequest(), id_);
   } else if (step == Handshake::Step::kNeedsVerifier) {
+    slot_.ChargeLoginQuery(handshake_->GetDatabaseId(), gateway_.GetLoop().GetClock().GetMonotonicNs());
     needs_verifier_ = true;
     stream_->SetReading(false);
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());

@@ -10,6 +10,7 @@ constexpr size_t kExtraHandshakeCount = 256;
 // A fixed share would be too small for an on-sale or too large for 3,000 databases. With this ratio, one
 // database gets 8/9 of the slots, the next 8/9 of the rest, and so on.
 constexpr size_t kMaxSessionsPerFreeSlot = 8;
+constexpr int64_t kFailedLoginQueriesPerSecond = 200;
 
 }  // namespace
 
@@ -22,7 +23,22 @@ ConnectionSlots::Slot::~Slot() {
   if (--slots_.session_counts_[*database_id_] == 0) slots_.session_counts_.erase(*database_id_);
 }
 
+void ConnectionSlots::Slot::ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns) {
+  // The burst covers every handshake that can be open at once, so valid logins alone never reach the limit.
+  const auto burst_count = static_cast<int64_t>(slots_.max_session_count_ + kExtraHandshakeCount);
+  const int64_t burst_ns = burst_count * kSecond / kFailedLoginQueriesPerSecond;
+  TokenBucket& bucket = slots_.login_query_buckets_.try_emplace(database_id, burst_ns).first->second;
+  if (bucket.GetReadyTimeNs() > now_ns) {
+    ThrowError(sqlstate::kTooManyConnections,
+               "too many failed logins of this database's roles: the limit is {} a second",
+               kFailedLoginQueriesPerSecond);
+  }
+  bucket.Consume(1, kFailedLoginQueriesPerSecond, now_ns);
+  has_login_query_ = true;
+}
+
 void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id) {
+  if (has_login_query_) slots_.login_query_buckets_.at(database_id).Refund(1, kFailedLoginQueriesPerSecond);
   const auto entry = slots_.session_counts_.find(database_id);
   const size_t session_count = entry == slots_.session_counts_.end() ? 0 : entry->second;
   if (session_count >= kMaxSessionsPerFreeSlot * slots_.free_count_) {

@@ -7,6 +7,7 @@
 #include <list>
 #include <optional>
 
+#include "common/token_bucket.h"
 #include "control/assignment.h"
 #include "pgwire/link.h"
 
@@ -23,6 +24,9 @@ class ConnectionSlots {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
+    // Before the compute is asked for a role's verifier, which any client can cause without a password. Throws
+    // 53300 if too many of the database's recent queries have not led to a login.
+    void ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns);
     // Throws 53300 if the database has used its share.
     void AssignToDatabase(control::DatabaseId database_id);
 
@@ -30,17 +34,20 @@ class ConnectionSlots {
     ConnectionSlots& slots_;
     const std::list<pgwire::SessionId>::iterator handshake_;  // Valid until there is a database.
     std::optional<control::DatabaseId> database_id_;
+    bool has_login_query_ = false;
   };
 
-  explicit ConnectionSlots(size_t max_session_count) : free_count_(max_session_count) {}
+  explicit ConnectionSlots(size_t max_session_count) : max_session_count_(max_session_count), free_count_(max_session_count) {}
 
   // The oldest handshake, if it has to end to make room for a new connection.
   std::optional<pgwire::SessionId> FindHandshakeToEvict() const;
 
  private:
+  const size_t max_session_count_;
   size_t free_count_;
   std::list<pgwire::SessionId> handshakes_;  // The oldest first.
   absl::flat_hash_map<control::DatabaseId, size_t> session_counts_;
+  absl::flat_hash_map<control::DatabaseId, TokenBucket> login_query_buckets_;
 };
 
 }  // namespace tusker::gateway

@@ -1,6 +1,9 @@
 """Logging in as roles other than the owner, and dumping routines, triggers and privileges."""
 
 import re
+import socket
+import struct
+import time
 
 import psycopg
 import psycopg.conninfo
@@ -134,3 +137,30 @@ def test_description_matches_postgresql(urls, command):
         run_psql(url, command, "--no-align").replace(get_owner_name(url), "OWNER") for url in urls
     )
     assert actual == expected
+
+
+def test_unauthenticated_logins_cause_a_bounded_number_of_lookups(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "gateway:--max-connections=44")
+    url, other_url = map(cluster.create_database, ("flooded", "other"))
+    for each_url in (url, other_url):
+        with psycopg.connect(each_url) as connection:
+            connection.execute("CREATE USER app PASSWORD 'one'")
+    parameters = b"user\0unknown\0database\0flooded\0\0"
+    replies = []
+    start_time = time.monotonic()
+    for _ in range(20):
+        clients = [socket.create_connection(("127.0.0.1", cluster.port), timeout=30) for _ in range(100)]
+        for client in clients:
+            client.sendall(struct.pack("!ii", 8 + len(parameters), 3 << 16) + parameters)
+        for client in clients:
+            with client:
+                replies.append(client.recv(1000))
+    lookup_count = sum(b"SCRAM-SHA-256" in reply for reply in replies)
+    assert 300 <= lookup_count <= 301 + 200 * (time.monotonic() - start_time)
+    assert sum(b"53300" in reply for reply in replies) == len(replies) - lookup_count
+
+    psycopg.connect(url).close()
+    connect_as(other_url, "app", "one").close()
+    time.sleep(0.01)  # Two tokens. A login that succeeds returns its own.
+    for _ in range(10):
+        connect_as(url, "app", "one").close()

@@ -9,7 +9,7 @@
 #include "rpc/channel.h"
 #include "storage/replica/log_spool.h"
 #include "storage/replica/stored_volume.h"
-#include "storage/scheduling/token_bucket.h"
+#include "common/token_bucket.h"
 
 namespace tusker::storage {
 
