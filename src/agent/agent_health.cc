@@ -10,7 +10,7 @@ namespace {
 using Kind = control::ComputeFault::Kind;
 
 constexpr int64_t kTickNs = 250 * kMillisecond;
-// Each check wakes two threads of the compute, and a host has thousands of idle ones.
+// Each check wakes the compute, and a host has thousands of idle ones.
 constexpr int64_t kIdleCheckIntervalNs = 5 * kSecond;
 constexpr int64_t kHangTimeoutNs = 2 * kSecond;
 // A process that is runnable may only lack a CPU or be paging, and a restart would add to the overload.

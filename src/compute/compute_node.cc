@@ -16,6 +16,8 @@ namespace tusker::compute {
 namespace {
 
 constexpr int kFencedExitCode = 3;
+// Waking the worker is nearly half of an idle compute's CPU time, and the agent waits a minute for it anyway.
+constexpr int64_t kWorkerProbeIntervalNs = 20 * kSecond;
 constexpr int64_t kMaxProbeIntervalNs = 5 * kSecond;
 constexpr int64_t kHotPageSaveTimeoutNs = 1 * kSecond;
 // Longer than the workers', because the acknowledgements of a batch arrive about 150 us apart.
@@ -181,6 +183,7 @@ void ComputeNode::StoreInitialIsolation() {
 
 int64_t ComputeNode::ProbeWorker() {
   const int64_t now_ns = io::GetMonotonicNs();
+  if (!is_worker_probe_queued_ && now_ns - worker_probe_time_ns_ < kWorkerProbeIntervalNs) return 0;
   const int64_t interval_ns = now_ns - std::exchange(worker_probe_time_ns_, now_ns);
   // A longer interval means that the whole process was paused, or that the agent was away.
   if (is_worker_probe_queued_.exchange(true))

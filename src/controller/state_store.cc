@@ -58,8 +58,12 @@ absl::Status StateStore::LoadRecords() {
 }
 
 absl::StatusOr<std::vector<NodeRecord>> StateStore::ReadNodes() {
-  TUSKER_ASSIGN_OR_RETURN(const auto entries, etcd_.ReadPrefix(kNodePrefix));
   std::vector<NodeRecord> nodes;
+  if (IsLeader()) {
+    for (const auto& [name, node] : nodes_) nodes.push_back(node);
+    return nodes;
+  }
+  TUSKER_ASSIGN_OR_RETURN(const auto entries, etcd_.ReadPrefix(kNodePrefix));
   for (const EtcdClient::Entry& entry : entries) {
     TUSKER_ASSIGN_OR_RETURN(nodes.emplace_back(), DecodeEntry<NodeRecord>(entry));
   }

@@ -18,7 +18,7 @@ class StateStore {
 
   // Replaces the copy, before a term begins.
   absl::Status LoadRecords();
-  // Reads etcd, so a standby can call it.
+  // A standby has no copy, and reads etcd.
   absl::StatusOr<std::vector<NodeRecord>> ReadNodes();
   Election& GetElection() const { return election_; }
   bool IsLeader() const { return GetTerm() != 0; }
