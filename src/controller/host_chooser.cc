@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/fault_injection.h"
 #include "controller/placement.h"
 
 namespace tusker::controller {
@@ -37,6 +38,7 @@ bool HostChooser::IsAvoided(const std::string& host) const {
 }
 
 std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::DatabaseId excluded_id) const {
+  CountRarePath("controller.host_loads_summed");
   std::map<std::string, HostLoad> loads;
   for (const auto& [host, units] : pending_units_) loads[host].units = units;
   for (const auto& [id, record] : store_.GetDatabases()) {

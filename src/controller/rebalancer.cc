@@ -1,5 +1,6 @@
 #include "controller/rebalancer.h"
 
+#include "common/fault_injection.h"
 #include "common/log.h"
 #include "io/parallel.h"
 
@@ -60,7 +61,8 @@ void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
     if (destination == nullptr || !mover_.MoveDatabase(name, *destination).ok()) continue;
     LogInfo("moved idle database {} because host {} is short", name, host);
     source.short_units -= needed_units;
-    source.short_bytes -= index < source.movable_bytes.size() ? source.movable_bytes[index] : needed_bytes;
+    if (!IsMutationEnabled("keep_short_bytes"))
+      source.short_bytes -= index < source.movable_bytes.size() ? source.movable_bytes[index] : needed_bytes;
     reports.at(*destination).free_units -= needed_units;
     reports.at(*destination).free_bytes -= needed_bytes;
   }

@@ -24,8 +24,8 @@ class ConnectionSlots {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
-    // Before the compute is asked for a role's verifier, which any client can cause without a password. Throws
-    // 53300 if too many of the database's recent queries have not led to a login.
+    // Before the compute is asked for a role's verifier, which any client can cause without a password.
+    // Throws 53300 if too many of the database's recent queries have not led to a login.
     void ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns);
     // Throws 53300 if the database has used its share.
     void AssignToDatabase(control::DatabaseId database_id);
@@ -37,7 +37,8 @@ class ConnectionSlots {
     bool has_login_query_ = false;
   };
 
-  explicit ConnectionSlots(size_t max_session_count) : max_session_count_(max_session_count), free_count_(max_session_count) {}
+  explicit ConnectionSlots(size_t max_session_count)
+      : max_session_count_(max_session_count), free_count_(max_session_count) {}
 
   // The oldest handshake, if it has to end to make room for a new connection.
   std::optional<pgwire::SessionId> FindHandshakeToEvict() const;

@@ -14,7 +14,8 @@ TEST(ConnectionSlotsTest, OnlyFailedLoginsCountTowardTheLimitOfLoginQueries) {
   ConnectionSlots slots(1000);
   for (int round = 0; round < 10; ++round) {
     std::deque<ConnectionSlots::Slot> logins;
-    for (pgwire::SessionId id = 0; id < 800; ++id) logins.emplace_back(slots, id).ChargeLoginQuery(kDatabaseId, 0);
+    for (pgwire::SessionId id = 0; id < 800; ++id)
+      logins.emplace_back(slots, id).ChargeLoginQuery(kDatabaseId, 0);
     for (ConnectionSlots::Slot& login : logins) login.AssignToDatabase(kDatabaseId);
   }
   const auto count_admitted_queries = [&](int64_t now_ns) {

@@ -146,6 +146,25 @@ void ChangeMembersWithoutEtcd(uint64_t seed) {
   setup.RequireFirstSessionCommits();
 }
 
+void LowerMemoryBudget(uint64_t seed) {
+  constexpr int kDatabaseCount = 8;
+  constexpr int kExpectedCount = 5;
+  SimulatedFleet& fleet = SimulatedFleet::Start(seed);
+  Machine& host = fleet.GetAgent(0);
+  for (int index = 0; index < kDatabaseCount; ++index) {
+    const std::string name = fmt::format("d{}", index);
+    fleet.RunApiCall("POST", "/v1/databases", {{"name", name}, {"max_units", 1}});
+    while (fleet.FindDatabaseZone(name) != 0)
+      fleet.RunApiCall("POST", "/v1/databases/" + name + "/move", {{"host", host.GetName()}});
+  }
+  fleet.SetMemoryBudget(kExpectedCount * control::kInitialMemoryBytes / kMiB);
+  host.CrashService();
+  host.StartService();
+  fleet.RunFor(kLongFaultNs);
+  if (const size_t count = host.ListComputes().size(); count != kExpectedCount)
+    ReportViolation("the host has {} databases, and memory for {}", count, kExpectedCount);
+}
+
 }  // namespace
 
 std::vector<Scenario> ListFleetScenarios() {
@@ -156,6 +175,7 @@ std::vector<Scenario> ListFleetScenarios() {
           {"move_to_full_disk", "", MoveToFullDisk},
           {"disk_fills_during_move", "", FillDestinationDuringMove},
           {"only_host_is_full", "forget_failed_assignment", FillEveryHostsDisk},
+          {"host_short_of_memory", "keep_short_bytes", LowerMemoryBudget},
           {"repeated_purge", "ignore_idempotency_key", RepeatPurge},
           {"log_disagrees_with_etcd", "", ChangeMembersWithoutEtcd}};
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "tests/fleet_simulation/fleet_scenarios.h"
+#include "tests/fleet_simulation/simulated_fleet.h"
 
 namespace tusker::simulation {
 namespace {
@@ -48,6 +49,17 @@ TEST(FleetSimulationTest, SeedReplays) {
   const auto first_results = RunAndExpect(RunRandomFleetFaults, seed_count);
   for (const auto& [seed, result] : RunAndExpect(RunRandomFleetFaults, seed_count))
     EXPECT_EQ(result.trace_hash, first_results.at(seed).trace_hash) << "seed " << seed;
+}
+
+TEST(FleetSimulationTest, PlacementScansTheDatabasesOnceForAllHosts) {
+  constexpr uint64_t kDatabaseCount = 10;
+  const auto create_databases = [](uint64_t seed) {
+    SimulatedFleet& fleet = SimulatedFleet::Start(seed);
+    for (uint64_t index = 0; index < kDatabaseCount; ++index)
+      fleet.RunApiCall("POST", "/v1/databases", {{"name", fmt::format("d{}", index)}});
+  };
+  EXPECT_EQ(RunAndExpect(create_databases, 1).begin()->second.counters["controller.host_loads_summed"],
+            kDatabaseCount);
 }
 
 TEST(FleetSimulationTest, DirectedSchedulesPassAndCatchTheirMutations) {

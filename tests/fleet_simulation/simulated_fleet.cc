@@ -75,7 +75,7 @@ void SimulatedFleet::RunAgent(Machine& machine, const io::Environment& environme
                                     .cluster_key = cluster_key_,
                                     .data_directory = "/data",
                                     .budget_units = 1024,
-                                    .budget_memory_mib = 1 << 20};
+                                    .budget_memory_mib = budget_memory_mib_};
   TUSKER_CHECK((new agent::Agent(environment, machine, options))->Start().ok());
 }
 

@@ -30,6 +30,8 @@ class SimulatedFleet {
   Process& GetOperator() { return operator_; }
   HostId GetOperatorHost() const { return operator_host_; }
 
+  // For the agents that start afterwards.
+  void SetMemoryBudget(int64_t budget_mib) { budget_memory_mib_ = budget_mib; }
   void SetBlocked(const std::vector<HostId>& sources, const std::vector<HostId>& targets, bool is_blocked);
   void SetZoneCutOff(size_t zone, bool is_cut_off);
 
@@ -72,6 +74,7 @@ class SimulatedFleet {
   const io::Environment operator_environment_;
   std::vector<service::HttpClient> api_clients_;
   size_t leader_zone_ = 0;
+  int64_t budget_memory_mib_ = 1 << 20;
   std::deque<SimulatedClient> clients_;
 };
 

@@ -1,6 +1,7 @@
 """Restoring etcd from an old backup, losing it, and rebuilding a volume that lost its quorum."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -20,7 +21,7 @@ from control_plane_support import (
     stop_nodes,
 )
 
-from support.cluster import wait_until
+from support.cluster import REPOSITORY, wait_until
 
 STORAGE_NAMES = [f"storage-{number}" for number in range(1, 7)]
 
@@ -34,8 +35,23 @@ def save_snapshot(cluster):
     run_etcdctl(
         f"--endpoints=https://{cluster.get_node('etcd-1')['address']}",
         *[f"--cacert={root}/etcd.crt", f"--cert={root}/etcd.crt", f"--key={root}/etcd.key"],
-        *["snapshot", "save", root / "etcd.snapshot"],
+        *["snapshot", "save", root / "fleet.snapshot"],
     )
+
+
+def restore_snapshot(cluster, member, peer_urls):
+    """Runs the command of docs/backups.md, with this member's value for each of its flags."""
+    manual = (REPOSITORY / "docs/backups.md").read_text().replace("\\\n", "")
+    command, flags = re.search(r"etcdutl (snapshot .*?) (--.*)", manual).groups()
+    values = {
+        "--name": member["name"],
+        "--data-dir": member["data_dir"],
+        "--initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "--initial-advertise-peer-urls": peer_urls[member["name"]],
+    }
+    arguments = [*command.split(), *(f"{flag}={values[flag]}" for flag in flags.split()[::2])]
+    program = shutil.which("etcdutl") or "etcdctl"
+    subprocess.run([program, *arguments], cwd=cluster.data_directory, check=True, timeout=60)
 
 
 def replace_etcd(cluster, restores_snapshot):
@@ -48,13 +64,7 @@ def replace_etcd(cluster, restores_snapshot):
     for member in members:
         shutil.rmtree(member["data_dir"])
         if restores_snapshot:
-            run_etcdctl(
-                *["snapshot", "restore", cluster.data_directory / "etcd.snapshot"],
-                f"--name={member['name']}",
-                f"--data-dir={member['data_dir']}",
-                f"--initial-cluster={','.join(f'{name}={url}' for name, url in peer_urls.items())}",
-                f"--initial-advertise-peer-urls={peer_urls[member['name']]}",
-            )
+            restore_snapshot(cluster, member, peer_urls)
     start_nodes(cluster, *ETCD_NAMES, "controller-1")
 
 

@@ -6,10 +6,10 @@
 #include <optional>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "rpc/channel.h"
 #include "storage/replica/log_spool.h"
 #include "storage/replica/stored_volume.h"
-#include "common/token_bucket.h"
 
 namespace tusker::storage {
 
