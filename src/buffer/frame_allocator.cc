@@ -72,10 +72,10 @@ bool FrameAllocator::TryAddChunk() {
   if (!CanAddChunk()) return false;
   const std::unique_lock lock(resize_mutex_, std::try_to_lock);
   if (!lock || !CanAddChunk()) return false;
-  if (chunk_count_ < kMinChunkCount) {
+  // Unlike a forced charge, TryGrow measures first: memory that a statement has just freed may still be resident.
+  if (!reservation_.TryGrow(GetChargedChunkBytes())) {
+    if (chunk_count_ >= kLastResortChunkCount) return false;
     reservation_.ForceGrow(GetChargedChunkBytes());
-  } else if (!reservation_.TryGrow(GetChargedChunkBytes())) {
-    return false;
   }
   pool_.frames.ActivateChunk(chunk_count_);
   pool_.queues.RaiseBoundary(/*is_new_chunk=*/true);
