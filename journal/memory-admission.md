@@ -48,6 +48,8 @@ that 7,000 others waited for then kept the remaining 13,000 out. Progress now ne
 - With admission fixed, values of 1 to 40 MB still reached 146 MiB at a cap of 136. The measured memory minus the reservations
   is the allocator's slack only if every reservation has been touched. An untouched one hid the freed pages of the previous
   statement. The monitor now also asks jemalloc while large statements run: 134 MiB.
+- The pool returned to its minimum with a forced charge, which skips the measurement. After a statement with 13 MB values, one sample was
+  1.7 MiB above the cap. It now measures first.
 - Reservations in each function cannot be complete, so `operator new` checks. It tracks no ownership: it compares the measured
   process with the cap, and only when enough has been allocated to matter.
 - Replacing `operator new` would make shared libraries throw and park, which they do not expect. The linker's `--wrap` reaches only

@@ -72,7 +72,8 @@ bool FrameAllocator::TryAddChunk() {
   if (!CanAddChunk()) return false;
   const std::unique_lock lock(resize_mutex_, std::try_to_lock);
   if (!lock || !CanAddChunk()) return false;
-  // Unlike a forced charge, TryGrow measures first: memory that a statement has just freed may still be resident.
+  // Unlike a forced charge, TryGrow measures first: memory that a statement has just freed may still be
+  // resident.
   if (!reservation_.TryGrow(GetChargedChunkBytes())) {
     if (chunk_count_ >= kLastResortChunkCount) return false;
     reservation_.ForceGrow(GetChargedChunkBytes());
