@@ -70,7 +70,7 @@ batches through LZ4. Alternating, with application gateways and a declared count
 | Plain | 8.5, 6.8, 5.9 ms | 78, 59, 56 ms |
 | Compressed | 6.7, 6.4, 7.3 ms | 58, 54, 68 ms |
 
-The first plain run started cold. There is no difference, and compression under TLS leaks through packet lengths, so the next commit removed it. Why the round
+The first plain run started cold. There is no difference, and compression under TLS leaks through packet lengths, so it was removed again. Why the round
 trip doubles under load remains open. The probes that do no work slow down exactly as the statements do, and so does the hop from a client to its gateway,
 which takes 5 ms under load for a BEGIN that the gateway answers at once.
 
