@@ -24,7 +24,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("url", help="of a database whose table hot_counter is replaced")
     parser.add_argument("--clients", type=int, default=600)
-    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--seconds", type=int, default=15, help="including the logins")
     parser.add_argument("--capacity", type=int, default=2**31 - 1)
     parser.add_argument("--undeclared", action="store_true", help="use an ordinary column")
     arguments = parser.parse_args()
@@ -39,6 +39,8 @@ def main() -> int:
              f"--jobs={min(arguments.clients, 40)}", f"--time={arguments.seconds}", arguments.url],
             input=SCRIPT, stdout=subprocess.PIPE, text=True, check=True).stdout
         [(sold_count,)] = connection.execute("select sold from hot_counter")
+    if "tps =" not in output:
+        sys.exit(f"the logins took all of --seconds={arguments.seconds}")
     transaction_count, latency_ms, rate = (
         float(re.findall(f"{label} ([0-9.]+)", output)[0]) for label in ("processed:", "average =", "tps ="))
     expected_count = min(int(transaction_count), arguments.capacity)

@@ -32,6 +32,23 @@ varied tenfold with other users of the disk). It was removed. Commit 6be8869 is 
 At a fixed 2 units, 9,000 pgbench clients waited for one row. The compute peaked at 29.9 MiB, of which the lock table
 had 0.8 and stacks 1.5, and all of them had committed about 0.5 s after the holder did.
 
+## Background work under many waiters
+
+At 1 unit, pgbench's TPC-B ran five times slower with 3,000 sessions than with 50. Purge visited every snapshot twice in each pass (20% of
+the CPU), and the deadlock search copied every queue (21%).
+
+Snapshots are now listed in the order in which they were taken, so the horizon is near the end of each list. The deadlock search first
+looks for a cycle among the lock table's buckets, which needs only the holders, and copies queues only on such a cycle. Three alternating
+runs, in transactions/s:
+
+| Sessions | Before | After |
+| --- | --- | --- |
+| 50 | 1,213, 1,163, 1,120 | 1,314, 1,132, 1,141 |
+| 3,000 | 238, 218, 252 | 666, 705, 462 |
+
+In a profile, purge fell to 0.6%, and the search to 9% before its interval was lengthened. Thread wake-ups lead that profile. The
+remaining factor of two is not explained.
+
 ## A foreign key check before the update
 
 `INSERT INTO tickets` and then `UPDATE events SET sold = sold + 1`, pipelined from 256 clients, ran at 1,942
