@@ -16,6 +16,9 @@ is whole, and a writer cancels it.
 The storage nodes' commit points are not a safe start: they hear of a commit after its client does. The controller takes the highest
 log end of sufficient copies, and waits for that to commit.
 
+The log was first applied at the rate of a checkpoint, 32 MiB/s, because it uses a checkpoint's code. Restoring the 458 MiB of log of
+`pgbench -i -s 20` took 18 s. It now has the rate of a repair, as the pages do.
+
 ## Times
 
 | Option | Verdict |

@@ -11,8 +11,10 @@ namespace tusker::storage {
 // new redo has taken. Thread-safe.
 class CheckpointPacer {
  public:
-  explicit CheckpointPacer(NodeContext& context)
+  explicit CheckpointPacer(NodeContext& context) : CheckpointPacer(context, context.checkpoint_rate) {}
+  CheckpointPacer(NodeContext& context, RateLimiter& rate)
       : context_(context),
+        rate_(rate),
         start_bytes_(context.redo_bytes),
         spare_bytes_(kTargetMemoryFraction * static_cast<double>(context.options.redo_memory_bytes) -
                      static_cast<double>(start_bytes_)) {}
@@ -22,17 +24,17 @@ class CheckpointPacer {
     if (spare_bytes_ <= 0 || context_.is_journal_over_target) return;
     const double lead = progress - static_cast<double>(context_.redo_bytes - start_bytes_) / spare_bytes_;
     const double slack = std::clamp((1 + lead / kMaxLead) / 2, 0.0, 1.0);
-    if (slack > 0)
-      context_.checkpoint_rate.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));
+    if (slack > 0) rate_.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));
   }
 
  private:
   // A volume that is alone waits at 80%. The rest covers a negative lead, the sync and the publication.
   static constexpr double kTargetMemoryFraction = 0.65;
-  // This far ahead, the rate is checkpoint_bytes_per_second. This far behind, it is unlimited.
+  // This far ahead, the rate is that of `rate_`. This far behind, it is unlimited.
   static constexpr double kMaxLead = 0.15;
 
   NodeContext& context_;
+  RateLimiter& rate_;
   const int64_t start_bytes_;
   const double spare_bytes_;
 };

@@ -120,7 +120,7 @@ absl::Status Seeding::ApplyLog() {
     return absl::FailedPreconditionError(
         fmt::format("end_lsn is {}, but a copied page has LSN {}", end_lsn, progress_.min_end_lsn));
   }
-  const CheckpointPacer pacer(context_);
+  const CheckpointPacer pacer(context_, context_.repair_rate);
   for (Lsn lsn = start_lsn_; lsn < end_lsn;) {
     TUSKER_RETURN_IF_ERROR(CheckDiskSpace());
     TUSKER_RETURN_IF_ERROR(CheckRunning());
