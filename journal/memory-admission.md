@@ -57,3 +57,7 @@ that 7,000 others waited for then kept the remaining 13,000 out. Progress now ne
   size and never refused.
 - Serving an allocation that does not fit from a file mapping would need no exception. It would only move the memory out of the
   number that the cap bounds. Not built.
+- Wrong guess: that a mini-transaction allocates less than 64 KiB. A chunk of the log has exactly that size, and the redo buffer of
+  overflow pages reaches 128 KiB. A statement timeout then threw from `~MiniTransaction` and ended the process, at the fifth try of
+  `test_interrupted_writes.py`. An exception from the redo buffer would have committed half of a mini-transaction. Both now suspend
+  interruption, as do undo, the event loop's queue, and the destructors that allocate.

@@ -5,6 +5,7 @@
 
 #include "buffer/allocator_page.h"
 #include "buffer/pool_state.h"
+#include "io/fiber.h"
 #include "page/redo.h"
 
 namespace tusker::buffer {
@@ -13,6 +14,8 @@ using page::PageId;
 
 char* MiniTransaction::RedoBuffer::Reserve(size_t byte_count) {
   if (size_ + byte_count > capacity_) {
+    // An exception from the allocation would commit the changes so far without the rest.
+    const io::InterruptionScope no_interruption;
     capacity_ = std::max(size_ + byte_count, 4 * capacity_);
     auto larger = std::make_unique_for_overwrite<char[]>(capacity_);
     std::memcpy(larger.get(), GetData(), size_);
@@ -166,6 +169,8 @@ page::Lsn MiniTransaction::AppendRedo() {
 }
 
 page::Lsn MiniTransaction::Commit(absl::FunctionRef<void(page::Lsn)> on_appended) {
+  // The log may allocate a chunk, which must neither throw nor wait for memory under the latches.
+  const io::InterruptionScope no_interruption;
   PoolState& state = pool_.GetState();
   const page::Lsn lsn = HasChanges() ? AppendRedo() : 0;
   on_appended(lsn);

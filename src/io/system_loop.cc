@@ -12,6 +12,7 @@
 #include "common/check.h"
 #include "common/units.h"
 #include "io/disk_ring.h"
+#include "io/fiber.h"
 
 namespace tusker::io {
 namespace {
@@ -86,6 +87,7 @@ void SystemLoop::Stop() {
 
 void SystemLoop::Post(Task task) {
   if (GetCurrent() == this) {
+    const InterruptionScope no_interruption;  // The queue must not park or throw while it grows.
     local_tasks_.push_back(std::move(task));
     return;
   }

@@ -19,7 +19,8 @@
 namespace tusker::resizing {
 namespace {
 
-// Smaller allocations also occur where an exception is not expected, as inside a mini-transaction.
+// Smaller allocations occur in too many places where an exception is not expected. Those that make larger
+// ones suspend the io::InterruptionScope.
 constexpr size_t kMinRefusableBytes = 64 * kKiB;
 
 std::atomic<memory::Accountant*> guarded_accountant{nullptr};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/fault_injection.h"
+#include "io/fiber.h"
 #include "transaction/engine_core.h"
 
 namespace tusker::transaction {
@@ -56,6 +57,7 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
 }
 
 NestedStatement::~NestedStatement() {
+  const io::InterruptionScope no_interruption;  // is_nested_command may need a large allocation.
   // While the outermost statement unwinds for a rerun, it keeps every lock.
   if (attempt_number_ > 1 && !transaction_.locks_.IsWaiting() && !first_.is_outermost_rerun_)
     transaction_.locks_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
