@@ -17,7 +17,8 @@ The storage nodes' commit points are not a safe start: they hear of a commit aft
 log end of sufficient copies, and waits for that to commit.
 
 The log was first applied at the rate of a checkpoint, 32 MiB/s, because it uses a checkpoint's code. Restoring the 458 MiB of log of
-`pgbench -i -s 20` took 18 s. It now has the rate of a repair, as the pages do.
+`pgbench -i -s 20` took 18 s. It now has the rate of a repair, as the pages do, and took 6.8 s twice. Both figures are from a
+busy machine with the files in memory, the first with the source under load.
 
 ## Times
 
@@ -36,7 +37,8 @@ last archived commit therefore needs the volume's word, and otherwise the operat
 ## What the archive may cost
 
 The archiver does not pin the retained log. A pin would turn an outage of the archive into full disks, and those stop commits. A long
-outage leaves a gap instead.
+outage leaves a gap instead. So did a bulk load of 454 MiB in 3 s with `--retained-log-mib=200`, also after the archiver stopped waiting
+for its next poll while it has a backlog. With the default, the same load left none.
 
 LZ4 was chosen without a comparison, because it runs on the storage nodes during an on-sale. Zstandard would store less.
 

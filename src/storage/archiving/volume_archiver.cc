@@ -67,6 +67,11 @@ void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
     if (std::exchange(log_status_, status).ok() && !status.ok())
       LogWarning("volume {} cannot be archived: {}", task_.volume_id, GetStatusMessage(status));
     is_running_ = false;
+    // A bulk load would outrun an archiver that waited for the next poll.
+    if (status.ok() && !is_cancelled_ && GetCommittedEnd(replica->GetStored()) > *end_ &&
+        replica->GetStored().GetPages().GetEndLsn() >= end_->lsn + kLogObjectBytes) {
+      Advance(replica);
+    }
   });
 }
 
