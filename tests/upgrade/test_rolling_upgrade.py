@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 import subprocess
 import threading
@@ -17,6 +16,7 @@ from history.cluster_control import COMPUTE, ClusterControl
 from history.onsale import OnSale
 from history.records import Round
 from support.cluster import BIN_DIRECTORY, Cluster, wait_until
+from upgrade.installation import install_programs, replace_compute
 
 pytestmark = pytest.mark.skipif(
     "TUSKER_OLD_BIN_DIR" not in os.environ, reason="TUSKER_OLD_BIN_DIR does not name the previous release"
@@ -179,19 +179,21 @@ def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
 
 def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
     def install_compute(bin_directory):
-        (tmp_path / "tusker-compute").unlink()
-        (tmp_path / "tusker-compute").symlink_to(bin_directory / "tusker-compute")
+        replace_compute(bin_directory, tmp_path)
         cluster.control.refresh()
         cluster.control.kill([COMPUTE])
 
-    shutil.copytree(OLD_DIRECTORY, tmp_path, dirs_exist_ok=True, copy_function=os.symlink)
-    for name in ("tusker", "tusker-agent"):  # These start the programs beside their real path.
-        (tmp_path / name).unlink()
-        shutil.copy(OLD_DIRECTORY / name, tmp_path)
+    install_programs(OLD_DIRECTORY, tmp_path)
     with MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster:
-        install_compute(BIN_DIRECTORY)
+        with contextlib.closing(psycopg.connect(cluster.url)) as connection:
+            connection.execute("CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 10000)")
+            connection.commit()
+            connection.execute("UPDATE t SET n = 2")  # The new compute has to roll this back.
+            with psycopg.connect(cluster.url) as other_connection:
+                other_connection.execute("CREATE TABLE later_commit (n int)")
+            install_compute(BIN_DIRECTORY)
         with psycopg.connect(cluster.url) as connection:
-            connection.execute("CREATE TABLE t (n int); ALTER TABLE t ALTER n SET (counter = true)")
+            connection.execute("ALTER TABLE t ALTER n SET (counter = true)")
         install_compute(OLD_DIRECTORY)
         (log_path,) = cluster.data_directory.glob("nodes/*/data/computes/*/log")
         wait_until(lambda: "transaction format version 2" in log_path.read_text())
@@ -199,7 +201,7 @@ def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
             psycopg.connect(cluster.url, connect_timeout=2)
         install_compute(BIN_DIRECTORY)
         with psycopg.connect(cluster.url) as connection:
-            assert connection.execute("SELECT count(*) FROM t").fetchone() == (0,)
+            assert connection.execute("SELECT sum(n) FROM t").fetchone() == (10000,)
 
 
 def test_new_gateway_serves_an_old_compute_and_its_successor():
@@ -216,3 +218,26 @@ def test_new_gateway_serves_an_old_compute_and_its_successor():
             cluster.run("upgrade")
             connection.execute("CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'")
             assert connection.execute("SELECT get_one()").fetchone() == (1,)
+
+
+def test_every_setting_of_an_old_session_survives():
+    def read_settings():
+        return [connection.execute("SELECT current_setting(%s)", [name]).fetchone() for name in names]
+
+    with MixedCluster("--gateways", "1") as cluster, psycopg.connect(cluster.url) as connection:
+        connection.autocommit = True
+        connection.execute("SET app.tenant = 'a'; CREATE SEQUENCE s START 7; SELECT nextval('s')")
+        names = ["app.tenant"]
+        for (name,) in connection.execute("SELECT name FROM pg_settings").fetchall():
+            with contextlib.suppress(psycopg.DatabaseError):  # Some cannot be changed.
+                connection.execute("SELECT set_config(%s, current_setting(%s), false)", [name, name])
+                names.append(name)
+        expected_settings = read_settings()
+        assert len(expected_settings) > 20
+        for name in ("controller-1", "agent-1"):
+            cluster.restart_node(name)
+        cluster.bin_directory = BIN_DIRECTORY
+        cluster.run("upgrade")
+        assert cluster.get_release_directory(COMPUTE) == BIN_DIRECTORY
+        assert read_settings() == expected_settings
+        assert connection.execute("SELECT currval('s'), nextval('s') > 7").fetchone() == (7, True)

@@ -1,0 +1,38 @@
+"""`tusker upgrade` within one release, which needs no second build."""
+
+import subprocess
+
+import psycopg
+
+from support.cluster import BIN_DIRECTORY, Cluster, wait_until
+from upgrade.installation import install_programs, replace_compute
+
+
+def test_only_outdated_computes_are_replaced_and_a_transaction_delays_only_its_own(tmp_path):
+    def list_values(field):
+        return {name: cluster.get_database_status(name)[field] for name in urls}
+
+    install_programs(BIN_DIRECTORY, tmp_path)
+    with Cluster("--gateways", "1", bin_directory=tmp_path) as cluster:
+        urls = {name: cluster.create_database(name) for name in "abc"}
+        cluster.create_database("dropped")
+        cluster.run("db", "drop", "dropped")
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        cluster.run("upgrade", "b")
+        assert list_values("is_outdated") == {"a": True, "b": False, "c": True}
+
+        with psycopg.connect(urls["a"]) as connection:
+            connection.execute("CREATE TABLE t AS SELECT 1")
+            with subprocess.Popen(cluster.make_command("upgrade"), stderr=subprocess.PIPE) as command:
+                try:
+                    assert b"waiting for a: the session with pid" in command.stderr.readline()
+                    wait_until(lambda: list_values("is_outdated") == {"a": True, "b": False, "c": False})
+                finally:
+                    connection.commit()
+                assert command.wait(60) == 0
+            assert connection.execute("TABLE t").fetchall() == [(1,)]
+
+        pids = list_values("pid")
+        cluster.run("upgrade")
+        assert list_values("pid") == pids and not any(list_values("is_outdated").values())
+        assert "does not exist" in cluster.run("upgrade", "dropped", check=False).stderr
