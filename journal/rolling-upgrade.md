@@ -23,3 +23,20 @@ prefers upgraded hosts for the databases of old ones.
 
 Computes are replaced by a command, not by the controller on its own: the step cannot be undone, and an operator wants to choose its time and try a few
 databases first. The agent compares `/proc/PID/exe` with the installed file, which needs no version number and also covers a rebuild.
+
+## Results
+
+`tests/upgrade`, from 0.1.0, one run each, on a shared 32-core machine with a load average of 65 to 150. The times are therefore upper bounds.
+
+| Transactions/s | Sessions | Faults | Whole upgrade | Slowest commit of one more session | Errors, disconnects |
+| --- | --- | --- | --- | --- | --- |
+| 1,500 | 500 | No | 7.9 s | 88 ms | 0 |
+| 1,500 | 500 | Yes | 26 s | 100 ms | 0 |
+| 10,000 | 5,000 | Yes | 31 s | 265 ms | 0 |
+| 20,000 | 8,045 | No | 11 s | 316 ms | 0 |
+
+The last run failed its check that all 20,000 sessions had opened. Without an upgrade, 0.1.0 opened only 13,182 on that machine too. The full on-sale has not been
+tried.
+
+The messages between the releases needed no fix. One expectation was wrong: a database of 0.1.0 without any object takes the Unicode locale, because the
+locale is stored in the catalog's entries.
