@@ -23,10 +23,10 @@ groups:
         annotations:
           summary: "{{ $value }} databases have at most four current copies, and need four to commit."
       - alert: TuskerCopyLagging
-        expr: tusker_controller_copy_lag_bytes > 0
+        expr: tusker_storage_lagging_volumes > 0
         for: 5m
         annotations:
-          summary: "The copy of {{ $labels.database }} on {{ $labels.node }} is {{ $value }} bytes of log behind."
+          summary: "{{ $value }} copies on storage node {{ $labels.instance }} lag behind their writers."
       - alert: TuskerArchiveBehind
         expr: tusker_controller_archives_behind > 0
         for: 1m
