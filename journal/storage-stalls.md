@@ -28,8 +28,8 @@ That full-scale run was recorded with `TUSKER_STALL_LOG_MS=2`, and `perf` sample
 | A direct write that extends a page file, which locks out its reads on ext4 | Not observed | Preallocation |
 | The search for a run of free slots, bit by bit; 13 to 19% of the CPU time at 100,000 transactions/s | | A word at a time |
 
-The changes were made together, and not timed one by one. [docs/storage.md](../docs/storage.md#performance) has the result, and
-[commit-latency.md](commit-latency.md) the comparison with the old code. In 12 s of 17,000 commits/s and 50,000 reads/s, the six
+The changes were made together, and not timed one by one. With 640 MiB for each node, 17,000 commits/s then had a p99 of 0.92 to 0.96 ms.
+[commit-latency.md](commit-latency.md) has the comparison with the old code. In 12 s of 17,000 commits/s and 50,000 reads/s, the six
 nodes together now had two iterations of 1 ms or more, the longer of 2 ms.
 
 A slice runs only in an iteration without foreground work, if one comes within 250 us, because an iteration sends its
