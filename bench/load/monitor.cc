@@ -48,12 +48,14 @@ void Monitor::PollStatus() {
 }
 
 void Monitor::RecordStatus(Connection& connection, bool is_new_process) {
-  // Samples that are taken while the query runs may belong to a later size than it reports.
   std::unique_lock lock(mutex_);
   const int64_t memory_bytes = std::exchange(unchecked_memory_bytes_, 0);
   lock.unlock();
   const QueryResult status = connection.Execute(kStatusQuery);
   lock.lock();
+  // Samples that were taken while the query ran may belong to a later size, so they wait for the next poll.
+  const int64_t deferred_memory_bytes =
+      std::exchange(deferred_memory_bytes_, std::exchange(unchecked_memory_bytes_, 0));
   current_.units = static_cast<int>(status.GetInteger(0, 0));
   current_.max_units = std::max(current_.max_units, current_.units);
   current_.resize_state = status.GetText(0, 1);
@@ -66,7 +68,6 @@ void Monitor::RecordStatus(Connection& connection, bool is_new_process) {
       status.GetInteger(0, 7) - std::exchange(last_miss_count_, status.GetInteger(0, 7));
   const double total_unit_seconds = std::atof(status.GetText(0, 8));
   const double unit_seconds = total_unit_seconds - std::exchange(last_unit_seconds_, total_unit_seconds);
-  // The samples began after the poll before the previous one.
   const Poll first_poll =
       std::exchange(polls_[0], std::exchange(polls_[1], {status.GetText(0, 10), status.GetInteger(0, 5)}));
   if (is_new_process) {
@@ -76,18 +77,21 @@ void Monitor::RecordStatus(Connection& connection, bool is_new_process) {
   current_.page_hit_count += hit_count;
   current_.page_miss_count += miss_count;
   current_.unit_seconds += unit_seconds;
-  int64_t cap_bytes = std::max({first_poll.cap_bytes, polls_[0].cap_bytes, polls_[1].cap_bytes});
-  if (memory_bytes > cap_bytes) {
-    // The size may have risen and fallen again between two polls.
-    const UnitScale scale{status.GetInteger(0, 9) / std::max(2, current_.units)};
-    lock.unlock();
-    const QueryResult peak = connection.ExecuteUnnamed(
-        kPeakUnitsQuery, {first_poll.time.empty() ? polls_[0].time : first_poll.time});
-    cap_bytes = std::max(cap_bytes, scale.GetMemoryCapBytes(static_cast<int>(peak.GetInteger())));
-    lock.lock();
-  }
-  current_.max_cap_fraction =
-      std::max(current_.max_cap_fraction, static_cast<double>(memory_bytes) / static_cast<double>(cap_bytes));
+  const auto compare_with_cap = [&](int64_t sample_bytes, const Poll& preceding_poll) {
+    int64_t cap_bytes = std::max({preceding_poll.cap_bytes, polls_[0].cap_bytes, polls_[1].cap_bytes});
+    if (sample_bytes > cap_bytes) {
+      // The size may have risen and fallen again between two polls.
+      const UnitScale scale{status.GetInteger(0, 9) / std::max(2, current_.units)};
+      lock.unlock();
+      const QueryResult peak = connection.ExecuteUnnamed(kPeakUnitsQuery, {preceding_poll.time});
+      cap_bytes = std::max(cap_bytes, scale.GetMemoryCapBytes(static_cast<int>(peak.GetInteger())));
+      lock.lock();
+    }
+    current_.max_cap_fraction = std::max(current_.max_cap_fraction,
+                                         static_cast<double>(sample_bytes) / static_cast<double>(cap_bytes));
+  };
+  compare_with_cap(memory_bytes, polls_[0]);
+  compare_with_cap(deferred_memory_bytes, first_poll.time.empty() ? polls_[0] : first_poll);
 }
 
 void Monitor::SampleMemory() {

@@ -60,6 +60,7 @@ class Monitor {
   std::mutex mutex_;
   ServerSecond current_;
   int64_t unchecked_memory_bytes_ = 0;  // The largest sample since the last status.
+  int64_t deferred_memory_bytes_ = 0;   // The largest sample during the last status query.
   int64_t last_hit_count_ = 0;
   int64_t last_miss_count_ = 0;
   double last_unit_seconds_ = 0;
