@@ -52,8 +52,8 @@ constexpr const char* kConstraints[] = {
     "ALTER TABLE orders ADD FOREIGN KEY (customer_id) REFERENCES customers",
     "ALTER TABLE orders ADD FOREIGN KEY (section_id) REFERENCES sections",
     "ALTER TABLE tickets ADD FOREIGN KEY (order_id) REFERENCES orders",
-    "ALTER TABLE tickets ADD FOREIGN KEY (section_id, seat_number) REFERENCES seats (section_id, "
-    "seat_number)"};
+    ("ALTER TABLE tickets ADD FOREIGN KEY (section_id, seat_number) "
+     "REFERENCES seats (section_id, seat_number)")};
 
 // The seats of --style surrogate-keys.
 constexpr char kSurrogateKeySchema[] = R"(
