@@ -21,8 +21,10 @@ TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
 
 TablePointer MoveRows(const SchemaChange& change, const Table& table, Table definition,
                       absl::FunctionRef<void(const Table& target)> copy_rows) {
-  // The copies become this transaction's own writes, so its snapshot must include their originals.
-  if (!change.GetTransaction().TryAdvanceSnapshot()) {
+  // The copies become this transaction's own writes, so its snapshot must include their originals. A
+  // table that it has created holds only its own rows. CREATE TABLE gets here to add the primary key.
+  if (!change.GetTransaction().TryAdvanceSnapshot() &&
+      change.GetContext().catalog.GetCatalog().GetSnapshot()->FindTable(table.oid) != nullptr) {
     ThrowError(sqlstate::kSerializationFailure,
                "could not rewrite table \"{}\": data that the transaction has read has changed since",
                table.name);
