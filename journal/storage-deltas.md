@@ -16,7 +16,7 @@ Bytes written to the page store for each byte of log, if a page is folded at T b
 | Two runs, merged every k checkpoints (chosen) | 3 | (k - 1) / 2 + T / 2kr + 8192 / (T + kr / 2), with k = 4 and T = 4,000 | 5.1 |
 | Runs that are never merged | Up to 15 | 1 + 8192 / T | 3.0 |
 
-Only two runs meet both bounds of target 21: six times the log, and three reads. Fixed delta blocks for groups of pages would have needed
+Only two runs meet both goals: writes of at most six times the log, and three reads for a page. Fixed delta blocks for groups of pages would have needed
 no second layer in the map, but they cannot adapt to skew.
 
 Runs belong to a leaf of the map, and not to the volume. So there is no compaction whose size grows with the volume, a leaf with few changes can
@@ -45,7 +45,7 @@ now applies all its records since the last checkpoint, and the result is cached.
 
 ## What one disk allows
 
-Six local nodes share a disk of about 80,000 reads/s and 1 GB/s. Target 21's load needs 6 x 20 x 6.7 = 800 MB/s of writes and 580 MB/s of reads, so
+Six local nodes share a disk of about 80,000 reads/s and 1 GB/s. The target load needs 6 x 20 x 6.7 = 800 MB/s of writes and 580 MB/s of reads, so
 its commit p99 there was 47 to 309 ms. With 17,000 commits/s, 50,000 misses/s at about two reads each exceed that disk too. Three alternating runs of
 `Traffic/commits:17000/reads:50000`, at 64 MiB for each node:
 
