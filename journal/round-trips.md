@@ -83,3 +83,7 @@ same run, and 86 ms undeclared in the table above.
 
 The kernel may lack netem, which also needs root. A proxy process would add two wake-ups and a copy to each message. So `tusker up --round-trip-ms` delays output
 inside the processes, on one end of each link.
+
+Two delays of 0.25 ms give a round trip of 0.8 to 0.9 ms on an idle cluster, so the emulation is pessimistic by about 0.3 ms a statement, or 1.5 ms a checkout. Loopback, TLS and
+waking from the timers share that; they were not measured apart. With a checkout's floor at 7.5 to 9.6 ms, the interactive mix misses 10 ms while sessions are opening, and holds 8 to 9 ms
+once 4,000 of them are open. At 150,000 a second it completed 110,000. That run was not profiled; the six gateways, which also run the emulation's timers, are the first suspect.
