@@ -142,6 +142,9 @@ BoundFrom* CteBinder::BindCteReference(const ast::FromItem& syntax) {
         const bool has_origin = entry.self_reference_count == 0;
         binder_.from_items.AddOutputColumn(*item, entry.column_names[index], entry.column_types[index],
                                            has_origin ? &query->outputs[index] : nullptr);
+        if (has_origin) continue;
+        statement_.columns[item->first_column + index].has_ascii_collation =
+            HasAsciiCollation(statement_, {&entry.non_recursive_term->outputs[index].expression, 1});
       }
       return item;
     }
@@ -158,6 +161,7 @@ void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQ
   BoundQuery* left = binder_.queries.BindQuery(*syntax.left, {.keeps_unknown = true});
   if (cte != nullptr && syntax.set_operator == SetOperator::kUnion) {
     SetCteColumns(*cte, *left);
+    cte->non_recursive_term = left;
     cte->state = CteEntry::State::kInRecursiveTerm;
   }
   BoundQuery* right = binder_.queries.BindQuery(*syntax.right, {.keeps_unknown = true});

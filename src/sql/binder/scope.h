@@ -114,6 +114,7 @@ struct CteEntry {
   State state = State::kUnbound;
   std::span<std::string_view> column_names;
   std::span<Type> column_types;
+  const BoundQuery* non_recursive_term = nullptr;  // Decides the collations of a recursive one.
   int self_reference_count = 0;
   int forward_reference_depth = 0;  // The scope's, when binding began.
 };

@@ -24,3 +24,4 @@ ALTER TABLE word ALTER plain TYPE text COLLATE "C";
 SELECT plain FROM word WHERE lower(plain) = 'Été à';
 ALTER TABLE word ADD CHECK (plain !~ '^\w');
 ALTER TABLE word ALTER plain TYPE text;
+WITH RECURSIVE words (word, depth) AS (SELECT 'Ä' COLLATE "C", 1 UNION ALL SELECT lower(word) || 'B', depth + 1 FROM words WHERE depth < 3) SELECT word, lower(word) FROM words;
