@@ -146,6 +146,10 @@ void Connection::Run() {
     account_scope.emplace(link_.GetServer().GetAccountant(), buffers.account,
                           (now_ms - age_ms) * kMillisecond);
   }
+  const auto get_large_output_bytes = [&] {
+    return buffers.large_output ? buffers.large_output->GetBytes() : 0;
+  };
+  const int64_t earlier_output_bytes = get_large_output_bytes();
   Result result;
   switch (work) {
     case Work::kHandOver:
@@ -172,6 +176,9 @@ void Connection::Run() {
       result = ProcessInput();
       break;
   }
+  // The link releases this once it is sent. Left in the statement's count, it would add up over all rows.
+  if (const int64_t output_bytes = get_large_output_bytes() - earlier_output_bytes; output_bytes > 0)
+    account_scope->Subtract(output_bytes);
   size_t input_window_bytes = 0;
   if (result.status == Status::kNeedsInput) {
     std::optional<Error> failure;

@@ -67,6 +67,9 @@ class AccountScope {
   // then its memory has been measured as Consumer::kRuntime. Parks and throws like Reservation::Grow.
   void CoverAllocation(int64_t bytes);
 
+  // Stops counting `bytes` for the statement: they have been released, or will be outside any scope.
+  void Subtract(int64_t bytes);
+
   int64_t GetStartNs() const { return start_ns_; }
 
  private:
@@ -78,7 +81,6 @@ class AccountScope {
   // Both count `bytes`. The first may park or throw like Reservation::Grow.
   void Add(int64_t bytes);
   bool TryAdd(int64_t bytes);
-  void Subtract(int64_t bytes);
 
   bool IsCovered(int64_t bytes) const;
   void SetHeldBytes(int64_t bytes);

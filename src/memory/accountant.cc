@@ -162,7 +162,15 @@ int64_t Accountant::GetStatementBytes() const { return arbiter_->GetHeldBytes();
 int64_t Accountant::GetPromisedBytes() const { return arbiter_->GetUnusedBytes(); }
 
 int64_t Accountant::GetDemandBytes() const {
-  return GetPromisedBytes() + GetWaitingBytes() + arbiter_->GetMissingBytes() + new_work_bytes_.Get();
+  // A statement may still count memory that another fiber has released. The arbiter needs room for all that
+  // statements count, so a size that covered only the charges would leave its waiters blocked.
+  const int64_t charged_bytes =
+      GetUsedBytes() + GetWaitingBytes() - GetUsedBytes(Consumer::kBufferPool) + GetMinPoolBytes();
+  const int64_t uncharged_bytes =
+      HasWaitingStatements() ? std::max<int64_t>(GetFixedBytes() + GetStatementBytes() - charged_bytes, 0)
+                             : 0;
+  return GetPromisedBytes() + GetWaitingBytes() + arbiter_->GetMissingBytes() + uncharged_bytes +
+         new_work_bytes_.Get();
 }
 
 bool Accountant::HasWaitingStatements() const { return arbiter_->GetMissingBytes() > 0; }

@@ -25,6 +25,15 @@ def test_value_of_16_mib(connection):
     assert connection.execute("SELECT value FROM t").fetchall() == [(value,), (value,)]
 
 
+def test_large_rows_stream_at_one_unit(cluster, database_name, connection):
+    """The result is six times the memory cap."""
+    cluster.resize_database(database_name, 1, 1)
+    query = f"SELECT repeat('x', {MIB} + n - n) FROM generate_series(1, 320) n"
+    assert sum(len(value) for value, in connection.cursor().stream(query)) == 320 * MIB
+    with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
+        assert sum(map(len, copy)) == 320 * (MIB + 1)
+
+
 def test_statement_past_the_limit(connection):
     expect_limit_error(connection, "SELECT 1" + " " * (65 * MIB))
 
