@@ -78,8 +78,13 @@ std::vector<Candidate> ScatterLoads(std::vector<Candidate> storage_nodes, storag
 }
 
 bool IsMoveWorthwhile(const VolumeDemand& demand, const Candidate& source, const Candidate& destination) {
-  if (!HasFreeDisk(destination, kAmpleFreePercent, demand.stored_bytes)) return false;
-  if (!HasFreeDisk(source, kLowFreePercent)) return true;
+  const bool is_ample = HasFreeDisk(destination, kAmpleFreePercent, demand.stored_bytes);
+  if (!HasFreeDisk(source, kLowFreePercent)) return is_ample;
+  // Nodes that are all between the two thresholds still balance their load.
+  if (!is_ample && (HasFreeDisk(source, kAmpleFreePercent) ||
+                    !HasFreeDisk(destination, kLowFreePercent, demand.stored_bytes))) {
+    return false;
+  }
   const int64_t imbalance = source.load - destination.load;
   return imbalance >= std::max(kMinImbalance, source.load * kMinImbalancePercent / 100) &&
          imbalance >= GetCopyWeight(demand, source) + GetCopyWeight(demand, destination);

@@ -89,6 +89,18 @@ TEST(PlacementTest, WeighsBytesUnitsAndFreeDisk) {
   EXPECT_FALSE(IsMoveWorthwhile({}, nodes[7], nodes[2]));
 }
 
+TEST(PlacementTest, BalancesNodesWhoseDisksAreEquallyFull) {
+  std::vector<Candidate> nodes = MakeCandidates({"a0", "a1"});
+  for (Candidate& node : nodes) {
+    node.disk_total_bytes = 1000 * kGiB;
+    node.disk_free_bytes = 150 * kGiB;
+  }
+  AddCopies(nodes[0], {}, 100);
+  EXPECT_TRUE(IsMoveWorthwhile({}, nodes[0], nodes[1]));
+  nodes[0].disk_free_bytes = 500 * kGiB;
+  EXPECT_FALSE(IsMoveWorthwhile({}, nodes[0], nodes[1]));
+}
+
 TEST(PlacementTest, RebuildPrefersTheVolumesOwnZones) {
   const auto members = ReplaceDownMembers(
       MakeCandidates({"d1", "d2", "c3", "a3", "b3", "b2", "c1", "c2"}, {"a1", "a2", "b1"}), MakeMembers());
