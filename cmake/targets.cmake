@@ -56,3 +56,20 @@ function(tusker_library name)
     target_link_libraries(${name}_benchmark PRIVATE ${test_libraries} benchmark::benchmark_main)
   endif()
 endfunction()
+
+# tusker_enable_mutations(LIBRARY DIRECTORY...)
+#
+# Compiles the files under src/DIRECTORY that have a mutation into LIBRARY again, with their mutations. LIBRARY
+# must depend on those directories. It then precedes them on the link line, so the linker takes these copies.
+function(tusker_enable_mutations library)
+  foreach(directory IN LISTS ARGN)
+    file(GLOB_RECURSE sources ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
+    foreach(source IN LISTS sources)
+      file(STRINGS ${source} mutation_lines REGEX "IsMutationEnabled" LIMIT_COUNT 1)
+      if(mutation_lines)
+        target_sources(${library} PRIVATE ${source})
+      endif()
+    endforeach()
+  endforeach()
+  target_compile_definitions(${library} PRIVATE TUSKER_HAS_MUTATIONS)
+endfunction()

@@ -1,1 +1,2 @@
 tusker_library(fleet_simulation DEPENDS simulation agent controller gateway PROGRAM simulate_fleet)
+tusker_enable_mutations(fleet_simulation agent controller)

@@ -7,13 +7,4 @@ if(TARGET simulation_test)
       TUSKER_FORMAT_1_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/format_1/nodes/storage-1/data")
 endif()
 
-# The product's files that have a mutation are compiled again with it. This library precedes theirs on the link line,
-# so the linker takes these copies.
-file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cc)
-foreach(source IN LISTS product_sources)
-  file(STRINGS ${source} mutation_lines REGEX "IsMutationEnabled" LIMIT_COUNT 1)
-  if(mutation_lines)
-    target_sources(simulation PRIVATE ${source})
-  endif()
-endforeach()
-target_compile_definitions(simulation PRIVATE TUSKER_HAS_MUTATIONS)
+tusker_enable_mutations(simulation memory storage volume buffer transaction)
