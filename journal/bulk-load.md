@@ -58,3 +58,18 @@ with half a core. It ran once, on the same busy machine. Memory was sampled from
 | `CREATE UNIQUE INDEX` on a scrambled column | 61 s | 45.6 MiB |
 | Check every row | 30 s | 45.6 MiB |
 | Check every index entry | 8 s | 45.6 MiB |
+
+## With storage format 2
+
+The on-sale's 1.5 GB loaded in 45 s on 1cb3558, against 17 s on 0.1.0 (one run each). The first suspect was the limit on the log's rate while a copy
+lags, and it was wrong. `CREATE TABLE AS` of 800 MB, six nodes on one disk, one run each on a machine with other work:
+
+| Code | Redo memory of a node | Seconds |
+| --- | --- | --- |
+| 0.1.0 | 384 MiB, its default | 9.3 |
+| 0.1.0 | 40 MiB | 63 |
+| 73fe3fe | 40 MiB, its local default | 14.1 |
+| 73fe3fe, without the limit | 40 MiB | 14.2 |
+| 73fe3fe | 384 MiB | 12.8 |
+
+A factor of 1.5 matches the third write of each byte, to the retained log. The rest of the on-sale's factor of 2.7 is not explained.

@@ -61,3 +61,13 @@ that 7,000 others waited for then kept the remaining 13,000 out. Progress now ne
   overflow pages reaches 128 KiB. A statement timeout then threw from `~MiniTransaction` and ended the process, at the fifth try of
   `test_interrupted_writes.py`. An exception from the redo buffer would have committed half of a mini-transaction. Both now suspend
   interruption, as do undo, the event loop's queue, and the destructors that allocate.
+
+## Large results
+
+A full test run hung in a query for two 16 MiB values. The reservation for a large row was counted for its statement, but the link released
+it on another fiber, so the statement's count grew with every row. A long result then failed with 53200. With two rows, the arbiter waited for a
+size that held the count, while the resizer, which looked at the charges, saw no need to grow. The hang needed a shrink just before the
+query, so earlier runs had passed.
+
+Output now leaves the statement's count when the link takes it. The demand also includes whatever statements count beyond the charges, so
+another such mismatch would cost units and not progress. The simulator has no links, and could not have found this.

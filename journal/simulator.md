@@ -116,6 +116,8 @@ It did not reach `buffer_wait_for_frame`, `redo_does_not_apply`, `transaction.st
 `transaction.status_page_expired` or `transaction.table_lock_transferred`. The workload takes no table locks, and a run is too
 short and too small to expire a status page or evict a stamp.
 
+With storage format 2, counters and the wider transaction workload, all 100,000 seeds passed on 1cb3558 (trace hash 381ad3cd930e047d).
+
 ## A review of changes to the tests
 
 A reader who had not written them went through every edit to the fault tests, and found three that had weakened these:
