@@ -154,3 +154,67 @@ Nothing compares a volume's membership in etcd with that in its log afterwards. 
 Seed 2 at `06ad279`, with the added checks and faults, stopped after 45 rounds (2,899 s, 1,438,255 transactions). Round 44 had the only violation: just
 after `wipe_etcd`, the compute was ended and its sessions closed. That matches the bug that `c494176` fixes (`control-plane.md`). No answer was wrong, and no
 commit was lost. No whole hour has run on a commit with that fix. Two runs of `--faults wipe_etcd` with it, 148 wipes in all, had no violation.
+
+## The check before the second release
+
+Since `cfbb598`, the storage node had a new format and threads, admission and the control plane were rewritten, and the gateway answered `BEGIN`.
+Counters, routines, roles, temporary tables and `LISTEN` were new. Their authors wrote none of the following checks.
+
+### What was added
+
+The clients for savepoints and for escrow came with those changes. Their checks hold, but never compare a declared counter's `UPDATE 1` or
+`UPDATE 0` with what was durable. Three new clients do, and the set-up now requires `Row Lock: INCREMENT` in the plan. Others write the main lists
+through a function and a trigger, listen, and keep a temporary table under a restricted role. The earlier clients keep their seeded choices.
+
+A build that notified before durability, and dropped undelivered notifications in a move, gave 9 `stale-read`, 2 `undurable-read` and 1
+`lost-notification` in 80 s. The other new clients were not tried against a planted bug.
+
+### On one machine
+
+It had 32 cores, shared with builds (load up to 185), and a resize request every second. The data was on tmpfs, except for seed 406. **No run had a
+violation.** The longest stall during a tolerated fault was 1.6 s, and the compute used at most 98% of its memory cap and 105% of its CPU.
+
+| Commit | Seed | Run | Seconds | Faults | Transactions | In the on-sale |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d4ddb6e` | 401 | Any fault, without the new clients | 655 | 75 | 237,738 | 1.4 M |
+| `d4ddb6e` | 402 | Quorum losses, moves and crashes | 413 | 55 | 260,690 | |
+| `4c629c8` | 404 | Any fault | 743 | 96 | 254,448 | 3.4 M |
+| `135af8d` | 405 | Through an application gateway | 375 | 43 | 198,960 | |
+| `135af8d` | 406 | With 32 clones | 375 | 62 | 209,370 | |
+| `ba63d25` | 407 | With 19 restores from the archive | 227 | 27 | 153,014 | |
+| `73fe3fe` | 408 | Any fault: `run --seconds 780 --onsale-rate 4000 --onsale-sessions 1500` | 655 | 84 | 294,898 | 2.8 M |
+
+Seeds 405 to 407 used scripts that are not in the repository. Each clone had to hold every commit acknowledged before the command, nothing that the
+source lacked, whole transactions, and the balances that those imply. For a restore, the bounds were 2 ms on either side of its time.
+No uninterrupted hour was run on these commits.
+
+### On 12 machines
+
+Two compute hosts, six storage nodes and two gateway machines ran in three zones. Two more each ran `history record` on a database of their own, with
+an on-sale of 4,000 transactions/s on 1,500 sessions, and a random size every second. Power loss dropped unsynced writes.
+
+| Commit | Faults | Seconds | Size changes | Transactions | In the on-sales |
+| --- | --- | --- | --- | --- | --- |
+| `d99f02e` | A zone cut off, then without power; a storage machine destroyed and replaced; three storage nodes cut off for 16 s; power loss of all storage, etcd and compute hosts; each compute's zone cut off, once in one direction | 270 | 474 | 180,687 | 2.2 M |
+| `eb9b04c` | A storage machine destroyed as another lost power; a zone cut off; three nodes' replies lost for 14 s, ending in that general power loss; another one 13 s after the restart; each compute's zone cut off | 190 | 314 | 104,807 | 1.6 M |
+
+`history check` found **no violation**, and `db verify` no differing page. Commits resumed 3.4 to 4.2 s after a compute's zone was cut off.
+
+A script then added the faults' times to the records, to apply the checks of errors, delays and durability too. The longest stall during a tolerated fault was
+1.1 s. It reported one `unexplained-error`: a due 58000, 0.2 s before the power loss, whose connection closed during the following `ROLLBACK`. A record
+has no time for that `ROLLBACK`. Ten more such records fall just after it, and no timed disconnect precedes the power loss, so that is the inferred cause.
+
+### Audit of the changes to tests since `cfbb598`
+
+| Change | Verdict |
+| --- | --- |
+| `7f20813`: when faults end, the simulator restarted every node that was still starting | **A weakening**: it would rescue a recovery that hangs. `66ed580` restricts it to nodes whose disk refused a write. |
+| `4125bd6`: the benchmark compared memory with the largest cap of three polls | **A weakening**: the first 100 ms after a shrink went unchecked. Since `d99f02e`, only samples taken during a status query get three. |
+| `2f07dc7`: `plan_drift.py` repeats a slow statement until it recovers | The old script measured its own sampling interval. The new one is **weaker in one way**: the sale pauses during the repetition. |
+| The test of hot pages runs with prewarming, and cold pages replace the naive shrink as its control | Acceptable. Both options are gone, and no prewarming follows a shrink. |
+| `f6ea5d0`, `97b4b1b`: the simulated rate limit during a catch-up was lowered after failing seeds | Acceptable. The check was new, and the value is a setting of the product. It shows an assumption, which `docs/promises.md` now states. |
+| A simulated host answers with a reset after a power loss that dropped its close | Right. TCP does so. |
+| `locks.txt`: a duplicate of a row that was read as missing gives 40001 | Right, and in the changelog. 23505 was a non-repeatable read. |
+| `reply_before_durable` moved into the simulator; a test of membership also pauses the agent | Equivalent. The agent now replaces a paused compute. |
+| The differential test ignores the kind of a violated constraint in schema changes, and accepts 42703 for 42702 | Acceptable. Both servers must still fail. |
+| The simulator has new faults and statements, so each seed draws another run | Additions. The other changes are moves, additions, or follow a changed policy. |
