@@ -1,0 +1,98 @@
+# Measurements against release 0.1.0
+
+A local cluster's storage nodes went from 640 MiB to 64 MiB, and got deltas and a retained log. These runs show what all changes since 0.1.0
+cost together. `docs/performance.md` has the method and the current figures.
+
+## Alternating on-sales
+
+`onsale --scale full --data-mib 1536 --variant peak-only --ramp-seconds 40 --peak-seconds 15`, each commit with its own defaults and load generator.
+Every check passed. Times are in ms.
+
+| Figure | 0.1.0 (cfbb598) | 1cb3558 |
+| --- | --- | --- |
+| Worst 5-second p99 | 3.2, 3.7, 3.3 | 3.0, 3.7, 3.6 |
+| p50 of the peak | 0.11, 0.13, 0.13 | 0.16, 0.14, 0.16 |
+| p99 of the peak | 1.8, 2.1, 2.1 | 2.2, 2.0, 2.2 |
+| p99 of reads | 0.54, 0.69, 0.67 | 0.88, 0.98, 0.98 |
+| p99.9 of `COMMIT` | 2.0, 2.8, 2.6 | 4.2, 4.0, 6.4 |
+| Largest size, units | 24 | 22 |
+| Stolen CPU, s | 0.3, 1.1, 1.3 | 2.7, 0.9, 0.8 |
+| Loading the data, s | 16.8 | 45.1 |
+| Disk space after the first run, GiB | 13 | 17 |
+
+On another machine, 35036b6 loaded that data in 30.1 s with 640 MiB for each node, and the 4 GB in 85.5 s with 64 MiB. Those are about the same
+rate, so memory does not explain the [slower load](bulk-load.md#with-storage-format-2).
+
+## Open
+
+- The whole cycle on 35036b6 had two seconds of slow commits, with only 3.6 s of stolen CPU. It ran without `--stall-ms`, so the disk cannot be told from
+  an event loop.
+- Write transactions fell from 5.5 to 4.2 times the peer, and a point read's CPU time rose from 0.48 to 0.56 of the peer's. The two series ran on different
+  machines and did not alternate. Neither change was profiled.
+
+## The on-sale on 0.1.0
+
+Commit a57b2f0. 20,000 sessions and 40,000 transactions/s, with automatic sizing. The chart is the first run, in steps of 5 s: means, and the
+worst second's p99.
+
+![The timeline of the run](onsale-0.1.0.svg)
+
+| Run | Data at the start | Stolen CPU | Worst 5-second p99 | p99 of the ramp | p50 and p99 of the peak | Largest size |
+| --- | --- | --- | --- | --- | --- | --- |
+| The whole cycle | 3,740 MiB | 50 s | **7.2 ms** | 2.2 ms | 0.15, 3.5 ms | 30 |
+| `--variant peak-only` | 6,395 MiB | 277 s | **32 ms** | 10.2 ms | 0.24, 13.8 ms | 31 |
+| `--variant peak-only` | 7,499 MiB | 86 s | **8.5 ms** | 4.9 ms | 0.18, 4.2 ms | 29 |
+| `--variant peak-only --units 64` | 5,156 MiB | 685 s | 51 ms | 36 ms | 0.46, 14.8 ms | 64 |
+
+`peak-only` has the whole ramp and peak. The runs shared one database, which each enlarged. In all four, no connection closed, no
+transaction failed, and every check passed. The host disturbed the fixed run too much for a comparison.
+
+Three alternating pairs with `--variant peak-only --ramp-seconds 40 --peak-seconds 10` compare the two. The ratio of the medians is 1.9, and
+those of the pairs are 2.3, 0.5 and 1.9.
+
+| Size | Worst 5-second p99 of each run | Stolen CPU |
+| --- | --- | --- |
+| Automatic | 7.9, 3.8 and 6.9 ms | 9 s with the data load, 1.5 and 3.6 s |
+| 64 units | 3.5, 7.0 and 3.6 ms | 1.0, 3.5 and 0.4 s |
+
+In the whole cycle:
+
+| Figure | Result |
+| --- | --- |
+| Reads, and writes: p50, p99 | 0.11, 1.2 ms; 1.3, 5.3 ms |
+| Unit-seconds | 7,997: 1.43 times those of the smallest fixed sizes |
+| From the end of the load to 2 units, with the sessions open | 44 s |
+| Memory and CPU | At most 90% of the cap, and 101% of the units over 5 s |
+| Cores at the peak | Compute 4.1, gateways 5.5, storage 2.2, clients 5.8 |
+| Holds that got seats, checkouts that sold some | 99.9%, 100% |
+
+## 0.1.0 beside PostgreSQL 18.6
+
+`compare --time-scale 0.25`, so runs of at most 3 s, on commit `1aa79fa`, with 55 s of stolen CPU in 460 s. Figures are the median of
+three, with the range. The first four rows are from `--variant write --time-scale 0.42` on commit `c494176`, on another machine of the
+same kind, with 6 s stolen. The data
+is pgbench's at scale 270 (4 GB). Where two numbers of clients are given, they are Tusker's and the peer's best.
+
+| Case | Tusker, each second | Peer, four of six copies | Ratio |
+| --- | --- | --- | --- |
+| Write transaction, 768 and 256 clients | 126,451 (124,169-127,155) | 23,158 (19,741-25,637) | 5.5 |
+| The same against a single copy, 128 clients | | 32,694 (28,340-35,058) | 3.9 |
+| Write transaction, one client | 844 (807-927) | 643 (526-716) | 1.3 |
+| pgbench TPC-B, 64 and 256 clients | 14,098 (10,562-19,898) | 8,576 (8,539-8,946) | 1.6 |
+| Point read, prepared, 64 clients | 323,700 (322,997-341,918) | 261,623 (241,511-275,163) | 1.2 |
+| Its CPU time, with the gateways | 28.7 us | 60.2 us | 0.48 |
+| Point read, unnamed statement, 64 clients | 345,647 (342,082-362,714) | 142,821 (135,993-145,531) | 2.4 |
+| Point read, simple protocol, 64 clients | 366,439 (335,491-397,692) | 163,154 (160,807-169,426) | 2.3 |
+| The same, 128 and 128 clients | 437,548 (421,973-438,709) | 151,021 (150,330-158,397) | 2.9 |
+| Pipelines of ten point reads | 174,352 (167,493-188,022) | 88,307 (88,099-89,093) | 2.0 |
+| One hot row, autocommit, 32 clients | 34,577 (32,673-35,078) | 761 (759-766) | 45 |
+| The same, 256 and 4 clients | 59,831 (54,300-70,387) | 844 (798-865) | 71 |
+| One hot row, pipelined transaction | 32,069 (31,846-32,476) | 753 (739-798) | 43 |
+| One hot row, interactive transaction | 4,887 (4,539-5,240) | 657 (652-726) | 7.4 |
+| One advisory lock, interactive | 1,109 (1,101-1,163) | 741 (730-772) | 1.5 |
+| COPY, rows | 1.45 M (1.40-1.79) | 0.70 M (0.67-0.78) | 2.1 |
+| Index build, rows | 2.04 M (2.03-2.25) | 1.85 M (1.79-1.85) | 1.1 |
+| Scan with aggregate, rows | 9.2 M (7.3-10.3) | 5.4 M (5.0-5.7) | 1.7 |
+| sysbench `oltp_read_write`, 192 and 192 clients | 10,191 (9,226-10,667) | 5,042 (4,441-5,372) | 2.0 |
+
+With 32 clients, the hot row does one update for each client and commit round trip: 32 in 0.93 ms, where the target needs 0.84 ms.
