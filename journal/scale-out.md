@@ -1,7 +1,7 @@
 # Ten on-sales at once, and the peer on separate machines
 
 Target 24 asks for 400,000 transactions/s from ten on-sales beside 3,000 idle databases, each with a p99 within 1.5 times that of one alone, also when a zone is
-cut off. The rate held in all five runs, and no transaction failed. **The p99 limit was missed**: by four of the ten databases without a fault, and by nine with one.
+cut off. The rate held in all five runs, and no transaction failed. **The p99 limit was missed**: by four of the ten databases without a fault, and by nine and ten in the two runs with one.
 
 ## Method
 
