@@ -29,6 +29,8 @@ rate, so memory does not explain the [slower load](bulk-load.md#with-storage-for
   an event loop.
 - Write transactions fell from 5.5 to 4.2 times the peer, and a point read's CPU time rose from 0.48 to 0.56 of the peer's. The two series ran on different
   machines and did not alternate. Neither change was profiled.
+- The first `compare --variant bulk` ended after its COPY case, because a file vanished while it removed the peer's log copies. The `find -delete` that prunes
+  them had probably outlived its shell. The second ran on a contended host, so the index build has no quiet figure.
 
 ## The on-sale on 0.1.0
 
