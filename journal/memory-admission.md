@@ -71,3 +71,11 @@ query, so earlier runs had passed.
 
 Output now leaves the statement's count when the link takes it. The demand also includes whatever statements count beyond the charges, so
 another such mismatch would cost units and not progress. The simulator has no links, and could not have found this.
+
+## A flood of long messages
+
+The test with 20,000 sessions at 2 units hung in one of three full runs, at 55.2 of 56 MiB, when every session sent a 1.7 KB message. The first KiB of
+each had reached the compute on its initial credit: 20 MB that waited at the transaction gate, uncharged, and was measured as permanent runtime memory.
+The gateway now sends only the header of such a message until the compute grants more credit, and waiting input is charged when it arrives.
+
+Why no waiter then ran or failed was not established. 20,000 messages just under 1 KiB still bring in as much, so they may hang a compute of 2 units.

@@ -41,6 +41,8 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
     GetBuffersLocked().arrived.append(input);
+    // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
+    if (!is_scheduled_) link_.ChargeBuffersLocked(*buffers_);
   }
   ScheduleLocked();
   return true;

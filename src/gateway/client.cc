@@ -129,6 +129,7 @@ void Client::AttachToLink(Link& link) {
     stream_->Write(key_data);
   }
   input_credit_bytes_ = pgwire::kInitialInputCreditBytes;
+  withheld_credit_bytes_ = 0;
   UpdateReading();
 }
 
@@ -168,6 +169,14 @@ bool Client::ForwardWithoutCredit(std::string_view input) {
 
 size_t Client::ForwardInput(std::string_view input) {
   if (AnswerBegin(input) || ForwardWithoutCredit(input)) return input.size();
+  // A message that exceeds the credit cannot run before the compute grants more, which it does on seeing the
+  // header. The first KiB of 20,000 such messages would fill a small compute before it had admitted any.
+  constexpr size_t kHeaderBytes = pgwire::kMessageHeaderBytes;
+  if (tracker_.IsIdle() && input.size() > input_credit_bytes_ && input_credit_bytes_ > kHeaderBytes &&
+      input_credit_bytes_ <= pgwire::kInitialInputCreditBytes &&
+      LoadBigEndian<uint32_t>(input.data() + 1) >= pgwire::kInitialInputCreditBytes) {
+    withheld_credit_bytes_ = std::exchange(input_credit_bytes_, kHeaderBytes) - kHeaderBytes;
+  }
   const std::string_view payload = input.substr(0, input_credit_bytes_);
   if (!payload.empty()) {
     tracker_.TrackInput(payload);
@@ -181,6 +190,7 @@ size_t Client::ForwardInput(std::string_view input) {
 }
 
 void Client::PauseInput() {
+  withheld_credit_bytes_ = 0;
   input_credit_bytes_ = 0;
   UpdateReading();
 }
@@ -220,6 +230,7 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
     return;
   }
   if (record.credit_bytes > 0 && !link_->IsPaused()) {
+    input_credit_bytes_ += std::exchange(withheld_credit_bytes_, 0);
     input_credit_bytes_ += record.credit_bytes;
     UpdateReading();
   }

@@ -73,6 +73,7 @@ class Client final : private io::StreamHandler {
   const pgwire::SessionId id_;
   uint32_t cancel_secret_ = 0;
   size_t input_credit_bytes_ = 0;
+  size_t withheld_credit_bytes_ = 0;    // Unused until the compute grants more.
   size_t due_output_credit_bytes_ = 0;  // Includes `buffered_bytes_`.
   size_t buffered_bytes_ = 0;           // Output that the client has not taken.
   bool is_inside_message_ = false;
