@@ -79,3 +79,6 @@ each had reached the compute on its initial credit: 20 MB that waited at the tra
 The gateway now sends only the header of such a message until the compute grants more credit, and waiting input is charged when it arrives.
 
 Why no waiter then ran or failed was not established. 20,000 messages just under 1 KiB still bring in as much, so they may hang a compute of 2 units.
+
+Sending only the header of every long message made `test_unreserved_allocations_stay_under_the_cap` fail: its oversized statement took 60 s to be
+refused, and other statements got 53200 meanwhile. The cause is not known. So the gateway does it only while all of a link's uncredited requests are in use.

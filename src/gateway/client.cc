@@ -172,8 +172,9 @@ size_t Client::ForwardInput(std::string_view input) {
   // A message that exceeds the credit cannot run before the compute grants more, which it does on seeing the
   // header. The first KiB of 20,000 such messages would fill a small compute before it had admitted any.
   constexpr size_t kHeaderBytes = pgwire::kMessageHeaderBytes;
-  if (tracker_.IsIdle() && input.size() > input_credit_bytes_ && input_credit_bytes_ > kHeaderBytes &&
-      input_credit_bytes_ <= pgwire::kInitialInputCreditBytes &&
+  const bool is_flooded = link_->GetUncreditedCount() >= pgwire::kMaxUncreditedSessionCount;
+  if (is_flooded && tracker_.IsIdle() && input.size() > input_credit_bytes_ &&
+      input_credit_bytes_ > kHeaderBytes && input_credit_bytes_ <= pgwire::kInitialInputCreditBytes &&
       LoadBigEndian<uint32_t>(input.data() + 1) >= pgwire::kInitialInputCreditBytes) {
     withheld_credit_bytes_ = std::exchange(input_credit_bytes_, kHeaderBytes) - kHeaderBytes;
   }
