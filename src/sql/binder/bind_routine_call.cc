@@ -5,7 +5,6 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/functions/extensions/extensions.h"
-#include "sql/parser/parser.h"
 #include "sql/types/record.h"
 
 namespace tusker::sql {
@@ -148,11 +147,8 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     const Oid type = SubstitutePolymorphicType(parameter.type.oid, candidate.signature->argument_types,
                                                resolved.argument_types);
     if (values.empty()) {
-      const ScopedAssignment search_path(context_.search_path, SearchPath());
-      const ast::Expression& value =
-          *ParseExpression(parameter.default_expression, state_.syntax_arena, context_.accountant);
-      arguments.push_back(
-          binder_.BindStandalone(value, {.usage = ExpressionUsage::kDefault, .target_type = type}));
+      arguments.push_back(binder_.BindStored(parameter.default_expression,
+                                             {.usage = ExpressionUsage::kDefault, .target_type = type}));
     } else if (parameter.mode == ParameterMode::kVariadic) {
       arguments.push_back(MakeExpression(arena_, ExpressionKind::kArray, type, values));
     } else {

@@ -2,7 +2,6 @@
 
 #include "io/fiber.h"
 #include "sql/binder/statement_binder.h"
-#include "sql/parser/parser.h"
 
 namespace tusker::sql {
 namespace {
@@ -128,9 +127,10 @@ BoundExpression* BindExpression(const ast::Expression& expression, const Express
 
 BoundExpression* BindExpression(std::string_view text, const ExpressionRequest& request,
                                 const BindContext& context, BoundStatement& statement) {
-  memory::Arena syntax_arena = MakeSyntaxArena(context);
-  return BindExpression(*ParseExpression(text, syntax_arena, context.accountant), request, context,
-                        statement);
+  BoundExpression* bound =
+      StatementBinder(context, {.variables = request.variables}, statement).BindStored(text, request);
+  statement.expressions.push_back(bound);
+  return bound;
 }
 
 BoundExpression* BindColumnDefault(const Column& column, const BindContext& context,

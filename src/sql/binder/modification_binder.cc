@@ -1,7 +1,6 @@
 #include "sql/binder/modification_binder.h"
 
 #include "sql/binder/statement_binder.h"
-#include "sql/parser/parser.h"
 #include "sql/types/array.h"
 
 namespace tusker::sql {
@@ -85,8 +84,8 @@ BoundExpression* ModificationBinder::BindDefault(const Column& column) {
     value = binder_.calls.MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
     value = binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
   } else if (!column.default_expression.empty()) {
-    value = binder_.BindStandalone(
-        *ParseExpression(column.default_expression, state_.syntax_arena, context_.accountant),
+    value = binder_.BindStored(
+        column.default_expression,
         {.usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name});
   }
   defaults_.emplace_back(&column, value);
@@ -311,8 +310,7 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
   }
 
   const auto bind_stored = [&](const std::string& text, ExpressionUsage usage) {
-    return binder_.BindStandalone(*ParseExpression(text, state_.syntax_arena, context_.accountant),
-                                  {usage, &table, target.first_column});
+    return binder_.BindStored(text, {usage, &table, target.first_column});
   };
   const auto is_match = [&](const Index& index) {
     Expressions index_keys;

@@ -1,6 +1,7 @@
 #include "sql/binder/statement_binder.h"
 
 #include "io/fiber.h"
+#include "sql/parser/parser.h"
 
 namespace tusker::sql {
 namespace {
@@ -27,14 +28,18 @@ void PinIntervalStyle(BoundExpression& node) {
   }
 }
 
-void CheckImmutable(BoundExpression& expression, std::string_view construct) {
+}  // namespace
+
+void StatementBinder::CheckImmutable(BoundExpression& expression, std::string_view construct) const {
   PinIntervalStyle(expression);
-  if (ContainsExpression(expression, IsMutableNode)) {
+  const auto is_refused = [&](const BoundExpression& node) {
+    return IsMutableNode(node) &&
+           !(is_stored_ && node.function != nullptr && node.function->routine != nullptr);
+  };
+  if (ContainsExpression(expression, is_refused)) {
     ThrowError(sqlstate::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", construct);
   }
 }
-
-}  // namespace
 
 StatementBinder::StatementBinder(const BindContext& bind_context, const BindOptions& bind_options,
                                  BoundStatement& result)
@@ -52,6 +57,12 @@ void StatementBinder::BindStatement(const ast::Query& query) {
   statement_.literal_template.Initialize(options_.literals);
   statement_.query = queries.BindQuery(query);
   types.FinishParameters();
+}
+
+BoundExpression* StatementBinder::BindStored(std::string_view text, const ExpressionRequest& request) {
+  const ScopedAssignment search_path(context_.search_path, SearchPath());
+  const ScopedAssignment is_stored(is_stored_, true);
+  return BindStandalone(*ParseExpression(text, syntax_arena, context_.accountant), request);
 }
 
 BoundExpression* StatementBinder::BindStandalone(const ast::Expression& expression,

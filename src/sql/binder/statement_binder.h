@@ -25,6 +25,9 @@ class StatementBinder : BindState, BinderPart {
 
   void BindStatement(const ast::Query& query);
   BoundExpression* BindStandalone(const ast::Expression& expression, const ExpressionRequest& request);
+  // For text that the catalog stores. It does not depend on the search path, and a routine that it calls need
+  // no longer be IMMUTABLE.
+  BoundExpression* BindStored(std::string_view text, const ExpressionRequest& request);
 
   TypeConverter types{*this, state_};
   NameResolver names{*this, state_};
@@ -40,6 +43,11 @@ class StatementBinder : BindState, BinderPart {
   TargetBinder targets{*this, state_};
   ModificationBinder modifications{*this, state_};
   RoutineBinder routines{*this, state_};
+
+ private:
+  void CheckImmutable(BoundExpression& expression, std::string_view construct) const;
+
+  bool is_stored_ = false;
 };
 
 }  // namespace tusker::sql

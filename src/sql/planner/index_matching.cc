@@ -47,7 +47,7 @@ bool HasSameShape(const PlanningContext& context, BoundExpression* expression, B
     return GetRepresentation(expression->type.oid) == GetRepresentation(pattern->type.oid) &&
            CanGuard(context, *expression);
   }
-  if (expression->kind != pattern->kind || expression->function != pattern->function ||
+  if (expression->kind != pattern->kind || !IsSameFunction(expression->function, pattern->function) ||
       expression->arguments.size() != pattern->arguments.size()) {
     return false;
   }

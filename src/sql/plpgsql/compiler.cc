@@ -127,9 +127,12 @@ void ValidateSqlBody(const Routine& routine, const Program& program, const BindC
 }  // namespace
 
 const Program& CompileRoutine(const Routine& routine, std::span<const Type> argument_types,
-                              const Table* trigger_table, const BindContext& context, memory::Arena& arena) {
+                              const Table* trigger_table, const BindContext& context, memory::Arena& arena,
+                              bool includes_body) {
   ProgramBuilder builder(routine.name, context, arena);
   Program& program = builder.GetProgram();
+  program.routine_oid = routine.oid;
+  program.argument_types = builder.CopyArray<Type>({argument_types.begin(), argument_types.end()});
   program.is_sql = routine.language == RoutineLanguage::kSql;
   program.description =
       arena.Copy(program.is_sql ? fmt::format("SQL function \"{}\"", routine.name)
@@ -149,7 +152,8 @@ const Program& CompileRoutine(const Routine& routine, std::span<const Type> argu
   } else {
     DeclareParameters(routine, argument_types, builder);
   }
-  return builder.Finish(RunWithoutOffset([&]() -> const Statement& {
+  if (!includes_body) return builder.Finish(nullptr);
+  return builder.Finish(&RunWithoutOffset([&]() -> const Statement& {
     return program.is_sql ? CompileSqlBody(routine.body, builder) : ParseBody(routine.body, builder);
   }));
 }
@@ -158,7 +162,7 @@ const Program& CompileAnonymousBlock(std::string_view body, const BindContext& c
                                      memory::Arena& arena) {
   ProgramBuilder builder("inline_code_block", context, arena);
   builder.GetProgram().description = "PL/pgSQL function inline_code_block";
-  return builder.Finish(RunWithoutOffset([&]() -> const Statement& { return ParseBody(body, builder); }));
+  return builder.Finish(&RunWithoutOffset([&]() -> const Statement& { return ParseBody(body, builder); }));
 }
 
 void ValidateRoutine(const Routine& routine, const BindContext& context) {

@@ -16,9 +16,10 @@ inline constexpr RowField kTriggerInputs[] = {
     {"tg_table_schema", oid::kName}, {"tg_nargs", oid::kInt4},   {"tg_argv", oid::kTextArray}};
 
 // `argument_types` has one element for each input parameter, and decides the polymorphic types.
-// `trigger_table` is the table of NEW and OLD, or null.
+// `trigger_table` is the table of NEW and OLD, or null. Without `includes_body`, Program::block is null.
 const Program& CompileRoutine(const Routine& routine, std::span<const Type> argument_types,
-                              const Table* trigger_table, const BindContext& context, memory::Arena& arena);
+                              const Table* trigger_table, const BindContext& context, memory::Arena& arena,
+                              bool includes_body = true);
 
 // For DO.
 const Program& CompileAnonymousBlock(std::string_view body, const BindContext& context, memory::Arena& arena);

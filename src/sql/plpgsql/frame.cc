@@ -130,7 +130,8 @@ std::span<const Value> Frame::GatherValues(const Fragment& fragment) {
 
 TypedValue Frame::Evaluate(const Fragment& expression) {
   if (expression.compiled != nullptr &&
-      functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version) {
+      functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version &&
+      functions_.GetSearchPathSetting() == program_.search_path_setting) {
     EvaluationState state{functions_, &scratch_, nullptr, GatherValues(expression).data()};
     return {expression.compiled->Evaluate(state), expression.compiled_type};
   }

@@ -11,6 +11,8 @@
 
 namespace tusker::sql::plpgsql {
 
+struct Program;
+
 class RowSink {
  public:
   // Called before the rows of a statement that returns any. A second call means that the statement is being
@@ -48,6 +50,9 @@ class Host {
   virtual memory::Arena& GetVariableArena() = 0;
   virtual memory::Arena& GetScratchArena() = 0;
 
+  // Returns `program` with its body, which is compiled under the settings and the role that are now in
+  // effect.
+  virtual const Program& LoadBody(const Program& program) = 0;
   // Reruns the statement where a snapshot advance needs that.
   virtual StatementResult Execute(const StatementRequest& request, RowSink& sink) = 0;
   // If `body` throws an error that `is_handled` accepts, rolls back what it has done and returns the error.

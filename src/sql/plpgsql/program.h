@@ -130,6 +130,8 @@ struct Program {
   std::span<const Variable> variables;
   std::span<const Slot> input_slots;
   std::span<const Slot> output_slots;
+  // Null if only the parameters have been compiled. A routine with `settings` or SECURITY DEFINER resolves
+  // the names of its body only after they have taken effect.
   const Statement* block = nullptr;
   VariableConflict conflict = VariableConflict::kError;
 
@@ -140,7 +142,11 @@ struct Program {
   bool is_security_definer = false;
   std::span<const std::pair<std::string_view, std::string_view>> settings;
 
-  uint64_t catalog_version = 0;  // Types and Fragment::compiled were resolved against it.
+  Oid routine_oid = 0;
+  std::span<const Type> argument_types;
+  // Types and Fragment::compiled were resolved against these two.
+  uint64_t catalog_version = 0;
+  std::string_view search_path_setting;
 };
 
 }  // namespace tusker::sql::plpgsql

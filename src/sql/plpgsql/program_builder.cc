@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_error.h"
 #include "sql/binder/binder.h"
+#include "sql/catalog/catalog_function_context.h"
 #include "sql/catalog/routine.h"
 #include "sql/parser/parser.h"
 #include "sql/plpgsql/token_stream.h"
@@ -30,14 +31,16 @@ ProgramBuilder::ProgramBuilder(std::string_view routine_name, const BindContext&
       program_(*arena.New<Program>()),
       expressions_(**arena.New<std::unique_ptr<BoundStatement>>(MakeExpressionStatement(nullptr, context))) {
   program_.catalog_version = context.catalog->GetVersion();
+  program_.search_path_setting =
+      arena.Copy(static_cast<CatalogFunctionContext&>(context.functions).GetSearchPathSetting());
   expressions_.catalog = nullptr;  // Expressions without tables point to no descriptor.
   OpenScope(routine_name);
   AddVariable({.name = "found", .type = oid::kBool});
 }
 
-const Program& ProgramBuilder::Finish(const Statement& block) {
+const Program& ProgramBuilder::Finish(const Statement* block) {
   program_.variables = CopyArray(variables_);
-  program_.block = &block;
+  program_.block = block;
   return program_;
 }
 

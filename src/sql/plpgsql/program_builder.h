@@ -27,7 +27,7 @@ class ProgramBuilder {
   memory::Arena& GetArena() const { return arena_; }
   // Reset by the next call that parses SQL.
   memory::Arena& GetSyntaxArena() { return syntax_arena_; }
-  const Program& Finish(const Statement& block);
+  const Program& Finish(const Statement* block);
 
   void OpenScope(std::string_view label, bool is_loop = false) { scopes_.push_back({label, is_loop}); }
   void CloseScope() { scopes_.pop_back(); }

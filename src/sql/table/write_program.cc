@@ -8,6 +8,33 @@
 #include "sql/expression/execution_context.h"
 
 namespace tusker::sql {
+namespace {
+
+// Encodes what the bound calls of `statement` have copied from `catalog`, and later DDL can change.
+std::string EncodeCalledSignatures(const BoundStatement& statement, const CatalogSnapshot& catalog) {
+  std::string encoded;
+  const auto append_row_type = [&](RoutineType type) {
+    const Table* table = catalog.FindTable(type.table_oid);
+    if (table == nullptr) return;
+    for (const RowField& field : GetRowFields(*table)) {
+      AppendLengthPrefixed(encoded, field.name);
+      Append<Type>(encoded, field.type);
+    }
+  };
+  for (const BoundRoutineCall& call : statement.routine_calls) {
+    const Routine* routine = catalog.FindRoutine(call.routine_oid);
+    if (routine == nullptr) continue;
+    AppendEncoded(encoded, routine->volatility);
+    append_row_type(routine->result_type);
+    for (const RoutineParameter& parameter : routine->parameters) {
+      AppendLengthPrefixed(encoded, parameter.default_expression);
+      append_row_type(parameter.type);
+    }
+  }
+  return encoded;
+}
+
+}  // namespace
 
 BindContext MakeStoredExpressionContext(ExecutionContext& context) {
   return {context.catalog.GetSnapshot(), {}, context.functions};
@@ -20,10 +47,18 @@ bool IndexProgram::IsKeyConstrained(std::span<const Value> row) const {
 }
 
 const WriteProgram& WriteProgram::Get(ExecutionContext& context, const Table& table) {
-  const DerivedState::Base* program = table.write_program.Get();
-  if (program == nullptr)
-    program = table.write_program.Install(std::make_unique<WriteProgram>(context, table));
-  return *static_cast<const WriteProgram*>(program);
+  for (const DerivedState* state = &table.write_program;;) {
+    const DerivedState::Base* installed = state->Get();
+    if (installed == nullptr) installed = state->Install(std::make_unique<WriteProgram>(context, table));
+    const auto& program = *static_cast<const WriteProgram*>(installed);
+    if (program.statement_->routine_calls.empty() || program.IsCurrent(*context.catalog.GetSnapshot()))
+      return program;
+    state = &program.alternative_;
+  }
+}
+
+bool WriteProgram::IsCurrent(const CatalogSnapshot& catalog) const {
+  return EncodeCalledSignatures(*statement_, catalog) == called_signatures_;
 }
 
 WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table) : table(written_table) {
@@ -58,6 +93,7 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
                                                   bind_context, *statement_),
                                   statement_->arena);
   }
+  called_signatures_ = EncodeCalledSignatures(*statement_, *bind_context.catalog);
   statement_->catalog = nullptr;  // The snapshot owns the table, which owns this program.
 }
 

@@ -1,4 +1,5 @@
-// What writing to a table needs, compiled once for each version of its descriptor. Immutable.
+// What writing to a table needs, compiled once for each version of its descriptor and of the signatures of
+// the routines that it calls. Immutable.
 #pragma once
 
 #include <memory>
@@ -104,7 +105,12 @@ class WriteProgram : public DerivedState::Base {
                                     const BindContext& context, std::vector<int>* input_columns = nullptr);
   IndexProgram CompileIndex(const Index& index, const BindContext& context);
 
+  // Whether binding the expressions against `catalog` would give the same result.
+  bool IsCurrent(const CatalogSnapshot& catalog) const;
+
   std::unique_ptr<BoundStatement> statement_;
+  std::string called_signatures_;  // See EncodeCalledSignatures.
+  DerivedState alternative_;       // The program for other signatures.
 };
 
 // Issues the keys of a table without a primary key, in ascending order.

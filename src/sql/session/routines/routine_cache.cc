@@ -5,6 +5,7 @@
 #include "sql/plpgsql/compiler.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/routines/routine_call.h"
 
 namespace tusker::sql {
 namespace {
@@ -48,12 +49,14 @@ const StatementVariables* CopyVariables(const StatementVariables& source, memory
 
 std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
                                                   std::span<const Type> argument_types,
-                                                  const Table* trigger_table, std::string& key_buffer) {
+                                                  const Table* trigger_table, std::string& key_buffer,
+                                                  bool are_settings_applied) {
   key_buffer.clear();
   Append<Oid>(key_buffer, routine_oid);
   Append<Oid>(key_buffer, trigger_table != nullptr ? trigger_table->oid : 0);
   AppendLengthPrefixed(key_buffer, session.data.settings->search_path);
   for (const Type type : argument_types) Append<Oid>(key_buffer, type.oid);
+  key_buffer.push_back(static_cast<char>(are_settings_applied));
   key_buffer.push_back(kProgramKeySuffix);
   PlanCache& cache = session.data.database.GetPlanCache();
   std::shared_ptr<PreparedStatement> entry = cache.Find(key_buffer);
@@ -64,13 +67,20 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
   const Routine* routine = bind.context.catalog->FindRoutine(routine_oid);
   if (routine == nullptr)
     ThrowError(sqlstate::kUndefinedFunction, "function with OID {} has been dropped", routine_oid);
-  if (trigger_table == nullptr)
+  if (trigger_table == nullptr && !are_settings_applied)
     PrivilegeChecker(*bind.context.catalog, session.context).RequireExecution(*routine);
   entry = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), routine->name, "");
-  entry->program =
-      &plpgsql::CompileRoutine(*routine, argument_types, trigger_table, bind.context, entry->arena);
+  const bool includes_body = true;
+  entry->program = &plpgsql::CompileRoutine(*routine, argument_types, trigger_table, bind.context,
+                                            entry->arena, includes_body);
   cache.Insert(key_buffer, entry);
   return entry;
+}
+
+const plpgsql::Program& RoutineCall::LoadBody(const plpgsql::Program& program) {
+  body_entry_ = AcquireProgram(session_, program.routine_oid, program.argument_types, trigger_table_,
+                               workspace_->scanned.key, /*are_settings_applied=*/true);
+  return *body_entry_->program;
 }
 
 RoutineStatements PrepareRoutineStatements(ActiveSession& session, const plpgsql::StatementRequest& request,

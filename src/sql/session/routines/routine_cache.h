@@ -14,10 +14,12 @@ namespace tusker::sql {
 // `key_buffer` is overwritten in both.
 
 // The result has a `program` for the transaction's catalog version. Throws 42883 if the routine has been
-// dropped.
+// dropped. The program of a routine with settings or SECURITY DEFINER has a body only if
+// `are_settings_applied`.
 std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
                                                   std::span<const Type> argument_types,
-                                                  const Table* trigger_table, std::string& key_buffer);
+                                                  const Table* trigger_table, std::string& key_buffer,
+                                                  bool are_settings_applied = false);
 
 // One entry for each statement of request.text. A CALL has kind kUtility, and a plan that computes its
 // arguments.

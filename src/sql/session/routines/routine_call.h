@@ -28,6 +28,7 @@ class RoutineCall final : public plpgsql::Host {
   ExecutionContext& GetContext() override { return session_.block.GetScope().context; }
   memory::Arena& GetVariableArena() override { return workspace_->arena; }
   memory::Arena& GetScratchArena() override { return workspace_->scratch_arena; }
+  const plpgsql::Program& LoadBody(const plpgsql::Program& program) override;
   plpgsql::StatementResult Execute(const plpgsql::StatementRequest& request, plpgsql::RowSink& sink) override;
   std::optional<Error> RunSubtransaction(absl::FunctionRef<void()> body,
                                          absl::FunctionRef<bool(SqlState)> is_handled) override;
@@ -57,6 +58,7 @@ class RoutineCall final : public plpgsql::Host {
   bool is_changing_schema_ = false;
   ObjectPool<Workspace>::Entry* workspace_ = nullptr;
   std::shared_ptr<PreparedStatement> program_entry_;
+  std::shared_ptr<PreparedStatement> body_entry_;
   std::shared_ptr<const CachedPlan> plan_;  // Of the current or the last statement.
   SettingsPointer initial_settings_;        // Null until the call changes a setting.
 };
