@@ -26,6 +26,16 @@ inline void CountHeldLocks(int change) {
   asm volatile("addl %0, %%fs:tusker_held_lock_count@tpoff" : : "ir"(change) : "memory", "cc");
 }
 
+// Counts as a held lock, for a change of one thread's own state that an allocation must not enter again. In
+// tusker-compute, an allocation outside a lock may wake a fiber, park or throw.
+class NonReentrantScope {
+ public:
+  NonReentrantScope() { CountHeldLocks(1); }
+  NonReentrantScope(const NonReentrantScope&) = delete;
+  NonReentrantScope& operator=(const NonReentrantScope&) = delete;
+  ~NonReentrantScope() { CountHeldLocks(-1); }
+};
+
 class SpinLock {
  public:
   void lock() {

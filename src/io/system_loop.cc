@@ -87,7 +87,7 @@ void SystemLoop::Stop() {
 
 void SystemLoop::Post(Task task) {
   if (GetCurrent() == this) {
-    const InterruptionScope no_interruption;  // The queue must not park or throw while it grows.
+    const NonReentrantScope scope;  // Waking a fiber from the queue's own allocation would post to it again.
     local_tasks_.push_back(std::move(task));
     return;
   }

@@ -44,8 +44,14 @@ class SystemLoop final : public EventLoop {
 
   Clock& GetClock() override { return GetSystemClock(); }
   void Post(Task task) override;
-  void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
-  void PostTimeSlice(Task task) override { time_slices_.push_back(std::move(task)); }
+  void Defer(Task task) override {
+    const NonReentrantScope scope;
+    deferred_tasks_.push_back(std::move(task));
+  }
+  void PostTimeSlice(Task task) override {
+    const NonReentrantScope scope;
+    time_slices_.push_back(std::move(task));
+  }
   TimerId RunAt(int64_t deadline_ns, Task task) override;
   void CancelTimer(TimerId timer) override;
 

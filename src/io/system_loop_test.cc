@@ -99,5 +99,29 @@ TEST_F(PollPolicyTest, PreemptionSuspendsPollingForLongerWhenItRepeats) {
   EXPECT_GT(policy_.GetPollDurationNs(2100 * kMillisecond), 0);
 }
 
+// The compute's allocator may post a task whenever no lock is held.
+TEST(SystemLoopTest, TaskQueuesGrowAsIfUnderALock) {
+  struct MoveObserver {
+    explicit MoveObserver(int& count) : lock_count(count) {}
+    MoveObserver(MoveObserver&& other) noexcept : lock_count(other.lock_count) {
+      lock_count = held_lock_count;
+    }
+    void operator()() const {}
+    int& lock_count;
+  };
+  for (const auto enqueue : {&SystemLoop::Post, &SystemLoop::Defer}) {
+    SystemLoop loop;
+    int lock_count = 0;
+    loop.Post([&] {
+      (loop.*enqueue)(MoveObserver(lock_count));
+      lock_count = -1;
+      for (int index = 0; index < 1000; ++index) (loop.*enqueue)([] {});
+      EXPECT_EQ(lock_count, 1);
+      loop.Stop();
+    });
+    loop.Run();
+  }
+}
+
 }  // namespace
 }  // namespace tusker::io
