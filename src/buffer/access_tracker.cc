@@ -64,6 +64,9 @@ void AccessTracker::UpdateUsage(Frame& frame, page::PageId page_id, PageUsage us
   } else if (frequency == UINT8_MAX && usage.references == PageUsage::kMaxReferences) {
     return;
   }
+  // A page that was evicted recently comes back with its frequency.
+  if (frequency + 1 == kMinHotFrequency || (usage.is_unused && frequency >= kMinHotFrequency))
+    new_hot_page_count_.fetch_add(1, std::memory_order_relaxed);
   PageUsage new_usage = MakeUsage(frequency == UINT8_MAX ? frequency : frequency + 1, /*is_unused=*/false);
   new_usage.scan_second = usage.scan_second;
   new_usage.scan_count = usage.scan_count;

@@ -14,6 +14,9 @@ namespace tusker::buffer {
 // one operation do not make a cold page look hot. Thread-safe.
 class AccessTracker {
  public:
+  // The frequency from which a page belongs in the hot page list.
+  static constexpr uint8_t kMinHotFrequency = 2;
+
   explicit AccessTracker(size_t expected_frame_count) : estimator_(expected_frame_count) {}
 
   // Frequencies are halved after a number of accesses that is proportional to `frame_count`.
@@ -40,6 +43,7 @@ class AccessTracker {
   uint8_t GetFrequency(PageUsage usage) const;
 
   int64_t GetAccessCount(AccessHint hint) const;
+  int64_t GetNewHotPageCount() const { return new_hot_page_count_.load(std::memory_order_relaxed); }
   int64_t GetRepeatedScanCount() const { return repeated_scan_count_.load(std::memory_order_relaxed); }
   MissRatioCurve GetMissRatioCurve();
 
@@ -70,6 +74,7 @@ class AccessTracker {
   std::atomic<uint32_t> epoch_start_tick_{0};
   std::atomic<uint32_t> ticks_per_epoch_{1};
   alignas(64) std::atomic<int64_t> repeated_scan_count_{0};
+  std::atomic<int64_t> new_hot_page_count_{0};
   alignas(64) WorkingSetEstimator estimator_;
 };
 

@@ -97,6 +97,7 @@ PoolStatistics BufferPool::GetStatistics() const {
   const int64_t access_count = state_->accesses.GetAccessCount(AccessHint::kNormal) +
                                state_->accesses.GetAccessCount(AccessHint::kScan);
   statistics.hit_count = std::max<int64_t>(access_count - statistics.miss_count, 0);
+  statistics.new_hot_page_count = state_->accesses.GetNewHotPageCount();
   statistics.repeated_scan_count = state_->accesses.GetRepeatedScanCount();
   statistics.eviction_count = state_->allocator.GetEvictionCount();
   statistics.moved_page_count = state_->moved_page_count.load(std::memory_order_relaxed);
@@ -117,10 +118,9 @@ std::vector<RankedPage> BufferPool::ListHotPages(size_t max_page_count) {
   };
   std::array<size_t, 256> page_counts{};
   visit_pages([&](RankedPage page) { ++page_counts[page.frequency]; });
-  constexpr size_t kMinFrequency = 2;
   size_t cutoff = page_counts.size() - 1;
   size_t higher_count = 0;
-  while (cutoff > kMinFrequency && higher_count + page_counts[cutoff] < max_page_count) {
+  while (cutoff > AccessTracker::kMinHotFrequency && higher_count + page_counts[cutoff] < max_page_count) {
     higher_count += page_counts[cutoff--];
   }
   size_t remaining_at_cutoff = std::min(max_page_count - higher_count, page_counts[cutoff]);

@@ -57,6 +57,7 @@ struct PoolStatistics {
   int64_t read_time_ns = 0;     // Summed over those that have been answered.
   // An estimate of the accesses of scans to pages that are scanned repeatedly, and have not stayed cached.
   int64_t repeated_scan_count = 0;
+  int64_t new_hot_page_count = 0;  // How often a page has become one that ListHotPages returns.
   int64_t eviction_count = 0;
   int64_t moved_page_count = 0;
   int64_t reads_in_flight = 0;

@@ -4,6 +4,9 @@
 
 #include "buffer/mini_transaction.h"
 #include "buffer/testing/test_pool.h"
+#include "io/fiber.h"
+#include "io/system_loop.h"
+#include "resizing/prewarmer.h"
 
 namespace tusker::resizing {
 namespace {
@@ -26,6 +29,27 @@ TEST(HotPageListFormatTest, LeavesALaterFormatUntouched) {
   SaveHotPages(pool, 100, saved_count);
   EXPECT_EQ(GetHotPageCount(pool), 0);
   EXPECT_TRUE(LoadHotPages(pool).empty());
+}
+
+TEST(PrewarmerTest, SavesPagesThatBecomeHotLongAfterTheirMiss) {
+  constexpr page::PageId kPageCount = 1500;
+  buffer::TestPool test_pool(2048);
+  buffer::BufferPool& pool = test_pool.GetPool();
+  memory::Accountant accountant;
+  io::LoopThread thread("background");
+  io::RunOnFiber(thread.GetLoop(), [&] {
+    io::FiberGroup fibers;
+    Prewarmer prewarmer(thread.GetLoop(), fibers, pool, accountant);
+    int64_t now_ns = io::GetMonotonicNs();
+    prewarmer.SaveIfDue(now_ns, 2 * kPageCount);
+    for (int use = 0; use < 2; ++use) {
+      EXPECT_LT(GetHotPageCount(pool), kPageCount / 2);
+      for (page::PageId index = 0; index < kPageCount; ++index) pool.FindPage(1000 + index);
+      prewarmer.SaveIfDue(now_ns += 60 * kSecond, 2 * kPageCount);
+      fibers.Join();
+    }
+    EXPECT_GE(GetHotPageCount(pool), kPageCount);
+  });
 }
 
 }  // namespace

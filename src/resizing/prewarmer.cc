@@ -17,6 +17,9 @@ constexpr int64_t kPollIntervalNs = 200 * kMicrosecond;
 // More than a chunk of the pool, which otherwise stops growing until the host has answered.
 constexpr int64_t kMinGrantedBytes = 3 * kMiB;
 constexpr int64_t kSaveIntervalNs = 10 * kSecond;
+// After a growth most of the hot set is new, and a crash would lose it from the list.
+constexpr int64_t kWarmUpNs = 30 * kSecond;
+constexpr int64_t kWarmUpSaveIntervalNs = kSecond;
 // A pool that has changed by less is quick to refill on demand.
 constexpr int64_t kMinChangedPageCount = 1024;
 constexpr int64_t kChangedPageDivisor = 8;
@@ -24,6 +27,7 @@ constexpr int64_t kChangedPageDivisor = 8;
 }  // namespace
 
 void Prewarmer::StartPrewarm() {
+  last_growth_ns_ = loop_.GetClock().GetMonotonicNs();
   is_prewarm_requested_ = true;
   StartFiber();
 }
@@ -31,7 +35,8 @@ void Prewarmer::StartPrewarm() {
 void Prewarmer::SaveIfDue(int64_t now_ns, size_t max_page_count) {
   if (last_save_ns_ == 0) last_save_ns_ = now_ns;
   max_page_count_ = max_page_count;
-  if (now_ns - last_save_ns_ >= kSaveIntervalNs && RequestSaveIfChanged()) last_save_ns_ = now_ns;
+  const int64_t interval_ns = now_ns - last_growth_ns_ < kWarmUpNs ? kWarmUpSaveIntervalNs : kSaveIntervalNs;
+  if (now_ns - last_save_ns_ >= interval_ns && RequestSaveIfChanged()) last_save_ns_ = now_ns;
 }
 
 void Prewarmer::SaveNow(int64_t deadline_ns) {
@@ -43,14 +48,12 @@ void Prewarmer::SaveNow(int64_t deadline_ns) {
 
 bool Prewarmer::RequestSaveIfChanged() {
   const buffer::PoolStatistics pool = pool_.GetStatistics();
-  const int64_t change_count = pool.miss_count - pool.scan_miss_count;
   const int64_t resident_count = pool.resident_bytes / static_cast<int64_t>(page::kPageBytes);
-  // Inserts fill the pool without a miss.
-  if (std::max(change_count - saved_change_count_, resident_count - saved_resident_count_) <
+  // Misses are no measure of that: a page becomes hot at its second use, perhaps after the next save.
+  if (pool.new_hot_page_count - saved_new_hot_page_count_ <
       std::max(kMinChangedPageCount, resident_count / kChangedPageDivisor))
     return false;
-  saved_change_count_ = change_count;
-  saved_resident_count_ = resident_count;
+  saved_new_hot_page_count_ = pool.new_hot_page_count;
   is_save_requested_ = true;
   StartFiber();
   return true;

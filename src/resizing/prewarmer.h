@@ -19,14 +19,14 @@ class Prewarmer {
   // Fills unused frames from the list, at a lower priority than misses.
   void StartPrewarm();
   void CancelPrewarm() { is_prewarm_requested_ = false; }
-  // Saves the list if the pool's content has changed enough since the last save, which was long enough ago.
+  // Saves the list if enough pages have become hot since the last save, which was long enough ago.
   void SaveIfDue(int64_t now_ns, size_t max_page_count);
   // The same without the interval, and with the `max_page_count` of the last SaveIfDue. Parks until the list
   // is in the log, or until the deadline.
   void SaveNow(int64_t deadline_ns);
 
  private:
-  // Returns false if the pool's content has changed too little.
+  // Returns false if too few pages have become hot.
   bool RequestSaveIfChanged();
   void StartFiber();
   void Prewarm();
@@ -42,8 +42,8 @@ class Prewarmer {
   size_t max_page_count_ = 0;
   size_t saved_since_decay_count_ = 0;
   int64_t last_save_ns_ = 0;
-  int64_t saved_change_count_ = 0;
-  int64_t saved_resident_count_ = 0;
+  int64_t last_growth_ns_ = 0;
+  int64_t saved_new_hot_page_count_ = 0;
 };
 
 }  // namespace tusker::resizing
