@@ -4,6 +4,7 @@
 #include <chrono>
 #include <ctime>
 #include <mutex>
+#include <numeric>
 #include <thread>
 
 #include "common/units.h"
@@ -22,8 +23,28 @@ constexpr int64_t kMaxPauseSliceNs = 2 * kMillisecond;
 // cost more than it earns, and then the threads would do nothing else.
 constexpr double kPauseSurplusNs = 500 * kMicrosecond;
 constexpr int64_t kPressureReportIntervalNs = 20 * kMillisecond;
+// Leaves a point of the promised 110% for what is used between two samples.
+constexpr double kMaxWindowUtilization = 1.09;
 
 }  // namespace
+
+void CpuWindow::Update(int64_t now_ns, int64_t elapsed_ns, double cores, int64_t used_ns) {
+  const double rate =
+      kMaxWindowUtilization * cores - static_cast<double>(used_ns) / static_cast<double>(elapsed_ns);
+  const int64_t start_ns = now_ns - elapsed_ns;
+  const int64_t last_slot = now_ns / kSlotNs;
+  for (int64_t slot = std::max(start_ns / kSlotNs, last_slot - kSlotCount + 1); slot <= last_slot; ++slot) {
+    double& balance_ns = balances_ns_[slot % kSlotCount];
+    if (slot > start_ns / kSlotNs) balance_ns = 0;
+    balance_ns += rate * static_cast<double>(std::min(now_ns, (slot + 1) * kSlotNs) -
+                                             std::max(start_ns, slot * kSlotNs));
+  }
+  age_ns_ += elapsed_ns;
+  if (age_ns_ < (kSlotCount - 1) * kSlotNs) return;
+  // The oldest slot is partly outside the window, so only its debt counts.
+  remaining_ns_ = std::reduce(balances_ns_.begin(), balances_ns_.end()) -
+                  std::max(balances_ns_[(last_slot + 1) % kSlotCount], 0.0);
+}
 
 TokenBucket::TokenBucket(double cores, int64_t now_ns, int64_t cpu_time_ns)
     : cores_(cores),
@@ -47,6 +68,7 @@ void TokenBucket::SetCores(double cores) {
 
 void TokenBucket::Update(int64_t now_ns, int64_t cpu_time_ns) {
   if (now_ns <= last_update_ns_) return;
+  window_.Update(now_ns, now_ns - last_update_ns_, cores_, cpu_time_ns - last_cpu_time_ns_);
   tokens_ns_ += static_cast<double>(now_ns - last_update_ns_) * cores_;
   tokens_ns_ = std::min(GetCapacityNs(), tokens_ns_ - static_cast<double>(cpu_time_ns - last_cpu_time_ns_));
   full_level_ns_ = std::max(full_level_ns_, tokens_ns_);
@@ -55,7 +77,8 @@ void TokenBucket::Update(int64_t now_ns, int64_t cpu_time_ns) {
 }
 
 int64_t TokenBucket::GetPauseNs() const {
-  return tokens_ns_ < 0 ? static_cast<int64_t>((kPauseSurplusNs - tokens_ns_) / cores_) : 0;
+  const double balance_ns = std::min(tokens_ns_, window_.GetRemainingNs());
+  return balance_ns < 0 ? static_cast<int64_t>((kPauseSurplusNs - balance_ns) / cores_) : 0;
 }
 
 BurstLevel TokenBucket::GetLevel() const {

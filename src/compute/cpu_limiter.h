@@ -1,6 +1,7 @@
 // The CPU limit of a compute: a token bucket over the measured CPU time of the whole process.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -16,6 +17,22 @@ enum class BurstLevel : uint8_t {
   kDraining,  // Under half. Without growth, a pause will follow.
   kNormal,
   kFull,  // Over 90%. Optional work, such as polling, cannot cause a pause.
+};
+
+// What is left of the CPU time that the sizes of the last 5 s allow. Not thread-safe.
+class CpuWindow {
+ public:
+  // The last `elapsed_ns` before `now_ns` had a limit of `cores`, and used `used_ns`.
+  void Update(int64_t now_ns, int64_t elapsed_ns, double cores, int64_t used_ns);
+  double GetRemainingNs() const { return remaining_ns_; }
+
+ private:
+  static constexpr int64_t kSlotNs = 100'000'000;
+  static constexpr int64_t kSlotCount = 51;  // The present one, and those of 5 s before it.
+
+  std::array<double, kSlotCount> balances_ns_{};
+  double remaining_ns_ = 0;
+  int64_t age_ns_ = 0;
 };
 
 // The arithmetic of the limit, without clocks. Not thread-safe.
@@ -34,6 +51,7 @@ class TokenBucket {
   void Update(int64_t now_ns, int64_t cpu_time_ns);
 
   // How long all threads must pause to repay the debt, with a small surplus. Zero if there is no debt.
+  // Just after a large growth, the window allows less than the burst of the new size.
   int64_t GetPauseNs() const;
   BurstLevel GetLevel() const;
   int64_t GetSpentNs() const { return static_cast<int64_t>(full_level_ns_ - tokens_ns_); }
@@ -42,6 +60,7 @@ class TokenBucket {
  private:
   double GetCapacityNs() const { return cores_ * kBurstSeconds * 1e9; }
 
+  CpuWindow window_;
   double cores_;
   double tokens_ns_;
   double

@@ -80,6 +80,28 @@ TEST(TokenBucketTest, AlternatingSizesStayWithinTenPercent) {
   EXPECT_LE(cpu_time_ns, allowed_ns * 11 / 10);
 }
 
+TEST(TokenBucketTest, EveryWindowAcrossAGrowthStaysWithinTenPercent) {
+  constexpr size_t kWindowMs = 5000;
+  for (const double grown_cores : {1.0, 2.0, 16.0}) {
+    TokenBucket bucket(0.25, 0, 0);
+    std::vector<int64_t> used_ns{0};
+    std::vector<int64_t> allowed_ns{0};
+    for (size_t time_ms = 1; time_ms < 3 * kWindowMs; ++time_ms) {
+      const double cores = time_ms < 5950 ? 0.25 : grown_cores;
+      bucket.SetCores(cores);
+      const auto limit_ns = static_cast<int64_t>(cores * kMillisecond);
+      allowed_ns.push_back(allowed_ns.back() + limit_ns);
+      used_ns.push_back(used_ns.back() + (time_ms > 1000 && bucket.GetPauseNs() == 0 ? 2 * limit_ns : 0));
+      bucket.Update(static_cast<int64_t>(time_ms) * kMillisecond, used_ns.back());
+      if (time_ms < kWindowMs) continue;
+      ASSERT_LE(used_ns.back() - used_ns[time_ms - kWindowMs],
+                (allowed_ns.back() - allowed_ns[time_ms - kWindowMs]) * 11 / 10)
+          << grown_cores << " cores at " << time_ms << " ms";
+    }
+    EXPECT_GE(used_ns.back(), allowed_ns.back() * 97 / 100);
+  }
+}
+
 TEST(TokenBucketTest, WarnsBeforeItPausesAndGrowthEndsThePause) {
   TokenBucket bucket(0.25, 0, 0);
   bucket.Update(kMillisecond, 60 * kMillisecond);
