@@ -24,6 +24,8 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="start a local cluster, inject faults, record and check")
     run.add_argument("--faults", nargs="*", choices=FAULT_WEIGHTS, default=list(FAULT_WEIGHTS),
                      metavar="NAME", help="default: all; without names, only resizes")
+    run.add_argument("--restores", type=int, default=0,
+                     help="after each round, restore so many random moments of it from the archive")
     run.add_argument("--keep-going", action="store_true", help="continue after a violation")
     for command in (record, run):
         command.add_argument("--seconds", type=float, required=True, help="the duration of the run")
@@ -80,7 +82,7 @@ def main() -> int:
     else:
         total = run_campaign(make_workload_options(arguments, []), CampaignOptions(
             arguments.output, arguments.seconds, arguments.faults, arguments.round_seconds,
-            is_continued_after_violation=arguments.keep_going))
+            is_continued_after_violation=arguments.keep_going, restores_per_round=arguments.restores))
     print(f"{total.examples}\ntotal: {total.format()}")
     if not total.counts["acknowledged writers"]:
         print("the history has no acknowledged commit", file=sys.stderr)

@@ -4,12 +4,14 @@ import dataclasses
 import functools
 import multiprocessing
 import shutil
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from history.check_restores import record_restores
 from history.checker import Report, check_round
 from history.nemesis import RECOVERY_TIMEOUT_SECONDS, Nemesis, Resizer
 from history.recorder import Recorder
@@ -32,6 +34,7 @@ class CampaignOptions:
     commit_timeout_seconds: float = 10
     max_hold_seconds: float = 60  # Shortens the faults that last a random time.
     is_continued_after_violation: bool = False
+    restores_per_round: int = 0
 
 
 class Campaign:
@@ -54,8 +57,8 @@ class Campaign:
     def run(self) -> None:
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
             while True:
-                directory, is_available = self._recorder.record_round(self._run_faults,
-                                                                      self._options.round_seconds + 5)
+                directory, is_available = self._recorder.record_round(
+                    self._run_faults, self._options.round_seconds + 5, self._read_copies)
                 crash_reports = self._copy_logs(directory)
                 executor.submit(check_round, directory).add_done_callback(
                     functools.partial(self._finish_round, directory, crash_reports))
@@ -79,6 +82,12 @@ class Campaign:
                 self._nemesis.run_random_faults(record, options.fault_names, seconds)
         if self._has_onsale:  # At a small size, its final queries and its next load would take minutes.
             self._cluster.run("db", "resize", DATABASE_NAME, "--min-units=16", "--max-units=64", check=False)
+
+    def _read_copies(self, record: Round) -> None:
+        result = self._cluster.run("db", "verify", DATABASE_NAME, check=False)
+        if result.returncode != 0:
+            record.verify_error = (result.stdout + result.stderr)[-2000:]
+        record_restores(self._cluster, DATABASE_NAME, record, self._options.restores_per_round)
 
     def _copy_logs(self, round_directory: Path) -> list[str]:
         """Copies what was logged since the previous round, and returns the reports of crashes in it."""
@@ -118,8 +127,10 @@ class Campaign:
 def run_campaign(workload: WorkloadOptions, options: CampaignOptions) -> Report:
     node_flags = [f"controller:--commit-timeout-ms={round(options.commit_timeout_seconds * 1000)}",
                   *(f"storage:{flag}" for flag in STORAGE_FLAGS)]
-    with Cluster("--compute-hosts", "2", "--gateways", "2", "--storage-nodes", "9",
-                 *(f"--node-flag={flag}" for flag in node_flags)) as cluster:
+    with (tempfile.TemporaryDirectory(prefix="tusker-archive-") as archive_directory,
+          Cluster("--compute-hosts", "2", "--gateways", "2", "--storage-nodes", "9",
+                  *(["--archive-dir", archive_directory] if options.restores_per_round > 0 else []),
+                  *(f"--node-flag={flag}" for flag in node_flags)) as cluster):
         campaign = Campaign(cluster, workload, options)
         campaign.run()
     return campaign.total

@@ -52,6 +52,12 @@ def check_caught_errors(transactions: list[Transaction]) -> Iterator[Violation]:
             yield Violation(kind, transaction.describe())
 
 
+def check_replies(transactions: list[Transaction]) -> Iterator[Violation]:
+    for transaction in transactions:
+        if len(set(transaction.message_digests or ())) > 1:
+            yield Violation("corrupt-message", transaction.describe())
+
+
 def check_xact_statuses(transactions: list[Transaction], committed_ids: set[int],
                         state: DatabaseState) -> Iterator[Violation]:
     """An outcome may be 'in progress' during the round, but not in the final state."""
@@ -75,11 +81,17 @@ def _describe_difference(first_rows: Sequence[tuple[int, int]],
             f"{(second - first).total()} only in the second, such as {list(second - first)[:8]}")
 
 
-def check_bank(record: Round, committed_ids: set[int], state: DatabaseState) -> Iterator[Violation]:
+def check_balances(record: Round, committed_ids: set[int], state: DatabaseState) -> Iterator[Violation]:
     expected_balances = Counter(dict(record.initial_balances))
     for transaction in record.transactions:
         if transaction.id in committed_ids:
             expected_balances.update(dict(transaction.balance_changes))
+    if difference := _describe_difference(list(expected_balances.items()), state.balances):
+        yield Violation("wrong-balance", f"expected and final balances: {difference}")
+
+
+def check_bank(record: Round, committed_ids: set[int], state: DatabaseState) -> Iterator[Violation]:
+    for transaction in record.transactions:
         readings = transaction.branch_readings
         if any(len(rows) != ACCOUNTS_PER_BRANCH or sum(dict(rows).values()) != 0 for rows in readings):
             yield Violation("wrong-bank-total", transaction.describe())
@@ -89,8 +101,7 @@ def check_bank(record: Round, committed_ids: set[int], state: DatabaseState) -> 
             yield Violation("wrong-bank-total", transaction.describe())
         if transaction.corrupt_row_count:
             yield Violation("corrupt-row", transaction.describe())
-    if difference := _describe_difference(list(expected_balances.items()), state.balances):
-        yield Violation("wrong-balance", f"expected and final balances: {difference}")
+    yield from check_balances(record, committed_ids, state)
 
 
 def check_final_state(record: Round, state: DatabaseState) -> Iterator[Violation]:
@@ -101,7 +112,8 @@ def check_final_state(record: Round, state: DatabaseState) -> Iterator[Violation
         if difference := _describe_difference(rows, index_rows):
             yield Violation("index-mismatch", f"table and index of {table}: {difference}")
     if state.corrupt_row_count:
-        yield Violation("corrupt-row", f"{state.corrupt_row_count} rows have the wrong padding")
+        yield Violation("corrupt-row", f"{state.corrupt_row_count} rows have the wrong padding, or are of "
+                        "an incomplete bulk load")
     for name, expected in record.initial_digests.items():
         if (digest := state.digests.get(name)) != expected:
             yield Violation("changed-earlier-round", f"{name} has {digest}, expected {expected}")

@@ -13,6 +13,7 @@ from history.check_counters import check_counters
 from history.check_lists import ListChecker
 from history.check_notifications import check_notifications
 from history.check_resources import check_resources, get_cpu_fractions, get_memory_cap_bytes
+from history.check_restores import check_restores
 from history.onsale import check_onsale
 from history.records import Round, Violation, read_round
 
@@ -24,7 +25,10 @@ def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     violations = [*check_errors(record), *check_availability(record), *check_read_durability(record),
                   *check_resources(record.resource_samples), *check_onsale(record),
                   *check_state.check_identifiers(record.transactions),
-                  *check_state.check_caught_errors(record.transactions)]
+                  *check_state.check_caught_errors(record.transactions),
+                  *check_state.check_replies(record.transactions)]
+    if record.verify_error is not None:
+        violations.append(Violation("copies-differ", record.verify_error))
     if (state := record.final_state) is None:
         return [Violation("no-recovery", "the final state could not be read"), *violations], set()
     committed_ids, outcome_violations = check_state.resolve_outcomes(record.transactions, state)
@@ -35,6 +39,7 @@ def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     violations += check_counters(record, committed_ids, state)
     violations += check_notifications(record, committed_ids)
     violations += check_state.check_final_state(record, state)
+    violations += check_restores(record, committed_ids, state)
     return violations, committed_ids
 
 
@@ -74,6 +79,7 @@ class Report:
 
 def _count_events(record: Round, committed_ids: set[int], report: Report) -> None:
     counts = report.counts
+    counts["restores"] = len(record.restores)
     counts["seconds"] = round(record.end - record.start)
     for transaction in record.transactions:
         counts["transactions"] += transaction.workload != "connect"
@@ -83,7 +89,7 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
             if transaction.outcome == "unknown" and transaction.id in committed_ids:
                 counts["unknown writers that committed"] += 1
         if (transaction.counter_reading or transaction.escrow_reading or transaction.presence_readings[1:]
-                or transaction.session_states):
+                or transaction.session_states or transaction.message_digests):
             counts[f"{transaction.workload} readings"] += 1
         if transaction.error:
             fallback = "connect" if transaction.workload == "connect" else "disconnect"

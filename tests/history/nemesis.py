@@ -13,7 +13,7 @@ import psycopg
 
 from history.cluster_control import COMPUTE, ClusterControl
 from history.records import Fault, Impact, Round, SizeSample
-from history.schema import INDEX_DEFINITIONS, commit_probe
+from history.schema import INDEX_DEFINITIONS, commit_probe, load_bulk_rows
 from history.session import Session, run_with_retries
 from support.cluster import Cluster, read_memory_bytes, wait_until
 
@@ -33,7 +33,7 @@ FAULT_WEIGHTS = {
     "roll_back_storage_and_crash": 2, "kill_everything": 2, "stop_random_nodes": 4,
     "change_membership": 2, "change_membership_and_crash": 3,
     "rebuild_index": 1, "rebuild_index_and_crash": 2, "move_database": 3, "move_database_and_crash": 3,
-    "wipe_etcd": 1, "wipe_etcd_and_crash": 2,
+    "wipe_etcd": 1, "wipe_etcd_and_crash": 2, "load_without_storage_minority": 3, "load_and_crash": 3,
 }
 
 
@@ -241,6 +241,17 @@ class Nemesis:
         with contextlib.closing(Session(self._url, "history")) as session:
             session.execute(f"drop index {name}; {INDEX_DEFINITIONS[name]}")
 
+    def _load_bulk_rows(self, salt: int) -> None:
+        self._control.actions.append((time.monotonic(), f"load with salt {salt}"))
+        with contextlib.closing(Session(self._url, "history")) as session:
+            load_bulk_rows(session, salt)
+
+    def load_without_storage_minority(self) -> None:
+        """The nodes then catch up from the log that their peers have retained."""
+        self._set_impact("none")
+        self._kill_or_pause(self._choose("storage", 1, 2))
+        self._load_bulk_rows(self._random.randrange(10**9))
+
     # Faults with specified errors.
 
     def lose_quorum_briefly(self) -> None:
@@ -367,6 +378,15 @@ class Nemesis:
             executor.submit(self._rebuild_index, self._random.choice(list(INDEX_DEFINITIONS)))  # It may fail.
             self._hold(0, 1.5)
             self._control.kill([COMPUTE])
+
+    def load_and_crash(self) -> None:
+        """The peers restart before the nodes that missed the load have caught up."""
+        names = self._choose("storage", 6, 6)
+        self._control.kill(names[:self._random.randint(1, 2)])
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(self._load_bulk_rows, self._random.randrange(10**9))  # It may fail.
+            futures.wait([load], self._random.uniform(0, 4))
+            self._control.kill([COMPUTE, *names[2:][:self._random.randint(1, 4)]])
 
     def kill_everything(self) -> None:
         self._control.kill(list(self._control.nodes))

@@ -18,6 +18,7 @@ from history.counter_workload import (COUNTER_CLIENT_COUNT, DECLARED_COUNTER_CLI
                                       DeclaredCounterClient)
 from history.error_workload import ERROR_CLIENT_COUNT, ErrorClient
 from history.escrow_workload import ESCROW_CLIENT_COUNT, EscrowClient
+from history.message_workload import LONG_MESSAGE_CLIENT_COUNT, LongMessageClient
 from history.onsale import OnSale
 from history.records import Round, get_history_path, read_transactions, write_round
 from history.routine_workload import ROUTINE_CLIENT_COUNT, ListenerClient, RoutineClient, TemporaryTableClient
@@ -35,7 +36,8 @@ def _run_clients(options: WorkloadOptions, round_number: int, process_index: int
     client_types = [*[Client] * options.client_count, *[CounterClient] * COUNTER_CLIENT_COUNT,
                     *[ErrorClient] * ERROR_CLIENT_COUNT, *[EscrowClient] * ESCROW_CLIENT_COUNT,
                     *[DeclaredCounterClient] * DECLARED_COUNTER_CLIENT_COUNT,
-                    *[RoutineClient] * ROUTINE_CLIENT_COUNT, ListenerClient, TemporaryTableClient]
+                    *[RoutineClient] * ROUTINE_CLIENT_COUNT, ListenerClient, TemporaryTableClient,
+                    *[LongMessageClient] * LONG_MESSAGE_CLIENT_COUNT]
 
     def run_client(index: int) -> None:
         with gzip.open(get_history_path(round_directory, index), "wt", compresslevel=1) as output:
@@ -64,8 +66,8 @@ class Recorder:
         run_with_retries(options.urls, lambda session: schema.create_tables(session, options.account_count),
                          recovery_timeout_seconds)
 
-    def record_round(self, run_faults: Callable[[Round], None],
-                     onsale_seconds: float = 60) -> tuple[Path, bool]:
+    def record_round(self, run_faults: Callable[[Round], None], onsale_seconds: float = 60,
+                     finish_record: Callable[[Round], None] = lambda _: None) -> tuple[Path, bool]:
         """Runs the clients until `run_faults` returns, and any on-sale for `onsale_seconds`.
 
         Returns the round's directory, and whether the database was available afterwards.
@@ -92,6 +94,7 @@ class Recorder:
                 options.urls, lambda session: schema.read_state(session, number, xids),
                 self._recovery_timeout_seconds)
             self._balances, self._digests = record.final_state.balances, record.final_state.digests
+            finish_record(record)
         except (TimeoutError, psycopg.Error) as error:
             print(f"round {number}: cannot read the final state: {error}", flush=True)
         finally:

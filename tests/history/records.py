@@ -21,7 +21,7 @@ TICKET_QUOTA = 5
 ESCROW_LIMIT = 12
 # Of the additional clients. The checks of availability require progress of the main ones.
 SIDE_WORKLOADS = ("counter", "sale", "unlock", "recheck", "toggle", "ddl", "session", "escrow",
-                  "escrow-upgrade", "declared-counter", "routine", "listen", "temporary")
+                  "escrow-upgrade", "declared-counter", "routine", "listen", "temporary", "long-message")
 
 
 @dataclass(slots=True)
@@ -76,6 +76,7 @@ class Transaction:
     listen_time: float | None = None  # When this session's LISTEN was acknowledged.
     notifications: list[tuple[float, int]] = field(default_factory=list)  # Time and the sender's id.
     invisible_receipt_ids: list[int] = field(default_factory=list)  # Of those senders, in the next query.
+    message_digests: tuple[str, str] | None = None  # Of a long parameter: the client's and the database's.
 
     def get_appends(self) -> list[tuple[int, int]]:
         """Returns the appends that a commit would save."""
@@ -105,6 +106,15 @@ class DatabaseState:
     corrupt_row_count: int = 0
     xact_statuses: list[tuple[int, str | None]] = field(default_factory=list)
     digests: dict[str, str] = field(default_factory=dict)  # By table and round, earlier rounds included.
+
+
+@dataclass(slots=True)
+class Restore:
+    """What `tusker db restore` made of one moment."""
+
+    time: float
+    state: DatabaseState | None = None
+    error: str | None = None
 
 
 @dataclass(slots=True)
@@ -163,6 +173,8 @@ class Round:
     onsale_report: dict[str, Any] | None = None
     final_state: DatabaseState | None = None  # None if the database did not recover.
     transactions: list[Transaction] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
+    verify_error: str | None = None  # Of `tusker db verify`, after the round.
 
     def get_durability_horizon(self, time: float) -> float:
         """A commit that was sent after the result cannot have been durable at `time`."""
@@ -213,5 +225,8 @@ def read_round(round_directory: Path) -> Round:
         fields["final_state"] = DatabaseState(**fields["final_state"])
     fields["size_samples"] = [SizeSample(**sample) for sample in fields["size_samples"]]
     fields["resource_samples"] = [ResourceSample(**sample) for sample in fields["resource_samples"]]
+    fields["restores"] = [
+        Restore(restore["time"], restore["state"] and DatabaseState(**restore["state"]), restore["error"])
+        for restore in fields.get("restores", [])]
     fields["transactions"] = read_transactions(round_directory)
     return Round(**fields)

@@ -16,10 +16,12 @@ LOCK_ROW_COUNT = 8
 ITEM_COUNT = 3
 CHANNEL_NAME = "history_channel"
 ROLE_NAME = "history_role"
+BULK_ROW_COUNT = 40_000
 
 # Accounts take 1 KB each. The padding of a list changes its length with every append, and every 64th list
 # is larger than a page.
 ACCOUNT_PADDING = "repeat(md5(id::text), 30)"
+BULK_PADDING = "repeat(md5((id + salt)::text), 30)"
 
 
 def make_list_padding(key: str, element: str) -> str:
@@ -35,7 +37,7 @@ TABLES = f"""
     drop table if exists history_lists, history_accounts, history_receipts, history_probes,
                          history_counters, history_tickets, history_locks, history_table_lock,
                          history_items, history_children, history_escrow, history_shares,
-                         history_declared_counters, history_messages;
+                         history_declared_counters, history_messages, history_bulk;
     drop role if exists {ROLE_NAME};
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
@@ -64,6 +66,7 @@ TABLES = f"""
     create role {ROLE_NAME};
     grant select, insert on history_receipts to {ROLE_NAME};
     grant usage on sequence history_receipts_sequence_value_seq to {ROLE_NAME};
+    create table history_bulk (id int primary key, salt int not null, padding text);
     create table history_probes (id int primary key, probe_count bigint not null);
     insert into history_probes values (1, 0)
 """
@@ -124,6 +127,12 @@ def commit_probe(session: Session) -> None:
     session.execute("update history_probes set probe_count = probe_count + 1")
 
 
+def load_bulk_rows(session: Session, salt: int) -> None:
+    """Replaces 40 MB in one transaction. `salt` tells its pages from those of an earlier load."""
+    session.execute(f"truncate history_bulk; insert into history_bulk select id, salt, {BULK_PADDING} "
+                    f"from (select id, {salt} as salt from generate_series(1, {BULK_ROW_COUNT}) id) source")
+
+
 def prepare_round(session: Session, round_number: int) -> None:
     """Keeps the lists and receipts of RETAINED_ROUND_COUNT rounds before `round_number`."""
     session.execute("delete from history_counters; delete from history_tickets; "
@@ -176,7 +185,10 @@ def read_state(session: Session, round_number: int, xids: list[int]) -> Database
                                      "select key, value from history_declared_counters union all "
                                      "select event, count(*) from history_tickets group by event")
     [(state.escrow_value,)] = session.execute("select value from history_escrow")
-    for table, padding in (("history_accounts", ACCOUNT_PADDING),
+    load_sizes = [count for count, in session.execute("select count(*) from history_bulk group by salt")]
+    if load_sizes not in ([], [BULK_ROW_COUNT]):
+        state.corrupt_row_count += sum(load_sizes)
+    for table, padding in (("history_accounts", ACCOUNT_PADDING), ("history_bulk", BULK_PADDING),
                            ("history_lists", make_list_padding("key", "last_element"))):
         query = f"select count(*) from {table} where padding is distinct from {padding}"
         state.corrupt_row_count += session.execute(query)[0][0]

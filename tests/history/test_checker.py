@@ -7,8 +7,8 @@ import pytest
 from history.checker import check_round, find_violations
 from history.onsale import REQUIRED_CHECKS
 from history.records import (ACCOUNTS_PER_BRANCH, ESCROW_LIMIT, TICKET_QUOTA, DatabaseState, Fault,
-                             ResourceSample, Round, SizeSample, Statement, Transaction, encode_record,
-                             get_history_path, write_round)
+                             ResourceSample, Restore, Round, SizeSample, Statement, Transaction,
+                             encode_record, get_history_path, write_round)
 
 READ_COMMITTED = "read committed"
 X, Y = 1, 2
@@ -377,6 +377,18 @@ def test_notifications(sender_ids, fields, expected):
     assert get_violation_kinds(make_round([*senders, poll, last_poll], receipt_ids=[1, 2])) == expected
 
 
+@pytest.mark.parametrize("fields, expected", [
+    ({"message_digests": ("a", "a")}, set()),
+    ({"message_digests": ("a", "b")}, {"corrupt-message"}),
+])
+def test_replies(fields, expected):
+    assert get_violation_kinds(make_round([T(**fields)])) == expected
+
+
+def test_copies_must_agree():
+    assert get_violation_kinds(make_round([], verify_error="1 page differs")) == {"copies-differ"}
+
+
 def test_onsale_must_finish_its_checks():
     assert get_violation_kinds(make_round([], onsale_report={"failure": "timeout"})) == {"onsale-unchecked"}
 
@@ -391,3 +403,22 @@ def test_result_is_the_same_from_files(name, tmp_path):
     write_round(tmp_path, record)
     assert set(check_round(tmp_path).violation_counts) == expected
     assert (tmp_path / "violations.txt").exists() == bool(expected)
+
+
+@pytest.mark.parametrize("time, lists, expected_kind", [
+    (0.5, {}, None),
+    (0.5, {X: [1]}, None),
+    (2.5, {X: [1, 3], Y: [2, 3]}, None),
+    (1.5, {X: [1]}, "restore-lost-commit"),
+    (1.5, {X: [1, 3], Y: [2, 3]}, "restore-later-commit"),
+    (2.5, {X: [1, 3], Y: [2]}, "restore-partial-transaction"),
+    (0.5, {Y: [2]}, "restore-G-single"),
+    (1.5, {X: [1, 4], Y: [2]}, "restore-refused-commit-present"),
+])
+def test_a_restore_must_be_the_prefix_of_its_moment(time, lists, expected_kind):
+    transactions = [T(append(X, 1)), T(read(X, [1]), append(Y, 2)),
+                    T(append(X, 3), append(Y, 3), start=2, end=3), T(append(X, 4), outcome="refused")]
+    record = make_round(transactions, {X: [1, 3], Y: [2, 3]},
+                        restores=[Restore(time, make_round([], lists).final_state)])
+    kinds = get_violation_kinds(record)
+    assert expected_kind in kinds if expected_kind else not kinds

@@ -15,6 +15,7 @@ SCHEDULES = {
     "storage": ["pause_storage_minority", "replace_storage", "roll_back_storage", "lose_quorum_past_timeout"],
     "crashes": ["kill_compute", "kill_compute_without_quorum", "wipe_zone_and_node", "kill_everything"],
     "control_plane": ["move_database", "pause_host", "stop_gateways", "kill_compute_without_control_plane"],
+    "bulk_loads": ["load_without_storage_minority", "load_and_crash"],
 }
 
 
@@ -25,8 +26,10 @@ def make_workload_options():
 @pytest.mark.parametrize("schedule", SCHEDULES)
 def test_faults_under_load(schedule, tmp_path):
     report = run_campaign(make_workload_options(), CampaignOptions(
-        tmp_path, None, SCHEDULES[schedule], commit_timeout_seconds=3, max_hold_seconds=1))
+        tmp_path, None, SCHEDULES[schedule], commit_timeout_seconds=3, max_hold_seconds=1,
+        restores_per_round=4))
     assert not report.violation_counts, report.examples
+    assert report.counts["restores"] == 4
     assert set(report.fault_counts) == set(SCHEDULES[schedule])
     assert report.counts["acknowledged writers"] > 0
 
@@ -37,7 +40,8 @@ def test_resizes_under_load(tmp_path):
     assert report.counts["size changes"] > 0
     assert report.counts["page misses"] > 0
     assert report.counts["notifications"] > 0
-    for workload in ("counter", "sale", "recheck", "session", "escrow", "declared-counter", "temporary"):
+    for workload in ("counter", "sale", "recheck", "session", "escrow", "declared-counter", "temporary",
+                     "long-message"):
         assert report.counts[f"{workload} readings"] > 0
 
 
