@@ -40,12 +40,46 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
   if (!input.empty() && !is_peer_closed_) {
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
-    GetBuffersLocked().arrived.append(input);
-    // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
-    if (!is_scheduled_) link_.ChargeBuffersLocked(*buffers_);
+    if (ShouldReturnInputLocked()) {
+      returned_input_bytes_ += input.size();
+      link_.SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
+    } else {
+      GetBuffersLocked().arrived.append(input);
+      // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
+      if (!is_scheduled_) link_.ChargeBuffersLocked(*buffers_);
+    }
   }
   ScheduleLocked();
   return true;
+}
+
+bool Connection::ShouldReturnInputLocked() const {
+  if (returned_input_bytes_ > 0) return !is_recalled_;
+  return !is_scheduled_ && buffers_ == nullptr && status_ == Status::kNeedsInput &&
+         link_.ShouldReturnInputLocked(/*begins_transaction=*/!has_transaction_slot_);
+}
+
+void Connection::RecallInputLocked() {
+  is_recalled_ = true;
+  if (returned_input_bytes_ == 0) return SubmitLocked();
+  link_.SendLocked({pgwire::RecordKind::kRecall, GetId()});
+}
+
+bool Connection::ReceiveRecalledLocked(std::string_view input) {
+  if (returned_input_bytes_ == 0) return true;  // It was dropped.
+  if (!is_recalled_ || input.size() != returned_input_bytes_) return false;
+  returned_input_bytes_ = 0;
+  GetBuffersLocked().arrived.insert(0, input);
+  link_.ChargeBuffersLocked(*buffers_);
+  SubmitLocked();
+  return true;
+}
+
+void Connection::DropReturnedInputLocked() {
+  if (returned_input_bytes_ == 0) return;
+  returned_input_bytes_ = 0;
+  if (buffers_ != nullptr) buffers_->arrived.clear();
+  if (is_recalled_) SubmitLocked();
 }
 
 bool Connection::ExtendCreditLocked(size_t input_bytes) {
@@ -66,6 +100,7 @@ void Connection::SettleUncreditedInputLocked() {
 
 void Connection::ReceiveCloseLocked() {
   is_peer_closed_ = true;
+  DropReturnedInputLocked();
   ScheduleLocked();
 }
 
@@ -94,9 +129,14 @@ void Connection::ScheduleLocked() {
   if (has_transaction_slot_) {
     link_.GetTransactionQueueLocked().NoteProgress();
   } else if (is_between_transactions_ && !is_lock_holder_ && !has_hold_expired_ && !only_ends) {
-    has_transaction_slot_ = true;
+    has_transaction_slot_ = is_starting_transaction_ = true;
     return link_.SubmitNewTransactionLocked(*this);
   }
+  SubmitLocked();
+}
+
+void Connection::SubmitLocked() {
+  if (returned_input_bytes_ > 0) return link_.EnqueueRecallLocked(*this, is_lock_holder_);
   link_.SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
 }
 
@@ -107,7 +147,7 @@ bool Connection::IsRunnableLocked() const {
   if (is_between_transactions_ && link_.IsPausedLocked()) return link_.IsHandingOverLocked();
   // The statement must release its locks even if its client has stopped reading.
   if (is_interrupted_ && status_ == Status::kOutputFull) return true;
-  const bool has_work = has_notification_ || status_ == Status::kOutputFull ||
+  const bool has_work = has_notification_ || status_ == Status::kOutputFull || returned_input_bytes_ > 0 ||
                         (buffers_ != nullptr && !buffers_->arrived.empty());
   return has_work && output_credit_bytes_ > 0 && !link_.IsCongestedLocked();
 }
@@ -127,6 +167,7 @@ void Connection::WakeForNotification() {
 void Connection::WakeForTermination() {
   const std::lock_guard lock(link_.GetLock());
   is_terminating_ = true;
+  DropReturnedInputLocked();
   ScheduleLocked();
 }
 
@@ -181,18 +222,9 @@ void Connection::Run() {
   // The link releases this once it is sent. Left in the statement's count, it would add up over all rows.
   if (const int64_t output_bytes = get_large_output_bytes() - earlier_output_bytes; output_bytes > 0)
     account_scope->Subtract(output_bytes);
-  size_t input_window_bytes = 0;
-  if (result.status == Status::kNeedsInput) {
-    std::optional<Error> failure;
-    try {
-      const std::optional<size_t> window_bytes = ReserveInputWindow(*account_scope);
-      if (!window_bytes) result.status = Status::kWaitingForLock;
-      input_window_bytes = window_bytes.value_or(0);
-    } catch (Error& error) {
-      failure = std::move(error);
-    }
-    if (failure) result = Terminate(*failure, buffers.output);
-  }
+  if (result.status == Status::kWaitingForLock) account_scope->NoteLockWait();
+  const size_t input_window_bytes =
+      result.status == Status::kNeedsInput ? AdmitNextMessage(*account_scope, result) : 0;
   transaction_start_ms_ = static_cast<uint32_t>(account_scope->GetStartNs() / kMillisecond);
   account_scope.reset();
   const sql::OutputRequirements requirements = GetSession().TakeOutputRequirements();
@@ -210,6 +242,9 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   ConnectionBuffers& buffers = GetBuffersLocked();
   has_lock_wait_ended_ = false;
   is_interrupted_ = false;
+  if (is_recalled_) link_.FinishRecallLocked(is_lock_holder_);
+  if (is_starting_transaction_) link_.GetTransactionQueueLocked().NoteStart();
+  is_recalled_ = is_starting_transaction_ = false;
   if (is_opening_) {
     is_opening_ = false;
     return Work::kOpen;
@@ -271,6 +306,25 @@ Connection::Result Connection::ProcessInput() {
     buffers.large_input.reset();
   }
   return result;
+}
+
+size_t Connection::AdmitNextMessage(memory::AccountScope& account_scope, Result& result) {
+  if (IsDiscardingMessage()) return kMinCopyWindowBytes;
+  std::optional<Error> failure;
+  try {
+    const std::optional<size_t> window_bytes = ReserveInputWindow(account_scope);
+    if (!window_bytes) result.status = Status::kWaitingForLock;
+    return window_bytes.value_or(0);
+  } catch (Error& error) {
+    failure = std::move(error);
+  }
+  ConnectionBuffers& buffers = *buffers_;
+  const bool should_flush = result.should_flush;
+  result = RefuseMessage(std::exchange(buffers.input, {}), *failure, buffers.output);
+  result.should_flush |= should_flush;
+  buffers.large_input.reset();
+  memory::AccountScope::EndStatement();
+  return kMinCopyWindowBytes;
 }
 
 std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& account_scope) {

@@ -43,6 +43,8 @@ class Connection final : public ProtocolSession, public Job {
   void ReceiveOpenLocked(std::string_view payload);
   // Returns false if the gateway has exceeded its credit.
   bool ReceiveLocked(uint32_t output_credit_bytes, std::string_view input);
+  // Returns false if the gateway has not sent back what it was asked for.
+  bool ReceiveRecalledLocked(std::string_view input);
   // Before ReceiveLocked, for a kUncreditedData record. Returns false if that exceeds the limits.
   bool ExtendCreditLocked(size_t input_bytes);
   // The client has gone. Input that has arrived still runs, but its output is dropped.
@@ -51,6 +53,9 @@ class Connection final : public ProtocolSession, public Job {
   bool RetryHeldOutputLocked();
   // Submits the job if it has something to do.
   void ScheduleLocked();
+  // The next steps of a scheduled job: after the transaction gate, and after the queue for recalls.
+  void SubmitLocked();
+  void RecallInputLocked();
 
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
   // Between transactions, with all output sent.
@@ -75,11 +80,16 @@ class Connection final : public ProtocolSession, public Job {
 
   ConnectionBuffers& GetBuffersLocked();
   bool IsRunnableLocked() const;
+  bool ShouldReturnInputLocked() const;
+  // So that the session can end without its gateway.
+  void DropReturnedInputLocked();
   // Sets `begins_transaction` if no transaction is open.
   Work BeginTurn(bool& begins_transaction);
   Result OpenOrRestore();
   void HandOver();
   Result ProcessInput();
+  // Calls ReserveInputWindow, and refuses the message if that fails. Updates `result`.
+  size_t AdmitNextMessage(memory::AccountScope& account_scope, Result& result);
   // Returns how many bytes of input the connection can take, counted from the start of buffers_->input, or
   // nothing if it now waits for memory.
   std::optional<size_t> ReserveInputWindow(memory::AccountScope& account_scope);
@@ -106,13 +116,17 @@ class Connection final : public ProtocolSession, public Job {
   bool is_lock_holder_ : 1 = false;
   bool is_between_transactions_ : 1 = false;
   bool is_transaction_marked_ : 1 = false;
-  bool has_transaction_slot_ : 1 = false;  // Or waits for one.
-  bool has_used_all_credit_ : 1 = false;   // The client may have more to send.
+  bool has_transaction_slot_ : 1 = false;     // Or waits for one.
+  bool has_used_all_credit_ : 1 = false;      // The client may have more to send.
+  bool is_starting_transaction_ : 1 = false;  // No turn has begun since it asked for the slot.
+  bool is_recalled_ : 1 = false;              // From RecallInputLocked until its turn begins.
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
-  uint32_t input_credit_bytes_ = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
-  uint32_t unsent_credit_bytes_ = 0;   // The part that the gateway has not been told.
-  uint32_t extra_window_bytes_ = 0;    // Taken from the server's budget.
   uint32_t transaction_start_ms_ = 0;  // Belongs to the job. Wraps after 49 days.
+  uint32_t unsent_credit_bytes_ = 0;   // The part of the input credit that the gateway has not been told.
+  // Credit is always less than 1 MiB ahead of the input that a turn has taken.
+  uint64_t input_credit_bytes_ : 21 = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
+  uint64_t extra_window_bytes_ : 21 = 0;                                 // Taken from the server's budget.
+  uint64_t returned_input_bytes_ : 21 = 0;  // In the gateway. They precede buffers_->arrived.
   Link& link_;
   std::unique_ptr<ConnectionBuffers> buffers_;
 };

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "common/error.h"
+#include "common/fault_injection.h"
 #include "common/units.h"
 #include "io/fiber.h"
 #include "memory/account.h"
@@ -34,6 +35,7 @@ void FiberBudget::AddParkedJob() {
   const std::lock_guard lock(mutex_);
   if (++parked_count_ * kStackChargeBytes > reservation_.GetBytes()) {
     reservation_.ForceGrow(4 * kStackChargeBytes);
+    UpdateHeadroom();
   }
 }
 
@@ -45,9 +47,20 @@ void FiberBudget::RemoveParkedJob() {
   if ((parked_count + 8) * kStackChargeBytes <= reservation_.GetBytes()) {
     reservation_.Shrink(4 * kStackChargeBytes);
   }
+  if (headroom_ != Headroom::kForAll) UpdateHeadroom();
+}
+
+void FiberBudget::UpdateHeadroom() {
+  if (IsMutationEnabled("admit_without_room_for_stacks")) return;
+  const int64_t kept_bytes = std::min(kMiB, accountant_.GetCapBytes() / kStackShareDivisor);
+  const int64_t bytes = accountant_.GetHeadroomBytes();
+  headroom_ = bytes < kept_bytes           ? Headroom::kForNone
+              : bytes < kept_bytes * 3 / 2 ? Headroom::kForHolders
+                                           : Headroom::kForAll;
 }
 
 void FiberBudget::Extend() {
+  UpdateHeadroom();
   if (base_limit_ + extension_ >= max_stack_count_) return;
   // Each of the jobs may also reserve what a small statement can.
   constexpr int64_t kStepBytes = kStepCount * (kStackChargeBytes + memory::AccountScope::kMaxSmallBytes);
@@ -74,10 +87,13 @@ void FiberBudget::Extend() {
   is_extending_ = false;
 }
 
-bool FiberBudget::CanOverdraw() const {
-  // The size controller reclaims what a forced charge overdraws, so this fails for long only if nothing is
-  // left.
-  return parked_count_ < max_stack_count_ + kMaxOverdrawnStackCount && accountant_.GetFreeBytes() >= -kMiB;
+bool FiberBudget::CanOverdraw() {
+  UpdateHeadroom();
+  const bool has_room =
+      parked_count_ < max_stack_count_ + kMaxOverdrawnStackCount && headroom_ != Headroom::kForNone;
+  if (!has_room) accountant_.ReportStackShortage();
+  // The size controller has yet to reclaim what forced charges have overdrawn.
+  return has_room && accountant_.GetFreeBytes() >= -kMiB;
 }
 
 }  // namespace tusker::compute

@@ -24,7 +24,13 @@ class FiberBudget {
 
   // Jobs of sessions that hold locks draw on a reserve above the limit.
   bool CanAdmit(bool is_lock_holder) const {
-    return parked_count_.load(std::memory_order_relaxed) <
+    const int64_t parked_count = parked_count_.load(std::memory_order_relaxed);
+    if (parked_count >= (is_lock_holder ? 2 : 1) * kMinStackCount &&
+        headroom_.load(std::memory_order_relaxed) <
+            (is_lock_holder ? Headroom::kForHolders : Headroom::kForAll)) {
+      return false;
+    }
+    return parked_count <
            std::min(base_limit_.load(std::memory_order_relaxed) + extension_.load(std::memory_order_relaxed),
                     max_stack_count_) +
                (is_lock_holder ? kHolderReserveCount : 0);
@@ -40,18 +46,26 @@ class FiberBudget {
   // Raises the limit by one step if the accountant has room for it, and otherwise asks for a larger size. May
   // park. Does nothing if another call is in progress.
   void Extend();
-  // Whether one more job of a lock holder may start beyond every limit.
-  bool CanOverdraw() const;
+  // Whether one more job of a lock holder may start beyond the limit. Tells the accountant if not.
+  bool CanOverdraw();
 
  private:
+  // For whom more stacks than the minimum would still leave memory to the statements that run on them.
+  enum class Headroom : uint8_t { kForNone, kForHolders, kForAll };
+
+  static constexpr int64_t kMinStackCount = 4;
   static constexpr int64_t kHolderReserveCount = 16;
   static constexpr int64_t kStepCount = 16;
+
+  void UpdateHeadroom();
 
   memory::Accountant& accountant_;
   const int64_t max_stack_count_;
   std::atomic<int64_t> base_limit_{kStepCount};
   std::atomic<int64_t> extension_{0};
   std::atomic<int64_t> parked_count_{0};
+  // Cached, because most jobs never park, and need not touch the accountant's counters.
+  std::atomic<Headroom> headroom_{Headroom::kForAll};
   std::atomic<int64_t> progress_count_{0};
   std::atomic<int64_t> seen_progress_count_{0};  // By Extend.
   std::atomic<int64_t> seen_progress_ns_{0};

@@ -16,6 +16,10 @@ constexpr size_t kCongestionBytes = 1 << 20;
 constexpr size_t kMaxFreeBufferCount = 64;
 constexpr size_t kMaxRetainedBufferBytes = 8 << 10;
 constexpr int64_t kChargeStepBytes = 64 << 10;
+// Below this, returning input to the gateway is not worth its round trip.
+constexpr int64_t kMinReturnableBufferBytes = 64 << 10;
+// With a base window each, about as much again.
+constexpr int kMaxRecalledCount = 64;
 // The precision of commit_timeout.
 constexpr int64_t kHoldCheckIntervalNs = 100 * kMillisecond;
 constexpr int64_t kGateRetryIntervalNs = 2 * kMillisecond;
@@ -48,6 +52,7 @@ void Link::HandleMessage(const rpc::Message& message) {
     const auto hello = Decode<pgwire::LinkHello>(message.payload);
     has_hello_ =
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
+    can_return_input_ = has_hello_ && hello->stores_returned_input;
     if (!has_hello_) Close();
     return;
   }
@@ -77,9 +82,10 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     return true;
   }
   if (record.kind == pgwire::RecordKind::kPause) {
-    is_handing_over_ = is_paused_;
+    is_handing_over_ = has_sent_pause_;
+    has_sent_images_ |= !connections_.empty();
     for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
-    return is_paused_;
+    return has_sent_pause_;
   }
   if (record.kind == pgwire::RecordKind::kCancel) {
     sessions_to_cancel_.push_back(record.session_id);
@@ -92,6 +98,8 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
   for (size_t offset = 0; offset < sizeof connection; offset += 64) {
     __builtin_prefetch(reinterpret_cast<const char*>(&connection) + offset, /*is_write=*/1);
   }
+  if (record.kind == pgwire::RecordKind::kReturnedData)
+    return connection.ReceiveRecalledLocked(record.payload);
   // Beyond the limits of uncredited input, the session ends as if its client had gone.
   const bool is_refused = record.kind == pgwire::RecordKind::kUncreditedData &&
                           !connection.ExtendCreditLocked(record.payload.size());
@@ -143,8 +151,8 @@ void Link::RequestClose() {
 
 void Link::SetPaused(bool is_paused) {
   const std::lock_guard lock(lock_);
-  is_paused_ = is_paused;
-  if (is_paused) return;
+  is_paused_ = is_paused || has_sent_pause_;
+  if (is_paused_) return;
   for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
 }
 
@@ -175,14 +183,19 @@ void Link::StartProbe() {
 
 bool Link::IsProbePending() {
   const std::lock_guard lock(lock_);
-  if (probe_ == Probe::kNone || is_closed_ || connections_.empty()) return false;
+  if (probe_ == Probe::kNone || !HasSessionsLocked()) return false;
   ScheduleServiceLocked();
   return true;
 }
 
 void Link::StartHandover() {
   const std::lock_guard lock(lock_);
-  SendLocked({pgwire::RecordKind::kPause});
+  if (!std::exchange(has_sent_pause_, true)) SendLocked({pgwire::RecordKind::kPause});
+}
+
+bool Link::HasSessions() {
+  const std::lock_guard lock(lock_);
+  return HasSessionsLocked();
 }
 
 void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBuffers> buffers,
@@ -219,17 +232,39 @@ void Link::AttachToLoop(io::EventLoop& loop) {
   ScheduleServiceLocked();
 }
 
-void Link::SubmitNewTransactionLocked(Job& connection) {
+void Link::SubmitNewTransactionLocked(Connection& connection) {
   const bool was_waiting = transaction_queue_->HasWaitingJobs();
-  if (transaction_queue_->AcquireOrEnqueue(connection))
-    return SubmitLocked(connection, /*is_lock_holder=*/false);
+  if (transaction_queue_->AcquireOrEnqueue(connection)) return connection.SubmitLocked();
   if (!was_waiting) ScheduleServiceLocked();
+}
+
+bool Link::ShouldReturnInputLocked(bool begins_transaction) const {
+  if (buffered_bytes_ < kMinReturnableBufferBytes || !can_return_input_) return false;
+  return (begins_transaction && transaction_queue_->HasWaitingJobs()) ||
+         !server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false);
+}
+
+void Link::EnqueueRecallLocked(Connection& connection, bool is_lock_holder) {
+  RecallQueue& queue = recall_queues_[is_lock_holder ? 1 : 0];
+  queue.connections.Push(connection);
+  RecallInputLocked(queue);
+}
+
+void Link::FinishRecallLocked(bool is_lock_holder) {
+  RecallQueue& queue = recall_queues_[is_lock_holder ? 1 : 0];
+  --queue.recalled_count;
+  RecallInputLocked(queue);
+}
+
+void Link::RecallInputLocked(RecallQueue& queue) {
+  for (; queue.recalled_count < kMaxRecalledCount && !queue.connections.IsEmpty(); ++queue.recalled_count)
+    static_cast<Connection&>(queue.connections.Pop()).RecallInputLocked();
 }
 
 void Link::AdmitWaitingTransactionsLocked() {
   // The sessions of a closed link only end.
   for (JobQueue jobs = transaction_queue_->AdmitWaitingJobs(/*ignores_gate=*/is_closed_); !jobs.IsEmpty();) {
-    SubmitLocked(jobs.Pop(), /*is_lock_holder=*/false);
+    static_cast<Connection&>(jobs.Pop()).SubmitLocked();
   }
   if (!transaction_queue_->HasWaitingJobs()) return;
   gate_timer_ = loop_->RunAfter(kGateRetryIntervalNs, [this] {

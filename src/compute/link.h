@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <string>
@@ -46,8 +47,10 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Pings the gateway. Call IsProbePending repeatedly afterwards, until it returns false.
   void StartProbe();
   bool IsProbePending();
-  // The link must be paused. The gateway closes it once it has the sessions.
+  // The link must be paused, and stays so. The gateway closes it once it has the sessions.
   void StartHandover();
+  // True if the gateway would lose a session if this compute ended.
+  bool HasSessions();
 
   bool DetachFromLoop() override;
   void AttachToLoop(io::EventLoop& loop) override;
@@ -61,7 +64,12 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool IsCongestedLocked() const { return is_congested_; }
   void SubmitLocked(Job& connection, bool is_lock_holder);
   // Submits the connection once it has a slot of the transaction gate.
-  void SubmitNewTransactionLocked(Job& connection);
+  void SubmitNewTransactionLocked(Connection& connection);
+  // Whether input that arrives for a connection without buffers should wait in the gateway.
+  bool ShouldReturnInputLocked(bool begins_transaction) const;
+  // Calls the connection's RecallInputLocked once few enough recalled connections wait for their turn.
+  void EnqueueRecallLocked(Connection& connection, bool is_lock_holder);
+  void FinishRecallLocked(bool is_lock_holder);
   TransactionQueue& GetTransactionQueueLocked() { return *transaction_queue_; }
   void SendLocked(pgwire::LinkRecord record);
   // The connections that hold input of a kUncreditedData record.
@@ -78,11 +86,18 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
                         size_t extra_window_bytes);
 
  private:
+  struct RecallQueue {
+    JobQueue connections;
+    int recalled_count = 0;  // Their turn has not begun.
+  };
+
+  static void RecallInputLocked(RecallQueue& queue);
   void HandleMessage(const rpc::Message& message);
   bool HandleRecordLocked(const pgwire::LinkRecord& record);
   void SignalSessions();
   void Close();
   void ScheduleServiceLocked();
+  bool HasSessionsLocked() const { return !is_closed_ && (!connections_.empty() || has_sent_images_); }
   // Releases held output and writes the batch.
   void Service();
   void RetryHeldOutputsLocked();
@@ -97,6 +112,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Used only on the link's worker.
   std::shared_ptr<rpc::Channel> channel_;
   bool has_hello_ = false;
+  bool can_return_input_ = false;
   std::string sending_batch_;
   io::TimerId hold_timer_;
   io::TimerId gate_timer_;
@@ -112,7 +128,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_closed_ = false;
   bool is_close_requested_ = false;
   bool is_paused_ = false;
+  bool has_sent_pause_ = false;
   bool is_handing_over_ = false;  // The gateway has stopped sending input.
+  bool has_sent_images_ = false;
   enum class Probe : uint8_t { kNone, kRequested, kSent } probe_ = Probe::kNone;
   bool is_service_scheduled_ = false;
   bool is_hold_timer_set_ = false;
@@ -122,6 +140,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::vector<Connection*> held_connections_;
   // Until the link is closed and has no connection: a task may keep the link alive longer than its server.
   std::optional<TransactionQueue> transaction_queue_;
+  std::array<RecallQueue, 2> recall_queues_;  // Lock holders have the second, since others may wait for them.
   std::string batch_;
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
   std::vector<memory::Reservation> unsent_reservations_;

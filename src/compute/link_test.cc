@@ -27,7 +27,7 @@ class TestGateway {
     };
     channel_ =
         rpc::Channel::Connect(io::MakeSystemEnvironment(loop), address, kClusterKey, std::move(handlers));
-    channel_->Send(pgwire::LinkHello{kDatabaseId});
+    channel_->Send(pgwire::LinkHello{.database_id = kDatabaseId, .stores_returned_input = true});
   }
 
   void Open(SessionId id) {
@@ -73,9 +73,13 @@ class TestGateway {
   }
 
   size_t GetUnreadBytes(SessionId id) { return clients_[id].output.size(); }
+  void WaitForReturnedInput(SessionId id, size_t size_bytes) {
+    while (clients_[id].returned_input.size() < size_bytes) changed_.Wait();
+  }
 
  private:
   struct Client {
+    std::string returned_input;
     std::string output;
     size_t credit_bytes = pgwire::kInitialInputCreditBytes;
     bool is_closed = false;
@@ -85,7 +89,10 @@ class TestGateway {
     ByteReader batch(payload);
     while (const auto record = pgwire::ReadRecord(batch)) {
       Client& client = clients_[record->session_id];
-      client.output += record->payload;
+      (record->kind == RecordKind::kReturnedData ? client.returned_input : client.output) += record->payload;
+      if (record->kind == RecordKind::kRecall)
+        SendRecord(
+            {RecordKind::kReturnedData, record->session_id, 0, std::exchange(client.returned_input, {})});
       client.credit_bytes += record->credit_bytes;
       client.is_closed |= record->kind == RecordKind::kClose;
     }
@@ -186,6 +193,31 @@ TEST_F(LinkTest, HolderCommitsPastManyWaiters) {
     EXPECT_EQ(gateway.Query(1, "COMMIT"), "C(COMMIT) Z(I)");
     for (SessionId id = 3; id < kEndId; ++id) EXPECT_EQ(gateway.Receive(id), "C(UPDATE 1) Z(I)");
     EXPECT_EQ(gateway.Query(1, "SELECT v FROM t"), "T D(501) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST_F(LinkTest, InputWaitsInTheGatewayWhileMemoryIsShort) {
+  constexpr SessionId kLastId = 300;
+  RunWithGateway([&](TestGateway& gateway) {
+    for (SessionId id = 3; id <= kLastId; ++id) gateway.Open(id);
+    gateway.Query(1, "BEGIN; UPDATE t SET v = 0");
+    memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
+    accountant.SetAdmissionCap(0);
+    const std::string query = MakeQuery(fmt::format("{:>1000}", "UPDATE t SET v = v + 1"));
+    for (SessionId id = 3; id <= kLastId; ++id) {
+      gateway.Send(id, query.substr(0, 900));
+      gateway.Send(id, query.substr(900));
+    }
+    gateway.WaitForReturnedInput(kLastId, query.size());
+    gateway.SendRecord({RecordKind::kClose, kLastId});
+    EXPECT_EQ(gateway.Query(1, fmt::format("SELECT pg_terminate_backend({})", kLastId - 1)),
+              "T D(t) C(SELECT 1) Z(T)");
+    accountant.SetAdmissionCap(memory::Accountant::kUnlimited);
+    gateway.Query(1, "COMMIT");
+    for (SessionId id = 3; id < kLastId - 1; ++id) EXPECT_EQ(gateway.Receive(id), "C(UPDATE 1) Z(I)");
+    EXPECT_EQ(gateway.Receive(kLastId - 1), "E(57P01)");
+    EXPECT_EQ(gateway.Receive(kLastId), "");
+    EXPECT_EQ(gateway.Query(1, "SELECT v FROM t"), fmt::format("T D({}) C(SELECT 1) Z(I)", kLastId - 4));
   });
 }
 

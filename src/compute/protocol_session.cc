@@ -18,6 +18,8 @@ using FormatCodes = absl::InlinedVector<int16_t, 16>;
 
 // Of the messages that hold no statement, parameter or COPY data.
 constexpr size_t kMaxSmallMessageBytes = 10'000;
+// As in PostgreSQL, a longer message ends the session. Up to here, one above kMaxMessageBytes only fails.
+constexpr size_t kMaxDiscardedMessageBytes = size_t{1} << 30;
 
 FormatCodes ReadFormatCodes(MessageReader& body) {
   FormatCodes codes(body.ReadUint16());
@@ -94,7 +96,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   if (const auto error = session_.GetTerminationError()) return Terminate(*error, output);
   if (mode_ == Mode::kReady && !is_cycle_open_) should_flush_ |= session_.DeliverNotifications();
   if (mode_ == Mode::kPaused) RunStep([&] { HandleProgress(session_.Resume()); });
-  size_t consumed_bytes = 0;
+  size_t consumed_bytes = std::min<size_t>(refused_bytes_, input.size());
+  refused_bytes_ -= consumed_bytes;
   while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() &&
          consumed_bytes < input.size()) {
     size_t size_bytes = 0;
@@ -142,6 +145,14 @@ ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint6
   return MakeResult(0);
 }
 
+ProtocolSession::Result ProtocolSession::RefuseMessage(std::string_view input, Error& error,
+                                                       std::string& output) {
+  output_ = &output;
+  refused_bytes_ = pgwire::GetMessageSize(input, SIZE_MAX) - input.size();
+  if (mode_ == Mode::kCopyIn || BeginMessage(input[0])) ReportError(error);
+  return MakeResult(0);
+}
+
 ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::string& output) {
   output_ = &output;
   pgwire::AppendErrorMessage(output, pgwire::Severity::kFatal, error);
@@ -150,7 +161,7 @@ ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::stri
 }
 
 size_t ProtocolSession::FindMessage(std::string_view input) {
-  size_t max_size_bytes = kMaxMessageBytes;
+  size_t max_size_bytes = kMaxDiscardedMessageBytes;
   switch (input[0]) {
     case 'Q':
     case 'P':
@@ -182,15 +193,20 @@ void ProtocolSession::RunStep(const Step& step) {
   if (std::optional<Error> error = CatchError(step)) ReportError(*error);
 }
 
-void ProtocolSession::HandleMessage(char type, MessageReader body) {
-  if (type == 'X') return Close();
-  if (mode_ == Mode::kCopyIn) return HandleCopyMessage(type, body);
-  if (mode_ == Mode::kSkippingToSync && type != 'S') return;
+bool ProtocolSession::BeginMessage(char type) {
+  if (mode_ == Mode::kSkippingToSync && type != 'S') return false;
   // A client may go on sending the data of a COPY that has failed.
-  if (type == 'd' || type == 'c' || type == 'f') return;
+  if (type == 'd' || type == 'c' || type == 'f') return false;
   mode_ = Mode::kReady;
   is_cycle_open_ = true;
   ends_with_ready_ = type == 'Q' || type == 'S' || type == 'F';
+  return true;
+}
+
+void ProtocolSession::HandleMessage(char type, MessageReader body) {
+  if (type == 'X') return Close();
+  if (mode_ == Mode::kCopyIn) return HandleCopyMessage(type, body);
+  if (!BeginMessage(type)) return;
   switch (type) {
     case 'Q':
       return HandleProgress(session_.RunQuery(ReadLastString(body)));

@@ -47,11 +47,17 @@ class ProtocolSession : public ResultEncoder {
   // Replaces `output`, which must not reach the client, with `error` in the place of each of its results, and
   // fails the transaction. `commit_point` is what the session may depend on from now on.
   Result ReplaceOutput(const Error& error, uint64_t commit_point, std::string& output);
+  // Fails the incomplete message whose beginning is `input`, as if it had run. Process discards the rest of
+  // it.
+  Result RefuseMessage(std::string_view input, Error& error, std::string& output);
   // Sends a FATAL error and closes the session.
   Result Terminate(const Error& error, std::string& output);
 
   sql::Session& GetSession() { return session_; }
-  bool IsBetweenTransactions() const { return mode_ == Mode::kReady && !is_cycle_open_ && session_.IsIdle(); }
+  bool IsBetweenTransactions() const {
+    return mode_ == Mode::kReady && !is_cycle_open_ && !IsDiscardingMessage() && session_.IsIdle();
+  }
+  bool IsDiscardingMessage() const { return refused_bytes_ > 0; }
   bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
 
  protected:
@@ -71,6 +77,8 @@ class ProtocolSession : public ResultEncoder {
   // Runs `step`, and reports its error.
   template <typename Step>
   void RunStep(const Step& step);
+  // Outside COPY. Returns false if the message is to be ignored.
+  bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);
   void HandleCopyMessage(char type, pgwire::MessageReader body);
   void HandleParse(pgwire::MessageReader& body);
@@ -86,12 +94,13 @@ class ProtocolSession : public ResultEncoder {
   Result MakeResult(size_t consumed_bytes);
 
   sql::Session session_;
+  uint32_t refused_bytes_ = 0;  // What has yet to arrive of a refused message.
   Mode mode_ = Mode::kReady;
-  bool ends_with_ready_ = false;  // The current message is a Query or a Sync.
-  bool is_cycle_open_ = false;    // A message has started since the last ReadyForQuery, and has not failed.
-  bool is_waiting_for_lock_ = false;
   bool should_flush_ = false;
-  bool is_begin_answered_ = false;  // See pgwire::kAnsweredBeginType.
+  bool ends_with_ready_ : 1 = false;  // The current message is a Query or a Sync.
+  bool is_cycle_open_ : 1 = false;  // A message has started since the last ReadyForQuery, and has not failed.
+  bool is_waiting_for_lock_ : 1 = false;
+  bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };
 
 }  // namespace tusker::compute

@@ -15,6 +15,8 @@ namespace {
 constexpr std::array<int64_t, 3> kAllowanceBytes = {4 * kKiB, kKiB, 0};
 // After the last stall, transactions also get this much of the room that is kept for small statements.
 constexpr int64_t kLastResortBytes = 2 * kMiB;
+// Each further stall admits one batch, up to this much more. The rest is for the open transactions to finish.
+constexpr int64_t kTrickleBytes = 512 * kKiB;
 constexpr int64_t kStallNs = kSecond;
 constexpr int64_t kProgressDivisor = 16;
 // While the gate is closed to make room for a large statement, one batch still passes this often.
@@ -57,6 +59,8 @@ bool TransactionGate::TryAcquireOverdueBatch(int64_t turn_count) {
     // More transactions would not help those that wait for memory.
     if (!accountant_.HasWaitingStatements())
       stall_count_ = std::min<int>(stall_count_ + 1, kAllowanceBytes.size() - 1);
+    if (!accountant_.HasRoomForNewWork(-kLastResortBytes - kTrickleBytes, /*yields_to_waiter=*/false))
+      return false;
   } else if (now_ns - last_overdue_ns_ < kOverdueIntervalNs ||
              !accountant_.HasRoomForNewWork(GetAllowanceBytes(), /*yields_to_waiter=*/false)) {
     return false;
@@ -71,8 +75,15 @@ TransactionQueue::~TransactionQueue() {
   --gate_.queue_count_;
 }
 
+bool TransactionQueue::MayAcquireBatch() const {
+  // After a stall, the allowance does not cover a transaction's state, which only its first turn charges.
+  return gate_.stall_count_ == 0 ||
+         unstarted_count_ - static_cast<int>(waiting_jobs_.GetSize()) <= 2 * TransactionGate::kBatchSlotCount;
+}
+
 bool TransactionQueue::AcquireOrEnqueue(Job& job) {
-  if (free_slot_count_ == 0 && !HasWaitingJobs() && gate_.TryAcquireBatch())
+  ++unstarted_count_;
+  if (free_slot_count_ == 0 && !HasWaitingJobs() && MayAcquireBatch() && gate_.TryAcquireBatch())
     free_slot_count_ = TransactionGate::kBatchSlotCount;
   if (free_slot_count_ > 0) {
     --free_slot_count_;
@@ -96,7 +107,7 @@ JobQueue TransactionQueue::AdmitWaitingJobs(bool ignores_gate) {
     admitted_jobs.Append(waiting_jobs_);
     gate_.slot_count_ += static_cast<int64_t>(admitted_jobs.GetSize());
   }
-  while (HasWaitingJobs() && admitted_jobs.GetSize() < kMaxJobsPerRetry &&
+  while (HasWaitingJobs() && admitted_jobs.GetSize() < kMaxJobsPerRetry && MayAcquireBatch() &&
          (gate_.TryAcquireBatch() || gate_.TryAcquireOverdueBatch(std::exchange(turn_count_, 0)))) {
     for (free_slot_count_ = TransactionGate::kBatchSlotCount; free_slot_count_ > 0 && HasWaitingJobs();
          --free_slot_count_) {

@@ -1,5 +1,5 @@
 // Bounds the number of open transactions by the memory that their state will need. Those that would not fit
-// wait before they begin, with no more than their first message in the compute.
+// wait before they begin, with their input in the gateway.
 #pragma once
 
 #include <atomic>
@@ -51,6 +51,8 @@ class TransactionQueue {
   // Takes a slot for `job`, or queues it and returns false.
   bool AcquireOrEnqueue(Job& job);
   void Release();
+  // The first turn of a job that has a slot begins.
+  void NoteStart() { --unstarted_count_; }
   // A transaction that was already open has run a turn.
   void NoteProgress() { ++turn_count_; }
 
@@ -59,9 +61,12 @@ class TransactionQueue {
   JobQueue AdmitWaitingJobs(bool ignores_gate);
 
  private:
+  bool MayAcquireBatch() const;
+
   TransactionGate& gate_;
   JobQueue waiting_jobs_;
   int free_slot_count_ = 0;
+  int unstarted_count_ = 0;  // Including the waiting jobs.
   // Released slots are not reused, so that the number of open transactions falls when memory gets short.
   int released_slot_count_ = 0;
   int64_t turn_count_ = 0;

@@ -14,6 +14,8 @@ constexpr int64_t kLingerTimeoutNs = 10 * kSecond;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // A client that sends this much at once is loading data, and is read after the others.
 constexpr size_t kMinBulkInputBytes = 16 * kKiB;
+// Each link to a compute that has ended may take one attempt. The limit stops a login that ends its compute.
+constexpr int kMaxLostLinkCount = 16;
 constexpr size_t kMaxApplicationHandoverBytes = pgwire::kMaxTicketBatchBytes / 2;
 
 // True if `output` ends with a ReadyForQuery message that reports an open transaction.
@@ -47,7 +49,7 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
-  if (needs_verifier_ && !is_closing_) return 0;
+  if ((needs_verifier_ || (link_ != nullptr && handshake_ != nullptr)) && !is_closing_) return 0;
   if (link_ != nullptr) return ForwardInput(input);
   if (is_closing_) return input.size();
   try {
@@ -112,25 +114,37 @@ void Client::AttachToLink(Link& link) {
   link_ = &link;
   link_->AddClient(*this);
   if (needs_verifier_) return SendLoginQuery();
-  if (handshake_ == nullptr) {
-    link_->Send({pgwire::RecordKind::kOpen, id_, 0, std::exchange(handover_, {})});
-    due_output_credit_bytes_ = 0;
-  } else {
-    link_->Send(
-        {.kind = pgwire::RecordKind::kOpen, .session_id = id_, .payload = Encode(handshake_->GetSession())});
-    handshake_.reset();
-    stream_->SetLowPriority(false);
-
-    cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
-    std::string key_data;
-    pgwire::MessageWriter(key_data, 'K')
-        .AddInt32(static_cast<int32_t>(link_->GetProcessId(id_)))
-        .AddInt32(static_cast<int32_t>(cancel_secret_));
-    stream_->Write(key_data);
-  }
+  if (handshake_ != nullptr)
+    return link_->Send({pgwire::RecordKind::kOpen, id_, 0, Encode(handshake_->GetSession())});
+  link_->Send({pgwire::RecordKind::kOpen, id_, 0, std::exchange(handover_, {})});
+  due_output_credit_bytes_ = 0;
   input_credit_bytes_ = pgwire::kInitialInputCreditBytes;
-  withheld_credit_bytes_ = 0;
   UpdateReading();
+}
+
+void Client::BeginSession() {
+  handshake_.reset();
+  stream_->SetLowPriority(false);
+  cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
+  std::string key_data;
+  pgwire::MessageWriter(key_data, 'K')
+      .AddInt32(static_cast<int32_t>(link_->GetProcessId(id_)))
+      .AddInt32(static_cast<int32_t>(cancel_secret_));
+  stream_->Write(key_data);
+  input_credit_bytes_ = link_->IsPaused() ? 0 : pgwire::kInitialInputCreditBytes;
+  UpdateReading();
+}
+
+void Client::HandleLinkLoss(const Error& error) {
+  link_ = nullptr;
+  if (handshake_ == nullptr || error.sqlstate != sqlstate::kCrashShutdown ||
+      ++lost_link_count_ > kMaxLostLinkCount)
+    return Fail(error);
+  try {
+    gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
+  } catch (const Error& refusal) {
+    Fail(refusal);
+  }
 }
 
 bool Client::AnswerBegin(std::string_view input) {
@@ -169,15 +183,6 @@ bool Client::ForwardWithoutCredit(std::string_view input) {
 
 size_t Client::ForwardInput(std::string_view input) {
   if (AnswerBegin(input) || ForwardWithoutCredit(input)) return input.size();
-  // A message that exceeds the credit cannot run before the compute grants more, which it does on seeing the
-  // header. The first KiB of 20,000 such messages would fill a small compute before it had admitted any.
-  constexpr size_t kHeaderBytes = pgwire::kMessageHeaderBytes;
-  const bool is_flooded = link_->GetUncreditedCount() >= pgwire::kMaxUncreditedSessionCount;
-  if (is_flooded && tracker_.IsIdle() && input.size() > input_credit_bytes_ &&
-      input_credit_bytes_ > kHeaderBytes && input_credit_bytes_ <= pgwire::kInitialInputCreditBytes &&
-      LoadBigEndian<uint32_t>(input.data() + 1) >= pgwire::kInitialInputCreditBytes) {
-    withheld_credit_bytes_ = std::exchange(input_credit_bytes_, kHeaderBytes) - kHeaderBytes;
-  }
   const std::string_view payload = input.substr(0, input_credit_bytes_);
   if (!payload.empty()) {
     tracker_.TrackInput(payload);
@@ -191,7 +196,6 @@ size_t Client::ForwardInput(std::string_view input) {
 }
 
 void Client::PauseInput() {
-  withheld_credit_bytes_ = 0;
   input_credit_bytes_ = 0;
   UpdateReading();
 }
@@ -221,17 +225,23 @@ void Client::UpdateReading() {
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (needs_verifier_) return HandleLoginReply(record);
+  if (handshake_ != nullptr) BeginSession();
   if (record.kind == pgwire::RecordKind::kClose) {
     std::exchange(link_, nullptr)->RemoveClient(*this);
     return CloseWhenSent();
   }
+  if (record.kind == pgwire::RecordKind::kReturnedData) {
+    returned_input_.append(record.payload);
+    return;
+  }
+  if (record.kind == pgwire::RecordKind::kRecall)
+    return link_->Send({pgwire::RecordKind::kReturnedData, id_, 0, std::exchange(returned_input_, {})});
   if (link_->IsPaused() && record.kind != pgwire::RecordKind::kData) {
     handover_.append(record.payload);
     if (record.kind == pgwire::RecordKind::kHandOver) ContinueOnNextCompute();
     return;
   }
   if (record.credit_bytes > 0 && !link_->IsPaused()) {
-    input_credit_bytes_ += std::exchange(withheld_credit_bytes_, 0);
     input_credit_bytes_ += record.credit_bytes;
     UpdateReading();
   }
@@ -278,7 +288,8 @@ void Client::OnDrain() {
 void Client::OnClose(const absl::Status& /*reason*/) { gateway_.RemoveClient(id_); }
 
 void Client::Cancel(uint32_t secret) {
-  if (link_ != nullptr && secret == cancel_secret_) link_->Send({pgwire::RecordKind::kCancel, id_});
+  if (link_ != nullptr && handshake_ == nullptr && secret == cancel_secret_)
+    link_->Send({pgwire::RecordKind::kCancel, id_});
 }
 
 void Client::Fail(const Error& error) {

@@ -28,8 +28,9 @@ class Client final : private io::StreamHandler {
 
   // Opens the session of an authenticated client, or continues it after a move.
   void AttachToLink(Link& link);
-  // The link has already forgotten this client.
-  void DetachFromLink() { link_ = nullptr; }
+  // The link has ended, and has already forgotten this client. A session that had not begun waits for the
+  // next compute, and any other ends with `error`.
+  void HandleLinkLoss(const Error& error);
   void PauseInput();
   // Returns whether the session counted toward Link::GetUncreditedCount.
   bool TakeUncreditedFlag() { return std::exchange(has_uncredited_input_, false); }
@@ -48,6 +49,7 @@ class Client final : private io::StreamHandler {
 
   size_t ContinueHandshake(std::string_view input);
   void SendLoginQuery();
+  void BeginSession();
   void HandleLoginReply(const pgwire::LinkRecord& record);
   size_t ForwardInput(std::string_view input);
   // Returns false unless `input` is a BEGIN that the gateway can answer without waiting for the compute.
@@ -63,9 +65,10 @@ class Client final : private io::StreamHandler {
 
   Gateway& gateway_;
   std::unique_ptr<io::Stream> stream_;
-  std::unique_ptr<Handshake> handshake_;  // Until the session is open.
+  std::unique_ptr<Handshake> handshake_;  // Until the compute has answered kOpen.
   std::string handover_;                  // The session, while it is between two computes.
   std::string queued_output_;             // Waits for the session's turn in the SendQueue.
+  std::string returned_input_;            // Stored for the compute, which had no memory for it.
   SessionTracker tracker_;
   ConnectionSlots::Slot slot_;
   Link* link_ = nullptr;
@@ -73,13 +76,13 @@ class Client final : private io::StreamHandler {
   const pgwire::SessionId id_;
   uint32_t cancel_secret_ = 0;
   size_t input_credit_bytes_ = 0;
-  size_t withheld_credit_bytes_ = 0;    // Unused until the compute grants more.
   size_t due_output_credit_bytes_ = 0;  // Includes `buffered_bytes_`.
   size_t buffered_bytes_ = 0;           // Output that the client has not taken.
   bool is_inside_message_ = false;
   bool has_uncredited_input_ = false;
   bool is_closing_ = false;
   bool needs_verifier_ = false;
+  uint8_t lost_link_count_ = 0;  // Before the session began.
 };
 
 }  // namespace tusker::gateway

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int64_t kComputeWaitTimeoutNs = 15 * kSecond;
 constexpr int64_t kAttemptTimeoutNs = 1 * kSecond;
+constexpr int64_t kMaxAttemptNs = 3 * kAttemptTimeoutNs;
 constexpr int64_t kRetryDelayNs = 10 * kMillisecond;
 // A further link, which another worker of the compute can serve, opens once each link has this many sessions.
 constexpr size_t kClientsPerNewLink = 4;
@@ -60,8 +61,15 @@ void Database::AddClient(Client& client) {
 void Database::StartConnecting() {
   if (std::exchange(is_connecting_, true)) return;
   gateway_.GetLoop().SpawnFiber([this, self = shared_from_this()] {
-    while (true) {
-      ServeWaitingClients(OpenLink());
+    for (int64_t last_attempt_ns = io::GetMonotonicNs();;) {
+      const absl::Status status = OpenLink();
+      const int64_t now_ns = io::GetMonotonicNs();
+      // An attempt that outlasts its timeouts has failed only because this process was paused.
+      const bool was_paused = now_ns - std::exchange(last_attempt_ns, now_ns) > kMaxAttemptNs;
+      if (was_paused && !status.ok() && !gateway_.IsOnApplicationHost()) {
+        for (WaitingClient& waiting : waiting_clients_) waiting.deadline_ns = now_ns + kComputeWaitTimeoutNs;
+      }
+      ServeWaitingClients(status);
       if (waiting_clients_.empty()) break;
       io::SleepFor(kRetryDelayNs);
     }

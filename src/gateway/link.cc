@@ -33,7 +33,7 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
                             const rpc::Message& message) { self->HandleBatch(message.payload); },
        .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
        .on_close = [self](rpc::Channel&, const absl::Status&) { self->Close(MakeComputeLostError()); }});
-  link->channel_->Send(pgwire::LinkHello{ticket.database_id});
+  link->channel_->Send(pgwire::LinkHello{.database_id = ticket.database_id, .stores_returned_input = true});
   link->handshake_ended_.WaitUntil(deadline_ns);
   if (!link->IsOpen()) return nullptr;
   link->StartIdleTimer();
@@ -122,12 +122,11 @@ void Link::HandleBatch(std::string_view batch) {
 }
 
 void Link::Close(const Error& error) {
+  const std::shared_ptr<Link> self =
+      weak_from_this().lock();  // A client may make the database drop this link.
   channel_->Close();
   handshake_ended_.Set();
-  for (const auto& [id, client] : std::exchange(clients_, {})) {
-    client->DetachFromLink();
-    client->Fail(error);
-  }
+  for (const auto& [id, client] : std::exchange(clients_, {})) client->HandleLinkLoss(error);
 }
 
 }  // namespace tusker::gateway

@@ -24,6 +24,8 @@ constexpr int64_t kMaxUnbudgetedRetainedBytes = 8 * kKiB;
 constexpr int64_t kMinReleasedBytes = 128 * kKiB;
 constexpr int64_t kMinLockPollIntervalNs = 100 * kMicrosecond;
 constexpr int64_t kMaxLockPollIntervalNs = 10 * kMillisecond;
+// The allocation guard samples the thread, so less than this may be another fiber's.
+constexpr int64_t kMinOverdraftBytes = kMiB;
 
 int64_t RoundUpToStep(int64_t bytes) {
   return (bytes + kBudgetStepBytes - 1) / kBudgetStepBytes * kBudgetStepBytes;
@@ -47,7 +49,12 @@ AccountScope::AccountScope(Accountant& accountant, Account& account, int64_t sta
 
 AccountScope::~AccountScope() {
   last_allocation_.Shrink(last_allocation_.GetBytes());
-  if (HasClaim()) account_.claim_->activity = Claim::Activity::kAwaitingClient;
+  if (HasClaim()) {
+    // A claim that waits for admission, or has just got it, is kRunnable.
+    auto expected = Claim::Activity::kRunning;
+    account_.claim_->activity.compare_exchange_strong(
+        expected, is_awaiting_lock_ ? Claim::Activity::kAwaitingLock : Claim::Activity::kAwaitingClient);
+  }
   io::SetAccountScope(nullptr);
 }
 
@@ -61,6 +68,12 @@ void AccountScope::EndStatement() {
 
 void AccountScope::EndTransaction() {
   if (AccountScope* scope = io::GetAccountScope()) scope->start_ns_ = io::GetMonotonicNs();
+}
+
+bool AccountScope::TryPinStatement() {
+  AccountScope* scope = io::GetAccountScope();
+  return scope == nullptr || !scope->HasClaim() || !scope->CanRestart() ||
+         scope->accountant_.GetArbiter().TryPin(scope->GetClaim());
 }
 
 bool AccountScope::ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting) {
@@ -79,8 +92,20 @@ bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, 
   Claim& claim = GetClaim();
   claim.ThrowIfFailed();
   if (claim.admitted_bytes >= required_bytes) return true;
+  // With less, more messages would be admitted than can park for their next reservation.
+  if (!IsMutationEnabled("admit_without_room_for_stacks"))
+    desired_bytes = std::max(desired_bytes, kMaxSmallBytes);
   return accountant_.GetArbiter().Admit(claim, {required_bytes, desired_bytes, Claim::kAllBytes},
                                         std::move(callbacks));
+}
+
+void AccountScope::NoteLockWait() {
+  if (is_preempted_ || !HasClaim()) return;
+  last_allocation_.Shrink(last_allocation_.GetBytes());
+  // Thousands may wait for one lock, whose holder may need a budget too.
+  if (held_bytes_ <= kMaxSmallBytes) return EndStatement();
+  is_awaiting_lock_ = true;
+  accountant_.GetArbiter().Trim(GetClaim(), held_bytes_);
 }
 
 void AccountScope::CoverAllocation(int64_t bytes) {
@@ -88,6 +113,23 @@ void AccountScope::CoverAllocation(int64_t bytes) {
   accountant_.SetMeasureInterval(0);
   accountant_.CountAllocation(bytes);
   last_allocation_.Grow(bytes);
+}
+
+void AccountScope::CountUnrefusedAllocation(int64_t bytes) {
+  overdraft_bytes_ = accountant_.GetHeadroomBytes() < bytes ? overdraft_bytes_ + bytes : 0;
+}
+
+void AccountScope::CheckOverdraft() {
+  if (overdraft_bytes_ < kMinOverdraftBytes || IsMutationEnabled("wait_for_own_overdraft")) return;
+  const int64_t max_cap_bytes = std::max(accountant_.GetMaxCapBytes(start_ns_), accountant_.GetCapBytes());
+  if (Accountant::kFixedReserveBytes + accountant_.GetPermanentBytes() + held_bytes_ <= max_cap_bytes) return;
+  // Each restart asks for more than the last budget, so the arbiter refuses it in the end.
+  const int64_t required_bytes = std::max(held_bytes_, HasClaim() ? GetClaim().budget_bytes.load() : 0) +
+                                 std::exchange(overdraft_bytes_, 0);
+  if (CanRestart()) Restart(required_bytes);
+  ThrowError(sqlstate::kOutOfMemory,
+             "out of memory: {} bytes for the statement do not fit the cap at max_units ({} bytes)",
+             required_bytes, max_cap_bytes);
 }
 
 bool AccountScope::IsCovered(int64_t bytes) const {
@@ -110,6 +152,7 @@ void AccountScope::Add(int64_t bytes) {
     const int64_t required_bytes = RoundUpToStep(held_bytes_ + bytes);
     Claim& claim = GetClaim();
     claim.ThrowIfFailed();
+    CheckOverdraft();
     if (accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes()}) ==
         Claim::Outcome::kPreempted) {
       Restart(required_bytes);
@@ -171,6 +214,7 @@ RestartScope::~RestartScope() {
 
 void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
   scope_->last_allocation_.Shrink(scope_->last_allocation_.GetBytes());
+  scope_->is_preempted_ = true;
   Claim& claim = scope_->GetClaim();
   const int64_t held_bytes = std::min(scope_->held_bytes_, initial_bytes_);
   const int64_t retained_bytes = held_bytes > kMaxUnbudgetedRetainedBytes ? held_bytes : 0;
@@ -179,6 +223,7 @@ void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
   const std::function<void()> wake = callbacks.wake;
   if (scope_->accountant_.GetArbiter().Admit(claim, {required_bytes_, 2 * required_bytes_, retained_bytes},
                                              std::move(callbacks))) {
+    claim.activity = Claim::Activity::kRunnable;
     wake();
   }
 }

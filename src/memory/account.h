@@ -54,6 +54,9 @@ class AccountScope {
   // Returns the budget. What stays reserved, such as a cursor or a plan, becomes state of the database.
   static void EndStatement();
   static void EndTransaction();
+  // Call it before a statement's first output leaves, after which it cannot be undone. If this returns false,
+  // the statement has to compute the rest of its result first.
+  [[nodiscard]] static bool TryPinStatement();
   // True if a statement that can be undone should not keep its memory and its stack during a lock wait. The
   // lock's holder may need that memory only later, so a large statement parks here while `is_waiting`.
   static bool ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting);
@@ -63,9 +66,16 @@ class AccountScope {
   // like Reservation::Grow.
   [[nodiscard]] bool RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks);
 
+  // The statement has been undone, and waits outside any scope. Unless that wait is for memory, this returns
+  // the unused budget.
+  void NoteLockWait();
+
   // Reserves for an allocation whose owner does not, until the next such call or the end of the statement. By
   // then its memory has been measured as Consumer::kRuntime. Parks and throws like Reservation::Grow.
   void CoverAllocation(int64_t bytes);
+  // For an allocation that can neither wait nor fail. If it does not fit, the statement is undone or fails at
+  // its next reservation.
+  void CountUnrefusedAllocation(int64_t bytes);
 
   // Stops counting `bytes` for the statement: they have been released, or will be outside any scope.
   void Subtract(int64_t bytes);
@@ -90,12 +100,17 @@ class AccountScope {
   // What the statement would still hold after a restart, or Claim::kAllBytes if it cannot restart.
   int64_t GetRetainedBytes() const;
   [[noreturn]] void Restart(int64_t required_bytes);
+  // Throws if the statement waits for memory that its own unreserved allocations fill.
+  void CheckOverdraft();
 
   Accountant& accountant_;
   Account& account_;
   int64_t start_ns_;
   int64_t held_bytes_ = 0;
+  int64_t overdraft_bytes_ = 0;  // Allocated without a reservation since the memory was exhausted.
   RestartScope* restart_scope_ = nullptr;
+  bool is_preempted_ = false;
+  bool is_awaiting_lock_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
 };
 

@@ -298,6 +298,7 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     const bool expects_growth = cap_bytes < max_cap_bytes && now_ns - growth_ns < kGrowthTimeoutNs;
     if (TryChargeOrReclaim(consumer, bytes, expects_growth && cap_bytes < max_cap_bytes_)) return;
     io::InterruptionScope::CheckInterruption();
+    if (scope != nullptr) scope->CheckOverdraft();
     const bool is_granted = CheckGrant(bytes);
     // Small statements that hold memory while they wait could otherwise keep each other from finishing.
     if (is_granted && now_ns - growth_ns >= 2 * kGrowthTimeoutNs && scope != nullptr && scope->CanRestart())

@@ -106,6 +106,11 @@ class Accountant {
   int64_t GetUsedBytes(Consumer consumer) const;
   // What TryGrow could get now. Negative if the fixed reserve is in use.
   int64_t GetFreeBytes() const { return GetCapBytes() - kFixedReserveBytes - GetUsedBytes(); }
+  // What would be free if the pool gave up all that it can. Small statements need it to be positive.
+  int64_t GetHeadroomBytes() const {
+    return GetFreeBytes() +
+           std::max<int64_t>(GetUsedBytes(Consumer::kBufferPool) - kMinBufferPoolBytes / 2, 0);
+  }
   // The sum of the requests that are parked in Grow.
   int64_t GetWaitingBytes() const { return waiting_bytes_.load(std::memory_order_relaxed); }
   // The memory that large statements cannot have now: all other state, and the minimum of the pool.
@@ -128,6 +133,8 @@ class Accountant {
   bool HasRoomForNewWork(int64_t bytes, bool yields_to_waiter = true) const;
   // Counts `bytes` as demand for 100 ms, so repeat it while the work waits. Never parks.
   void ReportNewWork(int64_t bytes);
+  // A job that may hold locks or a budget cannot get a stack. Counts for 100 ms.
+  void ReportStackShortage() { stack_shortage_.Report(1); }
   // New work is admitted only within this cap, so that a shrink to it is not delayed for ever.
   void SetAdmissionCap(int64_t cap_bytes) { admission_cap_bytes_ = cap_bytes; }
   // While the size can grow, the pool does not give up this much: it holds the working set.
@@ -209,6 +216,7 @@ class Accountant {
   int64_t GetMinPoolBytes() const;
   // The part of GetFixedBytes that would stay without other work.
   int64_t GetPermanentBytes() const;
+  bool HasStackShortage() const { return stack_shortage_.Get() > 0; }
   bool IsAwaitingGrant() const { return grant_request_ns_ != 0; }
   void RequestCap(int64_t cap_bytes, int64_t max_cap_bytes);
   void ReportShortage(int64_t missing_bytes);
@@ -227,6 +235,7 @@ class Accountant {
   std::atomic<int64_t> admission_cap_bytes_{kUnlimited};
   std::atomic<int64_t> protected_pool_bytes_{0};
   RecentMaximum new_work_bytes_;
+  RecentMaximum stack_shortage_;
   RecentMaximum entitled_cap_bytes_;
   const std::unique_ptr<Arbiter> arbiter_;
   std::atomic<int64_t> grant_bytes_{kUnlimited};
@@ -240,7 +249,7 @@ class Accountant {
   std::array<std::atomic<int64_t>, kConsumerCount> consumer_bytes_{};
 
   mutable std::mutex maximum_mutex_;
-  std::vector<EarlierMaximum> earlier_maximums_;  // Guarded by maximum_mutex_. Times ascend and caps descend.
+  std::vector<EarlierMaximum> earlier_maximums_;  // Times ascend and caps descend. Guarded by maximum_mutex_.
 
   std::mutex wait_mutex_;
   io::ConditionVariable memory_released_;

@@ -9,6 +9,7 @@
 #include "common/units.h"
 #include "io/fiber.h"
 #include "memory/accountant.h"
+#include "memory/arbiter_pass.h"
 
 namespace tusker::memory {
 namespace {
@@ -26,15 +27,12 @@ constexpr size_t kMaxWaitersPerEvent = 64;
 constexpr size_t kAllWaiters = std::numeric_limits<size_t>::max();
 // A host with room answers a request for a larger size well within this.
 constexpr int64_t kGrowthTimeoutNs = 100 * kMillisecond;
-// The only large statement may use the room that is kept for small ones. So whether it fits alone does not
-// depend on the log buffer and the plans, and it can run while open transactions fill the cap.
-constexpr int64_t kSoleClaimBonusBytes = Accountant::kMinBufferPoolBytes / 2 - 128 * kKiB;
+// The share of the maximum that claims other than the leader may pin, if that is more than the bonus.
+constexpr int64_t kPinnedShareDivisor = 16;
+// A plan and its operators' buffers take this much, and are no reason to buffer a whole result.
+constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
 constexpr int64_t kPurgeTimeoutNs = 400 * kMillisecond;
-// How long the front of the queue may stand still before one waiter is served out of order.
-constexpr int64_t kRunningStallNs = 2 * kSecond;
-constexpr int64_t kIdleStallNs = 500 * kMillisecond;
-constexpr int64_t kDeadlockTimeoutNs = 10 * kSecond;
 
 }  // namespace
 
@@ -47,11 +45,8 @@ void Claim::ThrowIfFailed() {
 // A wake callback takes its link's lock, so it runs after the arbiter's mutex has been released.
 class Arbiter::Lock {
  public:
-  explicit Lock(Arbiter& arbiter) : arbiter_(arbiter) { lock(); }
-  ~Lock() { unlock(); }
-
-  void lock() { arbiter_.mutex_.lock(); }
-  void unlock() {
+  explicit Lock(Arbiter& arbiter) : arbiter_(arbiter) { arbiter.mutex_.lock(); }
+  ~Lock() {
     const auto wakes = std::exchange(arbiter_.pending_wakes_, {});
     arbiter_.mutex_.unlock();
     for (const auto& wake : wakes) wake();
@@ -59,28 +54,6 @@ class Arbiter::Lock {
 
  private:
   Arbiter& arbiter_;
-};
-
-// One walk over the waiters, from the oldest.
-struct Arbiter::Pass {
-  int64_t now_ns;
-  int64_t fixed_bytes;            // All that is not for large statements.
-  int64_t limit_bytes;            // Of the present size and grant.
-  int64_t admission_limit_bytes;  // Lower while the host wants units back.
-
-  Claim* head = nullptr;       // The oldest waiter that fits the size, but not beside the other budgets.
-  int64_t backfill_bytes = 0;  // What younger claims can take without delaying `head`.
-  bool is_at_front = true;     // No waiter that fits the size has been passed over.
-  bool has_moved = false;      // Some decision of this pass will release memory or has used it.
-  int64_t missing_bytes = 0;
-  std::vector<Claim*> blocked_claims;
-};
-
-// The holders that are not waiting for memory.
-struct Arbiter::HolderSummary {
-  int running_count = 0;
-  int idle_count = 0;
-  int64_t client_paced_bytes = 0;
 };
 
 void Arbiter::StopPolling() {
@@ -111,7 +84,7 @@ Outcome Arbiter::Extend(Claim& claim, BudgetRequest request) {
     if (!claim.IsWaiting()) return claim.outcome;
   }
   std::unique_lock lock(mutex_);
-  const absl::Cleanup leave_queue = [&] {
+  const absl::Cleanup leave_queue = [&]() {
     if (claim.IsWaiting()) EndWait(claim, Outcome::kRefused);
   };
   while (claim.IsWaiting()) {
@@ -138,6 +111,16 @@ bool Arbiter::TryExtend(Claim& claim, BudgetRequest request) {
   return true;
 }
 
+bool Arbiter::TryPin(Claim& claim) {
+  const Lock lock(*this);
+  const int64_t pinned_bytes = std::min(claim.unspillable_bytes, claim.held_bytes.load());
+  if (pinned_bytes <= claim.pinned_bytes + kMaxUnpinnedBytes) return true;
+  if (!CanPin(claim, pinned_bytes, accountant_.GetMaxCapBytes(claim.start_ns))) return false;
+  claim.request.retained_bytes = Claim::kAllBytes;
+  claim.pinned_bytes = pinned_bytes;
+  return true;
+}
+
 bool Arbiter::Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks) {
   const Lock lock(*this);
   claim.promised_bytes = 0;
@@ -150,12 +133,14 @@ bool Arbiter::Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks
   } else if (claim.outcome != Outcome::kGranted) {
     pending_wakes_.push_back(std::move(callbacks.wake));
   }
+  if (claim.outcome != Outcome::kGranted) claim.activity = Claim::Activity::kRunnable;
   return claim.outcome == Outcome::kGranted;
 }
 
 void Arbiter::Trim(Claim& claim, int64_t budget_bytes) {
   const Lock lock(*this);
   SetBudget(claim, std::min(budget_bytes, claim.budget_bytes.load()));
+  claim.promised_bytes = std::min(claim.promised_bytes.load(), budget_bytes);
   Dispatch(kMaxWaitersPerEvent);
 }
 
@@ -203,13 +188,16 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
     missing_bytes_ = head_bytes_ = 0;
     return;
   }
-  const bool is_complete = waiters_.size() <= max_waiter_count;
   Pass pass = BeginPass();
+  pass.is_complete = waiters_.size() <= max_waiter_count;
   std::vector<Claim*> claims(std::min(waiters_.size(), max_waiter_count));
   std::copy_n(waiters_.begin(), claims.size(), claims.begin());
+  // All of those may be waiting for a younger holder that cannot restart.
+  std::copy_if(holders_.upper_bound(claims.back()), holders_.end(), std::back_inserter(claims),
+               [](const Claim* holder) { return holder->IsWaiting() && !holder->CanRestart(); });
   for (Claim* claim : claims) DecideRequest(pass, *claim);
   head_bytes_ = pass.head != nullptr ? pass.head->request.required_bytes : 0;
-  if (is_complete) missing_bytes_ = pass.missing_bytes;
+  if (pass.is_complete) missing_bytes_ = pass.missing_bytes;
   if (pass.blocked_claims.empty()) return;
   PreemptWaiters(pass);
   if (!pass.has_moved) ResolveStall(pass);
@@ -238,7 +226,24 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   // The head can get the memory of a claim that cannot restart only by letting that claim finish.
   const bool is_in_order = pass.head == nullptr || added_bytes <= pass.backfill_bytes ||
                            (!claim.CanRestart() && claim.budget_bytes > 0);
-  const bool is_safe = !fits || !is_in_order || IsRetentionSafe(claim, target_bytes, capacity_bytes);
+  const auto check_safety = [&](int64_t& min_unsafe_bytes, const auto& is_safe) {
+    if (claim.budget_bytes > 0 || claim.CanRestart()) return is_safe();
+    if (target_bytes < min_unsafe_bytes && !is_safe()) min_unsafe_bytes = target_bytes;
+    return target_bytes < min_unsafe_bytes;
+  };
+  const bool is_pinnable = !fits || !is_in_order || check_safety(pass.min_unpinnable_bytes, [&]() {
+    return IsPinningSafe(claim, target_bytes, max_cap_bytes);
+  });
+  if (!is_pinnable) {
+    // It waits for its turn. A larger size would not help, but lock waiters must see the shortage.
+    pass.blocked_claims.push_back(&claim);
+    pass.missing_bytes = std::max<int64_t>(pass.missing_bytes, 1);
+    pass.is_at_front = false;
+    return;
+  }
+  const bool is_safe = !fits || !is_in_order || check_safety(pass.min_unretainable_bytes, [&]() {
+    return IsRetentionSafe(claim, target_bytes, capacity_bytes);
+  });
   if (fits && is_in_order && is_safe) {
     pass.backfill_bytes -= added_bytes;
     if (pass.is_at_front) last_progress_ns_ = pass.now_ns;
@@ -264,17 +269,17 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   }
 }
 
-bool Arbiter::Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const {
+bool Arbiter::Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes, bool has_bonus) const {
   const int64_t other_bytes = budget_bytes_ - claim.budget_bytes;
-  return other_bytes + target_bytes <= capacity_bytes + (other_bytes == 0 ? kSoleClaimBonusBytes : 0);
+  return other_bytes + target_bytes <= capacity_bytes + (has_bonus || other_bytes == 0 ? kBonusBytes : 0);
 }
 
 bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
   const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
   const int64_t spare_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - claim.request.required_bytes;
   const bool exceeds_maximum =
-      spare_bytes < accountant_.GetPermanentBytes() && claim.request.required_bytes > kSoleClaimBonusBytes;
-  if (!exceeds_maximum && spare_bytes + kSoleClaimBonusBytes >= pass.fixed_bytes) {
+      spare_bytes < accountant_.GetPermanentBytes() && claim.request.required_bytes > kBonusBytes;
+  if (!exceeds_maximum && spare_bytes + kBonusBytes >= pass.fixed_bytes) {
     claim.too_large_since_ns.reset();
     return false;
   }
@@ -299,10 +304,9 @@ bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
 // The claim that retains most is exempt, so it can always reach at least half of the capacity and finish.
 bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
                               std::optional<int64_t> stalled_since_ns) const {
-  if (claim.CanRestart() || budget_bytes_ - claim.budget_bytes <= capacity_bytes / 2 ||
-      IsMutationEnabled("unbounded_retained_memory")) {
+  if (claim.CanRestart() || &claim == exempt_claim_ ||
+      budget_bytes_ - claim.budget_bytes <= capacity_bytes / 2)
     return true;
-  }
   int64_t other_bytes = 0;
   int64_t largest_other_bytes = 0;
   for (const Claim* holder : holders_) {
@@ -319,6 +323,45 @@ bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t 
   }
   return claim.budget_bytes >= largest_other_bytes ||
          other_bytes + target_bytes - std::max(target_bytes, largest_other_bytes) <= capacity_bytes / 2;
+}
+
+bool Arbiter::IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t max_cap_bytes,
+                            std::optional<int64_t> stalled_since_ns) const {
+  return claim.CanRestart() || CanPin(claim, claim.pinned_bytes + target_bytes - claim.budget_bytes,
+                                      max_cap_bytes, stalled_since_ns);
+}
+
+// Needs are not known in advance, so the leader, which is exempt, may need nearly everything.
+bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_bytes,
+                     std::optional<int64_t> stalled_since_ns) const {
+  int64_t limit_bytes = std::max(kBonusBytes, max_cap_bytes / kPinnedShareDivisor);
+  // Statements that grow until they wait must leave room for short messages.
+  if (pinned_bytes > limit_bytes / 8) limit_bytes -= limit_bytes / 4;
+  if (&claim == exempt_claim_ || budget_bytes_ - claim.budget_bytes <= limit_bytes ||
+      IsMutationEnabled("unbounded_pinned_memory")) {
+    return true;
+  }
+  int64_t highest_rank = 0;
+  int64_t leader_bytes = 0;
+  int64_t other_bytes = 0;
+  for (const Claim* holder : holders_) {
+    if (holder == &claim) continue;
+    if (!holder->IsWaiting()) {
+      const Claim::Activity activity = holder->activity;
+      const bool is_small =
+          activity == Claim::Activity::kRunning && holder->budget_bytes <= AccountScope::kMaxSmallBytes;
+      const bool is_idle = activity >= Claim::Activity::kAwaitingClient && stalled_since_ns &&
+                           holder->wait_end_ns <= *stalled_since_ns;
+      if (is_small || is_idle) continue;
+    }
+    other_bytes += holder->pinned_bytes;
+    if (GetRank(*holder) > highest_rank) {
+      highest_rank = GetRank(*holder);
+      leader_bytes = holder->pinned_bytes;
+    }
+  }
+  if (claim.pinned_bytes >= highest_rank) return true;
+  return other_bytes + (pinned_bytes > highest_rank ? 0 : pinned_bytes - leader_bytes) <= limit_bytes;
 }
 
 bool Arbiter::ExpectsGrowth(const Pass& pass, const Claim& claim) const {
@@ -338,91 +381,9 @@ void Arbiter::PreemptWaiters(Pass& pass) {
   }
 }
 
-// The order and the limit on retained memory assume that holders finish. One that waits for its client or for
-// a lock may not, and may even be waiting for a claim in the queue. So a queue that stands still is served
-// out of order, by one claim at a time.
-void Arbiter::ResolveStall(const Pass& pass) {
-  const HolderSummary holders = SummarizeHolders();
-  const int64_t stall_ns = holders.running_count > 0 ? kRunningStallNs
-                           : holders.idle_count > 0  ? kIdleStallNs
-                                                     : 0;
-  const bool is_stalled = pass.now_ns - last_progress_ns_ >= stall_ns &&
-                          (bypasser_ == nullptr || pass.now_ns - last_bypass_ns_ >= stall_ns) &&
-                          !ExpectsGrowth(pass, *pass.blocked_claims.front());
-  if (is_stalled && pass.now_ns - last_progress_ns_ >= kRunningStallNs) {
-    // A client that has stopped sending loses the promise for the rest of its message.
-    for (Claim* holder : std::vector(holders_.begin(), holders_.end())) {
-      if (holder->IsWaiting() || holder->activity != Claim::Activity::kAwaitingClient) continue;
-      if (holder->promised_bytes.exchange(0) > 0) SetBudget(*holder, holder->held_bytes);
-    }
-  }
-  if (!is_stalled && bypasser_ == nullptr) return;
-  // Those that retain memory come first, because their end frees it.
-  std::vector<Claim*> candidates = pass.blocked_claims;
-  std::stable_partition(candidates.begin(), candidates.end(),
-                        [](const Claim* claim) { return claim->budget_bytes > 0; });
-  const int64_t capacity_bytes = pass.limit_bytes - pass.fixed_bytes;
-  for (Claim* claim : candidates) {
-    if (claim->too_large_since_ns || (!is_stalled && claim != bypasser_)) continue;
-    const int64_t target_bytes = std::max(claim->request.required_bytes, claim->budget_bytes.load());
-    const int64_t max_capacity_bytes =
-        accountant_.GetMaxCapBytes(claim->start_ns) - Accountant::kFixedReserveBytes - pass.fixed_bytes;
-    if (!Fits(*claim, target_bytes, capacity_bytes) ||
-        !IsRetentionSafe(*claim, target_bytes, std::min(capacity_bytes, max_capacity_bytes),
-                         pass.now_ns - stall_ns)) {
-      if (claim == bypasser_) bypasser_ = nullptr;
-      continue;
-    }
-    CountRarePath("memory.stalled_queue_bypassed");
-    if (std::exchange(bypasser_, claim) != claim) last_bypass_ns_ = pass.now_ns;
-    return Grant(*claim, target_bytes);
-  }
-  if (!is_stalled || holders.running_count > 0) return;
-  BreakDeadlock(pass, holders);
-}
-
-void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
-  Claim* const head = pass.head;
-  if (head == nullptr) return;
-  const int64_t free_bytes = pass.limit_bytes - pass.fixed_bytes - budget_bytes_;
-  Claim* victim = head;
-  bool awaits_client = false;
-  for (Claim* claim : pass.blocked_claims) {
-    const int64_t missing_bytes = claim->request.required_bytes - claim->budget_bytes - free_bytes;
-    // The head gives way to a claim that cannot, since it needs that claim's memory in turn.
-    if (claim != head && claim->GetRetainedBytes() > 0 && head->IsParked() && head->CanRestart())
-      return EndWait(*head, Outcome::kPreempted);
-    awaits_client |=
-        holders.client_paced_bytes > 0 && missing_bytes <= holders.client_paced_bytes + kSoleClaimBonusBytes;
-    if (claim->budget_bytes > 0) victim = claim;
-  }
-  const bool awaits_host =
-      pass.limit_bytes + Accountant::kFixedReserveBytes < accountant_.GetMaxCapBytes(head->start_ns);
-  if (awaits_client || awaits_host || head->too_large_since_ns ||
-      pass.now_ns - std::max(last_progress_ns_, last_bypass_ns_) < kDeadlockTimeoutNs) {
-    return;
-  }
-  CountRarePath("memory.deadlock");
-  victim->failure = Error(sqlstate::kDeadlockDetected, "deadlock detected")
-                        .WithDetail(
-                            "Statements that cannot be restarted hold the memory of max_units, and wait "
-                            "for each other's memory or locks.")
-                        .WithHint("Retry the transaction, or raise max_units.");
-  EndWait(*victim, Outcome::kRefused);
-}
-
-Arbiter::HolderSummary Arbiter::SummarizeHolders() const {
-  HolderSummary summary;
-  for (const Claim* holder : holders_) {
-    if (holder->IsWaiting()) continue;
-    const Claim::Activity activity = holder->activity;
-    ++(activity == Claim::Activity::kRunning ? summary.running_count : summary.idle_count);
-    if (activity == Claim::Activity::kAwaitingClient) summary.client_paced_bytes += holder->budget_bytes;
-  }
-  return summary;
-}
-
 void Arbiter::Grant(Claim& claim, int64_t budget_bytes) {
+  claim.unspillable_bytes += budget_bytes - claim.budget_bytes;
+  if (!claim.CanRestart()) claim.pinned_bytes += budget_bytes - claim.budget_bytes;
   SetBudget(claim, budget_bytes);
   if (!claim.IsParked()) {
     claim.promised_bytes = budget_bytes;
@@ -435,7 +396,6 @@ void Arbiter::EndWait(Claim& claim, Outcome outcome) {
   waiters_.erase(&claim);
   claim.outcome = outcome;
   claim.wait_end_ns = io::GetMonotonicNs();
-  claim.activity = Claim::Activity::kRunning;
   if (claim.IsParked()) return claim.decided.NotifyOne();
   pending_wakes_.push_back(std::exchange(claim.callbacks, {}).wake);
 }
@@ -443,8 +403,11 @@ void Arbiter::EndWait(Claim& claim, Outcome outcome) {
 void Arbiter::SetBudget(Claim& claim, int64_t bytes) {
   const int64_t old_bytes = claim.budget_bytes.exchange(bytes);
   budget_bytes_ += bytes - old_bytes;
+  claim.unspillable_bytes = std::min(claim.unspillable_bytes, bytes);
+  claim.pinned_bytes = std::min(claim.pinned_bytes, claim.GetRetainedBytes());
   if (old_bytes == 0 && bytes > 0) holders_.insert(&claim);
   if (old_bytes > 0 && bytes == 0) holders_.erase(&claim);
+  if (bytes == 0 && exempt_claim_ == &claim) exempt_claim_ = nullptr;
 }
 
 }  // namespace tusker::memory

@@ -30,7 +30,8 @@ struct BudgetRequest {
 struct Claim {
   static constexpr int64_t kAllBytes = std::numeric_limits<int64_t>::max();
 
-  enum class Activity : uint8_t { kRunning, kAwaitingClient, kAwaitingLock };
+  // A kRunnable statement goes on as soon as it has its budget and a stack.
+  enum class Activity : uint8_t { kRunning, kRunnable, kAwaitingClient, kAwaitingLock };
   enum class Outcome : uint8_t { kWaiting, kGranted, kPreempted, kRefused };
 
   Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial)
@@ -54,6 +55,11 @@ struct Claim {
   std::atomic<int64_t> budget_bytes{0};
   std::atomic<int64_t> promised_bytes{0};  // The part of the budget that is kept even while it is unused.
   std::atomic<int64_t> admitted_bytes{0};  // The required_bytes of the last Admit that was granted.
+
+  // The part of the budget that the statement could not have spilled instead, and the part of that which no
+  // restart can release.
+  int64_t unspillable_bytes = 0;
+  int64_t pinned_bytes = 0;
 
   // The last request.
   BudgetRequest request{.retained_bytes = kAllBytes};
@@ -83,6 +89,8 @@ class Arbiter {
   Claim::Outcome Extend(Claim& claim, BudgetRequest request);
   // Succeeds only if nobody has to wait for it.
   bool TryExtend(Claim& claim, BudgetRequest request);
+  // Pins what a running claim holds. Succeeds only within the limit on pinned memory.
+  bool TryPin(Claim& claim);
   // Gives up the unused budget and waits, without a fiber, for a promise. Returns true, and drops
   // `callbacks`, if that is granted at once.
   bool Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks);
@@ -127,13 +135,26 @@ class Arbiter {
   // Holders that have been outside the queue since `stalled_since_ns` count as state of the database.
   bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
                        std::optional<int64_t> stalled_since_ns = {}) const;
+  // Leaves out those of these holders that wait for a client or a lock.
+  bool CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_bytes,
+              std::optional<int64_t> stalled_since_ns = {}) const;
+  bool IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t max_cap_bytes,
+                     std::optional<int64_t> stalled_since_ns = {}) const;
+  // The holder with the highest rank is the leader.
+  int64_t GetRank(const Claim& holder) const {
+    return &holder == exempt_claim_ ? Claim::kAllBytes : holder.pinned_bytes;
+  }
   void PreemptWaiters(Pass& pass);
   void ResolveStall(const Pass& pass);
+  void RevokeUnusedBudgets(const Pass& pass);
+  bool TryBypass(const Pass& pass, const HolderSummary& holders, Claim& claim, int64_t stall_ns);
+  // Returns true if some waiting holder can go on at its own maximum. Exempts one if the leader cannot.
+  bool UnblockHolder(const Pass& pass);
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);
   HolderSummary SummarizeHolders() const;
   bool ExpectsGrowth(const Pass& pass, const Claim& claim) const;
   // Whether `claim` can have `target_bytes` beside the other budgets.
-  bool Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const;
+  bool Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes, bool has_bonus = false) const;
 
   void Grant(Claim& claim, int64_t budget_bytes);
   void EndWait(Claim& claim, Claim::Outcome outcome);
@@ -148,17 +169,20 @@ class Arbiter {
   std::atomic<int64_t> missing_bytes_{0};
   std::atomic<int64_t> head_bytes_{0};
 
-  std::mutex mutex_;  // Guards the rest.
-  ClaimSet holders_;  // The claims with a budget.
-  ClaimSet waiters_;
-  std::vector<std::function<void()>> pending_wakes_;  // Called once the mutex is released.
-  uint64_t last_serial_ = 0;
-  bool is_polling_ = false;
-  int64_t limit_bytes_ = 0;  // At the last pass.
-  int64_t last_growth_ns_ = 0;
-  int64_t last_progress_ns_ = 0;     // When the front of the queue last moved.
-  const Claim* bypasser_ = nullptr;  // Was served out of order during a stall, and has not ended.
-  int64_t last_bypass_ns_ = 0;
+  std::mutex mutex_;
+  ClaimSet holders_;                                  // The claims with a budget. Guarded by mutex_.
+  ClaimSet waiters_;                                  // Guarded by mutex_.
+  std::vector<std::function<void()>> pending_wakes_;  // Called once the mutex is released. Guarded by mutex_.
+  uint64_t last_serial_ = 0;                          // Guarded by mutex_.
+  bool is_polling_ = false;                           // Guarded by mutex_.
+  int64_t limit_bytes_ = 0;                           // At the last pass. Guarded by mutex_.
+  int64_t last_growth_ns_ = 0;                        // Guarded by mutex_.
+  int64_t last_progress_ns_ = 0;  // When the front of the queue last moved. Guarded by mutex_.
+  const Claim* bypasser_ =
+      nullptr;  // Was served out of order during a stall, and has not ended. Guarded by mutex_.
+  const Claim* exempt_claim_ =
+      nullptr;                  // Leads, because the one that pins most cannot go on. Guarded by mutex_.
+  int64_t last_bypass_ns_ = 0;  // Guarded by mutex_.
 };
 
 }  // namespace tusker::memory

@@ -3,21 +3,23 @@
 // The gateway connects and sends LinkHello. After that both ends send only kLinkBatch messages, each a
 // sequence of records. A session stays on one link. When the link closes, its sessions end.
 //
-// kData is a byte stream, which may split a
-// message anywhere. Credit bounds the buffers in both directions. Sending n bytes of payload in kData or
-// kPartialData costs n credit, and the `credit_bytes` of any record adds to the other end's.
+// kData is a byte stream, which may split a message anywhere. Credit bounds the buffers in both directions.
+// Sending n bytes of payload in kData or kPartialData costs n credit, and the `credit_bytes` of any record
+// adds to the other end's.
 //
 // - The gateway never sends more than its credit, which starts at kInitialInputCreditBytes. The compute
-// returns
-//   credit as it consumes input. It grants more for a message that is longer than that, and for COPY, once it
-//   has reserved the memory, and narrows the window again by returning less than it consumes.
+//   returns credit as it consumes input. It grants more for a message that is longer than that, and for COPY,
+//   once it has reserved the memory, and narrows the window again by returning less than it consumes.
+// - The initial credit of all sessions may exceed the compute's memory. When that is short, the compute sends
+//   input that has to wait back in kReturnedData, and asks for it with kRecall when the session can run.
 // - The compute produces output while its credit, which starts at kInitialOutputCreditBytes, is positive, and
 //   may overdraw it by one message. The gateway returns credit as the client reads, at the latest once half
 //   of the initial credit is due.
 //
 // Before a database moves, its compute waits until every session is between transactions, and sends kPause.
 // The gateway stops sending input, and answers with kPause. The compute then ends each session with
-// kHandOver, whose payload the gateway gives the next compute in kOpen.
+// kHandOver, whose payload the gateway gives the next compute in kOpen. That is the same compute if another
+// gateway has made it abandon the move.
 #pragma once
 
 #include <cstdint>
@@ -51,11 +53,12 @@ struct LinkHello {
   static constexpr uint16_t kType = 100;
 
   uint64_t database_id = 0;
-  TUSKER_FIELDS(database_id)
+  bool stores_returned_input = false;  // The gateway knows kReturnedData and kRecall.
+  TUSKER_FIELDS(database_id, stores_returned_input)
 };
 
-// The gateway has sent the client AuthenticationOk and BackendKeyData. The compute continues with
-// ParameterStatus and ReadyForQuery, or with a FATAL error and kClose.
+// The gateway has sent the client AuthenticationOk, and adds BackendKeyData before the compute's answer. That
+// is ParameterStatus and ReadyForQuery, or a FATAL error and kClose.
 struct OpenSession {
   std::string user_name;
   // The startup packet's other parameters, `options` among them, without `user` and `database`.
@@ -86,6 +89,10 @@ enum class RecordKind : uint8_t {
   // To a compute of protocol version 2: like kData, but free. It saves a long statement the round trip in
   // which it would ask for credit. The session's earlier requests must all have been answered.
   kUncreditedData,
+  // From the compute: input for the gateway to store. To the compute: all that it has stored for the session,
+  // which precedes any kData since the last one that was returned. Neither affects credit.
+  kReturnedData,
+  kRecall,  // From the compute: answered with kReturnedData, also on a paused link.
 };
 
 struct LinkRecord {
@@ -114,7 +121,7 @@ inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
   record.session_id = batch.Read<uint32_t>();
   record.credit_bytes = batch.Read<uint32_t>();
   record.payload = batch.ReadBytes(batch.Read<uint32_t>());
-  if (record.kind > RecordKind::kUncreditedData) batch.Invalidate();
+  if (record.kind > RecordKind::kRecall) batch.Invalidate();
   if (!batch.IsValid()) return std::nullopt;
   return record;
 }

@@ -11,6 +11,7 @@
 #include "io/fiber_local.h"
 #include "memory/account.h"
 #include "resizing/memory_monitor.h"
+#include "resizing/unwind_check.h"
 
 #ifdef TUSKER_HAS_JEMALLOC
 #include <jemalloc/jemalloc.h>
@@ -65,20 +66,29 @@ void internal::CheckAllocations(size_t size_bytes) {
   memory::Accountant* const accountant = guarded_accountant.load(std::memory_order_acquire);
   if (accountant == nullptr) return;
   const auto bytes = static_cast<int64_t>(size_bytes);
-  const bool has_measured = accountant->CountAllocation(TakeThreadGrowthBytes() + bytes);
+  const int64_t growth_bytes = TakeThreadGrowthBytes();
+  const bool has_measured = accountant->CountAllocation(growth_bytes + bytes);
 
   memory::AccountScope* const scope = io::GetAccountScope();
-  if (size_bytes < kMinRefusableBytes || scope == nullptr || !io::InterruptionScope::IsInterruptible() ||
+  if (scope == nullptr) return;
+  if (size_bytes < kMinRefusableBytes || !io::InterruptionScope::IsInterruptible() ||
       IsHashTableSize(size_bytes) || std::uncaught_exceptions() > 0) {
-    return;
+    return scope->CountUnrefusedAllocation(std::max(growth_bytes, bytes));
   }
-  io::InterruptionScope::CheckInterruption();
+  // The scope is on the stack of the job, above every handler of the statement's errors.
+  try {
+    io::InterruptionScope::CheckInterruption();
+  } catch (...) {
+    if (CanUnwindTo(scope)) throw;
+  }
   // Reserved memory stays a whole fixed reserve below the cap, so it is never reserved a second time here.
   const int64_t limit_bytes =
       std::min(accountant->GetCapBytes() - memory::Accountant::kFixedReserveBytes * 3 / 4,
                accountant->GetGrantBytes() + kMiB);
   if (!has_measured && accountant->GetFreeBytes() >= 0) return;
-  if (MeasureProcessMemoryBytes() + bytes > limit_bytes) scope->CoverAllocation(bytes);
+  if (MeasureProcessMemoryBytes() + bytes <= limit_bytes) return;
+  if (!CanUnwindTo(scope)) return scope->CountUnrefusedAllocation(bytes);
+  scope->CoverAllocation(bytes);
 }
 
 }  // namespace tusker::resizing

@@ -27,7 +27,7 @@ void CheckAllocations(size_t size_bytes);
 
 // Counts the allocation toward the next measurement of the process. If a large one of an interruptible
 // statement that holds no lock does not fit, this first reserves it, and so parks or throws like
-// Reservation::Grow.
+// Reservation::Grow. Any allocation outside a lock or a NonReentrantScope may post a task.
 inline void GuardAllocation(size_t size_bytes) {
   internal::unchecked_bytes += static_cast<int64_t>(size_bytes);
   if (internal::unchecked_bytes >= internal::kCheckIntervalBytes) [[unlikely]]

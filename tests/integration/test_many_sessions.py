@@ -113,6 +113,17 @@ def release_row(connection, sessions):
     assert get_value(connection, "SELECT sold FROM t WHERE id = 1") == SESSION_COUNT
 
 
+def send_requests_that_exceed_the_cap(connection, sessions):
+    connection.execute("CREATE SEQUENCE request_number")
+    # State that leaves less room than the first KiB of every request takes.
+    for index in range(8):
+        connection.pgconn.prepare(b"large_%d" % index, b"SELECT %d -- %s" % (index, b"x" * (1 << 20)))
+    # Just below a session's initial credit, and above it.
+    for size_bytes in (1000, 1700):
+        sessions.run_query("SELECT nextval('request_number')".rjust(size_bytes))
+    assert get_value(connection, "SELECT nextval('request_number')") == 2 * SESSION_COUNT + 1
+
+
 @pytest.mark.timeout(600)
 def test_20000_sessions(cluster, database_name, database_url):
     cluster.resize_database(database_name, 2, 2)
@@ -153,3 +164,6 @@ def test_20000_sessions(cluster, database_name, database_url):
         cluster.resize_database(database_name, 2, 2)
         assert read_memory_bytes(pid) <= CAP_AT_2_UNITS_BYTES
         sessions.run_query("EXECUTE s2")
+
+        with expect_memory_below(pid, CAP_AT_2_UNITS_BYTES):
+            send_requests_that_exceed_the_cap(connection, sessions)

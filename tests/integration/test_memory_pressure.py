@@ -20,10 +20,10 @@ def connect(url):
     return psycopg.connect(url, autocommit=True, sslmode="disable")
 
 
-def run_concurrently(url, run_session):
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(SESSION_COUNT) as executor:
-        connections = [stack.enter_context(connect(url)) for _ in range(SESSION_COUNT)]
-        return list(executor.map(run_session, connections, range(SESSION_COUNT)))
+def run_concurrently(url, run_session, session_count=SESSION_COUNT):
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(session_count) as executor:
+        connections = [stack.enter_context(connect(url)) for _ in range(session_count)]
+        return list(executor.map(run_session, connections, range(session_count)))
 
 
 @pytest.fixture
@@ -59,6 +59,72 @@ def test_concurrent_uploads(connection, database_url):
 
     run_concurrently(database_url, upload)
     assert connection.execute("SELECT sum(length(body)) FROM item").fetchone() == (1_500_000 * SESSION_COUNT,)
+
+
+def test_statements_that_cannot_restart_each_need_most_of_the_memory(connection, database_url):
+    def run_statement(session, index):
+        if index % 2 == 0:
+            # The first rows leave the compute before the aggregate starts.
+            return session.execute(
+                "SELECT repeat('x', 1000), CASE WHEN n = 200 THEN "
+                "(SELECT length(string_agg(repeat('x', 1000 + n + 0 * m), '')) "
+                "FROM generate_series(1, 9000) m) END FROM generate_series(1, 200) n").fetchall()[-1][1]
+        values = ",".join(f"({number})" for number in range(60_000))
+        return session.execute(f"SELECT 180 * count(*) FROM (VALUES {values}) list").fetchone()[0]
+
+    assert run_concurrently(database_url, run_statement) == [10_800_000] * SESSION_COUNT
+
+
+@pytest.mark.parametrize("first_bytes, later_bytes, later_length", [
+    (1, 10_800_000,
+     "(SELECT length(string_agg(repeat('x', 1000 + n) || CASE WHEN m = 3000 THEN pg_sleep(2.2)::text "
+     "ELSE '' END, '')) FROM generate_series(1, 9000) m)"),
+    (8_000_000, 12_000_000, "length(repeat('x', 11999800 + n))"),
+], ids=["after_a_pause", "large_before_the_first_row"])
+def test_statements_grow_after_they_have_sent_rows(
+    connection, database_url, first_bytes, later_bytes, later_length
+):
+    query = (f"SELECT repeat('x', 1000), pg_sleep(0.002), CASE WHEN n = 200 THEN {later_length} END, "
+             f"octet_length((SELECT repeat('y', {first_bytes} * k) FROM generate_series(1, 1) k)) "
+             "FROM generate_series(1, 200) n")
+    results = run_concurrently(
+        database_url, lambda session, _: session.execute(query).fetchall(), session_count=3)
+    assert [(len(rows), *rows[-1][2:]) for rows in results] == [(200, later_bytes, first_bytes)] * 3
+
+
+def test_message_that_does_not_fit_fails_only_its_statement(connection):
+    body = "x" * 60_000_000
+    with connection.transaction():
+        connection.execute("INSERT INTO item VALUES (1, '')")
+        with pytest.raises(psycopg.errors.OutOfMemory), connection.transaction():
+            connection.execute(f"INSERT INTO item VALUES (2, '{body}')")
+        with pytest.raises(psycopg.errors.OutOfMemory), connection.transaction():
+            connection.execute("INSERT INTO item VALUES (3, %s)", (body,))
+        with pytest.raises(psycopg.errors.OutOfMemory), connection.transaction():
+            with connection.cursor().copy("COPY item FROM STDIN"):
+                connection.pgconn.put_copy_data(b"4\tfirst\n")
+                connection.pgconn.put_copy_data(f"5\t{body}\n".encode())
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute("INSERT INTO item VALUES (6, %s)", (body * 5,))
+    assert connection.execute("SELECT id FROM item").fetchall() == [(1,)]
+
+
+def test_lock_waiters_with_long_messages_keep_no_budget(connection, database_url):
+    waiter_count = 900
+    update = "UPDATE item SET id = id + 1".ljust(2000)
+    connection.execute("INSERT INTO item VALUES (0, '')")
+    with contextlib.ExitStack() as stack:
+        waiters = [stack.enter_context(connect(database_url)).pgconn for _ in range(waiter_count)]
+        with connection.transaction():
+            connection.execute(update)
+            for waiter in waiters:
+                waiter.send_query(update.encode())
+            wait_until(lambda: connection.execute(
+                "SELECT count(*) FROM pg_locks WHERE NOT granted").fetchone() == (waiter_count,))
+            connection.execute(update.ljust(20_000))
+        for waiter in waiters:
+            assert [result.command_status for result in iter(waiter.get_result, None)] == [b"UPDATE 1"]
+    assert connection.execute("SELECT id FROM item").fetchone() == (waiter_count + 2,)
 
 
 def test_lock_holder_gets_the_memory_of_its_waiters(connection, database_url):

@@ -1,4 +1,6 @@
 tusker_library(simulation DEPENDS storage transaction volume PROGRAM simulate)
+# The rest of src/compute needs threads and SQL.
+target_sources(simulation PRIVATE ${PROJECT_SOURCE_DIR}/src/compute/fiber_budget.cc)
 
 if(TARGET simulation_test)
   file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/formats/format_1.tar.xz

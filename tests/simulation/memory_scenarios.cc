@@ -9,6 +9,7 @@
 #include "io/fiber.h"
 #include "memory/account.h"
 #include "memory/accountant.h"
+#include "tests/simulation/memory_consumers.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/scheduler.h"
@@ -32,39 +33,6 @@ int64_t GetCapacityBytes(int units) {
   return kScale.GetMemoryCapBytes(units) - Accountant::kFixedReserveBytes - Accountant::kMinBufferPoolBytes -
          kRuntimeBytes;
 }
-
-// Takes all free memory, and gives it back as the buffer pool does.
-class GreedyCache final : public memory::Reclaimer {
- public:
-  explicit GreedyCache(Accountant& accountant)
-      : accountant_(accountant), reservation_(accountant, Consumer::kBufferPool) {}
-
-  void Fill() {
-    while (accountant_.GetWaitingBytes() == 0 && reservation_.TryGrow(2 * kMiB)) {
-    }
-  }
-  int64_t Reclaim(int64_t bytes) override {
-    const int64_t min_bytes = Accountant::kMinBufferPoolBytes / (accountant_.GetWaitingBytes() > 0 ? 2 : 1);
-    bytes = std::clamp<int64_t>(reservation_.GetBytes() - min_bytes, 0, bytes);
-    reservation_.Shrink(bytes);
-    return bytes;
-  }
-
- private:
-  Accountant& accountant_;
-  Reservation reservation_;
-};
-
-struct Restart {};
-
-class RestartableRegion final : public memory::RestartScope {
- public:
-  bool can_restart = true;
-
- private:
-  bool CanRestart() const override { return can_restart; }
-  void ThrowRestart() const override { throw Restart{}; }
-};
 
 struct StatementShape {
   int64_t input_bytes = 0;  // Arrives first, and stays through restarts.
@@ -150,7 +118,7 @@ class MemoryRun {
       const int max_units = max_units_;
       for (int64_t count = generator_.DrawUniform(1, 3); count > 0; --count) {
         io::SleepFor(generator_.DrawLogarithmic(kMillisecond, 200 * kMillisecond));
-        const StatementShape shape = DrawStatement(GetCapacityBytes(max_units));
+        const StatementShape shape = DrawStatement(max_units);
         const int64_t statement_start_ns = io::GetMonotonicNs();
         try {
           RunStatement(account, start_ns, shape);
@@ -166,7 +134,10 @@ class MemoryRun {
     --running_session_count_;
   }
 
-  StatementShape DrawStatement(int64_t capacity_bytes) {
+  StatementShape DrawStatement(int max_units) {
+    const int64_t capacity_bytes = GetCapacityBytes(max_units);
+    // What other statements may pin, beyond the part of the pool's minimum that makes up for it.
+    const int64_t pinnable_bytes = std::max<int64_t>(kScale.GetMemoryCapBytes(max_units) / 16 - 4 * kMiB, 0);
     StatementShape shape{.step_count = generator_.DrawUniform(1, 12)};
     shape.can_restart = generator_.DrawIndex(100) < restartable_percent_;
     if (generator_.DrawOneIn(2)) {
@@ -174,7 +145,7 @@ class MemoryRun {
       return shape;
     }
     const bool is_upload = generator_.DrawOneIn(4);
-    const int64_t max_bytes = capacity_bytes / (shape.can_restart && !is_upload ? 1 : 2) - kMiB;
+    const int64_t max_bytes = capacity_bytes - kMiB - (shape.can_restart && !is_upload ? 0 : pinnable_bytes);
     const int64_t total_bytes = generator_.DrawOneIn(2) ? generator_.DrawUniform(max_bytes / 2, max_bytes)
                                                         : generator_.DrawLogarithmic(256 * kKiB, max_bytes);
     shape.input_bytes = is_upload ? total_bytes / generator_.DrawUniform(2, 40) : 0;
@@ -251,7 +222,7 @@ RunBody MakeBody(size_t restartable_percent) {
 
 std::vector<Scenario> ListMemoryScenarios() {
   return {{"compete_for_memory", "never_preempt_statements", MakeBody(/*restartable_percent=*/80)},
-          {"compete_for_memory_without_restarts", "unbounded_retained_memory",
+          {"compete_for_memory_without_restarts", "unbounded_pinned_memory",
            MakeBody(/*restartable_percent=*/0)}};
 }
 

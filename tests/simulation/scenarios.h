@@ -18,11 +18,13 @@ struct Scenario {
 std::vector<Scenario> ListQuorumScenarios();
 std::vector<Scenario> ListEngineScenarios();
 std::vector<Scenario> ListMemoryScenarios();
+std::vector<Scenario> ListExhaustionScenarios();
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
   for (Scenario& scenario : ListEngineScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListMemoryScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListExhaustionScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 

@@ -126,7 +126,6 @@ std::vector<std::string> ExplainPlan(const Plan& plan, const ExplainOptions& opt
       DescribePlan(plan.GetTree(), ExpressionPrinter(plan.GetStatement(), context.functions, parameters));
   const PlanFormatter formatter(options, statistics);
   if (options.is_json) {
-    const io::InterruptionScope no_interruption;  // The destructor of a JSON value allocates.
     nlohmann::ordered_json result = {{"Plan", formatter.ToJson(root)}};
     if (shows_summary) result["Execution Time"] = execution_ms;
     return {nlohmann::ordered_json::array({result}).dump(2)};

@@ -54,10 +54,13 @@ void StartPortal(ActiveSession& session, Portal& portal) {
 }
 
 // Called before output of an unfinished statement leaves the session.
-void PrepareToPause(Portal& portal) {
+void PrepareToPause(const ActiveSession& session, Portal& portal) {
   if (!portal.statement.IsOpen()) return;
-  if (portal.source == Portal::Source::kRows && portal.plan->plan.GetStatement().has_modification) {
-    // Finishing the writes first keeps the statement atomic, and able to rerun until it is complete.
+  // A client that sets a row limit may never ask for the rest.
+  const bool must_stay_rerunnable = session.row_limit == 0 && !memory::AccountScope::TryPinStatement();
+  if (portal.source == Portal::Source::kRows &&
+      (portal.plan->plan.GetStatement().has_modification || must_stay_rerunnable)) {
+    // Finishing first keeps the statement atomic, and able to rerun until it is complete.
     portal.workspace->execution->BufferRemainingRows();
     EndEngineStatement(portal);
   } else {
@@ -74,7 +77,7 @@ Progress SendRows(ActiveSession& session, Portal& portal) {
     const bool has_room = client.SendRow(shape, row, session.context);
     const bool is_at_limit = ++session.sent_row_count == session.row_limit;
     if (is_at_limit || !has_room) {
-      PrepareToPause(portal);
+      PrepareToPause(session, portal);
       return is_at_limit ? Progress::kDone : Progress::kOutputFull;
     }
     if (portal.stored_rows != nullptr || cursor != nullptr) session.context.CheckInterrupts();
@@ -88,7 +91,7 @@ Progress SendCopyData(ActiveSession& session, Portal& portal) {
   std::string message;
   for (; portal.copy_out->ReadMessage(message); message.clear()) {
     if (session.data.client.SendCopyData(message)) continue;
-    PrepareToPause(portal);
+    PrepareToPause(session, portal);
     return Progress::kOutputFull;
   }
   session.data.client.SendCopyDone();

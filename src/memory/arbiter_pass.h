@@ -1,0 +1,42 @@
+// Shared by arbiter.cc and arbiter_stalls.cc.
+#pragma once
+
+#include <vector>
+
+#include "common/units.h"
+#include "memory/arbiter.h"
+
+namespace tusker::memory {
+
+// The only large statement that can run may use the room that is kept for small ones. So whether it fits
+// alone does not depend on the log buffer and the plans, and it can run while open transactions fill the cap.
+inline constexpr int64_t kBonusBytes = Accountant::kMinBufferPoolBytes / 2 - 128 * kKiB;
+inline constexpr int64_t kDeadlockTimeoutNs = 10 * kSecond;
+
+// One walk over the waiters, from the oldest.
+struct Arbiter::Pass {
+  int64_t now_ns;
+  int64_t fixed_bytes;            // All that is not for large statements.
+  int64_t limit_bytes;            // Of the present size and grant.
+  int64_t admission_limit_bytes;  // Lower while the host wants units back.
+
+  bool is_complete = false;    // It visits every waiter.
+  Claim* head = nullptr;       // The oldest waiter that fits the size, but not beside the other budgets.
+  int64_t backfill_bytes = 0;  // What younger claims can take without delaying `head`.
+  bool is_at_front = true;     // No waiter that fits the size has been passed over.
+  bool has_moved = false;      // Some decision of this pass will release memory or has used it.
+  int64_t missing_bytes = 0;
+  // The smallest first budgets that were refused as unsafe. Thousands of messages may wait with the same.
+  int64_t min_unretainable_bytes = Claim::kAllBytes;
+  int64_t min_unpinnable_bytes = Claim::kAllBytes;
+  std::vector<Claim*> blocked_claims;
+};
+
+// The holders that are not waiting for memory.
+struct Arbiter::HolderSummary {
+  int running_count = 0;  // Also those that are about to.
+  int idle_count = 0;
+  int64_t client_paced_bytes = 0;
+};
+
+}  // namespace tusker::memory

@@ -1,0 +1,152 @@
+// What the arbiter does when its queue stands still.
+#include <algorithm>
+#include <utility>
+
+#include "common/fault_injection.h"
+#include "memory/arbiter_pass.h"
+
+namespace tusker::memory {
+namespace {
+
+using Outcome = Claim::Outcome;
+
+// How long the front of the queue may stand still before one waiter is served out of order.
+constexpr int64_t kRunningStallNs = 2 * kSecond;
+constexpr int64_t kIdleStallNs = 500 * kMillisecond;
+
+}  // namespace
+
+// The order and the limit on retained memory assume that holders finish. One that waits for its client or for
+// a lock may not, and may even be waiting for a claim in the queue. So a queue that stands still is served
+// out of order, by one claim at a time.
+void Arbiter::ResolveStall(const Pass& pass) {
+  const HolderSummary holders = SummarizeHolders();
+  const int64_t stall_ns = holders.running_count > 0 ? kRunningStallNs
+                           : holders.idle_count > 0  ? kIdleStallNs
+                                                     : 0;
+  const bool is_stalled = pass.now_ns - last_progress_ns_ >= stall_ns &&
+                          (bypasser_ == nullptr || pass.now_ns - last_bypass_ns_ >= stall_ns) &&
+                          !ExpectsGrowth(pass, *pass.blocked_claims.front());
+  if (is_stalled) RevokeUnusedBudgets(pass);
+  if (!is_stalled && bypasser_ == nullptr) return;
+  // Those that retain memory come first, because their end frees it.
+  std::vector<Claim*> candidates = pass.blocked_claims;
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [](const Claim* claim) { return claim->budget_bytes > 0; });
+  for (Claim* claim : candidates) {
+    if (claim->too_large_since_ns || (!is_stalled && claim != bypasser_)) continue;
+    if (TryBypass(pass, holders, *claim, stall_ns)) return;
+    if (claim == bypasser_) bypasser_ = nullptr;
+  }
+  if (!is_stalled || holders.running_count > 0 || !pass.is_complete) return;
+  BreakDeadlock(pass, holders);
+}
+
+void Arbiter::RevokeUnusedBudgets(const Pass& pass) {
+  for (Claim* holder : std::vector(holders_.begin(), holders_.end())) {
+    // A client that has stopped sending loses the promise for the rest of its message.
+    const bool is_revocable = holder->IsWaiting() || (holder->activity == Claim::Activity::kAwaitingClient &&
+                                                      pass.now_ns - last_progress_ns_ >= kRunningStallNs);
+    if (is_revocable && holder->promised_bytes.exchange(0) > 0) SetBudget(*holder, holder->held_bytes);
+  }
+}
+
+bool Arbiter::TryBypass(const Pass& pass, const HolderSummary& holders, Claim& claim, int64_t stall_ns) {
+  const int64_t target_bytes = std::max(claim.request.required_bytes, claim.budget_bytes.load());
+  const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
+  const int64_t capacity_bytes = pass.limit_bytes - pass.fixed_bytes;
+  const int64_t max_capacity_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - pass.fixed_bytes;
+  // Capacity may have fallen since the budgets were granted. A new statement gets the bonus only if the
+  // holders may be waiting for its transaction: others would take it one after another, and join them.
+  const bool has_bonus = holders.running_count == 0 && !holders_.empty() &&
+                         (claim.budget_bytes > 0 || OlderFirst()(&claim, *holders_.begin()));
+  if (!Fits(claim, target_bytes, capacity_bytes, has_bonus) ||
+      !IsRetentionSafe(claim, target_bytes, std::min(capacity_bytes, max_capacity_bytes),
+                       pass.now_ns - stall_ns) ||
+      !IsPinningSafe(claim, target_bytes, max_cap_bytes, pass.now_ns - stall_ns)) {
+    return false;
+  }
+  CountRarePath("memory.stalled_queue_bypassed");
+  if (std::exchange(bypasser_, &claim) != &claim) last_bypass_ns_ = pass.now_ns;
+  Grant(claim, target_bytes);
+  return true;
+}
+
+bool Arbiter::UnblockHolder(const Pass& pass) {
+  const Claim* best = nullptr;
+  bool is_undo_pending = false;
+  for (const Claim* claim : pass.blocked_claims) {
+    if (claim->budget_bytes == 0) continue;
+    is_undo_pending |= claim->IsParked() && claim->budget_bytes > claim->GetRetainedBytes();
+    const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim->start_ns);
+    const int64_t max_capacity_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - pass.fixed_bytes;
+    const int64_t target_bytes = claim->request.required_bytes;
+    if (claim->too_large_since_ns || !Fits(*claim, target_bytes, max_capacity_bytes, /*has_bonus=*/true))
+      continue;
+    // It only waits for a larger size.
+    if (IsPinningSafe(*claim, target_bytes, max_cap_bytes) &&
+        IsRetentionSafe(*claim, target_bytes, max_capacity_bytes))
+      return true;
+    if (best == nullptr || GetRank(*claim) > GetRank(*best)) best = claim;
+  }
+  if (best != nullptr && !is_undo_pending) {
+    CountRarePath("memory.holder_exempted");
+    exempt_claim_ = best;
+  }
+  return best != nullptr;
+}
+
+void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
+  Claim* head = pass.head;
+  if (head == nullptr) {
+    // Every waiter needs a larger size, or waits for its turn.
+    const auto holder =
+        std::ranges::find_if(pass.blocked_claims, [](const Claim* claim) { return claim->budget_bytes > 0; });
+    if (holder == pass.blocked_claims.end() || (holders.idle_count > 0 && !accountant_.HasStackShortage()))
+      return;
+    head = *holder;
+  }
+  const int64_t free_bytes = pass.limit_bytes - pass.fixed_bytes - budget_bytes_;
+  Claim* victim = head;
+  bool awaits_client = false;
+  for (Claim* claim : pass.blocked_claims) {
+    const int64_t missing_bytes = claim->request.required_bytes - claim->budget_bytes - free_bytes;
+    // The head gives way to a claim that cannot, since it needs that claim's memory in turn.
+    if (claim != head && claim->GetRetainedBytes() > 0 && head->IsParked() && head->CanRestart())
+      return EndWait(*head, Outcome::kPreempted);
+    awaits_client |=
+        holders.client_paced_bytes > 0 && missing_bytes <= holders.client_paced_bytes + kBonusBytes;
+    if (claim->budget_bytes > 0) victim = claim;
+  }
+  const bool awaits_host =
+      pass.limit_bytes + Accountant::kFixedReserveBytes < accountant_.GetMaxCapBytes(head->start_ns);
+  if (awaits_client || UnblockHolder(pass) || awaits_host || head->too_large_since_ns ||
+      pass.now_ns - std::max(last_progress_ns_, last_bypass_ns_) < kDeadlockTimeoutNs) {
+    return;
+  }
+  CountRarePath("memory.deadlock");
+  victim->failure = Error(sqlstate::kDeadlockDetected, "deadlock detected")
+                        .WithDetail(
+                            "Statements that cannot be restarted hold the memory of max_units, and wait "
+                            "for each other's memory or locks.")
+                        .WithHint("Retry the transaction, or raise max_units.");
+  EndWait(*victim, Outcome::kRefused);
+}
+
+Arbiter::HolderSummary Arbiter::SummarizeHolders() const {
+  const bool has_stacks = !accountant_.HasStackShortage();
+  HolderSummary summary;
+  for (const Claim* holder : holders_) {
+    if (holder->IsWaiting()) continue;
+    const Claim::Activity activity = holder->activity;
+    // The stacks that the others need may belong to the waiters.
+    const bool is_running =
+        activity == Claim::Activity::kRunning || (activity == Claim::Activity::kRunnable && has_stacks);
+    ++(is_running ? summary.running_count : summary.idle_count);
+    if (activity == Claim::Activity::kAwaitingClient && has_stacks)
+      summary.client_paced_bytes += holder->budget_bytes;
+  }
+  return summary;
+}
+
+}  // namespace tusker::memory
