@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "resizing/size_controller.h"
 #include "sql/catalog/catalog_function_context.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/function.h"
 #include "transaction/transaction.h"
@@ -78,20 +79,21 @@ Value PrewarmRelation(const sql::FunctionCall& call, const Value* arguments) {
   sql::CatalogTransaction& catalog =
       static_cast<sql::CatalogFunctionContext&>(call.context).GetCatalogTransaction();
   const auto oid = static_cast<sql::Oid>(arguments[0].GetInteger());
-  const sql::Table* owner = catalog.GetSnapshot()->FindIndex(oid).table;
-  catalog.GetTransaction().LockTable(owner != nullptr ? owner->oid : oid,
-                                     transaction::TableLockMode::kAccessShare);
-  const sql::CatalogSnapshot& snapshot = *catalog.GetSnapshot();
-  const sql::Index* index = snapshot.FindIndex(oid).index;
-  const sql::Table* table = snapshot.FindTable(oid);
-  if (index == nullptr && table == nullptr) {
-    ThrowError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid);
+  // The relation is checked before the lock is requested, and again once it is held.
+  for (bool is_locked = false;; is_locked = true) {
+    const std::shared_ptr<const sql::CatalogSnapshot> snapshot = catalog.GetSnapshot();
+    const auto [indexed_table, index] = snapshot->FindIndex(oid);
+    const sql::Table* table = index != nullptr ? indexed_table : snapshot->FindTable(oid);
+    if (table == nullptr) ThrowError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid);
+    if (table->kind != sql::TableKind::kTable)
+      ThrowError(sqlstate::kWrongObjectType, R"("{}" is not a table or an index)", table->name);
+    sql::PrivilegeChecker(*snapshot, call.context).RequireAll(*table, sql::privilege::kSelect);
+    if (is_locked) {
+      return Value::FromInteger(PrewarmTree(call.context, function_controller->GetPool(),
+                                            index != nullptr ? index->tree_id : table->tree_id));
+    }
+    catalog.GetTransaction().LockTable(table->oid, transaction::TableLockMode::kAccessShare);
   }
-  if (index == nullptr && table->kind != sql::TableKind::kTable) {
-    ThrowError(sqlstate::kWrongObjectType, R"("{}" is not a table or an index)", table->name);
-  }
-  return Value::FromInteger(PrewarmTree(call.context, function_controller->GetPool(),
-                                        index != nullptr ? index->tree_id : table->tree_id));
 }
 
 constexpr sql::Function kFunctions[] = {

@@ -23,6 +23,16 @@ std::vector<Oid> CatalogFunctionContext::GetSearchPathOids() {
   return GetCatalogSnapshot().ResolveSearchPath(GetSearchPathSetting(), GetUserName());
 }
 
+bool CatalogFunctionContext::IsTemporarySchemaFirst() {
+  for (const std::string& name :
+       SplitIdentifiers(FindSetting("search_path").value_or(""), ',').value_or(std::vector<std::string>())) {
+    if (name == kTemporarySchemaAlias) return true;
+    if (GetCatalogSnapshot().FindSchema(name == "$user" ? GetUserName() : name) != nullptr)
+      return name == GetTemporarySchemaName();
+  }
+  return false;
+}
+
 const std::vector<EnumLabel>* CatalogFunctionContext::FindEnumLabels(Oid enum_type) {
   const EnumType* type = GetCatalogSnapshot().FindEnum(enum_type);
   return type == nullptr ? nullptr : &type->labels;
@@ -124,12 +134,18 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
 std::vector<std::string> CatalogFunctionContext::GetSearchPath(bool include_implicit) {
   const CatalogSnapshot& catalog = GetCatalogSnapshot();
   std::vector<Oid> path = catalog.ResolveSearchPath(GetSearchPathSetting(), GetUserName());
-  if (!include_implicit) std::erase_if(path, [&](Oid oid) { return IsTemporarySchema(catalog, oid); });
+  const bool is_temporary_first = IsTemporarySchemaFirst();
+  if (!include_implicit && !is_temporary_first)
+    std::erase_if(path, [&](Oid oid) { return IsTemporarySchema(catalog, oid); });
   if (include_implicit && std::count(path.begin(), path.end(), kPgCatalogSchemaOid) == 0) {
     path.insert(path.begin(), kPgCatalogSchemaOid);
   }
   std::vector<std::string> names;
   for (const Oid schema_oid : path) names.push_back(catalog.FindSchema(schema_oid)->name);
+  // The schema gets its own name with its first object.
+  if (is_temporary_first && GetTemporarySchemaName().empty())
+    names.emplace(names.begin() + (include_implicit && path[0] == kPgCatalogSchemaOid ? 1 : 0),
+                  kTemporarySchemaAlias);
   return names;
 }
 

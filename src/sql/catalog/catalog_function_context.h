@@ -40,6 +40,9 @@ class CatalogFunctionContext : public FunctionContext {
   // Call at the end of each statement if the context outlives it.
   void ReleaseSnapshots() { snapshots_.clear(); }
   std::vector<Oid> GetSearchPathOids();
+  // Whether search_path names the temporary schema before any other that exists, which makes new objects
+  // temporary.
+  bool IsTemporarySchemaFirst();
 
   const std::vector<EnumLabel>* FindEnumLabels(Oid enum_type) override;
   std::optional<Oid> FindObjectOid(Oid alias_type, std::string_view name) override;

@@ -236,8 +236,12 @@ struct Table {
   char replica_identity = 'd';             // As in pg_class.relreplident. It has no effect.
   std::vector<Trigger> triggers;           // Ordered by name, which is the order in which they fire.
   OnCommitAction on_commit = OnCommitAction::kPreserveRows;
+  // Of a temporary relation: the role that has every privilege on it. 0 if an older release has created it:
+  // every role of its session has them.
+  Oid creator_role_oid = 0;
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
-                view, storage_options, comment, retired_tree_ids, replica_identity, triggers, on_commit)
+                view, storage_options, comment, retired_tree_ids, replica_identity, triggers, on_commit,
+                creator_role_oid)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.

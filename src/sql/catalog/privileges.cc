@@ -67,7 +67,12 @@ GrantList GetGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object
 
 std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,
                                FunctionContext& session) {
-  if (name == session.GetOwnerName()) return kOwnerRoleOid;
+  return FindRoleOid(catalog, name, session.GetOwnerName());
+}
+
+std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,
+                               std::string_view owner_name) {
+  if (name == owner_name) return kOwnerRoleOid;
   for (const auto& [oid, predefined_name] : kPredefinedRoles) {
     if (name == predefined_name) return oid;
   }
@@ -119,10 +124,7 @@ std::vector<std::string> FormatGrants(const CatalogSnapshot& catalog, const Gran
 
 // A session whose role has been dropped keeps only the privileges of PUBLIC.
 PrivilegeChecker::PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session)
-    : PrivilegeChecker(catalog, session,
-                       session.IsOwnerCurrent()
-                           ? kOwnerRoleOid
-                           : FindRoleOid(catalog, session.GetUserName(), session).value_or(kPublicRoleOid)) {}
+    : PrivilegeChecker(catalog, session, GetCurrentRoleOid(session)) {}
 
 PrivilegeChecker::PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session, Oid role_oid)
     : catalog_(catalog),
@@ -133,12 +135,16 @@ bool PrivilegeChecker::HasRole(Oid oid) const {
   return oid == kPublicRoleOid || std::ranges::count(role_oids_, oid) > 0;
 }
 
+bool PrivilegeChecker::OwnsTemporaryTable(const Table& table) const {
+  return IsOwnTemporarySchema(catalog_, table.schema_oid, session_) && HasRole(table.creator_role_oid);
+}
+
 PrivilegeMask PrivilegeChecker::GetPrivileges(SecuredKind kind, Oid object_oid) const {
   if (IsOwner()) return GetAllPrivileges(kind);
   const Table* table = kind == SecuredKind::kTable || kind == SecuredKind::kSequence
                            ? catalog_.FindTable(object_oid)
                            : nullptr;
-  if (IsOwnTemporarySchema(catalog_, table != nullptr ? table->schema_oid : object_oid, session_))
+  if (table != nullptr ? OwnsTemporaryTable(*table) : IsOwnTemporarySchema(catalog_, object_oid, session_))
     return GetAllPrivileges(kind);
   PrivilegeMask privileges = 0;
   for (const Grant& grant : GetGrants(catalog_, kind, object_oid)) {
@@ -150,6 +156,17 @@ PrivilegeMask PrivilegeChecker::GetPrivileges(SecuredKind kind, Oid object_oid) 
   if (HasRole(kWriteAllDataRoleOid))
     privileges |= privilege::kInsert | privilege::kUpdate | privilege::kDelete | usage;
   return privileges & GetAllPrivileges(kind);
+}
+
+void PrivilegeChecker::RequireOwnershipOr(const Table& table, PrivilegeMask sufficient_privileges) const {
+  if (IsOwner() || OwnsTemporaryTable(table)) return;
+  RequireSchemaUsage(table.schema_oid);
+  if (sufficient_privileges == 0) {
+    throw Error(sqlstate::kInsufficientPrivilege, fmt::format("must be owner of relation {}", table.name))
+        .WithHint("Only the database's owner and the members of that role can change permanent objects.");
+  }
+  if ((GetPrivileges(GetSecuredKind(table), table.oid) & sufficient_privileges) == 0)
+    ThrowPermissionDenied(table);
 }
 
 void PrivilegeChecker::RequireSchemaUsage(Oid schema_oid) const {

@@ -87,9 +87,15 @@ GrantList GetGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object
 // Both include the owner and the predefined roles, but not PUBLIC.
 std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,
                                FunctionContext& session);
+std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,
+                               std::string_view owner_name);
 std::optional<std::string> FindRoleName(const CatalogSnapshot& catalog, Oid oid, FunctionContext& session);
 // Throws 42704.
 Oid GetRoleOid(const CatalogSnapshot& catalog, std::string_view name, FunctionContext& session);
+
+inline Oid GetCurrentRoleOid(FunctionContext& session) {
+  return session.FindCurrentRoleOid().value_or(kOwnerRoleOid);
+}
 
 // The role itself, and those of which it is a member, directly or not.
 std::vector<Oid> ListMemberships(const CatalogSnapshot& catalog, Oid role_oid, bool needs_inheritance);
@@ -108,6 +114,9 @@ class PrivilegeChecker {
   bool IsOwner() const { return HasRole(kOwnerRoleOid); }
   PrivilegeMask GetPrivileges(SecuredKind kind, Oid object_oid) const;
 
+  // For a schema change. The owner of `table` passes, and so does a role with one of `sufficient_privileges`.
+  // Also requires USAGE on the schema.
+  void RequireOwnershipOr(const Table& table, PrivilegeMask sufficient_privileges) const;
   void RequireSchemaUsage(Oid schema_oid) const;
   void RequireExecution(const Routine& routine) const;
   // Also requires USAGE on the schema. Throws 0A000 for a temporary table of another session.
@@ -120,6 +129,7 @@ class PrivilegeChecker {
 
  private:
   bool HasRole(Oid oid) const;
+  bool OwnsTemporaryTable(const Table& table) const;
 
   const CatalogSnapshot& catalog_;
   FunctionContext& session_;

@@ -104,6 +104,7 @@ void Vacuum(SchemaChange& change, const ast::VacuumStatement& statement) {
   std::vector<Oid> oids;
   for (const auto& [name, columns] : statement.tables) {
     const Table& table = catalog->GetTable(name.schema, name.name, change.GetSearchPath());
+    change.Authorize(table);
     for (const std::string_view column : columns) table.GetColumnIndex(column);
     oids.push_back(table.oid);
   }

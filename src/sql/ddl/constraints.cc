@@ -183,7 +183,8 @@ void AddForeignKey(const SchemaChange& change, const Table& table, const ast::Co
   static_assert(static_cast<int>(ast::ReferentialAction::kSetDefault) ==
                 static_cast<int>(ReferentialAction::kSetDefault));
   const TablePointer parent =
-      change.OpenTable(definition.referenced_table, TableLockMode::kShareRowExclusive);
+      change.OpenTable(definition.referenced_table, TableLockMode::kShareRowExclusive, TableKind::kTable,
+                       /*if_exists=*/false, privilege::kReferences);
   if (change.IsTemporary(parent->schema_oid) != change.IsTemporary(table.schema_oid))
     ThrowError(sqlstate::kInvalidTableDefinition,
                "a foreign key cannot link a temporary and a permanent table");

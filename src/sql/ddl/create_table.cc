@@ -166,7 +166,8 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
   for (size_t position = 0; position <= statement.columns.size(); ++position) {
     for (const ast::LikeClause& clause : statement.like_clauses) {
       if (clause.column_position != position) continue;
-      sources.push_back({&clause, change.OpenRelation(clause.table, TableLockMode::kAccessShare)});
+      sources.push_back({&clause, change.OpenRelation(clause.table, TableLockMode::kAccessShare,
+                                                      /*if_exists=*/false, privilege::kSelect)});
       LockReferencedObjects(change, *sources.back().table);
       CopyColumns(change, sources.back(), *table);
       if (clause.includes_constraints) CopyChecks(change, sources.back(), *table);

@@ -65,10 +65,15 @@ void LockTables(SchemaChange& change, const ast::LockTableStatement& statement) 
   if (!change.GetSession().IsInTransactionBlock()) {
     ThrowError(sqlstate::kNoActiveSqlTransaction, "LOCK TABLE can only be used in transaction blocks");
   }
+  const auto mode = static_cast<TableLockMode>(statement.mode - 1);
+  const PrivilegeMask sufficient_privileges = privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
+                                              (mode == TableLockMode::kAccessShare ? privilege::kSelect : 0) |
+                                              (mode <= TableLockMode::kRowExclusive ? privilege::kInsert : 0);
   for (const ast::QualifiedName& name : statement.tables) {
     for (Oid locked_oid = 0;;) {
       const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
       const Table& table = catalog->GetTable(name.schema, name.name, change.GetSearchPath());
+      change.Authorize(table, sufficient_privileges);
       if (table.oid == locked_oid) break;
       if (table.kind == TableKind::kSequence) {
         ThrowError(sqlstate::kWrongObjectType, "cannot lock relation \"{}\"", table.name);

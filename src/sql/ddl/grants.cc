@@ -141,7 +141,7 @@ void GrantDefaults(const SchemaChange& change, const CatalogSnapshot& catalog, S
 
 void GrantPrivileges(SchemaChange& change, const ast::GrantStatement& statement) {
   for (const std::string_view creator : statement.creators) RequireOwnerRole(change, creator);
-  LockRoles(change);
+  LockRoles(change, statement);
   std::vector<SecuredObject> objects;
   change.RepeatUntilStable([&] { objects = LockObjects(change, statement); });
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
@@ -158,7 +158,9 @@ void GrantPrivileges(SchemaChange& change, const ast::GrantStatement& statement)
 
 void ApplyDefaultPrivileges(const SchemaChange& change, const CatalogSnapshot& before,
                             size_t first_change_index) {
-  if (before.GetPrivileges().empty()) return;
+  // The defaults are the owner's, so they leave out another role's temporary tables.
+  if (before.GetPrivileges().empty() || !PrivilegeChecker(before, change.GetContext().functions).IsOwner())
+    return;
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
   const CatalogTransaction& transaction = change.GetContext().catalog;
   for (size_t index = first_change_index; index < transaction.GetChanges().size(); ++index) {

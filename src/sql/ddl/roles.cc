@@ -105,7 +105,7 @@ bool RevokeAllPrivileges(const SchemaChange& change, Oid role_oid) {
 
 void DropRole(const SchemaChange& change, const Role& role) {
   FunctionContext& session = change.GetContext().functions;
-  if (role.name == session.GetUserName() || role.name == session.FindSetting("session_authorization"))
+  if (role.name == session.GetUserName() || role.name == session.GetSessionUserName())
     ThrowError(sqlstate::kObjectInUse, "current user cannot be dropped");
   if (RevokeAllPrivileges(change, role.oid)) {
     throw Error(sqlstate::kDependentObjectsStillExist,
@@ -121,7 +121,10 @@ void DropRole(const SchemaChange& change, const Role& role) {
 
 }  // namespace
 
-void LockRoles(const SchemaChange& change) { change.LockName(kPgCatalogSchemaOid, "pg_authid"); }
+void LockRoles(const SchemaChange& change, const ast::Statement& statement) {
+  change.LockName(kPgCatalogSchemaOid, "pg_authid");
+  AuthorizeSchemaChange(change, statement);
+}
 
 Oid GetWrittenRoleOid(const SchemaChange& change, std::string_view name) {
   FunctionContext& session = change.GetContext().functions;
@@ -130,7 +133,7 @@ Oid GetWrittenRoleOid(const SchemaChange& change, std::string_view name) {
 
 void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement) {
   using Action = ast::RoleStatement::Action;
-  LockRoles(change);
+  LockRoles(change, statement);
   for (const std::string_view name : statement.names) {
     const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
     if (statement.action == Action::kCreate) {
@@ -153,7 +156,7 @@ void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement) {
 }
 
 void GrantRole(SchemaChange& change, const ast::GrantRoleStatement& statement) {
-  LockRoles(change);
+  LockRoles(change, statement);
   for (const std::string_view role : statement.roles) {
     for (const std::string_view member : statement.members)
       SetMembership(change, GetWrittenRoleOid(change, role), GetWrittenRoleOid(change, member),

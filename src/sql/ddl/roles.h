@@ -10,8 +10,8 @@ namespace tusker::sql {
 // roles.cc
 void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement);
 void GrantRole(SchemaChange& change, const ast::GrantRoleStatement& statement);
-// One lock orders all changes of roles and privileges.
-void LockRoles(const SchemaChange& change);
+// One lock orders all changes of roles and privileges. Authorizes `statement` again once it is held.
+void LockRoles(const SchemaChange& change, const ast::Statement& statement);
 // For a name as the syntax tree has it, other than PUBLIC.
 Oid GetWrittenRoleOid(const SchemaChange& change, std::string_view name);
 
@@ -22,7 +22,7 @@ void ApplyDefaultPrivileges(const SchemaChange& change, const CatalogSnapshot& b
                             size_t first_change_index);
 
 // authorization.cc
-// Throws 42501 unless the session's current role may run the statement.
+// Throws 42501 unless the session's current role may run this kind of statement.
 void AuthorizeSchemaChange(const SchemaChange& change, const ast::Statement& statement);
 
 }  // namespace tusker::sql

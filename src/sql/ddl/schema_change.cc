@@ -65,24 +65,31 @@ void SchemaChange::CheckDatabase(const ast::QualifiedName& name) const {
   }
 }
 
-Oid SchemaChange::LockRelation(const ast::QualifiedName& name, TableLockMode mode) const {
+void SchemaChange::Authorize(const Table& table, PrivilegeMask sufficient_privileges) const {
+  PrivilegeChecker(*GetCatalog(), context_->functions).RequireOwnershipOr(table, sufficient_privileges);
+}
+
+Oid SchemaChange::LockRelation(const ast::QualifiedName& name, TableLockMode mode,
+                               PrivilegeMask sufficient_privileges) const {
   CheckDatabase(name);
   // While the lock is awaited, the name may come to mean another relation.
   for (Oid locked_oid = 0;;) {
     const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
     const Oid oid = catalog->FindRelationOid(name.schema, name.name, search_path_);
-    if (oid == locked_oid || oid < kFirstUserObjectOid) return oid;
+    if (oid < kFirstUserObjectOid) return oid;
     const Table* indexed_table = catalog->FindIndex(oid).table;
     const Table& table = indexed_table != nullptr ? *indexed_table : *catalog->FindTable(oid);
     RequireNoForeignTemporarySchema(*catalog, table.schema_oid, context_->functions);
+    PrivilegeChecker(*catalog, context_->functions).RequireOwnershipOr(table, sufficient_privileges);
+    if (oid == locked_oid) return oid;
     Lock(table.oid, mode);
     locked_oid = oid;
   }
 }
 
-TablePointer SchemaChange::OpenRelation(const ast::QualifiedName& name, TableLockMode mode,
-                                        bool if_exists) const {
-  const Oid oid = LockRelation(name, mode);
+TablePointer SchemaChange::OpenRelation(const ast::QualifiedName& name, TableLockMode mode, bool if_exists,
+                                        PrivilegeMask sufficient_privileges) const {
+  const Oid oid = LockRelation(name, mode, sufficient_privileges);
   if (oid == 0) {
     if (!name.schema.empty() && !if_exists) OpenSchema(name.schema, TableLockMode::kAccessShare);
     ThrowOrSkip(if_exists, sqlstate::kUndefinedTable,
@@ -98,8 +105,8 @@ TablePointer SchemaChange::OpenRelation(const ast::QualifiedName& name, TableLoc
 }
 
 TablePointer SchemaChange::OpenTable(const ast::QualifiedName& name, TableLockMode mode, TableKind kind,
-                                     bool if_exists) const {
-  TablePointer table = OpenRelation(name, mode, if_exists);
+                                     bool if_exists, PrivilegeMask sufficient_privileges) const {
+  TablePointer table = OpenRelation(name, mode, if_exists, sufficient_privileges);
   if (table != nullptr && table->kind != kind) {
     ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a {}", name.name, GetKindName(kind));
   }
@@ -122,6 +129,13 @@ TablePointer SchemaChange::LockTable(Oid oid, TableLockMode mode) const {
 
 TablePointer SchemaChange::PutTable(Table table) const {
   const Oid oid = table.oid;
+  if (table.creator_role_oid == 0 && IsTemporary(table.schema_oid)) {
+    TablePointer existing = FindTable(oid);
+    if (existing == nullptr && table.sequence.has_value())
+      existing = FindTable(table.sequence->owner_table_oid);
+    table.creator_role_oid =
+        existing != nullptr ? existing->creator_role_oid : GetCurrentRoleOid(context_->functions);
+  }
   for (Index& index : table.indexes) ApplyIndexMethod(*this, table, index);
   context_->catalog.PutTable(std::move(table));
   return FindTable(oid);
@@ -136,19 +150,34 @@ TablePointer SchemaChange::EditTable(Oid oid, absl::FunctionRef<void(Table&)> ed
 
 bool SchemaChange::IsTemporary(Oid schema_oid) const { return IsTemporarySchema(*GetCatalog(), schema_oid); }
 
+void SchemaChange::RequireCreationPrivilege(bool is_temporary, std::string_view name) const {
+  const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
+  const PrivilegeChecker checker(*catalog, context_->functions);
+  if (is_temporary
+          ? (checker.GetPrivileges(SecuredKind::kDatabase, kDatabaseOid) & privilege::kTemporary) != 0
+          : checker.IsOwner())
+    return;
+  throw Error(sqlstate::kInsufficientPrivilege, fmt::format("permission denied to create \"{}\"", name))
+      .WithHint(is_temporary
+                    ? "Temporary objects need the TEMPORARY privilege on the database."
+                    : "Only the database's owner and the members of that role can change permanent objects.");
+}
+
 Oid SchemaChange::OpenCreationSchema(const ast::QualifiedName& name, ast::Persistence persistence) const {
   CheckDatabase(name);
   std::string schema_name(name.schema);
   const bool is_temporary = persistence == ast::Persistence::kTemporary;
-  if (schema_name.empty() ? is_temporary
+  if (schema_name.empty() ? is_temporary || context_->functions.IsTemporarySchemaFirst()
                           : schema_name == kTemporarySchemaAlias ||
                                 schema_name == context_->functions.GetTemporarySchemaName()) {
+    RequireCreationPrivilege(/*is_temporary=*/true, name.name);
     return OpenTemporarySchema();
   }
   if (is_temporary || schema_name.starts_with(kTemporarySchemaPrefix)) {
     ThrowError(sqlstate::kInvalidTableDefinition, "schema \"{}\" is not the temporary schema of this session",
                schema_name);
   }
+  RequireCreationPrivilege(/*is_temporary=*/false, name.name);
   if (schema_name.empty()) {
     const auto first = std::ranges::find_if(search_path_, [this](Oid oid) { return !IsTemporary(oid); });
     if (first == search_path_.end())

@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "sql/binder/binder.h"
+#include "sql/catalog/privileges.h"
 #include "sql/ddl/ddl.h"
 #include "sql/expression/execution_context.h"
 #include "sql/parser/ast_ddl.h"
@@ -26,6 +27,7 @@ using TablePointer = std::shared_ptr<const Table>;
 //
 // - An object is locked by its OID. Whoever creates a dependent object holds at least ACCESS SHARE on what it
 //   depends on, and dropping takes ACCESS EXCLUSIVE, so a drop sees every dependent.
+// - A relation that a statement names is authorized before its lock is requested, and again once it is held.
 // - A new name is locked by its hash until the commit.
 // - A descriptor is replaced as a whole, so editing one takes a lock that excludes other editors, even when
 //   the table lock (SHARE, for CREATE INDEX) does not.
@@ -55,13 +57,18 @@ class SchemaChange {
   void RepeatUntilStable(absl::FunctionRef<void()> resolve) const;
 
   void Lock(Oid oid, TableLockMode mode) const { GetTransaction().LockTable(oid, mode); }
-  // Returns 0 if there is no such relation. Locks the relation, or an index's table.
-  Oid LockRelation(const ast::QualifiedName& name, TableLockMode mode) const;
+  // Throws 42501 unless the current role owns `table` or has one of `sufficient_privileges`.
+  void Authorize(const Table& table, PrivilegeMask sufficient_privileges = 0) const;
+  // Returns 0 if there is no such relation. Authorizes and locks the relation, or an index's table.
+  Oid LockRelation(const ast::QualifiedName& name, TableLockMode mode,
+                   PrivilegeMask sufficient_privileges = 0) const;
   // These throw unless the name is a user's relation, and 42809 unless it has kind `kind`. With `if_exists`
   // they send a notice and return null for a missing one.
-  TablePointer OpenRelation(const ast::QualifiedName& name, TableLockMode mode, bool if_exists = false) const;
+  TablePointer OpenRelation(const ast::QualifiedName& name, TableLockMode mode, bool if_exists = false,
+                            PrivilegeMask sufficient_privileges = 0) const;
   TablePointer OpenTable(const ast::QualifiedName& name, TableLockMode mode,
-                         TableKind kind = TableKind::kTable, bool if_exists = false) const;
+                         TableKind kind = TableKind::kTable, bool if_exists = false,
+                         PrivilegeMask sufficient_privileges = 0) const;
   // Null if there is no such table.
   TablePointer FindTable(Oid oid) const;
   // Throws 42P01 if the table was dropped while the lock was awaited.
@@ -70,8 +77,9 @@ class SchemaChange {
   TablePointer PutTable(Table table) const;
   TablePointer EditTable(Oid oid, absl::FunctionRef<void(Table&)> edit) const;
 
-  // Locks and returns the schema that `name` specifies, or the first of the search path.
-  // An unlogged relation is logged like any other, which only makes it survive a crash.
+  // Locks and returns the schema that `name` specifies, or the first of the search path. Throws 42501 unless
+  // the current role may create in it. An unlogged relation is logged like any other, which only makes it
+  // survive a crash.
   Oid OpenCreationSchema(const ast::QualifiedName& name,
                          ast::Persistence persistence = ast::Persistence::kPermanent) const;
   bool IsTemporary(Oid schema_oid) const;
@@ -95,6 +103,7 @@ class SchemaChange {
 
  private:
   void CheckDatabase(const ast::QualifiedName& name) const;
+  void RequireCreationPrivilege(bool is_temporary, std::string_view name) const;
   Oid OpenTemporarySchema() const;  // Creates it if needed.
 
   ExecutionContext* context_;

@@ -6,14 +6,24 @@
 namespace tusker::sql {
 
 void Truncate(SchemaChange& change, const ast::TruncateStatement& statement) {
+  // Only a sequence's owner may restart it.
+  const auto get_sufficient_privileges = [&](Oid table_oid) -> PrivilegeMask {
+    return statement.restarts_identity && !change.GetCatalog()->FindOwnedSequences(table_oid).empty()
+               ? 0
+               : privilege::kTruncate;
+  };
   std::vector<Oid> oids;
   for (const ast::QualifiedName& name : statement.tables) {
-    const Oid oid = change.OpenTable(name, TableLockMode::kAccessExclusive)->oid;
+    const Oid oid = change
+                        .OpenTable(name, TableLockMode::kAccessExclusive, TableKind::kTable,
+                                   /*if_exists=*/false, privilege::kTruncate)
+                        ->oid;
     if (!Contains(oids, oid)) oids.push_back(oid);
   }
   for (size_t position = 0; position < oids.size(); ++position) {
     const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
     const Table& parent = *catalog->FindTable(oids[position]);
+    change.Authorize(parent, get_sufficient_privileges(parent.oid));
     for (const ForeignKeyReference& reference : catalog->GetReferences(parent.oid)) {
       if (Contains(oids, reference.table_oid)) continue;
       const std::string& child_name = catalog->FindTable(reference.table_oid)->name;
@@ -26,6 +36,7 @@ void Truncate(SchemaChange& change, const ast::TruncateStatement& statement) {
       }
       change.SendNotice(sqlstate::kSuccessfulCompletion,
                         fmt::format("truncate cascades to table \"{}\"", child_name));
+      change.Authorize(*catalog->FindTable(reference.table_oid), privilege::kTruncate);
       oids.push_back(change.LockTable(reference.table_oid, TableLockMode::kAccessExclusive)->oid);
     }
   }

@@ -37,9 +37,13 @@ class FunctionContext : public TypeContext {
   virtual void Sleep(int64_t duration_ns);
 
   virtual std::string GetDatabaseName();
-  virtual std::string GetUserName();  // Of the current role.
+  // Of the current role, and of the one that has logged in. Empty if that role has been dropped.
+  virtual std::string GetUserName();
+  virtual std::string GetSessionUserName() { return GetUserName(); }
   virtual std::string GetOwnerName() { return GetUserName(); }
-  virtual bool IsOwnerCurrent() { return true; }
+  // Empty for the database's owner.
+  virtual std::optional<Oid> FindCurrentRoleOid() { return std::nullopt; }
+  bool IsOwnerCurrent() { return !FindCurrentRoleOid().has_value(); }
   // Empty if the session has created no temporary object.
   virtual std::string_view GetTemporarySchemaName() { return ""; }
   virtual void SetTemporarySchemaName(std::string_view name);

@@ -78,9 +78,13 @@ std::optional<std::string_view> GetTransactionStatus(const FunctionCall& call, u
   return kNames[static_cast<int>(call.context.GetTransactionOutcome(transaction_id))];
 }
 
-std::string GetUserName(const FunctionCall& call) { return call.context.GetUserName(); }
+std::string RequireRoleName(std::string name) {
+  if (name.empty()) ThrowError(sqlstate::kUndefinedObject, "the role of this session has been dropped");
+  return name;
+}
+std::string GetUserName(const FunctionCall& call) { return RequireRoleName(call.context.GetUserName()); }
 std::string GetSessionUserName(const FunctionCall& call) {
-  return call.context.FindSetting("session_authorization").value_or(GetUserName(call));
+  return RequireRoleName(call.context.GetSessionUserName());
 }
 std::string GetDatabaseName(const FunctionCall& call) { return call.context.GetDatabaseName(); }
 

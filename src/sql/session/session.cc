@@ -13,6 +13,7 @@
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
 #include "sql/session/startup_options.h"
@@ -125,7 +126,8 @@ void Session::Open(std::string_view user_name,
 
 void Session::Restore(const SessionImage& image) {
   UpdateCharge();
-  data_.settings = data_.database.GetSettingsInterner().Intern(image.reset_settings, image.settings);
+  data_.settings = data_.database.GetSettingsInterner().Intern(
+      IdentifyRoles(*data_.database.GetCatalog().GetSnapshot(), image.reset_settings), image.settings);
   data_.activity.backend_start_us = image.backend_start_us;
   data_.database.AddSession(data_);
   data_.is_registered = true;
@@ -413,7 +415,7 @@ void Session::EndStatement() {
     if (duration_ns >= threshold_ns) {
       LogInfo("slow statement: pid={} duration_ms={:.3f} statement={:?}", GetProcessId(),
               static_cast<double>(duration_ns) / kMillisecond,
-              session.statement_text.substr(0, kMaxLoggedTextBytes));
+              RedactPasswords(session.statement_text).substr(0, kMaxLoggedTextBytes));
     }
   }
   {

@@ -50,10 +50,14 @@ void SessionContext::Sleep(int64_t duration_ns) {
 }
 
 std::string SessionContext::GetDatabaseName() { return session_.data.database.GetName(); }
-std::string SessionContext::GetUserName() { return std::string(session_.data.settings->user_name); }
+std::string SessionContext::GetUserName() { return GetRoleName(session_, session_.data.settings->role_oid); }
+std::string SessionContext::GetSessionUserName() {
+  return GetRoleName(session_, session_.data.settings->session_role_oid);
+}
 std::string SessionContext::GetOwnerName() { return std::string(session_.data.settings->owner_name); }
-bool SessionContext::IsOwnerCurrent() {
-  return session_.data.settings->user_name == session_.data.settings->owner_name;
+std::optional<Oid> SessionContext::FindCurrentRoleOid() {
+  const Oid role_oid = session_.data.settings->role_oid;
+  return role_oid != kOwnerRoleOid ? std::optional(role_oid) : std::nullopt;
 }
 std::string_view SessionContext::GetTemporarySchemaName() { return session_.data.settings->temporary_schema; }
 void SessionContext::SetTemporarySchemaName(std::string_view name) {
@@ -137,7 +141,7 @@ int64_t SessionContext::GetLastSequenceValue() {
   if (values.empty() || GetCatalogSnapshot().FindTable(values.back().sequence) == nullptr) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "lastval is not yet defined in this session");
   }
-  return values.back().value;
+  return GetCurrentSequenceValue(values.back().sequence);
 }
 
 bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) {

@@ -27,7 +27,8 @@ class SessionContext final : public CatalogFunctionContext {
   std::string GetDatabaseName() override;
   std::string GetUserName() override;
   std::string GetOwnerName() override;
-  bool IsOwnerCurrent() override;
+  std::string GetSessionUserName() override;
+  std::optional<Oid> FindCurrentRoleOid() override;
   std::string_view GetTemporarySchemaName() override;
   void SetTemporarySchemaName(std::string_view name) override;
   int32_t GetBackendPid() override;

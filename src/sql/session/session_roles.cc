@@ -1,5 +1,7 @@
 #include "sql/session/session_roles.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "io/clock.h"
@@ -27,33 +29,50 @@ const Role& AdmitRole(const CatalogSnapshot& catalog, std::string_view role_name
   return *role;
 }
 
+SettingValues IdentifyRoles(const CatalogSnapshot& catalog, SettingValues reset_values) {
+  Settings::IdentifyRoles(reset_values, [&](std::string_view name) {
+    return FindRoleOid(catalog, name, /*owner_name=*/"").value_or(kPublicRoleOid);
+  });
+  return reset_values;
+}
+
+std::string GetRoleName(ActiveSession& session, Oid role_oid) {
+  if (role_oid == kOwnerRoleOid) return session.context.GetOwnerName();
+  return FindRoleName(*session.block.GetScope().catalog.GetSnapshot(), role_oid, session.context)
+      .value_or("");
+}
+
 void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_local) {
-  if (role_name != "none") {
-    const std::shared_ptr<const CatalogSnapshot> catalog = session.block.GetScope().catalog.GetSnapshot();
-    const std::optional<Oid> role_oid = FindRoleOid(*catalog, role_name, session.context);
-    if (!role_oid.has_value())
-      ThrowError(sqlstate::kInvalidParameterValue, "role \"{}\" does not exist", role_name);
-    const Oid user_oid =
-        FindRoleOid(*catalog, *session.data.settings->Find("session_authorization"), session.context)
-            .value_or(kPublicRoleOid);
-    const std::vector<Oid> memberships = ListMemberships(*catalog, user_oid, /*needs_inheritance=*/false);
-    if (std::ranges::count(memberships, *role_oid) == 0 &&
-        std::ranges::count(memberships, kOwnerRoleOid) == 0)
-      ThrowError(sqlstate::kInsufficientPrivilege, "permission denied to set role \"{}\"", role_name);
-  }
-  SwitchRole(session, role_name, is_local);
+  const Oid session_role_oid = session.data.settings->session_role_oid;
+  if (role_name == "none") return SwitchRole(session, role_name, session_role_oid, is_local);
+  const std::shared_ptr<const CatalogSnapshot> catalog = session.block.GetScope().catalog.GetSnapshot();
+  const std::optional<Oid> role_oid = FindRoleOid(*catalog, role_name, session.context);
+  if (!role_oid.has_value())
+    ThrowError(sqlstate::kInvalidParameterValue, "role \"{}\" does not exist", role_name);
+  const std::vector<Oid> memberships =
+      ListMemberships(*catalog, session_role_oid, /*needs_inheritance=*/false);
+  if (std::ranges::count(memberships, *role_oid) == 0 && std::ranges::count(memberships, kOwnerRoleOid) == 0)
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied to set role \"{}\"", role_name);
+  SwitchRole(session, role_name, *role_oid, is_local);
 }
 
-void SwitchRole(ActiveSession& session, std::string_view role_name, bool is_local) {
+void SwitchRole(ActiveSession& session, std::string_view role_name, Oid role_oid, bool is_local) {
   session.block.ChangeSettings(
-      [&](const Settings& settings) {
-        return settings.WithResetValue("role", role_name == "none" ? "" : role_name);
-      },
-      is_local);
+      [&](const Settings& settings) { return settings.WithRole(role_name, role_oid); }, is_local);
 }
 
-bool CanInspectSessionsOf(ActiveSession& session, std::string_view user_name) {
-  return session.context.IsOwnerCurrent() || user_name == session.data.settings->user_name ||
+std::string_view RedactPasswords(std::string_view statement_text) {
+  const auto contains = [&](std::string_view lower_word) {
+    return !std::ranges::search(statement_text, lower_word, {}, absl::ascii_tolower).empty();
+  };
+  const bool may_set_password = contains("password") && (contains("create") || contains("alter")) &&
+                                (contains("role") || contains("user") || contains("group"));
+  return may_set_password ? "<a statement that may contain a password>" : statement_text;
+}
+
+bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid) {
+  return session.context.IsOwnerCurrent() ||
+         (role_oid == session.data.settings->role_oid && role_oid != kPublicRoleOid) ||
          PrivilegeChecker(session.context.GetCatalogSnapshot(), session.context).IsOwner();
 }
 

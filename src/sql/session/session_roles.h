@@ -15,14 +15,24 @@ std::string FindLoginVerifier(Database& database, std::string_view role_name);
 // For an authenticated role other than the owner. Throws 28000 without LOGIN, and 42501 without CONNECT.
 const Role& AdmitRole(const CatalogSnapshot& catalog, std::string_view role_name);
 
+// Adds the OIDs that are missing. See Settings::IdentifyRoles.
+SettingValues IdentifyRoles(const CatalogSnapshot& catalog, SettingValues reset_values);
+
+// The present name. Empty if the role has been dropped.
+std::string GetRoleName(ActiveSession& session, Oid role_oid);
+
 // SET ROLE. "none" means the role that has logged in. Throws 42501 unless that role is a member of the new
 // one.
 void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_local);
 
 // The same without the check.
-void SwitchRole(ActiveSession& session, std::string_view role_name, bool is_local);
+void SwitchRole(ActiveSession& session, std::string_view role_name, Oid role_oid, bool is_local);
 
-// Whether the current role may see the statements of a session of `user_name`, and cancel or terminate it.
-bool CanInspectSessionsOf(ActiveSession& session, std::string_view user_name);
+// Returns `statement_text`, or a placeholder if it may set a role's password. That includes a DO block and a
+// routine's body, in which the password can be anywhere.
+std::string_view RedactPasswords(std::string_view statement_text);
+
+// Whether the current role may see the statements of a session of `role_oid`, and cancel or terminate it.
+bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid);
 
 }  // namespace tusker::sql

@@ -82,37 +82,36 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
       row.statement_text = TruncateQuery(cached_text->second);
     }
     const bool is_idle = row.state != ActivityState::kActive;
-    const std::string_view user_name = *row.settings->Find("session_authorization");
-    if (!CanInspectSessionsOf(GetSession(context.functions), user_name))
+    const Oid role_oid = row.settings->session_role_oid;
+    const std::string user_name = GetRoleName(GetSession(context.functions), role_oid);
+    if (!CanInspectSessionsOf(GetSession(context.functions), role_oid))
       row.statement_text = "<insufficient privilege>";
-    sink.AddRow(
-        {MakeInteger(kDatabaseOid),
-         MakeText(database.GetName()),
-         MakeInteger(process_id),
-         Value::Null(),
-         MakeInteger(
-             FindRoleOid(context.functions.GetCatalogSnapshot(), user_name, context.functions).value_or(0)),
-         MakeText(user_name),
-         MakeText(*row.settings->Find("application_name")),
-         Value::Null(),
-         Value::Null(),
-         Value::Null(),
-         MakeTimestampOrNull(row.backend_start_us),
-         MakeTimestampOrNull(row.transaction_start_us),
-         MakeTimestampOrNull(row.statement_start_us),
-         MakeTimestampOrNull(row.state_change_us),
-         MakeTextOrNull(is_idle                   ? "Client"
-                        : row.is_waiting_for_lock ? "Lock"
-                                                  : ""),
-         MakeTextOrNull(is_idle                   ? "ClientRead"
-                        : row.is_waiting_for_lock ? "object"
-                                                  : ""),
-         MakeText(kStateNames[static_cast<size_t>(row.state)]),
-         Value::Null(),
-         Value::Null(),
-         Value::Null(),
-         MakeText(row.statement_text),
-         MakeText("client backend")});
+    sink.AddRow({MakeInteger(kDatabaseOid),
+                 MakeText(database.GetName()),
+                 MakeInteger(process_id),
+                 Value::Null(),
+                 MakeInteger(role_oid),
+                 user_name.empty() ? Value::Null() : MakeText(user_name),
+                 MakeText(*row.settings->Find("application_name")),
+                 Value::Null(),
+                 Value::Null(),
+                 Value::Null(),
+                 MakeTimestampOrNull(row.backend_start_us),
+                 MakeTimestampOrNull(row.transaction_start_us),
+                 MakeTimestampOrNull(row.statement_start_us),
+                 MakeTimestampOrNull(row.state_change_us),
+                 MakeTextOrNull(is_idle                   ? "Client"
+                                : row.is_waiting_for_lock ? "Lock"
+                                                          : ""),
+                 MakeTextOrNull(is_idle                   ? "ClientRead"
+                                : row.is_waiting_for_lock ? "object"
+                                                          : ""),
+                 MakeText(kStateNames[static_cast<size_t>(row.state)]),
+                 Value::Null(),
+                 Value::Null(),
+                 Value::Null(),
+                 MakeText(row.statement_text),
+                 MakeText("client backend")});
   }
 }
 
@@ -203,7 +202,7 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database
   SettingsPointer settings;
   session.data.database.VisitSession(process_id,
                                      [&](SessionData& other) { settings = ReadActivity(other).settings; });
-  if (settings != nullptr && !CanInspectSessionsOf(session, *settings->Find("session_authorization")))
+  if (settings != nullptr && !CanInspectSessionsOf(session, settings->session_role_oid))
     ThrowError(sqlstate::kInsufficientPrivilege,
                "permission denied to signal PID {}, which belongs to another role", process_id);
   const bool is_found = settings != nullptr && (session.data.database.*signal)(process_id);

@@ -1,11 +1,14 @@
 #include "sql/session/settings.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "common/codec.h"
 #include "common/error.h"
 #include "common/units.h"
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/functions/unsupported_names.h"
 #include "sql/session/setting_definition.h"
@@ -36,6 +39,28 @@ std::optional<std::string_view> FindValue(const SettingValues& values, std::stri
   return position->second;
 }
 
+void PutValue(SettingValues& values, std::string_view name, std::string_view value) {
+  std::erase_if(values, [&](const auto& entry) { return entry.first == name; });
+  if (!value.empty()) values.emplace(FindPosition(values, name), name, value);
+}
+
+// `setting` is role or session_authorization. The entry has the role's name after its OID, because a compute
+// of an older release changes the setting and leaves the entry.
+void PutRoleOid(SettingValues& values, std::string_view setting, Oid oid) {
+  const std::optional<std::string_view> name = FindValue(values, setting);
+  PutValue(values, fmt::format("{}_oid", setting), name ? fmt::format("{} {}", oid, *name) : "");
+}
+
+std::optional<Oid> FindRoleOid(const SettingValues& values, std::string_view setting) {
+  const std::string_view entry = FindValue(values, fmt::format("{}_oid", setting)).value_or("");
+  const size_t separator = entry.find(' ');
+  Oid oid = 0;
+  if (separator == std::string_view::npos || entry.substr(separator + 1) != FindValue(values, setting) ||
+      !absl::SimpleAtoi(std::string(entry.substr(0, separator)), &oid))
+    return std::nullopt;
+  return oid;
+}
+
 // Returns null for a custom setting, and throws for an unknown one.
 const SettingDefinition* ResolveName(std::string_view name) {
   const SettingDefinition* definition = FindSettingDefinition(name);
@@ -55,9 +80,13 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
   const std::string_view time_zone_name = *Find("timezone");
   time_zone = time_zone_name == "UTC" ? TimeZone() : TimeZone::Find(time_zone_name).value_or(TimeZone());
   search_path = *Find("search_path");
-  const std::string_view session_user_name = *Find("session_authorization");
-  user_name = Find("role") == "none" ? session_user_name : *Find("role");
-  owner_name = Find("database_owner").value_or(session_user_name);
+  const std::optional<std::string_view> other_owner_name = Find("database_owner");
+  owner_name = other_owner_name.value_or(*Find("session_authorization"));
+  session_role_oid = other_owner_name
+                         ? FindRoleOid(reset_values_, "session_authorization").value_or(kPublicRoleOid)
+                         : kOwnerRoleOid;
+  role_oid =
+      Find("role") == "none" ? session_role_oid : FindRoleOid(reset_values_, "role").value_or(kPublicRoleOid);
   temporary_schema = Find("temporary_schema").value_or("");
   ExtendSearchPath();
   extra_float_digits = std::stoi(std::string(*Find("extra_float_digits")));
@@ -73,7 +102,7 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
 void Settings::ExtendSearchPath() {
   constexpr std::string_view kRolePrefix = "pg_role_";
   // The last condition keeps a setting from imitating the extended path of another session.
-  if (user_name == owner_name && temporary_schema.empty() &&
+  if (role_oid == kOwnerRoleOid && temporary_schema.empty() &&
       search_path.find(kRolePrefix) == std::string_view::npos)
     return;
   std::vector<std::string> names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
@@ -82,16 +111,31 @@ void Settings::ExtendSearchPath() {
     names.emplace(alias != names.end() ? alias : names.begin(), temporary_schema);
   }
   for (const std::string& name : names) extended_search_path_ += QuoteIdentifier(name) + ",";
-  extended_search_path_ += fmt::format("{}{}_", kRolePrefix, temporary_schema);
-  for (const uint8_t byte : user_name) extended_search_path_ += fmt::format("{:02x}", byte);
+  extended_search_path_ += fmt::format("{}{}_{}", kRolePrefix, temporary_schema, role_oid);
   search_path = extended_search_path_;
 }
 
 SettingsPointer Settings::WithResetValue(std::string_view name, std::string_view value) const {
   SettingValues reset_values = reset_values_;
-  std::erase_if(reset_values, [&](const auto& entry) { return entry.first == name; });
-  if (!value.empty()) reset_values.emplace(FindPosition(reset_values, name), name, value);
+  PutValue(reset_values, name, value);
   return std::make_shared<Settings>(std::move(reset_values), values_);
+}
+
+SettingsPointer Settings::WithRole(std::string_view name, Oid oid) const {
+  SettingValues reset_values = reset_values_;
+  PutValue(reset_values, "role", name == "none" ? "" : name);
+  PutRoleOid(reset_values, "role", oid);
+  return std::make_shared<Settings>(std::move(reset_values), values_);
+}
+
+void Settings::IdentifyRoles(SettingValues& reset_values, absl::FunctionRef<Oid(std::string_view)> find_oid) {
+  const std::string owner_name(FindValue(reset_values, "database_owner")
+                                   .value_or(FindValue(reset_values, "session_authorization").value_or("")));
+  for (const std::string_view setting : {"session_authorization", "role"}) {
+    const std::optional<std::string_view> name = FindValue(reset_values, setting);
+    if (name && !FindRoleOid(reset_values, setting))
+      PutRoleOid(reset_values, setting, name == owner_name ? kOwnerRoleOid : find_oid(*name));
+  }
 }
 
 int64_t Settings::GetDurationNs(std::string_view name) const {

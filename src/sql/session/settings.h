@@ -1,6 +1,8 @@
 // The values of a session's settings. A value set is immutable, and sessions with equal values share one.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -38,6 +40,12 @@ class Settings {
   // For the state that follows the transaction like a setting, but that RESET ALL keeps: role and
   // temporary_schema. Validates nothing. An empty `value` removes the entry.
   SettingsPointer WithResetValue(std::string_view name, std::string_view value) const;
+  // The name "none" means the role that has logged in, whatever `oid` is.
+  SettingsPointer WithRole(std::string_view name, Oid oid) const;
+
+  // Records the OID of each role that `reset_values` has only by name: at a login, and for a session from a
+  // compute of an older release.
+  static void IdentifyRoles(SettingValues& reset_values, absl::FunctionRef<Oid(std::string_view)> find_oid);
 
   // Empty if the setting is unknown, or is a custom one that was never set.
   std::optional<std::string_view> Find(std::string_view name) const;
@@ -58,7 +66,10 @@ class Settings {
   // With the temporary schema, and with a last element that names no schema but identifies the role. Sessions
   // share a plan only if this is equal, which lets the binder check privileges.
   std::string_view search_path;
-  std::string_view user_name;  // Of the current role.
+  // A role's name can pass to another role, so only these identify the current role and the one that has
+  // logged in.
+  Oid role_oid;
+  Oid session_role_oid;
   std::string_view owner_name;
   std::string_view temporary_schema;
   int extra_float_digits;

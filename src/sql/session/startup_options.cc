@@ -78,7 +78,7 @@ SettingValues MakeInitialSettings(std::string_view user_name, std::string_view o
       Settings::Assign(values, name, value);
     }
   }
-  return values;
+  return IdentifyRoles(catalog, std::move(values));
 }
 
 }  // namespace tusker::sql

@@ -144,7 +144,7 @@ void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatemen
     session.data.RemoveAllStatements();
     session.context.ReleaseAllAdvisoryLocks();
     QueueNotificationCommand(session, PendingNotifications::Action::kUnlisten, "");
-    if (session.data.settings->Find("role") != "none") SwitchRole(session, "none", /*is_local=*/false);
+    if (session.data.settings->Find("role") != "none") SetCurrentRole(session, "none", /*is_local=*/false);
   }
   if ((scope == Scope::kAll || scope == Scope::kTemporary) &&
       !session.data.settings->temporary_schema.empty()) {

@@ -23,9 +23,7 @@ Oid GetRoleArgument(const FunctionCall& call, const Value* arguments, size_t ind
 
 // The first argument if `is_given`, or else the current role.
 Oid GetCheckedRole(const FunctionCall& call, const Value* arguments, bool is_given) {
-  return is_given ? GetRoleArgument(call, arguments, 0)
-                  : FindRoleOid(GetCatalog(call), call.context.GetUserName(), call.context)
-                        .value_or(kPublicRoleOid);
+  return is_given ? GetRoleArgument(call, arguments, 0) : GetCurrentRoleOid(call.context);
 }
 
 Oid GetObjectArgument(const FunctionCall& call, const Value* arguments, size_t index, SecuredKind kind) {

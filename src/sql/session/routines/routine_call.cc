@@ -86,13 +86,14 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
   const bool switches_role = program.is_security_definer && !session_.context.IsOwnerCurrent();
   if (switches_role || !program.settings.empty()) initial_settings_ = session_.data.settings;
   try {
-    if (switches_role) SwitchRole(session_, initial_settings_->owner_name, /*is_local=*/true);
+    if (switches_role) SwitchRole(session_, initial_settings_->owner_name, kOwnerRoleOid, /*is_local=*/true);
     for (const auto& [name, value] : program.settings)
       session_.context.SetSetting(name, value, /*is_local=*/true);
     const Value result = plpgsql::RunProgram(program, *this, invocation);
     for (const auto& [name, value] : program.settings)
       session_.context.SetSetting(name, initial_settings_->Find(name), /*is_local=*/true);
-    if (switches_role) SwitchRole(session_, *initial_settings_->Find("role"), /*is_local=*/true);
+    if (switches_role)
+      SwitchRole(session_, *initial_settings_->Find("role"), initial_settings_->role_oid, /*is_local=*/true);
     return result;
   } catch (...) {
     if (initial_settings_ != nullptr) RestoreSettings(initial_settings_);

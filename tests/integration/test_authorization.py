@@ -1,0 +1,123 @@
+"""A privilege is checked on the object that a statement uses, and for the role that has logged in, whatever
+happens to their names."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from control_plane_support import move_database
+
+from support.cluster import wait_until
+
+
+def connect_as(url, user, password="p"):
+    return psycopg.connect(url, user=user, password=password, autocommit=True)
+
+
+def wait_for_lock_waiter(connection):
+    wait_until(lambda: connection.execute("SELECT count(*) FROM pg_locks WHERE NOT granted").fetchone()[0])
+
+
+@pytest.mark.parametrize("statement", ["TRUNCATE staging, payment", "LOCK TABLE staging, payment"])
+def test_table_created_during_a_lock_wait_is_authorized(database_url, connection, statement):
+    connection.execute("""CREATE TABLE staging (id int);
+        CREATE USER app PASSWORD 'p'; GRANT ALL ON staging TO app""")
+    with connect_as(database_url, "app") as app, ThreadPoolExecutor() as executor:
+        with psycopg.connect(database_url) as holder:
+            holder.execute("TABLE staging")
+            result = executor.submit(app.execute, f"BEGIN; {statement}; COMMIT")
+            wait_for_lock_waiter(connection)
+            connection.execute("CREATE TABLE payment AS SELECT 1 AS id")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            result.result()
+    assert connection.execute("TABLE payment").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["ALTER TABLE sale RENAME TO old; ALTER TABLE payment RENAME TO sale", "REVOKE ALL ON sale FROM app"],
+)
+@pytest.mark.parametrize(
+    "statement",
+    ["TRUNCATE sale", "LOCK TABLE sale", "DELETE FROM sale", "CREATE TEMP TABLE copied (LIKE sale)"],
+)
+def test_statement_is_authorized_after_its_lock_wait(database_url, connection, change, statement):
+    connection.execute("""CREATE TABLE sale AS SELECT 1 AS id; CREATE TABLE payment AS SELECT 2 AS id;
+        CREATE USER app PASSWORD 'p'; GRANT ALL ON sale TO app""")
+    with connect_as(database_url, "app") as app, ThreadPoolExecutor() as executor:
+        with psycopg.connect(database_url) as migration:
+            migration.execute("LOCK TABLE sale")
+            result = executor.submit(app.execute, f"BEGIN; {statement}; COMMIT")
+            wait_for_lock_waiter(connection)
+            migration.execute(change)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            result.result()
+    assert connection.execute("SELECT count(*) FROM sale").fetchone() == (1,)
+
+
+def test_prewarm_needs_the_select_privilege(database_url, connection):
+    connection.execute("""CREATE TABLE card (id int PRIMARY KEY); CREATE TABLE seat (id int);
+        CREATE USER app PASSWORD 'p'; GRANT SELECT ON seat TO app""")
+    with connect_as(database_url, "app") as app, connect_as(database_url, "app") as other:
+        app.execute("SELECT tusker_prewarm('seat')")
+        for name in ("card", "card_pkey"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                app.execute(f"SELECT tusker_prewarm('{name}')")
+        other.execute("CREATE TEMP TABLE scratch (id int)")
+        (oid,) = other.execute("SELECT 'scratch'::regclass::oid").fetchone()
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            app.execute(f"SELECT tusker_prewarm({oid})")
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_session_keeps_its_role_when_the_name_passes_on(start_cluster, is_moved):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    database_url = cluster.create_database("shop")
+    connection = psycopg.connect(database_url, autocommit=True)
+    connection.execute("""CREATE TABLE card AS SELECT 1 AS id; CREATE TABLE seat AS SELECT 2 AS id;
+        CREATE USER support PASSWORD 'p'; CREATE USER app PASSWORD 'p'; GRANT SELECT ON seat TO app;
+        CREATE USER delegate PASSWORD 'p' NOINHERIT IN ROLE app;
+        CREATE FUNCTION get_one() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'""")
+    with (
+        connection,
+        connect_as(database_url, "support") as dropped,
+        connect_as(database_url, "app") as renamed,
+        connect_as(database_url, "delegate") as switched,
+    ):
+        switched.execute("SET ROLE app")
+        connection.execute("""DROP ROLE support; ALTER ROLE app RENAME TO retired;
+            CREATE USER support PASSWORD 'p'; CREATE USER app PASSWORD 'p';
+            GRANT SELECT ON card TO support, app""")
+        if is_moved:
+            move_database(cluster, "shop")
+        for session, name in ((dropped, "support"), (renamed, "app"), (switched, "app")):
+            with connect_as(database_url, name) as successor:
+                assert successor.execute("TABLE card").fetchall() == [(1,)]
+                for statement in (
+                    "TABLE card",
+                    "SELECT get_one(); TABLE card",
+                    f"ALTER ROLE {name} PASSWORD 'chosen'",
+                    f"SET ROLE {name}",
+                    f"SELECT pg_terminate_backend({successor.info.backend_pid})",
+                ):
+                    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                        session.execute(statement)
+        query = "SELECT current_user, session_user, id FROM seat"
+        assert renamed.execute(query).fetchall() == [("retired", "retired", 2)]
+        assert switched.execute("SELECT current_user, id FROM seat").fetchall() == [("retired", 2)]
+        for statement in ("SELECT current_user", "ALTER ROLE CURRENT_USER PASSWORD 'chosen'"):
+            with pytest.raises(psycopg.errors.UndefinedObject):
+                dropped.execute(statement)
+
+
+def test_slow_statement_log_has_no_password(cluster, database_name, connection):
+    connection.execute("SET log_min_duration_statement = 0")
+    connection.execute("CREATE USER app PASSWORD 'hunter1'")
+    connection.execute("alter role app password $$hunter2$$")
+    connection.execute("""DO $$ DECLARE secret text := 'hunter3';
+        BEGIN EXECUTE format('ALTER ROLE app PASSWORD %L', secret); END $$""")
+    connection.execute("SELECT 'last statement'")
+    wait_until(lambda: "last statement" in cluster.run("db", "logs", database_name).stdout)
+    log = cluster.run("db", "logs", database_name).stdout
+    assert "hunter" not in log
+    assert log.count("may contain a password") == 3
