@@ -28,6 +28,7 @@ namespace tusker::buffer {
 inline constexpr page::PageId kAllocatorPage = 1;
 inline constexpr page::PageId kHotPageListRootPage = 2;
 inline constexpr page::PageId kResizeHistoryRootPage = 3;
+inline constexpr page::PageId kSavedSessionsRootPage = 4;
 inline constexpr page::PageId kFirstTransactionPage = 8;  // From here on, for the transaction layer.
 inline constexpr page::PageId kTransactionPageCount = 120;
 inline constexpr page::PageId kFirstAllocatedPage = kFirstTransactionPage + kTransactionPageCount;

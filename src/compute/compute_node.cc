@@ -69,11 +69,10 @@ absl::Status ComputeNode::Start() {
   database_.emplace(config_.assignment.database_name, *catalog_, spill_space_, background_loop_);
   StoreInitialIsolation();
   link_server_.emplace(
-      scheduler_, *database_, *volume_,
+      scheduler_, *database_, *pool_, *volume_,
       LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
                         config_.assignment.commit_timeout_ns, [this] { resizer_->NotifyActivity(); }});
   link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
-  TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   resizer_->Start();
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {
     ready_resizer_ = &*resizer_;
@@ -81,6 +80,8 @@ absl::Status ComputeNode::Start() {
     if (pending_assignment_) ApplyAssignment(*std::exchange(pending_assignment_, std::nullopt));
     if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
   });
+  link_server_->LoadSessions();  // They may need a larger size.
+  TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   agent_->ReportServing(address);
   LogInfo("serving database {} at {} with {} units", config_.assignment.database_name, address,
           config_.initial_units);
@@ -104,20 +105,7 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_shrink_request = [this](int max_units) {
     if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(max_units);
   };
-  handlers.hand_over = [this]() -> absl::StatusOr<control::Handover> {
-    // The successor prewarms from the list. The sessions are still served meanwhile.
-    const int64_t deadline_ns = io::GetMonotonicNs() + kHotPageSaveTimeoutNs;
-    ready_resizer_->SaveHotPages(deadline_ns);
-    const page::Lsn list_lsn = volume_->GetAppendedLsn();
-    volume_->RequestFlush(list_lsn);
-    volume_->WaitForCommitPoint(list_lsn, deadline_ns);
-    TUSKER_ASSIGN_OR_RETURN(const int lock_holder_count, link_server_->HandOverSessions());
-    LogInfo("exiting: the sessions have been handed over");
-    // The agent normally ends the process sooner, when it gets the reply.
-    volume_thread_.GetLoop().RunAfter(kSecond, [] { std::_Exit(0); });
-    return control::Handover{config_.assignment.database_id, ready_resizer_->GetStatus().units,
-                             lock_holder_count};
-  };
+  handlers.hand_over = std::bind_front(&ComputeNode::HandOver, this);
   handlers.on_storage_share = [this](int64_t limit_bytes) {
     if (ready_resizer_ != nullptr) buffer::GetSpaceLimit(*pool_).SetShare(limit_bytes);
   };
@@ -133,6 +121,22 @@ void ComputeNode::ConnectToAgent() {
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
   accountant_.SetGrantHandler([this] { agent_->RequestMemory(); });
   if (config_.initial_memory_bytes != control::kWholeCap) accountant_.SetGrant(config_.initial_memory_bytes);
+}
+
+absl::StatusOr<control::Handover> ComputeNode::HandOver(const control::HandOverSessions& request) {
+  // The successor prewarms from the list. The sessions are still served meanwhile.
+  ready_resizer_->SaveHotPages(io::GetMonotonicNs() + kHotPageSaveTimeoutNs);
+  const auto is_unroutable = [&](pgwire::SessionId id) {
+    return std::ranges::count(request.disconnected_gateway_indexes, id >> pgwire::kSessionNumberBits) > 0;
+  };
+  absl::Status status;
+  // Saving the sessions reads pages and waits for log space, which the volume's own thread must not do.
+  io::RunOnFiber(background_loop_, [&] { status = link_server_->HandOverSessions(is_unroutable); });
+  TUSKER_RETURN_IF_ERROR(status);
+  LogInfo("exiting: the sessions have been handed over");
+  // The agent normally ends the process sooner, when it gets the reply.
+  volume_thread_.GetLoop().RunAfter(kSecond, [] { std::_Exit(0); });
+  return control::Handover{config_.assignment.database_id, ready_resizer_->GetStatus().units};
 }
 
 absl::Status ComputeNode::OpenVolume() {

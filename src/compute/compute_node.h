@@ -36,6 +36,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
  private:
   void ConnectToAgent();
   absl::Status OpenVolume();
+  absl::StatusOr<control::Handover> HandOver(const control::HandOverSessions& request);
   void ApplyAssignment(const control::Assignment& assignment);
   void StoreInitialIsolation();
   // Returns for how long the first worker has not run the task that an earlier call posted.

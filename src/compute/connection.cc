@@ -25,7 +25,7 @@ constexpr int64_t kBudgetPerInputByte = 4;
 static_assert(sizeof(Connection) <= 256, "sql/session charges 256 bytes for an idle connection");
 
 Connection::Connection(Link& link, pgwire::SessionId id)
-    : ProtocolSession(link.GetServer().GetDatabase(), id), link_(link) {}
+    : ProtocolSession(link.GetServer().GetDatabase(), id), link_(&link) {}
 
 void Connection::ReceiveOpenLocked(std::string_view payload) {
   GetBuffersLocked().input = payload;
@@ -42,11 +42,11 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
     if (ShouldReturnInputLocked()) {
       returned_input_bytes_ += input.size();
-      link_.SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
+      link_->SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
     } else {
       GetBuffersLocked().arrived.append(input);
       // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
-      if (!is_scheduled_) link_.ChargeBuffersLocked(*buffers_);
+      if (!is_scheduled_) link_->ChargeBuffersLocked(*buffers_);
     }
   }
   ScheduleLocked();
@@ -56,13 +56,13 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
 bool Connection::ShouldReturnInputLocked() const {
   if (returned_input_bytes_ > 0) return !is_recalled_;
   return !is_scheduled_ && buffers_ == nullptr && status_ == Status::kNeedsInput &&
-         link_.ShouldReturnInputLocked(/*begins_transaction=*/!has_transaction_slot_);
+         link_->ShouldReturnInputLocked(/*begins_transaction=*/!has_transaction_slot_);
 }
 
 void Connection::RecallInputLocked() {
   is_recalled_ = true;
   if (returned_input_bytes_ == 0) return SubmitLocked();
-  link_.SendLocked({pgwire::RecordKind::kRecall, GetId()});
+  link_->SendLocked({pgwire::RecordKind::kRecall, GetId()});
 }
 
 bool Connection::ReceiveRecalledLocked(std::string_view input) {
@@ -70,7 +70,7 @@ bool Connection::ReceiveRecalledLocked(std::string_view input) {
   if (!is_recalled_ || input.size() != returned_input_bytes_) return false;
   returned_input_bytes_ = 0;
   GetBuffersLocked().arrived.insert(0, input);
-  link_.ChargeBuffersLocked(*buffers_);
+  link_->ChargeBuffersLocked(*buffers_);
   SubmitLocked();
   return true;
 }
@@ -85,16 +85,16 @@ void Connection::DropReturnedInputLocked() {
 bool Connection::ExtendCreditLocked(size_t input_bytes) {
   // The gateway forgets a closed session before the compute does, so the limit here is higher than its own.
   if (has_uncredited_input_ || input_bytes > pgwire::kMaxUncreditedBytes ||
-      link_.GetUncreditedCountLocked() >= 8 * pgwire::kMaxUncreditedSessionCount)
+      link_->GetUncreditedCountLocked() >= 8 * pgwire::kMaxUncreditedSessionCount)
     return false;
   has_uncredited_input_ = true;
-  ++link_.GetUncreditedCountLocked();
+  ++link_->GetUncreditedCountLocked();
   input_credit_bytes_ += input_bytes;
   return true;
 }
 
 void Connection::SettleUncreditedInputLocked() {
-  if (has_uncredited_input_) --link_.GetUncreditedCountLocked();
+  if (has_uncredited_input_) --link_->GetUncreditedCountLocked();
   has_uncredited_input_ = false;
 }
 
@@ -105,7 +105,7 @@ void Connection::ReceiveCloseLocked() {
 }
 
 bool Connection::RetryHeldOutputLocked() {
-  LinkServer& server = link_.GetServer();
+  LinkServer& server = link_->GetServer();
   const OutputGate::Decision decision =
       is_peer_closed_ ? OutputGate::Decision::kRelease
                       : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
@@ -125,68 +125,83 @@ void Connection::ScheduleLocked() {
   if (!IsRunnableLocked()) return ReleaseBuffersIfEmptyLocked();
   is_scheduled_ = true;
   const bool only_ends =
-      is_terminating_ || is_peer_closed_ || status_ == Status::kClosed || link_.IsPausedLocked();
+      is_terminating_ || is_peer_closed_ || status_ == Status::kClosed || link_->IsPausedLocked();
   if (has_transaction_slot_) {
-    link_.GetTransactionQueueLocked().NoteProgress();
+    link_->GetTransactionQueueLocked().NoteProgress();
   } else if (is_between_transactions_ && !is_lock_holder_ && !has_hold_expired_ && !only_ends) {
     has_transaction_slot_ = is_starting_transaction_ = true;
-    return link_.SubmitNewTransactionLocked(*this);
+    return link_->SubmitNewTransactionLocked(*this);
   }
   SubmitLocked();
 }
 
 void Connection::SubmitLocked() {
-  if (returned_input_bytes_ > 0) return link_.EnqueueRecallLocked(*this, is_lock_holder_);
-  link_.SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
+  if (returned_input_bytes_ > 0) return link_->EnqueueRecallLocked(*this, is_lock_holder_);
+  link_->SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
 }
 
 bool Connection::IsRunnableLocked() const {
   if (is_held_ || IsWaitingForLockLocked()) return false;
-  if (is_opening_ || has_hold_expired_ || is_terminating_ || is_peer_closed_) return true;
+  if (is_opening_ || has_hold_expired_ || is_terminating_) return true;
   if (status_ == Status::kClosed || status_ == Status::kWaitingForLock) return true;
-  if (is_between_transactions_ && link_.IsPausedLocked()) return link_.IsHandingOverLocked();
+  const bool is_paused = is_between_transactions_ && link_->IsPausedLocked() && !is_pause_exempt_;
+  // The last statements of a client that has gone wait too: an older compute's lock holders may be on their
+  // way.
+  if (is_paused && (!is_peer_closed_ || (buffers_ != nullptr && !buffers_->arrived.empty())))
+    return link_->IsHandingOverLocked();
+  if (is_peer_closed_) return true;
   // The statement must release its locks even if its client has stopped reading.
   if (is_interrupted_ && status_ == Status::kOutputFull) return true;
   const bool has_work = has_notification_ || status_ == Status::kOutputFull || returned_input_bytes_ > 0 ||
                         (buffers_ != nullptr && !buffers_->arrived.empty());
-  return has_work && output_credit_bytes_ > 0 && !link_.IsCongestedLocked();
+  return has_work && output_credit_bytes_ > 0 && !link_->IsCongestedLocked();
 }
 
 void Connection::WakeAfterLockWait() {
-  const std::lock_guard lock(link_.GetLock());
+  const std::lock_guard lock(link_->GetLock());
   has_lock_wait_ended_ = true;
   ScheduleLocked();
 }
 
-void Connection::WakeForNotification() {
-  const std::lock_guard lock(link_.GetLock());
-  has_notification_ = true;
+void Connection::Wake(absl::FunctionRef<void()> set_flag) {
+  const std::lock_guard change_lock(link_change_lock_);
+  if (link_ == nullptr) return set_flag();
+  const std::lock_guard lock(link_->GetLock());
+  set_flag();
   ScheduleLocked();
+}
+
+void Connection::WakeForNotification() {
+  Wake([this] { has_notification_ = true; });
 }
 
 void Connection::WakeForTermination() {
-  const std::lock_guard lock(link_.GetLock());
-  is_terminating_ = true;
-  DropReturnedInputLocked();
-  ScheduleLocked();
+  Wake([this] {
+    is_terminating_ = true;
+    DropReturnedInputLocked();
+  });
 }
 
 void Connection::WakeForInterruption() {
-  const std::lock_guard lock(link_.GetLock());
-  is_interrupted_ = true;
+  Wake([this] { is_interrupted_ = true; });
+}
+
+void Connection::SetPauseExemptionLocked(bool is_exempt) {
+  is_pause_exempt_ = is_exempt;
   ScheduleLocked();
 }
 
 void Connection::Run() {
   bool begins_transaction = false;
   const Work work = BeginTurn(begins_transaction);
+  if (work == Work::kHandOver) return Detach();
   ConnectionBuffers& buffers = *buffers_;
   // It ends before the link's lock is taken, because a release of memory in it may wake other connections.
   std::optional<memory::AccountScope> account_scope;
-  if (work != Work::kHandOver && work != Work::kDelete) {
+  if (work != Work::kDelete) {
     const int64_t now_ms = io::GetMonotonicNs() / kMillisecond;
     const uint32_t age_ms = begins_transaction ? 0 : static_cast<uint32_t>(now_ms) - transaction_start_ms_;
-    account_scope.emplace(link_.GetServer().GetAccountant(), buffers.account,
+    account_scope.emplace(link_->GetServer().GetAccountant(), buffers.account,
                           (now_ms - age_ms) * kMillisecond);
   }
   const auto get_large_output_bytes = [&] {
@@ -196,22 +211,24 @@ void Connection::Run() {
   Result result;
   switch (work) {
     case Work::kHandOver:
-      HandOver();
-      [[fallthrough]];
     case Work::kDelete:
-      GetSession().Close(/*is_moving=*/work == Work::kHandOver);
+      GetSession().Close();
       buffers.undo = nullptr;
       buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.
       ReleaseLinkResources();
-      link_.RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
+      link_->RemoveConnection(*this, std::move(buffers_), extra_window_bytes_);
       delete this;
       return;
-    case Work::kOpen:
-      result = OpenOrRestore();
-      break;
+    case Work::kOpen: {
+      Connection* detached = nullptr;
+      result = OpenOrRestore(detached);
+      if (detached == nullptr) break;
+      account_scope.reset();
+      return ReplaceWith(*detached);
+    }
     case Work::kReplaceOutput:
       result = ReplaceOutput(std::exchange(buffers.gate, {}).MakeTimeoutError(),
-                             link_.GetServer().GetVolume().GetCommitPoint(), buffers.output);
+                             link_->GetServer().GetVolume().GetCommitPoint(), buffers.output);
       // Makes the next turn look at input that is already buffered.
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
@@ -232,19 +249,19 @@ void Connection::Run() {
     buffers.gate.AddRequirements(requirements.dependency_lsn, requirements.needs_read_lease,
                                  requirements.has_commit);
   }
-  if (result.should_flush) buffers.gate.RequestRelease(link_.GetServer().GetVolume());
+  if (result.should_flush) buffers.gate.RequestRelease(link_->GetServer().GetVolume());
   EndTurn(result, input_window_bytes);
 }
 
 Connection::Work Connection::BeginTurn(bool& begins_transaction) {
-  const std::lock_guard lock(link_.GetLock());
+  const std::lock_guard lock(link_->GetLock());
   begins_transaction = is_between_transactions_ || is_opening_;
   ConnectionBuffers& buffers = GetBuffersLocked();
   has_lock_wait_ended_ = false;
   is_interrupted_ = false;
-  if (is_recalled_) link_.FinishRecallLocked(is_lock_holder_);
-  if (is_starting_transaction_) link_.GetTransactionQueueLocked().NoteStart();
-  is_recalled_ = is_starting_transaction_ = false;
+  if (is_recalled_) link_->FinishRecallLocked(is_lock_holder_);
+  if (is_starting_transaction_) link_->GetTransactionQueueLocked().NoteStart();
+  is_recalled_ = is_starting_transaction_ = is_pause_exempt_ = false;
   if (is_opening_) {
     is_opening_ = false;
     return Work::kOpen;
@@ -257,7 +274,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
       (is_peer_closed_ && status_ != Status::kWaitingForLock && buffers.arrived.empty())) {
     return Work::kDelete;
   }
-  if (is_between_transactions_ && link_.IsHandingOverLocked() && !is_terminating_ && !is_peer_closed_)
+  if (is_between_transactions_ && link_->IsHandingOverLocked() && !is_terminating_ && !is_peer_closed_)
     return Work::kHandOver;
   if (buffers.input.empty() && !buffers.large_input) {
     buffers.input.swap(buffers.arrived);
@@ -269,32 +286,32 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   return Work::kProcess;
 }
 
-Connection::Result Connection::OpenOrRestore() {
+Connection::Result Connection::OpenOrRestore(Connection*& detached) {
   ConnectionBuffers& buffers = *buffers_;
   auto request = Decode<pgwire::OpenSession>(std::exchange(buffers.input, {}));
   if (!request) return Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
   if (request->session_image.empty()) {
     return Open(*request, buffers.output, [&] {
-      link_.GetServer().GetGrants().AdmitSession(link_.GetGrant(), *request, buffers.output);
+      link_->GetServer().GetGrants().AdmitSession(link_->GetGrant(), *request, buffers.output);
     });
   }
+  if (DetachedSessions::IsToken(request->session_image)) {
+    detached = link_->GetServer().GetDetachedSessions().Take(GetId(), request->session_image);
+    if (detached != nullptr) return {};
+    return Terminate(
+        {sqlstate::kCrashShutdown, "terminating connection because the session ended during a move"},
+        buffers.output);
+  }
   Result result = Restore(
-      request->session_image, [this] { return link_.GetServer().AdmitLockHolder(); }, buffers.output);
+      request->session_image, [this] { return link_->GetServer().AdmitLockHolder(); }, buffers.output);
+  {
+    const std::lock_guard lock(link_->GetLock());
+    link_->SendLocked({pgwire::RecordKind::kCredit, GetId()});
+  }
   buffers.input = std::move(request->pending_input);
   // Makes the next turn look at that input.
   if (result.status == Status::kNeedsInput && !buffers.input.empty()) result.status = Status::kOutputFull;
   return result;
-}
-
-void Connection::HandOver() {
-  const sql::SessionImage image = GetSession().Capture().value();
-  if (image.MustBeRestoredFirst()) link_.GetServer().CountLockHolder();
-  pgwire::OpenSession request{.session_image = Encode(image)};
-  const std::lock_guard lock(link_.GetLock());
-  request.pending_input = buffers_->input + buffers_->arrived;
-  if (link_.GetGrant() != nullptr)
-    request.handover_signature = link_.GetServer().GetGrants().SignHandover(GetId(), request);
-  link_.SendLocked({pgwire::RecordKind::kHandOver, GetId(), 0, Encode(request)});
 }
 
 Connection::Result Connection::ProcessInput() {
@@ -343,7 +360,7 @@ std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& accou
   // The window doubles as the message arrives, so a client that only announces a length reserves little.
   const size_t window_bytes = std::min(message_bytes, std::max(kFirstWindowBytes, 2 * buffers.input.size()));
   if (!buffers.large_input)
-    buffers.large_input.emplace(link_.GetServer().GetAccountant(), memory::Consumer::kLinks);
+    buffers.large_input.emplace(link_->GetServer().GetAccountant(), memory::Consumer::kLinks);
   if (window_bytes > buffers.input.capacity()) {
     const auto needed_bytes = static_cast<int64_t>(window_bytes + buffers.input.size());
     buffers.large_input->Grow(std::max<int64_t>(0, needed_bytes - buffers.large_input->GetBytes()));
@@ -354,7 +371,7 @@ std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& accou
 
 void Connection::ReserveLargeOutput(size_t size_bytes) {
   auto& reservation = buffers_->large_output;
-  if (!reservation) reservation.emplace(link_.GetServer().GetAccountant(), memory::Consumer::kLinks);
+  if (!reservation) reservation.emplace(link_->GetServer().GetAccountant(), memory::Consumer::kLinks);
   // Two of the connection's buffer, the link's batch and the stream's buffer hold the value at a time.
   reservation->Grow(static_cast<int64_t>(2 * size_bytes));
 }
@@ -363,7 +380,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   const bool is_lock_holder = GetSession().IsLockHolder() || buffers_->large_input.has_value();
   const bool is_between_transactions =
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
-  const std::lock_guard lock(link_.GetLock());
+  const std::lock_guard lock(link_->GetLock());
   is_scheduled_ = false;
   is_lock_holder_ = is_lock_holder;
   is_between_transactions_ = is_between_transactions;
@@ -374,24 +391,24 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();
   if (has_output && RetryHeldOutputLocked()) return;
-  if (has_output) link_.HoldOutputLocked(*this);
+  if (has_output) link_->HoldOutputLocked(*this);
   // Credit usually travels with output. The client must not wait for it when no output is coming.
   const bool is_credit_urgent =
       has_used_all_credit_ || (!has_output && unsent_credit_bytes_ >= kBaseWindowBytes / 4);
   if (unsent_credit_bytes_ > 0 && is_credit_urgent && !is_peer_closed_) {
-    link_.SendLocked({pgwire::RecordKind::kCredit, GetId(), std::exchange(unsent_credit_bytes_, 0)});
+    link_->SendLocked({pgwire::RecordKind::kCredit, GetId(), std::exchange(unsent_credit_bytes_, 0)});
   }
   ScheduleLocked();
 }
 
 void Connection::ReleaseLinkResources() {
-  const std::lock_guard lock(link_.GetLock());
+  const std::lock_guard lock(link_->GetLock());
   ReleaseTransactionSlotLocked();
   SettleUncreditedInputLocked();
 }
 
 void Connection::ReleaseTransactionSlotLocked() {
-  if (has_transaction_slot_) link_.GetTransactionQueueLocked().Release();
+  if (has_transaction_slot_) link_->GetTransactionQueueLocked().Release();
   has_transaction_slot_ = false;
 }
 
@@ -407,7 +424,7 @@ void Connection::GrantInputCreditLocked(size_t required_window_bytes) {
                            std::min(kMaxPipelineWindowBytes, 4 * (extra_window_bytes_ + kBaseWindowBytes)));
   }
   if (extra_bytes != extra_window_bytes_) {
-    extra_window_bytes_ = link_.GetServer().ExchangeExtraWindow(extra_window_bytes_, extra_bytes);
+    extra_window_bytes_ = link_->GetServer().ExchangeExtraWindow(extra_window_bytes_, extra_bytes);
   }
   const size_t window_bytes =
       std::max({kBaseWindowBytes + extra_window_bytes_, required_window_bytes + kBaseWindowBytes / 2,
@@ -421,7 +438,7 @@ void Connection::SendOutputLocked() {
   ConnectionBuffers& buffers = *buffers_;
   if (!is_peer_closed_) {
     output_credit_bytes_ -= static_cast<int32_t>(buffers.output.size());
-    link_.SendLocked(
+    link_->SendLocked(
         {pgwire::RecordKind::kData, GetId(), std::exchange(unsent_credit_bytes_, 0), buffers.output});
   }
   buffers.output.clear();
@@ -429,12 +446,12 @@ void Connection::SendOutputLocked() {
   buffers.undo = nullptr;
   if (buffers.large_output) {
     buffers.output.shrink_to_fit();
-    link_.KeepUntilSentLocked(*std::exchange(buffers.large_output, std::nullopt));
+    link_->KeepUntilSentLocked(*std::exchange(buffers.large_output, std::nullopt));
   }
 }
 
 ConnectionBuffers& Connection::GetBuffersLocked() {
-  if (buffers_ == nullptr) buffers_ = link_.AcquireBuffersLocked();
+  if (buffers_ == nullptr) buffers_ = link_->AcquireBuffersLocked();
   return *buffers_;
 }
 
@@ -442,9 +459,9 @@ void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
       buffers_->undo == nullptr && buffers_->account.IsEmpty()) {
-    link_.ReleaseBuffersLocked(std::move(buffers_));
+    link_->ReleaseBuffersLocked(std::move(buffers_));
   } else {
-    link_.ChargeBuffersLocked(*buffers_);
+    link_->ChargeBuffersLocked(*buffers_);
   }
 }
 

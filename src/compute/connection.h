@@ -1,11 +1,15 @@
 // One client session on a gateway link: its buffers, its credit, and the job that runs its messages.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "buffer/record_file.h"
+#include "common/spin_lock.h"
 #include "compute/job.h"
 #include "compute/output_gate.h"
 #include "compute/protocol_session.h"
@@ -38,6 +42,15 @@ class Connection final : public ProtocolSession, public Job {
  public:
   Connection(Link& link, pgwire::SessionId id);
 
+  // For DetachedSessions, which owns a connection that has no link.
+  Connection(sql::Database& database, pgwire::SessionId id);
+  // Consumes one record of `input_bytes`. Returns the error if there is no memory for it.
+  std::optional<Error> LoadInput(buffer::RecordFileReader& file, size_t input_bytes);
+  std::string_view GetDetachedInput() const {
+    return buffers_ != nullptr ? buffers_->input : std::string_view();
+  }
+  void DeleteDetached();
+
   pgwire::SessionId GetId() { return GetSession().GetProcessId(); }
 
   void ReceiveOpenLocked(std::string_view payload);
@@ -60,6 +73,8 @@ class Connection final : public ProtocolSession, public Job {
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
   // Between transactions, with all output sent.
   bool IsIdleLocked() const { return is_between_transactions_ && !is_scheduled_ && !is_held_; }
+  // Lets the session run one more turn although its link is paused, or takes that permission back.
+  void SetPauseExemptionLocked(bool is_exempt);
   // The mark stays until the open transaction ends.
   void MarkOpenTransactionLocked() { is_transaction_marked_ = !is_between_transactions_; }
   bool IsTransactionMarkedLocked() const { return is_transaction_marked_; }
@@ -85,8 +100,14 @@ class Connection final : public ProtocolSession, public Job {
   void DropReturnedInputLocked();
   // Sets `begins_transaction` if no transaction is open.
   Work BeginTurn(bool& begins_transaction);
-  Result OpenOrRestore();
-  void HandOver();
+  // Sets `detached`, and does nothing else, if the gateway resumes a detached session.
+  Result OpenOrRestore(Connection*& detached);
+  // Leaves the link, and gives the gateway the token with which it resumes the session.
+  void Detach();
+  // Gives this connection's link, credit and input to `detached`, and deletes this one.
+  void ReplaceWith(Connection& detached);
+  // Calls `set_flag` and schedules the job. On any thread, also while the connection is detached.
+  void Wake(absl::FunctionRef<void()> set_flag);
   Result ProcessInput();
   // Calls ReserveInputWindow, and refuses the message if that fails. Updates `result`.
   size_t AdmitNextMessage(memory::AccountScope& account_scope, Result& result);
@@ -100,6 +121,9 @@ class Connection final : public ProtocolSession, public Job {
   void SettleUncreditedInputLocked();
   void SendOutputLocked();
   void ReleaseBuffersIfEmptyLocked();
+
+  // Guards changes of link_, and the flags of a detached connection. Taken before a link's lock.
+  static SpinLock link_change_lock_;
 
   // All guarded by the link's lock, except that the job may use buffers_ without it.
   Status status_ = Status::kNeedsInput;
@@ -119,7 +143,8 @@ class Connection final : public ProtocolSession, public Job {
   bool has_transaction_slot_ : 1 = false;     // Or waits for one.
   bool has_used_all_credit_ : 1 = false;      // The client may have more to send.
   bool is_starting_transaction_ : 1 = false;  // No turn has begun since it asked for the slot.
-  bool is_recalled_ : 1 = false;              // From RecallInputLocked until its turn begins.
+  bool is_pause_exempt_ : 1 = false;
+  bool is_recalled_ : 1 = false;  // From RecallInputLocked until its turn begins.
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
   uint32_t transaction_start_ms_ = 0;  // Belongs to the job. Wraps after 49 days.
   uint32_t unsent_credit_bytes_ = 0;   // The part of the input credit that the gateway has not been told.
@@ -127,7 +152,7 @@ class Connection final : public ProtocolSession, public Job {
   uint64_t input_credit_bytes_ : 21 = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
   uint64_t extra_window_bytes_ : 21 = 0;                                 // Taken from the server's budget.
   uint64_t returned_input_bytes_ : 21 = 0;  // In the gateway. They precede buffers_->arrived.
-  Link& link_;
+  Link* link_ = nullptr;                    // Null while it is detached.
   std::unique_ptr<ConnectionBuffers> buffers_;
 };
 

@@ -35,16 +35,19 @@ Link::Link(LinkServer& server, std::shared_ptr<LinkGrant> grant)
       reservation_(server.GetAccountant(), memory::Consumer::kLinks) {}
 
 void Link::Start(std::unique_ptr<io::Stream> stream) {
-  loop_ = io::EventLoop::GetCurrent();
+  io::EventLoop& loop = *io::EventLoop::GetCurrent();
   rpc::Channel::Handlers handlers;
   handlers.on_message = [this](rpc::Channel&, const rpc::Message& message) { HandleMessage(message); };
   handlers.on_drain = [this](rpc::Channel&) { UpdateCongestion(); };
   handlers.on_close = [this](rpc::Channel&, const absl::Status&) { Close(); };
-  channel_ = rpc::Channel::Accept(io::MakeSystemEnvironment(*loop_), std::move(stream),
+  channel_ = rpc::Channel::Accept(io::MakeSystemEnvironment(loop), std::move(stream),
                                   grant_ != nullptr ? grant_->ticket.key : server_.GetClusterKey(),
                                   std::move(handlers));
   if (grant_ != nullptr) channel_->LimitInputMessageSize(pgwire::kMaxTicketBatchBytes);
   server_.GetScheduler().AddResident(*this);
+  const std::lock_guard lock(lock_);
+  loop_ = &loop;
+  if (has_sent_pause_ || is_close_requested_) ScheduleServiceLocked();
 }
 
 void Link::HandleMessage(const rpc::Message& message) {
@@ -83,7 +86,6 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
   }
   if (record.kind == pgwire::RecordKind::kPause) {
     is_handing_over_ = has_sent_pause_;
-    has_sent_images_ |= !connections_.empty();
     for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
     return has_sent_pause_;
   }
@@ -135,7 +137,7 @@ void Link::Close() {
   }
   RetryHeldOutputsLocked();
   AdmitWaitingTransactionsLocked();
-  const bool is_unused = connections_.empty();
+  const bool is_unused = connections_.empty() && detaching_count_ == 0;
   if (is_unused) transaction_queue_.reset();
   lock.unlock();
   abandoned_sessions_ = sessions_to_terminate_;  // For those that are still opening.
@@ -160,6 +162,22 @@ bool Link::AreSessionsIdle() {
   const std::lock_guard lock(lock_);
   return std::all_of(connections_.begin(), connections_.end(),
                      [](const auto& entry) { return entry.second->IsIdleLocked(); });
+}
+
+void Link::SetPauseExemptions(std::span<const pgwire::SessionId> ids, bool is_exempt) {
+  const std::lock_guard lock(lock_);
+  for (const pgwire::SessionId id : ids) {
+    if (const auto entry = connections_.find(id); entry != connections_.end() && !has_sent_pause_)
+      entry->second->SetPauseExemptionLocked(is_exempt);
+  }
+}
+
+std::optional<pgwire::SessionId> Link::FindSession(absl::FunctionRef<bool(pgwire::SessionId)> matches) {
+  const std::lock_guard lock(lock_);
+  for (const auto& [id, connection] : connections_) {
+    if (matches(id) && !is_closed_) return id;
+  }
+  return std::nullopt;
 }
 
 void Link::MarkOpenTransactions() {
@@ -202,11 +220,38 @@ void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBu
                             size_t extra_window_bytes) {
   server_.ExchangeExtraWindow(extra_window_bytes, 0);
   std::unique_lock lock(lock_);
-  AddChargeLocked(-static_cast<int64_t>(buffers->charged_bytes));
+  UnchargeBuffersLocked(*buffers);
   SendLocked({pgwire::RecordKind::kClose, connection.GetId()});
   connections_.erase(connection.GetId());
+  RemoveIfUnused(lock);
+}
+
+void Link::RemoveDetachedConnectionLocked(pgwire::SessionId id, ConnectionBuffers& buffers) {
+  UnchargeBuffersLocked(buffers);
+  connections_.erase(id);
+  has_detached_sessions_ = true;
+  ++detaching_count_;
+}
+
+void Link::FinishDetachment(pgwire::LinkRecord record) {
+  std::unique_lock lock(lock_);
+  SendLocked(record);
+  --detaching_count_;
+  RemoveIfUnused(lock);
+}
+
+void Link::ReplaceConnectionLocked(Connection& connection, ConnectionBuffers& buffers) {
+  UnchargeBuffersLocked(buffers);
+  connections_.at(connection.GetId()) = &connection;
+}
+
+void Link::UnchargeBuffersLocked(ConnectionBuffers& buffers) {
+  AddChargeLocked(-static_cast<int64_t>(std::exchange(buffers.charged_bytes, 0)));
+}
+
+void Link::RemoveIfUnused(std::unique_lock<SpinLock>& lock) {
   if (connections_.size() < connections_.capacity() / 8) connections_.rehash(0);
-  const bool is_unused = is_closed_ && connections_.empty();
+  const bool is_unused = is_closed_ && connections_.empty() && detaching_count_ == 0;
   if (is_unused) transaction_queue_.reset();
   lock.unlock();
   if (is_unused) server_.RemoveLink(*this);
@@ -323,7 +368,8 @@ void Link::ScheduleServiceLocked() {
 void Link::Service() {
   std::unique_lock lock(lock_);
   if (loop_ != io::EventLoop::GetCurrent()) return;  // The link has moved or closed since this was scheduled.
-  if (is_close_requested_) {
+  // A link that has not been greeted has no session to hand over.
+  if (is_close_requested_ || (has_sent_pause_ && !has_hello_)) {
     lock.unlock();
     return Close();
   }

@@ -6,6 +6,8 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -42,6 +44,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // While paused, no session starts a transaction.
   void SetPaused(bool is_paused);
   bool AreSessionsIdle();
+  // See Connection::SetPauseExemptionLocked. Ignores the ids of other links.
+  void SetPauseExemptions(std::span<const pgwire::SessionId> ids, bool is_exempt);
+  std::optional<pgwire::SessionId> FindSession(absl::FunctionRef<bool(pgwire::SessionId)> matches);
   void MarkOpenTransactions();
   std::optional<pgwire::SessionId> FindMarkedSession();
   // Pings the gateway. Call IsProbePending repeatedly afterwards, until it returns false.
@@ -81,6 +86,11 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::unique_ptr<ConnectionBuffers> AcquireBuffersLocked();
   void ChargeBuffersLocked(ConnectionBuffers& buffers);
   void ReleaseBuffersLocked(std::unique_ptr<ConnectionBuffers> buffers);
+  // The link stays until FinishDetachment has sent the session's last record, which may destroy it.
+  void RemoveDetachedConnectionLocked(pgwire::SessionId id, ConnectionBuffers& buffers);
+  void FinishDetachment(pgwire::LinkRecord record);
+  // `buffers` are those of the connection that had the id of `connection`.
+  void ReplaceConnectionLocked(Connection& connection, ConnectionBuffers& buffers);
   // The link may be destroyed by this call.
   void RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBuffers> buffers,
                         size_t extra_window_bytes);
@@ -97,7 +107,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SignalSessions();
   void Close();
   void ScheduleServiceLocked();
-  bool HasSessionsLocked() const { return !is_closed_ && (!connections_.empty() || has_sent_images_); }
+  bool HasSessionsLocked() const { return !is_closed_ && (!connections_.empty() || has_detached_sessions_); }
+  void RemoveIfUnused(std::unique_lock<SpinLock>& lock);
+  void UnchargeBuffersLocked(ConnectionBuffers& buffers);
   // Releases held output and writes the batch.
   void Service();
   void RetryHeldOutputsLocked();
@@ -130,7 +142,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_paused_ = false;
   bool has_sent_pause_ = false;
   bool is_handing_over_ = false;  // The gateway has stopped sending input.
-  bool has_sent_images_ = false;
+  bool has_detached_sessions_ = false;
+  int detaching_count_ = 0;
   enum class Probe : uint8_t { kNone, kRequested, kSent } probe_ = Probe::kNone;
   bool is_service_scheduled_ = false;
   bool is_hold_timer_set_ = false;

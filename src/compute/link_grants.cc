@@ -1,5 +1,7 @@
 #include "compute/link_grants.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/crypto.h"
 #include "io/fiber.h"
 #include "io/random.h"
@@ -14,6 +16,11 @@ using pgwire::kTicketSessionIdCount;
 constexpr int64_t kPreambleTimeoutNs = 10 * kSecond;
 // A startup packet has at most 10,000 bytes.
 constexpr size_t kMaxNewSessionBytes = 16 * kKiB;
+
+[[noreturn]] void ThrowTooManyGateways() {
+  ThrowError(sqlstate::kTooManyConnections, "a database can have {} application gateways",
+             pgwire::kMaxTicketCount);
+}
 
 }  // namespace
 
@@ -34,13 +41,43 @@ std::shared_ptr<LinkGrant> LinkGrants::RedeemTicket(std::string_view ticket_id) 
 std::shared_ptr<LinkGrant> LinkGrants::FindGrantLocked(std::string_view ticket_id) {
   const int64_t now_ns = io::GetMonotonicNs();
   // A grant keeps its session ids for as long as a link refers to it.
-  absl::erase_if(grants_, [&](const auto& entry) {
-    return entry.second.use_count() == 1 && entry.second->expiry_ns < now_ns;
-  });
-  for (const auto& [first_session_id, grant] : grants_) {
+  std::erase_if(grants_,
+                [&](const auto& grant) { return grant.use_count() == 1 && grant->expiry_ns < now_ns; });
+  for (const auto& grant : grants_) {
     if (grant->ticket.id == ticket_id) return grant;
   }
   return nullptr;
+}
+
+std::shared_ptr<const ReservedIdBlock> LinkGrants::ReserveIdBlock(pgwire::SessionId id,
+                                                                  const std::string& user_name) {
+  const std::lock_guard lock(mutex_);
+  std::weak_ptr<const ReservedIdBlock>& entry =
+      reserved_blocks_[id / kTicketSessionIdCount * kTicketSessionIdCount];
+  std::shared_ptr<const ReservedIdBlock> block = entry.lock();
+  if (block == nullptr) entry = block = std::make_shared<ReservedIdBlock>(ReservedIdBlock{user_name});
+  return block;
+}
+
+pgwire::SessionId LinkGrants::ChooseIdBlockLocked(pgwire::SessionId preferred_id,
+                                                  const std::string& user_name) {
+  absl::erase_if(reserved_blocks_, [](const auto& entry) { return entry.second.expired(); });
+  pgwire::SessionId first_id = preferred_id / kTicketSessionIdCount * kTicketSessionIdCount;
+  if (const auto entry = reserved_blocks_.find(first_id); entry != reserved_blocks_.end()) {
+    if (const auto block = entry->second.lock(); block != nullptr && block->user_name == user_name)
+      return first_id;
+  }
+  absl::flat_hash_set<pgwire::SessionId> used_ids;
+  for (const auto& grant : grants_) used_ids.insert(grant->ticket.first_session_id);
+  for (const auto& [reserved_id, block] : reserved_blocks_) used_ids.insert(reserved_id);
+  if (used_ids.size() >= pgwire::kMaxTicketCount) ThrowTooManyGateways();
+  // At random, so that a new gateway rarely takes the ids of one that is still following an older compute's
+  // move.
+  while (first_id < kFirstTicketSessionId || first_id > INT32_MAX || used_ids.contains(first_id)) {
+    first_id = kFirstTicketSessionId +
+               io::GetSystemRandom().GenerateUint64() % pgwire::kMaxTicketCount * kTicketSessionIdCount;
+  }
+  return first_id;
 }
 
 pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
@@ -48,17 +85,11 @@ pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
   const std::lock_guard lock(mutex_);
   std::shared_ptr<LinkGrant> grant = FindGrantLocked(request.renewed_ticket_id);
   if (grant == nullptr || grant->user_name != session.user_name) {
-    if (grants_.size() >= pgwire::kMaxTicketCount)
-      ThrowError(sqlstate::kTooManyConnections, "a database can have {} application gateways",
-                 pgwire::kMaxTicketCount);
+    if (grants_.size() >= pgwire::kMaxTicketCount) ThrowTooManyGateways();
+    const pgwire::SessionId first_id =
+        ChooseIdBlockLocked(request.preferred_first_session_id, session.user_name);
     io::Random& random = io::GetSystemRandom();
-    pgwire::SessionId first_id =
-        request.preferred_first_session_id / kTicketSessionIdCount * kTicketSessionIdCount;
-    // At random, so that a new gateway rarely takes the ids of one that is still following a move.
-    while (first_id < kFirstTicketSessionId || first_id > INT32_MAX || grants_.contains(first_id))
-      first_id =
-          kFirstTicketSessionId + random.GenerateUint64() % pgwire::kMaxTicketCount * kTicketSessionIdCount;
-    grant = grants_[first_id] = std::make_shared<LinkGrant>();
+    grant = grants_.emplace_back(std::make_shared<LinkGrant>());
     grant->ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
                      compute_address_, database_id_, first_id};
     grant->user_name = session.user_name;

@@ -9,6 +9,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "io/network.h"
 #include "pgwire/link_ticket.h"
@@ -24,6 +25,11 @@ struct LinkGrant {
   std::atomic<int64_t> expiry_ns{0};  // After this, the link opens no further session.
 };
 
+// Keeps the session ids of an application gateway for it while some of its sessions are detached.
+struct ReservedIdBlock {
+  std::string user_name;
+};
+
 // Thread-safe. A null `grant` stands for a link that has the cluster key.
 class LinkGrants {
  public:
@@ -32,6 +38,10 @@ class LinkGrants {
   void SetComputeAddress(std::string address);
   // Null if the ticket is unknown, or already has had its link.
   std::shared_ptr<LinkGrant> RedeemTicket(std::string_view ticket_id);
+
+  // For the block of `id`. While the result lives, only a gateway of `user_name` that asks for that block
+  // gets it.
+  std::shared_ptr<const ReservedIdBlock> ReserveIdBlock(pgwire::SessionId id, const std::string& user_name);
 
   // False if the link has no right to send `record`.
   bool IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRecord& record) const;
@@ -44,12 +54,15 @@ class LinkGrants {
  private:
   pgwire::LinkTicket IssueTicket(const pgwire::LinkRequest& request, const pgwire::OpenSession& session);
   std::shared_ptr<LinkGrant> FindGrantLocked(std::string_view ticket_id);
+  pgwire::SessionId ChooseIdBlockLocked(pgwire::SessionId preferred_id, const std::string& user_name);
 
   const uint64_t database_id_;
   const std::string& cluster_key_;
   std::mutex mutex_;  // Guards the rest.
   std::string compute_address_;
-  absl::flat_hash_map<pgwire::SessionId, std::shared_ptr<LinkGrant>> grants_;  // By first session id.
+  std::vector<std::shared_ptr<LinkGrant>> grants_;
+  absl::flat_hash_map<pgwire::SessionId, std::weak_ptr<const ReservedIdBlock>>
+      reserved_blocks_;  // By first id.
 };
 
 // Tells the two kinds of link apart by their first byte. Belongs to one loop.

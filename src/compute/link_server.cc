@@ -9,9 +9,10 @@ constexpr int64_t kExtraWindowBudgetBytes = 4 * kMiB;
 
 }  // namespace
 
-LinkServer::LinkServer(Scheduler& scheduler, sql::Database& database, volume::Volume& volume,
-                       LinkServerOptions options)
-    : scheduler_(scheduler), database_(database), volume_(volume), options_(std::move(options)) {
+LinkServer::LinkServer(Scheduler& scheduler, sql::Database& database, buffer::BufferPool& pool,
+                       volume::Volume& volume, LinkServerOptions options)
+    : scheduler_(scheduler), database_(database), pool_(pool), volume_(volume), options_(std::move(options)) {
+  detached_sessions_.emplace(database_, grants_, scheduler_.GetFirstLoop());
   volume_.AddListener(this);
 }
 
@@ -22,6 +23,7 @@ LinkServer::~LinkServer() {
     for (const auto& link : links_) link->RequestClose();
     link_removed_.Wait(lock, [this] { return links_.empty(); });
   }
+  detached_sessions_.reset();
   volume_.RemoveListener(this);
   io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { *is_serving_ = false; });
   scheduler_.WaitUntilIdle();
@@ -48,10 +50,13 @@ absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {
 
 void LinkServer::AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant) {
   const auto link = std::make_shared<Link>(*this, std::move(grant));
+  {
+    const std::lock_guard lock(mutex_);
+    if (refuses_links_) return;
+    link->SetPaused(is_paused_);
+    links_.push_back(link);
+  }
   link->Start(std::move(stream));
-  const std::lock_guard lock(mutex_);
-  link->SetPaused(is_paused_);
-  links_.push_back(link);
 }
 
 void LinkServer::ReleaseIdleMemory() {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "compute/detached_sessions.h"
 #include "compute/link_grants.h"
 #include "compute/scheduler.h"
 #include "compute/transaction_gate.h"
@@ -34,7 +35,7 @@ struct LinkServerOptions {
 // Thread-safe. The arguments outlive it. Construct and destroy it outside the scheduler's workers.
 class LinkServer final : private volume::VolumeListener {
  public:
-  LinkServer(Scheduler& scheduler, sql::Database& database, volume::Volume& volume,
+  LinkServer(Scheduler& scheduler, sql::Database& database, buffer::BufferPool& pool, volume::Volume& volume,
              LinkServerOptions options);
   // Closes the links, and waits until their sessions have ended.
   ~LinkServer();
@@ -43,16 +44,20 @@ class LinkServer final : private volume::VolumeListener {
   absl::StatusOr<std::string> Listen(const std::string& address);
   void ReleaseIdleMemory();
 
-  // Parks. Holds new transactions until the open ones have ended, stops listening, gives the sessions to the
-  // gateways, and returns how many hold advisory locks. Fails with kAborted, and serves on, if one stays
-  // open.
-  absl::StatusOr<int> HandOverSessions();
-  // Before Listen. No transaction starts until that many sessions with advisory locks have been restored, or
-  // for a few seconds.
+  // Parks. Holds new transactions until the open ones have ended, refuses new links, detaches the sessions,
+  // and saves them in the volume. Once that is durable, the process may end. Otherwise it fails with
+  // kAborted, and serves on with every session. It does not begin while `is_unroutable` holds for a session's
+  // id.
+  absl::Status HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable);
+  // Before Listen. Parks and may throw. Continues the sessions that an earlier compute has saved.
+  void LoadSessions();
+  // Before Listen, after a compute of protocol version 2 or lower, which gives the gateways whole images. No
+  // transaction starts until that many sessions with advisory locks or channels have been restored, or for a
+  // few seconds.
   void AwaitLockHolders(int session_count);
 
   // For links.
-  void CountLockHolder() { ++lock_holder_count_; }
+  DetachedSessions& GetDetachedSessions() { return *detached_sessions_; }
   // Returns false if the wait for lock holders is over.
   bool AdmitLockHolder();
   LinkGrants& GetGrants() { return grants_; }
@@ -74,23 +79,35 @@ class LinkServer final : private volume::VolumeListener {
   void RemoveLink(Link& link);
 
  private:
+  // A step in which the gateways or the storage nodes make no progress for this long calls a handover off.
+  static constexpr int64_t kProgressTimeoutNs = 1 * kSecond;
+
   void OnCommitPoint(page::Lsn commit_point) override;
   void OnQuorumState(volume::QuorumState /*state*/) override { OnCommitPoint(kEveryLsn); }
   void OnReadLease() override { OnCommitPoint(kEveryLsn); }
 
   void AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant);
+  // These park, and release `lock` meanwhile.
+  absl::Status ProbeGateways(std::unique_lock<std::mutex>& lock);
+  absl::Status WaitForIdleSessions(std::unique_lock<std::mutex>& lock);
+  absl::Status DetachSessions(std::unique_lock<std::mutex>& lock);
+  // Parks. Runs `write` with `lock` released, and waits until the log is durable, or has made no progress for
+  // `timeout_ns`.
+  absl::Status WriteDurably(std::unique_lock<std::mutex>& lock, absl::FunctionRef<void()> write,
+                            int64_t timeout_ns = kProgressTimeoutNs);
   void SetPausedLocked(bool is_paused);
 
   static constexpr page::Lsn kEveryLsn = UINT64_MAX;
 
   Scheduler& scheduler_;
   sql::Database& database_;
+  buffer::BufferPool& pool_;
   volume::Volume& volume_;
   const LinkServerOptions options_;
   LinkGrants grants_{options_.database_id, options_.cluster_key};
   TransactionGate transaction_gate_{database_.GetAccountant()};
   std::atomic<int64_t> extra_window_bytes_{0};
-  std::atomic<int> lock_holder_count_{0};
+  std::optional<DetachedSessions> detached_sessions_;
 
   // Used only on the first worker.
   std::unique_ptr<io::Listener> listener_;  // Its handler owns the PreambleReader.
@@ -101,6 +118,8 @@ class LinkServer final : private volume::VolumeListener {
   std::vector<std::shared_ptr<Link>> links_;  // Guarded by mutex_.
   int failed_pause_count_ = 0;                // Guarded by mutex_.
   bool is_paused_ = false;                    // Guarded by mutex_.
+  bool refuses_links_ = false;                // Guarded by mutex_.
+  bool is_handing_over_ = false;              // Guarded by mutex_.
   int awaited_lock_holder_count_ = 0;         // Guarded by mutex_.
 };
 

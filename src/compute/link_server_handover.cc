@@ -1,10 +1,17 @@
-// LinkServer's part in moving a database to another host (see pgwire/link.h).
-#include <algorithm>
+// LinkServer's part in moving a database to another compute (see pgwire/link.h). Every step can be called off
+// until the saved sessions are durable, and none is left afterwards.
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <mutex>
+
+#include "common/log.h"
 #include "common/status.h"
 #include "compute/link.h"
 #include "compute/link_server.h"
 #include "io/fiber.h"
+#include "transaction/engine.h"
 
 namespace tusker::compute {
 namespace {
@@ -12,9 +19,14 @@ namespace {
 // How long new transactions wait for the open ones to end. It doubles with each attempt that was too short.
 constexpr int64_t kPauseTimeoutNs = 100 * kMillisecond;
 constexpr int kMaxDoublingCount = 4;
-constexpr int64_t kProbeTimeoutNs = 1 * kSecond;
 constexpr int64_t kPollIntervalNs = kMillisecond;
-constexpr int64_t kGatewayTimeoutNs = 3 * kSecond;
+// Most pauses end sooner, without a look at the lock table.
+constexpr int64_t kLockCheckDelayNs = 3 * kMillisecond;
+constexpr int64_t kLockHolderTimeoutNs = 3 * kSecond;
+
+absl::Status MakeSilentGatewayError() {
+  return absl::AbortedError("a gateway with sessions does not answer");
+}
 
 absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& links) {
   for (const auto& link : links) {
@@ -25,44 +37,151 @@ absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& li
   return absl::OkStatus();
 }
 
+// The sessions that hold a session-level advisory lock for which a statement waits.
+std::vector<pgwire::SessionId> ListAwaitedLockHolders(transaction::Engine& engine) {
+  const std::deque<transaction::LockDescription> locks = engine.ListLocks();
+  absl::flat_hash_set<std::pair<transaction::LockKind, uint64_t>> awaited_keys;
+  for (const transaction::LockDescription& lock : locks) {
+    if (!lock.is_granted) awaited_keys.emplace(lock.kind, lock.key);
+  }
+  std::vector<pgwire::SessionId> holder_ids;
+  for (const transaction::LockDescription& lock : locks) {
+    if (lock.is_granted && lock.is_session_level && awaited_keys.contains({lock.kind, lock.key}))
+      holder_ids.push_back(lock.session_id);
+  }
+  return holder_ids;
+}
+
 }  // namespace
 
-absl::StatusOr<int> LinkServer::HandOverSessions() {
+absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable) {
   std::unique_lock lock(mutex_);
-  // Once a handover has begun, a gateway that does not take its sessions loses them.
+  if (is_paused_ || std::exchange(is_handing_over_, true))
+    return absl::AbortedError("the previous move has not finished");
+  const absl::Cleanup end_attempt = [&] { is_handing_over_ = false; };
+  for (const auto& link : links_) {
+    if (const std::optional<pgwire::SessionId> id = link->FindSession(is_unroutable))
+      return absl::AbortedError(fmt::format("the gateway of the session with pid {} has no controller", *id));
+  }
+  // None of these three must cost the sessions a pause that is bound to fail.
+  TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
+  TUSKER_RETURN_IF_ERROR(ProbeGateways(lock));
+  std::optional<buffer::RecordFileWriter> file;
+  TUSKER_RETURN_IF_ERROR(WriteDurably(lock, [&] { file.emplace(pool_, buffer::kSavedSessionsRootPage); }));
+
+  SetPausedLocked(true);
+  absl::Status status = WaitForIdleSessions(lock);
+  if (status.ok()) status = DetachSessions(lock);
+  if (status.ok()) {
+    // This also makes the commits durable whose notifications are queued.
+    status = WriteDurably(lock, [&] {
+      detached_sessions_->Save(*file);
+      file->Finish(options_.database_id);
+    });
+    if (status.ok()) return status;
+    // A successor after a crash would keep the locks of the saved sessions until their timeout.
+    WriteDurably(
+        lock, [&] { buffer::InvalidateRecordFile(pool_, buffer::kSavedSessionsRootPage); },
+        /*timeout_ns=*/0)
+        .IgnoreError();
+  }
+  // The gateways resume the detached sessions here.
+  refuses_links_ = false;
+  SetPausedLocked(false);
+  return status;
+}
+
+absl::Status LinkServer::ProbeGateways(std::unique_lock<std::mutex>& lock) {
   for (const auto& link : links_) link->StartProbe();
-  const int64_t probe_deadline_ns = io::GetMonotonicNs() + kProbeTimeoutNs;
+  const int64_t deadline_ns = io::GetMonotonicNs() + kProgressTimeoutNs;
   while (std::ranges::any_of(links_, &Link::IsProbePending)) {
-    if (io::GetMonotonicNs() > probe_deadline_ns)
-      return absl::AbortedError("a gateway with sessions does not answer");
+    if (io::GetMonotonicNs() > deadline_ns) return MakeSilentGatewayError();
     link_removed_.WaitUntil(lock, io::GetMonotonicNs() + kPollIntervalNs);
   }
-  if (is_paused_) return absl::AbortedError("the previous move has not finished");
-  // A transaction that has stayed open since the last attempt would only make another pause fail.
-  TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
-  SetPausedLocked(true);
+  return absl::OkStatus();
+}
+
+absl::Status LinkServer::WaitForIdleSessions(std::unique_lock<std::mutex>& lock) {
+  const int64_t start_ns = io::GetMonotonicNs();
   const int64_t deadline_ns =
-      io::GetMonotonicNs() + (kPauseTimeoutNs << std::min(failed_pause_count_, kMaxDoublingCount));
-  // A session that is idle on a paused link stays idle.
-  while (
-      !std::all_of(links_.begin(), links_.end(), [](const auto& link) { return link->AreSessionsIdle(); })) {
-    if (io::GetMonotonicNs() > deadline_ns) {
-      ++failed_pause_count_;
-      for (const auto& link : links_) link->MarkOpenTransactions();
-      SetPausedLocked(false);
-      TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
-      return absl::AbortedError("a transaction is still running or committing");
+      start_ns + (kPauseTimeoutNs << std::min(failed_pause_count_, kMaxDoublingCount));
+  // A statement that waits for a session-level lock ends only if the pause lets the lock's holder run.
+  std::vector<pgwire::SessionId> exempt_ids;
+  const auto set_exempt_ids = [&](std::vector<pgwire::SessionId> ids) {
+    for (const auto& link : links_) {
+      link->SetPauseExemptions(exempt_ids, false);
+      link->SetPauseExemptions(ids, true);
+    }
+    exempt_ids = std::move(ids);
+  };
+  for (int64_t lock_check_ns = start_ns + kLockCheckDelayNs;;) {
+    // Without an exemption, a session that is idle on a paused link stays idle.
+    if (std::ranges::all_of(links_, &Link::AreSessionsIdle)) {
+      if (exempt_ids.empty()) return absl::OkStatus();
+      set_exempt_ids({});
+      continue;
+    }
+    const int64_t now_ns = io::GetMonotonicNs();
+    if (now_ns > deadline_ns) break;
+    if (now_ns >= lock_check_ns) {
+      lock.unlock();
+      std::vector<pgwire::SessionId> holder_ids = ListAwaitedLockHolders(database_.GetEngine());
+      lock.lock();
+      set_exempt_ids(std::move(holder_ids));
+      lock_check_ns = now_ns + 4 * (io::GetMonotonicNs() - now_ns);  // A quarter of the time at most.
     }
     link_removed_.WaitUntil(lock, io::GetMonotonicNs() + kPollIntervalNs);
   }
-  lock.unlock();
-  io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { listener_.reset(); });
-  lock.lock();
+  set_exempt_ids({});
+  ++failed_pause_count_;
+  for (const auto& link : links_) link->MarkOpenTransactions();
+  TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
+  return absl::AbortedError("a transaction is still running or committing");
+}
+
+// A gateway closes its link once it has the tokens of all sessions.
+absl::Status LinkServer::DetachSessions(std::unique_lock<std::mutex>& lock) {
+  refuses_links_ = true;
   for (const auto& link : links_) link->StartHandover();
-  const int64_t gateway_deadline_ns = io::GetMonotonicNs() + kGatewayTimeoutNs;
-  while (!links_.empty() && link_removed_.WaitUntil(lock, gateway_deadline_ns)) {
+  std::pair<size_t, size_t> progress;
+  for (int64_t deadline_ns = 0; !links_.empty();
+       link_removed_.WaitUntil(lock, io::GetMonotonicNs() + 10 * kPollIntervalNs)) {
+    const int64_t now_ns = io::GetMonotonicNs();
+    const std::pair counts(links_.size(), detached_sessions_->GetCount());
+    if (std::exchange(progress, counts) != counts) deadline_ns = now_ns + kProgressTimeoutNs;
+    if (now_ns <= deadline_ns) continue;
+    if (std::ranges::any_of(links_, &Link::HasSessions) || now_ns > deadline_ns + kProgressTimeoutNs)
+      return MakeSilentGatewayError();
+    for (const auto& link : links_) link->RequestClose();
   }
-  return lock_holder_count_.load();
+  return absl::OkStatus();
+}
+
+absl::Status LinkServer::WriteDurably(std::unique_lock<std::mutex>& lock, absl::FunctionRef<void()> write,
+                                      int64_t timeout_ns) {
+  lock.unlock();
+  const absl::Cleanup relock = [&] { lock.lock(); };
+  try {
+    write();
+  } catch (const Error& error) {
+    return absl::AbortedError("the sessions cannot be saved: " + error.message);
+  }
+  const page::Lsn end_lsn = volume_.GetAppendedLsn();
+  for (page::Lsn commit_point = volume_.GetCommitPoint();
+       !volume_.WaitForCommitPoint(end_lsn, io::GetMonotonicNs() + timeout_ns);) {
+    if (std::exchange(commit_point, volume_.GetCommitPoint()) == volume_.GetCommitPoint())
+      return absl::AbortedError("the database has no write quorum");
+  }
+  return absl::OkStatus();
+}
+
+void LinkServer::LoadSessions() {
+  buffer::RecordFileReader file(pool_, buffer::kSavedSessionsRootPage, options_.database_id);
+  detached_sessions_->Load(file);
+  if (const size_t session_count = detached_sessions_->GetCount(); session_count > 0)
+    LogInfo("loaded {} sessions of the previous compute", session_count);
+  // Precedes every commit of this compute in the log.
+  buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
 }
 
 void LinkServer::AwaitLockHolders(int session_count) {
@@ -72,7 +191,7 @@ void LinkServer::AwaitLockHolders(int session_count) {
   SetPausedLocked(true);
   io::EventLoop& loop = scheduler_.GetFirstLoop();
   loop.Post([this, &loop, is_serving = is_serving_] {
-    loop.RunAfter(kGatewayTimeoutNs, [this, is_serving] {
+    loop.RunAfter(kLockHolderTimeoutNs, [this, is_serving] {
       if (!*is_serving) return;
       const std::lock_guard timeout_lock(mutex_);
       if (std::exchange(awaited_lock_holder_count_, 0) > 0) SetPausedLocked(false);

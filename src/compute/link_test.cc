@@ -109,7 +109,7 @@ class LinkTest : public testing::Test {
   // Runs `body` with sessions 1 and 2 open and a table t (id, v) with the row (1, 0).
   void RunWithGateway(const std::function<void(TestGateway&)>& body,
                       int64_t commit_timeout_ns = 600 * kSecond) {
-    LinkServer server(scheduler_, database_.GetDatabase(), GetVolume(),
+    LinkServer server(scheduler_, database_.GetDatabase(), database_.GetEngine().GetPool(), GetVolume(),
                       {kDatabaseId, kClusterKey, commit_timeout_ns});
     address_ = *server.Listen("127.0.0.1:0");
     io::RunOnFiber(thread_.GetLoop(), [&] {

@@ -72,6 +72,15 @@ ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request
   return MakeResult(0);
 }
 
+std::optional<Error> ProtocolSession::Load(const sql::SessionImage& image, sql::SessionReader& reader) {
+  std::string discarded_output;
+  output_ = &discarded_output;
+  std::optional<Error> error = CatchError([&] { session_.Load(image, reader); });
+  if (error) Close();
+  output_ = nullptr;
+  return error;
+}
+
 ProtocolSession::Result ProtocolSession::Restore(std::string_view encoded_image,
                                                  const std::function<bool()>& admit_lock_holder,
                                                  std::string& output) {

@@ -38,8 +38,10 @@ class ProtocolSession : public ResultEncoder {
   // `admit` runs first, and may refuse the session by throwing.
   Result Open(const pgwire::OpenSession& request, std::string& output,
               const std::function<void()>& admit = {});
-  // In place of Open, for a session of another compute. `admit_lock_holder` runs once its advisory locks are
-  // restored, and returns false if they may have been free in between.
+  // In place of Open, for a session that an earlier compute has saved. Returns the error if that fails.
+  std::optional<Error> Load(const sql::SessionImage& image, sql::SessionReader& reader);
+  // Likewise, for a session of a compute of protocol version 2 or lower. `admit_lock_holder` runs once its
+  // advisory locks are restored, and returns false if they may have been free in between.
   Result Restore(std::string_view encoded_image, const std::function<bool()>& admit_lock_holder,
                  std::string& output);
   // Continues a paused statement, and then runs the complete messages at the start of `input`.

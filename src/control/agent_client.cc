@@ -202,10 +202,10 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
         });
   } else if (message.type == HandOverSessions::kType) {
     rpc::AnswerCall<HandOverSessions>(channel, message,
-                                      [this](const HandOverSessions&) -> absl::StatusOr<Handover> {
+                                      [this](const HandOverSessions& request) -> absl::StatusOr<Handover> {
                                         if (report_.address.empty() || !handlers_.hand_over)
                                           return absl::AbortedError("the compute does not serve");
-                                        return handlers_.hand_over();
+                                        return handlers_.hand_over(request);
                                       });
   } else if (message.type == DescribeCompute::kType) {
     ComputeDescription description{.pid = pid_, .waiting_for = report_.waiting_for};

@@ -29,7 +29,7 @@ class AgentClient {
     std::function<void(int max_units)> on_shrink_request;
     std::function<void(int64_t limit_bytes)> on_storage_share;
     // These are called only after ReportServing, the first two on a fiber.
-    std::function<absl::StatusOr<Handover>()> hand_over;
+    std::function<absl::StatusOr<Handover>(const HandOverSessions&)> hand_over;
     std::function<absl::Status(const std::string& sql)> check_prewarm_sql;
     std::function<int64_t()> probe_worker;  // Returns ComputeDescription::worker_stall_ns.
     std::function<ComputeStatus()> get_status;

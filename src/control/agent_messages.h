@@ -92,7 +92,8 @@ struct ConfirmGeneration {
 
 struct ComputeLocation {
   std::string address;
-  TUSKER_FIELDS(address)
+  uint64_t generation = 0;  // Zero from an agent of protocol version 2 or lower.
+  TUSKER_FIELDS(address, generation)
 };
 
 // Gateway to agent. Fails, with the reason, while the compute does not serve.
@@ -104,14 +105,16 @@ struct LocateCompute {
   TUSKER_FIELDS(database_id)
 };
 
-// Controller to agent, and agent to compute. The compute gives its sessions to the gateways and exits. Fails
-// with kAborted, having changed nothing, if a transaction stays open.
+// Controller to agent, and agent to compute. The compute saves its sessions in the volume and exits. Fails
+// with kAborted, and keeps them all, if a transaction stays open or a gateway or the volume does not answer.
 struct HandOverSessions {
   static constexpr uint16_t kType = 157;
   using Reply = Handover;
 
   DatabaseId database_id = 0;
-  TUSKER_FIELDS(database_id)
+  // They would not learn the new route, so a session on one of them calls the handover off.
+  std::vector<uint32_t> disconnected_gateway_indexes;
+  TUSKER_FIELDS(database_id, disconnected_gateway_indexes)
 };
 
 // A compute holds a CPU slot for at most this long, and then queues again.

@@ -16,7 +16,7 @@ constexpr size_t kMinReadBytes = 4 * kKiB;
 constexpr size_t kMinBulkInputBytes = 16 * kKiB;
 // Each link to a compute that has ended may take one attempt. The limit stops a login that ends its compute.
 constexpr int kMaxLostLinkCount = 16;
-constexpr size_t kMaxApplicationHandoverBytes = pgwire::kMaxTicketBatchBytes / 2;
+constexpr size_t kMaxBatchOverheadBytes = 512 * kKiB;  // For the other records of a batch.
 
 // True if `output` ends with a ReadyForQuery message that reports an open transaction.
 bool EndsInTransaction(std::string_view output) {
@@ -49,9 +49,10 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
-  if ((needs_verifier_ || (link_ != nullptr && handshake_ != nullptr)) && !is_closing_) return 0;
+  if ((needs_verifier_ || IsOpening()) && !is_closing_) return 0;
   if (link_ != nullptr) return ForwardInput(input);
   if (is_closing_) return input.size();
+  if (handshake_ == nullptr) return 0;  // The session is between two computes.
   try {
     return ContinueHandshake(input);
   } catch (const Error& error) {
@@ -116,13 +117,22 @@ void Client::AttachToLink(Link& link) {
   if (needs_verifier_) return SendLoginQuery();
   if (handshake_ != nullptr)
     return link_->Send({pgwire::RecordKind::kOpen, id_, 0, Encode(handshake_->GetSession())});
-  link_->Send({pgwire::RecordKind::kOpen, id_, 0, std::exchange(handover_, {})});
+  link_->Send({pgwire::RecordKind::kOpen, id_, 0, handover_});
+  is_resuming_ = true;
+  if (!link_->AnswersResumption()) FinishOpening();
+}
+
+void Client::FinishOpening() {
+  if (handshake_ != nullptr) SendKeyData();
+  std::string().swap(handover_);
+  is_resuming_ = false;
+  lost_link_count_ = 0;
   due_output_credit_bytes_ = 0;
-  input_credit_bytes_ = pgwire::kInitialInputCreditBytes;
+  input_credit_bytes_ = link_->IsPaused() ? 0 : pgwire::kInitialInputCreditBytes;
   UpdateReading();
 }
 
-void Client::BeginSession() {
+void Client::SendKeyData() {
   handshake_.reset();
   stream_->SetLowPriority(false);
   cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
@@ -131,17 +141,15 @@ void Client::BeginSession() {
       .AddInt32(static_cast<int32_t>(link_->GetProcessId(id_)))
       .AddInt32(static_cast<int32_t>(cancel_secret_));
   stream_->Write(key_data);
-  input_credit_bytes_ = link_->IsPaused() ? 0 : pgwire::kInitialInputCreditBytes;
-  UpdateReading();
 }
 
-void Client::HandleLinkLoss(const Error& error) {
+void Client::HandleLinkLoss(control::DatabaseId database_id, const Error& error) {
+  const bool was_opening = IsOpening();
   link_ = nullptr;
-  if (handshake_ == nullptr || error.sqlstate != sqlstate::kCrashShutdown ||
-      ++lost_link_count_ > kMaxLostLinkCount)
+  if (!was_opening || error.sqlstate != sqlstate::kCrashShutdown || ++lost_link_count_ > kMaxLostLinkCount)
     return Fail(error);
   try {
-    gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
+    gateway_.ConnectToDatabase(*this, database_id);
   } catch (const Error& refusal) {
     Fail(refusal);
   }
@@ -205,12 +213,15 @@ void Client::ContinueOnNextCompute() {
   const control::DatabaseId database_id = link_->GetDatabaseId();
   std::exchange(link_, nullptr)->RemoveClient(*this);
   try {
-    // The compute would close the whole link.
-    if (gateway_.IsOnApplicationHost() && handover_.size() > kMaxApplicationHandoverBytes) {
+    // Only a compute of protocol version 2 or lower sends whole images. No message of the link could hold it.
+    const size_t max_bytes =
+        (gateway_.IsOnApplicationHost() ? pgwire::kMaxTicketBatchBytes : rpc::kMaxMessageBytes) -
+        kMaxBatchOverheadBytes;
+    if (handover_.size() > max_bytes) {
       ThrowError(
           sqlstate::kCrashShutdown,
           "terminating connection because the database moved, and the session's state exceeds {} bytes",
-          kMaxApplicationHandoverBytes);
+          max_bytes);
     }
     gateway_.ConnectToDatabase(*this, database_id);
   } catch (const Error& error) {
@@ -225,7 +236,7 @@ void Client::UpdateReading() {
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (needs_verifier_) return HandleLoginReply(record);
-  if (handshake_ != nullptr) BeginSession();
+  if (IsOpening()) FinishOpening();
   if (record.kind == pgwire::RecordKind::kClose) {
     std::exchange(link_, nullptr)->RemoveClient(*this);
     return CloseWhenSent();
@@ -273,7 +284,7 @@ void Client::UpdateOutputCredit() {
   const size_t unsent_bytes = stream_->GetUnsentBytes();
   gateway_.AddBufferedBytes(
       static_cast<int64_t>(unsent_bytes - std::exchange(buffered_bytes_, unsent_bytes)));
-  if (link_ == nullptr || buffered_bytes_ > 0 ||
+  if (link_ == nullptr || IsOpening() || buffered_bytes_ > 0 ||
       due_output_credit_bytes_ < pgwire::kInitialOutputCreditBytes / 2)
     return;
   link_->Send(

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "control/assignment.h"
 #include "gateway/connection_slots.h"
 #include "gateway/handshake.h"
 #include "gateway/session_tracker.h"
@@ -25,12 +26,14 @@ class Client final : private io::StreamHandler {
 
   pgwire::SessionId GetId() const { return id_; }
   size_t GetBufferedBytes() const { return buffered_bytes_; }
+  // The payload of the kOpen that resumes the session after a move. Empty for a new session.
+  std::string_view GetHandover() const { return handover_; }
 
   // Opens the session of an authenticated client, or continues it after a move.
   void AttachToLink(Link& link);
-  // The link has ended, and has already forgotten this client. A session that had not begun waits for the
+  // The link has ended, and has already forgotten this client. A session that was opening waits for the
   // next compute, and any other ends with `error`.
-  void HandleLinkLoss(const Error& error);
+  void HandleLinkLoss(control::DatabaseId database_id, const Error& error);
   void PauseInput();
   // Returns whether the session counted toward Link::GetUncreditedCount.
   bool TakeUncreditedFlag() { return std::exchange(has_uncredited_input_, false); }
@@ -49,7 +52,10 @@ class Client final : private io::StreamHandler {
 
   size_t ContinueHandshake(std::string_view input);
   void SendLoginQuery();
-  void BeginSession();
+  // The compute has not answered kOpen, and has been sent nothing else.
+  bool IsOpening() const { return link_ != nullptr && (handshake_ != nullptr || is_resuming_); }
+  void FinishOpening();
+  void SendKeyData();
   void HandleLoginReply(const pgwire::LinkRecord& record);
   size_t ForwardInput(std::string_view input);
   // Returns false unless `input` is a BEGIN that the gateway can answer without waiting for the compute.
@@ -82,7 +88,8 @@ class Client final : private io::StreamHandler {
   bool has_uncredited_input_ = false;
   bool is_closing_ = false;
   bool needs_verifier_ = false;
-  uint8_t lost_link_count_ = 0;  // Before the session began.
+  bool is_resuming_ = false;
+  uint8_t lost_link_count_ = 0;  // While the session was opening.
 };
 
 }  // namespace tusker::gateway

@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kComputeWaitTimeoutNs = 15 * kSecond;
 constexpr int64_t kAttemptTimeoutNs = 1 * kSecond;
 constexpr int64_t kMaxAttemptNs = 3 * kAttemptTimeoutNs;
+constexpr size_t kMaxTokenBytes = 128;
 constexpr int64_t kRetryDelayNs = 10 * kMillisecond;
 // A further link, which another worker of the compute can serve, opens once each link has this many sessions.
 constexpr size_t kClientsPerNewLink = 4;
@@ -22,7 +23,7 @@ void Database::SetRoute(control::Route route) {
   route_ = std::move(route);
   if (!has_moved) return;
   compute_address_.clear();
-  CloseLinks(MakeComputeLostError());
+  CloseLinks(MakeComputeLostError(), route_.generation);
 }
 
 void Database::MarkDropped() {
@@ -30,8 +31,11 @@ void Database::MarkDropped() {
   CloseLinks(Error(sqlstate::kDatabaseDropped, "terminating connection because the database was dropped"));
 }
 
-void Database::CloseLinks(const Error& error) {
-  for (const auto& link : std::exchange(links_, {})) link->Close(error);
+void Database::CloseLinks(const Error& error, std::optional<uint64_t> kept_generation) {
+  std::vector<std::shared_ptr<Link>> closed_links;
+  for (auto& link : std::exchange(links_, {}))
+    (link->GetGeneration() == kept_generation ? links_ : closed_links).push_back(std::move(link));
+  for (const auto& link : closed_links) link->Close(error);
 }
 
 Link* Database::FindLeastLoadedLink() {
@@ -48,7 +52,9 @@ Link* Database::FindLeastLoadedLink() {
 void Database::AddClient(Client& client) {
   Link* const link = FindLeastLoadedLink();
   if (link == nullptr || !MayOpenSessions()) {
-    waiting_clients_.push_back({client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs});
+    waiting_clients_.push_back(
+        {client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs,
+         std::string(client.GetHandover().size() <= kMaxTokenBytes ? client.GetHandover() : "")});
     return StartConnecting();
   }
   client.AttachToLink(*link);
@@ -92,6 +98,7 @@ absl::Status Database::OpenLink() {
                                               .compute_address = address,
                                               .database_id = route_.database_id},
                                              route_.database_id, io::GetMonotonicNs() + kAttemptTimeoutNs);
+  if (link != nullptr && location.ok()) link->SetGeneration(location->generation);
   if (link == nullptr || generation != route_.generation || !AddLink(std::move(link))) {
     return absl::UnavailableError("its compute process does not answer");
   }
@@ -107,11 +114,20 @@ bool Database::AddLink(std::shared_ptr<Link> link) {
 void Database::ServeWaitingClients(const absl::Status& last_attempt) {
   for (const WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
     Client* const client = gateway_.FindClient(waiting.id);
-    if (client == nullptr) continue;
-    if (Link* link = FindLeastLoadedLink(); link != nullptr && MayOpenSessions()) {
+    Link* const link = MayOpenSessions() ? FindLeastLoadedLink() : nullptr;
+    const bool is_refused = is_dropped_ || absl::IsPermissionDenied(last_attempt);
+    const bool has_expired = io::GetMonotonicNs() >= waiting.deadline_ns;
+    if (client == nullptr) {
+      if (waiting.handover.empty()) continue;
+      if (link == nullptr) {
+        if (!is_refused && !has_expired) waiting_clients_.push_back(waiting);
+        continue;
+      }
+      link->Send({pgwire::RecordKind::kOpen, waiting.id, 0, waiting.handover});
+      link->Send({pgwire::RecordKind::kClose, waiting.id});
+    } else if (link != nullptr) {
       client->AttachToLink(*link);
-    } else if (is_dropped_ || absl::IsPermissionDenied(last_attempt) ||
-               io::GetMonotonicNs() >= waiting.deadline_ns) {
+    } else if (is_refused || (has_expired && client->GetHandover().empty())) {
       client->Fail(Error(sqlstate::kCannotConnectNow,
                          fmt::format("database \"{}\" is not available: {}", route_.database_name,
                                      GetStatusMessage(last_attempt))));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,7 @@ class Database : public std::enable_shared_from_this<Database> {
   // Ends every session.
   void MarkDropped();
 
-  // Attaches the client to a link, at once or when the compute serves.
+  // Attaches the client to a link, at once or when the compute serves. Only a new session gives up waiting.
   void AddClient(Client& client);
 
  protected:
@@ -42,10 +43,13 @@ class Database : public std::enable_shared_from_this<Database> {
   struct WaitingClient {
     pgwire::SessionId id;
     int64_t deadline_ns;
+    // Of a session that follows a move. If its client leaves, the next compute still has to be told.
+    std::string handover;
   };
 
   void ServeWaitingClients(const absl::Status& last_attempt);
-  void CloseLinks(const Error& error);
+  // Keeps the links to a compute of `kept_generation`.
+  void CloseLinks(const Error& error, std::optional<uint64_t> kept_generation = {});
 
   control::Route route_;
   std::string compute_address_;  // The last one that the agent gave, for use while the agent is down.

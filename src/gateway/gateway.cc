@@ -14,7 +14,8 @@ namespace tusker::gateway {
 namespace {
 
 // A session id is the gateway's index above this many bits of a counter.
-constexpr int kSessionNumberBits = 22;
+using pgwire::kSessionNumberBits;
+
 static_assert(uint64_t{control::kMaxGatewayCount} << kSessionNumberBits <= pgwire::kFirstTicketSessionId);
 
 // Past this, output is sent as it arrives, so that the links are read no faster than the gateway can send.

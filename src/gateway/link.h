@@ -29,6 +29,10 @@ class Link final : public std::enable_shared_from_this<Link> {
   bool IsPaused() const { return is_paused_; }
   // For pgwire::kAnsweredBeginType and RecordKind::kUncreditedData.
   bool HasVersion2() const { return channel_->GetPeerVersion() >= 2; }
+  bool AnswersResumption() const { return channel_->GetPeerVersion() >= 3; }
+  // Of the compute, if its agent has said so. It may be ahead of the gateway's route.
+  uint64_t GetGeneration() const { return generation_; }
+  void SetGeneration(uint64_t generation) { generation_ = generation; }
   // An older compute has no other roles, and a ticket is for one role.
   bool AcceptsLoginQuery() const { return HasVersion2() && session_id_offset_ == 0; }
   control::DatabaseId GetDatabaseId() const { return database_id_; }
@@ -63,6 +67,7 @@ class Link final : public std::enable_shared_from_this<Link> {
   io::TimerId idle_timer_;
   io::TimerId lazy_timer_;  // Set while the batch has only lazy records.
   control::DatabaseId database_id_ = 0;
+  uint64_t generation_ = 0;
   pgwire::SessionId session_id_offset_ = 0;
   int uncredited_count_ = 0;
   bool is_paused_ = false;

@@ -17,9 +17,11 @@
 //   of the initial credit is due.
 //
 // Before a database moves, its compute waits until every session is between transactions, and sends kPause.
-// The gateway stops sending input, and answers with kPause. The compute then ends each session with
-// kHandOver, whose payload the gateway gives the next compute in kOpen. That is the same compute if another
-// gateway has made it abandon the move.
+// The gateway stops sending input, and answers with kPause. The compute then detaches each session
+// with kHandOver, whose payload the gateway gives the next compute in kOpen. That is the same compute if the
+// move is called off. From protocol version 3 on, the payload is only a token (compute/detached_sessions.h),
+// and the compute answers that kOpen at once, with kCredit if it has nothing else. A gateway that sends no
+// input before the answer can repeat the kOpen on another link.
 #pragma once
 
 #include <cstdint>
@@ -47,6 +49,8 @@ inline constexpr char kAnsweredBeginType = 'b';
 
 // Positive as an int32, unique in its database, and shown to the client as its backend process id.
 using SessionId = uint32_t;
+// The bits above these are the index of the session's gateway, if that belongs to the cluster.
+inline constexpr int kSessionNumberBits = 22;
 
 // The compute closes the link if it serves another database.
 struct LinkHello {
@@ -66,7 +70,7 @@ struct OpenSession {
   bool is_encrypted = false;
   // Set instead of the above for a session that continues from another compute, which sends the client
   // nothing.
-  std::string session_image;
+  std::string session_image;  // Or a token.
   std::string pending_input;
   std::string handover_signature;  // Of those two, for a gateway without the cluster key.
   std::string owner_name;          // Of the database. Empty if `user_name` is the owner.

@@ -49,7 +49,7 @@ void SimulatedCompute::Start(const std::string& config_path) {
   config_ = *config;
   agent_.emplace(
       environment_, config_,
-      control::AgentClient::Handlers{.hand_over = [this] { return HandOver(); },
+      control::AgentClient::Handlers{.hand_over = [this](const auto&) { return HandOver(); },
                                      .get_status = [] { return control::ComputeStatus{.units = 2}; }},
       /*pid=*/1);
   const control::Assignment& assignment = config_.assignment;

@@ -1,6 +1,7 @@
 #include "sql/session/local_session.h"
 
 #include "sql/session/database.h"
+#include "sql/session/session_file.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -11,9 +12,10 @@ LocalSession::LocalSession(Database& database, std::string_view user_name,
   session_.Open(user_name, parameters);
 }
 
-LocalSession::LocalSession(Database& database, const SessionImage& image)
+LocalSession::LocalSession(Database& database, SessionReader& reader)
     : session_(database, *this, database.AllocateProcessId()) {
-  session_.Restore(image);
+  session_.Load(reader.BeginSession(), reader);
+  reader.FinishSession();
 }
 
 std::vector<LocalResult> LocalSession::Run(std::string_view text, std::string_view copy_data) {

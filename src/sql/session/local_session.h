@@ -26,9 +26,10 @@ class LocalSession final : private SessionClient {
   explicit LocalSession(Database& database, std::string_view user_name = "tusker",
                         const std::vector<std::pair<std::string, std::string>>& parameters = {});
 
-  LocalSession(Database& database, const SessionImage& image);
+  // Continues the next session of `reader`.
+  LocalSession(Database& database, SessionReader& reader);
 
-  std::optional<SessionImage> Capture() const { return session_.Capture(); }
+  void Save(SessionWriter& writer) const { session_.Save(writer); }
 
   // Runs a query string, and returns the result of each of its statements. COPY FROM STDIN reads `copy_data`.
   // Throws Error.

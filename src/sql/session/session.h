@@ -16,6 +16,9 @@
 
 namespace tusker::sql {
 
+class SessionReader;
+class SessionWriter;
+
 struct BindRequest {
   std::string_view portal_name;
   std::string_view statement_name;
@@ -47,9 +50,11 @@ class Session {
             std::string_view owner_name = "");
   // In place of Open: continues a session of another compute, and sends nothing.
   void Restore(const SessionImage& image);
-  // Outside a statement and a transaction, and without a cursor. Capture returns nothing otherwise.
+  // Likewise, with the statements and notifications that `reader` has for `image`.
+  void Load(const SessionImage& image, SessionReader& reader);
+  // Outside a statement and a transaction, and without a cursor. Save requires it.
   bool IsIdle() const { return data_.active == nullptr; }
-  std::optional<SessionImage> Capture() const { return CaptureSessionImage(data_); }
+  void Save(SessionWriter& writer) const;
   // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
   // end that with Database::TerminateSession first.
   // With `is_moving`, the temporary tables stay for the session's next compute.

@@ -10,12 +10,24 @@
 namespace tusker::sql {
 namespace {
 
-SessionImage::Statement CaptureStatement(std::string_view name, const PreparedStatement& statement,
-                                         bool is_from_sql) {
-  SessionImage::Statement image{std::string(name),
+void RestoreAdvisoryLocks(transaction::Transaction& transaction, const SessionImage& image) {
+  transaction::Statement statement;
+  transaction.BeginStatement(statement, {.is_rerunnable = false, .needs_snapshot = false});
+  for (const SessionImage::AdvisoryLock& lock : image.advisory_locks) {
+    if (!transaction.LockAdvisory({lock.key, lock.is_key_pair, lock.is_shared, /*is_session_level=*/true},
+                                  transaction::WaitPolicy::kSkip)) {
+      ThrowError(sqlstate::kLockNotAvailable, "could not restore advisory lock {}", lock.key);
+    }
+  }
+}
+
+}  // namespace
+
+SessionImage::Statement CaptureStatement(const PreparedStatement& statement) {
+  SessionImage::Statement image{/*name=*/"",
                                 statement.text,
                                 statement.parameter_types,
-                                is_from_sql,
+                                /*is_from_sql=*/false,
                                 statement.kind == PreparedStatement::Kind::kQuery,
                                 statement.returns_rows};
   for (const ResultColumn& column : statement.columns) {
@@ -52,28 +64,18 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   return statement;
 }
 
-void RestoreAdvisoryLocks(transaction::Transaction& transaction, const SessionImage& image) {
-  transaction::Statement statement;
-  transaction.BeginStatement(statement, {.is_rerunnable = false, .needs_snapshot = false});
-  for (const SessionImage::AdvisoryLock& lock : image.advisory_locks) {
-    if (!transaction.LockAdvisory({lock.key, lock.is_key_pair, lock.is_shared, /*is_session_level=*/true},
-                                  transaction::WaitPolicy::kSkip)) {
-      ThrowError(sqlstate::kLockNotAvailable, "could not restore advisory lock {}", lock.key);
-    }
+void AddRestoredStatement(SessionData& session, std::string_view name,
+                          std::shared_ptr<PreparedStatement> statement, bool is_from_sql) {
+  if (name.empty()) {
+    session.unnamed_statement = std::move(statement);
+  } else {
+    session.statements.Add(session.database.GetPlanCache(), name, std::move(statement), is_from_sql);
   }
 }
 
-}  // namespace
-
-std::optional<SessionImage> CaptureSessionImage(const SessionData& session) {
-  if (session.active != nullptr) return std::nullopt;
+SessionImage CaptureSessionImage(const SessionData& session) {
+  TUSKER_CHECK(session.active == nullptr);
   SessionImage image{session.settings->GetResetValues(), session.settings->GetValues()};
-  if (session.unnamed_statement != nullptr) {
-    image.statements.push_back(CaptureStatement("", *session.unnamed_statement, /*is_from_sql=*/false));
-  }
-  for (const NamedStatement* named : session.statements.GetAll()) {
-    image.statements.push_back(CaptureStatement(named->name, *named->statement, named->is_from_sql));
-  }
   image.sequence_values = session.sequence_values;
   for (const transaction::AdvisoryLock& lock :
        session.database.GetEngine().ListSessionLocks(session.engine_state)) {
@@ -81,21 +83,13 @@ std::optional<SessionImage> CaptureSessionImage(const SessionData& session) {
   }
   image.backend_start_us = session.activity.backend_start_us;
   image.channels = session.database.GetNotificationHub().GetChannels(session);
-  image.undelivered_notifications = session.database.GetNotificationHub().ListUndelivered(session);
   return image;
 }
 
 void RestoreSessionImage(ActiveSession& session, const SessionImage& image) {
   SessionData& data = session.data;
-  for (const SessionImage::Statement& statement : image.statements) {
-    std::shared_ptr<PreparedStatement> restored = RestoreStatement(session, statement);
-    if (statement.name.empty()) {
-      data.unnamed_statement = std::move(restored);
-    } else {
-      data.statements.Add(data.database.GetPlanCache(), statement.name, std::move(restored),
-                          statement.is_from_sql);
-    }
-  }
+  for (const SessionImage::Statement& statement : image.statements)
+    AddRestoredStatement(data, statement.name, RestoreStatement(session, statement), statement.is_from_sql);
   data.sequence_values = image.sequence_values;
   if (!image.advisory_locks.empty()) RestoreAdvisoryLocks(session.block.GetScope().transaction, image);
 }

@@ -51,8 +51,16 @@ struct SessionImage {
   bool MustBeRestoredFirst() const { return !advisory_locks.empty() || !channels.empty(); }
 };
 
-// Returns nothing while the session has a statement, a transaction or a cursor open.
-std::optional<SessionImage> CaptureSessionImage(const SessionData& session);
+// Of an idle session. Leaves out the statements and notifications, which sessions share (session_file.h).
+// Only a compute of protocol version 2 or lower puts them into the image.
+SessionImage CaptureSessionImage(const SessionData& session);
+// Without a name.
+SessionImage::Statement CaptureStatement(const PreparedStatement& statement);
+std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
+                                                    const SessionImage::Statement& image);
+// An empty `name` is that of the unnamed statement.
+void AddRestoredStatement(SessionData& session, std::string_view name,
+                          std::shared_ptr<PreparedStatement> statement, bool is_from_sql);
 // Restores everything but the settings. Throws 55P03 if another session holds one of the advisory locks.
 void RestoreSessionImage(ActiveSession& session, const SessionImage& image);
 

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "io/fiber.h"
+#include "sql/session/session_file.h"
 #include "sql/session/testing/test_database.h"
 
 namespace tusker::sql {
@@ -149,20 +150,28 @@ TEST_F(SessionTest, TimeoutsAndCancelEndALockWait) {
 
 TEST(SessionImageTest, RestoresAnIdleSessionAfterARestart) {
   TestDatabase database;
-  std::string encoded_image;
+  constexpr uint64_t kDatabaseId = 7;
   {
     LocalSession session(database.GetDatabase());
     session.Run(
         "CREATE TABLE t (id serial); CREATE TABLE u (a int); INSERT INTO t DEFAULT VALUES; SET lock_timeout "
         "= 5;"
         "PREPARE kept(int) AS SELECT id + $1 FROM t; PREPARE broken AS SELECT * FROM u; DROP TABLE u;"
-        "SELECT pg_advisory_lock(1), pg_advisory_lock(1); BEGIN");
-    EXPECT_FALSE(session.Capture().has_value());
-    session.Run("COMMIT");
-    encoded_image = Encode(*session.Capture());
+        "SELECT pg_advisory_lock(1), pg_advisory_lock(1)");
+    buffer::RecordFileWriter file(database.GetEngine().GetPool(), buffer::kSavedSessionsRootPage);
+    SessionWriter writer(file);
+    session.Save(writer);
+    file.Finish(kDatabaseId);
+    volume::Volume& volume = database.GetEngine().GetVolume();
+    volume.WaitForCommitPoint(volume.GetAppendedLsn(), io::kNoDeadline);
   }
   database.CrashAndRestart();
-  LocalSession session(database.GetDatabase(), *Decode<SessionImage>(encoded_image));
+  buffer::BufferPool& pool = database.GetEngine().GetPool();
+  EXPECT_TRUE(buffer::RecordFileReader(pool, buffer::kSavedSessionsRootPage, kDatabaseId + 1).IsAtEnd());
+  buffer::RecordFileReader file(pool, buffer::kSavedSessionsRootPage, kDatabaseId);
+  SessionReader reader(file, database.GetDatabase().GetNotificationHub());
+  LocalSession session(database.GetDatabase(), reader);
+  EXPECT_TRUE(file.IsAtEnd());
   EXPECT_EQ(RunSql(session, "EXECUTE kept(2)"), "3");
   EXPECT_EQ(RunSql(session, "EXECUTE broken"), "ERROR 42P01");
   EXPECT_EQ(RunSql(session, "SELECT lastval(), current_setting('lock_timeout')"), "1|5ms");

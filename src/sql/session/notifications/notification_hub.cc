@@ -196,27 +196,26 @@ void NotificationHub::Requeue(SessionData& session, const std::vector<QueuedBatc
   }
 }
 
-std::vector<Notification> NotificationHub::ListUndelivered(const SessionData& session) {
-  std::vector<Notification> undelivered;
-  if (!session.is_listening) return undelivered;
+std::vector<NotificationHub::QueuedBatch> NotificationHub::GetQueue(const SessionData& session) {
+  if (!session.is_listening) return {};
   const std::lock_guard lock(mutex_);
-  const Listener& listener = *listeners_.at(&session);
-  for (const QueuedBatch& queued : listener.queue) {
-    std::ranges::copy_if(std::span(queued.batch->notifications).subspan(queued.next_index),
-                         std::back_inserter(undelivered), [&](const Notification& each) {
-                           return std::ranges::binary_search(listener.channels, each.channel);
-                         });
-  }
-  return undelivered;
+  const std::list<QueuedBatch>& queue = listeners_.at(&session)->queue;
+  return {queue.begin(), queue.end()};
+}
+
+const std::vector<Notification>& NotificationHub::GetNotifications(const Batch& batch) {
+  return batch.notifications;
+}
+
+std::shared_ptr<const NotificationHub::Batch> NotificationHub::MakeDurableBatch(
+    std::vector<Notification> notifications) {
+  const auto batch = std::make_shared<Batch>(*this, std::move(notifications));
+  batch->lsn = 0;
+  return batch;
 }
 
 void NotificationHub::AddUndelivered(SessionData& session, std::vector<Notification> notifications) {
-  if (!session.is_listening || notifications.empty()) return;
-  const auto batch = std::make_shared<Batch>(*this, std::move(notifications));
-  batch->lsn = 0;
-  const std::lock_guard lock(mutex_);
-  Listener& listener = *listeners_.at(&session);
-  EnqueueLocked(listener, listener.queue.begin(), {batch});
+  if (!notifications.empty()) Requeue(session, {{MakeDurableBatch(std::move(notifications))}});
 }
 
 }  // namespace tusker::sql

@@ -67,7 +67,10 @@ class NotificationHub {
   void Requeue(SessionData& session, const std::vector<QueuedBatch>& delivered);
 
   // For moving a session to another compute.
-  std::vector<Notification> ListUndelivered(const SessionData& session);
+  std::vector<QueuedBatch> GetQueue(const SessionData& session);
+  static const std::vector<Notification>& GetNotifications(const Batch& batch);
+  // Of a commit of an earlier compute. For Requeue.
+  std::shared_ptr<const Batch> MakeDurableBatch(std::vector<Notification> notifications);
   void AddUndelivered(SessionData& session, std::vector<Notification> notifications);
 
  private:

@@ -1,0 +1,94 @@
+// How a Connection leaves its link, and continues on another (see detached_sessions.h).
+#include <mutex>
+
+#include "compute/connection.h"
+#include "compute/link.h"
+#include "compute/link_server.h"
+
+namespace tusker::compute {
+
+SpinLock Connection::link_change_lock_;
+
+Connection::Connection(sql::Database& database, pgwire::SessionId id)
+    : ProtocolSession(database, id), buffers_(std::make_unique<ConnectionBuffers>()) {
+  is_between_transactions_ = true;
+}
+
+std::optional<Error> Connection::LoadInput(buffer::RecordFileReader& file, size_t input_bytes) {
+  try {
+    if (input_bytes > pgwire::kInitialInputCreditBytes) {
+      buffers_->large_input.emplace(GetSession().GetDatabase().GetAccountant(), memory::Consumer::kLinks)
+          .Grow(static_cast<int64_t>(input_bytes));
+    }
+  } catch (Error& error) {
+    file.Skip();
+    return std::move(error);
+  }
+  if (input_bytes == 0) {
+    file.Skip();
+    buffers_.reset();
+  } else {
+    buffers_->input = file.Read();
+  }
+  return std::nullopt;
+}
+
+void Connection::DeleteDetached() {
+  GetSession().Close();
+  delete this;
+}
+
+void Connection::Detach() {
+  Link& link = *link_;
+  LinkServer& server = link.GetServer();
+  const pgwire::SessionId id = GetId();
+  buffers_->undo = nullptr;
+  buffers_->account.Clear();
+  ReleaseLinkResources();
+  server.ExchangeExtraWindow(extra_window_bytes_, 0);
+  extra_window_bytes_ = 0;
+  bool is_abandoned = false;
+  {
+    const std::scoped_lock lock(link_change_lock_, link.GetLock());
+    buffers_->input.append(std::exchange(buffers_->arrived, {}));
+    link.RemoveDetachedConnectionLocked(id, *buffers_);
+    link_ = nullptr;
+    is_abandoned = is_peer_closed_;
+  }
+  if (buffers_->input.empty()) buffers_.reset();
+  if (is_abandoned) {
+    DeleteDetached();
+    return link.FinishDetachment({pgwire::RecordKind::kClose, id});
+  }
+  // From here on, another thread may delete this object.
+  pgwire::OpenSession request{.session_image = server.GetDetachedSessions().Add(*this, link.GetGrant())};
+  if (link.GetGrant() != nullptr) request.handover_signature = server.GetGrants().SignHandover(id, request);
+  link.FinishDetachment({pgwire::RecordKind::kHandOver, id, 0, Encode(request)});
+}
+
+void Connection::ReplaceWith(Connection& detached) {
+  Link& link = *link_;
+  const bool is_lock_holder = detached.GetSession().IsLockHolder();
+  {
+    const std::scoped_lock lock(link_change_lock_, link.GetLock());
+    detached.link_ = &link;
+    detached.is_scheduled_ = detached.is_transaction_marked_ = false;
+    detached.is_peer_closed_ = is_peer_closed_;
+    detached.has_used_all_credit_ = has_used_all_credit_;
+    detached.has_uncredited_input_ = has_uncredited_input_;
+    detached.output_credit_bytes_ = output_credit_bytes_;
+    detached.input_credit_bytes_ = input_credit_bytes_;
+    detached.unsent_credit_bytes_ = 0;
+    ConnectionBuffers& buffers = detached.GetBuffersLocked();
+    buffers.arrived = std::move(buffers_->arrived);
+    detached.is_lock_holder_ = is_lock_holder || buffers.large_input.has_value();
+    // Makes the next turn look at the input that came with the session.
+    if (!buffers.input.empty()) detached.status_ = Status::kOutputFull;
+    link.ReplaceConnectionLocked(detached, *buffers_);
+    link.SendLocked({pgwire::RecordKind::kCredit, GetId()});
+    detached.ScheduleLocked();
+  }
+  delete this;
+}
+
+}  // namespace tusker::compute

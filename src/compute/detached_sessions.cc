@@ -1,0 +1,139 @@
+#include "compute/detached_sessions.h"
+
+#include "common/crypto.h"
+#include "common/log.h"
+#include "compute/connection.h"
+#include "io/fiber.h"
+#include "io/random.h"
+#include "sql/session/session_file.h"
+
+namespace tusker::compute {
+namespace {
+
+// As the length of an encoded struct, it exceeds every input.
+constexpr std::string_view kTokenPrefix = "\xff\xff\xff\xff";
+constexpr size_t kTokenRandomBytes = 11;  // The token then needs no allocation.
+constexpr int64_t kEntryBytes = 160;
+constexpr int64_t kSweepIntervalNs = 100 * kMillisecond;
+
+// Followed by a record with the unprocessed input, and by the records of sql::SessionWriter.
+struct StoredConnection {
+  pgwire::SessionId id = 0;
+  std::string token;
+  std::string gateway_user_name;  // Empty unless the session is on an application gateway.
+  uint64_t input_bytes = 0;
+  TUSKER_FIELDS(id, token, gateway_user_name, input_bytes)
+};
+
+}  // namespace
+
+DetachedSessions::~DetachedSessions() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    stopping_.NotifyAll();
+  }
+  sweeper_.Join();
+}
+
+bool DetachedSessions::IsToken(std::string_view session_image) {
+  return session_image.starts_with(kTokenPrefix);
+}
+
+std::string DetachedSessions::Add(Connection& connection, const LinkGrant* grant) {
+  std::string token = std::string(kTokenPrefix) + io::GetSystemRandom().GenerateBytes(kTokenRandomBytes);
+  Insert({&connection, token,
+          grant != nullptr ? grants_.ReserveIdBlock(connection.GetId(), grant->user_name) : nullptr});
+  return token;
+}
+
+void DetachedSessions::Insert(Entry entry) {
+  entry.deadline_ns = io::GetMonotonicNs() + kTimeoutNs;
+  const pgwire::SessionId id = entry.connection->GetId();
+  const std::lock_guard lock(mutex_);
+  // The database has one session for each id.
+  TUSKER_CHECK(entries_.emplace(id, std::move(entry)).second);
+  reservation_.ForceGrow(kEntryBytes);
+  if (!std::exchange(is_sweeping_, true)) sweeper_.Spawn(loop_, [this] { EndExpiredSessionsPeriodically(); });
+}
+
+Connection* DetachedSessions::Take(pgwire::SessionId id, std::string_view token) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || !AreSecretsEqual(entry->second.token, token)) return nullptr;
+  reservation_.Shrink(kEntryBytes);
+  return entries_.extract(entry).mapped().connection;
+}
+
+size_t DetachedSessions::GetCount() {
+  const std::lock_guard lock(mutex_);
+  return entries_.size();
+}
+
+void DetachedSessions::EndExpiredSessionsPeriodically() {
+  for (bool is_sweeping = true; is_sweeping;) {
+    {
+      std::unique_lock lock(mutex_);
+      if (!is_stopping_) stopping_.WaitUntil(lock, io::GetMonotonicNs() + kSweepIntervalNs);
+    }
+    const std::lock_guard removal_lock(removal_mutex_);
+    std::vector<Connection*> expired_connections;
+    {
+      const std::lock_guard lock(mutex_);
+      const int64_t now_ns = is_stopping_ ? io::kNoDeadline : io::GetMonotonicNs();
+      absl::erase_if(entries_, [&](const auto& pair) {
+        const Entry& entry = pair.second;
+        if (entry.deadline_ns > now_ns && !entry.connection->GetSession().GetTerminationError()) return false;
+        expired_connections.push_back(entry.connection);
+        return true;
+      });
+      reservation_.Shrink(kEntryBytes * std::ssize(expired_connections));
+      is_sweeping = is_sweeping_ = !entries_.empty();
+      if (!is_sweeping) entries_.rehash(0);
+    }
+    for (Connection* connection : expired_connections) connection->DeleteDetached();
+  }
+}
+
+void DetachedSessions::Save(buffer::RecordFileWriter& file) {
+  const std::lock_guard removal_lock(removal_mutex_);
+  sql::SessionWriter writer(file);
+  // Without links, only the sweeper changes the entries.
+  for (const auto& [id, entry] : entries_) {
+    const sql::Session& session = entry.connection->GetSession();
+    if (session.GetTerminationError()) continue;
+    const std::string_view input = entry.connection->GetDetachedInput();
+    file.Append(Encode(StoredConnection{
+        id, entry.token, entry.id_block != nullptr ? entry.id_block->user_name : "", input.size()}));
+    file.Append(input);
+    session.Save(writer);
+    io::YieldIfNeeded();
+  }
+}
+
+void DetachedSessions::Load(buffer::RecordFileReader& file) {
+  // The timeout starts once all of them can be resumed.
+  std::vector<Entry> entries;
+  sql::SessionReader reader(file, database_.GetNotificationHub());
+  while (!file.IsAtEnd()) {
+    auto stored = sql::ReadRecord<StoredConnection>(file);
+    auto* const connection = new Connection(database_, stored.id);
+    std::optional<Error> error = connection->LoadInput(file, stored.input_bytes);
+    const sql::SessionImage& image = reader.BeginSession();
+    if (!error) error = connection->Load(image, reader);
+    reader.FinishSession();
+    if (error) {
+      LogError("cannot restore the session with pid {}: {}", stored.id, error->message);
+      connection->DeleteDetached();
+      continue;
+    }
+    entries.push_back({connection, std::move(stored.token),
+                       stored.gateway_user_name.empty()
+                           ? nullptr
+                           : grants_.ReserveIdBlock(stored.id, stored.gateway_user_name)});
+    io::YieldIfNeeded();
+  }
+  for (Entry& entry : entries) Insert(std::move(entry));
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,82 @@
+#include "sql/session/session_file.h"
+
+#include "io/fiber.h"
+#include "sql/session/active_session.h"
+#include "sql/session/database.h"
+#include "sql/session/session.h"
+
+namespace tusker::sql {
+
+void SessionWriter::Write(const SessionData& session) {
+  StoredSession stored{.image = CaptureSessionImage(session)};
+  std::vector<const NotificationHub::Batch*> new_batches;
+  for (const auto& [batch, next_index] : session.database.GetNotificationHub().GetQueue(session)) {
+    const auto [entry, is_new] = batch_indexes_.try_emplace(batch, batch_indexes_.size());
+    if (is_new) new_batches.push_back(batch.get());
+    stored.batches.push_back({entry->second, next_index});
+  }
+  std::vector<const PreparedStatement*> new_statements;
+  const auto add_statement = [&](std::string name, const auto& statement, bool is_from_sql) {
+    const auto [entry, is_new] = statement_indexes_.try_emplace(statement, statement_indexes_.size());
+    if (is_new) new_statements.push_back(statement.get());
+    stored.statements.push_back({std::move(name), entry->second, is_from_sql});
+  };
+  if (session.unnamed_statement != nullptr) add_statement("", session.unnamed_statement, false);
+  for (const NamedStatement* named : session.statements.GetAll())
+    add_statement(named->name, named->statement, named->is_from_sql);
+  stored.total_statement_count = statement_indexes_.size();
+  stored.total_batch_count = batch_indexes_.size();
+
+  file_.Append(Encode(stored));
+  for (const NotificationHub::Batch* batch : new_batches)
+    file_.Append(Encode(NotificationHub::GetNotifications(*batch)));
+  for (const PreparedStatement* statement : new_statements)
+    file_.Append(Encode(CaptureStatement(*statement)));
+}
+
+const SessionImage& SessionReader::BeginSession() {
+  session_ = ReadRecord<StoredSession>(file_);
+  while (batches_.size() < session_.total_batch_count)
+    batches_.push_back(hub_.MakeDurableBatch(ReadRecord<std::vector<Notification>>(file_)));
+  return session_.image;
+}
+
+void SessionReader::ReadStatements(size_t total_count) {
+  while (statements_.size() < total_count)
+    statements_.push_back(
+        {std::make_unique<SessionImage::Statement>(ReadRecord<SessionImage::Statement>(file_))});
+}
+
+void SessionReader::RestoreStatements(ActiveSession& session) {
+  for (const StoredSession::StatementReference& reference : session_.statements) {
+    ReadStatements(reference.index + 1);
+    Statement& statement = statements_[reference.index];
+    const std::shared_ptr<PreparedStatement> restored =
+        statement.restored != nullptr ? statement.restored : RestoreStatement(session, *statement.image);
+    if (!restored->is_private) statement = {.restored = restored};
+    AddRestoredStatement(session.data, reference.name, restored, reference.is_from_sql);
+    io::YieldIfNeeded();
+  }
+}
+
+void SessionReader::RestoreNotifications(SessionData& session) {
+  std::vector<NotificationHub::QueuedBatch> queue;
+  queue.reserve(session_.batches.size());
+  for (const StoredSession::BatchReference& reference : session_.batches)
+    queue.push_back({batches_.at(reference.index), reference.next_notification_index});
+  hub_.Requeue(session, queue);
+}
+
+void SessionReader::FinishSession() { ReadStatements(session_.total_statement_count); }
+
+void Session::Save(SessionWriter& writer) const { writer.Write(data_); }
+
+void Session::Load(const SessionImage& image, SessionReader& reader) {
+  Restore(image);
+  reader.RestoreStatements(Activate());
+  Sync();
+  BecomeReady();
+  reader.RestoreNotifications(data_);
+}
+
+}  // namespace tusker::sql
