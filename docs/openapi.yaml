@@ -45,7 +45,12 @@ paths:
             schema: {type: object, required: [is_draining], properties: {is_draining: {type: boolean}}}
       responses: *responses
     delete:
-      summary: Forget a node that holds no database
+      summary: Forget a node that holds no database, and is not a running agent or gateway
+      responses: *responses
+  /v1/nodes/{name}/erasure:
+    parameters: *name
+    get:
+      summary: Check that no database needs the copies of a storage node. It does while the reply has `waiting_for`.
       responses: *responses
   /v1/databases:
     get:
@@ -86,14 +91,14 @@ paths:
               properties: {min_units: {type: integer}, max_units: {type: integer}, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota, archive_retention_seconds: *retention}
       responses: *responses
     delete:
-      summary: Drop the database
+      summary: Drop the database. The name may be NAME.ID. The reply has its `id`.
       parameters:
         - {name: purge, in: query, description: Delete the data now., schema: {type: boolean}}
       responses: *responses
   /v1/databases/{name}/undrop:
     parameters: *name
     post:
-      summary: Bring a dropped database back
+      summary: Bring a dropped database back. The name may be NAME.ID. The reply has its `id`.
       responses: *responses
   /v1/databases/{name}/password:
     parameters: *name
@@ -131,7 +136,7 @@ paths:
   /v1/databases/{name}/restore:
     parameters: *name
     post:
-      summary: Start restoring the database from the archive, under a new name. Otherwise it is like a clone.
+      summary: Start restoring the database from the archive, under a new name. The name may be NAME.ID. Otherwise it is like a clone.
       requestBody:
         content:
           application/json:

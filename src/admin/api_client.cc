@@ -29,6 +29,10 @@ std::string EscapePathSegment(const std::string& text) {
   return escaped;
 }
 
+std::string GetUnqualifiedName(const std::string& reference) {
+  return reference.substr(0, reference.find('.'));
+}
+
 bool IsUnavailable(const absl::StatusOr<service::HttpResponse>& response) {
   return response.ok() ? response->status == 503 : absl::IsUnavailable(response.status());
 }
@@ -130,13 +134,22 @@ std::string ApiClient::GetSavedUrl(const std::string& name) const {
   return ReadTextFile(GetUrlPath(name));
 }
 
-void ApiClient::DropDatabase(const std::string& name, bool purges) {
-  Call("DELETE", GetDatabasePath(name) + (purges ? "?purge=true" : ""));
+std::string ApiClient::GetDroppedUrlPath(const std::string& name, const json& reply) const {
+  return GetUrlPath(name, fmt::format(".{}.dropped", reply.value("id", "")));
+}
+
+void ApiClient::DropDatabase(const std::string& reference, bool purges) {
+  const std::string name = GetUnqualifiedName(reference);
+  const std::string dropped_path =
+      GetDroppedUrlPath(name, Call("DELETE", GetDatabasePath(reference) + (purges ? "?purge=true" : "")));
   std::error_code ignored;  // The URL may have been saved on another machine.
-  if (!purges) return std::filesystem::rename(GetUrlPath(name), GetUrlPath(name, ".dropped"), ignored);
-  // A purge takes a dropped database only if no other has the name.
-  if (!std::filesystem::remove(GetUrlPath(name), ignored))
-    std::filesystem::remove(GetUrlPath(name, ".dropped"), ignored);
+  // With an id, the URL that is saved under the name may be that of another database.
+  if (std::filesystem::remove(dropped_path, ignored) || name != reference) return;
+  if (purges) {
+    std::filesystem::remove(GetUrlPath(name), ignored);
+  } else {
+    std::filesystem::rename(GetUrlPath(name), dropped_path, ignored);
+  }
 }
 
 void ApiClient::RepeatUntilHandedOver(const std::string& path, const json& body) {
@@ -161,10 +174,14 @@ void ApiClient::RenameDatabase(const std::string& name, const std::string& new_n
   std::filesystem::remove(GetUrlPath(name));
 }
 
-void ApiClient::UndropDatabase(const std::string& name) {
-  Call("POST", GetDatabasePath(name) + "/undrop");
-  std::error_code ignored;
-  std::filesystem::rename(GetUrlPath(name, ".dropped"), GetUrlPath(name), ignored);
+std::string ApiClient::UndropDatabase(const std::string& reference) {
+  std::string name = GetUnqualifiedName(reference);
+  const json reply = Call("POST", GetDatabasePath(reference) + "/undrop");
+  std::error_code error;
+  std::filesystem::rename(GetDroppedUrlPath(name, reply), GetUrlPath(name), error);
+  // Older releases saved it without the id.
+  if (error) std::filesystem::rename(GetUrlPath(name, ".dropped"), GetUrlPath(name), error);
+  return name;
 }
 
 json ApiClient::WaitUntilServing(const std::string& name, int64_t timeout_ns) {

@@ -37,8 +37,9 @@ class ApiClient {
   // on standard error, and returns the URL once the new database is complete.
   std::string SeedDatabase(const std::string& path, const nlohmann::json& settings);
   std::string GetSavedUrl(const std::string& name) const;
-  void DropDatabase(const std::string& name, bool purges);
-  void UndropDatabase(const std::string& name);
+  // `reference` is NAME or NAME.ID. The second returns the name.
+  void DropDatabase(const std::string& reference, bool purges);
+  std::string UndropDatabase(const std::string& reference);
   // Both wait for open transactions, and print on standard error what they wait for.
   void MoveDatabase(const std::string& name, const std::string& host);
   void RenameDatabase(const std::string& name, const std::string& new_name);
@@ -53,6 +54,7 @@ class ApiClient {
   void RepeatUntilHandedOver(const std::string& path, const nlohmann::json& body);
   std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
   std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;
+  std::string GetDroppedUrlPath(const std::string& name, const nlohmann::json& reply) const;
 
   const ApiEndpoint endpoint_;
   io::LoopThread thread_{"api-client"};

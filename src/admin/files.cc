@@ -1,5 +1,9 @@
 #include "admin/files.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -31,5 +35,15 @@ std::string FormatConfigFile(const nlohmann::json& flags) {
   for (const auto& [key, value] : flags.items()) toml += key + " = " + value.dump() + "\n";
   return toml;
 }
+
+DirectoryLock::DirectoryLock(const std::string& path)
+    : descriptor_(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  if (descriptor_ >= 0 && flock(descriptor_, LOCK_EX) == 0) return;
+  const absl::Status status = MakeErrnoStatus(errno, "lock " + path);
+  if (descriptor_ >= 0) close(descriptor_);
+  ThrowOnError(status);
+}
+
+DirectoryLock::~DirectoryLock() { close(descriptor_); }
 
 }  // namespace tusker::admin

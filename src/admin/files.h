@@ -27,4 +27,16 @@ void CreateSecretFileIfMissing(const std::string& path);
 // The TOML for a program's --config, from an object of its flags.
 std::string FormatConfigFile(const nlohmann::json& flags);
 
+// Waits for an exclusive lock on a directory. Child processes do not inherit it.
+class DirectoryLock {
+ public:
+  explicit DirectoryLock(const std::string& path);
+  DirectoryLock(const DirectoryLock&) = delete;
+  DirectoryLock& operator=(const DirectoryLock&) = delete;
+  ~DirectoryLock();
+
+ private:
+  const int descriptor_;
+};
+
 }  // namespace tusker::admin

@@ -109,6 +109,10 @@ LocalCluster LocalCluster::Open(const std::string& directory) {
 
 LocalCluster LocalCluster::Configure(const std::string& directory, LocalSettings settings) {
   if (settings.gateway_count == 0) settings.gateway_count = GetDefaultGatewayCount();
+  if (!fs::exists(GetSettingsPath(directory)) &&
+      (fs::create_directories(directory) || fs::is_empty(directory)))
+    fs::permissions(directory, fs::perms::owner_all);
+  const DirectoryLock lock(directory);
   if (const std::optional<LocalSettings> old = LoadSettings(directory)) {
     if (settings.port != old->port)
       throw std::runtime_error(fmt::format("the cluster in {} uses port {}", directory, old->port));
@@ -126,8 +130,6 @@ LocalCluster LocalCluster::Configure(const std::string& directory, LocalSettings
     }
   } else if (IsListening(fmt::format(":{}", settings.port))) {
     throw std::runtime_error(fmt::format("port {} is in use; choose another with --port", settings.port));
-  } else if (fs::create_directories(directory) || fs::is_empty(directory)) {
-    fs::permissions(directory, fs::perms::owner_all);
   }
   LocalCluster cluster(directory, std::move(settings));
   cluster.WriteFiles();
@@ -187,7 +189,10 @@ std::vector<int> LocalCluster::ListComputePids(const LocalNode& agent) const {
   return pids;
 }
 
-void LocalCluster::SpawnNode(const LocalNode& node) const {
+void LocalCluster::SpawnNodeIfStopped(const LocalNode& node) const {
+  // Otherwise two commands could both start the node, and the pid file could name the process that exits.
+  const DirectoryLock lock(node.directory);
+  if (GetPid(node) != 0) return;
   std::vector<std::string> command = node.command;
   if (!node.cpus.empty()) command.insert(command.begin(), {"taskset", "--cpu-list", node.cpus});
   const int pid = ThrowOnError(service::SpawnProcess(command, node.directory + "/log"));
@@ -214,12 +219,12 @@ void LocalCluster::WaitUntilListening(const LocalNode& node) const {
       throw std::runtime_error(fmt::format("{} did not start; {}/log ends with: {}", node.name,
                                            node.directory, ReadLastLogLine(node)));
     }
-    if (has_exited) SpawnNode(node);
+    if (has_exited) SpawnNodeIfStopped(node);
   }
 }
 
 void LocalCluster::StartNode(const LocalNode& node) {
-  if (GetPid(node) == 0) SpawnNode(node);
+  SpawnNodeIfStopped(node);
   fs::remove(node.directory + "/stopped");
   WaitUntilListening(node);
 }
@@ -228,7 +233,7 @@ void LocalCluster::StartAll() {
   for (const LocalNode& node : nodes_) {
     fs::remove(node.directory + "/stopped");
     // Agents start the gateways.
-    if (node.role != "gateway" && GetPid(node) == 0) SpawnNode(node);
+    if (node.role != "gateway") SpawnNodeIfStopped(node);
   }
   for (const LocalNode& node : nodes_) WaitUntilListening(node);
 
@@ -281,12 +286,11 @@ void LocalCluster::StopAll() {
   }
 }
 
-void LocalCluster::ReplaceStorageNode(const LocalNode& node) {
-  if (node.role != "storage") throw std::runtime_error(fmt::format("{} is not a storage node", node.name));
-  ApiClient api(GetApiEndpoint());
-  const auto count_missing_copies = [&](const json& status) {
-    return status.at("database_count").get<int>() - status.value("trusted_volume_count", 0);
-  };
+std::string LocalCluster::EraseNodeIfUnneeded(ApiClient& api, const LocalNode& node) {
+  // Two commands must not each count on the copies that the other erases.
+  const DirectoryLock cluster_lock(directory_);
+  // Nor may the node start while it is erased.
+  const DirectoryLock node_lock(node.directory);
   if (GetPid(node) != 0) {
     // Erasing a working copy is safe only while the other copies are all intact.
     const json nodes = api.Call("GET", "/v1/nodes").at("nodes");
@@ -302,8 +306,27 @@ void LocalCluster::ReplaceStorageNode(const LocalNode& node) {
                       other.at("name").get<std::string>(), node.name));
     }
   }
+  if (fs::exists(node.data_directory) && !fs::is_empty(node.data_directory)) {
+    const json reply = api.Call("GET", ApiClient::GetNodePath(node.name) + "/erasure");
+    if (reply.contains("waiting_for")) return reply.at("waiting_for");
+  }
   StopNode(node);
   fs::remove_all(node.data_directory);
+  return "";
+}
+
+void LocalCluster::ReplaceStorageNode(const LocalNode& node) {
+  if (node.role != "storage") throw std::runtime_error(fmt::format("{} is not a storage node", node.name));
+  ApiClient api(GetApiEndpoint());
+  const auto count_missing_copies = [&](const json& status) {
+    return status.at("database_count").get<int>() - status.value("trusted_volume_count", 0);
+  };
+  for (std::string printed_reason;; io::SleepFor(20 * kPollIntervalNs)) {
+    const std::string waiting_for = EraseNodeIfUnneeded(api, node);
+    if (waiting_for.empty()) break;
+    if (std::exchange(printed_reason, waiting_for) != waiting_for)
+      fmt::print(stderr, "waiting: {}\n", waiting_for);
+  }
   StartNode(node);
   api.Call("POST", "/v1/nodes", {{"name", node.name}, {"zone", node.zone}, {"address", node.address}});
   while (true) {

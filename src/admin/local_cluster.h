@@ -32,14 +32,17 @@ class LocalCluster {
   void StartNode(const LocalNode& node);
   // Stopping an agent also stops its computes.
   void StopNode(const LocalNode& node);
-  // Gives a storage node an empty disk, and returns when its copies are rebuilt.
+  // Gives a storage node an empty disk once no database needs its copies, and returns when its copies are
+  // rebuilt.
   void ReplaceStorageNode(const LocalNode& node);
 
  private:
   LocalCluster(std::string directory, LocalSettings settings);
 
   void WriteFiles() const;
-  void SpawnNode(const LocalNode& node) const;
+  void SpawnNodeIfStopped(const LocalNode& node) const;
+  // Returns what it has to wait for instead, or an empty text.
+  std::string EraseNodeIfUnneeded(ApiClient& api, const LocalNode& node);
   void WaitUntilListening(const LocalNode& node) const;
 
   std::string directory_;

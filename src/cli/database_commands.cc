@@ -202,7 +202,7 @@ class DatabaseCommands {
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
   void Drop() { GetApi().DropDatabase(name_, purges_); }
   void Undrop() {
-    GetApi().UndropDatabase(name_);
+    name_ = GetApi().UndropDatabase(name_);
     WaitUntilServing();
   }
 

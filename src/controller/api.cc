@@ -13,6 +13,7 @@
 #include "common/status.h"
 #include "controller/clone_plan.h"
 #include "controller/copy_health.h"
+#include "controller/erasure_check.h"
 #include "io/parallel.h"
 #include "storage_protocol/copy_comparison.h"
 
@@ -135,6 +136,11 @@ absl::StatusOr<json> MakeEmptyReply(const absl::Status& status) {
   return json::object();
 }
 
+absl::StatusOr<json> MakeIdReply(const absl::StatusOr<control::DatabaseId>& id) {
+  TUSKER_RETURN_IF_ERROR(id.status());
+  return json{{"id", fmt::format("{:016x}", *id)}};
+}
+
 absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
   if (absl::IsAborted(status)) return json{{"waiting_for", GetStatusMessage(status)}};
   return MakeEmptyReply(status);
@@ -183,12 +189,13 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/nodes", &Api::AddStorageNode},
       {"PATCH", "/v1/nodes/*", &Api::DrainNode},
       {"DELETE", "/v1/nodes/*", &Api::RemoveNode},
+      {"GET", "/v1/nodes/*/erasure", &Api::CheckErasure},
       {"GET", "/v1/databases", &Api::ListDatabases},
       {"POST", "/v1/databases", &Api::CreateDatabase, true},
       {"GET", "/v1/databases/*", &Api::GetDatabase},
       {"PATCH", "/v1/databases/*", &Api::ResizeDatabase, true},
-      {"DELETE", "/v1/databases/*", &Api::DropDatabase},
-      {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase},
+      {"DELETE", "/v1/databases/*", &Api::DropDatabase, true},
+      {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase, true},
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
       {"POST", "/v1/databases/*/rename", &Api::RenameDatabase},
       {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true},
@@ -271,9 +278,7 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
   constexpr const char* kRoleNames[] = {"storage", "agent", "gateway", "controller"};
   std::map<std::string, int> database_counts;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == DatabaseState::kPurging) continue;
-    database_counts[record.host] += record.state == DatabaseState::kReady;
-    for (const storage::Member& member : record.assignment.members) ++database_counts[member.name];
+    for (const std::string& name : record.ListUsedNodeNames()) ++database_counts[name];
   }
   json nodes = json::array();
   for (const auto& [name, node] : store_.GetNodes()) {
@@ -346,18 +351,13 @@ Api::Result Api::DrainNode(const Call& call) {
 Api::Result Api::RemoveNode(const Call& call) {
   const std::string& name = call.arguments[0];
   if (store_.FindNode(name) == nullptr) return MakeUnknownNodeError(name);
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    bool is_used = record.state <= DatabaseState::kReady && record.host == name;
-    for (const auto* members : {&record.assignment.members, &record.next_members}) {
-      for (const storage::Member& member : *members)
-        is_used |= record.state != DatabaseState::kPurging && member.name == name;
-    }
-    if (is_used) {
-      return absl::FailedPreconditionError(fmt::format(
-          "node \"{}\" still holds database \"{}\"; drain it first", name, record.assignment.database_name));
-    }
-  }
-  return MakeEmptyReply(store_.DeleteNode(name, call.receipt));
+  return MakeEmptyReply(nodes_.RemoveNode(name, call.receipt));
+}
+
+Api::Result Api::CheckErasure(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const std::string waiting_for,
+                          FindErasureObstacle(store_, nodes_, call.arguments[0]));
+  return waiting_for.empty() ? json::object() : json{{"waiting_for", waiting_for}};
 }
 
 json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
@@ -442,12 +442,14 @@ Api::Result Api::ResizeDatabase(const Call& call) {
 }
 
 Api::Result Api::DropDatabase(const Call& call) {
-  return MakeEmptyReply(
-      fleet_.DropDatabase(call.arguments[0], call.query.value("purge", "") == "true", call.receipt));
+  if (call.is_applied) return MakeIdReply(call.receipt.database_id);
+  return MakeIdReply(fleet_.DropDatabase(DatabaseReference::Parse(call.arguments[0]),
+                                         call.query.value("purge", "") == "true", call.receipt));
 }
 
 Api::Result Api::UndropDatabase(const Call& call) {
-  return MakeEmptyReply(fleet_.UndropDatabase(call.arguments[0], call.receipt));
+  if (call.is_applied) return MakeIdReply(call.receipt.database_id);
+  return MakeIdReply(fleet_.UndropDatabase(DatabaseReference::Parse(call.arguments[0]), call.receipt));
 }
 
 Api::Result Api::MoveDatabase(const Call& call) {

@@ -60,6 +60,7 @@ class Api {
   Result AddStorageNode(const Call& call);
   Result DrainNode(const Call& call);
   Result RemoveNode(const Call& call);
+  Result CheckErasure(const Call& call);
   Result ListDatabases(const Call& call);
   Result CreateDatabase(const Call& call);
   Result GetDatabase(const Call& call);

@@ -7,6 +7,32 @@
 #include "archive/restore_point.h"
 
 namespace tusker::controller {
+namespace {
+
+std::string FormatId(control::DatabaseId id) { return fmt::format("{:016x}", id); }
+
+ArchiveCatalog::Entry MakeEntry(const DatabaseRecord& record) {
+  const int64_t retention_us = record.archive_retention_seconds * (kSecond / kMicrosecond);
+  return {record.assignment.database_id, record.version, record.create_time_us,
+          record.purge_time_us != 0 ? record.purge_time_us + retention_us : 0,
+          record.assignment.database_name};
+}
+
+// The last interval of `name` that starts by `time_us`, or null.
+const NameInterval* FindInterval(const std::vector<NameInterval>& history, const std::string& name,
+                                 int64_t time_us) {
+  const auto interval = std::find_if(history.rbegin(), history.rend(), [&](const NameInterval& each) {
+    return each.name == name && each.start_time_us <= time_us;
+  });
+  return interval != history.rend() ? &*interval : nullptr;
+}
+
+bool HasNameAt(const std::vector<NameInterval>& history, const std::string& name, int64_t time_us) {
+  const NameInterval* const interval = FindInterval(history, name, time_us);
+  return interval != nullptr && (time_us < interval->end_time_us || interval->end_time_us == INT64_MAX);
+}
+
+}  // namespace
 
 std::string ArchiveCatalog::Entry::FormatName() const {
   return fmt::format("{}.{:016x}.{}.{}.{}", database_name, id, version, create_time_us, expiry_time_us);
@@ -36,46 +62,52 @@ absl::Status ArchiveCatalog::SaveChanges() {
   if (const int64_t term = store_.GetTerm(); term != term_) {
     TUSKER_RETURN_IF_ERROR(environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix));
     TUSKER_ASSIGN_OR_RETURN(entries_, ListEntries());
-    retention_seconds_.clear();
     term_ = term;
   }
-  for (const auto& [id, record] : store_.GetDatabases())
-    retention_seconds_[id] = record.archive_retention_seconds;
+  // Only a stored purge lets an archive expire. Any other may be the last trace of a lost cluster.
+  std::vector<control::DatabaseId> ids;
+  for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
+    for (const auto& [id, record] : *records) {
+      if (MakeNewEntry(record)) ids.push_back(id);
+    }
+  }
   absl::Status status;
-  for (auto position = retention_seconds_.begin(); position != retention_seconds_.end();) {
+  for (const control::DatabaseId id : ids) {
     if (term_ != store_.GetTerm()) return absl::OkStatus();
-    status.Update(SaveRecord(position++->first));
+    status.Update(SaveRecord(id));
   }
   status.Update(RemoveExpiredArchive());
   return status;
 }
 
-absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
-  const DatabaseRecord* const record = store_.FindDatabase(id);
-  const auto saved = entries_.find(id);
-  if (record != nullptr && record->state != DatabaseState::kPurging) {
-    const bool is_current = saved != entries_.end() ? saved->second.version >= record->version
-                                                    : record->archive_retention_seconds == 0;
-    if (is_current || record->state == DatabaseState::kCreating) return absl::OkStatus();
-    return SaveEntry({id, record->version, record->create_time_us, 0, record->assignment.database_name},
-                     record->assignment);
+std::optional<ArchiveCatalog::Entry> ArchiveCatalog::MakeNewEntry(const DatabaseRecord& record) const {
+  if (record.state == DatabaseState::kCreating) return std::nullopt;
+  const bool is_purged = record.state == DatabaseState::kPurging;
+  const auto saved = entries_.find(record.assignment.database_id);
+  if (saved != entries_.end()) {
+    if (is_purged ? saved->second.expiry_time_us != 0 : saved->second.version >= record.version)
+      return std::nullopt;
+    Entry entry = MakeEntry(record);
+    entry.version = std::max(entry.version, saved->second.version + 1);
+    return is_purged && entry.expiry_time_us == 0 ? std::nullopt : std::optional(entry);
   }
-  if (saved != entries_.end() && saved->second.expiry_time_us == 0) {
-    Entry entry = saved->second;
-    TUSKER_ASSIGN_OR_RETURN(const auto assignment,
-                            objects_.ReadStruct<control::Assignment>(entry.FormatName()));
-    ++entry.version;
-    entry.expiry_time_us =
-        environment_.GetClock().GetWallTimeUs() + retention_seconds_[id] * (kSecond / kMicrosecond);
-    TUSKER_RETURN_IF_ERROR(SaveEntry(entry, assignment));
-  }
-  retention_seconds_.erase(id);
-  return absl::OkStatus();
+  // A storage node may have archived a database that was purged before its first entry was written.
+  const Entry entry = MakeEntry(record);
+  const bool is_needed = is_purged ? !record.name_history.empty() &&
+                                         entry.expiry_time_us > environment_.GetClock().GetWallTimeUs()
+                                   : record.archive_retention_seconds != 0;
+  return is_needed ? std::optional(entry) : std::nullopt;
 }
 
-absl::Status ArchiveCatalog::SaveEntry(const Entry& entry, const control::Assignment& assignment) {
-  TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry.FormatName(), Encode(assignment)));
-  const Entry previous = std::exchange(entries_[entry.id], entry);
+absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
+  const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
+  const std::optional<Entry> entry = record != nullptr ? MakeNewEntry(*record) : std::nullopt;
+  if (!entry) return absl::OkStatus();
+  const std::string assignment = Encode(record->assignment);
+  TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(
+      FormatId(id), Encode(NameHistory{entry->version, GetNameHistory(*record)})));
+  TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));
+  const Entry previous = std::exchange(entries_[id], *entry);
   return previous.id != 0 ? objects_.RemoveObject(previous.FormatName()) : absl::OkStatus();
 }
 
@@ -87,6 +119,7 @@ absl::Status ArchiveCatalog::RemoveExpiredArchive() {
   if (expired == entries_.end()) return absl::OkStatus();
   TUSKER_RETURN_IF_ERROR(
       archive::OpenVolumeStore(environment_.disk, directory_, expired->first).RemoveAllObjects());
+  TUSKER_RETURN_IF_ERROR(name_histories_.RemoveObject(FormatId(expired->first)));
   TUSKER_RETURN_IF_ERROR(objects_.RemoveObject(expired->second.FormatName()));
   entries_.erase(expired);
   return absl::OkStatus();
@@ -97,27 +130,113 @@ absl::Status ArchiveCatalog::CheckEveryVolumeIsListed(
   TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.disk.ListDirectory(directory_));
   for (const std::string& name : names) {
     control::DatabaseId id = 0;
-    if (absl::SimpleHexAtoi(name, &id) && !entries.contains(id) && store_.FindDatabase(id) == nullptr) {
+    if (absl::SimpleHexAtoi(name, &id) && !entries.contains(id) &&
+        store_.FindDatabaseOrTombstone(id) == nullptr) {
       return absl::FailedPreconditionError(fmt::format(
-          "the archive object that names database {} is missing; give a time instead of \"latest\"", name));
+          "the archive object that names database {} is missing; give NAME.ID, or a time instead of "
+          "\"latest\"",
+          name));
     }
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<control::Assignment> ArchiveCatalog::FindDatabase(const std::string& name,
-                                                                 int64_t time_us) const {
-  TUSKER_ASSIGN_OR_RETURN(const auto entries, ListEntries());
-  // A missing entry would select an older database of the name. For any other time, its log ends too early.
-  if (time_us == archive::kLatestTimeUs) TUSKER_RETURN_IF_ERROR(CheckEveryVolumeIsListed(entries));
-  const Entry* last = nullptr;
+std::vector<NameInterval> ArchiveCatalog::ReadNameHistory(const Entry& entry) const {
+  if (const DatabaseRecord* record = store_.FindDatabaseOrTombstone(entry.id)) return GetNameHistory(*record);
+  if (auto history = name_histories_.ReadStruct<NameHistory>(FormatId(entry.id));
+      history.ok() && history->version >= entry.version)
+    return std::move(history->intervals);
+  return GetNameHistory({.assignment = {.database_name = entry.database_name},
+                         .state = entry.expiry_time_us == 0 ? DatabaseState::kReady : DatabaseState::kPurging,
+                         .create_time_us = entry.create_time_us,
+                         .version = entry.version});
+}
+
+std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
+    const std::map<control::DatabaseId, Entry>& entries, const std::string& name, int64_t time_us) const {
+  std::vector<Entry> holders;
+  int64_t holder_start_time_us = INT64_MAX;
+  // Each with the time until which it may have had the name.
+  std::vector<std::pair<Entry, int64_t>> namesakes;
   for (const auto& [id, entry] : entries) {
-    if (entry.database_name != name || entry.create_time_us > time_us) continue;
-    if (last == nullptr || entry.create_time_us > last->create_time_us) last = &entry;
+    const bool is_namesake = entry.database_name == name;
+    // A rename raises the version to the wall-clock time.
+    const auto change_time_us = static_cast<int64_t>(entry.version);
+    if (entry.create_time_us > time_us || (!is_namesake && change_time_us < time_us)) continue;
+    const std::vector<NameInterval> history = ReadNameHistory(entry);
+    const NameInterval* const interval = FindInterval(history, name, time_us);
+    if (HasNameAt(history, name, time_us)) {
+      if (store_.FindDatabaseOrTombstone(id) != nullptr) return {entry};
+      holders.push_back(entry);
+      holder_start_time_us = std::min(holder_start_time_us, interval->start_time_us);
+    } else if (is_namesake) {
+      const int64_t known_time_us = history.empty() ? change_time_us : history[0].start_time_us;
+      const int64_t unknown_end_time_us = history.empty() || time_us < known_time_us ? known_time_us : 0;
+      namesakes.emplace_back(entry, interval != nullptr ? interval->end_time_us : unknown_end_time_us);
+    }
   }
-  if (last != nullptr) return objects_.ReadStruct<control::Assignment>(last->FormatName());
-  return absl::NotFoundError(
-      fmt::format("the archive has no database \"{}\" that existed at that time", name));
+  // Intervals overlap if clusters share the archive, as one that rehearses a recovery does.
+  const bool has_holder = !holders.empty();
+  for (const auto& [entry, end_time_us] : namesakes) {
+    if (!has_holder || end_time_us > holder_start_time_us) holders.push_back(entry);
+  }
+  return holders;
+}
+
+std::string ArchiveCatalog::DescribeCandidate(const Entry& entry) const {
+  const auto index =
+      archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, entry.id));
+  std::string contents = index.ok() ? "nothing is archived" : GetStatusMessage(index.status());
+  if (const auto ranges = index.ok() ? index->ListTimeRanges() : decltype(index->ListTimeRanges())();
+      !ranges.empty())
+    contents = "archived until " + archive::FormatTime(ranges.back().end_time_us);
+  return fmt::format("{}: created {}, {}{}", FormatQualifiedName(entry.database_name, entry.id),
+                     archive::FormatTime(entry.create_time_us), contents,
+                     entry.expiry_time_us != 0 ? ", purged" : "");
+}
+
+absl::StatusOr<control::Assignment> ArchiveCatalog::FindDatabase(const DatabaseReference& reference,
+                                                                 int64_t time_us) const {
+  // SaveChanges may not have run yet.
+  if (term_ == 0)
+    environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix).IgnoreError();
+  for (const auto* record : {store_.FindLiveDatabase(reference.name),
+                             reference.id ? store_.FindDatabase(*reference.id) : nullptr}) {
+    if (record != nullptr && reference.Matches(*record) &&
+        (reference.id || HasNameAt(GetNameHistory(*record), reference.name, time_us)))
+      return record->assignment;
+  }
+  TUSKER_ASSIGN_OR_RETURN(auto entries, ListEntries());
+  // The records may be ahead of their entries.
+  for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
+    for (const auto& [id, record] : *records) {
+      if (entries.contains(id) || MakeNewEntry(record) || record.state == DatabaseState::kReady)
+        entries[id] = MakeEntry(record);
+    }
+  }
+  const int64_t now_us = environment_.GetClock().GetWallTimeUs();
+  std::vector<Entry> candidates;
+  if (!reference.id) {
+    // A missing entry would select another database of the name.
+    if (time_us == archive::kLatestTimeUs) TUSKER_RETURN_IF_ERROR(CheckEveryVolumeIsListed(entries));
+    candidates = ListCandidates(entries, reference.name, time_us);
+  } else if (entries.contains(*reference.id)) {
+    candidates = {entries.at(*reference.id)};
+  }
+  if (candidates.size() > 1) {
+    std::ranges::sort(candidates, {}, &Entry::create_time_us);
+    std::vector<std::string> descriptions;
+    std::ranges::transform(candidates, std::back_inserter(descriptions),
+                           std::bind_front(&ArchiveCatalog::DescribeCandidate, this));
+    return MakeAmbiguousNameError(reference.name, descriptions);
+  }
+  if (candidates.empty() || (candidates[0].expiry_time_us != 0 && candidates[0].expiry_time_us <= now_us)) {
+    return absl::NotFoundError(
+        fmt::format("the archive has no database \"{}\" that existed at that time", reference.name));
+  }
+  if (const DatabaseRecord* record = store_.FindDatabaseOrTombstone(candidates[0].id))
+    return record->assignment;
+  return objects_.ReadStruct<control::Assignment>(candidates[0].FormatName());
 }
 
 }  // namespace tusker::controller

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/object_store.h"
+#include "controller/database_names.h"
 #include "controller/state_store.h"
 
 namespace tusker::controller {
@@ -25,17 +26,31 @@ class ArchiveCatalog {
       : environment_(environment),
         store_(store),
         directory_(directory),
-        objects_(environment.disk, directory, archive::kCatalogPrefix) {}
+        objects_(environment.disk, directory, archive::kCatalogPrefix),
+        name_histories_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/names") {}
 
   // Both park. SaveChanges makes no request unless a record has changed or an archive has expired.
   absl::Status SaveChanges();
-  // The last database of that name that was created by `time_us`.
-  absl::StatusOr<control::Assignment> FindDatabase(const std::string& name, int64_t time_us) const;
+  // The database that had the name at `time_us` or, if none is known to, the only one whose last name it is.
+  // Fails, and lists the candidates, rather than guess.
+  absl::StatusOr<control::Assignment> FindDatabase(const DatabaseReference& reference, int64_t time_us) const;
 
  private:
+  // Written before the entry of the same version. An entry of an older release has none.
+  struct NameHistory {
+    uint64_t version = 0;
+    std::vector<NameInterval> intervals;
+    TUSKER_FIELDS(version, intervals)
+  };
+
+  std::vector<NameInterval> ReadNameHistory(const Entry& entry) const;
+  std::vector<Entry> ListCandidates(const std::map<control::DatabaseId, Entry>& entries,
+                                    const std::string& name, int64_t time_us) const;
+  std::string DescribeCandidate(const Entry& entry) const;
   absl::StatusOr<std::map<control::DatabaseId, Entry>> ListEntries() const;
   absl::Status CheckEveryVolumeIsListed(const std::map<control::DatabaseId, Entry>& entries) const;
-  absl::Status SaveEntry(const Entry& entry, const control::Assignment& assignment);
+  // The entry that `record` needs, unless the archive has it.
+  std::optional<Entry> MakeNewEntry(const DatabaseRecord& record) const;
   absl::Status SaveRecord(control::DatabaseId id);
   absl::Status RemoveExpiredArchive();
 
@@ -43,10 +58,9 @@ class ArchiveCatalog {
   StateStore& store_;
   const std::string directory_;
   const archive::ObjectStore objects_;
+  const archive::ObjectStore name_histories_;
   int64_t term_ = 0;  // Of the members below.
   std::map<control::DatabaseId, Entry> entries_;
-  // Of the databases that this leader has seen. Any other archive may be the last trace of a lost cluster.
-  std::map<control::DatabaseId, int64_t> retention_seconds_;
 };
 
 }  // namespace tusker::controller

@@ -79,9 +79,7 @@ void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
 absl::StatusOr<control::Assignment> ArchiveManager::FindDatabase(const std::string& name,
                                                                  int64_t time_us) const {
   if (!IsEnabled()) return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir");
-  const DatabaseRecord* const record = store_.FindLiveDatabase(name);
-  if (record != nullptr && record->create_time_us <= time_us) return record->assignment;
-  return catalog_.FindDatabase(name, time_us);
+  return catalog_.FindDatabase(DatabaseReference::Parse(name), time_us);
 }
 
 absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name) const {

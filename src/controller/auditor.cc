@@ -12,6 +12,7 @@ namespace {
 
 constexpr int64_t kCallTimeoutNs = 1500 * kMillisecond;
 constexpr size_t kMaxFiberCount = 64;
+constexpr int64_t kTombstoneRetentionUs = 7 * 24 * 3600 * kSecond / kMicrosecond;
 
 }  // namespace
 
@@ -86,7 +87,8 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
   inventory_boot_ids_ = boot_ids;
 
   // Registrations and API calls wait for the audit, and need none of this.
-  io::EventLoop::GetCurrent()->SpawnFiber([this, ids, volumes = std::move(inventory.volumes)] {
+  io::EventLoop::GetCurrent()->SpawnFiber([this, ids, inventory = std::move(inventory)] {
+    DeletePurgedCopies(inventory);
     std::vector<UsageEntry> entries;
     io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
       const DatabaseRecord* const record = store_.FindDatabase(ids[index]);
@@ -94,8 +96,9 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
       const VolumeDemand demand = fleet_.GetStorageLoads().GetDemand(*record, StorageLoads::Basis::kLasting);
       entries.push_back(
           {ids[index], record->assignment.database_name, static_cast<uint64_t>(demand.stored_bytes)});
-      RepairCopies(ids[index], volumes.at(ids[index]));
+      RepairCopies(ids[index], inventory.volumes.at(ids[index]));
     });
+    DeleteExpiredTombstones(inventory);
     const absl::Status status = usage_.RecordStoredBytes(entries);
     if (!status.ok()) LogWarning("cannot record the stored bytes: {}", GetStatusMessage(status));
   });
@@ -129,6 +132,7 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
 }
 
 uint64_t Auditor::GetStoredVersion(control::DatabaseId id) const {
+  if (store_.GetTombstones().contains(id)) return UINT64_MAX;
   const DatabaseRecord* const record = store_.FindDatabase(id);
   return record != nullptr ? record->version : 0;
 }
@@ -198,11 +202,13 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
     promised_generation = std::max(promised_generation, copy.status.promised_epoch.generation);
     if (storage::FindMember(members, copy.node.name) != nullptr) votes.push_back({1, copy.status.trust, 1});
   }
-  // An interrupted creation may have left too few copies to be sufficient.
-  const bool is_unused = record->state == DatabaseState::kCreating &&
-                         std::all_of(members.begin(), members.end(), [&](const storage::Member& member) {
-                           return answering_names.contains(member.name) || !store_.FindNode(member.name);
-                         });
+  // An interrupted creation may have left too few copies to be sufficient. A volume that a writer has used,
+  // and that can still be opened, has its promise on at least one of any four members.
+  const size_t answer_count = std::ranges::count_if(members, [&](const storage::Member& member) {
+    return answering_names.contains(member.name) || !store_.FindNode(member.name);
+  });
+  const bool is_unused =
+      record->state == DatabaseState::kCreating && answer_count > members.size() - storage::kReadQuorum;
   if (!is_unused &&
       storage::FindSufficientValue({members}, votes, record->assignment.max_rollback_nodes) == 0)
     return absl::UnavailableError("too few storage nodes report their promises");
@@ -215,7 +221,9 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
     DatabaseRecord corrected = *record;
     corrected.state = DatabaseState::kReady;
     corrected.assignment.generation = std::max(fleet_.MakeGeneration(corrected), promised_generation + 1);
+    UpdateNameHistory(*record, corrected, clock_.GetWallTimeUs());
     ++corrected.version;
+    TUSKER_RETURN_IF_ERROR(RegisterNodesOf(corrected));
     TUSKER_RETURN_IF_ERROR(fleet_.AdoptRecord(std::move(corrected)));
     return absl::AbortedError("the next round checks the corrected record");
   }
@@ -274,10 +282,41 @@ void Auditor::RepairCopies(control::DatabaseId id, const std::vector<Copy>& copi
   // A node that was replaced while it was down missed the writer's request to delete its copy.
   for (const storage::Member& node : former_members) {
     LogInfo("deleting the replaced copy of database {} on {}", record->assignment.database_name, node.name);
-    nodes_.GetChannels()
-        .GetChannel(node.address)
-        ->StartCall(storage::DeleteVolumeRequest::kType, Encode(storage::DeleteVolumeRequest{id}),
-                    kCallTimeoutNs, [](absl::StatusOr<std::string_view>) {});
+    StartDeletingCopy(id, node);
+  }
+}
+
+void Auditor::StartDeletingCopy(control::DatabaseId id, const storage::Member& node) {
+  nodes_.GetChannels()
+      .GetChannel(node.address)
+      ->StartCall(storage::DeleteVolumeRequest::kType, Encode(storage::DeleteVolumeRequest{id}),
+                  kCallTimeoutNs, [](absl::StatusOr<std::string_view>) {});
+}
+
+// A purge reaches only the members. Nodes that were replaced while they were down have copies too.
+void Auditor::DeletePurgedCopies(const Inventory& inventory) {
+  for (const auto& [id, copies] : inventory.volumes) {
+    if (!store_.IsLeader() || !store_.GetTombstones().contains(id)) continue;
+    for (const Copy& copy : copies) {
+      LogInfo("deleting the copy of purged database {:016x} on {}", id, copy.node.name);
+      StartDeletingCopy(id, copy.node);
+    }
+  }
+}
+
+void Auditor::DeleteExpiredTombstones(const Inventory& inventory) {
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == control::NodeRole::kStorage && !inventory.answering_names.contains(name)) return;
+  }
+  std::vector<control::DatabaseId> ids;
+  for (const auto& [id, tombstone] : store_.GetTombstones()) {
+    if (clock_.GetWallTimeUs() - tombstone.purge_time_us > kTombstoneRetentionUs &&
+        !inventory.volumes.contains(id))
+      ids.push_back(id);
+  }
+  const std::lock_guard lock(tombstone_mutex_);
+  for (const control::DatabaseId id : ids) {
+    if (store_.GetTombstones().contains(id) && !store_.DeleteTombstone(id).ok()) return;
   }
 }
 

@@ -12,9 +12,10 @@ namespace tusker::controller {
 // nodes. Whichever side has the newer record of a database updates the other.
 class Auditor {
  public:
-  Auditor(StateStore& store, NodeRegistry& nodes, Fleet& fleet, Membership& membership, UsageLedger& usage,
-          int64_t inventory_interval_ns)
-      : store_(store),
+  Auditor(io::Clock& clock, StateStore& store, NodeRegistry& nodes, Fleet& fleet, Membership& membership,
+          UsageLedger& usage, int64_t inventory_interval_ns)
+      : clock_(clock),
+        store_(store),
         nodes_(nodes),
         fleet_(fleet),
         membership_(membership),
@@ -47,10 +48,14 @@ class Auditor {
   absl::Status AuditDatabase(control::DatabaseId id, const std::vector<Copy>& copies,
                              const std::set<std::string>& answering_names);
   void RepairCopies(control::DatabaseId id, const std::vector<Copy>& copies);
+  void StartDeletingCopy(control::DatabaseId id, const storage::Member& node);
+  void DeletePurgedCopies(const Inventory& inventory);
+  void DeleteExpiredTombstones(const Inventory& inventory);
   // Returns true if the volume's log has other members than its record.
   bool ReissueMembership(const DatabaseRecord& record, const std::vector<Copy>& copies);
   std::set<uint64_t> ListBootIds() const;
 
+  io::Clock& clock_;
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
@@ -59,6 +64,7 @@ class Auditor {
   const int64_t inventory_interval_ns_;
   io::FiberMutex audit_mutex_;
   io::FiberMutex node_mutex_;
+  io::FiberMutex tombstone_mutex_;
   // Of the last complete inventory.
   int64_t inventory_term_ = 0;
   int64_t inventory_time_ns_ = 0;

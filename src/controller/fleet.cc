@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "archive/restore_point.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/blocking.h"
@@ -54,6 +55,13 @@ absl::Status MakeNotFoundError(const std::string& name) {
   return absl::NotFoundError(fmt::format("database \"{}\" does not exist", name));
 }
 
+std::string DescribeCandidate(const DatabaseRecord& record) {
+  const char* const state_names[] = {"creating", "ready", "dropped", "purged already"};
+  return fmt::format("{}: created {}, {}",
+                     FormatQualifiedName(record.assignment.database_name, record.assignment.database_id),
+                     archive::FormatTime(record.create_time_us), state_names[static_cast<int>(record.state)]);
+}
+
 }  // namespace
 
 absl::Status ValidateDatabaseName(const std::string& name) {
@@ -89,6 +97,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   assignment.min_units = std::clamp(creation.settings.max_units.value_or(kMaxUnits), 1, assignment.min_units);
   TUSKER_RETURN_IF_ERROR(ApplySettings(creation.settings, record));
   TUSKER_RETURN_IF_ERROR(CheckNameIsFree(creation.name));
+  TUSKER_RETURN_IF_ERROR(AbandonFailedCreations(creation.name));
 
   record.verifier = MakeVerifier(creation.password);
   assignment.database_id = creation.id;
@@ -185,47 +194,97 @@ absl::Status Fleet::SetPassword(const std::string& name, const std::string& pass
   });
 }
 
-absl::Status Fleet::DropDatabase(const std::string& name, bool purges, const Receipt& receipt) {
-  const auto lock = LockName(name);
-  const DatabaseRecord* record = store_.FindLiveDatabase(name);
-  if (const auto seeding = seeding_ids_.extract(name);
-      seeding && record == nullptr && store_.FindDatabase(seeding.mapped()) != nullptr)
-    return PurgeLocked(seeding.mapped(), receipt);
-  if (record == nullptr && purges) record = FindDroppedDatabase(name);
-  if (record == nullptr) return MakeNotFoundError(name);
+std::vector<const DatabaseRecord*> Fleet::FindDatabases(const DatabaseReference& reference,
+                                                        DatabaseState state) const {
+  std::vector<const DatabaseRecord*> records;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state == state && reference.Matches(record)) records.push_back(&record);
+  }
+  return records;
+}
+
+absl::StatusOr<const DatabaseRecord*> Fleet::FindDatabaseToDrop(const DatabaseReference& reference,
+                                                                bool purges) const {
+  std::vector<const DatabaseRecord*> candidates = FindDatabases(reference, DatabaseState::kCreating);
+  std::ranges::copy(FindDatabases(reference, DatabaseState::kReady), std::back_inserter(candidates));
+  if (candidates.empty() && purges) {
+    candidates = FindDatabases(reference, DatabaseState::kDropped);
+    if (candidates.size() == 1) {
+      // The command may be meant for a later database of the name, such as a clone that has just failed.
+      for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
+        for (const auto& [id, record] : *records) {
+          if (reference.Matches(record) && record.purge_time_us > candidates[0]->drop_time_us)
+            candidates.push_back(&record);
+        }
+      }
+    }
+  }
+  if (candidates.empty()) return MakeNotFoundError(reference.name);
+  if (candidates.size() == 1) return candidates[0];
+  std::vector<std::string> descriptions;
+  std::ranges::transform(candidates, std::back_inserter(descriptions),
+                         [](const DatabaseRecord* record) { return DescribeCandidate(*record); });
+  return MakeAmbiguousNameError(reference.name, descriptions);
+}
+
+absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference& reference, bool purges,
+                                                        const Receipt& receipt) {
+  const auto lock = LockName(reference.name);
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord* const record, FindDatabaseToDrop(reference, purges));
   const control::DatabaseId id = record->assignment.database_id;
-  LogInfo("{} database {}", purges ? "purging" : "dropping", name);
-  if (purges) return PurgeLocked(id, receipt);
-  return UpdateLocked(id, {receipt}, [&](DatabaseRecord& dropped) {
+  if (record->state == DatabaseState::kCreating) {
+    // The record may be that of a backup, which predates the end of the creation.
+    if (!purges && !store_.IsAudited(id)) return MakeUnauditedError();
+    if (IsSeeding(record->assignment)) seeding_ids_.erase(reference.name);
+    purges = true;
+  }
+  LogInfo("{} database {}", purges ? "purging" : "dropping", FormatQualifiedName(reference.name, id));
+  const auto mark_dropped = [&](DatabaseRecord& dropped) {
     dropped.state = DatabaseState::kDropped;
     dropped.drop_time_us = GetWallTimeUs();
     return absl::OkStatus();
-  });
+  };
+  TUSKER_RETURN_IF_ERROR(purges ? PurgeLocked(id, receipt) : UpdateLocked(id, {receipt}, mark_dropped));
+  return id;
 }
 
-const DatabaseRecord* Fleet::FindDroppedDatabase(const std::string& name) const {
-  const DatabaseRecord* latest = nullptr;
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kDropped || record.assignment.database_name != name) continue;
-    if (latest == nullptr || record.drop_time_us > latest->drop_time_us) latest = &record;
-  }
-  return latest;
-}
-
-absl::Status Fleet::UndropDatabase(const std::string& name, const Receipt& receipt) {
+absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReference& reference,
+                                                          const Receipt& receipt) {
+  const std::string& name = reference.name;
   const auto lock = LockName(name);
-  if (store_.FindLiveDatabase(name) != nullptr) {
+  if (!CheckNameIsFree(name).ok())
     return absl::AlreadyExistsError(fmt::format("database \"{}\" exists and is not dropped", name));
+  const std::vector<const DatabaseRecord*> records = FindDatabases(reference, DatabaseState::kDropped);
+  if (records.empty()) return absl::NotFoundError(fmt::format("no dropped database is named \"{}\"", name));
+  const control::DatabaseId id =
+      std::ranges::max(records, {}, &DatabaseRecord::drop_time_us)->assignment.database_id;
+  TUSKER_RETURN_IF_ERROR(AbandonFailedCreations(name));
+  TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [&](DatabaseRecord& restored) -> absl::Status {
+    if (std::exchange(restored.state, DatabaseState::kReady) != DatabaseState::kDropped)
+      return MakeNotLeaderError();
+    restored.assignment.generation = MakeGeneration(restored);
+    TUSKER_ASSIGN_OR_RETURN(restored.host, hosts_.ChooseHost(restored.assignment));
+    return absl::OkStatus();
+  }));
+  return id;
+}
+
+absl::Status Fleet::AbandonFailedCreations(const std::string& name) {
+  while (true) {
+    std::vector<const DatabaseRecord*> records = FindDatabases({name}, DatabaseState::kCreating);
+    std::erase_if(records,
+                  [&](const auto* record) { return !store_.IsAudited(record->assignment.database_id); });
+    if (records.empty()) return absl::OkStatus();
+    TUSKER_RETURN_IF_ERROR(MarkPurging(records[0]->assignment.database_id, {}));
   }
-  const DatabaseRecord* const record = FindDroppedDatabase(name);
-  if (record == nullptr) return absl::NotFoundError(fmt::format("no dropped database is named \"{}\"", name));
-  return UpdateLocked(record->assignment.database_id, {receipt},
-                      [&](DatabaseRecord& restored) -> absl::Status {
-                        restored.state = DatabaseState::kReady;
-                        restored.assignment.generation = MakeGeneration(restored);
-                        TUSKER_ASSIGN_OR_RETURN(restored.host, hosts_.ChooseHost(restored.assignment));
-                        return absl::OkStatus();
-                      });
+}
+
+absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt) {
+  return UpdateLocked(id, {receipt}, [&](DatabaseRecord& purged) {
+    purged.state = DatabaseState::kPurging;
+    purged.purge_time_us = GetWallTimeUs();
+    return absl::OkStatus();
+  });
 }
 
 absl::Status Fleet::PurgeIfDue(control::DatabaseId id) {
@@ -244,12 +303,7 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id) {
 
 absl::Status Fleet::PurgeLocked(control::DatabaseId id, const Receipt& receipt) {
   DatabaseRecord record = *store_.FindDatabase(id);
-  if (record.state != DatabaseState::kPurging) {
-    TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [](DatabaseRecord& purged) {
-      purged.state = DatabaseState::kPurging;
-      return absl::OkStatus();
-    }));
-  }
+  if (record.purge_time_us == 0) TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt));
   const std::vector<storage::Member> members = record.ListAllMembers();
   bool is_deleted = true;
   io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
@@ -402,6 +456,7 @@ absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
   const auto lock = LockName(name);
   if (const DatabaseRecord* stored = store_.FindDatabase(id); stored && stored->version >= record.version)
     return absl::OkStatus();
+  if (store_.GetTombstones().contains(id)) return absl::OkStatus();
   const auto append_id_to_name = [&](DatabaseRecord& renamed) {
     const std::string suffix = fmt::format("-{:016x}", renamed.assignment.database_id);
     renamed.assignment.database_name = name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
@@ -414,7 +469,9 @@ absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
     if (other->version < record.version) {
       TUSKER_RETURN_IF_ERROR(UpdateLocked(other->assignment.database_id, {}, append_id_to_name));
     } else {
+      const DatabaseRecord previous = record;
       TUSKER_RETURN_IF_ERROR(append_id_to_name(record));
+      UpdateNameHistory(previous, record, GetWallTimeUs());
       ++record.version;
     }
   }
@@ -437,8 +494,10 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
   const DatabaseRecord* const stored = store_.FindDatabase(id);
   if (stored == nullptr) return absl::NotFoundError("the database was purged");
   const int64_t term = store_.GetTerm();
-  DatabaseRecord record = *stored;
+  const DatabaseRecord previous = *stored;
+  DatabaseRecord record = previous;
   TUSKER_RETURN_IF_ERROR(mutate(record));
+  UpdateNameHistory(previous, record, GetWallTimeUs());
   // Another controller may have changed the record while `mutate` was parked.
   if (term != store_.GetTerm()) return MakeNotLeaderError();
   // A change to what may be an old backup must not outrank the changes that followed the backup.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "controller/database_names.h"
 #include "controller/host_chooser.h"
 #include "controller/keyed_mutex.h"
 #include "controller/storage_loads.h"
@@ -66,8 +67,11 @@ class Fleet {
   // Makes the database ready if `seeding_status` is OK.
   absl::Status EndSeededDatabase(const control::Assignment& assignment, const absl::Status& seeding_status);
   absl::Status SetPassword(const std::string& name, const std::string& password, const Receipt& receipt);
-  absl::Status DropDatabase(const std::string& name, bool purges, const Receipt& receipt);
-  absl::Status UndropDatabase(const std::string& name, const Receipt& receipt);
+  // Both return the id of the database that they have changed.
+  absl::StatusOr<control::DatabaseId> DropDatabase(const DatabaseReference& reference, bool purges,
+                                                   const Receipt& receipt);
+  absl::StatusOr<control::DatabaseId> UndropDatabase(const DatabaseReference& reference,
+                                                     const Receipt& receipt);
   absl::Status ChangeSettings(const std::string& name, const DatabaseSettings& settings,
                               const Receipt& receipt);
   // Returns its id. Refuses a schedule that the database's host could not honor, or whose statements are
@@ -114,8 +118,13 @@ class Fleet {
   absl::Status CreateVolume(const control::Assignment& assignment);
   absl::Status CheckPrewarmSql(const std::string& name, const std::string& sql);
   absl::Status PurgeLocked(control::DatabaseId id, const Receipt& receipt);
-  // The most recently dropped database of this name, or null.
-  const DatabaseRecord* FindDroppedDatabase(const std::string& name) const;
+  absl::Status MarkPurging(control::DatabaseId id, const Receipt& receipt);
+  // Before a database takes `name`, so that a command that names it cannot mean a failed creation instead.
+  absl::Status AbandonFailedCreations(const std::string& name);
+  absl::StatusOr<const DatabaseRecord*> FindDatabaseToDrop(const DatabaseReference& reference,
+                                                           bool purges) const;
+  std::vector<const DatabaseRecord*> FindDatabases(const DatabaseReference& reference,
+                                                   DatabaseState state) const;
   bool IsSeeding(const control::Assignment& assignment) const;
   pgwire::ScramVerifier MakeVerifier(const std::string& password) const;
   int64_t GetWallTimeUs() const { return environment_.GetClock().GetWallTimeUs(); }

@@ -157,8 +157,13 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
       state->heartbeat = heartbeat;
       state->heartbeat.changed_computes = {};
     }
-    for (const control::ComputeSummary& summary : heartbeat.changed_computes)
-      computes_[summary.database_id] = summary;
+    for (const control::ComputeSummary& summary : heartbeat.changed_computes) {
+      // A host that returns after a failover first reports the assignments that it has lost.
+      const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
+      const auto host = record != nullptr ? states_.find(record->host) : states_.end();
+      if (host != states_.end() && host->second.channel.get() == &channel)
+        computes_[summary.database_id] = summary;
+    }
     return control::Acknowledgement();
   });
   handlers_.on_message(channel, message);
@@ -234,6 +239,19 @@ void NodeRegistry::SendStorageSpace() const {
     if (node.role == NodeRole::kAgent && CanReconcile(name) && IsUp(name))
       states_.at(name).channel->Send(space);
   }
+}
+
+absl::Status NodeRegistry::RemoveNode(const std::string& name, const Receipt& receipt) {
+  const std::lock_guard lock(registration_mutex_);
+  if (IsUp(name) && states_.at(name).channel != nullptr) {
+    return absl::FailedPreconditionError(fmt::format(
+        "node \"{}\" is running, and would register itself again; drain it and stop it first", name));
+  }
+  TUSKER_RETURN_IF_ERROR(store_.DeleteNode(name, receipt));
+  if (const auto state = states_.extract(name); state && state.mapped().channel != nullptr)
+    server_->CloseChannel(*state.mapped().channel);
+  SendToGateways(MakeRouteUpdate(false));
+  return absl::OkStatus();
 }
 
 absl::Status NodeRegistry::AddHostIfUnknown(const std::string& name) {

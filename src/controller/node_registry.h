@@ -46,6 +46,8 @@ class NodeRegistry {
   // Without `changed_computes`. The reference does not survive a park.
   const control::Heartbeat& GetLastHeartbeat(const std::string& name) const;
 
+  // Refuses an agent or gateway that is connected. One that only seems to be down has to register again.
+  absl::Status RemoveNode(const std::string& name, const Receipt& receipt);
   // Stores a record for a host that has not registered with this etcd.
   absl::Status AddHostIfUnknown(const std::string& name);
   // Sends the stored record to its agent and the gateways, and parks until those that are up have applied it.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "control/controller_messages.h"
 
@@ -12,6 +13,14 @@ enum class DatabaseState : uint8_t {
   kReady,
   kDropped,  // Its compute is stopped, and its data is kept for the grace period.
   kPurging,  // Its copies are being deleted.
+};
+
+// A period in which a database was ready under one name.
+struct NameInterval {
+  std::string name;
+  int64_t start_time_us = 0;
+  int64_t end_time_us = INT64_MAX;  // Exclusive.
+  TUSKER_FIELDS(name, start_time_us, end_time_us)
 };
 
 struct DatabaseRecord {
@@ -31,8 +40,12 @@ struct DatabaseRecord {
   // The last one under which the controller itself opened the volume.
   uint64_t controller_generation = 0;
   int archive_retention_seconds = 7 * 24 * 3600;  // With zero, the database is not archived.
+  // The latest intervals, oldest first. Empty in a record of an older release; see GetNameHistory.
+  std::vector<NameInterval> name_history;
+  int64_t purge_time_us = 0;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
-                next_members, version, is_rebuilding, controller_generation, archive_retention_seconds)
+                next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
+                name_history, purge_time_us)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.
@@ -43,6 +56,14 @@ struct DatabaseRecord {
     }
     return members;
   }
+  // The nodes that must stay registered for it.
+  std::set<std::string> ListUsedNodeNames() const {
+    std::set<std::string> names;
+    if (state == DatabaseState::kPurging) return names;
+    if (state != DatabaseState::kDropped) names.insert(host);
+    for (const storage::Member& member : ListAllMembers()) names.insert(member.name);
+    return names;
+  }
 };
 
 // Proof that an API request has made its change. It is stored in the same transaction as the change.
@@ -51,7 +72,8 @@ struct Receipt {
   std::string request_hash;  // Of the method, target and body.
   std::string salt;          // Of a new password, which is derived again for a repeated request.
   uint64_t schedule_id = 0;  // The database's last one after the change.
-  TUSKER_FIELDS(key_hash, request_hash, salt, schedule_id)
+  control::DatabaseId database_id = 0;  // Of the changed database.
+  TUSKER_FIELDS(key_hash, request_hash, salt, schedule_id, database_id)
 };
 
 struct NodeRecord {

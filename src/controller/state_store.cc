@@ -9,11 +9,14 @@ namespace tusker::controller {
 namespace {
 
 constexpr char kDatabasePrefix[] = "/tusker/databases/";
+constexpr char kTombstonePrefix[] = "/tusker/tombstones/";
 constexpr char kNodePrefix[] = "/tusker/nodes/";
 constexpr char kReceiptPrefix[] = "/tusker/receipts/";
 constexpr int kReceiptRetentionSeconds = 3600;
 
 std::string GetDatabaseKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kDatabasePrefix, id); }
+
+std::string GetTombstoneKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kTombstonePrefix, id); }
 
 template <typename Record>
 absl::StatusOr<Record> DecodeEntry(const EtcdClient::Entry& entry) {
@@ -37,18 +40,26 @@ absl::Status MakeUnauditedError() {
 absl::Status StateStore::LoadRecords() {
   TUSKER_ASSIGN_OR_RETURN(const auto database_entries, etcd_.ReadPrefix(kDatabasePrefix));
   TUSKER_ASSIGN_OR_RETURN(const auto node_entries, etcd_.ReadPrefix(kNodePrefix));
+  TUSKER_ASSIGN_OR_RETURN(const auto tombstone_entries, etcd_.ReadPrefix(kTombstonePrefix));
   databases_.clear();
+  tombstones_.clear();
   live_database_ids_.clear();
   audited_ids_.clear();
   nodes_.clear();
   key_revisions_.clear();
   receipt_lease_id_ = 0;  // A restored etcd lacks it.
-  for (const auto* entries : {&database_entries, &node_entries}) {
+  for (const auto* entries : {&database_entries, &node_entries, &tombstone_entries}) {
     for (const EtcdClient::Entry& entry : *entries) key_revisions_[entry.key] = entry.revision;
   }
   for (const EtcdClient::Entry& entry : database_entries) {
     TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, DecodeEntry<DatabaseRecord>(entry));
     CacheDatabase(std::move(record));
+  }
+  for (const EtcdClient::Entry& entry : tombstone_entries) {
+    TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, DecodeEntry<DatabaseRecord>(entry));
+    // A controller of an older release may have adopted the database again.
+    if (!databases_.contains(record.assignment.database_id))
+      tombstones_[record.assignment.database_id] = record;
   }
   for (const EtcdClient::Entry& entry : node_entries) {
     TUSKER_ASSIGN_OR_RETURN(const NodeRecord record, DecodeEntry<NodeRecord>(entry));
@@ -87,12 +98,15 @@ absl::StatusOr<std::optional<Receipt>> StateStore::FindReceipt(const std::string
   return std::optional(std::move(receipt));
 }
 
-absl::Status StateStore::Write(const EtcdClient::Change& change, const Receipt& receipt) {
+absl::Status StateStore::Write(const std::vector<EtcdClient::Change>& record_changes,
+                               const Receipt& receipt) {
   const int64_t term = GetTerm();
   if (term == 0) return MakeNotLeaderError();
   // The key's own guard keeps a delayed attempt from overwriting a later change.
-  std::vector<EtcdClient::Guard> guards = {election_.GetGuard(), {change.key, key_revisions_[change.key]}};
-  std::vector<EtcdClient::Change> changes = {change};
+  std::vector<EtcdClient::Guard> guards = {election_.GetGuard()};
+  for (const EtcdClient::Change& change : record_changes)
+    guards.push_back({change.key, key_revisions_[change.key]});
+  std::vector<EtcdClient::Change> changes = record_changes;
   if (!receipt.key_hash.empty()) {
     TUSKER_ASSIGN_OR_RETURN(const int64_t lease_id, GetReceiptLease());
     guards.push_back({kReceiptPrefix + receipt.key_hash, 0});
@@ -102,8 +116,10 @@ absl::Status StateStore::Write(const EtcdClient::Change& change, const Receipt& 
   const absl::Status& status = result.status();
   if (absl::IsResourceExhausted(status)) return status;
   if (status.ok() && term == GetTerm()) {
-    key_revisions_[change.key] = *result;
-    if (!change.value) key_revisions_.erase(change.key);
+    for (const EtcdClient::Change& change : record_changes) {
+      key_revisions_[change.key] = *result;
+      if (!change.value) key_revisions_.erase(change.key);
+    }
     return status;
   }
   if (term == GetTerm()) election_.StepDown(status);
@@ -113,6 +129,11 @@ absl::Status StateStore::Write(const EtcdClient::Change& change, const Receipt& 
 
 const DatabaseRecord* StateStore::FindDatabase(control::DatabaseId id) const {
   return FindValue(databases_, id);
+}
+
+const DatabaseRecord* StateStore::FindDatabaseOrTombstone(control::DatabaseId id) const {
+  const DatabaseRecord* const record = FindDatabase(id);
+  return record != nullptr ? record : FindValue(tombstones_, id);
 }
 
 const DatabaseRecord* StateStore::FindLiveDatabase(const std::string& name) const {
@@ -131,28 +152,62 @@ void StateStore::CacheDatabase(DatabaseRecord record) {
 }
 
 absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
+  const control::DatabaseId id = receipt.database_id = record.assignment.database_id;
   receipt.schedule_id = record.last_schedule_id;
-  TUSKER_RETURN_IF_ERROR(
-      Write({GetDatabaseKey(record.assignment.database_id), control::EncodeState(record)}, receipt));
+  const DatabaseRecord* const stored = FindDatabase(id);
+  for (const std::string& name : record.ListUsedNodeNames()) {
+    if ((!nodes_.contains(name) || removing_node_names_.contains(name)) &&
+        (stored == nullptr || !stored->ListUsedNodeNames().contains(name))) {
+      return absl::FailedPreconditionError(fmt::format("node \"{}\" was removed", name));
+    }
+  }
+  const auto position = pending_records_.insert(&record);
+  const absl::Status status = Write({{GetDatabaseKey(id), control::EncodeState(record)}}, receipt);
+  pending_records_.erase(position);
+  TUSKER_RETURN_IF_ERROR(status);
   CacheDatabase(std::move(record));
   return absl::OkStatus();
 }
 
 absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
-  TUSKER_RETURN_IF_ERROR(Write({GetDatabaseKey(id)}));
+  if (!databases_.contains(id)) return absl::OkStatus();
+  DatabaseRecord tombstone = databases_.at(id);
+  tombstone.assignment.schedules.clear();
+  tombstone.assignment.members.clear();
+  tombstone.next_members.clear();
+  tombstone.verifier = {};
+  TUSKER_RETURN_IF_ERROR(
+      Write({{GetDatabaseKey(id), std::nullopt}, {GetTombstoneKey(id), control::EncodeState(tombstone)}}));
   databases_.erase(id);
   audited_ids_.erase(id);
+  tombstones_[id] = std::move(tombstone);
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::DeleteTombstone(control::DatabaseId id) {
+  TUSKER_RETURN_IF_ERROR(Write({{GetTombstoneKey(id), std::nullopt}}));
+  tombstones_.erase(id);
   return absl::OkStatus();
 }
 
 absl::Status StateStore::PutNode(NodeRecord record, const Receipt& receipt) {
-  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + record.name, control::EncodeState(record)}, receipt));
+  TUSKER_RETURN_IF_ERROR(Write({{kNodePrefix + record.name, control::EncodeState(record)}}, receipt));
   nodes_[record.name] = record;
   return absl::OkStatus();
 }
 
 absl::Status StateStore::DeleteNode(const std::string& name, const Receipt& receipt) {
-  TUSKER_RETURN_IF_ERROR(Write({kNodePrefix + name}, receipt));
+  const auto check_is_unused = [&](const DatabaseRecord& record) {
+    if (!record.ListUsedNodeNames().contains(name)) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "node \"{}\" still holds database \"{}\"; drain it first", name, record.assignment.database_name));
+  };
+  for (const auto& [id, record] : databases_) TUSKER_RETURN_IF_ERROR(check_is_unused(record));
+  for (const DatabaseRecord* record : pending_records_) TUSKER_RETURN_IF_ERROR(check_is_unused(*record));
+  const auto position = removing_node_names_.insert(name);
+  const absl::Status status = Write({{kNodePrefix + name, std::nullopt}}, receipt);
+  removing_node_names_.erase(position);
+  TUSKER_RETURN_IF_ERROR(status);
   nodes_.erase(name);
   return absl::OkStatus();
 }

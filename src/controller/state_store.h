@@ -26,7 +26,11 @@ class StateStore {
 
   const std::map<control::DatabaseId, DatabaseRecord>& GetDatabases() const { return databases_; }
   const std::map<std::string, NodeRecord>& GetNodes() const { return nodes_; }
+  // The last records of databases whose purge has finished. They prove that a copy of such a volume may be
+  // deleted.
+  const std::map<control::DatabaseId, DatabaseRecord>& GetTombstones() const { return tombstones_; }
   const DatabaseRecord* FindDatabase(control::DatabaseId id) const;
+  const DatabaseRecord* FindDatabaseOrTombstone(control::DatabaseId id) const;
   // The database of this name that is ready, or null.
   const DatabaseRecord* FindLiveDatabase(const std::string& name) const;
   const NodeRecord* FindNode(const std::string& name) const;
@@ -36,15 +40,19 @@ class StateStore {
   bool IsAudited(control::DatabaseId id) const { return audited_ids_.contains(id); }
   void MarkAudited(control::DatabaseId id) { audited_ids_.insert(id); }
 
+  // Fails if the record starts to use a node that is removed, or is being removed.
   absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});
+  // Replaces the record with a tombstone.
   absl::Status DeleteDatabase(control::DatabaseId id);
+  absl::Status DeleteTombstone(control::DatabaseId id);
   absl::Status PutNode(NodeRecord record, const Receipt& receipt = {});
+  // Fails if a database uses the node, or is about to.
   absl::Status DeleteNode(const std::string& name, const Receipt& receipt);
   // Reads etcd, which keeps a receipt for at least an hour.
   absl::StatusOr<std::optional<Receipt>> FindReceipt(const std::string& key_hash);
 
  private:
-  absl::Status Write(const EtcdClient::Change& change, const Receipt& receipt = {});
+  absl::Status Write(const std::vector<EtcdClient::Change>& record_changes, const Receipt& receipt = {});
   absl::StatusOr<int64_t> GetReceiptLease();
   void CacheDatabase(DatabaseRecord record);
 
@@ -53,6 +61,10 @@ class StateStore {
   int64_t receipt_lease_id_ = 0;
   int64_t receipt_lease_time_ns_ = 0;
   std::map<control::DatabaseId, DatabaseRecord> databases_;
+  std::map<control::DatabaseId, DatabaseRecord> tombstones_;
+  // The writes that etcd has not answered yet.
+  std::multiset<const DatabaseRecord*> pending_records_;
+  std::multiset<std::string> removing_node_names_;
   std::map<std::string, control::DatabaseId> live_database_ids_;
   std::set<control::DatabaseId> audited_ids_;
   std::map<std::string, NodeRecord> nodes_;

@@ -113,7 +113,8 @@ void RepeatPurge(uint64_t seed) {
   // CallApi loses some of the replies.
   for (int round = 0; round < 50; ++round) {
     fleet.RunApiCall("POST", "/v1/databases", {{"name", "a"}});
-    fleet.RunApiCall("DELETE", "/v1/databases/a?purge=true");
+    if (fleet.RunApiCall("DELETE", "/v1/databases/a?purge=true").contains("error"))
+      ReportViolation("a repeated purge was not recognized");
   }
   if (fleet.RunApiCall("POST", "/v1/databases/a/undrop").contains("error"))
     ReportViolation("a repeated purge destroyed the dropped database too");

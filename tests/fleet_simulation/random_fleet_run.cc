@@ -171,7 +171,7 @@ class Operator {
     } else if (CreateDatabase("scratch")) {
       const bool purges = dropped_count_ > 0 && !generator_.DrawOneIn(4);
       const json reply = fleet_.CallApi("DELETE", fmt::format("/v1/databases/scratch?purge={}", purges));
-      if (!reply.empty()) ReportViolation("drop: {}", reply.dump());
+      if (!reply.contains("id")) ReportViolation("drop: {}", reply.dump());
       dropped_count_ += !purges;
     }
   }

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/import/schema_dump.h"
+#include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
 #include "common/crypto.h"
 
@@ -45,12 +46,7 @@ class StagingDatabase {
   std::string url_;
 };
 
-// Reads the defaults that the source gives the URL's user, whether they come from the server, the database
-// or the role. Those of ALTER DATABASE and ALTER ROLE are all kept, and of the server's those that change
-// results.
-std::vector<SchemaObject> ReadDefaults(const std::string& url, json& settings,
-                                       std::vector<std::string>& problems) {
-  Connection source(url);
+void ChooseIsolation(Connection& source, json& settings, std::vector<std::string>& problems) {
   const std::string isolation = source.Execute("SHOW default_transaction_isolation").GetText();
   if (!settings.contains("isolation")) {
     if (isolation == "serializable") {
@@ -59,16 +55,6 @@ std::vector<SchemaObject> ReadDefaults(const std::string& url, json& settings,
       settings["isolation"] = isolation == "repeatable read" ? isolation : "read committed";
     }
   }
-  const bench::QueryResult rows = source.Execute(R"(
-      SELECT name, format('SET %I = %s', name,
-        CASE WHEN name = 'search_path' AND setting NOT IN ('', '""') THEN setting ELSE quote_literal(setting) END)
-      FROM pg_settings
-      WHERE name NOT LIKE 'default_transaction_%' AND (source IN ('database', 'user', 'database user')
-        OR name IN ('search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'bytea_output') AND setting <> boot_val))");
-  std::vector<SchemaObject> defaults(rows.GetRowCount());
-  for (int row = 0; row < rows.GetRowCount(); ++row)
-    defaults[row] = {fmt::format("SETTING {}", rows.GetText(row, 0)), rows.GetText(row, 1)};
-  return defaults;
 }
 
 std::vector<std::string> ApplyDefaults(Connection& target, std::vector<SchemaObject> defaults) {
@@ -83,6 +69,14 @@ void CheckSource(Connection& source, std::vector<std::string>& problems) {
     problems.push_back(fmt::format("{} large objects", count));
   if (source.Execute("SELECT ('a' < 'B')::int").GetInteger() != 0)
     fmt::print(stderr, "Note: the source sorts text by a language's rules, and Tusker by its bytes.\n");
+  if (source.Execute("SELECT (lower('ÉI') = 'éi')::int").GetInteger() == 0)
+    fmt::print(stderr,
+               "Note: the source's lc_ctype converts letter case differently from Tusker's, C.UTF-8.\n");
+}
+
+// Also a partitioned or foreign table, and the attachment of a partition.
+bool IsAboutTable(const std::string& problem) {
+  return problem.starts_with("TABLE ") || problem.starts_with("FOREIGN TABLE ");
 }
 
 void AppendTo(std::vector<std::string>& problems, const std::vector<std::string>& more) {
@@ -109,11 +103,21 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   }
 
   std::vector<std::string> problems;
-  const std::vector<SchemaObject> defaults = ReadDefaults(options.source_url, settings, problems);
+  // libpq would send these as settings, which hide those of the source.
+  for (const char* variable : {"PGTZ", "PGDATESTYLE"}) unsetenv(variable);
   const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
   const std::string snapshot = BeginSnapshot(*source);
   CheckSource(*source, problems);
-  const SchemaDump schema = DumpSchema(options.source_url, snapshot);
+  SchemaDump schema = DumpSchema(options.source_url, snapshot);
+  std::vector<SchemaObject> defaults;
+  {
+    Connection unchanged_session(options.source_url);
+    unchanged_session.Execute("SET NAMES 'UTF8'");
+    ChooseIsolation(unchanged_session, settings, problems);
+    defaults = ReadDefaults(unchanged_session, schema);
+  }
+  ExpandUserSchema(*source, defaults);
+  ExpandUserSchema(*source, schema.before_data);
   {
     const StagingDatabase trial(api, settings);
     AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
@@ -121,6 +125,8 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   }
   if (!problems.empty()) {
     fmt::print(stderr, "Not supported:\n  {}\n", absl::StrJoin(problems, "\n  "));
+    if (std::ranges::any_of(problems, IsAboutTable))
+      throw std::runtime_error("nothing was imported; change the source, since a table cannot be skipped");
     if (!options.skips_unsupported)
       throw std::runtime_error("nothing was imported; change the source, or pass --skip-unsupported");
   }

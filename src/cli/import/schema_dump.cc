@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
@@ -14,15 +15,37 @@
 namespace tusker::cli {
 namespace {
 
+// pg_dump writes string literals for its session's standard_conforming_strings.
+std::string MakeDumpConnectionString(const std::string& url) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parameters(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  if (parameters == nullptr) throw std::runtime_error("--from is not a URL or connection string");
+  std::string text;
+  for (const PQconninfoOption* parameter = parameters.get(); parameter->keyword != nullptr; ++parameter) {
+    std::string value = parameter->val != nullptr ? parameter->val : "";
+    if (std::string_view(parameter->keyword) == "options") {
+      if (const char* inherited = std::getenv("PGOPTIONS"); inherited != nullptr && value.empty())
+        value = inherited;
+      value += " -c standard_conforming_strings=on";
+    }
+    if (!value.empty())
+      text += fmt::format("{}='{}' ", parameter->keyword,
+                          absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}}));
+  }
+  return text;
+}
+
 std::string RunPgDump(const std::string& url, const std::string& snapshot, const std::string& section) {
   std::string directory = std::filesystem::temp_directory_path() / "tusker-import-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr)
     admin::ThrowOnError(MakeErrnoStatus(errno, "create " + directory));
   const absl::Cleanup cleanup = [&] { std::filesystem::remove_all(directory); };
-  const int pid = admin::ThrowOnError(service::SpawnProcess(
-      {"pg_dump", "--no-password", "--no-owner", "--no-privileges", "--no-tablespaces", "--encoding=UTF8",
-       "--section=" + section, "--snapshot=" + snapshot, "--file=" + directory + "/dump", "--dbname=" + url},
-      directory + "/log"));
+  // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
+  const int pid = admin::ThrowOnError(
+      service::SpawnProcess({"pg_dump", "--no-password", "--no-owner", "--no-privileges", "--no-tablespaces",
+                             "--encoding=UTF8", "--lock-wait-timeout=3000", "--section=" + section,
+                             "--snapshot=" + snapshot, "--file=" + directory + "/dump", "--dbname=" + url},
+                            directory + "/log"));
   if (int status = 0; waitpid(pid, &status, 0) != pid || status != 0)
     throw std::runtime_error("cannot read the schema:\n" + admin::ReadTextFile(directory + "/log"));
   return admin::ReadTextFile(directory + "/dump");
@@ -52,9 +75,13 @@ std::vector<SchemaObject> SplitDump(std::string dump) {
 }  // namespace
 
 SchemaDump DumpSchema(const std::string& url, const std::string& snapshot) {
-  SchemaDump schema{SplitDump(RunPgDump(url, snapshot, "pre-data"))};
+  // Only if it is needed, since a connection pooler may refuse options.
+  const bool is_conforming =
+      bench::Connection(url).Execute("SHOW standard_conforming_strings").GetText() == std::string("on");
+  const std::string dump_url = is_conforming ? url : MakeDumpConnectionString(url);
+  SchemaDump schema{SplitDump(RunPgDump(dump_url, snapshot, "pre-data"))};
   // A table is stored in the order of its primary key, so adding that after the rows would copy them again.
-  for (SchemaObject& object : SplitDump(RunPgDump(url, snapshot, "post-data"))) {
+  for (SchemaObject& object : SplitDump(RunPgDump(dump_url, snapshot, "post-data"))) {
     const bool is_primary_key = object.description.starts_with("CONSTRAINT ") &&
                                 object.sql.find(" PRIMARY KEY (") != std::string::npos;
     (is_primary_key ? schema.before_data : schema.after_data).push_back(std::move(object));

@@ -1,10 +1,13 @@
 #include "cli/import/table_copy.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <atomic>
 #include <future>
+#include <set>
 
 #include "common/checksum.h"
 
@@ -20,18 +23,24 @@ constexpr char kUserRelations[] = R"(
       SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))";
 
 // The largest first.
-bench::QueryResult ListTables(Connection& source) {
-  return source.Execute(fmt::format(
+std::vector<std::string> ListTables(Connection& source) {
+  const bench::QueryResult rows = source.Execute(fmt::format(
       "SELECT c.oid::regclass FROM {} AND c.relkind = 'r' ORDER BY c.relpages DESC", kUserRelations));
+  std::vector<std::string> tables(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row) tables[row] = rows.GetText(row);
+  return tables;
 }
 
 // Independent of the order of the rows.
 struct Digest {
   int64_t row_count = 0;
   uint64_t hash_sum = 0;
+  std::vector<uint64_t> column_hash_sums;
 
   bool operator==(const Digest&) const = default;
 };
+
+using Fields = std::vector<absl::string_view>;
 
 void RequireSuccess(Connection& connection, bool has_succeeded) {
   if (!has_succeeded) throw std::runtime_error(PQerrorMessage(connection.GetHandle()));
@@ -47,35 +56,72 @@ void FinishCopy(Connection& connection) {
     RequireSuccess(connection, PQresultStatus(bench::QueryResult(result).Get()) == PGRES_COMMAND_OK);
 }
 
-// COPY leaves out generated columns in both directions.
+// Includes the generated columns, which the COPY of a table leaves out. The first field is a constant, so no
+// value is at the start of the data, where a byte order mark is special.
 Digest ReadTable(Connection& connection, const std::string& table,
-                 absl::FunctionRef<void(const char* row, int size_bytes)> on_row) {
-  StartCopy(connection, fmt::format("COPY {} TO STDOUT", table), PGRES_COPY_OUT);
+                 absl::FunctionRef<void(const Fields&)> on_row) {
+  StartCopy(connection, fmt::format("COPY (SELECT 0, * FROM {}) TO STDOUT", table), PGRES_COPY_OUT);
   Digest digest;
+  Fields fields;
   char* row = nullptr;
   for (int size_bytes = 0; (size_bytes = PQgetCopyData(connection.GetHandle(), &row, /*async=*/0)) > 0;) {
     const std::unique_ptr<char, decltype(&PQfreemem)> owner(row, PQfreemem);
+    const absl::string_view line(row, size_bytes - 1);
+    fields.clear();
+    for (const absl::string_view field : absl::StrSplit(line, '\t')) fields.push_back(field);
+    fields.erase(fields.begin());
     ++digest.row_count;
-    digest.hash_sum += HashBytes({row, static_cast<size_t>(size_bytes)});
-    on_row(row, size_bytes);
+    digest.hash_sum += HashBytes({line.data(), line.size()});
+    digest.column_hash_sums.resize(fields.size());
+    for (size_t index = 0; index < fields.size(); ++index)
+      digest.column_hash_sums[index] += HashBytes({fields[index].data(), fields[index].size()});
+    on_row(fields);
   }
   FinishCopy(connection);
   return digest;
 }
 
+// `columns` has each one's name, and whether it is generated.
+void FormatStoredFields(const bench::QueryResult& columns, const Fields& fields, std::string& line) {
+  line.clear();
+  for (int index = 0; index < columns.GetRowCount(); ++index) {
+    if (columns.GetInteger(index, 1) == 0) absl::StrAppend(&line, fields.at(index), "\t");
+  }
+  if (!line.empty()) line.pop_back();
+  line.push_back('\n');
+  if (line.starts_with("\xef\xbb\xbf")) line.replace(0, 3, R"(\357\273\277)");
+}
+
+std::string DescribeDifference(const bench::QueryResult& columns, const Digest& expected,
+                               const Digest& actual) {
+  if (actual.row_count == expected.row_count) {
+    const auto mismatch = std::ranges::mismatch(expected.column_hash_sums, actual.column_hash_sums).in1;
+    if (const int index = mismatch - expected.column_hash_sums.begin(); index < columns.GetRowCount()) {
+      return fmt::format("the values of {}column {} differ from those of the source",
+                         columns.GetInteger(index, 1) != 0 ? "generated " : "", columns.GetText(index, 0));
+    }
+  }
+  return fmt::format("its {} rows differ from the {} of the source", actual.row_count, expected.row_count);
+}
+
 int64_t CopyTable(Connection& source, Connection& target, const std::string& table) {
   // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
   source.Execute(fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE NOWAIT", table));
+  const bench::QueryResult columns = source.ExecuteUnnamed(R"(
+      SELECT quote_ident(attname), (coalesce(to_jsonb(a) ->> 'attgenerated', '') <> '')::int FROM pg_attribute a
+      WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum)",
+                                                           {table});
   StartCopy(target, fmt::format("COPY {} FROM STDIN", table), PGRES_COPY_IN);
-  const Digest expected = ReadTable(source, table, [&](const char* row, int size_bytes) {
-    RequireSuccess(target, PQputCopyData(target.GetHandle(), row, size_bytes) == 1);
+  std::string line;
+  const Digest expected = ReadTable(source, "ONLY " + table, [&](const Fields& fields) {
+    FormatStoredFields(columns, fields, line);
+    RequireSuccess(target,
+                   PQputCopyData(target.GetHandle(), line.data(), static_cast<int>(line.size())) == 1);
   });
   RequireSuccess(target, PQputCopyEnd(target.GetHandle(), nullptr) == 1);
   FinishCopy(target);
-  if (const Digest actual = ReadTable(target, table, [](const char*, int) {}); actual != expected) {
-    throw std::runtime_error(
-        fmt::format("its {} rows differ from the {} of the source", actual.row_count, expected.row_count));
-  }
+  if (const Digest actual = ReadTable(target, table, [](const Fields&) {}); actual != expected)
+    throw std::runtime_error(DescribeDifference(columns, expected, actual));
   fmt::print(stderr, "{}: {} rows copied and verified\n", table, expected.row_count);
   return expected.row_count;
 }
@@ -94,15 +140,22 @@ std::unique_ptr<Connection> OpenImportSession(const std::string& url) {
 }
 
 std::string BeginSnapshot(Connection& source) {
-  const bench::QueryResult tables = ListTables(source);
-  std::string sql = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;";
-  for (int index = 0; index < tables.GetRowCount(); ++index)
-    sql += fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE;", tables.GetText(index));
-  return source.Execute(sql + "SELECT pg_export_snapshot()").GetText();
+  for (;; source.Execute("ROLLBACK")) {
+    const std::vector<std::string> tables = ListTables(source);
+    std::string sql = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;";
+    for (const std::string& table : tables) sql += fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE;", table);
+    std::string snapshot = source.Execute(sql + "SELECT pg_export_snapshot()").GetText();
+    // A table that was created since the first list is not locked.
+    const std::set<std::string> locked_tables(tables.begin(), tables.end());
+    if (std::ranges::all_of(ListTables(source),
+                            [&](const auto& table) { return locked_tables.contains(table); }))
+      return snapshot;
+  }
 }
 
 CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
-  const bench::QueryResult tables = ListTables(source);
+  const std::vector<std::string> tables = ListTables(source);
+  const int table_count = static_cast<int>(tables.size());
   std::atomic<int> next_index = 0;
   std::atomic<int64_t> row_count = 0;
   const auto copy_remaining_tables = [&] {
@@ -110,19 +163,19 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
     const std::unique_ptr<Connection> writer = OpenImportSession(options.target_url);
     reader->Execute(fmt::format(
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{}'", options.snapshot));
-    for (int index = next_index++; index < tables.GetRowCount(); index = next_index++) {
+    for (int index = next_index++; index < table_count; index = next_index++) {
       try {
-        row_count += CopyTable(*reader, *writer, tables.GetText(index));
+        row_count += CopyTable(*reader, *writer, tables[index]);
       } catch (const std::runtime_error& error) {
-        next_index = tables.GetRowCount();
-        throw std::runtime_error(fmt::format("table {}: {}", tables.GetText(index), error.what()));
+        next_index = table_count;
+        throw std::runtime_error(fmt::format("table {}: {}", tables[index], error.what()));
       }
     }
   };
-  std::vector<std::future<void>> jobs(std::min(options.job_count, tables.GetRowCount()));
+  std::vector<std::future<void>> jobs(std::min(options.job_count, table_count));
   for (std::future<void>& job : jobs) job = std::async(std::launch::async, copy_remaining_tables);
   for (std::future<void>& job : jobs) job.get();
-  return {tables.GetRowCount(), row_count};
+  return {table_count, row_count};
 }
 
 void CopySequences(Connection& source, Connection& target) {

@@ -1,0 +1,15 @@
+// The settings that a PostgreSQL database gives the URL's user. Failures throw std::runtime_error.
+#pragma once
+
+#include "cli/import/schema_dump.h"
+
+namespace tusker::cli {
+
+// `source` must have its initial settings. Returns a SET clause for each of ALTER DATABASE and ALTER ROLE,
+// for those of the server that change results or end statements, and for the custom ones that `schema` names.
+std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDump& schema);
+
+// The copy has another user, so "$user" in the search paths of `objects` is replaced if it matters.
+void ExpandUserSchema(bench::Connection& source, std::vector<SchemaObject>& objects);
+
+}  // namespace tusker::cli

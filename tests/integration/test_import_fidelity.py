@@ -1,0 +1,115 @@
+"""db import gives an equal copy, or a failure that names the difference."""
+
+import os
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+from control_plane_support import list_databases, query_value
+
+from support.clients import run_psql
+from support.cluster import wait_until
+
+
+def get_database_name(url):
+    return url.rpartition("/")[2]
+
+
+@pytest.fixture
+def run_import(cluster):
+    name = cluster.make_database_name()
+    yield lambda url, *flags: cluster.run("db", "import", name, "--from", url, *flags, check=False)
+    if name in list_databases(cluster):
+        cluster.drop_database(name)
+
+
+def check_equal_copy(run_import, source_url, *queries):
+    result = run_import(source_url)
+    assert result.returncode == 0, result.stderr
+    for sql in queries:
+        assert query_value(result.stdout.strip(), sql) == query_value(source_url, sql), sql
+
+
+def test_a_generated_column_that_differs_is_named(run_import, reference_url):
+    name = get_database_name(reference_url)
+    run_psql(reference_url, f"CREATE DATABASE {name}_c TEMPLATE template0 LC_CTYPE 'C'")
+    run_psql(reference_url + "_c", """
+        CREATE TABLE person (name text, lookup_key text GENERATED ALWAYS AS (lower(name)) STORED);
+        INSERT INTO person VALUES ('Émile')""")
+    result = run_import(reference_url + "_c")
+    assert result.returncode == 1 and "generated column lookup_key" in result.stderr
+
+
+def test_a_partitioned_table_is_not_skipped(run_import, reference_url):
+    run_psql(reference_url, """
+        CREATE TABLE sale (id int) PARTITION BY RANGE (id);
+        CREATE TABLE first_sale PARTITION OF sale FOR VALUES FROM (0) TO (10)""")
+    for flags in ([], ["--check"]):
+        result = run_import(reference_url, "--skip-unsupported", *flags)
+        assert result.returncode == 1 and "TABLE public.sale" in result.stderr
+
+
+def test_the_schema_of_the_user_stays_in_the_search_path(run_import, reference_url):
+    user = f"user_{get_database_name(reference_url)}"
+    run_psql(reference_url, f"""
+        CREATE ROLE {user} LOGIN SUPERUSER;
+        CREATE SCHEMA {user};
+        CREATE TABLE {user}.sale AS SELECT 1 AS id;
+        CREATE TABLE public.sale AS SELECT 2 AS id;
+        CREATE FUNCTION public.get_id() RETURNS int LANGUAGE sql SET search_path = "$user", public
+          AS 'SELECT id FROM sale'""")
+    url = reference_url.replace("//tusker", f"//{user}")
+    check_equal_copy(run_import, url, "TABLE sale", "SELECT get_id()")
+
+
+def test_custom_settings_are_copied(run_import, reference_url):
+    name = get_database_name(reference_url)
+    run_psql(reference_url, f"""
+        ALTER DATABASE {name} SET app.currency = 'E=U''R';
+        ALTER DATABASE {name} SET app.region = 'database';
+        ALTER ROLE tusker IN DATABASE {name} SET app.region = 'role';
+        CREATE VIEW tenant AS SELECT current_setting('app.tenant', true) AS name""")
+    url = reference_url + "?options=-c%20app.tenant%3Dseven"
+    queries = (f"SELECT current_setting('app.{name}', true)" for name in ("currency", "region"))
+    check_equal_copy(run_import, url, *queries, "TABLE tenant")
+
+
+def test_backslashes_survive_a_source_with_nonconforming_strings(run_import, reference_url):
+    run_psql(reference_url, r"CREATE TABLE t (path text DEFAULT E'a\\b')")
+    url = reference_url + "?options=-c%20standard_conforming_strings%3Doff"
+    result = run_import(url, "--skip-unsupported")
+    assert query_value(result.stdout.strip(), "INSERT INTO t DEFAULT VALUES RETURNING path") == "a\\b"
+
+
+def test_unusual_rows_are_copied(run_import, reference_url):
+    run_psql(reference_url, r"""
+        CREATE TABLE marked AS SELECT U&'\FEFFid' AS value;
+        CREATE TABLE blank AS SELECT unnest(ARRAY['', NULL, '\.', E'\r\n']) AS value;
+        CREATE TABLE generated (first int GENERATED ALWAYS AS (id + 1) STORED, removed int, id int);
+        ALTER TABLE generated DROP removed;
+        INSERT INTO generated (id) VALUES (1), (NULL)""")
+    tables = ("marked", "blank", "generated")
+    queries = (f"SELECT jsonb_agg(t ORDER BY to_jsonb(t)::text) FROM {table} t" for table in tables)
+    check_equal_copy(run_import, reference_url, *queries)
+
+
+def test_a_schema_change_on_the_source_ends_the_import(cluster, reference_url, tmp_path):
+    run_psql(reference_url, "CREATE TABLE seat (id int)")
+    wrapper = tmp_path / "pg_dump"
+    wrapper.write_text(f"""#!/bin/sh
+        touch {tmp_path}/started
+        until psql -Atc 'SELECT 1 FROM pg_locks WHERE NOT granted' {reference_url} | grep -q 1
+        do sleep 0.1; done
+        exec {shutil.which("pg_dump")} "$@"
+        """)
+    wrapper.chmod(0o755)
+    command = cluster.make_command("db", "import", "blocked", "--check", "--from", reference_url)
+    environment = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    with subprocess.Popen(command, env=environment) as process, psycopg.connect(reference_url) as connection:
+        try:
+            wait_until((tmp_path / "started").exists)
+            connection.execute("SET lock_timeout = '30s'; ALTER TABLE seat ADD label text")
+            assert process.wait(60) == 1
+        finally:
+            process.kill()
