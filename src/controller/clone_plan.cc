@@ -85,9 +85,10 @@ absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const Datab
 
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
   TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
-  const storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
-                                   storage::FindRedoVersion(state.log.history), state.commit_point,
-                                   source.ListAllMembers()};
+  storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
+                             storage::FindRedoVersion(state.log.history), state.commit_point,
+                             source.ListAllMembers()};
+  origin.history = state.log.history;
   return SeedPlan{source.assignment, origin,
                   FetchStoredBytes(nodes, *FindMember(origin.members, state.node_name), origin.volume_id)};
 }

@@ -71,6 +71,7 @@ void Maintenance::ReclaimJournalSpace() {
     oldest_batch_number = std::min(oldest_batch_number, replica->GetStored().GetOldestBatchNumber());
   }
   journal.Release(oldest_batch_number);
+  for (const auto& [volume_id, replica] : replicas_) replica->HandleJournalRelease();
 
   const JournalOptions& options = context_.options.journal;
   context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
@@ -79,8 +80,10 @@ void Maintenance::ReclaimJournalSpace() {
   // What no checkpoint can release raises the limit. Otherwise each copy would cause the next one. After a
   // restart every volume has a tail that is not known to be committed, until its writer returns.
   int64_t pinned_bytes = 0;
-  for (const auto& [volume_id, replica] : replicas_)
-    pinned_bytes += replica->GetStored().GetPinnedJournalBytes();
+  for (const auto& [volume_id, replica] : replicas_) {
+    // The tail of a volume that is checkpointing is about to commit, and is not copied.
+    if (!replica->IsCheckpointing()) pinned_bytes += replica->GetStored().GetPinnedJournalBytes();
+  }
   const int64_t limit_bytes =
       std::max({options.target_bytes * 3 / 4, 3 * last_copied_bytes_, 3 * pinned_bytes});
   if (oldest_batch_number > journal.FindLastBatchBeyond(limit_bytes)) return;

@@ -12,8 +12,11 @@ namespace tusker::storage {
 
 absl::Status VolumeTable::Recover() {
   const StorageNodeOptions& options = context_.options;
-  const auto salt = OpenDataDirectory(context_.environment, options.data_directory, options.name);
-  if (!salt.ok()) return salt.status();
+  absl::StatusOr<uint64_t> salt;
+  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
+    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name);
+    return salt.status();
+  }));
 
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
@@ -29,7 +32,8 @@ absl::Status VolumeTable::Recover() {
         unknown_batch_number, directory));
   }
   // This follows every check of the formats, and precedes every write in the new one.
-  TUSKER_RETURN_IF_ERROR(RaiseFormatVersion(context_.environment, options.data_directory, options.name));
+  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull(
+      [&] { return RaiseFormatVersion(context_.environment, options.data_directory, options.name); }));
   const bool is_damaged = recovered->is_damaged;
   const bool may_lack_records = recovered->may_lack_several_batches;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
@@ -54,21 +58,32 @@ absl::Status VolumeTable::Recover() {
     }
   }
   RemoveOrphanedPageFiles();
-  AdoptLogFiles();
-  return absl::OkStatus();
+  return AdoptLogFiles();
 }
 
-void VolumeTable::AdoptLogFiles() {
-  for (const auto& [volume_id, files] :
-       ListLogFiles(context_.environment.disk, context_.retention.directory)) {
+absl::Status VolumeTable::RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write) {
+  absl::Status status = write();
+  if (absl::IsResourceExhausted(status)) LogWarning("the start waits for disk space: {}", status.ToString());
+  while (absl::IsResourceExhausted(status) &&
+         context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns))
+    status = write();
+  return status;
+}
+
+absl::Status VolumeTable::AdoptLogFiles() {
+  io::Disk& disk = context_.environment.disk;
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(disk, context_.retention.directory));
+  for (const auto& [volume_id, files] : volumes) {
     if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
       replica->GetStored().GetRetainedLog().AdoptFiles(files);
     } else {
       RetainedLog orphaned_log(context_.retention, volume_id);
       orphaned_log.AdoptFiles(files);
-      orphaned_log.Delete();
+      TUSKER_RETURN_IF_ERROR(orphaned_log.Delete());
     }
   }
+  // The previous process may have ended between a removal and its sync.
+  return disk.SyncDirectory(context_.retention.directory);
 }
 
 void VolumeTable::RemoveOrphanedPageFiles() {

@@ -31,13 +31,14 @@ class VolumeTable {
   void Delete(VolumeId volume_id);
 
  private:
+  absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write);
   void AddReplica(const std::shared_ptr<Replica>& replica);
   std::shared_ptr<Replica> CreateReplica(VolumeId volume_id, VolumeRecord record);
   void RunSeeding(VolumeId volume_id, Seeding& seeding);
   // Returns true if the volume has a seeding, which still owns its files.
   bool CancelSeeding(VolumeId volume_id);
   void RemoveOrphanedPageFiles();
-  void AdoptLogFiles();
+  absl::Status AdoptLogFiles();
 
   NodeContext& context_;
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.

@@ -7,6 +7,8 @@
 namespace tusker::storage {
 namespace {
 
+constexpr size_t kMaxForcedOpeningCount = 16;
+
 bool IsWellFormedEntry(const LogEntry& entry) {
   switch (entry.kind) {
     case EntryKind::kRedo: {
@@ -72,6 +74,32 @@ Lsn FindCommonPrefix(const History& history, Lsn end_lsn, const History& other_h
     end_lsn = start->start_lsn;
   }
   return 0;
+}
+
+std::vector<ForcedOpening> ListForcedOpenings(const History& history) {
+  // A writer of an earlier release does not repeat them.
+  for (auto start = history.rbegin(); start != history.rend(); ++start) {
+    if (!start->forced_openings.empty()) return start->forced_openings;
+  }
+  return {};
+}
+
+void AddForcedOpening(std::vector<ForcedOpening>& openings, const ForcedOpening& opening) {
+  openings.push_back(opening);
+  if (openings.size() <= kMaxForcedOpeningCount) return;
+  openings[0].epoch = openings[1].epoch;
+  openings.erase(openings.begin() + 1);
+}
+
+bool HasDiverged(const History& history, Lsn commit_point, const History& other_history) {
+  const Epoch epoch = GetEpochAt(history, commit_point);
+  if (epoch == Epoch() || other_history.empty() || other_history.back().epoch <= epoch) return false;
+  if (commit_point > other_history.front().start_lsn) return GetEpochAt(other_history, commit_point) != epoch;
+  // That part of the history is pruned. Any other opening adopts all that has committed.
+  return std::ranges::any_of(ListForcedOpenings(other_history), [&](const ForcedOpening& forced) {
+    return forced.epoch > epoch &&
+           std::pair(epoch, commit_point) > std::pair(forced.previous_epoch, forced.start_lsn);
+  });
 }
 
 std::vector<Member> Configuration::GetAllMembers() const {

@@ -49,12 +49,22 @@ class FrameReader {
 // True if `frame` consists of whole entries whose bodies parse, and no marker has an unknown redo version.
 bool IsWellFormedFrame(Lsn start_lsn, std::string_view frame);
 
+// An opening under an operator's lowered assumption, which may have abandoned committed log.
+struct ForcedOpening {
+  Epoch epoch;
+  Lsn start_lsn = 0;
+  Epoch previous_epoch;  // Of the log entry that ends at `start_lsn`.
+  TUSKER_FIELDS(epoch, start_lsn, previous_epoch)
+};
+
 struct EpochStart {
   Epoch epoch;
   Lsn start_lsn = 0;          // Of the marker.
   int64_t lease_ns = 0;       // The duration of this writer's read leases.
   uint32_t redo_version = 0;  // The highest that this writer may emit.
-  TUSKER_FIELDS(epoch, start_lsn, lease_ns, redo_version)
+  // In log order. Each marker repeats them, so that they outlast the pruning of the history.
+  std::vector<ForcedOpening> forced_openings;
+  TUSKER_FIELDS(epoch, start_lsn, lease_ns, redo_version, forced_openings)
 };
 
 // In log order. An entry may be pruned from the front once its successor's marker has committed.
@@ -69,6 +79,14 @@ Epoch GetEpochAt(const History& history, Lsn lsn);
 // The LSN up to which a log (`history`, `end_lsn`) is known to equal the log of `other_history`, whose last
 // epoch has no end yet.
 Lsn FindCommonPrefix(const History& history, Lsn end_lsn, const History& other_history);
+
+std::vector<ForcedOpening> ListForcedOpenings(const History& history);
+// Keeps the list short by merging its oldest entries, which can only make more logs count as abandoned.
+void AddForcedOpening(std::vector<ForcedOpening>& openings, const ForcedOpening& opening);
+
+// True if the later log of `other_history` does not continue a log (`history`) that is committed through
+// `commit_point`.
+bool HasDiverged(const History& history, Lsn commit_point, const History& other_history);
 
 struct Configuration {
   std::vector<Member> members;

@@ -61,7 +61,8 @@ struct AttachRequest {
   FenceRequest fence;
   History history;  // Ends with the writer's own epoch.
   std::vector<Member> peers;
-  TUSKER_FIELDS(fence, history, peers)
+  Lsn commit_point = 0;  // Zero until the writer's marker has committed.
+  TUSKER_FIELDS(fence, history, peers, commit_point)
 };
 
 // A frame, which may be empty. The node fetches from its peers whatever it lacks before `start_lsn`.
@@ -90,7 +91,11 @@ struct AcknowledgementMessage {
   uint64_t token = 0;
   Trust trust = Trust::kEmpty;
   bool is_catching_up = false;
-  TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust, is_catching_up)
+  bool needs_commit_point = false;  // The node takes no further frame until the commit point has advanced.
+  bool needs_resend = false;        // It has room, and lacks the frame at `received_lsn`.
+  bool has_dropped_frames = false;  // Since it last set `needs_resend`, so resent frames may be lost too.
+  TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust, is_catching_up, needs_commit_point, needs_resend,
+                has_dropped_frames)
 };
 
 // Tells a writer that the node has promised a higher epoch.

@@ -2,6 +2,7 @@
 // protocol.
 #pragma once
 
+#include "storage_protocol/log_format.h"
 #include "storage_protocol/messages.h"
 
 namespace tusker::storage {
@@ -16,8 +17,9 @@ struct SeedOrigin {
   std::string archive_directory;
   std::string image_name;
   Lsn archive_end_lsn = 0;
+  History history;  // For a clone: that of the source's log, which a copy that has diverged from it refuses.
   TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members, archive_directory, image_name,
-                archive_end_lsn)
+                archive_end_lsn, history)
 };
 
 enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };

@@ -8,6 +8,8 @@ namespace tusker::volume {
 
 using storage::ReplicaState;
 
+constexpr int64_t kChunksPerResend = 4;
+
 NodeLink::NodeLink(LogStream& stream, Owner& owner, storage::Member member)
     : ReadLink(std::make_shared<ReadTarget>(std::move(member))), stream_(stream), owner_(owner) {}
 
@@ -126,10 +128,22 @@ void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message)
   session_.received_lsn = message.received_lsn;
   session_.echoed_token = message.token;
   session_.is_catching_up = message.is_catching_up;
+  session_.needs_commit_point = message.needs_commit_point;
   const bool has_trust_changed = std::exchange(session_.trust, message.trust) != message.trust;
   UpdateReadTarget();
+  if (message.needs_resend) StartResend(message.has_dropped_frames);
+  if (message.needs_commit_point) SendCommitPoint();
   if (has_trust_changed) return owner_.OnLinkChange(*this);
   owner_.OnAcknowledgement();
+}
+
+// The node is short of memory, so it gets a few frames for each acknowledgement instead of the whole window.
+void NodeLink::StartResend(bool has_dropped_frames) {
+  const Lsn start_lsn = session_.received_lsn;
+  session_.resend_lsn = has_dropped_frames ? start_lsn : std::max(session_.resend_lsn, start_lsn);
+  session_.resend_end_lsn =
+      std::min<Lsn>(sent_lsn_, start_lsn + kChunksPerResend * stream_.options.log_chunk_bytes);
+  SendLog();
 }
 
 bool NodeLink::HasSocketRoom() {
@@ -156,23 +170,28 @@ void NodeLink::SendLog() {
   const Lsn window_start_lsn = std::max(stream_.commit_point, stream_.buffer.GetStartLsn());
   const Lsn window_end_lsn =
       std::max(window_start_lsn + stream_.options.send_window_bytes, session_.admission_lsn);
-  while (sent_lsn_ < std::min(stream_.released_lsn, window_end_lsn) && HasSocketRoom()) {
-    SendFrame(stream_.buffer.GetFrame(sent_lsn_, stream_.released_lsn));
+  while (session_.resend_lsn < session_.resend_end_lsn &&
+         session_.resend_lsn >= stream_.buffer.GetStartLsn() && HasSocketRoom()) {
+    CountRarePath("dropped_frame_resent");
+    SendFrame(session_.resend_lsn, stream_.buffer.GetFrame(session_.resend_lsn, sent_lsn_));
   }
-  if ((needs_empty_frame_ || needs_reply_) && HasSocketRoom()) SendFrame({});
+  while (sent_lsn_ < std::min(stream_.released_lsn, window_end_lsn) && HasSocketRoom()) {
+    SendFrame(sent_lsn_, stream_.buffer.GetFrame(sent_lsn_, stream_.released_lsn));
+  }
+  if ((needs_empty_frame_ || needs_reply_) && HasSocketRoom()) SendFrame(sent_lsn_, {});
 }
 
-void NodeLink::SendFrame(std::string_view frame) {
+void NodeLink::SendFrame(Lsn& lsn, std::string_view frame) {
   const storage::AppendMessage message{.volume_id = stream_.options.volume_id,
                                        .epoch = stream_.epoch,
-                                       .start_lsn = sent_lsn_,
+                                       .start_lsn = lsn,
                                        .commit_point = stream_.commit_point,
                                        .token = stream_.TakeToken(),
                                        .needs_reply = std::exchange(needs_reply_, false),
-                                       .checksum = ComputeChecksum(frame, sent_lsn_),
+                                       .checksum = ComputeChecksum(frame, lsn),
                                        .is_member_catching_up = stream_.is_member_catching_up};
   channel_->Send(storage::AppendMessage::kType, Encode(message), frame);
-  sent_lsn_ += frame.size();
+  lsn += frame.size();
   sent_commit_point_ = message.commit_point;
   needs_empty_frame_ = false;
   if (!message.needs_reply) return;
@@ -224,6 +243,7 @@ void NodeLink::CheckProgress() {
       session_.received_lsn < sent_lsn_ && session_.received_lsn >= stream_.buffer.GetStartLsn()) {
     CountRarePath("log_resent");
     sent_lsn_ = session_.received_lsn;
+    session_.resend_end_lsn = 0;
     resend_time_ns_ = now_ns;
     ++resend_count_;
   }

@@ -60,6 +60,10 @@ class NodeLink final : public ReadLink {
     bool is_admission_sent = false;
     Lsn admission_lsn = 0;
     bool is_catching_up = false;
+    bool needs_commit_point = false;
+    // The frames between these are sent again, before any new one.
+    Lsn resend_lsn = 0;
+    Lsn resend_end_lsn = 0;
   };
 
   NodeLink(LogStream& stream, Owner& owner, storage::Member member);
@@ -101,7 +105,9 @@ class NodeLink final : public ReadLink {
   void OnAcknowledgement(const storage::AcknowledgementMessage& message);
   void UpdateReadTarget();
   bool HasSocketRoom();
-  void SendFrame(std::string_view frame);
+  void StartResend(bool has_dropped_frames);
+  // `frame` starts at `lsn`, which then advances past it.
+  void SendFrame(Lsn& lsn, std::string_view frame);
 
   LogStream& stream_;
   Owner& owner_;

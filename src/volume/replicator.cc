@@ -31,6 +31,10 @@ Replicator::Replicator(const io::Environment& environment, const QuorumVolumeOpt
       configuration_(opening.log.configuration),
       configuration_lsn_(opening.log.configuration_lsn) {
   history_.push_back({opening.epoch, opening.log.end_lsn, options.lease_ns, page::kRedoVersion});
+  auto& forced_openings = history_.back().forced_openings = storage::ListForcedOpenings(opening.log.history);
+  if (options.GetMaxRollbackNodes(true) < options.max_rollback_nodes)
+    storage::AddForcedOpening(forced_openings,
+                              {opening.epoch, opening.log.end_lsn, opening.log.GetLastEpoch()});
 }
 
 Lsn Replicator::Start() {
@@ -68,6 +72,7 @@ void Replicator::Release(Lsn lsn) {
 
 storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool creates_copy) {
   storage::AttachRequest request{{options_.volume_id, stream_.epoch, boot_id}, history_};
+  request.commit_point = stream_.commit_point;
   if (creates_copy) request.fence.empty_copy = opening_.identity;
   for (const auto& link : links_) request.peers.push_back(link->GetMember());
   // Until the marker commits, a node that is no longer a member may hold the only copy of the chosen tail.
@@ -157,8 +162,12 @@ void Replicator::UpdateCommitPoint() {
   if (commit_point < serving_lsn_ || commit_point <= stream_.commit_point) return;
   const bool was_window_full = stream_.released_lsn > stream_.commit_point + options_.send_window_bytes;
   stream_.commit_point = commit_point;
-  if (was_window_full) {
-    for (const auto& link : links_) link->SendLog();
+  for (const auto& link : links_) {
+    if (link->GetSession().needs_commit_point) {
+      link->SendCommitPoint();
+    } else if (was_window_full) {
+      link->SendLog();
+    }
   }
   progress_time_ns_ = stream_.GetNowNs();
   DiscardSentLog();

@@ -71,6 +71,7 @@ Node& Cluster::AddNode(std::string zone) {
   Node& node = nodes_.emplace_back(
       Node{{name, SimulatedNetwork::GetAddress(host), std::move(zone)}, host, SimulatedDisk(GetGenerator())});
   node.disk.SetMaxLatency(options_.max_disk_latency_ns);
+  node.disk.SetReadErrors(options_.has_read_errors);
   StartNode(node);
   return node;
 }
@@ -93,6 +94,8 @@ void Cluster::StartNode(Node& node) {
       node.server = server->release();
     } else {
       Trace("the node did not start: {}", server.status().ToString());
+      if (absl::IsResourceExhausted(server.status()))
+        FailRun("a full disk stopped node {}", node.member.name);
       node.has_failed = true;
     }
   });
@@ -105,7 +108,6 @@ void Cluster::CrashNode(Node& node, CrashKind kind) {
     network_.RemoveProcess(*node.process, kind == CrashKind::kPowerLoss);
   }
   node.failed_sync_count_at_crash = node.disk.GetFailedSyncCount();
-  node.refused_write_count_at_crash = node.disk.GetRefusedWriteCount();
   node.writer_count_at_crash = writers_.size();
   node.process = nullptr;
   node.server = nullptr;

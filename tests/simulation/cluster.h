@@ -26,6 +26,7 @@ struct ClusterOptions {
   NetworkOptions network;
   int64_t max_disk_latency_ns = 500 * kMicrosecond;
   int64_t max_clock_drift_ppm = 0;
+  bool has_read_errors = false;         // See SimulatedDisk.
   size_t slow_clock_read_interval = 0;  // Of writers. See ProcessOptions.
 };
 
@@ -44,7 +45,6 @@ struct Node {
   storage::StorageNode* server = nullptr;  // Null until it has recovered. A crash leaks it.
   bool has_failed = false;                 // It stopped after a disk error, and waits for CrashNode.
   int boot_count = 0;
-  int64_t refused_write_count_at_crash = 0;
   int64_t failed_sync_count_at_crash = 0;
   size_t writer_count_at_crash = 0;  // How many writers had been started when it last crashed.
 };

@@ -85,12 +85,8 @@ void FaultInjector::EndAllFaults() {
   Trace("ending all faults");
   for (Node& node : cluster_.GetNodes()) {
     node.disk.SetSyncFailure(false);
-    // A process that has seen a disk error may not have stopped yet. A full disk stops only one that is
-    // starting.
-    const bool may_fail_to_start =
-        node.server == nullptr && node.disk.GetRefusedWriteCount() > node.refused_write_count_at_crash;
-    if (node.has_failed || may_fail_to_start ||
-        node.disk.GetFailedSyncCount() > node.failed_sync_count_at_crash)
+    // A process that has seen a disk error may not have stopped yet.
+    if (node.has_failed || node.disk.GetFailedSyncCount() > node.failed_sync_count_at_crash)
       CrashAndRestart(node, CrashKind::kProcess, 0);
   }
   while (!fault_ends_.empty()) fault_ends_.extract(fault_ends_.begin()).mapped()();

@@ -3,5 +3,7 @@
 
 int main(int argument_count, char** arguments) {
   using namespace tusker::simulation;
-  return RunCampaignFromFlags(argument_count, arguments, RunRandomFaults, ListScenarios());
+  std::vector<Scenario> scenarios = ListScenarios();
+  scenarios.push_back({"random_with_read_errors", "", RunRandomFaultsWithReadErrors});
+  return RunCampaignFromFlags(argument_count, arguments, RunRandomFaults, scenarios);
 }

@@ -88,11 +88,11 @@ void VerifyThatDamageWasInjected() {
   }
 }
 
-}  // namespace
-
-void RunRandomFaults(uint64_t seed) {
+void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
   Generator options_generator(~seed);
-  Cluster& cluster = Cluster::Start(seed, DrawClusterOptions(options_generator));
+  ClusterOptions options = DrawClusterOptions(options_generator);
+  options.has_read_errors = has_read_errors;
+  Cluster& cluster = Cluster::Start(seed, options);
   Generator& generator = cluster.GetGenerator();
   Workload& workload = seed % kTransactionSeedInterval == 0
                            ? *new TransactionWorkload(cluster, DrawTransactionWorkloadOptions(generator))
@@ -118,5 +118,11 @@ void RunRandomFaults(uint64_t seed) {
   for (ControlPlane* control_plane : control_planes) VerifyVolume(cluster, *control_plane);
   VerifyThatDamageWasInjected();
 }
+
+}  // namespace
+
+void RunRandomFaults(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/false); }
+
+void RunRandomFaultsWithReadErrors(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/true); }
 
 }  // namespace tusker::simulation

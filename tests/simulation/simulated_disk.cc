@@ -59,6 +59,12 @@ class SimulatedDisk::SimulatedFile final : public io::File {
     const Content& content = inode_->written;
     const size_t read_bytes =
         std::min<uint64_t>(buffer.size(), content.size_bytes - std::min(offset, content.size_bytes));
+    if (const auto unreadable = inode_->unreadable_blocks.lower_bound(offset / kBlockBytes);
+        unreadable != inode_->unreadable_blocks.end() && *unreadable < CountBlocks(offset + read_bytes)) {
+      CountRarePath("simulator.read_failed");
+      if (reads_first) disk_.WaitForDevice();
+      return absl::InternalError("input/output error on the simulated disk");
+    }
     for (size_t copied_bytes = 0; copied_bytes < read_bytes;) {
       const uint64_t position = offset + copied_bytes;
       const size_t byte_count = std::min(read_bytes - copied_bytes, kBlockBytes - position % kBlockBytes);
@@ -140,6 +146,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
       SetSize(content, std::max(content.size_bytes, offset + part.size()));
       content.blocks[index] = OverwriteBlock(content.blocks[index], offset % kBlockBytes, part);
       inode_->dirty_blocks.insert(index);
+      inode_->unreadable_blocks.erase(index);
       offset += part.size();
       bytes.remove_prefix(part.size());
     }
@@ -182,7 +189,6 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 void SimulatedDisk::WaitForDevice() { io::SleepFor(generator_.DrawUniform(kMinLatencyNs, max_latency_ns_)); }
 
 absl::Status SimulatedDisk::RefuseWrite() {
-  ++refused_write_count_;
   CountRarePath("simulator.write_refused");
   return absl::ResourceExhaustedError("no space left on the simulated disk");
 }
@@ -316,6 +322,7 @@ void SimulatedDisk::FlipBit(const std::string& path, uint64_t byte_offset) {
   const bool is_durable = index < inode.durable.blocks.size() && inode.durable.blocks[index] == block;
   block = OverwriteBlock(block, byte_offset % kBlockBytes, {&byte, 1});
   if (is_durable) inode.durable.blocks[index] = block;
+  if (has_read_errors_) inode.unreadable_blocks.insert(index);
 }
 
 }  // namespace tusker::simulation

@@ -47,12 +47,13 @@ class SimulatedDisk final : public io::Disk {
   // Inverts a bit in a random file whose path contains `path_part`. Returns false if there is no such file.
   bool FlipRandomBit(std::string_view path_part);
   void FlipBit(const std::string& path, uint64_t byte_offset);
+  // While it is set, those two also make every read of the bit's block fail, until the block is written.
+  void SetReadErrors(bool has_read_errors) { has_read_errors_ = has_read_errors; }
   // While the disk is full, new files and new blocks are refused. Overwrites succeed.
   void SetFull(bool is_full) { is_full_ = is_full; }
   // The next sync or durable write fails. Its blocks may be lost, and no later sync writes them.
   void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
   int64_t GetFailedSyncCount() const { return failed_sync_count_; }
-  int64_t GetRefusedWriteCount() const { return refused_write_count_; }
   void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
 
   // Rises when a change starts and again when it ends: the crash points of a scenario.
@@ -64,6 +65,7 @@ class SimulatedDisk final : public io::Disk {
     Content written;
     Content durable;
     std::set<size_t> dirty_blocks;
+    std::set<size_t> unreadable_blocks;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 
@@ -78,9 +80,9 @@ class SimulatedDisk final : public io::Disk {
   int64_t max_latency_ns_ = 500 * kMicrosecond;
   int64_t step_count_ = 0;
   int64_t failed_sync_count_ = 0;
-  int64_t refused_write_count_ = 0;
   bool is_full_ = false;
   bool fails_next_sync_ = false;
+  bool has_read_errors_ = false;
 };
 
 }  // namespace tusker::simulation

@@ -63,6 +63,19 @@ TEST(SimulationTest, RandomFaultsBreakNoPromise) {
   }
 }
 
+TEST(SimulationTest, ReadErrorsBreakNoPromise) {
+  bool has_read_failed = false;
+  RunSeeds({.seed_count = kRandomSeedCount / 10, .job_count = kJobCount}, RunRandomFaultsWithReadErrors,
+           [&](const RunResult& result) {
+             EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed)
+                 << "simulate --verbose --scenario random_with_read_errors --seed " << result.seed << "\n"
+                 << result.output;
+             has_read_failed = has_read_failed || result.counters.contains("simulator.read_failed");
+             return true;
+           });
+  EXPECT_TRUE(has_read_failed || kIsSanitized);
+}
+
 TEST(SimulationTest, SeedReplaysAtOtherAddresses) {
   // Abseil's iteration order depends on addresses, so the replay runs on a fragmented heap.
   const auto replay = [](uint64_t seed) {

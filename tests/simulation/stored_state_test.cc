@@ -8,6 +8,7 @@
 #include "tests/simulation/report.h"
 #include "tests/simulation/runner.h"
 #include "tests/simulation/script.h"
+#include "tests/simulation/volume_script.h"
 
 namespace tusker::simulation {
 namespace {
@@ -27,12 +28,6 @@ void RunSteps(uint64_t step_count, const RunBody& body) {
                                                                << result.output;
         return result.outcome == RunResult::Outcome::kPassed;
       });
-}
-
-uint64_t GetCounter(const Node& node, const std::string& name) {
-  if (node.server == nullptr) return 0;
-  const auto counters = node.server->GetStatus({}).counters;
-  return std::map(counters.begin(), counters.end()).at(name);
 }
 
 // Runs a node of the released cluster in tests/formats, alone.
@@ -66,7 +61,7 @@ class MigrationScript {
   }
 
  private:
-  bool HasCheckpointed() const { return GetCounter(node_, "checkpoints_total") > 0; }
+  bool HasCheckpointed() const { return GetNodeCounter(node_, "checkpoints_total") > 0; }
 
   void RestoreFiles() {
     cluster_.CrashNode(node_, CrashKind::kPowerLoss);
@@ -148,7 +143,7 @@ void DamageJournalBlock(uint64_t block_index, bool is_last_block) {
   cluster.StartNode(node);
   cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
   for (const char* name : {"fetched_pages_total", "scrubbed_pages_total"}) {
-    if (GetCounter(node, name) > 0) FailRun("{} is {}", name, GetCounter(node, name));
+    if (GetNodeCounter(node, name) > 0) FailRun("{} is {}", name, GetNodeCounter(node, name));
   }
 }
 

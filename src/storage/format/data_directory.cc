@@ -106,8 +106,10 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
   if (!status.ok()) return status;
   // This creates the file, or repairs a damaged copy.
   const std::string contents = EncodeIdentityFile(*identity);
-  if (io::ReadFile(disk, path + "/identity").value_or("") != contents) {
+  if (const auto stored = io::ReadFile(disk, path + "/identity"); stored.value_or("") != contents) {
     status = io::ReplaceFile(disk, path + "/identity", contents);
+    if (stored.ok() && absl::IsResourceExhausted(status))
+      status = absl::OkStatus();  // The next start repairs it.
   }
   if (status.ok()) status = disk.SyncDirectory(path);
   if (status.ok()) status = disk.SyncDirectory(path + "/..");

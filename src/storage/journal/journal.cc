@@ -27,7 +27,7 @@ Journal::Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& optio
       salt_(salt),
       callbacks_(std::move(callbacks)),
       live_segments_(recovered.live_segments.begin(), recovered.live_segments.end()),
-      offset_(recovered.end_offset),
+      offset_(recovered.needs_new_segment ? options.segment_bytes : recovered.end_offset),
       last_header_(recovered.last_header),
       first_live_number_(std::max<uint64_t>(1, recovered.last_header.first_live_number)) {
   for (const SegmentFile& segment : recovered.free_segments) AddFreeSegment(segment);

@@ -1,5 +1,6 @@
 #include "storage/journal/journal_recovery.h"
 
+#include <absl/container/btree_set.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <cstring>
 
 #include "common/fault_injection.h"
+#include "common/log.h"
 #include "common/units.h"
 
 namespace tusker::storage {
@@ -20,6 +22,7 @@ struct Candidate {
   std::string path;
   // Of the first batch written since the file was last recycled. Lower numbers in the file are stale.
   uint64_t first_number = 0;
+  absl::btree_set<uint64_t> unreadable_offsets;  // Of blocks for which a read has failed.
 };
 
 class SegmentReader {
@@ -40,18 +43,40 @@ class SegmentReader {
     return batches.empty() ? 0 : batches.front().header.number;
   }
 
+  // True if a read error hides what may be a batch at `offset`, with a number above `last_number`.
+  bool MayHideBatch(Candidate& candidate, uint64_t offset, uint64_t last_number) {
+    if (candidate.unreadable_offsets.empty() || *candidate.unreadable_offsets.rbegin() < offset) return false;
+    const auto header = ParseBatchHeader(Read(candidate, offset + kBatchAlignment).substr(offset), salt_);
+    if (candidate.unreadable_offsets.contains(offset)) return true;
+    return header.has_value() && header->number > last_number &&
+           *candidate.unreadable_offsets.lower_bound(offset) < offset + GetBatchBytes(header->payload_bytes);
+  }
+
   // Not OK if any header that has been read was of an unknown format.
   const absl::Status& GetFormatStatus() const { return format_status_; }
 
  private:
-  // Unreadable ranges come back as zeros, which the checksums then expose.
+  // One bad sector fails a whole read, so the read is then repeated for each block.
+  static void ReadChunk(Candidate& candidate, uint64_t offset, std::span<char> chunk) {
+    const absl::StatusOr<size_t> result = candidate.segment.file->Read(offset, chunk);
+    if (!result.ok() && chunk.size() > kBatchAlignment) {
+      for (size_t start = 0; start < chunk.size(); start += kBatchAlignment)
+        ReadChunk(candidate, offset + start, chunk.subspan(start, kBatchAlignment));
+      return;
+    }
+    const size_t read_bytes = result.value_or(0);
+    std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
+    if (result.ok() || !candidate.unreadable_offsets.insert(offset).second) return;
+    if (candidate.unreadable_offsets.size() == 1)
+      LogError("offset {}: {}", offset, result.status().ToString());
+  }
+
+  // Unreadable blocks come back as zeros.
   std::string_view Read(Candidate& candidate, size_t byte_count) {
     byte_count = (byte_count + kBatchAlignment - 1) / kBatchAlignment * kBatchAlignment;
     if (buffer_.size() < byte_count) buffer_ = io::AlignedBuffer(byte_count);
     for (size_t offset = 0; offset < byte_count; offset += kReadChunkBytes) {
-      const std::span<char> chunk(buffer_.data() + offset, std::min(kReadChunkBytes, byte_count - offset));
-      const size_t read_bytes = candidate.segment.file->Read(offset, chunk).value_or(0);
-      std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
+      ReadChunk(candidate, offset, {buffer_.data() + offset, std::min(kReadChunkBytes, byte_count - offset)});
     }
     const std::string_view bytes(buffer_.data(), byte_count);
     for (size_t offset = 0; offset < byte_count && format_status_.ok(); offset += kBatchAlignment) {
@@ -112,6 +137,28 @@ size_t FindReplayStart(std::vector<Candidate>& candidates, SegmentReader& reader
   return index;
 }
 
+// No later batch exposes the loss of the final ones. They would follow the last readable batch, or start a
+// segment that looks unused.
+void CheckForHiddenBatches(std::vector<Candidate>& candidates, SegmentReader& reader,
+                           RecoveredJournal& journal) {
+  const uint64_t last_number = journal.last_header.number;
+  uint64_t max_batch_count = 0;
+  bool may_hide_batches = false;
+  for (Candidate& candidate : candidates) {
+    const SegmentFile& segment = candidate.segment;
+    max_batch_count += segment.size_bytes / kBatchAlignment + 1;
+    if (segment.last_batch_number != 0 && segment.last_batch_number != last_number) continue;
+    if (reader.MayHideBatch(candidate, segment.last_batch_number != 0 ? journal.end_offset : 0, last_number))
+      may_hide_batches = true;
+  }
+  if (!may_hide_batches) return;
+  CountRarePath("journal_damage_found");
+  journal.is_damaged = journal.may_lack_several_batches = journal.needs_new_segment = true;
+  // The hidden numbers are not used again. The gap also shows the damage to a recovery that comes before
+  // every volume has recorded it.
+  journal.last_header.number += max_batch_count;
+}
+
 }  // namespace
 
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number) {
@@ -151,6 +198,7 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
     const bool is_live = candidate.segment.last_batch_number != 0;
     (is_live ? journal.live_segments : journal.free_segments).push_back(candidate.segment);
   }
+  CheckForHiddenBatches(*candidates, reader, journal);
 
   if (!reader.GetFormatStatus().ok()) return reader.GetFormatStatus();
 

@@ -27,6 +27,7 @@ struct RecoveredJournal {
   // A batch that was once durable is unreadable. A torn final batch is not damage.
   bool is_damaged = false;
   bool may_lack_several_batches = false;
+  bool needs_new_segment = false;  // What follows `end_offset` may be unreadable batches.
 };
 
 using BatchVisitor = absl::FunctionRef<void(const Batch&)>;

@@ -49,7 +49,10 @@ struct VolumeRecord {
   // False if damage to the journal may have lost a later root, which can have overwritten the slots of this
   // one. It matters only while `is_empty`. Format 1 does not record it.
   bool is_root_current = false;
-  TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current)
+  // Of the last forced opening that is known to have abandoned nothing of this copy.
+  Epoch checked_epoch;
+  TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current,
+                checked_epoch)
 };
 
 struct FrameRecord {

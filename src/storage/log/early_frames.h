@@ -28,12 +28,8 @@ class EarlyFrames {
     stored = frame;
   }
 
-  std::string TakeFirst() {
-    std::string frame = std::move(frames_.begin()->second);
-    frames_.erase(frames_.begin());
-    charge_.Add(-static_cast<int64_t>(frame.size()) - kEntryBytes);
-    return frame;
-  }
+  std::string TakeFirst() { return Take(frames_.begin()); }
+  void DropLast() { Take(std::prev(frames_.end())); }
 
   // Takes the first frame, which must not start after `lsn`, and returns its part from `lsn` on, if any.
   std::string TakeFirstFrom(Lsn lsn) {
@@ -53,6 +49,13 @@ class EarlyFrames {
 
  private:
   static constexpr int64_t kEntryBytes = 64;
+
+  std::string Take(absl::btree_map<Lsn, std::string>::iterator position) {
+    std::string frame = std::move(position->second);
+    frames_.erase(position);
+    charge_.Add(-static_cast<int64_t>(frame.size()) - kEntryBytes);
+    return frame;
+  }
 
   MemoryCharge charge_;
   absl::btree_map<Lsn, std::string> frames_;  // By start LSN. They may overlap.

@@ -19,8 +19,8 @@ constexpr size_t kConcurrentOpenCount = 16;
 
 }  // namespace
 
-LogFilesByVolume ListLogFiles(io::Disk& disk, const std::string& directory) {
-  const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
+absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory) {
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(directory));
   LogFilesByVolume volumes;
   io::ForEachConcurrently(names.size(), kConcurrentOpenCount, [&](size_t index) {
     const std::vector<std::string> parts = absl::StrSplit(names[index], absl::ByAnyChar("-."));
@@ -208,20 +208,23 @@ bool RetainedLog::RemoveOldestFile(int64_t min_age_ns) {
   return true;
 }
 
-void RetainedLog::Delete() {
+absl::Status RetainedLog::Delete() {
   const std::lock_guard lock(mutex_);
   is_deleted_ = true;
   RemoveFiles(files_.size());
+  TUSKER_RETURN_IF_ERROR(removal_status_);
+  return resources_.disk.SyncDirectory(resources_.directory);
 }
 
-// A file that survives a crash still holds committed log. The gap after it counts as damage.
+// A file that survives a crash still holds committed log of this copy. The gap after it counts as damage.
 void RetainedLog::RemoveFiles(size_t count) {
   if (count == files_.size()) {
     output_ = nullptr;
     output_offset_.reset();
   }
   for (; count > 0; --count) {
-    resources_.disk.Remove(GetPath(files_.front().start_lsn)).IgnoreError();
+    const absl::Status status = resources_.disk.Remove(GetPath(files_.front().start_lsn));
+    if (!absl::IsNotFound(status)) removal_status_.Update(status);
     AddFileBytes(-static_cast<int64_t>(files_.front().size_bytes));
     files_.pop_front();
   }

@@ -32,7 +32,7 @@ struct LogFileInfo {
 using LogFilesByVolume = absl::btree_map<VolumeId, std::vector<LogFileInfo>>;
 
 // The files of each volume, oldest first. Parks.
-LogFilesByVolume ListLogFiles(io::Disk& disk, const std::string& directory);
+absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory);
 
 // Log thread only. Every method that is not const parks, and any number of fibers may call them.
 class RetainedLog {
@@ -68,8 +68,9 @@ class RetainedLog {
   bool CanRemoveOldestFile(int64_t min_age_ns) const;
   // Returns false unless CanRemoveOldestFile.
   bool RemoveOldestFile(int64_t min_age_ns);
-  // Removes every file, and makes later appends do nothing.
-  void Delete();
+  // Removes every file durably, and makes later appends do nothing. After an error the node must stop: a
+  // later copy of the volume would adopt the files, whose log need not be its own.
+  absl::Status Delete();
 
  private:
   struct Chunk {
@@ -102,6 +103,7 @@ class RetainedLog {
   int64_t file_bytes_ = 0;
   Lsn pinned_lsn_ = UINT64_MAX;
   bool is_deleted_ = false;
+  absl::Status removal_status_;
 
   // Of the next chunk in the last file. Absent if that is of an earlier boot, whose tail may be torn.
   std::optional<uint64_t> output_offset_;

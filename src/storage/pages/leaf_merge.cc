@@ -70,6 +70,11 @@ class LeafMerge {
     MergedPage page{update.page_id, old_leaves_.GetEntry(update.page_id), update.base, update.records};
     page.delta_base_lsn = page.entry.GetLsn();
     page.is_folded = page.base != nullptr;
+    // The retry of a failed checkpoint or page copy must not take a further slot for each page.
+    if (page.is_folded && !update.is_repair && page.delta_base_lsn != kLostLsn &&
+        page.delta_base_lsn >= update.GetEndLsn()) {
+      return;
+    }
     if (!page.is_folded && page.delta_base_lsn == kLostLsn) {
       page.is_damaged = true;
     } else if (!page.is_folded) {

@@ -14,10 +14,16 @@ namespace tusker::storage {
 
 struct PageUpdate {
   page::PageId page_id = 0;
-  // If set, it replaces what is stored. It is the zero block if the first record initializes the page.
+  // If set, it replaces an older stored page. It is the zero block if the first record initializes the page.
   BlockPointer base;
   // Committed, and ascending. Those that the base or the stored page includes are skipped.
   std::vector<LoggedRecord> records;
+  bool is_repair = false;  // The stored page is damaged, so `base` replaces it whatever its LSN.
+
+  // Requires `base`.
+  Lsn GetEndLsn() const {
+    return std::max(records.empty() ? 0 : records.back().lsn, page::GetPageLsn(base->bytes));
+  }
 };
 
 // Follows each write, with the fraction of the merge that was done since the last call. May park, to pace it.

@@ -194,6 +194,7 @@ absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids, 
   for (const page::PageId page_id : page_ids) {
     const DamagedPages::PageState state = damaged_pages_.GetState(page_id);
     PageUpdate update{page_id, state.replacement, index_.TakeFrozenSnapshot(page_id).CollectRecordsAfter(0)};
+    update.is_repair = state.is_damaged || state.replacement != nullptr;
     if (!update.records.empty() && update.records.front().redo.InitializesPage()) {
       update.base = GetZeroBlock();
     } else if (state.is_damaged) {
@@ -211,7 +212,12 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
   TUSKER_RETURN_IF_ERROR(CheckRunning());
   damaged_pages_.RaiseStoredLsn(min_lsn);
   std::vector<PageUpdate> updates;
-  for (const PageImage& image : images) updates.push_back({image.page_id, image.block});
+  for (const PageImage& image : images) {
+    const DamagedPages::PageState state = damaged_pages_.GetState(image.page_id);
+    updates.push_back({.page_id = image.page_id,
+                       .base = image.block,
+                       .is_repair = state.is_damaged || state.replacement != nullptr});
+  }
   return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t, double) {});
 }
 
@@ -224,9 +230,8 @@ absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, Cach
   for (const PageUpdate& update : updates) {
     if (std::ranges::binary_search(damaged_ids, update.page_id)) {
       status = MakeDamageError(update.page_id);
-    } else if (update.base != nullptr) {
-      const Lsn record_lsn = update.records.empty() ? 0 : update.records.back().lsn;
-      damaged_pages_.MarkStored(update.page_id, std::max(record_lsn, page::GetPageLsn(update.base->bytes)));
+    } else if (update.base != nullptr && update.is_repair) {
+      damaged_pages_.MarkStored(update.page_id, update.GetEndLsn());
     }
   }
   for (const page::PageId page_id : damaged_ids) ReportDamage(page_id).IgnoreError();

@@ -8,10 +8,13 @@ namespace {
 
 constexpr size_t kMaxFetchLogBytes = 8 * kMiB;
 
-// What commits under a higher epoch may be missing from the log that the requester follows.
-absl::Status CheckEpoch(const StoredVolume& stored, const PeerCredentials& credentials) {
-  if (stored.GetRecord().promised_epoch <= credentials.epoch) return absl::OkStatus();
-  return absl::FailedPreconditionError("this node has promised a higher epoch");
+absl::Status CheckCredentials(const StoredVolume& stored, const PeerCredentials& credentials) {
+  // What commits under a higher epoch may be missing from the log that the requester follows.
+  if (stored.GetRecord().promised_epoch > credentials.epoch)
+    return absl::FailedPreconditionError("this node has promised a higher epoch");
+  if (stored.HasDivergedFrom(credentials.history))
+    return absl::FailedPreconditionError("this node's log has diverged from the requester's");
+  return absl::OkStatus();
 }
 
 // Returns the end of the matching log. It also learns how much of that is committed, except from a higher
@@ -50,11 +53,23 @@ absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPage
   return reply;
 }
 
+PeerCredentials MakeReaderCredentials(VolumeId volume_id, History history) {
+  return {volume_id, Epoch{UINT64_MAX}, std::move(history)};  // No promise exceeds this epoch.
+}
+
+absl::StatusOr<std::string> TakeCommittedLog(Lsn start_lsn, FetchLogReply& reply) {
+  if (reply.frame.empty() || reply.committed.end_lsn <= start_lsn) return "";
+  if (ComputeChecksum(reply.frame, start_lsn) != reply.checksum || !IsWellFormedFrame(start_lsn, reply.frame))
+    return absl::DataLossError("the log in the reply is damaged");
+  reply.frame.resize(std::min<size_t>(reply.frame.size(), reply.committed.end_lsn - start_lsn));
+  return std::move(reply.frame);
+}
+
 absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored,
                                             const FetchLogRequest& request) {
   FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn()};
   // Nothing parks between this check and the read of log that is not committed.
-  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
+  TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   reply.end_lsn = MatchLog(stored, request.credentials);
   reply.committed = stored.GetLog().Summarize(stored.GetPages().GetEndLsn());
   if (request.start_lsn < reply.first_lsn || request.max_bytes == 0) return reply;
@@ -70,13 +85,13 @@ absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& 
 
 absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored,
                                                 const FetchPagesRequest& request) {
-  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
+  TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   MatchLog(stored, request.credentials);
   PageService& pages = stored.GetPages();
   if (pages.GetEndLsn() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
   auto reply = context.background_workers.Call(
       [&] { return CollectPages(pages, request, context.options.pages_per_transfer); });
-  TUSKER_RETURN_IF_ERROR(CheckEpoch(stored, request.credentials));
+  TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   return reply;
 }
 

@@ -19,6 +19,8 @@ constexpr int64_t kMaxRedoPerFreeByte = 4;
 constexpr int64_t kGuaranteedShareDivisor = 1024;
 constexpr int64_t kSmallCheckpointDivisor = 128;
 constexpr int64_t kUncommittedFrameLimitFactor = 3;
+// Of the journal's target size. A volume that needs more of the journal waits for its checkpoint.
+constexpr int64_t kMaxJournalPercent = 150;
 // The checkpoints of a busy volume soon reuse up to this much free space of its page file, and any volume may
 // keep this fraction of its size.
 constexpr int64_t kReusedSpacePerRedoByte = 4;
@@ -26,6 +28,11 @@ constexpr uint64_t kKeptFreeSpaceDivisor = 16;
 // Lets the backlog of a short stall, or one large transaction, pass the rate limit undelayed.
 constexpr int64_t kLogBurstNs = 250 * kMillisecond;
 constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
+// The archive is behind at this fraction of the retained log's bound, and broken after this long without
+// progress.
+constexpr int64_t kArchiveBacklogDivisor = 8;
+constexpr int64_t kMinArchiveBacklogBytes = 16 * kMiB;
+constexpr int64_t kArchiveProgressTimeoutNs = 3 * kSecond;
 
 }  // namespace
 
@@ -83,7 +90,8 @@ uint64_t Replica::GetLagBytes() const {
 
 // The two slowest of six copies always trail the commit point by the batches that they are writing.
 bool Replica::IsLagging() const {
-  return GetTrust() != Trust::kTrusted || is_catching_up_ ||
+  return GetTrust() != Trust::kTrusted || is_catching_up_ || context_.journal->IsDiskFull() ||
+         IsWaitingForDiskSpace() ||
          std::cmp_greater(GetLagBytes(), kMaxUnflushedBatches * context_.options.journal.max_batch_bytes);
 }
 
@@ -103,6 +111,23 @@ void Replica::Fence(const Epoch& epoch) {
   token_ = 0;
 }
 
+bool Replica::HoldsAbandonedCommits(const AttachRequest& request) {
+  const History& history = request.history;
+  const FrameLog& log = stored_.GetLog();
+  const std::vector<ForcedOpening> forced_openings = ListForcedOpenings(history);
+  const Lsn highest_lsn = forced_openings.empty() ? 0 : stored_.FindHighestCommittedLsn();
+  if (request.fence.epoch < GetPromisedEpoch() || log.GetHistory().empty()) return false;
+  if (!stored_.HasDivergedFrom(history)) {
+    const Epoch checked_epoch = std::max(stored_.GetRecord().checked_epoch, log.GetHistory().back().epoch);
+    return std::ranges::any_of(forced_openings, [&](const ForcedOpening& forced) {
+      return forced.epoch > checked_epoch && highest_lsn > forced.start_lsn;
+    });
+  }
+  // Until a marker follows the other log, a repeated opening can still choose this one.
+  return request.commit_point != 0 ||
+         (history.size() > 1 && history.end()[-2].epoch > GetEpochAt(log.GetHistory(), log.GetEndLsn()));
+}
+
 absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel) {
   const Epoch& epoch = request.fence.epoch;
   if (request.history.empty() || request.history.back().epoch != epoch) {
@@ -118,13 +143,15 @@ absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel
 
   const FrameLog& log = stored_.GetLog();
   const Lsn matching_end = stored_.FindMatchingEnd(request.history);
-  if (matching_end > request.history.back().start_lsn &&
-      GetEpochAt(log.GetHistory(), matching_end) != epoch) {
+  if (stored_.HasDivergedFrom(request.history) || (matching_end > request.history.back().start_lsn &&
+                                                   GetEpochAt(log.GetHistory(), matching_end) != epoch)) {
     LogError("volume {}: a writer's log lacks records that this node knows to be committed, through LSN {}",
              stored_.GetId(), matching_end);
     return absl::DataLossError("the writer's log lacks committed records");
   }
   if (matching_end < log.GetEndLsn()) stored_.Truncate(matching_end);
+  for (const ForcedOpening& forced : ListForcedOpenings(request.history))
+    stored_.RaiseCheckedEpoch(forced.epoch);
   attached_epoch_ = epoch;
   writer_channel_ = channel.weak_from_this();
   writer_history_ = request.history;
@@ -156,6 +183,7 @@ void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::
   Advance();
   if (message.needs_reply) ScheduleAcknowledgement();
   DropExcessEarlyFrames();
+  if (has_dropped_frames_ && NeedsResend()) ScheduleAcknowledgement();
 }
 
 // A peer can supply a committed frame again. If all six nodes dropped an uncommitted one, commits would stall
@@ -167,7 +195,12 @@ void Replica::DropExcessEarlyFrames() {
         context_.options.early_frame_bytes * (is_committed ? 1 : kUncommittedFrameLimitFactor);
     if (context_.early_frame_bytes <= limit_bytes) return;
     CountRarePath("early_frame_dropped");
-    early_frames_.TakeFirst();
+    if (is_committed) {
+      early_frames_.TakeFirst();
+    } else {
+      early_frames_.DropLast();  // Without the first frame, the others would be useless.
+      has_dropped_frames_ = true;
+    }
   }
 }
 
@@ -212,9 +245,33 @@ bool Replica::HasRoomForFrames() const {
   const FrameLog& log = stored_.GetLog();
   const auto unflushed_bytes = static_cast<int64_t>(log.GetEndLsn() - log.GetFlushedLsn());
   if (unflushed_bytes >= kMaxUnflushedBatches * options.journal.max_batch_bytes) return false;
-  // A tail that is not committed yet may need further frames, such as a marker, before it can be folded.
-  return stored_.GetRedoBytes() < GetRedoLimitBytes() ||
-         (stored_.GetCheckpointableBytes() == 0 && unflushed_bytes == 0);
+  if (stored_.GetRedoBytes() < GetRedoLimitBytes() && !is_waiting_for_journal_ && !IsPinningJournal())
+    return true;
+  return stored_.GetCheckpointableBytes() == 0 && unflushed_bytes == 0 && IsNextFrameRequired();
+}
+
+// A tail that is not committed cannot be folded. Beyond the limits, it grows only as far as commits need.
+bool Replica::IsNextFrameRequired() const {
+  if (!IsAttached()) return false;
+  const Lsn end_lsn = stored_.GetLog().GetEndLsn();
+  const Lsn commit_point = stored_.GetKnownCommitPoint();
+  const bool is_marker_committed = commit_point > writer_history_.back().start_lsn;
+  return end_lsn <= commit_point || !is_marker_committed || end_lsn < admission_lsn_.value_or(0);
+}
+
+// A checkpoint that a damaged page holds up releases nothing. Such a volume is copied forward instead.
+bool Replica::IsPinningJournal() const {
+  const int64_t max_bytes = context_.options.journal.target_bytes * kMaxJournalPercent / 100;
+  return context_.journal->GetLiveBytes() > max_bytes && !HasDamagedPages() &&
+         stored_.GetOldestBatchNumber() <= context_.journal->FindLastBatchBeyond(max_bytes);
+}
+
+void Replica::HandleJournalRelease() {
+  if (std::exchange(is_waiting_for_journal_, false) || IsPinningJournal()) Advance();
+}
+
+bool Replica::NeedsResend() const {
+  return GetGapEnd() > stored_.GetLog().GetEndLsn() && !is_copying_pages_ && HasRoomForFrames();
 }
 
 int64_t Replica::GetRedoLimitBytes() const {
@@ -226,7 +283,8 @@ int64_t Replica::GetRedoLimitBytes() const {
 
 // A checkpoint must end before the volume reaches its limit.
 bool Replica::IsCheckpointDue() const {
-  return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2);
+  return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2) ||
+         IsPinningJournal();
 }
 
 bool Replica::IsCheckpointSmall() const {
@@ -244,9 +302,11 @@ void Replica::AppendFrame(std::string frame) {
 
 void Replica::Advance() {
   if (IsShuttingDown()) return;
+  if (IsPinningJournal()) is_waiting_for_journal_ = true;
   AppendEarlyFrames();
   CompleteAdmission();
-  if (stored_.GetLog().GetFlushedLsn() > acknowledged_lsn_) ScheduleAcknowledgement();
+  if (stored_.GetLog().GetFlushedLsn() > acknowledged_lsn_ || (has_dropped_frames_ && NeedsResend()))
+    ScheduleAcknowledgement();
 
   if (GetGapEnd() > stored_.GetLog().GetEndLsn()) StartBackgroundTask(is_catching_up_, CatchUp);
   spool_.ReleaseReplayedLog();
@@ -323,8 +383,16 @@ void Replica::SendAcknowledgement() {
   if (channel == nullptr || IsShuttingDown()) return;
   const FrameLog& log = stored_.GetLog();
   acknowledged_lsn_ = log.GetFlushedLsn();
-  channel->Send(AcknowledgementMessage{acknowledged_lsn_, log.GetEndLsn(), token_, GetTrust(),
-                                       GetGapEnd() > log.GetEndLsn()});
+  const bool needs_resend = NeedsResend();
+  channel->Send(AcknowledgementMessage{
+      .flushed_lsn = acknowledged_lsn_,
+      .received_lsn = log.GetEndLsn(),
+      .token = token_,
+      .trust = GetTrust(),
+      .is_catching_up = GetGapEnd() > log.GetEndLsn() || IsArchiveBehind(),
+      .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
+      .needs_resend = needs_resend,
+      .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false)});
   channel->Flush();
 }
 
@@ -360,6 +428,7 @@ void Replica::RunCheckpoint() {
     slots.Release();
   }
   if (IsShuttingDown()) return;
+  is_out_of_space_ = absl::IsResourceExhausted(status);
   if (!status.ok()) {
     if (!IsRecoverableStoreError(status)) return context_.fail(status);
     CountRarePath("checkpoint_postponed");
@@ -425,6 +494,18 @@ void Replica::Scrub() {
   is_scrubbing_ = false;
   context_.note_activity();
   if (!needs_scrub_ || GetWriterChannel() != nullptr) Advance();
+}
+
+void Replica::RecordArchiveProgress(Lsn archived_lsn) {
+  archived_lsn_ = archived_lsn;
+  archive_deadline_ns_ = context_.fibers.GetNowNs() + kArchiveProgressTimeoutNs;
+}
+
+bool Replica::IsArchiveBehind() const {
+  const Lsn max_bytes =
+      std::max(context_.options.retention.max_bytes / kArchiveBacklogDivisor, kMinArchiveBacklogBytes);
+  return archive_deadline_ns_ != 0 && stored_.GetCommitPoint() > archived_lsn_ + max_bytes &&
+         context_.fibers.GetNowNs() < archive_deadline_ns_;
 }
 
 void Replica::NoteActivity() {

@@ -29,9 +29,14 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // See VolumeStatus.
   uint64_t GetLagBytes() const;
   bool IsLagging() const;
+  // True if appends wait for a checkpoint that the full disk refuses.
+  bool IsWaitingForDiskSpace() const { return is_out_of_space_ && !HasRoomForFrames(); }
   bool IsShuttingDown() const { return stored_.IsDeleted() || context_.fibers.IsStopping(); }
   // The channel of the writer that holds the current promise, or null.
   std::shared_ptr<rpc::Channel> GetWriterChannel() const;
+
+  // True if the copy holds commits that the writer's log has abandoned, and so must be rebuilt. Parks.
+  bool HoldsAbandonedCommits(const AttachRequest& request);
 
   // The writer's messages. None of them parks.
   void Fence(const Epoch& epoch);
@@ -70,6 +75,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // Parks until the scrub and its repairs have ended.
   void Scrub();
   void StartScrub();
+  // For an archiver that is working. While it is far behind, the log is limited as for a copy that lags.
+  void RecordArchiveProgress(Lsn archived_lsn);
+
   // Returns true if the volume has been used since the last call.
   bool TakeActivityFlag() {
     const bool was_read = stored_.GetPages().TakeReadFlag();
@@ -77,13 +85,21 @@ class Replica : public std::enable_shared_from_this<Replica> {
   }
   void NoteActivity();
   bool IsWaitingForMemory() const {
-    return !early_frames_.IsEmpty() && GetGapEnd() <= stored_.GetLog().GetEndLsn();
+    const Lsn end_lsn = stored_.GetLog().GetEndLsn();
+    return GetGapEnd() <= end_lsn ? !early_frames_.IsEmpty() : has_dropped_frames_;
   }
+  // Call it after Journal::Release. Appends that have waited for the journal resume only then.
+  void HandleJournalRelease();
 
  private:
   // Runs `body` on a fiber unless `is_running` says that it already does.
   void StartBackgroundTask(bool& is_running, void (*body)(Replica&));
   void DropExcessEarlyFrames();
+  bool IsNextFrameRequired() const;
+  // True if the volume needs journal batches so old that its appends wait for a checkpoint.
+  bool IsPinningJournal() const;
+  bool NeedsResend() const;
+  bool IsArchiveBehind() const;
   void AppendEarlyFrames();
   // Returns true if the rate limit holds the next frame back. Advance then runs when it allows more.
   bool ThrottleNextFrame();
@@ -114,14 +130,19 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_member_catching_up_ = false;
   std::optional<Lsn> admission_lsn_;
   EarlyFrames early_frames_;
+  bool has_dropped_frames_ = false;  // See AcknowledgementMessage.
   LogSpool spool_{context_, stored_, early_frames_};
 
   TokenBucket log_rate_;
   bool is_throttled_ = false;
+  bool is_waiting_for_journal_ = false;
+  Lsn archived_lsn_ = 0;
+  int64_t archive_deadline_ns_ = 0;  // For its next progress.
   Lsn acknowledged_lsn_ = 0;
   bool is_acknowledgement_scheduled_ = false;
   int64_t checkpoint_threshold_bytes_ = 0;
   bool was_active_ = false;
+  bool is_out_of_space_ = false;  // The disk refused the latest checkpoint.
   bool is_copying_pages_ = false;
   bool is_catching_up_ = false;
   bool is_spooling_ = false;

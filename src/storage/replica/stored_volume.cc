@@ -49,6 +49,16 @@ Lsn StoredVolume::FindFirstReadableLsn() {
   return range.end_lsn >= lsn ? std::min(range.first_lsn, lsn) : lsn;
 }
 
+Lsn StoredVolume::FindHighestCommittedLsn() {
+  Lsn lsn = retained_log_.GetRange().end_lsn;
+  for (const auto* directories : {&record_.root.image_directories, &record_.root.delta_directories}) {
+    for (const Location& directory : *directories) {
+      if (directory.lsn != kLostLsn) lsn = std::max(lsn, directory.lsn);
+    }
+  }
+  return std::max(lsn, known_commit_point_);
+}
+
 absl::StatusOr<std::vector<SharedBytes>> StoredVolume::ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) {
   if (start_lsn >= std::min(end_lsn, log_.GetFirstLsn())) return log_.Read(start_lsn, end_lsn, max_bytes);
   TUSKER_ASSIGN_OR_RETURN(std::string bytes, retained_log_.Read(start_lsn));
@@ -67,6 +77,12 @@ void StoredVolume::Promise(const Epoch& epoch) {
 void StoredVolume::MarkRebuilt() {
   record_.is_empty = false;
   record_.is_root_current = true;
+  SaveRecord();
+}
+
+void StoredVolume::RaiseCheckedEpoch(const Epoch& epoch) {
+  if (epoch <= record_.checked_epoch) return;
+  record_.checked_epoch = epoch;
   SaveRecord();
 }
 
@@ -295,7 +311,7 @@ void StoredVolume::Delete() {
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);
   pages_->GetStore().DeleteFile();
-  retained_log_.Delete();
+  if (const absl::Status status = retained_log_.Delete(); !status.ok()) context_.fail(status);
   if (context_.fibers.IsStopping()) return;
   // The destructor would free all of this in one iteration of the log thread.
   context_.background_workers.Run([&] { pages_->DropRedo(); });

@@ -26,6 +26,9 @@ class StoredVolume {
   Lsn GetKnownCommitPoint() const { return known_commit_point_; }
   // The end of the part of the log that is also part of the log of `history`.
   Lsn FindMatchingEnd(const History& history) const;
+  bool HasDivergedFrom(const History& history) const {
+    return HasDiverged(log_.GetHistory(), GetCommitPoint(), history);
+  }
   bool IsDeleted() const { return is_deleted_; }
 
   // The reader's view of the log, on the disk and in memory. Both park. The log through GetCommitPoint never
@@ -33,14 +36,17 @@ class StoredVolume {
 
   // The log is readable from here to its end.
   Lsn FindFirstReadableLsn();
+  // Pages, spooled log and the known commit point can all be ahead of the log. Returns the highest of them.
+  Lsn FindHighestCommittedLsn();
   // Whole entries from `start_lsn`: about `max_bytes`, and none past `end_lsn`. Both must be entry
   // boundaries. Fails with kOutOfRange if `start_lsn` is no longer retained.
   absl::StatusOr<std::vector<SharedBytes>> ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes);
 
-  // These take effect in memory at once. The first five are durable when IsMetadataDurable is true.
+  // These take effect in memory at once. The first six are durable when IsMetadataDurable is true.
   void SaveRecord();
   void Promise(const Epoch& epoch);
   void MarkRebuilt();
+  void RaiseCheckedEpoch(const Epoch& epoch);
   void SaveCatalogEntry(const CatalogEntry& entry);
   void Truncate(Lsn end_lsn);
   // `frame` must be well formed, and continue the log.

@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "io/parallel.h"
 #include "storage/replica/catch_up.h"
+#include "storage/replica/peer_service.h"
 
 namespace tusker::storage {
 namespace {
@@ -32,18 +33,17 @@ class LiveSource final : public SeedSource {
     TUSKER_RETURN_IF_ERROR(CallMembers(request, log_turn_, [&](FetchLogReply& reply) {
       if (start_lsn < reply.first_lsn)
         return absl::OutOfRangeError(fmt::format("the log at LSN {} is no longer retained", start_lsn));
-      frame = std::move(reply.frame);
-      const bool is_valid = frame.empty() || (ComputeChecksum(frame, start_lsn) == reply.checksum &&
-                                              IsWellFormedFrame(start_lsn, frame));
-      return is_valid ? absl::OkStatus() : absl::DataLossError("the log in the reply is damaged");
+      TUSKER_ASSIGN_OR_RETURN(frame, TakeCommittedLog(start_lsn, reply));
+      return absl::OkStatus();
     }));
     if (frame.empty()) ++log_turn_;  // That member may be cut off from the writer.
     return frame;
   }
 
  private:
-  // No promise exceeds this epoch, and only committed log matches an empty history.
-  PeerCredentials MakeCredentials() const { return {origin_.volume_id, Epoch{UINT64_MAX}}; }
+  PeerCredentials MakeCredentials() const {
+    return MakeReaderCredentials(origin_.volume_id, origin_.history);
+  }
 
   absl::Status ReadNextLeaf(ImageSink sink) {
     uint64_t page_id = next_page_id_;

@@ -46,7 +46,11 @@ absl::StatusOr<VolumeRecord> Seeding::BuildVolume() {
   progress_.stage = SeedStage::kApplyingLog;
   spooler.Join();
   if (status_.ok()) status_.Update(ApplyLog());
-  spool_.Delete();
+  // The spool has the names of the volume's retained log, and holds the source's log beyond the end LSN.
+  if (const absl::Status status = spool_.Delete(); !status.ok()) {
+    context_.fail(status);
+    status_.Update(status);
+  }
   if (status_.ok()) status_.Update(FlushPages());
   if (status_.ok()) return record_;
   pages_->GetStore().DeleteFile();

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/fault_injection.h"
+#include "common/log.h"
 #include "common/status.h"
 #include "storage/pages/page_verification.h"
 #include "storage/replica/peer_service.h"
@@ -164,6 +165,14 @@ absl::StatusOr<ReplicaState> RequestHandler::Serve(const FenceRequest& request, 
 absl::StatusOr<ReplicaState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
   const auto replica = FindReplicaToFence(request.fence);
   if (!replica.ok()) return replica.status();
+  if ((*replica)->HoldsAbandonedCommits(request) && !(*replica)->IsShuttingDown()) {
+    CountRarePath("diverged_copy_deleted");
+    LogError("volume {}: this copy holds commits that a recovery has abandoned, and will be rebuilt",
+             request.fence.volume_id);
+    volumes_.Delete(request.fence.volume_id);
+  }
+  // The writer's next attempt creates an empty copy.
+  if ((*replica)->IsShuttingDown()) return absl::UnavailableError("the copy has been deleted");
   if (absl::Status status = (*replica)->Attach(request, channel); !status.ok()) return status;
   return GetDurableState(*replica);
 }
@@ -280,6 +289,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
   status.is_disk_full = journal.IsDiskFull();
   for (const auto& [volume_id, replica] : volumes_.GetReplicas()) {
     ++status.volume_count;
+    status.is_disk_full = status.is_disk_full || replica->IsWaitingForDiskSpace();
     status.trusted_volume_count += replica->GetTrust() == Trust::kTrusted ? 1 : 0;
     status.empty_volume_count += replica->GetTrust() == Trust::kEmpty ? 1 : 0;
     status.max_promised_generation =

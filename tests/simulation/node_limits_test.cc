@@ -1,0 +1,151 @@
+// A node at the limits of its memory, its journal and its disk.
+#include <gtest/gtest.h>
+
+#include "page/redo.h"
+#include "storage/format/data_directory.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/volume_script.h"
+
+namespace tusker::simulation {
+namespace {
+
+std::vector<Writer*> OpenManyVolumes(Cluster& cluster, size_t volume_count) {
+  std::vector<Writer*> writers;
+  for (storage::VolumeId volume_id = kVolumeId; writers.size() < volume_count; ++volume_id) {
+    if (volume_id != kVolumeId) cluster.CreateVolume(volume_id);
+    volume::QuorumVolumeOptions options = cluster.MakeWriterOptions(1);
+    options.volume_id = volume_id;
+    writers.push_back(&OpenPlainWriter(cluster, options));
+  }
+  return writers;
+}
+
+TEST(NodeLimitsTest, TheJournalStaysBoundedWhileACheckpointIsSlow) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.redo_memory_bytes = 16 * kMiB;
+    options.node.checkpoint_bytes = 4 * kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    const storage::JournalOptions& journal = options.node.journal;
+    // Half as much again, the batches in flight, a partly used segment at each end, and four spare ones.
+    const uint64_t max_bytes =
+        journal.target_bytes * 3 / 2 + 4 * journal.max_batch_bytes + 6 * journal.segment_bytes;
+    // Each page has its own leaf of the map, so a checkpoint takes far longer than its log did.
+    for (page::PageId index = 1; index <= 600; ++index) AppendPages(writer, index * 512, 1, 'a', 2000);
+    cluster.RequireProgress("the load commits", [&] {
+      const uint64_t journal_bytes = cluster.GetNode('A').server->GetStatus({}).journal_bytes;
+      if (journal_bytes > max_bytes) FailRun("the journal has {} bytes, above {}", journal_bytes, max_bytes);
+      return writer.volume->GetCommitPoint() == writer.volume->GetAppendedLsn();
+    });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, UncommittedLogOfManyVolumesStaysWithinTheRedoMemory) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.SetRedoMemory(512 * kKiB);
+    options.writer.send_window_bytes = 256 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 12);
+    CrashNodes(cluster, "DEF");
+    for (Writer* writer : writers) AppendPages(*writer, 1, 200, 'a');
+    cluster.GetScheduler().RunFor(2 * kSecond);
+    const uint64_t redo_bytes = GetNodeCounter(cluster.GetNode('A'), "redo_memory_bytes");
+    if (std::cmp_greater(redo_bytes, options.node.redo_memory_bytes * 5 / 4))
+      FailRun("the node holds {} bytes of redo", redo_bytes);
+    StartNodes(cluster, "DEF");
+    for (Writer* writer : writers) CommitPages(cluster, *writer, 1, 1, 'b');
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.SetRedoMemory(512 * kKiB);
+    options.writer.send_window_bytes = 256 * kKiB;
+    options.max_disk_latency_ns = 100 * kMicrosecond;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 24);
+    CrashNodes(cluster, "EF");
+    for (Writer* writer : writers) AppendPages(*writer, 1, 40, 'a', 4000);
+    for (Writer* writer : writers) CommitPages(cluster, *writer, 1, 1, 'b');
+    if (GetRarePathCount("early_frame_dropped") == 0) FailRun("no node was short of memory");
+    if (GetRarePathCount("quorum_lost") != 0) FailRun("a writer lost its quorum");
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, RetriesOfACheckpointTakeNoFurtherSpace) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    const page::Lsn page_lsn = CommitPages(cluster, writer, 1, 1, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    Node& node = cluster.GetNode('A');
+    CrashNodes(cluster, "A");
+    node.disk.FlipBit("/data/pages/" + storage::GetPageFileName(kVolumeId), page::kPageBytes + 100);
+    StartNodes(cluster, "A");
+    cluster.RequireCatchUp(writer, node);
+    for (const char name : std::string_view("BCDEF"))
+      cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
+    std::string redo;
+    page::AppendWriteRecord(redo, 1, page_lsn, page::kPageHeaderBytes, "b", /*initializes_page=*/false);
+    writer.volume->Append(redo);
+    CommitPages(cluster, writer, 1000, 20, 'c');
+    cluster.RequireProgress("the checkpoint fails",
+                            [] { return GetRarePathCount("checkpoint_postponed") >= 2; });
+    const uint64_t block_count = GetNodeCounter(node, "written_blocks_total");
+    cluster.RequireProgress("it fails again", [] { return GetRarePathCount("checkpoint_postponed") >= 6; });
+    if (GetNodeCounter(node, "written_blocks_total") != block_count) FailRun("the retries wrote blocks");
+    cluster.GetNetwork().Heal();
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, ACopyOnAFullDiskIsLagging) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    // Either the journal is refused, or it has its segments and the checkpoint is.
+    options.node.journal.prewrite_after_batch_count = seed % 2 == 0 ? INT64_MAX : 1;
+    options.node.journal.segment_bytes = kMiB;
+    options.node.journal.target_bytes = 4 * kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    cluster.GetScheduler().RunFor(kSecond);
+    for (const char name : {'A', 'B', 'C'}) cluster.GetNode(name).disk.SetFull(true);
+    AppendPages(writer, 1, 600, 'a');
+    cluster.RequireProgress("commits stop", [] { return GetRarePathCount("quorum_lost") > 0; });
+    if (!Cluster::GetStatus(cluster.GetNode('A'))->is_lagging ||
+        !cluster.GetNode('A').server->GetStatus({}).is_disk_full)
+      FailRun("the full disk is not reported");
+    for (const char name : {'A', 'B', 'C'}) cluster.GetNode(name).disk.SetFull(false);
+    CommitPages(cluster, writer, 1, 1, 'b');
+    cluster.RequireCatchUp(writer, cluster.GetNode('A'));
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, ANodeThatStartsOnAFullDiskWaitsForSpace) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 8, 'a');
+    Node& node = cluster.GetNode('A');
+    CrashNodes(cluster, "A");
+    seed % 2 == 0 ? node.disk.Wipe() : node.disk.FlipBit("/data/identity", 0);
+    node.disk.SetFull(true);
+    cluster.StartNode(node);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (seed % 2 != 0 && node.server == nullptr) FailRun("a node with data did not start");
+    node.disk.SetFull(false);
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+}  // namespace
+}  // namespace tusker::simulation
