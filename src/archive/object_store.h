@@ -30,6 +30,7 @@ class ObjectStore {
     if (std::optional<Struct> value = Decode<Struct>(contents)) return *std::move(value);
     return MakeDamageError(name);
   }
+  bool HasObject(const std::string& name) const { return disk_.Open(GetPath(name), {}).ok(); }
   absl::StatusOr<std::vector<std::string>> ListObjects() const;
   // Both succeed if there is nothing to remove.
   absl::Status RemoveObject(const std::string& name) const;

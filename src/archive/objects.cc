@@ -76,6 +76,15 @@ std::optional<PagesObject> PagesObject::ParseName(const std::string& name) {
       name, PagesObject{{numbers[0], numbers[1], numbers[2]}, numbers[3], static_cast<uint32_t>(numbers[4])});
 }
 
+std::string EndMarker::FormatName() const {
+  return fmt::format("end-{}-{}-marker", FormatPosition(end), nonce);
+}
+
+std::optional<EndMarker> EndMarker::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  return CheckName(name, EndMarker{{numbers[0], numbers[1], numbers[2]}, numbers[3]});
+}
+
 // The redo of transaction::StatusLog::Commit, which is part of the stored format: on one page, a write of the
 // time right after the header, and a write of one byte.
 std::optional<int64_t> ParseCommitTimeUs(const storage::LogEntry& entry) {

@@ -52,6 +52,16 @@ struct PagesObject {
   static std::optional<PagesObject> ParseName(const std::string& name);
 };
 
+// Is empty. It shows that the volume committed its log through `end`, even if the objects of that log are
+// lost.
+struct EndMarker {
+  Position end;
+  uint64_t nonce = 0;
+
+  std::string FormatName() const;
+  static std::optional<EndMarker> ParseName(const std::string& name);
+};
+
 struct Manifest {
   uint64_t lineage_id = 0;
   uint32_t redo_version = 0;

@@ -41,15 +41,25 @@ std::string FormatTime(int64_t time_us) {
 
 absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t time_us,
                                               std::optional<Position> volume_end) {
-  TUSKER_ASSIGN_OR_RETURN(const VolumeIndex index, VolumeIndex::Load(store));
-  if (time_us == kLatestTimeUs && !volume_end.has_value()) volume_end = index.GetEnd();
+  TUSKER_ASSIGN_OR_RETURN(VolumeIndex index, VolumeIndex::Load(store));
+  if (time_us == kLatestTimeUs && !volume_end.has_value()) {
+    volume_end = index.GetKnownEnd();
+    // A listing beside an archiver can have a marker and miss the log object that preceded it.
+    if (*volume_end > index.GetEnd()) {
+      TUSKER_ASSIGN_OR_RETURN(index, VolumeIndex::Load(store));
+    }
+  }
   for (auto image = index.GetImages().rbegin(); image != index.GetImages().rend(); ++image) {
     if (image->time_us > time_us) continue;
     const std::vector<LogObject> logs = index.ListLogFrom(image->start);
     const auto later =
         std::ranges::find_if(logs, [&](const LogObject& log) { return log.max_commit_time_us > time_us; });
     const Position end = index.FindLogEnd(image->start);
-    RestorePoint point{*image, end.lsn};
+    RestorePoint point{*image, end.lsn, time_us};
+    if (time_us == kLatestTimeUs) {
+      point.time_us = image->time_us;
+      for (const LogObject& log : logs) point.time_us = std::max(point.time_us, log.max_commit_time_us);
+    }
     if (later != logs.end()) {
       if (std::any_of(later, logs.end(), [&](const LogObject& log) {
             return log.max_commit_time_us != 0 && log.max_commit_time_us < time_us - kMaxClockSkewUs;

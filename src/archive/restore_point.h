@@ -4,12 +4,14 @@
 
 namespace tusker::archive {
 
-// As a time: the end of the archive, whatever the volume committed after it.
+// As a time: the end of the archive, whatever the volume committed after it. It fails if the archive
+// shows that its last objects are missing.
 inline constexpr int64_t kLatestTimeUs = INT64_MAX;
 
 struct RestorePoint {
   ImageObject image;
   Lsn end_lsn = 0;
+  int64_t time_us = 0;  // The requested one, or for kLatestTimeUs that of the last commit or image.
 };
 
 // Finds the longest prefix of the log without a commit after `time_us`. `volume_end`, if it is known, covers

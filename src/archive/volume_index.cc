@@ -8,6 +8,7 @@
 namespace tusker::archive {
 
 VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(names)) {
+  std::ranges::sort(names_);
   std::vector<LogObject> logs;
   for (const std::string& name : names_) {
     if (const auto log = LogObject::ParseName(name)) {
@@ -16,6 +17,8 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
     } else if (const auto image = ImageObject::ParseName(name)) {
       images_.push_back(*image);
       end_ = std::max(end_, image->start);
+    } else if (const auto marker = EndMarker::ParseName(name)) {
+      end_markers_.push_back(*marker);
     }
   }
   std::ranges::sort(images_, {},
@@ -35,6 +38,21 @@ absl::StatusOr<VolumeIndex> VolumeIndex::Load(const ObjectStore& store) {
   // A week of a busy volume has over 100,000 objects, which must not hold up the caller's loop.
   io::RunBlocking([&] { index = VolumeIndex(std::move(names)); });
   return index;
+}
+
+Position VolumeIndex::GetKnownEnd() const {
+  Position end = end_;
+  for (const EndMarker& marker : end_markers_) end = std::max(end, marker.end);
+  return end;
+}
+
+absl::StatusOr<bool> VolumeIndex::HasWholeImage(const ObjectStore& store, const ImageObject& image) const {
+  const auto has_object = [&](const std::string& name) { return std::ranges::binary_search(names_, name); };
+  if (!has_object(image.FormatName())) return false;
+  const auto manifest = store.ReadStruct<Manifest>(image.FormatName());
+  if (absl::IsDataLoss(manifest.status())) return false;
+  TUSKER_RETURN_IF_ERROR(manifest.status());
+  return std::ranges::all_of(manifest->object_names, has_object);
 }
 
 std::vector<LogObject> VolumeIndex::ListLogFrom(Position start) const {

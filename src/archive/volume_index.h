@@ -23,6 +23,12 @@ class VolumeIndex {
   const std::vector<ImageObject>& GetImages() const { return images_; }
   // The highest position of any log object or image.
   Position GetEnd() const { return end_; }
+  // The same with the end markers. It is higher if the last log objects are lost, or were never written.
+  Position GetKnownEnd() const;
+  const std::vector<EndMarker>& GetEndMarkers() const { return end_markers_; }
+  size_t GetObjectCount() const { return names_.size(); }
+  // True if the image and all of its pages objects exist. Parks.
+  absl::StatusOr<bool> HasWholeImage(const ObjectStore& store, const ImageObject& image) const;
   // The consecutive objects from `start` on that reach furthest.
   std::vector<LogObject> ListLogFrom(Position start) const;
   Position FindLogEnd(Position start) const;
@@ -40,6 +46,7 @@ class VolumeIndex {
 
   std::vector<std::string> names_;
   std::vector<ImageObject> images_;
+  std::vector<EndMarker> end_markers_;
   std::map<Position, LogRun> runs_;  // By start.
   Position end_;
 };

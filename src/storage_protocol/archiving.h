@@ -9,7 +9,8 @@ struct ArchiveTask {
   VolumeId volume_id = 0;
   int64_t create_time_us = 0;
   int64_t retention_seconds = 0;
-  TUSKER_FIELDS(volume_id, create_time_us, retention_seconds)
+  uint64_t listing_version = 0;  // A change says that objects may be lost, and has the node list them again.
+  TUSKER_FIELDS(volume_id, create_time_us, retention_seconds, listing_version)
 };
 
 struct ArchiveLag {

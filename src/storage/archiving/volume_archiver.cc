@@ -16,6 +16,9 @@ constexpr uint64_t kLogObjectBytes = 8 * kMiB;
 constexpr uint64_t kMinLogBytesPerImage = 256 * kMiB;
 constexpr int64_t kMaxImageIntervalSeconds = int64_t{24} * 3600;
 constexpr int64_t kMicrosecondsPerSecond = kSecond / kMicrosecond;
+// While a volume commits, its objects are listed at this interval, to find those that have been lost.
+constexpr int64_t kMinListingIntervalNs = 10 * kSecond;
+constexpr int64_t kListingIntervalNsPerObject = 5 * kMillisecond;
 
 Position GetCommittedEnd(const StoredVolume& stored) {
   return archive::GetPosition(stored.GetLog().GetHistory(), stored.GetPages().GetEndLsn());
@@ -32,7 +35,8 @@ VolumeArchiver::VolumeArchiver(ArchiveResources& resources, const std::string& d
     : resources_(resources),
       context_(resources.context),
       store_(archive::OpenVolumeStore(context_.environment.disk, directory, task.volume_id)),
-      task_(task) {}
+      task_(task),
+      log_reader_(context_) {}
 
 ArchiveLag VolumeArchiver::GetLag() const {
   const int64_t now_ns = context_.fibers.GetNowNs();
@@ -50,13 +54,15 @@ void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
     return;
   }
   const Position committed = GetCommittedEnd(replica->GetStored());
+  if (end_.has_value() && log_status_.ok()) replica->RecordArchiveProgress(end_->lsn);
   const bool has_image_work = image_ != nullptr ? image_->has_all_pages : unrestorable_since_ns_.has_value();
-  if (!has_image_work && committed <= end_.value_or(Position())) {
+  const bool has_other_work = has_image_work || (needs_listing_ && committed.lsn > 0);
+  if (!has_other_work && committed <= end_.value_or(Position())) {
     unarchived_since_ns_.reset();
     log_status_ = absl::OkStatus();
     return;
   }
-  if (!has_image_work && end_.has_value() && committed.lsn < end_->lsn + kLogObjectBytes &&
+  if (!has_other_work && end_.has_value() && committed.lsn < end_->lsn + kLogObjectBytes &&
       now_ns - *unarchived_since_ns_ < kBatchDelayNs) {
     return;
   }
@@ -75,55 +81,100 @@ void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
   });
 }
 
-absl::Status VolumeArchiver::LoadEnd() {
+bool VolumeArchiver::IsListingDue() {
+  if (needs_listing_ || context_.fibers.GetNowNs() >= next_listing_ns_) return true;
+  return !last_object_name_.empty() && !CallWorker([&] { return store_.HasObject(last_object_name_); });
+}
+
+absl::StatusOr<bool> VolumeArchiver::HasWholeImage(const archive::VolumeIndex& index,
+                                                   const archive::ImageObject& image) {
+  return CallWorker([&] { return index.HasWholeImage(store_, image); });
+}
+
+absl::Status VolumeArchiver::ListArchive() {
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
                           CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
-  end_ = index.GetEnd();
-  for (const archive::ImageObject& image : index.GetImages()) {
-    if (index.FindLogEnd(image.start) == end_ && end_->lsn >= image.min_end_lsn) last_image_ = image;
+  next_listing_ns_ = context_.fibers.GetNowNs() + kMinListingIntervalNs +
+                     static_cast<int64_t>(index.GetObjectCount()) * kListingIntervalNsPerObject;
+  end_markers_ = index.GetEndMarkers();
+  if (last_image_.has_value()) {
+    TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *last_image_));
+    if (is_whole && index.FindLogEnd(last_image_->start) >= *end_) return absl::OkStatus();
+  } else if (end_.has_value() && (image_ == nullptr || index.FindLogEnd(image_->object.start) >= *end_)) {
+    return absl::OkStatus();
   }
+
+  std::optional<archive::ImageObject> base;
+  for (const archive::ImageObject& image : index.GetImages()) {
+    if (index.FindLogEnd(image.start) == index.GetEnd() && index.GetEnd().lsn >= image.min_end_lsn)
+      base = image;
+  }
+  if (base.has_value()) {
+    TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *base));
+    if (!is_whole) base.reset();
+  }
+  if (last_image_.has_value() && !base.has_value()) ReportGap("objects have been lost");
+  end_ = index.GetEnd();
+  last_image_ = base;
+  image_ = nullptr;
+  last_object_name_.clear();
+  if (base.has_value()) unrestorable_since_ns_.reset();
   return absl::OkStatus();
+}
+
+void VolumeArchiver::ReportGap(const std::string& description) {
+  LogWarning("volume {}: the archive has a gap: {}", task_.volume_id, description);
+  ++resources_.new_gap_count;
 }
 
 absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica) {
   StoredVolume& stored = replica->GetStored();
-  if (!end_.has_value()) TUSKER_RETURN_IF_ERROR(LoadEnd());
-  const Lsn first_lsn = stored.FindFirstReadableLsn();
+  absl::Status listing_status;
+  if (IsListingDue()) {
+    needs_listing_ = false;
+    listing_status = ListArchive();
+    needs_listing_ = needs_listing_ || !listing_status.ok();
+  }
+  if (!end_.has_value()) return listing_status;
+  // The previous archiver was ahead of this copy.
+  if (GetCommittedEnd(stored) < *end_) return listing_status;
+  bool can_continue = archive::GetPosition(stored.GetLog().GetHistory(), end_->lsn) == end_;
+  if (can_continue) {
+    TUSKER_ASSIGN_OR_RETURN(can_continue, log_reader_.CanReadFrom(*replica, end_->lsn));
+  }
   const int64_t start_ns = context_.fibers.GetNowNs();
   const Position committed = GetCommittedEnd(stored);
-  if (committed < *end_) return absl::OkStatus();  // The previous archiver was ahead of this copy.
-  if (end_->lsn < first_lsn || archive::GetPosition(stored.GetLog().GetHistory(), end_->lsn) != end_) {
-    if (end_->lsn != 0) {
-      LogWarning("volume {}: the archive has a gap from LSN {} to {}", task_.volume_id, end_->lsn,
-                 committed.lsn);
-      ++resources_.new_gap_count;
-    }
+  if (!can_continue) {
+    if (end_->lsn != 0)
+      ReportGap(fmt::format("no copy has the log from LSN {} to {}", end_->lsn, committed.lsn));
     end_ = committed;
     last_image_.reset();
     image_ = nullptr;
+    last_object_name_.clear();
   }
   if (!last_image_.has_value() && !unrestorable_since_ns_.has_value())
     unrestorable_since_ns_ = unarchived_since_ns_;
   if (image_ == nullptr && !is_cancelled_ && IsImageDue(stored)) StartImage(replica);
-  while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(stored, committed.lsn));
+  TUSKER_RETURN_IF_ERROR(listing_status);
+  while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(*replica, committed.lsn));
+  TUSKER_RETURN_IF_ERROR(WriteEndMarker());
   unarchived_since_ns_ = start_ns;
   const bool is_image_complete =
       image_ != nullptr && image_->has_all_pages && end_->lsn >= image_->object.min_end_lsn;
   return is_image_complete ? PublishImage() : absl::OkStatus();
 }
 
-absl::Status VolumeArchiver::WriteLogObject(StoredVolume& stored, Lsn max_end_lsn) {
+absl::Status VolumeArchiver::WriteLogObject(Replica& replica, Lsn max_end_lsn) {
   archive::LogObject object{.start = *end_, .nonce = context_.environment.random.GenerateUint64()};
   std::vector<SharedBytes> frames;
   Lsn lsn = object.start.lsn;
   while (lsn < std::min(max_end_lsn, object.start.lsn + kLogObjectBytes)) {
-    TUSKER_ASSIGN_OR_RETURN(std::vector<SharedBytes> parts,
-                            stored.ReadLog(lsn, max_end_lsn, context_.options.fetch_log_bytes));
+    TUSKER_ASSIGN_OR_RETURN(std::vector<SharedBytes> parts, log_reader_.Read(replica, lsn, max_end_lsn));
     if (parts.empty()) return absl::CancelledError("the volume was deleted");
     for (SharedBytes& part : parts) lsn += frames.emplace_back(std::move(part)).view.size();
     io::Yield();
   }
-  object.end = archive::GetPosition(stored.GetLog().GetHistory(), lsn);
+  object.end = archive::GetPosition(replica.GetStored().GetLog().GetHistory(), lsn);
   TUSKER_RETURN_IF_ERROR(CallWorker([&] {
     std::string contents;
     contents.reserve(lsn - object.start.lsn);
@@ -135,7 +186,21 @@ absl::Status VolumeArchiver::WriteLogObject(StoredVolume& stored, Lsn max_end_ls
     return store_.WriteObject(object.FormatName(), contents);
   }));
   end_ = object.end;
+  last_object_name_ = object.FormatName();
+  replica.RecordArchiveProgress(lsn);
   return absl::OkStatus();
+}
+
+absl::Status VolumeArchiver::WriteEndMarker() {
+  if (std::ranges::any_of(end_markers_, [&](const auto& marker) { return marker.end >= *end_; }))
+    return absl::OkStatus();
+  const archive::EndMarker marker{*end_, context_.environment.random.GenerateUint64()};
+  return CallWorker([&]() -> absl::Status {
+    TUSKER_RETURN_IF_ERROR(store_.WriteObject(marker.FormatName(), ""));
+    for (const archive::EndMarker& previous : std::exchange(end_markers_, {marker}))
+      TUSKER_RETURN_IF_ERROR(store_.RemoveObject(previous.FormatName()));
+    return absl::OkStatus();
+  });
 }
 
 bool VolumeArchiver::IsImageDue(const StoredVolume& stored) const {
@@ -226,6 +291,7 @@ absl::Status VolumeArchiver::PublishImage() {
   image_ = nullptr;
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
+  needs_listing_ = true;  // Its first pages may have been lost while the others were written.
   const int64_t expiry_time_us = image->object.time_us - task_.retention_seconds * kMicrosecondsPerSecond;
   context_.fibers.StartDeferred([this, self = shared_from_this(), expiry_time_us] {
     const std::lock_guard lock(resources_.image_slots);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/volume_index.h"
+#include "storage/archiving/committed_log_reader.h"
 #include "storage/replica/replica.h"
 #include "storage_protocol/archiving.h"
 
@@ -20,7 +21,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
  public:
   VolumeArchiver(ArchiveResources& resources, const std::string& directory, const ArchiveTask& task);
 
-  void SetTask(const ArchiveTask& task) { task_ = task; }
+  void SetTask(const ArchiveTask& task) {
+    if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
+  }
   // Starts the work that is due. `replica` is null if the node has no copy. Never parks.
   void Advance(const std::shared_ptr<Replica>& replica);
   void Cancel() {
@@ -43,8 +46,13 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
     return context_.background_workers.Call(body);
   }
   absl::Status ArchiveLog(const std::shared_ptr<Replica>& replica);
-  absl::Status LoadEnd();
-  absl::Status WriteLogObject(StoredVolume& stored, Lsn max_end_lsn);
+  bool IsListingDue();
+  // Finds the archive's end and the image before it, unless the archive still has all that led to `end_`.
+  absl::Status ListArchive();
+  absl::StatusOr<bool> HasWholeImage(const archive::VolumeIndex& index, const archive::ImageObject& image);
+  void ReportGap(const std::string& description);
+  absl::Status WriteLogObject(Replica& replica, Lsn max_end_lsn);
+  absl::Status WriteEndMarker();
   bool IsImageDue(const StoredVolume& stored) const;
   void StartImage(const std::shared_ptr<Replica>& replica);
   absl::Status WritePages(Replica& replica, PendingImage& image);
@@ -55,9 +63,14 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   NodeContext& context_;
   const archive::ObjectStore store_;
   ArchiveTask task_;
+  CommittedLogReader log_reader_;
   std::optional<archive::Position> end_;            // Of the archive. Absent until it has been listed.
   std::optional<archive::ImageObject> last_image_;  // The newest from which the log reaches `end_`.
   std::shared_ptr<PendingImage> image_;
+  std::string last_object_name_;  // Of the log object that this archiver wrote through `end_`, if any.
+  std::vector<archive::EndMarker> end_markers_;
+  bool needs_listing_ = true;
+  int64_t next_listing_ns_ = 0;
   std::optional<int64_t> unarchived_since_ns_;
   std::optional<int64_t> unrestorable_since_ns_;  // Set while the archived log has no image before it.
   bool is_cancelled_ = false;
