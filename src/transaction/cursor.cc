@@ -68,8 +68,9 @@ void Cursor::RecordRead() {
     }
   }
   ReadSet& read_set = transaction_->read_set_;
-  if (statement_ != transaction_->statement_) {
-    read_set.Invalidate();  // A rerun of the current statement would discard the record.
+  const bool is_suspended = statement_ != transaction_->statement_;
+  if (is_suspended && transaction_->nested_ != nullptr) {
+    read_set.Invalidate();  // A rerun of an enclosing statement would discard the record.
     return;
   }
   KeyRange range = GetRange();
@@ -82,6 +83,10 @@ void Cursor::RecordRead() {
     range.upper = {successor.data(), successor.size()};
   }
   read_set.AddRange(tree_, range, options_.columns, entry_count_);
+  if (!is_suspended) return;
+  // The record joins those of earlier statements, as do those of the current one, which a rerun would keep.
+  transaction_->ForbidRerun();
+  read_set.StartStatement();
 }
 
 bool Cursor::SeekToStart() {

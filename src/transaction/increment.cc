@@ -97,6 +97,8 @@ RowIncrement::Result RowIncrement::ReserveUnderLock() {
   if (!transaction_.FindVersion(tree_, key_, visibility, kAllColumns, visible_row, trail))
     return Result::kRefused;
   if (!AreColumnsEqual(visible_row.GetRow(), latest_row, ~counter_columns_)) {
+    // Then the difference is the transaction's own pending increment of a column that is no longer a counter.
+    if (!trail.has_newer_commit) return Result::kRefused;
     transaction_.AdvanceSnapshot(trail.newer_commit_lsn);
     return Result::kSnapshotMoved;
   }
@@ -112,7 +114,7 @@ RowIncrement::Result RowIncrement::ReserveUnderLock() {
     if (CounterAmounts unused; evaluate_(RowView(AddToCounters(latest_row, own_changes)), unused))
       return Result::kUncertain;
     // At a newer snapshot, the ordinary update finds its condition false without queueing for the row.
-    transaction_.TryAdvanceSnapshot();
+    if (!transaction_.GetStatement().attempt_.has_read) transaction_.TryAdvanceSnapshot();
     return Result::kRefused;
   }
   if (trail.is_truncated) transaction_.GetSession().RaiseDependencyLsn(core_.GetNewestCommitLsn());

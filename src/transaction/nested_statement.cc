@@ -65,7 +65,6 @@ NestedStatement::~NestedStatement() {
   Statement::Attempt& enclosing = statement_.attempt_;
   enclosing.read_count = AddCounts(enclosing.read_count, nested.read_count);
   enclosing.write_count = AddCounts(enclosing.write_count, nested.write_count);
-  enclosing.has_nested_statements = true;
   enclosing.has_nested_writes |= nested.write_count != 0;
   if (nested.write_count != 0) {
     ++transaction_.command_;  // StartCommand leaves room for one such step at each level of nesting.
@@ -95,6 +94,7 @@ NestedStatement::~NestedStatement() {
 }
 
 void NestedStatement::PrepareRerun() {
+  first_.is_outermost_rerun_ |= has_released_enclosing_lock_;
   // A pending lock wait is a stackless one, which needs the whole stack unwound.
   if (transaction_.locks_.IsWaiting() || first_.is_outermost_rerun_) throw RerunStatement{};
   CountRarePath("transaction.nested_statement_rerun");

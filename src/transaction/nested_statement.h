@@ -62,6 +62,9 @@ class NestedStatement {
   uint32_t first_command_ = 0;
   uint32_t attempt_number_ = 1;
   bool is_outermost_rerun_ = false;  // Set in first_.
+  // It has released a session-level lock of an enclosing statement, so it can be rerun only together with
+  // that.
+  bool has_released_enclosing_lock_ = false;
 };
 
 }  // namespace tusker::transaction

@@ -1,6 +1,8 @@
 // Statements, snapshot advance, savepoints, commit and abort.
 #include "transaction/transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -113,7 +115,7 @@ void Transaction::LeaveStatement() {
   statement_->options_.is_rerunnable = false;
   statement_->attempt_.covered_ranges.clear();
   statement_ = nullptr;
-  read_set_.StartStatement();
+  read_set_.EndOutermostStatement();
   if (read_set_.GetHeapBytes() != charged_bytes_) {
     core_.transaction_memory.Add(static_cast<int64_t>(read_set_.GetHeapBytes()) - charged_bytes_);
     charged_bytes_ = read_set_.GetHeapBytes();
@@ -207,6 +209,7 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
 // Returns only if the statement can go on at the new snapshot. That goes no further past the commit point
 // than it must, because the reply has to wait for it, often with a hot lock held.
 void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
+  CheckInterruption();  // Every caller retries in a loop.
   const Statement& statement = GetStatement();
   // If this fails, a retry of the transaction starts at a snapshot that includes the conflicting commit.
   GetSession().RaiseDependencyLsn(min_lsn);
@@ -286,10 +289,30 @@ bool Transaction::PrepareRerun() {
 void Transaction::UndoAttempt() {
   Statement& statement = GetStatement();
   for (const AdvisoryLock& lock : statement.attempt_.session_locks) locks_.UncountSessionLock(lock);
+  locks_.UnclaimTableLocksFrom(nested_ != nullptr ? nested_->first_lock_sequence_
+                                                  : statement.start_.first_lock_sequence);
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};
   read_set_.DiscardStatement();
   if (has_written) UndoWrites(statement.start_.first_command, /*were_reported=*/false);
+}
+
+// A release cannot be undone. It need not be, if a rerun of the outermost statement acquires the lock again.
+void Transaction::NoteSessionLockRelease(const AdvisoryLock& lock) {
+  const auto erase_acquisition = [&](Statement::Attempt& attempt) {
+    const auto acquisition = std::ranges::find(attempt.session_locks, lock);
+    if (acquisition == attempt.session_locks.end()) return false;
+    attempt.session_locks.erase(acquisition);
+    return true;
+  };
+  if (statement_ == nullptr || erase_acquisition(statement_->attempt_)) return;
+  if (nested_ != nullptr && CanRerunOutermost()) {
+    for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_) {
+      nested->has_released_enclosing_lock_ = true;
+      if (erase_acquisition(nested->saved_attempt_)) return;
+    }
+  }
+  ForbidRerun();
 }
 
 void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
@@ -297,6 +320,9 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   const io::InterruptionScope no_interruption;
   first_command = failed_undo_command_ = std::min(first_command, failed_undo_command_);
   if (increments_ != nullptr) increments_->Undo(first_command);
+  const absl::Cleanup keep_reads = [&] {
+    if (were_reported && id_ != 0) read_set_.StartStatement();  // No rerun may discard them.
+  };
   std::string record_buffer;
   bool has_undone = false;
   while (last_undo_record_ != 0) {
@@ -304,10 +330,9 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     if (record.command < first_command) break;
     // A successful insert has told the client that the key was free, and from now on nothing keeps it so.
     if (were_reported && record.Has(UndoRecord::kCoversRange)) {
-      read_set_.Invalidate();
+      read_set_.AddRange(record.tree, {.lower = record.key}, /*columns=*/0, /*entry_count=*/0);
     } else if (were_reported && record.tree != kGarbageTree) {
       read_set_.AddKey(record.tree, record.key, /*columns=*/0);
-      read_set_.StartStatement();
     }
     core_.writer.UndoActive(last_undo_record_, record);
     last_undo_record_ = record.previous_record;
@@ -352,7 +377,7 @@ Lsn Transaction::Commit() {
     GetSession().RaiseDependencyLsn(lsn);
     if (increments_ != nullptr) increments_->SettleAsCommitted();
   }
-  Finish();
+  Finish(lsn);
   if (lsn != 0) {
     core_.volume.RequestFlush(lsn);
     core_.Count(&EngineStatistics::commit_count);
@@ -364,19 +389,19 @@ Lsn Transaction::Commit() {
 void Transaction::Abort() {
   if (is_finished_) return;
   if (id_ != 0) core_.transactions.SetOutcome(id_, Outcome::Kind::kActive, {Outcome::Kind::kAborted});
-  Finish();
+  Finish(/*commit_lsn=*/0);
   if (id_ != 0) {
     core_.Count(&EngineStatistics::abort_count);
     core_.rollback_worker.Enqueue(id_, last_undo_record_);
   }
 }
 
-void Transaction::Finish() {
+void Transaction::Finish(Lsn commit_lsn) {
   is_finished_ = true;
   early_reply_ = {};
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
   increments_.reset();
-  locks_.ReleaseAll();
+  locks_.ReleaseAll(commit_lsn);
   core_.snapshots.Release(snapshot_);
   if (charged_bytes_ != 0) core_.transaction_memory.Add(-int64_t{charged_bytes_});
 }

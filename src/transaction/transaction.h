@@ -20,6 +20,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <forward_list>
@@ -97,7 +98,6 @@ class Statement {
     uint8_t skipped_early_release_count = 0;
     bool has_read = false;     // From the snapshot, without a lock that keeps the result true.
     bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
-    bool has_nested_statements = false;
     bool has_nested_writes = false;
     // Indexed by command, from start_.first_command: true for those of nested statements that wrote.
     // Null until there is one, because thousands of lock waiters each keep an Attempt.
@@ -156,8 +156,7 @@ class Transaction {
   void EndStatement(Statement& statement);
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
   void ForbidRerun();
-  // Whether a function or trigger that the current statement has called has run a statement, and has written.
-  bool HasNestedStatements() const { return statement_->attempt_.has_nested_statements; }
+  // Whether a function or trigger that the current statement has called has written.
   bool HasNestedWrites() const { return statement_->attempt_.has_nested_writes; }
   // Whether `statement` is running and may be undone to free its memory. Preempt throws RerunStatement for
   // that.
@@ -214,6 +213,14 @@ class Transaction {
   // True if the current statement's snapshot includes the commit of `writer`, or if that is this transaction.
   // Read through an index only if its builder is visible.
   bool IsVisible(TransactionId writer);
+  // The command of this transaction's next write, and whether ReadView::kStatement sees a command's writes.
+  uint32_t GetCommand() const { return command_; }
+  bool IsCommandVisible(uint32_t command) const { return command < GetStatement().command_limit_; }
+  // Calls `visit`, until it returns false, for each entry in `range` that a commit after the current
+  // statement's snapshot has written. `row` is the snapshot's version, or null if it has none. Records no
+  // read.
+  void VisitChangedEntries(TreeId tree, KeyRange range,
+                           absl::FunctionRef<bool(std::string_view key, const RowView* row)> visit);
   // Advances the snapshot to include `writer`, which has committed, or throws 40001. For a table that
   // `writer` has truncated or rewritten.
   void RequireVisible(TransactionId writer);
@@ -224,6 +231,10 @@ class Transaction {
   // If a commit after the transaction's snapshot has written this entry, advances the snapshot past it and
   // returns true, or throws 40001. Returns false under READ COMMITTED.
   bool AdvanceToLatestVersion(TreeId tree, std::string_view key);
+  // Does that for each entry in `range` that the snapshot shows, and whose version there `is_relevant`
+  // accepts.
+  void AdvancePastChangedEntries(TreeId tree, KeyRange range,
+                                 absl::FunctionRef<bool(std::string_view key, RowView row)> is_relevant);
   // Call it before throwing an error that reports the entry's latest version. If a savepoint lets the
   // transaction outlive the error, its snapshot then agrees with the error.
   void PrepareToReport(TreeId tree, std::string_view key) {
@@ -289,9 +300,9 @@ class Transaction {
   // First waits until the session's commits are durable, so that new ones see them. For CREATE INDEX
   // CONCURRENTLY.
   void WaitForTableLockHolders(uint32_t table_id, TableLockMode mode);
-  // For a table that the transaction has locked exclusively: advances the snapshot past its earlier writers,
-  // or throws 40001.
-  void RequireTableWritersVisible(uint32_t table_id);
+  // For a table whose writers the transaction's lock excludes, and whose rows are in `tree`: advances the
+  // snapshot past the commits that have changed a row, or throws 40001.
+  void RequireTableWritersVisible(uint32_t table_id, TreeId tree);
   bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy = WaitPolicy::kWait) {
     return locks_.LockAdvisory(lock, wait_policy);
   }
@@ -321,12 +332,13 @@ class Transaction {
   bool CanRerun() const;
   bool CanRerunOutermost() const;
   void UndoAttempt();
+  void NoteSessionLockRelease(const AdvisoryLock& lock);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
   void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);
   [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
   void UndoWrites(uint32_t first_command, bool were_reported);
-  void Finish();
+  void Finish(Lsn commit_lsn);
 
   // transaction_rows.cc
   Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);

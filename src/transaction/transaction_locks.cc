@@ -22,9 +22,13 @@ void Transaction::FinishLockWait() {
 bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy, bool is_explicit) {
   const Statement& statement = GetStatement();
   has_write_lock_ |= mode != TableLockMode::kAccessShare;
-  const uint32_t held_sequence = locks_.FindTableLockSequence(table_id, mode);
-  if (held_sequence != 0 && held_sequence < statement.start_.first_lock_sequence) return true;
-  if (held_sequence == 0 && !locks_.AcquireTableLock(table_id, mode, wait_policy, is_explicit)) return false;
+  const TableLockSet::Hold* hold = locks_.FindTableLock(table_id, mode);
+  if (hold != nullptr && hold->sequence < statement.start_.first_lock_sequence && hold->is_claimed &&
+      (hold->is_explicit || !is_explicit)) {
+    return true;
+  }
+  if (hold == nullptr && !locks_.AcquireTableLock(table_id, mode, wait_policy, is_explicit)) return false;
+  locks_.ClaimTableLock(table_id, mode, is_explicit);
   const TableStamps stamps =
       core_.table_locks.GetStamps(table_id, mode, is_explicit, statement.snapshot_->lsn);
   HonorStamp(stamps.required_lsn, /*is_required=*/true);
@@ -36,10 +40,18 @@ bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wa
   return true;
 }
 
-void Transaction::RequireTableWritersVisible(uint32_t table_id) {
-  const TableStamps stamps = core_.table_locks.GetStamps(table_id, TableLockMode::kAccessExclusive,
-                                                         /*is_explicit=*/true, GetSnapshotLsn());
-  HonorStamp(stamps.required_lsn, /*is_required=*/true);
+void Transaction::RequireTableWritersVisible(uint32_t table_id, TreeId tree) {
+  const Lsn stamp =
+      core_.table_locks.GetStamps(table_id, TableLockMode::kShare, /*is_explicit=*/true, GetSnapshotLsn())
+          .required_lsn;
+  if (stamp <= GetSnapshotLsn() || TryAdvanceSnapshot()) return;
+  // The stamp is only an upper bound. The tree tells whether a rerun or 40001 is necessary.
+  bool has_changed = false;
+  VisitChangedEntries(tree, {}, [&](auto, auto) {
+    has_changed = true;
+    return false;
+  });
+  if (has_changed) HonorStamp(stamp, /*is_required=*/true);
 }
 
 void Transaction::WaitForTableLockHolders(uint32_t table_id, TableLockMode mode) {

@@ -1,6 +1,7 @@
 // Point reads and writes.
 #include <algorithm>
 
+#include "btree/cursor.h"
 #include "common/check.h"
 #include "common/checksum.h"
 #include "common/fault_injection.h"
@@ -44,7 +45,11 @@ bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibilit
   if (is_found)
     core_.reader.AppendOverflow(row.bytes_, overflow, increments_ != nullptr ? kAllColumns : columns);
   if (is_found && increments_ != nullptr) {
-    trail.has_hidden_own_version |= increments_->HasHiddenChanges(tree, key, visibility.command_limit);
+    if (const auto command = increments_->FindFirstHiddenCommand(tree, key, visibility.command_limit)) {
+      trail.first_hidden_command =
+          trail.has_hidden_own_version ? std::min(trail.first_hidden_command, *command) : *command;
+      trail.has_hidden_own_version = true;
+    }
     if (const CounterAmounts changes = increments_->GetChanges(tree, key, visibility.command_limit);
         !changes.empty()) {
       row.bytes_ = AddToCounters(row.GetRow(), changes);
@@ -92,6 +97,37 @@ bool Transaction::AdvanceToLatestVersion(TreeId tree, std::string_view key) {
   return trail.has_newer_commit;
 }
 
+void Transaction::VisitChangedEntries(
+    TreeId tree, KeyRange range, absl::FunctionRef<bool(std::string_view key, const RowView* row)> visit) {
+  if (GetSnapshotLsn() >= core_.GetNewestCommitLsn()) return;
+  std::string value;
+  btree::Cursor cursor(btree::Tree(core_.pool, tree));
+  for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry; has_entry = cursor.Next()) {
+    const btree::Entry entry = cursor.GetEntry();
+    if (!range.upper.empty() && entry.key >= range.upper) return;
+    CheckInterruption();
+    io::YieldIfNeeded();
+    if (VersionHeader::Decode(entry.value.data()).writer < core_.transactions.GetSettledLimit()) continue;
+    value.assign(entry.value);
+    buffer::OverflowReference overflow = entry.overflow;
+    VersionTrail trail;
+    const bool is_live = core_.reader.Resolve({GetStatement().snapshot_, id_}, value, overflow, trail);
+    if (!trail.has_newer_commit) continue;
+    if (is_live) core_.reader.AppendOverflow(value, overflow, kAllColumns);
+    const RowView row = is_live ? RowView(std::string_view(value).substr(VersionHeader::kBytes)) : RowView();
+    if (!visit(entry.key, is_live ? &row : nullptr)) return;
+  }
+}
+
+void Transaction::AdvancePastChangedEntries(
+    TreeId tree, KeyRange range, absl::FunctionRef<bool(std::string_view key, RowView row)> is_relevant) {
+  if (GetStatement().snapshot_ != &snapshot_) return;
+  VisitChangedEntries(tree, range, [&](std::string_view key, const RowView* row) {
+    if (row != nullptr && is_relevant(key, *row)) AdvanceToLatestVersion(tree, key);
+    return true;
+  });
+}
+
 bool Transaction::FindDurableVersion(TreeId tree, std::string_view key, RowBuffer& row) {
   // Pipelined transactions have hundreds of commits in flight, and gain nothing from an early reply.
   constexpr uint32_t kMaxPassedCount = 16;
@@ -110,6 +146,7 @@ bool Transaction::FindDurableVersion(TreeId tree, std::string_view key, RowBuffe
 }
 
 void Transaction::ReplyEarly(Lsn required_lsn) {
+  if (!GetStatement().options_.is_in_transaction_block) return;  // ForbidEarlyReply has been called.
   CountRarePath("transaction.early_reply");
   GetSession().RaiseDependencyLsn(required_lsn);
   early_reply_ = {GetSession().GetDependencyLsn(),

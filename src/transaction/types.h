@@ -97,7 +97,8 @@ struct RowLockOptions {
   RowLockMode mode = RowLockMode::kNoKeyUpdate;
   WaitPolicy wait_policy = WaitPolicy::kWait;
   ReadView view = ReadView::kStatement;
-  // The caller has kept nothing from its Get of this row, and handles kChanged under snapshot isolation too.
+  // The caller has read this row with one Get, has kept nothing from it, and handles kChanged under snapshot
+  // isolation too.
   bool can_recheck = false;
   // False for an internal lock that protects nothing but the row itself, such as that of an index build.
   bool leaves_stamp = true;

@@ -127,11 +127,17 @@ TEST_F(VisibilityTest, OnlyColumnsAndRowsThatWereReadCount) {
   EXPECT_TRUE(session.Update(tree_, "c", "31"));
 }
 
-TEST_F(VisibilityTest, ReadsPastTheBoundFailTheAdvance) {
-  TestSession session(GetEngine());
-  for (int index = 0; index < 1000; ++index) session.Get(tree_, MakeNumberKey(index));
-  CommitValue("a", "10");
-  EXPECT_EQ(GetSqlState([&] { session.Update(tree_, "a", "11"); }), "40001");
+TEST_F(VisibilityTest, CoarsenedReadsFailTheAdvanceOnlyIfTheyCoverAChange) {
+  constexpr int kKeyCount = 3000;
+  // The last index is outside the keys that are read.
+  for (const int changed_index : {0, 1, 1234, kKeyCount - 1, kKeyCount}) {
+    TestSession session(GetEngine());
+    for (int index = 0; index < kKeyCount; ++index) session.Get(tree_, MakeNumberKey(index * 7 % kKeyCount));
+    CommitValue(MakeNumberKey(changed_index), "1");
+    CommitValue("a", std::to_string(changed_index));
+    EXPECT_EQ(GetSqlState([&] { session.Update(tree_, "a", "11"); }),
+              changed_index < kKeyCount ? "40001" : "");
+  }
 }
 
 TEST_F(VisibilityTest, RerunUndoesTheStatement) {

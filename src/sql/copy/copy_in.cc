@@ -193,7 +193,11 @@ class CopyIn::Implementation {
     if (filter_ != nullptr && !filter_->Evaluate(state).IsTrue()) return;
     step_ = Step::kWriting;
     if (!writer_.FireBeforeInsert(row_)) return;
-    writer_.InsertBatched(row_, reader_.GetLineNumber());
+    if (expressions_->routine_calls.empty()) {
+      writer_.InsertBatched(row_, reader_.GetLineNumber());
+    } else {
+      writer_.Insert(row_);
+    }
     ++row_count_;
   }
 

@@ -19,16 +19,15 @@ TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   return change.PutTable(std::move(definition));
 }
 
+void RequireCurrentRows(const SchemaChange& change, const Table& table) {
+  RequireReadable(change.GetContext().catalog, table);
+  change.GetTransaction().RequireTableWritersVisible(table.oid, table.tree_id);
+}
+
 TablePointer MoveRows(const SchemaChange& change, const Table& table, Table definition,
                       absl::FunctionRef<void(const Table& target)> copy_rows) {
-  // The copies become this transaction's own writes, so its snapshot must include their originals. A
-  // table that it has created holds only its own rows. CREATE TABLE gets here to add the primary key.
-  if (!change.GetTransaction().TryAdvanceSnapshot() &&
-      change.GetContext().catalog.GetCatalog().GetSnapshot()->FindTable(table.oid) != nullptr) {
-    ThrowError(sqlstate::kSerializationFailure,
-               "could not rewrite table \"{}\": data that the transaction has read has changed since",
-               table.name);
-  }
+  // The copies become this transaction's own writes, so its snapshot must include their originals.
+  RequireCurrentRows(change, table);
   TablePointer rewritten = PutWithNewTrees(change, std::move(definition));
   copy_rows(*rewritten);
   DropTrees(change, table);
@@ -49,8 +48,7 @@ void CreateIndexTree(const SchemaChange& change, Index& index) {
 
 void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {
   if (table.kind != TableKind::kTable) return;
-  RequireReadable(change.GetContext().catalog, table);
-  change.GetTransaction().RequireTableWritersVisible(table.oid);
+  RequireCurrentRows(change, table);
   table.rewriter_transaction_id = change.GetTransaction().GetOrAssignId();
   // The names under which others have read these trees may mean other data from now on.
   change.GetTransaction().RetireTree(table.tree_id);
@@ -58,6 +56,8 @@ void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {
 }
 
 void DropTrees(const SchemaChange& change, const Table& table) {
+  // Otherwise it would remove a commit that the transaction has not seen.
+  change.GetTransaction().RequireTableWritersVisible(table.oid, table.tree_id);
   change.GetTransaction().DropTree(table.tree_id);
   for (const transaction::TreeId tree : table.retired_tree_ids) change.GetTransaction().DropTree(tree);
   for (const Index& index : table.indexes) {

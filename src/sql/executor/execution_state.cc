@@ -110,7 +110,9 @@ ExecutionState::ExecutionState(const Plan& plan, ExecutionContext& context, std:
       evaluation_{.functions = context.functions,
                   .parameters = parameters.data(),
                   .cache_arena = &arena_,
-                  .subqueries = this} {}
+                  .subqueries = this,
+                  .session_version = &context.session_version,
+                  .initial_session_version = context.session_version} {}
 
 void ExecutionState::Start() {
   for (const BoundRelation& relation : plan_.GetStatement().relations)
@@ -183,7 +185,8 @@ CteRows& ExecutionState::GetCte(const CtePlan& plan) {
 }
 
 TableWriter& ExecutionState::AddWriter(const Table& table) {
-  TableWriter& writer = *writers_.emplace_back(New<TableWriter>(context_, table));
+  TableWriter& writer =
+      *writers_.emplace_back(New<TableWriter>(context_, table, writers_.empty() ? nullptr : writers_[0]));
   if (tree_.ctes.empty()) return writer;
   const auto may_remove_parent = [&](const BoundQuery* query) {
     const BoundModification* modification = query->modification;

@@ -22,6 +22,7 @@ class LockRowsOperator final : public Operator {
       : Operator(state),
         locks_(locks),
         is_for_modification_(node.kind == PlanKind::kModify),
+        has_single_read_(locks.is_single_lookup && !node.inputs[0]->As<ScanNode>().skips_read),
         input_(state.MakeOperator(*node.inputs[0])),
         input_row_(state, locks.written_columns),
         rows_(locks.targets.size()) {}
@@ -55,8 +56,7 @@ class LockRowsOperator final : public Operator {
           target.wait == RowLockWait::kWait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip;
       const RowStatus status = transaction.LockRow(
           target.from->table->tree_id, GetKey(index),
-          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = locks_.is_single_lookup},
-          &rows_[index]);
+          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = has_single_read_}, &rows_[index]);
       if (status == RowStatus::kBusy && target.wait == RowLockWait::kNoWait) {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);
@@ -68,16 +68,27 @@ class LockRowsOperator final : public Operator {
       }
       if (status != RowStatus::kLocked && status != RowStatus::kChanged) return false;
       has_changed |= status == RowStatus::kChanged;
+      if (status == RowStatus::kChanged && HaveJoinColumnsChanged(index)) transaction.RerunAtNewSnapshot();
       LoadFields(target.loads, GetRow(index), slots_);
     }
     if (!has_changed) return true;
-    if (!locks_.can_recheck) transaction.RerunAtNewSnapshot();
     OperatorArena arena(state_);
     return state_.Test(locks_.recheck, arena);
   }
 
+  bool HaveJoinColumnsChanged(size_t target_index) {
+    const LockTarget& target = locks_.targets[target_index];
+    if (target.join_columns == 0) return false;
+    transaction::RowBuffer joined;
+    return !state_.GetTransaction().Get(target.from->table->tree_id, GetKey(target_index), joined,
+                                        {.columns = target.join_columns}) ||
+           !transaction::AreColumnsEqual(joined.GetRow(), GetRow(target_index), target.join_columns);
+  }
+
   const RowLocks& locks_;
   const bool is_for_modification_;
+  const bool
+      has_single_read_;  // Otherwise a recorded read of the row is that of another part of the statement.
   Operator* const input_;
   SlotBackup input_row_;
   absl::InlinedVector<transaction::RowBuffer, 1> rows_;  // Parallel to locks_.targets.
@@ -190,7 +201,10 @@ class InsertOperator final : public ModifyOperator {
       if (!on_conflict_->is_update) return false;
       change_count_before_lock_ = state_.GetChangeCount();
       const std::optional<transaction::Entry> existing = GetWriter().LockConflictingRow();
-      if (!existing) continue;
+      if (!existing) {
+        state_.CheckInterruption();
+        continue;
+      }
       std::copy(row_.begin(), row_.end(), slots_ + on_conflict_->first_excluded_column);
       LoadFields(node_.conflict_loads, existing->row, slots_);
       if (!state_.Test(node_.conflict_condition, arena_)) return false;
@@ -234,7 +248,9 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
 
  private:
   bool UpdateRow() {
-    const bool replies_early = node_.can_reply_early && CanUpdateDurableVersion();
+    // The result of a routine may depend on other rows, and it must not run for the durable version too.
+    const bool replies_early = node_.can_reply_early && !state_.GetTree().calls_routines &&
+                               !GetWriter().CallsRoutines() && CanUpdateDurableVersion();
     if (!Update(input_.GetKey(0), input_.GetRow(0), node_.assignments)) return false;
     if (replies_early) state_.GetTransaction().ReplyEarly(state_.GetContext().catalog.GetLatestVersionLsn());
     return true;

@@ -25,7 +25,8 @@ class ValueEvaluator final : public SubqueryEvaluator {
 
   Value Evaluate(const Value* /*operands*/, memory::Arena& arena) override {
     const bool is_correlated = !plan_.outer_columns.empty();
-    if (correlation_.HasChanged(state_.GetSlots()) || (is_correlated && plan_.is_volatile)) {
+    if (correlation_.HasChanged(state_.GetSlots()) ||
+        (is_correlated && (plan_.is_volatile || state_.GetEvaluationState().HasSessionChanged()))) {
       arena_.Reset();
       root_->Open();
       value_ = Compute();

@@ -115,7 +115,7 @@ const CompiledExpression* MakeInListNode(memory::Arena& arena, const Quantifier&
   return MakeNode(arena, [quantifier, operand, elements](EvaluationState& state) {
     const Value value = operand->Evaluate(state);
     const auto get_element = [&](size_t index) { return elements[index]->Evaluate(state); };
-    if (quantifier.cache_index && elements.size() >= kMinSortedElementCount) {
+    if (quantifier.CanUseCache(state) && elements.size() >= kMinSortedElementCount) {
       return SearchSorted(quantifier, state, value, elements.size(), get_element);
     }
     return CompareWithEach(quantifier, state, value, elements.size(), get_element);
@@ -131,7 +131,7 @@ const CompiledExpression* MakeQuantifiedArrayNode(memory::Arena& arena, const Qu
     if (array_value.IsNull()) return array_value;
     const ArrayView elements(array_value);
     const auto get_element = [&](size_t index) { return elements.GetElement(index); };
-    if (quantifier.cache_index && elements.GetElementCount() >= kMinSortedElementCount) {
+    if (quantifier.CanUseCache(state) && elements.GetElementCount() >= kMinSortedElementCount) {
       return SearchSorted(quantifier, state, value, elements.GetElementCount(), get_element);
     }
     return CompareWithEach(quantifier, state, value, elements.GetElementCount(), get_element);

@@ -16,6 +16,11 @@ struct Quantifier {
   // Set if the elements are the same for every row, and the test is `= ANY` or `<> ALL`. They are then sorted
   // into this cache.
   std::optional<uint32_t> cache_index;
+  bool depends_on_session = false;  // See EvaluationState::HasSessionChanged.
+
+  bool CanUseCache(const EvaluationState& state) const {
+    return cache_index.has_value() && !(depends_on_session && state.HasSessionChanged());
+  }
 };
 
 const CompiledExpression* MakeInListNode(memory::Arena& arena, const Quantifier& quantifier,

@@ -31,6 +31,13 @@ struct EvaluationState {
   ExpressionCache* caches = nullptr;
   memory::Arena* cache_arena = nullptr;
   SubqueryRunner* subqueries = nullptr;
+  const uint32_t* session_version = nullptr;  // See ExecutionContext.
+  uint32_t initial_session_version = 0;
+
+  // Whether a stable function may return another value than it did earlier in the execution.
+  bool HasSessionChanged() const {
+    return session_version != nullptr && *session_version != initial_session_version;
+  }
 };
 
 class CompiledExpression {

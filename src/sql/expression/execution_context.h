@@ -19,6 +19,8 @@ struct ExecutionContext {
   CatalogFunctionContext& functions;  // Long loops call its CheckInterrupts.
   memory::Accountant& accountant;
   SpillSpace& spill_space;
+  // Changes when the transaction changes a setting or the catalog, on which stable functions may depend.
+  uint32_t session_version = 0;
 };
 
 }  // namespace tusker::sql

@@ -29,9 +29,18 @@ class LeafNode final : public CompiledExpression {
   }
 };
 
+// The functions of a cast are not known here.
+bool DependsOnSession(const BoundExpression& expression) {
+  return ContainsExpression(expression, [](const BoundExpression& node) {
+    return node.kind == ExpressionKind::kCast ||
+           (node.function != nullptr && node.function->volatility != Volatility::kImmutable);
+  });
+}
+
 const CompiledExpression* MakeCachedNode(memory::Arena& arena, uint32_t cache_index,
-                                         const CompiledExpression* expression) {
-  return MakeNode(arena, [cache_index, expression](EvaluationState& state) {
+                                         const CompiledExpression* expression, bool depends_on_session) {
+  return MakeNode(arena, [cache_index, expression, depends_on_session](EvaluationState& state) {
+    if (depends_on_session && state.HasSessionChanged()) return expression->Evaluate(state);
     ExpressionCache& cache = state.caches[cache_index];
     if (cache.object == nullptr) {
       cache.value = expression->Evaluate(state).CopyTo(*state.cache_arena);
@@ -64,7 +73,7 @@ const CompiledExpression* ExpressionCompiler::Compile(const BoundExpression& exp
   io::CheckStackDepth();
   if (!uses_caches || !IsRowIndependent(expression)) return CompileNode(expression, uses_caches);
   const CompiledExpression* node = CompileNode(expression, false);
-  return node->IsLeaf() ? node : MakeCachedNode(arena_, cache_count_++, node);
+  return node->IsLeaf() ? node : MakeCachedNode(arena_, cache_count_++, node, DependsOnSession(expression));
 }
 
 const CompiledExpression* ExpressionCompiler::CompileNode(const BoundExpression& expression,
@@ -127,6 +136,8 @@ const CompiledExpression* ExpressionCompiler::CompileInList(const BoundExpressio
       std::all_of(elements.begin(), elements.end(),
                   [](const BoundExpression* element) { return IsRowIndependent(*element); })) {
     quantifier.cache_index = cache_count_++;
+    quantifier.depends_on_session = std::ranges::any_of(
+        elements, [](const BoundExpression* element) { return DependsOnSession(*element); });
   }
   const CompiledExpression* operand = Compile(*expression.arguments[0], uses_caches);
   return MakeInListNode(arena_, quantifier, operand, CompileAll(elements, uses_caches));
@@ -143,6 +154,7 @@ const CompiledExpression* ExpressionCompiler::CompileQuantifiedArray(const Bound
   const Comparison membership_test = quantifier.is_all ? Comparison::kNotEqual : Comparison::kEqual;
   if (uses_caches && expression.function->comparison == membership_test && IsRowIndependent(array)) {
     quantifier.cache_index = cache_count_++;
+    quantifier.depends_on_session = DependsOnSession(array);
   }
   const List arguments = CompileAll(expression.arguments, uses_caches);
   return MakeQuantifiedArrayNode(arena_, quantifier, arguments[0], arguments[1]);

@@ -56,10 +56,8 @@ class CounterAnalyzer {
     const Table& table = *target_.table;
     const auto is_counter = [&](int column) { return column >= 0 && table.columns[column].is_counter; };
     for (const Constraint& constraint : table.constraints) {
-      if (constraint.kind == ConstraintKind::kCheck
-              ? !IsConvex(context_.BindIndexExpression(target_, constraint.check_expression,
-                                                       ExpressionUsage::kCheck))
-              : std::ranges::any_of(constraint.columns, is_counter)) {
+      if (constraint.kind == ConstraintKind::kCheck ? !DoesCheckAllowIncrements(constraint)
+                                                    : std::ranges::any_of(constraint.columns, is_counter)) {
         return false;
       }
     }
@@ -105,6 +103,13 @@ class CounterAnalyzer {
     return std::ranges::count_if(expressions, [&](const BoundExpression* each) { return UsesCounter(each); });
   }
 
+  // An increment evaluates the condition several times, on rows that are never stored.
+  bool DoesCheckAllowIncrements(const Constraint& check) const {
+    const BoundExpression* condition =
+        context_.BindIndexExpression(target_, check.check_expression, ExpressionUsage::kCheck);
+    return IsConvex(condition) && !IsVolatile(*condition);
+  }
+
   bool DoesTextUseCounter(std::string_view text, ExpressionUsage usage) const {
     return !text.empty() && UsesCounter(context_.BindIndexExpression(target_, text, usage));
   }
@@ -127,8 +132,7 @@ transaction::ColumnMask FindIncrementCounters(PlanningContext& context, const Mo
     }
   }
   const BoundExpression* condition = node.locks.recheck.bound;
-  if (!node.locks.can_recheck || (condition != nullptr && !analyzer.IsConvex(condition)) ||
-      !analyzer.DoesTableAllowIncrements()) {
+  if ((condition != nullptr && !analyzer.IsConvex(condition)) || !analyzer.DoesTableAllowIncrements()) {
     return 0;
   }
   transaction::ColumnMask counters = 0;

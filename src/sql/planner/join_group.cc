@@ -445,22 +445,31 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
     targets.push_back(
         {table->from, table->key_column, GetLockMode(table->from->lock_strength), table->from->lock_wait});
   }
-  locks.targets = context.CopyArray(targets);
-
   // The recheck pairs the new version with the same rows of the other items, as PostgreSQL does.
   ExpressionList conditions;
   for (BoundExpression* conjunct : group.conjuncts) {
     if (columns.IsUsedBy(*conjunct)) conditions.push_back(conjunct);
   }
+  ColumnSet join_columns;
   for (const JoinItem& item : group.items) {
-    if (item.outer_columns.Intersects(columns)) locks.can_recheck = false;
+    join_columns.Add(item.outer_columns);
     for (BoundExpression* condition : item.conditions) {
       if (!columns.IsUsedBy(*condition)) continue;
-      conditions.push_back(condition);
-      if (item.type != JoinType::kSemi) locks.can_recheck = false;
+      if (item.type == JoinType::kSemi) {
+        conditions.push_back(condition);
+      } else {
+        join_columns.AddColumnsOf(*condition);
+      }
     }
   }
-  if (locks.can_recheck) locks.recheck.bound = context.MakeCondition(conditions);
+  for (LockTarget& target : targets) {
+    for (size_t index = 0; index < target.from->column_count; ++index) {
+      if (join_columns.Contains(target.from->first_column + index))
+        target.join_columns |= transaction::GetColumnBit(index);
+    }
+  }
+  locks.targets = context.CopyArray(targets);
+  locks.recheck.bound = context.MakeCondition(conditions);
   return locks;
 }
 

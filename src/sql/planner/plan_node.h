@@ -372,6 +372,9 @@ struct LockTarget {
   ColumnId key_column = kNoColumn;
   transaction::RowLockMode mode = transaction::RowLockMode::kUpdate;
   RowLockWait wait = RowLockWait::kWait;
+  // Those that decide which rows an outer, anti or lateral join pairs it with. RowLocks::recheck does not
+  // cover these joins, so a change of one reruns the statement.
+  transaction::ColumnMask join_columns = 0;
   std::span<FieldLoad> loads;  // Compiled.
 };
 
@@ -379,7 +382,6 @@ struct RowLocks {
   std::span<LockTarget> targets;
   // Under READ COMMITTED, what a row that has changed since the snapshot must still satisfy.
   PlanExpression recheck;
-  bool can_recheck = true;  // Otherwise such a row reruns the statement.
   // Compiled. The input is one lookup whose result nothing keeps, so the recheck also serves a snapshot
   // advance.
   bool is_single_lookup = false;

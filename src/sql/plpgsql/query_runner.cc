@@ -12,7 +12,7 @@ void QueryRunner::RunCommand(const Statement& statement) {
       if (open_cursors_.contains(statement.slot))
         ThrowError(sqlstate::kDuplicateCursor, "cursor \"{}\" already in use",
                    program_.variables[statement.slot].name);
-      open_cursors_.emplace(statement.slot, StoreRows(statement));
+      open_cursors_.emplace(statement.slot, OpenCursor{StoreRows(statement), opened_cursor_count_++});
       return;
     case StatementKind::kFetch:
       return RunFetch(statement);
@@ -27,6 +27,10 @@ void QueryRunner::RunCommand(const Statement& statement) {
     default:
       return RunQuery(statement);
   }
+}
+
+void QueryRunner::CloseCursorsSince(uint64_t mark) {
+  std::erase_if(open_cursors_, [mark](const auto& entry) { return entry.second.mark >= mark; });
 }
 
 void QueryRunner::SetOutcome(int64_t row_count) {
@@ -111,7 +115,7 @@ StoredResult& QueryRunner::GetOpenCursor(Slot slot) {
   const auto cursor = open_cursors_.find(slot);
   if (cursor == open_cursors_.end())
     ThrowError(sqlstate::kInvalidCursorName, "cursor \"{}\" does not exist", program_.variables[slot].name);
-  return *cursor->second;
+  return *cursor->second.rows;
 }
 
 void QueryRunner::RunFetch(const Statement& statement) {

@@ -25,7 +25,16 @@ class QueryRunner {
 
   int64_t GetRowCount() const { return row_count_; }
 
+  // A block that is rolled back closes the cursors that were opened since it took its mark.
+  uint64_t GetCursorMark() const { return opened_cursor_count_; }
+  void CloseCursorsSince(uint64_t mark);
+
  private:
+  struct OpenCursor {
+    std::unique_ptr<StoredResult> rows;
+    uint64_t mark;  // Before it was opened.
+  };
+
   StatementResult ExecuteForRows(const Query& query, RowSink& sink);
   void SetOutcome(int64_t row_count);
   void RunQuery(const Statement& statement);
@@ -37,7 +46,8 @@ class QueryRunner {
   Host& host_;
   Frame& frame_;
   int64_t row_count_ = 0;
-  std::map<Slot, std::unique_ptr<StoredResult>> open_cursors_;
+  std::map<Slot, OpenCursor> open_cursors_;
+  uint64_t opened_cursor_count_ = 0;
 };
 
 }  // namespace tusker::sql::plpgsql

@@ -40,12 +40,12 @@ struct ActiveSession {
   explicit ActiveSession(SessionData& session_data) : data(session_data), context(*this), block(*this) {}
 
   bool IsLockHolder() const { return block.HasRunStatement() || data.engine_state.HasSessionLocks(); }
-  // True after BEGIN, in a query string of several statements, after the first statement of a pipeline, and
-  // in a routine.
-  bool IsInTransactionBlock() const {
-    return block.IsExplicit() || block.HasRunStatement() || routine_call != nullptr ||
-           (script && script->statements.size() > 1);
+  // False after BEGIN, in a query string of several statements, and in a routine.
+  bool AllowsTransactionControl() const {
+    return !block.IsExplicit() && routine_call == nullptr && !(script && script->statements.size() > 1);
   }
+  // Also true after the first statement of a pipeline.
+  bool IsInTransactionBlock() const { return !AllowsTransactionControl() || block.HasRunStatement(); }
 
   void SendNotice(const Error& notice);
   void SendWarning(SqlState state, std::string message);

@@ -149,7 +149,7 @@ void ResetForRerun(ActiveSession& session, Portal& portal) {
   portal.is_producing = portal.is_exhausted = false;
   portal.produced_count = portal.position = 0;
   session.sent_row_count = 0;
-  session.block.GetScope().RollbackTo(portal.change_mark);
+  session.block.RestoreStatementStart(portal.change_mark);
 }
 
 }  // namespace
@@ -188,7 +188,7 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
   options.lock_timeout_ns = session.data.settings->lock_timeout_ns;
   options.is_in_transaction_block = session.block.IsExplicit();
   portal.transaction = &scope.transaction;
-  portal.change_mark = scope.GetMark();
+  portal.change_mark = session.block.MarkStatementStart();
   scope.transaction.BeginStatement(portal.statement, options);
 }
 

@@ -343,6 +343,7 @@ Progress Session::ContinueExecute() {
   } else {
     data_.client.SendCommandComplete(portal.command_tag, portal.row_count);
   }
+  if (data_.active->block.GetState() == BlockState::kNone) data_.active->block.NoteCommitsReported();
   RecordStatistics(*data_.active, portal);
   EndStatement();
   return Progress::kDone;
@@ -438,6 +439,11 @@ std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
   ActiveSession* session = data_.active;
   if (session == nullptr) return {};
+  // 58000 would tell the client that it can send the request again.
+  if (error.sqlstate == sqlstate::kSystemError && session->block.HasUnreportedCommit()) {
+    error.sqlstate = sqlstate::kTransactionResolutionUnknown;
+    error.detail = "The request had already committed a transaction. Its later work was not saved.";
+  }
   std::string_view text;
   if (session->script) {
     text = session->script->text;
@@ -457,6 +463,7 @@ std::string_view Session::HandleError(Error& error) {
 char Session::BecomeReady() {
   ActivityState state = ActivityState::kIdle;
   if (ActiveSession* session = data_.active) {
+    session->block.NoteCommitsReported();
     if (session->script) {
       session->unnamed_portal.reset();
       session->script.reset();
@@ -490,7 +497,9 @@ char Session::BecomeReady() {
 OutputRequirements Session::TakeOutputRequirements() {
   const TransactionScope* scope = data_.active != nullptr ? data_.active->block.FindScope() : nullptr;
   return {scope != nullptr ? scope->transaction.GetOutputLsn() : data_.engine_state.GetDependencyLsn(),
-          std::exchange(data_.has_read_data, false), std::exchange(data_.has_committed, false)};
+          std::exchange(data_.has_read_data, false),
+          std::exchange(data_.has_committed,
+                        data_.active != nullptr && data_.active->block.HasUnreportedCommit())};
 }
 
 void Session::AbandonOutput(uint64_t commit_point) {

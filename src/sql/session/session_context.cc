@@ -84,6 +84,7 @@ std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
 
 void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
   const std::string lower_name = ToLowerCase(name);
+  if (!is_local) session_.block.OverrideRoutineSetting(lower_name);
   if (lower_name == "role") return SetCurrentRole(session_, value.value_or("none"), is_local);
   if (lower_name == "session_authorization" && (!value || value == session_.data.settings->Find(lower_name)))
     return SetCurrentRole(session_, "none", is_local);
@@ -120,8 +121,7 @@ void SessionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_calle
 }
 
 void SessionContext::RememberSequenceValue(Oid sequence, int64_t value) {
-  SessionUndo::SaveSequenceValues(session_.data);
-  std::vector<SequenceValue>& values = session_.data.sequence_values;
+  std::vector<SequenceValue>& values = session_.block.EditSequenceValues();
   std::erase_if(values, [&](const SequenceValue& entry) { return entry.sequence == sequence; });
   values.reserve(values.size() + 1);
   values.push_back({sequence, value});
@@ -155,7 +155,6 @@ bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode m
 
 bool SessionContext::ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) {
   transaction::Transaction& transaction = session_.block.GetScope().transaction;
-  transaction.ForbidRerun();
   const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, is_shared, true};
   if (transaction.UnlockAdvisory(lock)) {
     SessionUndo::NoteLockReleased(session_.data, lock);
@@ -167,6 +166,8 @@ bool SessionContext::ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) {
 }
 
 void SessionContext::ReleaseAllAdvisoryLocks() {
+  // A rerun would lack the locks that this run had.
+  if (session_.data.engine_state.HasSessionLocks()) session_.block.GetScope().transaction.ForbidRerun();
   session_.data.database.GetEngine().ReleaseSessionLocks(session_.data.engine_state);
 }
 

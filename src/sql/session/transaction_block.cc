@@ -90,6 +90,7 @@ void TransactionBlock::RequireWritable(std::string_view command) {
 
 void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
   BeginIfNeeded();
+  if (scope_) PrepareSessionChange();
   const bool has_run_query = scope_ && scope_->transaction.HasTakenSnapshot();
   if (modes.isolation == ast::IsolationLevel::kSerializable)
     ThrowNotSupported("isolation level SERIALIZABLE");
@@ -113,11 +114,90 @@ void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Se
   BeginIfNeeded();
   const SettingsPointer current = session_.data.settings;
   SettingsPointer changed = change(*current);
-  if (settings_at_start_ == nullptr) settings_at_start_ = settings_after_commit_ = current;
-  if (!is_local) {
-    settings_after_commit_ = settings_after_commit_ == current ? changed : change(*settings_after_commit_);
-  }
+  SessionChanges& changes = PrepareSessionChange();
+  SettingsPointer& after_commit = changes.settings_after_commit;
+  if (changes.settings_at_start == nullptr) changes.settings_at_start = after_commit = current;
+  if (!is_local) after_commit = after_commit == current ? changed : change(*after_commit);
   session_.ReplaceSettings(std::move(changed));
+  if (scope_) ++scope_->context.session_version;
+}
+
+std::vector<SequenceValue>& TransactionBlock::EditSequenceValues() {
+  SessionUndo::SaveSequenceValues(session_.data);
+  if (scope_) PrepareSessionChange();
+  return session_.data.sequence_values;
+}
+
+std::vector<std::string>& TransactionBlock::EditRoutineSettingNames() {
+  return PrepareSessionChange().routine_setting_names;
+}
+
+void TransactionBlock::OverrideRoutineSetting(std::string_view name) {
+  if (changes_ == nullptr || changes_->routine_setting_names.empty()) return;
+  for (std::string& each : EditRoutineSettingNames()) {
+    if (name.empty() ? each != "role" : each == name) each.clear();
+  }
+}
+
+TransactionBlock::SettingsState TransactionBlock::CaptureSettings() const {
+  const SettingsPointer& current = session_.data.settings;
+  if (changes_ == nullptr) return {current, current, {}, is_read_only_, is_deferrable_};
+  return {current, changes_->settings_after_commit != nullptr ? changes_->settings_after_commit : current,
+          changes_->routine_setting_names, is_read_only_, is_deferrable_};
+}
+
+void TransactionBlock::RestoreSettings(const SettingsState& state) {
+  is_read_only_ = state.is_read_only;
+  is_deferrable_ = state.is_deferrable;
+  if (changes_ == nullptr) return;
+  changes_->routine_setting_names = state.routine_setting_names;
+  if (changes_->settings_at_start == nullptr) return;
+  changes_->settings_after_commit = state.after_commit;
+  if (session_.data.settings == state.current) return;
+  session_.ReplaceSettings(state.current);
+  ++scope_->context.session_version;
+}
+
+TransactionBlock::SessionChanges& TransactionBlock::PrepareSessionChange() {
+  if (changes_ == nullptr) changes_ = std::make_unique<SessionChanges>();
+  std::vector<StatementState>& states = changes_->statement_states;
+  if (scope_ && (states.empty() || states.back().depth < statement_depth_))
+    states.push_back({statement_depth_, CaptureSettings(), session_.data.sequence_values});
+  return *changes_;
+}
+
+void TransactionBlock::DropStatementState() {
+  if (changes_ == nullptr) return;
+  std::vector<StatementState>& states = changes_->statement_states;
+  if (states.empty() || states.back().depth < statement_depth_) return;
+  const int previous_depth = states.size() > 1 ? states[states.size() - 2].depth : -1;
+  if (--states.back().depth == previous_depth) states.pop_back();
+}
+
+ChangeMark TransactionBlock::MarkStatementStart() {
+  DropStatementState();
+  return GetScope().GetMark();
+}
+
+void TransactionBlock::RestoreStatementStart(ChangeMark mark) {
+  const io::InterruptionScope no_interruption;  // A rerun is prepared outside the handler of RerunStatement.
+  scope_->RollbackTo(mark);
+  if (changes_ == nullptr) return;
+  const std::vector<StatementState>& states = changes_->statement_states;
+  if (states.empty() || states.back().depth < statement_depth_) return;
+  RestoreSettings(states.back().settings);
+  session_.data.sequence_values = states.back().sequence_values;
+  DropStatementState();
+}
+
+TransactionBlock::NestedStart::NestedStart(TransactionBlock& block)
+    : block_(block), mark_(block.GetScope().GetMark()) {
+  ++block.statement_depth_;
+}
+
+TransactionBlock::NestedStart::~NestedStart() {
+  block_.DropStatementState();
+  --block_.statement_depth_;
 }
 
 std::string_view TransactionBlock::Execute(const ast::TransactionStatement& statement) {
@@ -138,7 +218,7 @@ std::string_view TransactionBlock::Execute(const ast::TransactionStatement& stat
       break;
     case Action::kRelease:
       if (!IsExplicit()) ThrowOutsideBlock("RELEASE SAVEPOINT");
-      is_read_only_ = savepoints_[FindSavepoint(statement.savepoint_name)].is_read_only;
+      is_read_only_ = savepoints_[FindSavepoint(statement.savepoint_name)].settings.is_read_only;
       savepoints_.resize(FindSavepoint(statement.savepoint_name));
       break;
     case Action::kRollbackTo:
@@ -191,7 +271,7 @@ void TransactionBlock::Commit() {
     };
     scope_->notifications != nullptr ? scope_->notifications->Commit(commit) : commit();
     if (commit_lsn != 0) {
-      session_.data.has_committed = true;
+      session_.data.has_committed = has_unreported_commit_ = true;
       session_.data.database.GetEngine().ThrottleWriter();
     }
   }
@@ -199,7 +279,7 @@ void TransactionBlock::Commit() {
 }
 
 void TransactionBlock::RunAsStatement(void (*action)(ExecutionContext&)) {
-  const ChangeMark mark = scope_->GetMark();
+  NestedStart start(*this);
   transaction::Statement statement;
   scope_->transaction.BeginStatement(statement, {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
                                                  .allows_stackless_wait = false});
@@ -209,8 +289,9 @@ void TransactionBlock::RunAsStatement(void (*action)(ExecutionContext&)) {
       break;
     } catch (const transaction::RerunStatement&) {
     }
-    scope_->RollbackTo(mark);
+    start.Restore();
     TUSKER_CHECK(scope_->transaction.PrepareRerun());
+    session_.context.CheckInterrupts();
   }
   scope_->transaction.EndStatement(statement);
 }
@@ -229,14 +310,16 @@ void TransactionBlock::End(bool is_committed) {
   savepoint_reservation_.reset();
   memory::AccountScope::EndTransaction();
   session_.transaction_start_us.store(0, std::memory_order_relaxed);
-  if (settings_at_start_ == nullptr) return;
-  if (is_committed && settings_after_commit_ != settings_at_start_) {
-    SessionUndo::SaveSettings(session_.data, settings_at_start_);
-    settings_at_start_ = session_.data.database.GetSettingsInterner().Intern(
-        settings_after_commit_->GetResetValues(), settings_after_commit_->GetValues());
+  const std::unique_ptr<SessionChanges> changes = std::move(changes_);
+  if (changes == nullptr || changes->settings_at_start == nullptr) return;
+  SettingsPointer settings = changes->settings_at_start;
+  if (const SettingsPointer& committed = changes->settings_after_commit;
+      is_committed && committed != settings) {
+    SessionUndo::SaveSettings(session_.data, settings);
+    settings = session_.data.database.GetSettingsInterner().Intern(committed->GetResetValues(),
+                                                                   committed->GetValues());
   }
-  settings_after_commit_ = nullptr;
-  session_.ReplaceSettings(std::move(settings_at_start_));
+  session_.ReplaceSettings(std::move(settings));
 }
 
 void TransactionBlock::Fail() {
@@ -276,12 +359,8 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
         static_cast<int64_t>(savepoints_.size() * 2 * (sizeof(Savepoint) + settings->GetSizeBytes()));
     savepoint_reservation_->Grow(std::max<int64_t>(0, size_bytes - savepoint_reservation_->GetBytes()));
   }
-  savepoints_.push_back({std::string(name),
-                         ++savepoint_serial_,
-                         scope.transaction.CreateSavepoint(),
-                         scope.GetMark(),
-                         {settings, settings_after_commit_ != nullptr ? settings_after_commit_ : settings},
-                         is_read_only_});
+  savepoints_.push_back({std::string(name), ++savepoint_serial_, scope.transaction.CreateSavepoint(),
+                         scope.GetMark(), CaptureSettings()});
 }
 
 size_t TransactionBlock::FindSavepoint(std::string_view name) const {
@@ -293,11 +372,7 @@ size_t TransactionBlock::FindSavepoint(std::string_view name) const {
 
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
   session_.EndPortals(savepoint.serial, /*is_committed=*/false);
-  is_read_only_ = savepoint.is_read_only;
-  if (settings_at_start_ != nullptr) {
-    settings_after_commit_ = savepoint.settings.after_commit;
-    session_.ReplaceSettings(savepoint.settings.current);
-  }
+  RestoreSettings(savepoint.settings);
   scope_->RollbackTo(savepoint.change_mark);
   scope_->transaction.RollbackToSavepoint(savepoint.engine_savepoint);
 }

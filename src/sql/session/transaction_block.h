@@ -14,6 +14,7 @@
 #include "sql/catalog/catalog_transaction.h"
 #include "sql/expression/execution_context.h"
 #include "sql/parser/ast_statement.h"
+#include "sql/session/session_data.h"
 #include "sql/session/settings.h"
 #include "transaction/transaction.h"
 
@@ -75,6 +76,35 @@ class TransactionBlock {
   void RequireWritable(std::string_view command);
   void SetModes(const ast::TransactionModes& modes);
   void ChangeSettings(absl::FunctionRef<SettingsPointer(const Settings&)> change, bool is_local);
+  // Call it before changing the result.
+  std::vector<SequenceValue>& EditSequenceValues();
+
+  // The lower-case names in the SET clauses of the running routines, outermost first. Each is restored when
+  // its routine returns, unless a SET without LOCAL has overridden it since, which leaves its element empty.
+  std::vector<std::string>& EditRoutineSettingNames();
+  // An empty `name` means every setting but the role.
+  void OverrideRoutineSetting(std::string_view name);
+
+  // A statement of the client calls the first before it begins, and the second before each rerun.
+  ChangeMark MarkStatementStart();
+  void RestoreStatementStart(ChangeMark mark);
+  // The same for a statement inside another one, or at the commit.
+  class NestedStart {
+   public:
+    explicit NestedStart(TransactionBlock& block);
+    NestedStart(const NestedStart&) = delete;
+    NestedStart& operator=(const NestedStart&) = delete;
+    ~NestedStart();
+    void Restore() { block_.RestoreStatementStart(mark_); }
+
+   private:
+    TransactionBlock& block_;
+    const ChangeMark mark_;
+  };
+
+  // True from a commit that has saved something until the client has been told of it in a reply of its own.
+  bool HasUnreportedCommit() const { return has_unreported_commit_; }
+  void NoteCommitsReported() { has_unreported_commit_ = false; }
 
   // BEGIN, COMMIT, ROLLBACK and the savepoint statements. Returns the command tag.
   std::string_view Execute(const ast::TransactionStatement& statement);
@@ -95,9 +125,28 @@ class TransactionBlock {
   void EndSubtransaction() { savepoints_.pop_back(); }
 
  private:
+  // What a rollback to a savepoint restores outside the TransactionScope. README.md lists all state.
   struct SettingsState {
     SettingsPointer current;
     SettingsPointer after_commit;  // Differs from `current` by SET LOCAL.
+    std::vector<std::string> routine_setting_names;
+    bool is_read_only = false;
+    bool is_deferrable = false;
+  };
+  // What a rerun restores. It is saved at the first change, for all running statements that have none yet:
+  // those up to `depth`, and deeper than the previous element's.
+  struct StatementState {
+    int depth;
+    SettingsState settings;
+    std::vector<SequenceValue> sequence_values;
+  };
+  // Allocated at the first change, because most transactions make none.
+  struct SessionChanges {
+    // Both are null until a setting changes.
+    SettingsPointer settings_at_start;
+    SettingsPointer settings_after_commit;
+    std::vector<std::string> routine_setting_names;
+    std::vector<StatementState> statement_states;
   };
   struct Savepoint {
     std::string name;
@@ -105,7 +154,6 @@ class TransactionBlock {
     transaction::Savepoint engine_savepoint;
     ChangeMark change_mark;
     SettingsState settings;
-    bool is_read_only;
   };
 
   void BeginImplicit();
@@ -115,6 +163,12 @@ class TransactionBlock {
   void CreateSavepoint(std::string_view name);
   size_t FindSavepoint(std::string_view name) const;
   void RestoreSavepoint(const Savepoint& savepoint);
+  SettingsState CaptureSettings() const;
+  void RestoreSettings(const SettingsState& state);
+  // Call it before each change of what StatementState holds.
+  SessionChanges& PrepareSessionChange();
+  // Forgets the state of the innermost running statement.
+  void DropStatementState();
 
   ActiveSession& session_;
   State state_ = State::kNone;
@@ -122,12 +176,12 @@ class TransactionBlock {
   bool is_read_only_ = false;
   bool is_deferrable_ = false;  // It has no effect below SERIALIZABLE.
   bool has_run_statement_ = false;
+  bool has_unreported_commit_ = false;
+  uint16_t statement_depth_ = 0;  // The number of NestedStart objects.
   int64_t savepoint_serial_ = 0;
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<memory::Reservation> savepoint_reservation_;  // Until the transaction ends.
-  // Both are null until a setting changes.
-  SettingsPointer settings_at_start_;
-  SettingsPointer settings_after_commit_;
+  std::unique_ptr<SessionChanges> changes_;
   std::optional<TransactionScope> scope_;
 };
 

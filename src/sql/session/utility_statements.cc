@@ -34,6 +34,7 @@ class SchemaChangeSession final : public DdlSession {
 
   ExecutionContext& CommitAndBegin() override {
     session_.block.Commit();
+    has_committed_ = true;
     portal_.state = Portal::State::kReady;  // The commit has closed it.
     BeginEngineStatement(session_, portal_, {.is_rerunnable = false, .allows_stackless_wait = false});
     return session_.block.GetScope().context;
@@ -45,9 +46,12 @@ class SchemaChangeSession final : public DdlSession {
     return values[0].first;
   }
 
+  bool HasCommitted() const { return has_committed_; }
+
  private:
   ActiveSession& session_;
   Portal& portal_;
+  bool has_committed_ = false;
 };
 
 void StartStoredRows(ActiveSession& session, Portal& portal) {
@@ -78,6 +82,7 @@ void WarnOutsideBlock(ActiveSession& session, std::string_view command) {
 }
 
 void ResetAllSettings(ActiveSession& session) {
+  session.block.OverrideRoutineSetting("");
   if (session.data.settings->GetValues().empty() && !session.block.IsExplicit()) return;
   session.block.ChangeSettings([](const Settings& settings) { return settings.WithAllReset(); },
                                /*is_local=*/false);
@@ -152,9 +157,10 @@ void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatemen
     DropTemporarySchema(session.block.GetScope().context);
   }
   if (scope == Scope::kAll || scope == Scope::kSequences) {
-    SessionUndo::SaveSequenceValues(session.data);
-    session.data.sequence_values = std::vector<SequenceValue>();
+    session.block.EditSequenceValues() = std::vector<SequenceValue>();
   }
+  // No later statement of a pipeline may roll it back.
+  if (scope == Scope::kAll) session.block.Commit();
 }
 
 void ExecutePrepare(ActiveSession& session, Portal& portal) {
@@ -283,15 +289,23 @@ void StartCopy(ActiveSession& session, Portal& portal) {
 
 void ExecuteSchemaChange(ActiveSession& session, Portal& portal) {
   const Kind kind = portal.syntax->kind;
-  const bool needs_snapshot = kind != Kind::kLockTable && kind != Kind::kSetConstraints;
+  const bool needs_snapshot = NeedsSnapshot(kind);
   if (needs_snapshot && kind != Kind::kVacuum) session.block.RequireWritable(portal.syntax->command_tag);
   BeginEngineStatement(session, portal, {.allows_stackless_wait = false, .needs_snapshot = needs_snapshot});
   SchemaChangeSession ddl_session(session, portal);
   portal.command_tag =
       portal.arena.Copy(ExecuteDdl(session.block.GetScope().context, ddl_session, *portal.syntax));
+  ++session.block.GetScope().context.session_version;
+  // No later statement of a pipeline may roll back the last of several steps.
+  if (ddl_session.HasCommitted()) session.block.Commit();
 }
 
 }  // namespace
+
+bool NeedsSnapshot(ast::StatementKind kind) {
+  return kind != Kind::kLockTable && kind != Kind::kSetConstraints && kind != Kind::kSet &&
+         kind != Kind::kSetTransaction && kind != Kind::kShow && kind != Kind::kListen;
+}
 
 void StartUtilityStatement(ActiveSession& session, Portal& portal) {
   const ast::Statement& statement = *portal.syntax;

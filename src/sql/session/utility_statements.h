@@ -14,4 +14,7 @@ void StartUtilityStatement(ActiveSession& session, Portal& portal);
 std::optional<std::vector<ResultColumn>> DescribeUtilityStatement(ActiveSession& session,
                                                                   const ast::Statement& statement);
 
+// False for the statements that do not fix the transaction's snapshot.
+bool NeedsSnapshot(ast::StatementKind kind);
+
 }  // namespace tusker::sql

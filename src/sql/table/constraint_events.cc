@@ -1,5 +1,7 @@
 #include "sql/table/constraint_events.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -18,20 +20,66 @@ using transaction::RowLockMode;
 using transaction::TableLockMode;
 
 // What a transaction keeps for its deferrable constraints.
-struct DeferredConstraints : CatalogTransaction::Attachment {
-  explicit DeferredConstraints(ExecutionContext& context) : events(context.spill_space, context.accountant) {}
+class DeferredConstraints final : public CatalogTransaction::Attachment {
+ public:
+  explicit DeferredConstraints(ExecutionContext& context)
+      : events_(context.spill_space, context.accountant) {}
 
+  uint32_t GetMark() const override { return next_position_; }
+  void RollbackTo(uint32_t mark) override {
+    while (!modes_.empty() && modes_.back().position >= mark) modes_.pop_back();
+    if (mark >= next_position_) return;
+    while (!undone_ranges_.empty() && undone_ranges_.back().end >= mark) {
+      mark = std::min(mark, undone_ranges_.back().begin);
+      undone_ranges_.pop_back();
+    }
+    undone_ranges_.push_back({mark, next_position_});
+  }
+
+  void AddEvent(const ConstraintEvent& event) {
+    events_.Append(Encode(PositionedEvent{next_position_++, event}));
+  }
+  // In order, without the events that were rolled back.
+  void VisitEvents(absl::FunctionRef<void(const ConstraintEvent&)> visit) {
+    events_.VisitRecords([&](std::string_view record) {
+      const PositionedEvent stored = Decode<PositionedEvent>(record).value();
+      const auto range = std::ranges::upper_bound(undone_ranges_, stored.position, {}, &PositionRange::end);
+      if (range == undone_ranges_.end() || stored.position < range->begin) visit(stored.event);
+    });
+  }
+
+  // A `constraint_oid` of 0 means all.
+  void SetMode(Oid constraint_oid, bool is_deferred) {
+    modes_.push_back({next_position_++, constraint_oid, is_deferred});
+  }
+  bool IsDeferred(const Constraint& constraint) const {
+    const auto mode = std::find_if(modes_.rbegin(), modes_.rend(), [&](const Mode& each) {
+      return each.constraint_oid == 0 || each.constraint_oid == constraint.oid;
+    });
+    return mode == modes_.rend() ? constraint.is_initially_deferred : mode->is_deferred;
+  }
+
+ private:
+  // Events and modes are numbered together, and no position is used twice.
+  struct PositionedEvent {
+    uint32_t position = 0;
+    ConstraintEvent event;
+    TUSKER_FIELDS(position, event)
+  };
   struct Mode {
-    Oid constraint_oid;  // 0: all.
+    uint32_t position;
+    Oid constraint_oid;
     bool is_deferred;
   };
+  struct PositionRange {
+    uint32_t begin;
+    uint32_t end;
+  };
 
-  uint32_t GetMark() const override { return modes.size(); }
-  void RollbackTo(uint32_t mark) override { modes.resize(std::min<size_t>(mark, modes.size())); }
-
-  RecordQueue events;
-  bool has_written_keys = false;
-  std::vector<Mode> modes;  // From SET CONSTRAINTS, in order.
+  RecordQueue events_;
+  std::vector<Mode> modes_;                   // From SET CONSTRAINTS.
+  std::vector<PositionRange> undone_ranges_;  // Ascending. Events that have spilled cannot be removed.
+  uint32_t next_position_ = 0;
 };
 
 DeferredConstraints& GetDeferredConstraints(ExecutionContext& context) {
@@ -43,8 +91,7 @@ DeferredConstraints& GetDeferredConstraints(ExecutionContext& context) {
 // One event, with the descriptors that it names.
 class EventHandler {
  public:
-  EventHandler(ExecutionContext& context, std::string_view record)
-      : context_(context), record_(record), event_(Decode<ConstraintEvent>(record).value()) {
+  EventHandler(ExecutionContext& context, const ConstraintEvent& event) : context_(context), event_(event) {
     context.transaction.CheckInterruption();
     Resolve(TableLockMode::kRowShare);
   }
@@ -54,20 +101,21 @@ class EventHandler {
     if (constraint_ == nullptr) return;
     if (event_.kind == Kind::kKeyWritten) {
       if (!IsDeferred(context_, *constraint_)) Check();
-      GetDeferredConstraints(context_).has_written_keys = true;
-      return GetDeferredConstraints(context_).events.Append(record_);
+      return DeferEvent(context_, event_);
     }
     const ReferentialAction action = event_.kind == Kind::kChildWritten    ? ReferentialAction::kNoAction
                                      : event_.kind == Kind::kParentDeleted ? constraint_->on_delete
                                                                            : constraint_->on_update;
     if (action == ReferentialAction::kNoAction && IsDeferred(context_, *constraint_)) {
-      GetDeferredConstraints(context_).events.Append(record_);
+      DeferEvent(context_, event_);
     } else if (action == ReferentialAction::kNoAction) {
       Check();
     } else if (action == ReferentialAction::kRestrict) {
       RequireNoChildren();
+      AdvancePastRemovedChildren(context_, *program_, *constraint_, key_);
     } else if (Resolve(TableLockMode::kRowExclusive)) {
       ChangeChildren(action, queue);
+      AdvancePastRemovedChildren(context_, *program_, *constraint_, key_);
       if (action == ReferentialAction::kSetDefault) Check();  // The default may be the key that is gone.
     }
   }
@@ -111,19 +159,28 @@ class EventHandler {
 
   const Table& GetParent() const { return *snapshot_->FindTable(constraint_->referenced_table_oid); }
 
+  // Only the event of a row that breaks MATCH FULL has one.
+  bool HasNullKey() const { return std::ranges::any_of(key_, &Value::IsNull); }
+
   void Check(bool is_at_commit = false) {
-    if (event_.kind == Kind::kKeyWritten)
-      return CheckDeferrableKey(context_, *child_, *constraint_, event_.key);
+    if (event_.kind == Kind::kKeyWritten) {
+      CheckDeferrableKey(context_, *child_, *constraint_, event_.key);
+      if (!is_at_commit) AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
+      return;
+    }
+    if (HasNullKey()) return RequireNoChildren();
     ParentLookup lookup;
     lookup.Open(context_, *constraint_);
-    if (is_at_commit && lookup.LockLatestParent(key_)) return;
-    if (!lookup.LockParent(key_)) RequireNoChildren();
+    if ((is_at_commit && lookup.LockLatestParent(key_)) || lookup.LockParent(key_)) return;
+    RequireNoChildren();
+    if (!is_at_commit) AdvancePastRemovedChildren(context_, *program_, *constraint_, key_);
   }
 
   void RequireNoChildren() {
     LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kKeyShare,
                   [&](std::string_view child_key, auto) -> bool {
                     context_.transaction.PrepareToReport(child_->tree_id, child_key);
+                    if (HasNullKey()) throw MakePartialKeyError(context_, *child_, *constraint_);
                     if (event_.kind == Kind::kChildWritten) {
                       throw MakeMissingParentError(context_, *child_, *constraint_, GetParent(), key_);
                     }
@@ -177,8 +234,7 @@ class EventHandler {
   }
 
   ExecutionContext& context_;
-  std::string_view record_;
-  ConstraintEvent event_;
+  const ConstraintEvent& event_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;
   const Table* child_ = nullptr;
   const Constraint* constraint_ = nullptr;
@@ -198,15 +254,11 @@ uint64_t GetKeyLayout(const Table& table, std::span<const int> columns) {
 bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
   if (!constraint.is_deferrable) return false;
   if (context.catalog.attachment == nullptr) return constraint.is_initially_deferred;
-  const std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
-  const auto mode = std::find_if(modes.rbegin(), modes.rend(), [&](const DeferredConstraints::Mode& each) {
-    return each.constraint_oid == 0 || each.constraint_oid == constraint.oid;
-  });
-  return mode == modes.rend() ? constraint.is_initially_deferred : mode->is_deferred;
+  return GetDeferredConstraints(context).IsDeferred(constraint);
 }
 
 void DeferEvent(ExecutionContext& context, const ConstraintEvent& event) {
-  GetDeferredConstraints(context).events.Append(Encode(event));
+  GetDeferredConstraints(context).AddEvent(event);
 }
 
 void ConstraintEventQueue::Add(ExecutionContext& context, const ConstraintEvent& event) {
@@ -216,7 +268,11 @@ void ConstraintEventQueue::Add(ExecutionContext& context, const ConstraintEvent&
 
 void ConstraintEventQueue::Process(ExecutionContext& context) {
   while (const std::unique_ptr<RecordQueue> records = std::move(records_)) {
-    records->VisitRecords([&](std::string_view record) { EventHandler(context, record).Run(*this); });
+    records->VisitRecords([&](std::string_view record) {
+      const ConstraintEvent event = Decode<ConstraintEvent>(record).value();
+      if (event.kind == Kind::kTriggerCall) return GetTriggerRunner(context).FireQueued(event.key);
+      EventHandler(context, event).Run(*this);
+    });
   }
   if (triggers_ != nullptr) triggers_->Finish();
 }
@@ -226,21 +282,31 @@ TriggerRunner& ConstraintEventQueue::GetTriggerRunner(ExecutionContext& context)
   return *triggers_;
 }
 
+// Foreign keys come first, because they may wait for a row. Nothing waits while the locks of the keys are
+// held.
 void CheckDeferredConstraints(ExecutionContext& context) {
-  if (GetDeferredConstraints(context).has_written_keys) LockDeferrableKeys(context);
-  GetDeferredConstraints(context).events.VisitRecords(
-      [&](std::string_view record) { EventHandler(context, record).CheckAtCommit(); });
+  DeferredConstraints& deferred = GetDeferredConstraints(context);
+  absl::btree_set<Oid> key_constraint_oids;
+  deferred.VisitEvents([&](const ConstraintEvent& event) {
+    if (event.kind != Kind::kKeyWritten) return EventHandler(context, event).CheckAtCommit();
+    key_constraint_oids.insert(event.constraint_oid);
+  });
+  if (key_constraint_oids.empty()) return;
+  for (const Oid constraint_oid : key_constraint_oids) LockDeferrableKey(context, constraint_oid);
+  deferred.VisitEvents([&](const ConstraintEvent& event) {
+    if (event.kind == Kind::kKeyWritten) EventHandler(context, event).CheckAtCommit();
+  });
 }
 
 void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constraint_oids, bool is_deferred) {
   // The events stay queued: a rollback to a savepoint may undo what satisfies them now.
+  DeferredConstraints& deferred = GetDeferredConstraints(context);
   if (!is_deferred) {
-    GetDeferredConstraints(context).events.VisitRecords(
-        [&](std::string_view record) { EventHandler(context, record).CheckIfListed(constraint_oids); });
+    deferred.VisitEvents(
+        [&](const ConstraintEvent& event) { EventHandler(context, event).CheckIfListed(constraint_oids); });
   }
-  std::vector<DeferredConstraints::Mode>& modes = GetDeferredConstraints(context).modes;
-  for (const Oid constraint_oid : constraint_oids) modes.push_back({constraint_oid, is_deferred});
-  if (constraint_oids.empty()) modes.push_back({0, is_deferred});
+  for (const Oid constraint_oid : constraint_oids) deferred.SetMode(constraint_oid, is_deferred);
+  if (constraint_oids.empty()) deferred.SetMode(0, is_deferred);
 }
 
 }  // namespace tusker::sql

@@ -12,16 +12,15 @@
 
 namespace tusker::sql {
 
-// Checking an event compares the current rows of its key, so an event whose change was
-// rolled back is harmless, and savepoints need not remove any.
+// Checking an event compares the current rows of its key.
 struct ConstraintEvent {
-  enum class Kind : uint8_t { kChildWritten, kParentDeleted, kParentUpdated, kKeyWritten };
+  enum class Kind : uint8_t { kChildWritten, kParentDeleted, kParentUpdated, kKeyWritten, kTriggerCall };
 
   Kind kind = Kind::kChildWritten;
   Oid table_oid = 0;  // The constraint's.
   Oid constraint_oid = 0;
   // Stored rows with the constraint's columns, in its order. `new_key` is for kParentUpdated. For
-  // kKeyWritten, `key` is an index key.
+  // kKeyWritten, `key` is an index key, and for kTriggerCall a record of TriggerRunner::QueueAfterRow.
   std::string_view key;
   std::string_view new_key;
   uint64_t key_layout = 0;  // GetKeyLayout when the event was made.
@@ -47,8 +46,8 @@ class ConstraintEventQueue {
     triggers_ = nullptr;
   }
 
-  // Runs the actions and checks, and those that they cause in turn. Hands the checks of deferred constraints
-  // to the transaction. Then fires the AFTER triggers.
+  // Runs the actions, checks and AFTER ROW triggers in order, and then those that they cause in turn. Hands
+  // the checks of deferred constraints to the transaction. Then fires the AFTER STATEMENT triggers.
   void Process(ExecutionContext& context);
 
  private:

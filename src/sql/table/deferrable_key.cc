@@ -6,9 +6,15 @@
 
 namespace tusker::sql {
 
-void LockDeferrableKeys(ExecutionContext& context) {
-  constexpr uint32_t kLockId = 1;  // No object has this OID.
-  context.transaction.LockTable(kLockId, transaction::TableLockMode::kExclusive);
+void LockDeferrableKey(ExecutionContext& context, Oid constraint_oid) {
+  context.transaction.LockTable(constraint_oid, transaction::TableLockMode::kExclusive);
+}
+
+void AdvancePastRemovedDuplicates(ExecutionContext& context, const Table& table, const Constraint& constraint,
+                                  std::string_view key) {
+  context.transaction.AdvancePastChangedEntries(table.FindIndex(constraint.index_oid)->tree_id,
+                                                {key, transaction::GetPrefixUpperBound(key)},
+                                                [](auto, auto) { return true; });
 }
 
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,

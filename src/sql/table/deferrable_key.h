@@ -9,12 +9,17 @@
 
 namespace tusker::sql {
 
-// Held from the last check to the commit.
-void LockDeferrableKeys(ExecutionContext& context);
+// Held from the last check to the commit. Take several in ascending order of `constraint_oid`.
+void LockDeferrableKey(ExecutionContext& context, Oid constraint_oid);
 
 // Throws 23505 if two of the latest committed rows have the same key. Checks only the encoded `key`, or all
 // keys if that is empty.
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,
                         std::string_view key);
+
+// After that check has passed for `key`: if the snapshot still shows another row with it, advances the
+// snapshot past that row's removal, or throws 40001.
+void AdvancePastRemovedDuplicates(ExecutionContext& context, const Table& table, const Constraint& constraint,
+                                  std::string_view key);
 
 }  // namespace tusker::sql

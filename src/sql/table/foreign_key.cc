@@ -88,7 +88,8 @@ bool HasKeyValues(const WriteProgram& child, const Constraint& constraint, trans
   for (size_t position = 0; position < values.size(); ++position) {
     const int column = constraint.columns[position];
     const Value value = child.DecodeColumn(row, column);
-    if (value.IsNull() || CompareValues(child.representations[column], value, values[position]) != 0) {
+    if (value.IsNull() != values[position].IsNull() ||
+        (!value.IsNull() && CompareValues(child.representations[column], value, values[position]) != 0)) {
       return false;
     }
   }
@@ -182,10 +183,12 @@ void ParentLookup::Open(ExecutionContext& context, const Constraint& constraint)
   found_key_.clear();
   const Table* parent = LockRelatedTable(context, constraint.referenced_table_oid,
                                          transaction::TableLockMode::kRowShare, snapshot_);
-  // Dropping the parent or its index drops the constraint, which the caller's lock on the child prevents.
-  TUSKER_CHECK(parent != nullptr);
-  index_ = parent->FindIndex(constraint.index_oid);
-  TUSKER_CHECK(index_ != nullptr);
+  index_ = parent != nullptr ? parent->FindIndex(constraint.index_oid) : nullptr;
+  // Dropping the parent or its index drops the constraint. The caller's lock on the child keeps other
+  // transactions from that, but not a routine that the statement calls.
+  if (index_ == nullptr)
+    ThrowError(sqlstate::kObjectInUse, "constraint \"{}\" was dropped while a statement was using it",
+               constraint.name);
   parent_ = parent;
 }
 
@@ -277,6 +280,8 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
         is_complete = false;
         continue;
       }
+      // A child that was moved to this key left no stamp on its parent.
+      if (needs_snapshot) transaction.AdvanceToLatestVersion(table_tree, key);
       if (needs_snapshot &&
           !IsLocked(transaction.LockRow(table_tree, key, {.mode = mode, .view = ReadView::kCurrent}, &row))) {
         ThrowError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update");
@@ -288,18 +293,44 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
   while (!scan_children()) transaction.CheckInterruption();
 }
 
-bool GetChildKey(ExecutionContext& context, const Table& child, const Constraint& constraint,
-                 std::span<const Value> row, std::span<Value> values) {
+void AdvancePastRemovedChildren(ExecutionContext& context, const WriteProgram& child,
+                                const Constraint& constraint, KeyValues values) {
+  transaction::Transaction& transaction = context.transaction;
+  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSnapshot) return;
+  const Index* index = ChooseChildIndex(context, child, constraint, values);
+  if (index != nullptr && !CanReadIndex(transaction, *index)) index = nullptr;
+  std::string prefix;
+  if (index != nullptr) EncodeKeyPrefix(*index, constraint.columns, values, prefix);
+  if (prefix.size() > kMaxKeyBytes) return;
+  const std::string prefix_end = transaction::GetPrefixUpperBound(prefix);
+  const auto advance_past_rows = [&](transaction::KeyRange range) {
+    transaction.AdvancePastChangedEntries(child.table.tree_id, range, [&](auto, transaction::RowView row) {
+      return HasKeyValues(child, constraint, row, values);
+    });
+  };
+  if (index == nullptr || index->is_primary) return advance_past_rows({prefix, prefix_end});
+  transaction.VisitChangedEntries(
+      index->tree_id, {prefix, prefix_end}, [&](std::string_view key, const transaction::RowView* entry) {
+        if (entry == nullptr) return true;
+        const std::string table_key(GetTableKey(key, entry->GetColumn(kLocatorField)));
+        advance_past_rows({table_key, table_key + '\0'});
+        return true;
+      });
+}
+
+ChildKey GetChildKey(const Constraint& constraint, std::span<const Value> row, std::span<Value> values) {
   size_t null_count = 0;
   for (size_t position = 0; position < values.size(); ++position) {
     values[position] = row[constraint.columns[position]];
     null_count += values[position].IsNull();
   }
-  if (constraint.is_match_full && null_count > 0 && null_count < values.size()) {
-    throw MakeChildError(context, child, constraint,
-                         "MATCH FULL does not allow mixing of null and nonnull key values.");
-  }
-  return null_count == 0;
+  if (null_count == 0) return ChildKey::kComplete;
+  return constraint.is_match_full && null_count < values.size() ? ChildKey::kPartial : ChildKey::kExempt;
+}
+
+Error MakePartialKeyError(ExecutionContext& context, const Table& child, const Constraint& constraint) {
+  return MakeChildError(context, child, constraint,
+                        "MATCH FULL does not allow mixing of null and nonnull key values.");
 }
 
 Error MakeMissingParentError(ExecutionContext& context, const Table& child, const Constraint& constraint,
@@ -339,7 +370,9 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
   cursor.Open(transaction, child.tree_id, {}, {.view = ReadView::kLatest, .is_bulk = true});
   while (cursor.Next()) {
     for (const int column : constraint.columns) row[column] = program.DecodeColumn(cursor.GetRow(), column);
-    if (!GetChildKey(context, child, constraint, row, values)) continue;
+    const ChildKey child_key = GetChildKey(constraint, row, values);
+    if (child_key == ChildKey::kPartial) throw MakePartialKeyError(context, child, constraint);
+    if (child_key == ChildKey::kExempt) continue;
     EncodeKeyPrefix(index, constraint.referenced_columns, values, key);
     if (key == previous_key || !recent_keys.Insert(key)) continue;
     payload.Reset();

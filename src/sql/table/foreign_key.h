@@ -14,12 +14,14 @@
 
 #include "common/error.h"
 #include "sql/catalog/catalog_snapshot.h"
+#include "sql/catalog/catalog_transaction.h"
 #include "sql/table/write_program.h"
 #include "transaction/transaction.h"
 
 namespace tusker::sql {
 
-// The values of a foreign key's columns, in the constraint's order. None is NULL.
+// The values of a foreign key's columns, in the constraint's order. Only LockChildRows accepts a NULL, which
+// matches NULL.
 using KeyValues = std::span<const Value>;
 
 // Replaces `key` with the leading keys of `index` that are among `columns`, to which `values` is parallel.
@@ -44,6 +46,8 @@ class ParentLookup {
   void Open(ExecutionContext& context, const Constraint& constraint);
   void Close();
   bool IsOpen() const { return parent_ != nullptr; }
+  // False if the catalog has changed since Open, which may have replaced the parent's trees.
+  bool IsCurrent(CatalogTransaction& catalog) const { return snapshot_ == catalog.GetSnapshot(); }
 
   // Returns false if there is no such row. A key that it has just found is not looked up again. Under
   // snapshot isolation, a parent that was inserted or deleted after the snapshot advances it or throws 40001.
@@ -75,10 +79,19 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
                    KeyValues values, transaction::RowLockMode mode,
                    absl::FunctionRef<bool(std::string_view key, transaction::RowView row)> visit);
 
-// Copies the constraint's columns of a child row to `values`. Returns false if a NULL exempts the row. Throws
-// 23503 if it breaks MATCH FULL.
-bool GetChildKey(ExecutionContext& context, const Table& child, const Constraint& constraint,
-                 std::span<const Value> row, std::span<Value> values);
+// After no child with `values` is left in the latest committed state: if the snapshot still shows one,
+// advances the snapshot past its removal, or throws 40001.
+void AdvancePastRemovedChildren(ExecutionContext& context, const WriteProgram& child,
+                                const Constraint& constraint, KeyValues values);
+
+enum class ChildKey : uint8_t {
+  kComplete,
+  kExempt,   // By a NULL.
+  kPartial,  // It breaks MATCH FULL.
+};
+// Copies the constraint's columns of a child row to `values`.
+ChildKey GetChildKey(const Constraint& constraint, std::span<const Value> row, std::span<Value> values);
+Error MakePartialKeyError(ExecutionContext& context, const Table& child, const Constraint& constraint);
 
 Error MakeMissingParentError(ExecutionContext& context, const Table& child, const Constraint& constraint,
                              const Table& parent, KeyValues values);

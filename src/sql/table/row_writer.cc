@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/row_prefetch.h"
 #include "sql/table/violations.h"
@@ -14,6 +15,7 @@ using transaction::ReadView;
 using transaction::RowLockMode;
 using transaction::RowStatus;
 using transaction::RowView;
+using TriggerOrder = TriggerRunner::Order;
 
 // The buffers for rows up to this size are not charged, and are kept between statements.
 constexpr size_t kMaxUnchargedBytes = 16 * kKiB;
@@ -31,7 +33,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   context_ = &context;
   program_ = &WriteProgram::Get(context, table);
   events_ = events != nullptr ? events : &own_events_;
-  triggers_ = table.triggers.empty() ? nullptr : &events_->GetTriggerRunner(context);
+  if (!table.triggers.empty()) triggers_ = std::make_unique<TriggerRunner>(context);
   row_ids_.Reset();
   failed_row_number_.reset();
   postpones_parent_checks_ = false;
@@ -46,6 +48,7 @@ bool RowWriter::Close() {
   for (ParentLookup& lookup : parent_lookups_) lookup.Close();
   for (std::string& key : deferred_keys_) key.clear();
   own_events_.Clear();
+  triggers_ = nullptr;
   loader_ = nullptr;
   snapshot_ = nullptr;
   arena_.Reset();
@@ -151,11 +154,19 @@ void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_
   }
 }
 
+// No query sees the rows of a batch, so no routine may run before Finish has written them.
+bool RowWriter::CanBatch() const {
+  constexpr int kBeforeRowInsert = trigger_type::kBefore | trigger_type::kRow | trigger_type::kInsert;
+  return !program_->CallsRoutines() &&
+         std::ranges::none_of(program_->table.triggers, [](const Trigger& trigger) {
+           return (trigger.type & kBeforeRowInsert) == kBeforeRowInsert &&
+                  (trigger.mode == 'O' || trigger.mode == 'A');
+         });
+}
+
 void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   if (loader_ == nullptr) {
-    // A routine that has run a query for the first row must see the earlier rows when it runs for a later
-    // one.
-    if (context_->transaction.HasNestedStatements()) return Insert(row);
+    if (!CanBatch()) return Insert(row);
     std::vector<transaction::TreeId> trees = {program_->table.tree_id};
     for (const IndexProgram& index : program_->secondary_indexes) trees.push_back(index.index->tree_id);
     loader_ = std::make_unique<TreeLoader>(*context_, trees, TreeLoader::Tagging::kTagged,
@@ -245,6 +256,10 @@ bool RowWriter::FindConflict(const IndexProgram& index, std::span<const Value> r
   }
   conflict_index_key_ = entry_.key;
   conflict_table_key_ = GetTableKey(entry_.key, found_row_.GetRow().GetColumn(kLocatorField));
+  // An index that this transaction has built from the latest rows may name one that its snapshot does not
+  // see.
+  if (!CanReadIndex(transaction, *index.index))
+    transaction.AdvanceToLatestVersion(program_->table.tree_id, conflict_table_key_);
   return true;
 }
 
@@ -368,11 +383,12 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
     if (index.deferrable_key != nullptr && IsAnyChanged(index.deferrable_key->columns))
       QueueKeyCheck(index, new_row);
   }
+  QueueTriggers(event, TriggerOrder::kBeforeForeignKeys, old_values_, new_row);
   if (changes_unique_column) QueueParentEvents(new_row);
   for (size_t index = 0; index < program_->foreign_keys.size(); ++index) {
     if (IsAnyChanged(program_->foreign_keys[index]->columns)) CheckParent(index, new_row);
   }
-  if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, event, old_values_, new_row);
+  QueueTriggers(event, TriggerOrder::kAfterForeignKeys, old_values_, new_row);
   return true;
 }
 
@@ -404,8 +420,9 @@ bool RowWriter::Delete(std::string_view key, RowView old_row) {
   };
   const buffer::MissScope miss_scope(prefetch);
   EraseEntries(program_->secondary_indexes, key, old_values_);
+  QueueTriggers({trigger_type::kDelete}, TriggerOrder::kBeforeForeignKeys, old_values_, {});
   QueueParentEvents({});
-  if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, {trigger_type::kDelete}, old_values_, {});
+  QueueTriggers({trigger_type::kDelete}, TriggerOrder::kAfterForeignKeys, old_values_, {});
   return true;
 }
 
@@ -413,8 +430,17 @@ void RowWriter::CheckInsertedRow(std::span<const Value> row) {
   for (const IndexProgram& index : program_->secondary_indexes) {
     if (index.deferrable_key != nullptr) QueueKeyCheck(index, row);
   }
+  QueueTriggers({trigger_type::kInsert}, TriggerOrder::kBeforeForeignKeys, {}, row);
   for (size_t index = 0; index < program_->foreign_keys.size(); ++index) CheckParent(index, row);
-  if (triggers_ != nullptr) triggers_->QueueAfterRow(*program_, {trigger_type::kInsert}, {}, row);
+  QueueTriggers({trigger_type::kInsert}, TriggerOrder::kAfterForeignKeys, {}, row);
+}
+
+void RowWriter::QueueTriggers(const TriggerEvent& event, TriggerOrder order, std::span<const Value> old_row,
+                              std::span<const Value> new_row) {
+  if (triggers_ == nullptr) return;
+  triggers_->QueueAfterRow(*program_, event, order, old_row, new_row, [this](std::string_view record) {
+    events_->Add(*context_, {.kind = ConstraintEvent::Kind::kTriggerCall, .key = record});
+  });
 }
 
 void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> row) {
@@ -436,11 +462,13 @@ void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> 
 void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row) {
   const Constraint& constraint = *program_->foreign_keys[foreign_key_index];
   const std::span<Value> values = arena_.NewArray<Value>(constraint.columns.size());
-  if (!GetChildKey(*context_, program_->table, constraint, row, values)) return;
+  const ChildKey child_key = GetChildKey(constraint, row, values);
+  if (child_key == ChildKey::kExempt) return;
   const bool is_deferred = IsDeferred(*context_, constraint);
-  if (!is_deferred && !postpones_parent_checks_) {
+  if (!is_deferred && !postpones_parent_checks_ && child_key == ChildKey::kComplete) {
     ParentLookup& lookup = parent_lookups_[foreign_key_index];
-    if (!lookup.IsOpen()) lookup.Open(*context_, constraint);
+    if (!lookup.IsOpen() || (context_->transaction.HasNestedWrites() && !lookup.IsCurrent(context_->catalog)))
+      lookup.Open(*context_, constraint);
     if (lookup.LockParent(values)) return;
   }
   const ConstraintEvent event{ConstraintEvent::Kind::kChildWritten,
@@ -459,7 +487,9 @@ void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row
 
 // `new_row` is empty for a delete.
 void RowWriter::QueueParentEvents(std::span<const Value> new_row) {
-  if (snapshot_ == nullptr) snapshot_ = context_->catalog.GetSnapshot();
+  // A routine may have added a foreign key since the previous row.
+  if (snapshot_ == nullptr || context_->transaction.HasNestedWrites())
+    snapshot_ = context_->catalog.GetSnapshot();
   for (const ForeignKeyReference& reference : snapshot_->GetReferences(program_->table.oid)) {
     const std::vector<int>& columns = snapshot_->FindTable(reference.table_oid)
                                           ->FindConstraint(reference.constraint_oid)

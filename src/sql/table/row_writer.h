@@ -18,14 +18,17 @@ namespace tusker::sql {
 // buffers.
 class RowWriter {
  public:
-  // A referential action passes the queue that it is processing as `events`, and does not call Finish.
+  // The writers of one statement and its referential actions share `events`, which its owner's Finish
+  // processes.
   void Open(ExecutionContext& context, const Table& table, ConstraintEventQueue* events = nullptr);
   // Never parks or throws. Returns false if the buffers have grown too large to keep.
   bool Close();
 
   void BeginStatement(const TriggerEvent& event) {
-    if (triggers_ != nullptr) triggers_->BeginStatement(*program_, event);
+    if (triggers_ != nullptr) events_->GetTriggerRunner(*context_).BeginStatement(*program_, event);
   }
+  ConstraintEventQueue& GetEvents() const { return *events_; }
+  bool CallsRoutines() const { return program_->CallsRoutines(); }
   void PostponeParentChecks() { postpones_parent_checks_ = true; }
   bool FireBeforeInsert(std::span<Value> row) {
     return triggers_ == nullptr || triggers_->FireBeforeRow(*program_, {trigger_type::kInsert}, {}, row);
@@ -62,6 +65,9 @@ class RowWriter {
   [[noreturn]] void ReportDuplicate(const TreeLoader::Duplicate& duplicate);
 
   void CheckInsertedRow(std::span<const Value> row);
+  void QueueTriggers(const TriggerEvent& event, TriggerRunner::Order order, std::span<const Value> old_row,
+                     std::span<const Value> new_row);
+  bool CanBatch() const;
   void CheckParent(size_t foreign_key_index, std::span<const Value> row);
   void QueueKeyCheck(const IndexProgram& index, std::span<const Value> row);
   void QueueParentEvents(std::span<const Value> new_row);
@@ -96,7 +102,7 @@ class RowWriter {
   bool postpones_parent_checks_ = false;
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;
-  TriggerRunner* triggers_ = nullptr;  // That of events_. Null if the table has no trigger.
+  std::unique_ptr<TriggerRunner> triggers_;  // For row triggers. Null if the table has no trigger.
 };
 
 }  // namespace tusker::sql

@@ -19,7 +19,7 @@ TUSKER_THREAD_LOCAL_ACCESSOR std::vector<std::unique_ptr<RowWriter>>& GetIdleWri
 
 }  // namespace
 
-TableWriter::TableWriter(ExecutionContext& context, const Table& table)
+TableWriter::TableWriter(ExecutionContext& context, const Table& table, TableWriter* first)
     : engine_(context.transaction.GetEngine()) {
   std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
   if (idle_writers.empty()) {
@@ -28,7 +28,7 @@ TableWriter::TableWriter(ExecutionContext& context, const Table& table)
     writer_ = std::move(idle_writers.back());
     idle_writers.pop_back();
   }
-  writer_->Open(context, table);
+  writer_->Open(context, table, first != nullptr ? &first->writer_->GetEvents() : nullptr);
 }
 
 TableWriter::~TableWriter() {
@@ -40,6 +40,8 @@ TableWriter::~TableWriter() {
 void TableWriter::BeginStatement(uint8_t event, std::span<const int> assigned_columns) {
   writer_->BeginStatement({event, assigned_columns});
 }
+
+bool TableWriter::CallsRoutines() const { return writer_->CallsRoutines(); }
 
 void TableWriter::PostponeParentChecks() { writer_->PostponeParentChecks(); }
 

@@ -23,8 +23,12 @@ class RowWriter;
 // throw. Construction does not allocate once the thread has run a few statements.
 class TableWriter {
  public:
-  TableWriter(ExecutionContext& context, const Table& table);
+  // The further writers of a statement pass its `first` one, which outlives them.
+  TableWriter(ExecutionContext& context, const Table& table, TableWriter* first = nullptr);
   ~TableWriter();
+
+  // Whether a constraint, generated column, index or trigger condition of the table calls a routine.
+  bool CallsRoutines() const;
 
   // Call it before the first change, even if none follows, for the statement triggers. `event` is a bit of
   // trigger_type.
@@ -44,7 +48,7 @@ class TableWriter {
 
   // Like Insert, but sorts the rows before it writes them, so a later call or Finish may report
   // this row's duplicate key. GetFailedRowNumber then returns `row_number`. For bulk loads; do not mix it
-  // with the other changes.
+  // with the other changes, and call no routine before Finish.
   void InsertBatched(std::span<Value> row, int64_t row_number);
   std::optional<int64_t> GetFailedRowNumber() const;
 

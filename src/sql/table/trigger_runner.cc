@@ -66,8 +66,7 @@ TriggerRunner::TriggerRunner(ExecutionContext& context)
     : context_(context),
       scratch_arena_(context.accountant, memory::Consumer::kOperators),
       insert_arena_(context.accountant, memory::Consumer::kOperators),
-      update_arena_(context.accountant, memory::Consumer::kOperators),
-      row_calls_(context.spill_space, context.accountant) {}
+      update_arena_(context.accountant, memory::Consumer::kOperators) {}
 
 bool TriggerRunner::IsConditionTrue(const WriteProgram& program, const TriggerCall& call) {
   const CompiledExpression* condition =
@@ -117,22 +116,28 @@ bool TriggerRunner::FireBeforeRow(const WriteProgram& program, const TriggerEven
   return true;
 }
 
-void TriggerRunner::QueueAfterRow(const WriteProgram& program, const TriggerEvent& event,
-                                  std::span<const Value> old_row, std::span<const Value> new_row) {
+void TriggerRunner::QueueAfterRow(const WriteProgram& program, const TriggerEvent& event, Order order,
+                                  std::span<const Value> old_row, std::span<const Value> new_row,
+                                  absl::FunctionRef<void(std::string_view record)> queue) {
   const Table& table = program.table;
-  if (!DoesAnyFire(table, kRow, event)) return;
+  const auto is_due = [&](const Trigger& trigger) {
+    return DoesFire(trigger, kRow, event) &&
+           (trigger.name < "RI_ConstraintTrigger") == (order == Order::kBeforeForeignKeys);
+  };
+  if (std::ranges::none_of(table.triggers, is_due)) return;
   scratch_arena_.Reset();
   const Value old_record = PackRow(table, old_row, scratch_arena_);
   const Value new_record = PackRow(table, new_row, scratch_arena_);
   for (const Trigger& trigger : table.triggers) {
     const TriggerCall call{table, trigger, event.type, old_record, new_record};
-    if (DoesFire(trigger, kRow, event) && IsConditionTrue(program, call)) row_calls_.Append(EncodeCall(call));
+    if (is_due(trigger) && IsConditionTrue(program, call)) queue(EncodeCall(call));
   }
 }
 
 // An earlier trigger may have dropped the table or the trigger.
 void TriggerRunner::FireQueued(std::string_view record) {
   context_.functions.CheckInterrupts();
+  scratch_arena_.Reset();
   const QueuedCall queued = Decode<QueuedCall>(record).value();
   const std::shared_ptr<const CatalogSnapshot> catalog = context_.catalog.GetSnapshot();
   const Table* table = catalog->FindTable(queued.table_oid);
@@ -147,7 +152,6 @@ void TriggerRunner::FireQueued(std::string_view record) {
 }
 
 void TriggerRunner::Finish() {
-  row_calls_.VisitRecords([this](std::string_view record) { FireQueued(record); });
   for (const std::string& record : statement_calls_) FireQueued(record);
 }
 

@@ -1,12 +1,13 @@
 // Fires the triggers of one statement, on its own table and on those that its referential actions change.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
 #include "sql/expression/execution_context.h"
 #include "sql/parser/routine_kinds.h"
-#include "sql/table/record_queue.h"
 #include "sql/table/write_program.h"
 
 namespace tusker::sql {
@@ -28,14 +29,18 @@ class TriggerRunner {
   // valid until the next call for an event of the same type.
   bool FireBeforeRow(const WriteProgram& program, const TriggerEvent& event, std::span<const Value> old_row,
                      std::span<Value> new_row);
-  void QueueAfterRow(const WriteProgram& program, const TriggerEvent& event, std::span<const Value> old_row,
-                     std::span<const Value> new_row);
-  // Fires the AFTER ROW triggers in the order of their rows, and then the AFTER STATEMENT triggers.
+  // PostgreSQL fires a row's AFTER triggers by name, and enforces foreign keys through triggers too.
+  enum class Order : uint8_t { kBeforeForeignKeys, kAfterForeignKeys };
+  // Passes each call of an AFTER ROW trigger with that `order` to `queue`, as a record for FireQueued.
+  void QueueAfterRow(const WriteProgram& program, const TriggerEvent& event, Order order,
+                     std::span<const Value> old_row, std::span<const Value> new_row,
+                     absl::FunctionRef<void(std::string_view record)> queue);
+  void FireQueued(std::string_view record);
+  // Fires the AFTER STATEMENT triggers.
   void Finish();
 
  private:
   bool IsConditionTrue(const WriteProgram& program, const TriggerCall& call);
-  void FireQueued(std::string_view record);
 
   ExecutionContext& context_;
   memory::Arena scratch_arena_;
@@ -43,7 +48,6 @@ class TriggerRunner {
   memory::Arena insert_arena_;
   memory::Arena update_arena_;
   std::vector<std::pair<Oid, uint8_t>> begun_events_;  // Tables and event types.
-  RecordQueue row_calls_;
   std::vector<std::string> statement_calls_;
 };
 

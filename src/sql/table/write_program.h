@@ -86,6 +86,7 @@ class WriteProgram : public DerivedState::Base {
                    IndexEntry& entry) const;
 
   const IndexProgram& GetIndexProgram(Oid index_oid) const;
+  bool CallsRoutines() const { return !statement_->routine_calls.empty(); }
 
   const Table& table;
   std::vector<Representation> representations;  // By column.

@@ -20,10 +20,12 @@ CounterAmounts PendingIncrements::GetChanges(TreeId tree, std::string_view key,
   return changes;
 }
 
-bool PendingIncrements::HasHiddenChanges(TreeId tree, std::string_view key, CommandId command_limit) const {
-  return std::ranges::any_of(increments_, [&](const Increment& increment) {
-    return increment.command >= command_limit && increment.IsOfRow(tree, key);
-  });
+std::optional<CommandId> PendingIncrements::FindFirstHiddenCommand(TreeId tree, std::string_view key,
+                                                                   CommandId command_limit) const {
+  for (const Increment& increment : increments_) {
+    if (increment.command >= command_limit && increment.IsOfRow(tree, key)) return increment.command;
+  }
+  return std::nullopt;
 }
 
 std::vector<const EscrowAccount::RowName*> PendingIncrements::ListUnwrittenRows() const {

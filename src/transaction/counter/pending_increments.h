@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "transaction/counter/escrow_table.h"
@@ -22,8 +23,9 @@ class PendingIncrements {
   // What a read with Visibility::command_limit has to add to the version that it sees.
   CounterAmounts GetChanges(TreeId tree, std::string_view key,
                             CommandId command_limit = Visibility::kAllCommands) const;
-  // True if `command_limit` hides an increment of the row.
-  bool HasHiddenChanges(TreeId tree, std::string_view key, CommandId command_limit) const;
+  // The command of the row's first increment that `command_limit` hides, if there is one.
+  std::optional<CommandId> FindFirstHiddenCommand(TreeId tree, std::string_view key,
+                                                  CommandId command_limit) const;
   // The rows that have increments to write, in an order that all transactions share.
   std::vector<const EscrowAccount::RowName*> ListUnwrittenRows() const;
 

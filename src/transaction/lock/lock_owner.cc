@@ -65,10 +65,26 @@ void LockOwner::AdoptRequest(LockRequest* request) {
     has_unclaimed_session_locks_ = true;
     return;
   }
+  AppendRequest(request);
+  row_lock_count_ += request->head->name.kind == LockKind::kRow;
+}
+
+void LockOwner::AppendRequest(LockRequest* request) {
   request->sequence = next_lock_sequence_;
   next_lock_sequence_ += next_lock_sequence_ != UINT32_MAX;
   request->owner_next = std::exchange(requests_, request);
-  row_lock_count_ += request->head->name.kind == LockKind::kRow;
+}
+
+// A lock that a rerun has kept counts as acquired now, so that a rollback to a savepoint of the new attempt
+// releases it.
+void LockOwner::ClaimRequest(LockRequest& request) {
+  if (transaction_.has_savepoint_ && IsUnclaimed(request)) {
+    LockRequest** link = &requests_;
+    while (*link != &request) link = &(*link)->owner_next;
+    *link = request.owner_next;
+    AppendRequest(&request);
+  }
+  request.use_count = transaction_.statement_->attempt_number_;
 }
 
 bool LockOwner::IsUnclaimed(const LockRequest& request) const {
@@ -79,7 +95,7 @@ bool LockOwner::IsUnclaimed(const LockRequest& request) const {
 
 void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key) {
   if (!IsUnclaimed(request)) return;
-  request.use_count = transaction_.statement_->attempt_number_;
+  ClaimRequest(request);
   if (row_lock_count_ > static_cast<uint32_t>(GetCore().options.max_memory_row_locks) &&
       request.spill_key == nullptr) {
     request.spill_key = std::make_unique<std::string>(SpilledRowLocks::MakeKey(tree, key));
@@ -88,7 +104,7 @@ void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view
 }
 
 void LockOwner::ClaimInternalLock(LockRequest& request) {
-  request.use_count = transaction_.statement_->attempt_number_;
+  ClaimRequest(request);
   request.is_internal = true;
 }
 
@@ -156,7 +172,7 @@ bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
   if (grant.request == nullptr) return false;
   if (IsUnclaimed(*grant.request)) transaction_.HonorStamp(grant.stamp, /*is_required=*/true);
   if (!lock.is_session_level) {
-    grant.request->use_count = statement.attempt_number_;
+    ClaimRequest(*grant.request);
     return true;
   }
   ++grant.request->use_count;
@@ -176,13 +192,27 @@ void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
 bool LockOwner::UnlockAdvisory(const AdvisoryLock& lock) {
   LockRequest*& link = FindLink(GetSession().session_locks_, lock);
   if (link == nullptr || link->use_count == 0) return false;
-  transaction_.ForbidRerun();
+  transaction_.NoteSessionLockRelease(lock);
   if (--link->use_count == 0) ReleaseRequest(link, GetCore().GetNewestCommitLsn());
   return true;
 }
 
-uint32_t LockOwner::FindTableLockSequence(uint32_t table_id, TableLockMode mode) const {
-  return TableLocks::FindSequence(table_locks_, table_id, mode);
+const TableLockSet::Hold* LockOwner::FindTableLock(uint32_t table_id, TableLockMode mode) {
+  return TableLocks::FindHold(table_locks_, table_id, mode);
+}
+
+// Renumbers like ClaimRequest.
+void LockOwner::ClaimTableLock(uint32_t table_id, TableLockMode mode, bool is_explicit) {
+  TableLockSet::Hold& hold = *TableLocks::FindHold(table_locks_, table_id, mode);
+  hold.is_explicit |= is_explicit;
+  if (!std::exchange(hold.is_claimed, true) && transaction_.has_savepoint_)
+    GetCore().table_locks.Renumber(table_locks_, hold, next_lock_sequence_++);
+}
+
+void LockOwner::UnclaimTableLocksFrom(uint32_t first_sequence) {
+  for (TableLockSet::Hold& hold : table_locks_.holds) {
+    if (hold.sequence >= first_sequence) hold.is_claimed = false;
+  }
 }
 
 bool LockOwner::AcquireTableLock(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy,
@@ -262,24 +292,26 @@ void LockOwner::RollBackTo(uint32_t first_sequence) {
     GetCore().spilled_locks.RollBack(transaction_.id_, first_sequence);
     GetCore().locks.EndBarriers(*id_lock_);
   }
-  ReleaseLocks(first_sequence, /*should_stamp=*/false);
+  // Adds no stamps. Those of earlier holders stay, and the transaction must not be made to advance by its
+  // own.
+  ReleaseRequestsFrom(first_sequence, /*stamp=*/0);
+  GetCore().table_locks.Release(table_locks_, first_sequence, /*implicit_stamp=*/0, /*explicit_stamp=*/0);
 }
 
-void LockOwner::ReleaseAll() {
+void LockOwner::ReleaseAll(Lsn commit_lsn) {
   if (lock_tree_ != 0) GetCore().spilled_locks.Release(transaction_.id_);
-  ReleaseLocks(/*first_sequence=*/0, /*should_stamp=*/true);
+  if (requests_ != nullptr) ReleaseRequestsFrom(/*first_sequence=*/0, GetCore().GetNewestCommitLsn());
+  // LOCK TABLE may also have protected commits that other connections have had acknowledged. A later stamp
+  // would make the table's readers wait for commits that have nothing to do with it.
+  GetCore().table_locks.Release(table_locks_, /*first_sequence=*/0, commit_lsn,
+                                commit_lsn != 0 ? commit_lsn : GetCore().volume.GetCommitPoint());
   if (id_lock_ != nullptr) GetCore().locks.Release(std::exchange(id_lock_, nullptr), /*stamp=*/0);
 }
 
-// A rollback to a savepoint adds no stamps. Those of earlier holders stay, and the transaction must not be
-// made to advance by its own.
-void LockOwner::ReleaseLocks(uint32_t first_sequence, bool should_stamp) {
-  const Lsn stamp = should_stamp && requests_ != nullptr ? GetCore().GetNewestCommitLsn() : 0;
+void LockOwner::ReleaseRequestsFrom(uint32_t first_sequence, Lsn stamp) {
   while (requests_ != nullptr && requests_->sequence >= first_sequence) {
     ReleaseRequest(requests_, requests_->is_written || requests_->is_internal ? 0 : stamp);
   }
-  GetCore().table_locks.Release(table_locks_, first_sequence,
-                                should_stamp ? &GetCore().status_log.GetNewestCommitLsn() : nullptr);
 }
 
 }  // namespace tusker::transaction

@@ -50,8 +50,9 @@ class LockOwner {
   // For a rerun, which will acquire the lock again.
   void UncountSessionLock(const AdvisoryLock& lock);
 
-  // Table locks. The sequence is zero if the lock is not held, and only then may it be acquired.
-  uint32_t FindTableLockSequence(uint32_t table_id, TableLockMode mode) const;
+  // Table locks. Only one that FindTableLock does not find may be acquired, and only a held one claimed.
+  const TableLockSet::Hold* FindTableLock(uint32_t table_id, TableLockMode mode);
+  void ClaimTableLock(uint32_t table_id, TableLockMode mode, bool is_explicit);
   bool AcquireTableLock(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy, bool is_explicit);
 
   // Those who wait for the transaction's end wait for this lock.
@@ -68,17 +69,20 @@ class LockOwner {
 
   // These follow the transaction's steps. Only RollBackTo may park.
   void UnclaimRequestsFrom(uint32_t first_sequence);
+  void UnclaimTableLocksFrom(uint32_t first_sequence);
   void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
   void EndStatement();
   void NoteUndoneWrites();
   void RollBackTo(uint32_t first_sequence);
-  void ReleaseAll();
+  void ReleaseAll(Lsn commit_lsn);  // Zero unless the transaction has committed writes.
 
  private:
   EngineCore& GetCore() const;
   void AdoptRequest(LockRequest* request);
   void ReleaseRequest(LockRequest*& link, Lsn stamp);
-  void ReleaseLocks(uint32_t first_sequence, bool should_stamp);
+  void ReleaseRequestsFrom(uint32_t first_sequence, Lsn stamp);
+  void AppendRequest(LockRequest* request);
+  void ClaimRequest(LockRequest& request);
   void VisitRecentRowLocks(TreeId tree, std::string_view key, absl::FunctionRef<void(LockRequest&)> visit);
 
   // lock_owner_waits.cc

@@ -80,8 +80,9 @@ std::unique_ptr<LockWait> LockOwner::SettleWait() {
   if (wait->name.kind != LockKind::kTable) {
     if (wait->request != nullptr) AdoptRequest(wait->request);
   } else if (wait->request != nullptr) {
-    GetCore().table_locks.Add(table_locks_, {wait->request, static_cast<uint32_t>(wait->name.key),
-                                             next_lock_sequence_++, wait->mode, wait->is_explicit});
+    GetCore().table_locks.Add(table_locks_,
+                              {wait->request, static_cast<uint32_t>(wait->name.key), next_lock_sequence_++,
+                               wait->mode, wait->is_explicit, /*is_claimed=*/false});
   } else {
     GetCore().table_locks.EndRequest(wait->name.key, static_cast<TableLockMode>(wait->mode));
   }

@@ -16,6 +16,7 @@ struct TableLockSet {
     uint32_t sequence;  // As LockRequest::sequence.
     uint8_t mode;
     bool is_explicit;
+    bool is_claimed = true;  // False while only an undone attempt of a statement has asked for it.
   };
 
   explicit TableLockSet(SessionState& owner) : session(owner) {}

@@ -17,11 +17,17 @@ bool IsStrong(TableLockMode mode) { return mode >= TableLockMode::kShare; }
 
 }  // namespace
 
-uint32_t TableLocks::FindSequence(const TableLockSet& set, uint32_t table_id, TableLockMode mode) {
-  for (const TableLockSet::Hold& hold : set.holds) {
-    if (hold.table_id == table_id && hold.mode == static_cast<uint8_t>(mode)) return hold.sequence;
+TableLockSet::Hold* TableLocks::FindHold(TableLockSet& set, uint32_t table_id, TableLockMode mode) {
+  for (TableLockSet::Hold& hold : set.holds) {
+    if (hold.table_id == table_id && hold.mode == static_cast<uint8_t>(mode)) return &hold;
   }
-  return 0;
+  return nullptr;
+}
+
+void TableLocks::Renumber(TableLockSet& set, TableLockSet::Hold& hold, uint32_t sequence) {
+  const std::lock_guard lock(GetShard(set).lock);
+  hold.sequence = sequence;
+  std::rotate(&hold, &hold + 1, set.holds.end());
 }
 
 TableLocks::Shard& TableLocks::GetShard(const TableLockSet& set) {
@@ -78,7 +84,7 @@ TableStamps TableLocks::GetStamps(uint32_t table_id, TableLockMode mode, bool is
   Lsn& implicit_lsn = is_explicit ? result.required_lsn : result.preferred_lsn;
   if (partitions_[table_id % kPartitionCount].newest_stamp.load() > snapshot_lsn) {
     const auto stamps = stamps_.Get(table_id);
-    for (uint8_t other_mode = kWeakModeCount; other_mode < kLockModeCount; ++other_mode) {
+    for (uint8_t other_mode = 0; other_mode < kLockModeCount; ++other_mode) {
       if (!DoModesConflict(LockKind::kTable, static_cast<uint8_t>(mode), other_mode)) continue;
       implicit_lsn = std::max(implicit_lsn, stamps[other_mode]);
       result.required_lsn = std::max(result.required_lsn, stamps[kLockModeCount + other_mode]);
@@ -87,14 +93,25 @@ TableStamps TableLocks::GetStamps(uint32_t table_id, TableLockMode mode, bool is
   if (!IsStrong(mode)) return result;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.lock);
-    const WriterStamp& stamp = shard.writer_stamps[table_id % kWriterStampCount];
-    implicit_lsn = std::max(implicit_lsn, stamp.table_id == table_id ? stamp.lsn : stamp.other_tables_lsn);
+    implicit_lsn = std::max(implicit_lsn, shard.writer_stamps[table_id % kWeakStampCount].GetLsn(table_id));
+    if (mode == TableLockMode::kAccessExclusive)
+      implicit_lsn = std::max(implicit_lsn, shard.reader_stamps[table_id % kWeakStampCount].GetLsn(table_id));
   }
   return result;
 }
 
-void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
-                         const std::atomic<Lsn>* newest_commit_lsn) {
+void TableLocks::StampLocked(Shard& shard, const TableLockSet::Hold& hold, Lsn stamp) {
+  if (IsWeak(hold.mode) && !hold.is_explicit) {
+    const bool is_reader = static_cast<TableLockMode>(hold.mode) == TableLockMode::kAccessShare;
+    (is_reader ? shard.reader_stamps : shard.writer_stamps)[hold.table_id % kWeakStampCount].Raise(
+        hold.table_id, stamp);
+    return;
+  }
+  stamps_.Raise(hold.table_id, hold.is_explicit * kLockModeCount + hold.mode, stamp);
+  RaiseAtomic(partitions_[hold.table_id % kPartitionCount].newest_stamp, stamp);
+}
+
+void TableLocks::Release(TableLockSet& set, uint32_t first_sequence, Lsn implicit_stamp, Lsn explicit_stamp) {
   if (set.shard_index < 0) return;
   Shard& shard = shards_[set.shard_index];
   absl::InlinedVector<TableLockSet::Hold, 4> requested_holds;
@@ -103,13 +120,8 @@ void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
     for (; !set.holds.empty() && set.holds.back().sequence >= first_sequence; set.holds.pop_back()) {
       const TableLockSet::Hold& hold = set.holds.back();
       if (hold.request != nullptr) requested_holds.push_back(hold);
-      // A plain reader leaves no stamp, and so does not load the contended LSN.
-      if (newest_commit_lsn != nullptr && IsWeak(hold.mode) &&
-          static_cast<TableLockMode>(hold.mode) != TableLockMode::kAccessShare) {
-        WriterStamp& stamp = shard.writer_stamps[hold.table_id % kWriterStampCount];
-        stamp = {hold.table_id, newest_commit_lsn->load(),
-                 stamp.table_id == hold.table_id ? stamp.other_tables_lsn : stamp.lsn};
-      }
+      if (const Lsn stamp = hold.is_explicit ? explicit_stamp : implicit_stamp)
+        StampLocked(shard, hold, stamp);
     }
     if (set.holds.empty()) {
       (set.previous != nullptr ? set.previous->next : shard.head) = set.next;
@@ -118,12 +130,6 @@ void TableLocks::Release(TableLockSet& set, uint32_t first_sequence,
     }
   }
   for (const TableLockSet::Hold& hold : requested_holds) {
-    if (newest_commit_lsn != nullptr && !IsWeak(hold.mode)) {
-      Partition& partition = partitions_[hold.table_id % kPartitionCount];
-      const Lsn stamp = newest_commit_lsn->load();
-      stamps_.Raise(hold.table_id, hold.is_explicit * kLockModeCount + hold.mode, stamp);
-      RaiseAtomic(partition.newest_stamp, stamp);
-    }
     locks_.Release(hold.request, /*stamp=*/0);
     EndRequest(hold.table_id, static_cast<TableLockMode>(hold.mode));
   }

@@ -2,6 +2,7 @@
 // are only noted in the holder's thread shard. A strong request first moves such notes into the lock table.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <deque>
@@ -25,8 +26,10 @@ class TableLocks {
  public:
   explicit TableLocks(LockTable& locks) : locks_(locks) {}
 
-  // Returns zero if the lock is not held.
-  static uint32_t FindSequence(const TableLockSet& set, uint32_t table_id, TableLockMode mode);
+  // Returns null if the lock is not held.
+  static TableLockSet::Hold* FindHold(TableLockSet& set, uint32_t table_id, TableLockMode mode);
+  // Makes `hold` the newest of `set`, with `sequence`.
+  void Renumber(TableLockSet& set, TableLockSet::Hold& hold, uint32_t sequence);
   // Adds `hold`, whose request is null, if the fast path is open for it.
   bool TryAcquireFast(TableLockSet& set, TableLockSet::Hold hold);
 
@@ -37,22 +40,28 @@ class TableLocks {
 
   // Call it with the lock held. May leave out stamps up to `snapshot_lsn`.
   TableStamps GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit, Lsn snapshot_lsn);
-  // Releases the locks with a sequence of at least `first_sequence`, and stamps them with `newest_commit_lsn`
-  // unless that is null.
-  void Release(TableLockSet& set, uint32_t first_sequence, const std::atomic<Lsn>* newest_commit_lsn);
+  // Releases the locks with a sequence of at least `first_sequence`. Stamps those of LOCK TABLE with
+  // `explicit_stamp`, and the others with `implicit_stamp`. Zero leaves no stamp.
+  void Release(TableLockSet& set, uint32_t first_sequence, Lsn implicit_stamp, Lsn explicit_stamp);
 
   void ListFastLocks(std::deque<LockDescription>& descriptions);
 
  private:
   static constexpr size_t kPartitionCount = 256;
-  static constexpr size_t kWriterStampCount = 61;
+  static constexpr size_t kWeakStampCount = 61;
 
   struct Partition {
     std::atomic<uint32_t> strong_request_count{0};
     std::atomic<Lsn> newest_stamp{0};
   };
-  // Of kRowShare and kRowExclusive, for the tables with one hash.
-  struct WriterStamp {
+  // Of implicit locks in weak modes, for the tables with one hash.
+  struct WeakStamp {
+    Lsn GetLsn(uint32_t id) const { return id == table_id ? lsn : other_tables_lsn; }
+    void Raise(uint32_t id, Lsn stamp) {
+      *this = {id, std::max(GetLsn(id), stamp),
+               id == table_id ? other_tables_lsn : std::max(lsn, other_tables_lsn)};
+    }
+
     uint32_t table_id = 0;
     Lsn lsn = 0;
     Lsn other_tables_lsn = 0;
@@ -60,16 +69,18 @@ class TableLocks {
   struct alignas(64) Shard {
     SpinLock lock;
     TableLockSet* head = nullptr;
-    std::array<WriterStamp, kWriterStampCount> writer_stamps;
+    std::array<WeakStamp, kWeakStampCount> reader_stamps;  // Of kAccessShare.
+    std::array<WeakStamp, kWeakStampCount> writer_stamps;  // Of kRowShare and kRowExclusive.
   };
 
   Shard& GetShard(const TableLockSet& set);
   void AddLocked(Shard& shard, TableLockSet& set, TableLockSet::Hold hold);
+  void StampLocked(Shard& shard, const TableLockSet::Hold& hold, Lsn stamp);
 
   LockTable& locks_;
   std::array<Partition, kPartitionCount> partitions_;
   std::array<Shard, kShardCount> shards_;
-  StampMap<2 * kLockModeCount> stamps_;  // Of the modes that are not weak. The second half is for LOCK TABLE.
+  StampMap<2 * kLockModeCount> stamps_;  // Of all other locks. The second half is for LOCK TABLE.
 };
 
 }  // namespace tusker::transaction

@@ -5,6 +5,7 @@
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
 #include "transaction/row.h"
+#include "transaction/snapshot/range_coarsening.h"
 
 namespace tusker::transaction {
 namespace {
@@ -27,6 +28,8 @@ class ChangeDetector {
     for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry; has_entry = cursor.Next()) {
       const btree::Entry entry = cursor.GetEntry();
       if (!range.upper.empty() && entry.key >= range.upper) break;
+      // A coarsened range can hold far more entries than were read.
+      if (++visited_count_ > 2 * ReadSet::kMaxEntryCount) return true;
       io::YieldIfNeeded();
       if (VersionHeader::Decode(entry.value.data()).writer < core_.transactions.GetSettledLimit()) continue;
       new_value_.assign(entry.value);
@@ -54,6 +57,7 @@ class ChangeDetector {
   EngineCore& core_;
   const Visibility old_visibility_;
   const Visibility new_visibility_;
+  uint32_t visited_count_ = 0;
   std::string old_value_;
   std::string new_value_;
 };
@@ -69,12 +73,18 @@ void ReadSet::AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t
 }
 
 void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count) {
+  const size_t record_bytes = sizeof(RecordHeader) + range.lower.size() + range.upper.size();
+  current_.is_exceeded |= current_.entry_count + entry_count > kMaxEntryCount;
+  if (!current_.is_exceeded && bytes_.size() + record_bytes > kMaxBytes) CoarsenStatementRecords();
+  current_.is_exceeded |= bytes_.size() + record_bytes > kMaxBytes;
+  if (current_.is_exceeded) return;
+  AppendRecord(tree, range, columns, is_single_key);
+  current_.entry_count += entry_count;
+}
+
+void ReadSet::AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key) {
   const size_t offset = bytes_.size();
   const size_t end_offset = offset + sizeof(RecordHeader) + range.lower.size() + range.upper.size();
-  if (current_.is_exceeded || end_offset > kMaxBytes || current_.entry_count + entry_count > kMaxEntryCount) {
-    current_.is_exceeded = true;
-    return;
-  }
   bytes_.resize(end_offset);
   char* position = bytes_.data() + offset;
   Store<RecordHeader>(position, {columns, tree, static_cast<uint16_t>(range.lower.size()),
@@ -82,7 +92,33 @@ void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_singl
   position = std::copy(range.lower.begin(), range.lower.end(), position + sizeof(RecordHeader));
   std::copy(range.upper.begin(), range.upper.end(), position);
   current_.byte_count = end_offset;
-  current_.entry_count += entry_count;
+}
+
+void ReadSet::CoarsenStatementRecords() {
+  if (current_.is_exceeded) return;
+  const io::InterruptionScope no_interruption;  // The end of a statement must not throw.
+  std::vector<RecordedRead> reads;
+  for (size_t offset = earlier_.byte_count; offset < current_.byte_count;) {
+    const auto [header, range] = ReadRecord(offset);
+    reads.push_back({header.tree, std::string(range.lower), std::string(range.upper), header.columns,
+                     header.is_single_key != 0});
+  }
+  CoarsenReads(reads, sizeof(RecordHeader), (current_.byte_count - earlier_.byte_count) / 2);
+  bytes_.resize(current_.byte_count = earlier_.byte_count);
+  for (const RecordedRead& read : reads)
+    AppendRecord(read.tree, {read.lower, read.upper}, read.columns, read.is_single_key);
+}
+
+// Records can be merged only up to a boundary that a rerun may return to, so each leaves room for later ones.
+void ReadSet::StartStatement() {
+  if (bytes_.size() > kMaxBytes * 3 / 4) CoarsenStatementRecords();
+  earlier_ = current_;
+}
+
+void ReadSet::EndOutermostStatement() {
+  earlier_ = {};
+  if (bytes_.size() > kMaxBytes / 2) CoarsenStatementRecords();
+  earlier_ = current_;
 }
 
 ReadSet::Record ReadSet::ReadRecord(size_t& offset) const {
@@ -98,12 +134,11 @@ void ReadSet::DiscardStatement() {
 }
 
 bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
-  if (current_.is_exceeded || current_.byte_count == earlier_.byte_count) return false;
-  for (size_t offset = earlier_.byte_count; offset < current_.byte_count;) {
-    const Record record = ReadRecord(offset);
-    if (!record.header.is_single_key || record.header.tree != tree || record.range.lower != key) return false;
-  }
-  return true;
+  if (current_.is_exceeded || current_.entry_count != earlier_.entry_count + 1) return false;
+  size_t offset = earlier_.byte_count;
+  const Record record = ReadRecord(offset);
+  return offset == current_.byte_count && record.header.is_single_key && record.header.tree == tree &&
+         record.range.lower == key;
 }
 
 bool ReadSet::AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,

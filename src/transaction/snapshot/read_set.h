@@ -12,10 +12,11 @@ namespace tusker::transaction {
 
 struct EngineCore;
 
-// Past either bound it stops recording, and counts as changed.
+// To stay within kMaxBytes, it replaces neighboring records by a range that covers them. Past kMaxEntryCount,
+// or if the records cannot be merged further, it stops recording and counts as changed.
 class ReadSet {
  public:
-  static constexpr size_t kMaxBytes = 8192;
+  static constexpr size_t kMaxBytes = 16384;
   static constexpr uint32_t kMaxEntryCount = 1 << 20;
 
   // A prefix of the recorded reads.
@@ -32,13 +33,15 @@ class ReadSet {
   void Invalidate() { earlier_.is_exceeded = current_.is_exceeded = true; }
 
   // The reads so far become those of earlier statements.
-  void StartStatement() { earlier_ = current_; }
+  void StartStatement();
+  // Likewise. No result of GetEarlierExtent is in use.
+  void EndOutermostStatement();
   void DiscardStatement();
   // A nested statement restores the boundary that it has moved with StartStatement.
   Extent GetEarlierExtent() const { return earlier_; }
   void SetEarlierExtent(Extent extent) { earlier_ = extent; }
   bool HasEarlierReads() const { return earlier_.byte_count != 0 || earlier_.is_exceeded; }
-  // True if the current statement has recorded reads, all of them of this key.
+  // True if the current statement has recorded exactly one read, which is of this key.
   bool HasStatementReadOnly(TreeId tree, std::string_view key) const;
 
   // True if both snapshots, which are registered, see the same in what was read. Both park.
@@ -70,6 +73,9 @@ class ReadSet {
   };
 
   void Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count);
+  // Reduces the current statement's records to half their size, or to one for each tree.
+  void CoarsenStatementRecords();
+  void AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key);
   bool AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
                          const Snapshot& new_snapshot, size_t offset, const Extent& end) const;
   // Moves `offset` past the record.

@@ -14,6 +14,7 @@
 #include "sql/session/session_roles.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
+#include "sql/types/text.h"
 #include "transaction/nested_statement.h"
 
 namespace tusker::sql {
@@ -84,21 +85,50 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
   allows_transaction_control_ &= program.settings.empty() && !program.is_sql && !program.is_security_definer;
   GetContext().transaction.ForbidEarlyReply();
   const bool switches_role = program.is_security_definer && !session_.context.IsOwnerCurrent();
-  if (switches_role || !program.settings.empty()) initial_settings_ = session_.data.settings;
+  const bool has_own_settings = switches_role || !program.settings.empty();
+  if (has_own_settings) initial_settings_ = session_.data.settings;
+  TransactionBlock& block = session_.block;
+  const size_t first_name_index = program.settings.empty() ? 0 : block.EditRoutineSettingNames().size();
+  const uint32_t caller_version = GetContext().session_version;
   try {
     if (switches_role) SwitchRole(session_, initial_settings_->owner_name, kOwnerRoleOid, /*is_local=*/true);
-    for (const auto& [name, value] : program.settings)
+    for (const auto& [name, value] : program.settings) {
       session_.context.SetSetting(name, value, /*is_local=*/true);
+      block.EditRoutineSettingNames().push_back(ToLowerCase(name));
+    }
+    const uint32_t body_version = GetContext().session_version;
     const Value result = plpgsql::RunProgram(program, *this, invocation);
-    for (const auto& [name, value] : program.settings)
-      session_.context.SetSetting(name, initial_settings_->Find(name), /*is_local=*/true);
+    if (!has_own_settings) return result;
+    const bool has_body_changed_session = GetContext().session_version != body_version;
+    RestoreOwnSettings(program, first_name_index);
     if (switches_role)
       SwitchRole(session_, *initial_settings_->Find("role"), initial_settings_->role_oid, /*is_local=*/true);
+    if (!has_body_changed_session) GetContext().session_version = caller_version;
     return result;
   } catch (...) {
+    if (!program.settings.empty()) block.EditRoutineSettingNames().resize(first_name_index);
     if (initial_settings_ != nullptr) RestoreSettings(initial_settings_);
     throw;
   }
+}
+
+// As in PostgreSQL, a SET without LOCAL in the body outlasts the call.
+void RoutineCall::RestoreOwnSettings(const plpgsql::Program& program, size_t first_name_index) {
+  if (program.settings.empty()) return;
+  size_t name_index = first_name_index;
+  for (const auto& [name, value] : program.settings) {
+    if (!session_.block.EditRoutineSettingNames()[name_index++].empty())
+      session_.context.SetSetting(name, initial_settings_->Find(name), /*is_local=*/true);
+  }
+  session_.block.EditRoutineSettingNames().resize(first_name_index);
+}
+
+// After COMMIT or ROLLBACK, the first statement that needs a snapshot takes it, so that SET TRANSACTION and
+// LOCK TABLE can come first.
+void RoutineCall::RequireSnapshot() {
+  if (GetContext().transaction.HasTakenSnapshot()) return;
+  EndEngineStatement(*session_.running_portal);
+  BeginEngineStatement(session_, *session_.running_portal, {.is_rerunnable = false});
 }
 
 // A routine that is not volatile reads as a part of the statement that calls it.
@@ -108,7 +138,7 @@ void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<v
   transaction::NestedStatement nested(scope.transaction,
                                       {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
                                        .allows_stackless_wait = allows_stackless_wait});
-  const ChangeMark change_mark = scope.GetMark();
+  TransactionBlock::NestedStart start(session_.block);
   const size_t output_mark = session_.data.client.GetOutputMark();
   while (true) {
     try {
@@ -116,7 +146,7 @@ void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<v
     } catch (const transaction::RerunStatement&) {
     }
     session_.data.client.DiscardOutput(output_mark);
-    scope.RollbackTo(change_mark);
+    start.Restore();
     nested.PrepareRerun();
     session_.context.CheckInterrupts();
   }
@@ -150,6 +180,7 @@ StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, p
 StatementResult RoutineCall::RunQuery(PreparedStatement& statement, std::span<const Value> values,
                                       plpgsql::RowSink& sink) {
   StatementResult result{.is_query = true};
+  RequireSnapshot();
   RunAsStatement(/*allows_stackless_wait=*/true, [&] {
     plan_ = AcquirePreparedPlan(session_, statement, values);
     const BoundStatement& bound = plan_->plan.GetStatement();
@@ -216,6 +247,7 @@ StatementResult RoutineCall::RunUtility(const std::shared_ptr<PreparedStatement>
   if (IsRefusedInRoutine(syntax.kind))
     ThrowNotSupported(fmt::format("{} as an SQL statement in a routine", syntax.command_tag));
   if (initial_settings_ == nullptr) initial_settings_ = session_.data.settings;
+  if (NeedsSnapshot(syntax.kind)) RequireSnapshot();
   Database& database = session_.data.database;
   CatalogTransaction& catalog = GetContext().catalog;
   const size_t change_count = catalog.GetChanges().size();
@@ -289,7 +321,7 @@ void RoutineCall::EndTransaction(bool is_commit, bool is_chained) {
   if (is_chained) block.SetModes(modes);
   Portal& portal = *session_.running_portal;
   portal.state = Portal::State::kReady;  // The end of the transaction has closed it.
-  BeginEngineStatement(session_, portal, {.is_rerunnable = false});
+  BeginEngineStatement(session_, portal, {.is_rerunnable = false, .needs_snapshot = false});
   session_.transaction_start_us = io::GetSystemClock().GetWallTimeUs();
   initial_settings_ = nullptr;
 }

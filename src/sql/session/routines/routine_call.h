@@ -47,6 +47,8 @@ class RoutineCall final : public plpgsql::Host {
   // The relations that the statements around this call are reading or writing.
   std::vector<Oid> ListRelationsInUse() const;
   void RestoreSettings(const SettingsPointer& settings);
+  void RestoreOwnSettings(const plpgsql::Program& program, size_t first_name_index);
+  void RequireSnapshot();
 
   ActiveSession& session_;
   RoutineCall* const caller_;

@@ -20,7 +20,7 @@ void RunAnonymousBlock(ActiveSession& session, const ast::DoStatement& statement
 
 void ExecuteDo(ActiveSession& session, Portal& portal) {
   BeginEngineStatement(session, portal);
-  RunAnonymousBlock(session, portal.syntax->As<ast::DoStatement>(), !session.IsInTransactionBlock());
+  RunAnonymousBlock(session, portal.syntax->As<ast::DoStatement>(), session.AllowsTransactionControl());
 }
 
 std::vector<ResultColumn> DescribeRowFields(RowShape fields) {
@@ -34,7 +34,7 @@ std::vector<ResultColumn> DescribeRowFields(RowShape fields) {
 // Runs as the only statement of a routine whose variables are the portal's parameters.
 void StartCall(ActiveSession& session, Portal& portal) {
   BeginEngineStatement(session, portal);
-  RoutineCall caller(session, !session.IsInTransactionBlock());
+  RoutineCall caller(session, session.AllowsTransactionControl());
   memory::Arena& arena = caller.GetVariableArena();
   const std::span<StatementVariable> parameters = arena.NewArray<StatementVariable>(portal.parameters.size());
   for (size_t index = 0; index < parameters.size(); ++index)

@@ -1,0 +1,68 @@
+-- What the end of a routine, an exception block and a savepoint restore.
+
+-- A SET without LOCAL outlasts a SET clause, unless it is rolled back.
+CREATE FUNCTION switch_tenant(tenant text, is_local bool, fails bool) RETURNS void LANGUAGE plpgsql SET app.tenant = 'own' AS $$
+BEGIN
+  PERFORM set_config('app.tenant', tenant, is_local);
+  IF fails THEN RAISE 'failed'; END IF;
+EXCEPTION WHEN raise_exception THEN NULL;
+END $$;
+CREATE FUNCTION switch_tenant_indirectly(tenant text) RETURNS void LANGUAGE sql SET app.tenant = 'outer'
+  AS 'SELECT switch_tenant(tenant, false, false)';
+SET app.tenant = 'a';
+BEGIN;
+SELECT switch_tenant('b', true, false);
+SHOW app.tenant;
+SELECT switch_tenant('b', false, true);
+SHOW app.tenant;
+SELECT switch_tenant('b', false, false);
+SHOW app.tenant;
+SET LOCAL app.tenant = 'c';
+SELECT switch_tenant_indirectly('b');
+SHOW app.tenant;
+COMMIT;
+SHOW app.tenant;
+
+-- Deferred checks.
+CREATE TABLE seat (section int, number int, PRIMARY KEY (section, number));
+INSERT INTO seat VALUES (1, 2);
+CREATE TABLE ticket (section int, number int);
+INSERT INTO ticket VALUES (9, 9);
+ALTER TABLE ticket ADD FOREIGN KEY (section, number) REFERENCES seat MATCH FULL DEFERRABLE INITIALLY DEFERRED NOT VALID;
+BEGIN;
+SAVEPOINT attempt;
+INSERT INTO ticket VALUES (9, 9);
+ROLLBACK TO attempt;
+INSERT INTO ticket VALUES (1, NULL);
+UPDATE ticket SET number = 2 WHERE section = 1;
+COMMIT;
+BEGIN;
+INSERT INTO ticket VALUES (8, 8);
+SAVEPOINT attempt;
+INSERT INTO ticket VALUES (9, 9);
+ROLLBACK TO attempt;
+COMMIT;
+BEGIN;
+SAVEPOINT attempt;
+INSERT INTO ticket VALUES (9, 9);
+ROLLBACK TO attempt;
+INSERT INTO ticket VALUES (NULL, 2);
+COMMIT;
+CREATE INDEX ON ticket (section, number);
+INSERT INTO ticket VALUES (1, NULL);
+SELECT * FROM ticket ORDER BY 1;
+
+-- A procedure chooses the isolation level of its next transaction.
+CREATE TABLE level (name text);
+CREATE PROCEDURE record_level() LANGUAGE plpgsql AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  INSERT INTO level VALUES (current_setting('transaction_isolation'));
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+  INSERT INTO level VALUES (current_setting('transaction_isolation'));
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+END $$;
+CALL record_level();
+SELECT * FROM level;
