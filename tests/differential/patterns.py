@@ -124,8 +124,6 @@ class PatternGenerator:
             pattern = pattern[:offset] + self._random.choice("()]{}*?\\|-^,") + pattern[offset:]
             # Named collating elements and the basic syntax are not supported.
             pattern = re.sub(r"\[[.=]", "[", pattern).replace("(?b", "(?a")
-        if re.search(r"\\\d", pattern):
-            pattern = f"(?:{pattern})."  # With a back reference, PostgreSQL misses an empty match at the end.
         arguments = f"{self._generate_text()}, {quote_text(pattern)}"
         flags = self._random.choice(["", "", "", "i", "n", "w", "p", "x"])
         return self._random.choice(

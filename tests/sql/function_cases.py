@@ -193,14 +193,8 @@ def has_known_difference(case):
         is_time_of_date = (
             case.name in ("time", "time(2)") and len(text) > 6 and text[2] != ":" and text[1] != ":"
         )
-        is_string_to_datetime = (
-            case.types[0] in ("text", "varchar")
-            and text == "0"
-            and case.name in ("date", "timestamp", "timestamptz")
-        )
         return (
             is_time_of_date
-            or is_string_to_datetime
             or (case.name, text) == ("interval(1)", "9223372036854775807 us")
             or (case.types[0], case.name, text) == ("char", "bpchar", "")
         )
@@ -208,7 +202,6 @@ def has_known_difference(case):
         "age": {"infinity", "-infinity"},
         "avg": {"1e308"},
         "to_char": {"-0"},
-        "timezone": {"24 hours"},
         "width_bucket": {
             "1e15",
             "1e308",
@@ -222,8 +215,6 @@ def has_known_difference(case):
     }
     if (case.name, case.types) == ("-", ("inet", "int8")) and "-9223372036854775808" in literals:
         return True  # PostgreSQL's negation of the offset overflows.
-    if case.name == "array_position" and case.rows[0][2:] == (None,):
-        return True
     return bool(literals & overflowing_literals.get(case.name, set())) or (
         case.name == "date_part" and "epoch" in literals
     )

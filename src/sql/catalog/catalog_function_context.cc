@@ -89,6 +89,10 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
     if (const EnumType* type = catalog.FindEnum(schema_name, object_name, GetSearchPathOids())) {
       return type->oid;
     }
+    const EnumType* element = object_name.starts_with('_')
+                                  ? catalog.FindEnum(schema_name, object_name.substr(1), GetSearchPathOids())
+                                  : nullptr;
+    if (element != nullptr) return GetArrayType(element->oid);
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object_name)) return schema->oid;
   } else if (alias_type == oid::kRegrole) {

@@ -15,6 +15,7 @@ struct Option;
 enum class CopyFormat : uint8_t { kText, kCsv, kBinary };
 enum class CopyHeader : uint8_t { kAbsent, kPresent, kMatch };
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 inline constexpr std::string_view kBinaryCopySignature{"PGCOPY\n\377\r\n\0", 11};
 
 struct CopyOptions {
@@ -24,6 +25,7 @@ struct CopyOptions {
   char quote = '"';
   char escape = '"';
   std::string null_text = "\\N";
+  bool skips_byte_order_mark = true;  // Otherwise it is a part of the first value.
   // By position in the data. Each is empty or has an element for every column.
   std::vector<bool> force_quote;
   std::vector<bool> force_not_null;

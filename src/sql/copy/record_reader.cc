@@ -13,7 +13,6 @@
 namespace tusker::sql {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr size_t kBinaryHeaderBytes = kBinaryCopySignature.size() + 8;
 constexpr size_t kNotFound = std::string_view::npos;
 
@@ -112,7 +111,7 @@ bool RecordReader::BufferUpTo(size_t byte_count) {
 
 // A partial match stays in the buffer as the start of the first line. None of its bytes is special.
 bool RecordReader::SkipByteOrderMark() {
-  while (phase_ == Phase::kPreamble) {
+  while (phase_ == Phase::kPreamble && options_.skips_byte_order_mark) {
     if (input_.empty() && !has_input_ended_) return false;
     if (input_.empty() || input_.front() != kByteOrderMark[buffer_.size()]) break;
     Buffer(1);

@@ -3,12 +3,14 @@
 #include <string_view>
 
 #include "sql/copy/byte_search.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
 
 void AppendEscaped(char delimiter, std::string_view text, std::string& output) {
   constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
+  if (ConsumePrefix(text, kByteOrderMark)) output.append(R"(\357\273\277)");
   for (const char character : text) {
     const bool is_control = character >= '\b' && character <= '\r';
     if (is_control || character == '\\' || character == delimiter) output.push_back('\\');
@@ -37,7 +39,8 @@ void EscapeCopyField(const CopyOptions& options, bool is_quote_forced, bool is_o
   const bool needs_change = is_csv ? is_quote_forced || field == options.null_text ||
                                          (is_only_column && field == "\\.") || contains_any(options.quote)
                                    : contains_any('\\', '\b', '\t', '\v', '\f');
-  if (!needs_change) return;
+  // At the start of the data, a reader would skip a plain byte order mark.
+  if (!needs_change && !field.starts_with(kByteOrderMark)) return;
   const std::string text(field);
   output.resize(field_offset);
   is_csv ? AppendQuoted(options, text, output) : AppendEscaped(options.delimiter, text, output);

@@ -21,7 +21,8 @@ using Kind = ast::AlterTableAction::Kind;
 
 TableLockMode GetLockMode(const Action& action) {
   if (action.kind == Kind::kValidateConstraint || IsColumnHint(action) || action.kind == Kind::kStorageHint ||
-      action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions) {
+      action.kind == Kind::kClusterOn || action.kind == Kind::kSetOptions ||
+      action.kind == Kind::kResetOptions) {
     return TableLockMode::kShareUpdateExclusive;
   }
   if (action.kind == Kind::kAddConstraint && action.constraint->kind == ast::ConstraintKind::kForeignKey) {
@@ -239,10 +240,8 @@ void RunIndexAction(const SchemaChange& change, Oid table_oid, const Index& inde
 
 void RunAction(const SchemaChange& change, const Table& table, const Action& action, ActionQueue& queue) {
   if (action.kind == Kind::kSetOwner) return RequireOwnerRole(change, action.name);
-  if (action.kind == Kind::kStorageHint) {
-    if (!action.name.empty()) table.GetColumnIndex(action.name);
-    return;
-  }
+  if (action.kind == Kind::kStorageHint) return CheckStorageHint(action, table);
+  if (action.kind == Kind::kClusterOn) return CheckClusteringIndex(*change.GetCatalog(), table, action.name);
   if (action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions) {
     change.EditTable(table.oid, [&](Table& edited) { ChangeStorageOptions(action, edited); });
     return;

@@ -78,6 +78,7 @@ void CopyColumns(const SchemaChange& change, const LikeSource& source, Table& ta
   const ast::LikeClause& clause = *source.clause;
   for (Column column : source.table->columns) {
     if (column.is_dropped) continue;
+    const Oid sequence_oid = column.default_sequence_oid;
     const IdentityKind identity = std::exchange(column.identity, IdentityKind::kNone);
     if (!clause.includes_defaults || identity != IdentityKind::kNone) {
       column.default_expression.clear();
@@ -94,6 +95,16 @@ void CopyColumns(const SchemaChange& change, const LikeSource& source, Table& ta
     if (!clause.includes_identity || identity == IdentityKind::kNone) continue;
     MakeIdentity(change, table, static_cast<int>(table.columns.size()) - 1,
                  identity == IdentityKind::kAlways ? ast::Identity::kAlways : ast::Identity::kByDefault, {});
+    const SequenceOptions original = *change.FindTable(sequence_oid)->sequence;
+    change.EditTable(table.columns.back().default_sequence_oid, [&](Table& created) {
+      SequenceOptions& options = *created.sequence;
+      options.restart_value = options.start_value = original.start_value;
+      options.increment = original.increment;
+      options.min_value = original.min_value;
+      options.max_value = original.max_value;
+      options.cache_size = original.cache_size;
+      options.is_cyclic = original.is_cyclic;
+    });
   }
 }
 

@@ -78,4 +78,21 @@ void SetReplicaIdentity(const ast::AlterTableAction& action, Table& table) {
                table.name);
 }
 
+void CheckStorageHint(const ast::AlterTableAction& action, const Table& table) {
+  if (action.name.empty()) return;
+  const Column& column = table.columns[table.GetColumnIndex(action.name)];
+  if (action.needs_variable_length && GetTypeLength(column.type_oid) > 0)
+    ThrowNotSupported("a storage type other than PLAIN for a column of fixed length");
+}
+
+void CheckClusteringIndex(const CatalogSnapshot& catalog, const Table& table, std::string_view index_name) {
+  const Oid index_oid = catalog.FindRelationOid(table.schema_oid, index_name);
+  const Index* index = table.FindIndex(index_oid);
+  if (index == nullptr) {
+    ThrowError(index_oid == 0 ? sqlstate::kUndefinedObject : sqlstate::kWrongObjectType,
+               "table \"{}\" has no index \"{}\"", table.name, index_name);
+  }
+  if (!index->predicate.empty()) ThrowNotSupported("CLUSTER ON a partial index");
+}
+
 }  // namespace tusker::sql

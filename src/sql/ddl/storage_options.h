@@ -14,4 +14,8 @@ void ResetStorageOptions(std::span<const ast::Option> options, std::vector<std::
 
 void SetReplicaIdentity(const ast::AlterTableAction& action, Table& table);
 
+// These clauses are validated, but not kept.
+void CheckStorageHint(const ast::AlterTableAction& action, const Table& table);
+void CheckClusteringIndex(const CatalogSnapshot& catalog, const Table& table, std::string_view index_name);
+
 }  // namespace tusker::sql

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "io/fiber.h"
 #include "sql/binder/routine_uses.h"
 #include "sql/catalog/expression_references.h"
 #include "sql/ddl/routines.h"
@@ -28,6 +29,27 @@ void AddTrigger(Table& table, Trigger trigger) {
   table.triggers.insert(position, std::move(trigger));
 }
 
+bool IsNewRow(const BoundExpression& node) {
+  return node.kind == ExpressionKind::kParameter && node.index == 1;
+}
+
+// Those are computed after the BEFORE triggers.
+bool ReadsNewGeneratedColumn(const Table& table, const BoundExpression& node) {
+  io::CheckStackDepth();
+  const bool is_field = node.function != nullptr && node.function->routine == nullptr &&
+                        node.function->name == "record_field" && IsNewRow(*node.arguments[0]);
+  if (!is_field && !IsNewRow(node)) {
+    return std::ranges::any_of(node.arguments, [&](const BoundExpression* argument) {
+      return ReadsNewGeneratedColumn(table, *argument);
+    });
+  }
+  int64_t position = 0;
+  return std::ranges::any_of(table.columns, [&](const Column& column) {
+    return !column.is_dropped && (!is_field || position++ == node.arguments[1]->value.GetInteger()) &&
+           !column.generation_expression.empty();
+  });
+}
+
 std::string StoreCondition(const SchemaChange& change, const Table& table,
                            const ast::CreateTriggerStatement& statement) {
   const TriggerRowVariables rows(table);
@@ -37,9 +59,14 @@ std::string StoreCondition(const SchemaChange& change, const Table& table,
     return node.kind == ExpressionKind::kParameter &&
            (statement.type & (trigger_type::kRow | event_without_row)) != trigger_type::kRow;
   };
-  if (ContainsExpression(*BindExpression(*statement.condition, rows.MakeRequest(), context,
-                                         *MakeExpressionStatement(nullptr, context)),
-                         is_unavailable_row)) {
+  const std::unique_ptr<BoundStatement> owner = MakeExpressionStatement(nullptr, context);
+  const BoundExpression& condition =
+      *BindExpression(*statement.condition, rows.MakeRequest(), context, *owner);
+  if ((statement.type & trigger_type::kBefore) != 0 && ReadsNewGeneratedColumn(table, condition)) {
+    ThrowError(sqlstate::kInvalidObjectDefinition,
+               "the WHEN condition of a BEFORE trigger cannot use a generated column of NEW");
+  }
+  if (ContainsExpression(condition, is_unavailable_row)) {
     ThrowError(
         sqlstate::kInvalidObjectDefinition,
         "a WHEN condition cannot use OLD for INSERT, NEW for DELETE, or either in a statement trigger");
@@ -50,6 +77,8 @@ std::string StoreCondition(const SchemaChange& change, const Table& table,
 }  // namespace
 
 void CreateTrigger(SchemaChange& change, const ast::CreateTriggerStatement& statement) {
+  if (change.OpenRelation(statement.table, TableLockMode::kShareRowExclusive)->kind == TableKind::kView)
+    ThrowNotSupported("a trigger on a view");
   const TablePointer table = change.OpenTable(statement.table, TableLockMode::kShareRowExclusive);
   if ((statement.type & trigger_type::kRow) != 0 && (statement.type & trigger_type::kTruncate) != 0)
     ThrowNotSupported("a TRUNCATE trigger FOR EACH ROW");

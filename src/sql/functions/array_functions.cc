@@ -105,9 +105,11 @@ std::span<Value> FindPositions(const FunctionCall& call, const ArrayView& array,
 Value FindPosition(const FunctionCall& call, std::optional<ArrayView> array, Value element,
                    std::optional<int64_t> start) {
   if (!array || array->GetElementCount() == 0) return Value::Null();
+  const std::span<Value> positions = FindPositions(call, *array, element);
+  if (element.IsNull() && positions.empty()) return Value::Null();
   if (!start && call.argument_types.size() > 2)
     ThrowError(sqlstate::kNullValueNotAllowed, "initial position must not be null");
-  for (const Value position : FindPositions(call, *array, element)) {
+  for (const Value position : positions) {
     if (position.GetInteger() >= start.value_or(INT64_MIN)) return position;
   }
   return Value::Null();

@@ -176,7 +176,8 @@ struct AlterTableAction {
     kResetColumnOptions,  // `name`, `options`.
     kSetReplicaIdentity,  // `replica_identity`; `name` is the index of USING INDEX.
     kSetTriggerMode,      // `name`, which is empty for ALL and USER; `trigger_mode`.
-    // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, CLUSTER ON, SET LOGGED.
+    kClusterOn,           // `name` is the index. It has no effect.
+    // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, SET LOGGED.
     // `name` is the column, if it has one.
     kStorageHint,
   };
@@ -185,8 +186,9 @@ struct AlterTableAction {
   bool is_conditional = false;  // IF EXISTS or IF NOT EXISTS.
   bool is_cascade = false;
   Identity identity = Identity::kNone;
-  char replica_identity = 0;  // As in pg_class.relreplident.
-  char trigger_mode = 'O';    // As in pg_trigger.tgenabled.
+  bool needs_variable_length = false;  // SET STORAGE other than PLAIN.
+  char replica_identity = 0;           // As in pg_class.relreplident.
+  char trigger_mode = 'O';             // As in pg_trigger.tgenabled.
   ColumnDefinition* column = nullptr;
   Constraint* constraint = nullptr;
   Expression* expression = nullptr;

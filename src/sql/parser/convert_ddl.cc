@@ -68,10 +68,6 @@ ast::ReferentialAction ConvertReferentialAction(char code) {
   }
 }
 
-void CheckTablespace(const char* name) {
-  if (name != nullptr && std::string_view(name) != "pg_default") RefuseFeature("TABLESPACE");
-}
-
 void CheckTableAccessMethod(const char* name) {
   if (name != nullptr && std::string_view(name) != "heap") RefuseFeature("a table access method");
 }
@@ -119,6 +115,7 @@ ast::Constraint Converter::ConvertConstraint(const Constraint& raw) {
 
 ast::ColumnDefinition Converter::ConvertColumnDefinition(const ColumnDef& raw) {
   if (raw.typeName == nullptr || raw.fdwoptions != nullptr) RefuseFeature("column options");
+  CheckCompressionMethod(raw.compression);
   ast::ColumnDefinition column;
   column.name = CopyString(raw.colname);
   column.type = ConvertTypeName(*raw.typeName);
@@ -349,7 +346,7 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
     case AT_DisableTrigUser:
       return {.kind = Kind::kSetTriggerMode, .name = CopyString(raw.name), .trigger_mode = 'D'};
     case AT_ChangeOwner:
-      action.name = CopyString(raw.newowner->rolename);
+      action.name = CopyString(GetRoleName(*raw.newowner));
       return with_kind(Kind::kSetOwner);
     case AT_SetOptions:
     case AT_ResetOptions:
@@ -358,8 +355,9 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
     case AT_SetStatistics:
     case AT_SetStorage:
     case AT_SetCompression:
-      return with_kind(Kind::kStorageHint);
+      return ConvertColumnHint(raw);
     case AT_ClusterOn:
+      return with_kind(Kind::kClusterOn);
     case AT_DropCluster:
     case AT_SetLogged:
     case AT_SetUnLogged:
@@ -456,33 +454,6 @@ ast::Statement* Converter::ConvertDrop(const DropStmt& raw) {
   return statement;
 }
 
-ast::Statement* Converter::ConvertVacuum(const VacuumStmt& raw) {
-  auto* statement = NewStatement<ast::VacuumStatement>(raw.is_vacuumcmd ? "VACUUM" : "ANALYZE");
-  statement->is_vacuum = raw.is_vacuumcmd;
-  statement->is_analyze = !raw.is_vacuumcmd;
-  for (const ast::Option& option : ConvertOptions(raw.options)) {
-    if (option.name == "analyze") statement->is_analyze = ast::GetBooleanOption(option);
-  }
-  statement->tables = ConvertList<VacuumRelation>(raw.rels, [&](const VacuumRelation* table) {
-    return ast::VacuumStatement::Table{ConvertRelationName(*table->relation), ConvertNames(table->va_cols)};
-  });
-  return statement;
-}
-
-ast::Statement* Converter::ConvertReindex(const ReindexStmt& raw) {
-  // In the order of ReindexObjectType.
-  static constexpr ObjectKind kKinds[] = {ObjectKind::kIndex, ObjectKind::kTable, ObjectKind::kSchema,
-                                          ObjectKind::kDatabase, ObjectKind::kDatabase};
-  auto* statement = NewStatement<ast::ReindexStatement>("REINDEX");
-  statement->object.kind = kKinds[raw.kind];
-  statement->object.name.name = CopyString(raw.name);
-  if (raw.relation != nullptr) statement->object.name = ConvertRelationName(*raw.relation);
-  for (const ast::Option& option : ConvertOptions(raw.params)) {
-    if (option.name == "concurrently") statement->is_concurrent = ast::GetBooleanOption(option);
-  }
-  return statement;
-}
-
 ast::Statement* Converter::ConvertSchemaChange(const Node* node) {
   switch (nodeTag(node)) {
     case T_CreateStmt:
@@ -515,7 +486,7 @@ ast::Statement* Converter::ConvertSchemaChange(const Node* node) {
       if (raw.schemaname == nullptr) RefuseFeature("CREATE SCHEMA without a name");
       auto* statement = NewStatement<ast::CreateSchemaStatement>("CREATE SCHEMA");
       statement->name = CopyString(raw.schemaname);
-      if (raw.authrole != nullptr) statement->owner = CopyString(raw.authrole->rolename);
+      if (raw.authrole != nullptr) statement->owner = CopyString(GetRoleName(*raw.authrole));
       statement->if_not_exists = raw.if_not_exists;
       return statement;
     }
@@ -555,7 +526,7 @@ ast::Statement* Converter::ConvertSchemaChange(const Node* node) {
       auto* statement =
           NewStatement<ast::AlterOwnerStatement>(GetAlterTag(ConvertObjectKind(raw.objectType)));
       statement->object = ConvertObjectName(raw.objectType, raw.relation, raw.object);
-      statement->owner = CopyString(raw.newowner->rolename);
+      statement->owner = CopyString(GetRoleName(*raw.newowner));
       return statement;
     }
     case T_TruncateStmt: {

@@ -6,7 +6,7 @@ namespace tusker::sql {
 std::string_view Converter::ConvertRoleName(const RoleSpec* raw) {
   if (raw == nullptr || raw->roletype == ROLESPEC_SESSION_USER)
     RefuseFeature("ALL or SESSION_USER as a role");
-  return raw->roletype == ROLESPEC_PUBLIC ? "public" : CopyString(raw->rolename);
+  return CopyString(GetRoleName(*raw));
 }
 
 ast::NameList Converter::ConvertRoleNames(const List* list) {

@@ -22,6 +22,15 @@ struct UnsupportedFeature {
 
 [[noreturn]] inline void RefuseFeature(std::string_view name) { throw UnsupportedFeature{name}; }
 
+// Both accept null.
+void CheckTablespace(const char* name);
+void CheckCompressionMethod(const char* name);
+
+// Null for CURRENT_USER and its like.
+inline const char* GetRoleName(const RoleSpec& role) {
+  return role.roletype == ROLESPEC_PUBLIC ? "public" : role.rolename;
+}
+
 class Converter {
  public:
   Converter(std::string_view text, bool keeps_locations, memory::Arena& arena)
@@ -150,6 +159,7 @@ class Converter {
   ast::Statement* ConvertAlterTable(const AlterTableStmt& raw);
   ast::Statement* ConvertRename(const RenameStmt& raw);
   ast::Statement* ConvertDrop(const DropStmt& raw);
+  ast::AlterTableAction ConvertColumnHint(const AlterTableCmd& raw);
   ast::Statement* ConvertVacuum(const VacuumStmt& raw);
   ast::Statement* ConvertReindex(const ReindexStmt& raw);
   ast::AlterTableAction ConvertAlterTableAction(const AlterTableCmd& raw);

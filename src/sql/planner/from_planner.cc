@@ -43,6 +43,10 @@ bool IsConstantInRowGroups(const BoundQuery& query, const BoundExpression& outpu
           }));
 }
 
+bool IsExcept(const BoundFrom& from) {
+  return from.left_query != nullptr && from.set_operator == SetOperator::kExcept;
+}
+
 bool AcceptsCondition(const BoundQuery& query, const BoundFrom& from, const BoundExpression& condition) {
   if (query.modification != nullptr || query.limit != nullptr || query.offset != nullptr) return false;
   bool is_accepted = true;
@@ -208,6 +212,7 @@ double EstimateIndexedValueCount(PlanningContext& context, const BoundFrom& from
         return EstimateGroupCount(context, {key}, table.row_count);
     }
   }
+  if (IsExcept(from)) return 0;
   double value_count = 0;
   BoundExpression* reference = context.MakeColumnReference(column);
   for (const BoundQuery* query : {FindInlinedQuery(from), from.left_query, from.right_query}) {
@@ -221,6 +226,8 @@ double EstimateIndexedValueCount(PlanningContext& context, const BoundFrom& from
 }
 
 bool TryPushCondition(PlanningContext& context, const BoundFrom& from, BoundExpression* condition) {
+  // The condition could tell equal values apart, or fail on the rows that EXCEPT removes.
+  if (IsExcept(from)) return false;
   int call_count = 0;
   const auto prevents_push = [&](const BoundExpression& node) {
     return IsSubquery(node) || (!node.arguments.empty() && ++call_count > kMaxPushedCallCount);

@@ -151,7 +151,10 @@ void ConvertRows(ExecutionContext& context, const Table& source, const Table& ta
     arena.Reset();
     convert(source_row, loader.row);
     for (const WriteProgram::GeneratedColumn& generated : loader.program.generated_columns) {
-      loader.row[generated.column_index] = generated.expression->Evaluate(state);
+      // An existing column keeps its values, which its constraints have accepted, even if its function has
+      // changed.
+      if (generated.column_index >= std::ssize(source.columns))
+        loader.row[generated.column_index] = generated.expression->Evaluate(state);
     }
     loader.Add(loader.program.EncodeRow(loader.row, builder));
   });

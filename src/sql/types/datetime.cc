@@ -52,7 +52,7 @@ int64_t CheckTimestamp(Int128 timestamp) {
 }
 
 int32_t CheckTimetzOffset(int32_t offset_seconds) {
-  if (std::abs(offset_seconds) > kMaxZoneOffsetSeconds)
+  if (std::abs(offset_seconds) >= 1 << 20)  // See PackTimetz.
     ThrowError(sqlstate::kInvalidTimeZoneDisplacementValue, "time zone displacement out of range");
   return offset_seconds;
 }

@@ -131,6 +131,7 @@ class DatetimeParser {
     while (!IsDateComplete() && (Peek() == '-' || Peek() == '/' || Peek() == '.') &&
            (IsDigit(Peek(1)) || IsLetter(Peek(1)))) {
       rest_.remove_prefix(1);
+      has_date_delimiter_ = true;
       if (IsDigit(Peek())) {
         AddDatePart(ReadNumber());
       } else {
@@ -238,8 +239,20 @@ class DatetimeParser {
     SetOnce(zone_, *zone);
   }
 
+  // Without delimiters, PostgreSQL reports a field that is out of range before one that is missing.
+  [[noreturn]] void FailIncompleteDate() const {
+    if (has_date_delimiter_) FailSyntax();
+    bool has_month = month_name_ != 0;
+    for (const Number& part : std::span(parts_, part_count_)) {
+      const int64_t maximum = part.digit_count > 2 ? INT32_MAX : (std::exchange(has_month, true) ? 31 : 12);
+      if (part.value < 1 || part.value > maximum) FailRange();
+    }
+    FailSyntax();
+  }
+
   int64_t FinishDate() const {
-    if (!IsDateComplete() || (date_ && (part_count_ != 0 || month_name_ != 0))) FailSyntax();
+    if (!IsDateComplete()) FailIncompleteDate();
+    if (date_ && (part_count_ != 0 || month_name_ != 0)) FailSyntax();
     if (date_) return *date_;
     const bool is_year_first = is_year_first_ || parts_[0].digit_count > 2;
     Number year = parts_[is_year_first ? 0 : part_count_ - 1];
@@ -269,6 +282,7 @@ class DatetimeParser {
   int64_t FinishTime() const {
     if (!time_us_ || special_) FailSyntax();
     const bool has_date = date_ || part_count_ > 0 || month_name_ != 0;
+    if (!has_date && zone_ && zone_->NeedsDate()) FailSyntax();
     const int64_t date = has_date ? FinishDate() : DivideFloor(context_.GetTransactionTimestamp(), kUsPerDay);
     const int64_t time_us = GetTimeOfDay();
     if (type_ == oid::kTime) return time_us;
@@ -299,6 +313,7 @@ class DatetimeParser {
   Number parts_[3] = {};
   int part_count_ = 0;
   int month_name_ = 0;  // 1 to 12, or 0.
+  bool has_date_delimiter_ = false;
   bool is_year_first_ = false;
   std::optional<int64_t> date_;  // From a word, a Julian day or a day of the year.
   std::optional<int64_t> time_us_;

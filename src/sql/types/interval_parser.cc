@@ -36,6 +36,8 @@ class IntervalParser {
     int64_t whole = 0;
     double fraction = 0;
     int sign = 1;
+
+    bool Exceeds(int64_t magnitude) const { return whole > magnitude || whole < -magnitude; }
   };
 
   [[noreturn]] void FailSyntax() const {
@@ -64,11 +66,13 @@ class IntervalParser {
     Quantity quantity{.sign = sign};
     const std::string_view digits = ReadWhile(IsDigit);
     if (digits.empty() && Peek() != '.') FailSyntax();
-    if (std::from_chars(digits.begin(), digits.end(), quantity.whole).ec == std::errc::result_out_of_range)
+    uint64_t magnitude = 0;
+    if (std::from_chars(digits.begin(), digits.end(), magnitude).ec == std::errc::result_out_of_range)
       FailRange();
+    quantity.whole = static_cast<int64_t>(Int128{magnitude} * sign);
+    if (quantity.whole != Int128{magnitude} * sign) FailRange();
     if (const char* point = rest_.data(); Consume('.'))
       std::from_chars(point, ReadWhile(IsDigit).end(), quantity.fraction);
-    quantity.whole *= sign;
     quantity.fraction *= sign;
     return quantity;
   }
@@ -77,6 +81,18 @@ class IntervalParser {
     const bool is_negative = Consume('-');
     if (is_negative || Consume('+')) ReadWhile(IsSpace);
     return ReadUnsigned(is_negative ? -1 : 1);
+  }
+
+  // PostgreSQL reads a number of an ISO 8601 duration as a double, which rounds one of over 15 digits.
+  Quantity ReadIsoNumber() {
+    constexpr double kMaxMagnitude = 1e15;
+    if (!IsDigit(Peek()) && Peek() != '-' && Peek() != '.') FailSyntax();
+    double number = 0;
+    const auto [end, error] = std::from_chars(rest_.begin(), rest_.end(), number);
+    if (error != std::errc()) FailSyntax();
+    if (!(std::abs(number) <= kMaxMagnitude)) FailRange();
+    rest_.remove_prefix(end - rest_.begin());
+    return {static_cast<int64_t>(number), number - std::trunc(number), number < 0 ? -1 : 1};
   }
 
   void AddTime(int64_t whole, double fraction, int64_t unit_us) {
@@ -130,7 +146,7 @@ class IntervalParser {
       seconds = std::exchange(minutes, std::exchange(hours, {}));
     }
     if (hours.fraction != 0 || minutes.fraction != 0) FailSyntax();
-    if (std::abs(minutes.whole) > 59 || std::abs(seconds.whole) > 60) FailRange();
+    if (minutes.Exceeds(59) || seconds.Exceeds(60)) FailRange();
     Add(hours, TimeUnit::kHour);
     Add(minutes, TimeUnit::kMinute);
     Add(seconds, TimeUnit::kSecond);
@@ -162,7 +178,7 @@ class IntervalParser {
       }
       if (!days && quantity.fraction == 0 && Consume('-')) {
         const Quantity months = ReadUnsigned(quantity.sign);
-        if (std::abs(months.whole) > 11) FailRange();
+        if (months.Exceeds(11)) FailRange();
         if (months.fraction != 0 || Peek() == '-') FailSyntax();
         Add(quantity, TimeUnit::kYear);
         Add(months, TimeUnit::kMonth);
@@ -198,7 +214,7 @@ class IntervalParser {
       const TimeUnit* units = is_time ? kTimeUnits : kDateUnits;
       const std::string_view digits = rest_.substr(rest_.starts_with('-'));
       const size_t digit_count = std::ranges::find_if_not(digits, IsDigit) - digits.begin();
-      const Quantity quantity = ReadSigned();
+      const Quantity quantity = ReadIsoNumber();
       if (const size_t index = std::string_view(is_time ? "HMS" : "YMDW").find(Peek());
           index != std::string_view::npos) {
         rest_.remove_prefix(1);
@@ -217,7 +233,8 @@ class IntervalParser {
       }
       // The extended format, P0001-02-03T04:05:06.
       Add(quantity, units[0]);
-      for (int index = 1; index < 3 && Consume(is_time ? ':' : '-'); ++index) Add(ReadSigned(), units[index]);
+      for (int index = 1; index < 3 && Consume(is_time ? ':' : '-'); ++index)
+        Add(ReadIsoNumber(), units[index]);
       if (!rest_.empty() && Peek() != 'T') FailSyntax();
     }
   }

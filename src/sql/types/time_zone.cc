@@ -118,7 +118,11 @@ std::optional<TimeZone> TimeZone::Find(std::string_view name, std::string* canon
     }
     entry = loaded_zones.emplace(key, Rules{*path, zone}).first;
   }
-  return make_result({&entry->second, 0}, entry->second.name);
+  // Every place had its local mean time in the year 1800.
+  constexpr int64_t kYear1800Us = -73'048 * kUsPerDay;
+  TimeZone zone(&entry->second, 0);
+  zone.needs_date_ = zone.GetOffsetSecondsAtUtc(kYear1800Us) != zone.GetOffsetSecondsAtUtc(0);
+  return make_result(zone, entry->second.name);
 }
 
 std::optional<TimeZone> TimeZone::FindAbbreviation(std::string_view abbreviation) {
@@ -204,6 +208,7 @@ std::optional<TimeZone> TimeZone::FindAbbreviation(std::string_view abbreviation
   for (const auto& [name, words] : kAbbreviationsByZone) {
     if (!ContainsWord(words, word)) continue;
     std::optional<TimeZone> zone = Find(name);
+    if (zone) zone->needs_date_ = false;
     if (zone && word == "msk") zone->offset_seconds_ = kMoscowStandardOffsetSeconds;
     return zone;
   }
@@ -225,9 +230,11 @@ int32_t TimeZone::GetOffsetSecondsAtLocal(int64_t local_us) const {
                               : GetOffsetSecondsAtUtc(utc_seconds * kUsPerSecond);
 }
 
-std::string TimeZone::GetAbbreviationAtUtc(int64_t utc_us) const {
+std::string TimeZone::GetAbbreviationAtUtc(int64_t utc_us, std::string_view canonical_name) const {
   if (rules_ != nullptr) return rules_->zone.At(ConvertToTime(utc_us)).zone_abbr;
-  return offset_seconds_ == 0 ? "UTC" : FormatOffset(offset_seconds_);
+  if (canonical_name.starts_with('<'))
+    return std::string(canonical_name.substr(1, canonical_name.find('>') - 1));
+  return {canonical_name.begin(), std::ranges::find_if_not(canonical_name, IsLetter)};
 }
 
 }  // namespace tusker::sql

@@ -22,10 +22,13 @@ class TimeZone {
   // An abbreviation such as "CEST", in any letter case.
   static std::optional<TimeZone> FindAbbreviation(std::string_view abbreviation);
 
+  // Whether it was given by a name such as Europe/Paris, and its offset depends on the date.
+  bool NeedsDate() const { return needs_date_; }
   int32_t GetOffsetSecondsAtUtc(int64_t utc_us) const;
   // A skipped local time has the offset before the transition, and a repeated one the offset after it.
   int32_t GetOffsetSecondsAtLocal(int64_t local_us) const;
-  std::string GetAbbreviationAtUtc(int64_t utc_us) const;
+  // `canonical_name` is as from Find. A fixed offset has its abbreviation only there.
+  std::string GetAbbreviationAtUtc(int64_t utc_us, std::string_view canonical_name) const;
 
  private:
   struct Rules;  // Loaded on first use and never freed.
@@ -36,6 +39,7 @@ class TimeZone {
   const Rules* rules_ = nullptr;
   int32_t offset_seconds_ =
       0;  // With rules, set only for MSK: its offset while Moscow used another abbreviation.
+  bool needs_date_ = false;
 };
 
 }  // namespace tusker::sql

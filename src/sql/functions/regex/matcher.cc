@@ -65,14 +65,17 @@ class Matcher {
   bool Search(size_t start) {
     groups_.assign(program_.pattern.groups.size() + 1, Text());
     if (program_.is_anchored) return start == 0 && MatchAt(0);
-    while (start <= text_.size()) {
+    if (start > text_.size()) return false;
+    // Only a back reference makes a located match fail. PostgreSQL then does not search again from the end of
+    // the text, and so neither does this.
+    do {
       const auto bounds = automaton_.LocateMatch(program_.root->fragment, text_, start);
       if (!bounds) return false;
       for (start = bounds->first; start <= bounds->second;
            start += start < text_.size() ? GetCharacterSize(text_[start]) : 1) {
         if (MatchAt(start)) return true;
       }
-    }
+    } while (start < text_.size());
     return false;
   }
 

@@ -153,7 +153,8 @@ std::optional<std::string> FormatWithTemplate(const FunctionCall& call, Value va
     if (!IsFiniteTimestamp(value.GetInteger())) return {};
     if (call.argument_types[0].oid == kTimestamptz) {
       moment.offset_seconds = call.context.GetTimeZone().GetOffsetSecondsAtUtc(value.GetInteger());
-      moment.zone_name = call.context.GetTimeZone().GetAbbreviationAtUtc(value.GetInteger());
+      moment.zone_name = call.context.GetTimeZone().GetAbbreviationAtUtc(
+          value.GetInteger(), call.context.FindSetting("timezone").value_or("UTC"));
     }
     const int64_t local = value.GetInteger() + moment.offset_seconds * kUsPerSecond;
     moment.date = DivideFloor(local, kUsPerDay);

@@ -1,0 +1,11 @@
+# Generated and identity columns
+
+Found by the independent comparison of single sessions with PostgreSQL. `tests/differential/scripts/generated_columns.sql` shows each.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| An unrelated `ALTER TABLE` replaced stored values, past their constraints, after their function had changed | A rewrite evaluated every generation expression | It evaluates only that of a new column. |
+| A `BEFORE` trigger with a condition on a generated column of `NEW` never fired | The column is NULL then, and the trigger was accepted | 42P17, as in PostgreSQL. An existing trigger stays as it is. |
+| `LIKE ... INCLUDING IDENTITY` issued 1, 2, ... | The new sequence got default options | It gets those of the original. |
+
+**Cost.** None.
