@@ -1,10 +1,12 @@
 // Calls of user-defined functions and procedures.
 #include <algorithm>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/functions/extensions/extensions.h"
+#include "sql/types/character_locale.h"
 #include "sql/types/record.h"
 
 namespace tusker::sql {
@@ -27,6 +29,10 @@ Value PackArguments(const FunctionCall& call, const Value* arguments) {
   return MakeRecord(fields, call.arena);
 }
 
+bool IsVariadic(const Routine& routine) {
+  return std::ranges::count(routine.parameters, ParameterMode::kVariadic, &RoutineParameter::mode) > 0;
+}
+
 bool IsNamed(const ast::Expression* argument) {
   return argument->kind == ast::ExpressionKind::kNamedArgument;
 }
@@ -41,9 +47,8 @@ struct RoutineBinder::Candidate {
 };
 
 // Assigns the call's arguments to parameters, by position and by name.
-std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(const Routine& routine,
-                                                                      const ast::Expression& syntax,
-                                                                      std::span<const Oid> argument_types) {
+std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(
+    const Routine& routine, const ast::Expression& syntax, std::span<BoundExpression* const> arguments) {
   const std::vector<RoutineParameter>& parameters = routine.parameters;
   std::vector<size_t> passed;  // CALL also lists the output parameters.
   for (size_t index = 0; index < parameters.size(); ++index) {
@@ -53,7 +58,7 @@ std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(const Rout
   if (syntax.variadic_position != 0 && (!is_variadic || syntax.variadic_position != passed.size()))
     return std::nullopt;
   std::vector<size_t> indexes;
-  const std::span<Oid> types = arena_.NewArray<Oid>(argument_types.size());
+  const std::span<Oid> types = arena_.NewArray<Oid>(arguments.size());
   for (size_t position = 0; position < types.size(); ++position) {
     const ast::Expression* argument = syntax.arguments[position];
     auto match = passed.begin() + static_cast<int>(std::min(position, passed.size() - (is_variadic ? 1 : 0)));
@@ -66,6 +71,11 @@ std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(const Rout
     }
     if (match == passed.end()) return std::nullopt;
     indexes.push_back(*match);
+    if (const Oid table_oid = parameters[*match].type.table_oid; table_oid != 0) {
+      const BoundExpression* shape = binder_.names.FindRecordShape(*arguments[position]);
+      const Table* table = shape != nullptr ? binder_.names.FindRowTable(*shape) : nullptr;
+      if (table != nullptr && table->oid != table_oid) return std::nullopt;
+    }
     const Oid type = parameters[*match].type.oid;
     types[position] = parameters[*match].mode != ParameterMode::kVariadic ? type
                       : type == oid::kAnyArray                            ? oid::kAnyElement
@@ -103,6 +113,11 @@ std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, con
       fields.push_back({arena_.Copy(name), SubstitutePolymorphicType(
                                                parameter.type.oid, resolved.function->routine->argument_types,
                                                resolved.argument_types)});
+      if (const Table* row_type = context_.catalog->FindTable(parameter.type.table_oid)) {
+        const RowShape nested = CopyRowShape(GetRowFields(*row_type), arena_);
+        fields.back().nested_fields = nested.data();
+        fields.back().nested_count = nested.size();
+      }
     }
     if (fields.size() == 1 && !routine.is_procedure) fields.clear();  // That parameter is itself the record.
   }
@@ -125,7 +140,6 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   const Routine& routine = *candidate.routine;
   std::vector<BoundExpression*> arguments;
   std::vector<int> output_indexes;
-  std::vector<RowShape> output_shapes;
   std::string_view output_name;
   for (size_t index = 0; index < routine.parameters.size(); ++index) {
     const RoutineParameter& parameter = routine.parameters[index];
@@ -138,9 +152,6 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     }
     if (IsOutputMode(parameter.mode)) {
       output_indexes.push_back(argument_index);
-      const Table* row_type = context_.catalog->FindTable(parameter.type.table_oid);
-      output_shapes.push_back(row_type != nullptr ? CopyRowShape(GetRowFields(*row_type), arena_)
-                                                  : RowShape());
       output_name = parameter.name;
     }
     if (!IsInputMode(parameter.mode)) continue;
@@ -157,7 +168,8 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   }
   const RowShape fields = CopyRowShape(GetResultFields(routine, resolved, from_item), arena_);
   candidate.signature->result_fields = fields;
-  if (output_shapes.size() > 1) candidate.signature->output_parameter_fields = CopyArray(output_shapes);
+  candidate.signature->has_ascii_collation =
+      GetCharacterLocale() != CharacterLocale::kAscii && HasAsciiCollation(statement_, written_arguments);
   candidate.signature->output_argument_indexes = CopyArray(output_indexes);
   if (routine.returns_set || from_item != nullptr) {
     std::vector<OutputColumn> columns;
@@ -173,8 +185,63 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
 std::vector<const Routine*> RoutineBinder::FindCalledRoutines(const ast::Expression& syntax) const {
   if (syntax.kind != ast::ExpressionKind::kCall) return {};
   const ast::NameList names = syntax.names;
-  return FindRoutines(*context_.catalog, names.size() > 1 ? names[names.size() - 2] : "", names.back(),
-                      context_.search_path);
+  std::vector<const Routine*> routines = FindRoutines(
+      *context_.catalog, names.size() > 1 ? names[names.size() - 2] : "", names.back(), context_.search_path);
+  if (syntax.text.empty()) return routines;
+  const auto stored = std::ranges::find(routines, syntax.text,
+                                        [](const Routine* routine) { return std::to_string(routine->oid); });
+  return stored == routines.end() ? routines : std::vector{*stored};
+}
+
+// Of routines that take the same types, one in an earlier schema hides the others, and one that is not
+// variadic hides one that is.
+std::vector<RoutineBinder::Candidate> RoutineBinder::FindCandidates(
+    std::span<const Routine* const> routines, const ast::Expression& syntax,
+    std::span<BoundExpression* const> arguments) {
+  std::vector<Candidate> candidates;
+  for (const Routine* routine : routines) {
+    std::optional<Candidate> candidate = MatchArguments(*routine, syntax, arguments);
+    if (!candidate) continue;
+    const auto has_same_types = [&](const Candidate& earlier) {
+      return std::ranges::equal(earlier.signature->argument_types, candidate->signature->argument_types);
+    };
+    const auto hides_candidate = [&](const Candidate& earlier) {
+      return has_same_types(earlier) && (earlier.routine->schema_oid != routine->schema_oid ||
+                                         (IsVariadic(*routine) && !IsVariadic(*earlier.routine)));
+    };
+    if (std::ranges::any_of(candidates, hides_candidate)) continue;
+    std::erase_if(candidates, [&](const Candidate& earlier) {
+      return has_same_types(earlier) && IsVariadic(*earlier.routine) && !IsVariadic(*routine);
+    });
+    candidates.push_back(std::move(*candidate));
+  }
+  return candidates;
+}
+
+bool RoutineBinder::PrecedesBuiltins(const Routine& routine) const {
+  const SearchPath path = context_.search_path;
+  const auto builtins = std::ranges::find(path, kPgCatalogSchemaOid);
+  return builtins != path.end() && std::ranges::find(path, routine.schema_oid) < builtins;
+}
+
+// CallBinder binds these itself, so ResolveFunction does not know them as competitors.
+bool RoutineBinder::IsSpecialForm(const ast::Expression& syntax, std::span<const Candidate> candidates,
+                                  std::span<const Oid> types) const {
+  const std::string_view name = syntax.names.back();
+  if (syntax.names.size() > 1 || (syntax.call != nullptr && syntax.call->is_procedure)) return false;
+  if (syntax.call != nullptr && syntax.call->is_within_group) return true;
+  const auto has_match = [&](auto is_match) {
+    return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+      return std::ranges::equal(types, candidate.signature->argument_types, is_match);
+    });
+  };
+  if (has_match(std::equal_to())) return false;
+  if (const TypeInfo* type = FindBuiltinType(name);
+      type != nullptr && types.size() == 1 && FindFunctions(name).empty())
+    return types[0] == oid::kUnknown || FindCast(types[0], type->oid, CastContext::kExplicit).has_value();
+  return (name == "make_interval" || name == "pg_typeof") && !has_match([](Oid actual, Oid declared) {
+           return actual == oid::kUnknown || FindCast(actual, declared, CastContext::kImplicit).has_value();
+         });
 }
 
 std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast::Expression& syntax,
@@ -192,23 +259,19 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
     types.push_back(arguments.back()->type.oid);
   }
 
-  std::vector<Candidate> candidates;
+  std::vector<Candidate> candidates = FindCandidates(routines, syntax, arguments);
+  if (IsSpecialForm(syntax, candidates, types)) return std::nullopt;
   std::vector<const Function*> functions;
-  for (const Routine* routine : routines) {
-    std::optional<Candidate> candidate = MatchArguments(*routine, syntax, types);
-    const auto hides_candidate = [&](const Candidate& earlier) {
-      return earlier.routine->schema_oid != routine->schema_oid &&
-             std::ranges::equal(earlier.signature->argument_types, candidate->signature->argument_types);
-    };
-    if (!candidate || std::any_of(candidates.begin(), candidates.end(), hides_candidate)) continue;
-    functions.push_back(candidate->function);
-    candidates.push_back(std::move(*candidate));
+  size_t preceding_count = 0;
+  for (const Candidate& candidate : candidates) {
+    functions.push_back(candidate.function);
+    preceding_count += PrecedesBuiltins(*candidate.routine);
   }
   const std::string_view name = syntax.names.back();
   const bool includes_builtins =
       syntax.names.size() == 1 && (types.empty() || !IsNamed(syntax.arguments.back()));
   ResolvedFunction resolved = RunAtLocation(syntax.location, [&] {
-    return ResolveFunction(name, types, &context_.functions, functions, includes_builtins);
+    return ResolveFunction(name, types, &context_.functions, functions, includes_builtins, preceding_count);
   });
   for (size_t index = 0; index < arguments.size(); ++index)
     arguments[index] =
@@ -227,6 +290,7 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
             is_procedure_call ? "not " : "");
   }
   if (candidates.empty()) return ResolvedCall{std::move(resolved), std::move(arguments)};
+  if (context_.bindings != nullptr) context_.bindings->routine_oids[&syntax] = signature->oid;
   if (resolved.result_type == oid::kTrigger)
     ThrowAt(syntax.location, sqlstate::kFeatureNotSupported,
             "trigger functions can only be called as triggers");

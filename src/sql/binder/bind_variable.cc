@@ -16,7 +16,8 @@ BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string
   for (uint32_t index = 0; index < variables.size(); ++index) {
     if (variables[index].label != label || variables[index].name != name) continue;
     BoundExpression* parameter = MakeNode(ExpressionKind::kParameter, variables[index].type, {});
-    parameter->index = index;
+    parameter->index = variables[index].alias_of_index >= 0 ? variables[index].alias_of_index : index;
+    if (variables[index].has_ascii_collation) parameter->collate_clause = CollationKind::kImplicitAscii;
     parameter->location = location;
     return parameter;
   }
@@ -58,6 +59,8 @@ BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
     throw Error(sqlstate::kAmbiguousColumn, fmt::format("column reference \"{}\" is ambiguous", names.back()))
         .WithDetail("Both a PL/pgSQL variable and a table column have this name.");
   }
+  if (context_.bindings != nullptr)
+    context_.bindings->variables[&syntax] = options_.variables->variables[variable->index].name;
   if (!needs_fields) return variable;
   const std::string_view record_name = names[names.size() - field_names.size() - 1];
   const BoundExpression* shape = FindRecordShape(*variable);
@@ -65,7 +68,9 @@ BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", record_name);
   if (field_names.empty()) return variable;
   for (size_t index = 0; index < shape->arguments.size(); ++index) {
-    if (shape->field_names[index] == field_names[0]) return binder_.names.MakeField(variable, *shape, index);
+    if (shape->field_names[index] != field_names[0]) continue;
+    binder_.names.RecordField(syntax, *shape, index);
+    return binder_.names.MakeField(variable, *shape, index);
   }
   ThrowError(sqlstate::kUndefinedColumn, "record \"{}\" has no field \"{}\"", record_name, field_names[0]);
 }
@@ -82,9 +87,17 @@ const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& exp
 
 const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   std::vector<BoundOutput> outputs;
-  for (const RowField& field : fields)
-    outputs.push_back({arena_.Copy(field.name), MakeConstant(arena_, field.type, {})});
-  return outputs.empty() ? nullptr : binder_.names.MakeRow(outputs);
+  for (const RowField& field : fields) {
+    const BoundExpression* nested = MakeRecordShape(field.GetNestedFields());
+    BoundExpression* value = nested != nullptr ? CopyNode(*nested) : MakeConstant(arena_, field.type, {});
+    if (field.has_ascii_collation) value->collate_clause = CollationKind::kImplicitAscii;
+    outputs.push_back({arena_.Copy(field.name), value});
+  }
+  if (outputs.empty()) return nullptr;
+  const BoundExpression* shape = binder_.names.MakeRow(outputs);
+  if (fields[0].table_oid != 0)
+    binder_.names.SetRowTable(*shape, context_.catalog->FindTable(fields[0].table_oid));
+  return shape;
 }
 
 }  // namespace tusker::sql

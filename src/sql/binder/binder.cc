@@ -140,6 +140,25 @@ BoundExpression* BindColumnDefault(const Column& column, const BindContext& cont
   return bound;
 }
 
+std::vector<bool> ListUpdatableColumns(const Table& view, BindContext context) {
+  NameBindings bindings;
+  context.bindings = &bindings;
+  ast::FromItem item{
+      .table = {.schema = context.catalog->FindSchema(view.schema_oid)->name, .name = view.name}};
+  ast::Expression star{.kind = ast::ExpressionKind::kStar};
+  ast::Target returned{&star};
+  std::vector<bool> flags(view.columns.size());
+  try {
+    const std::unique_ptr<BoundStatement> statement =
+        BindQuery({.kind = ast::QueryKind::kDelete, .targets = {&returned, 1}, .target = &item}, context);
+    for (size_t index = 0; index < flags.size(); ++index)
+      flags[index] = statement->query->outputs[index].expression->kind == ExpressionKind::kColumn;
+  } catch (const Error& error) {
+    if (error.sqlstate != sqlstate::kObjectNotInPrerequisiteState && !IsDefinitionError(error)) throw;
+  }
+  return flags;
+}
+
 Type BindTypeName(const ast::TypeName& name, const BindContext& context) {
   return RunAtLocation(name.name.location, [&] {
     const Oid base = FindTypeOid(name.name, context);

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/binder/bound_statement.h"
 #include "sql/catalog/catalog_snapshot.h"
@@ -14,6 +15,7 @@
 
 namespace tusker::sql {
 
+struct NameBindings;
 struct StatementVariables;
 
 struct BindContext {
@@ -21,6 +23,10 @@ struct BindContext {
   SearchPath search_path;
   FunctionContext& functions;                // Converts string literals, and names types in errors.
   memory::Accountant* accountant = nullptr;  // Charged for the result, as Consumer::kPlans, unless null.
+  // Receives what the syntax tree's nodes mean, unless null. The statement is then not for execution, so no
+  // privilege is checked.
+  NameBindings* bindings = nullptr;
+  const Table* defined_view = nullptr;  // The view whose own query is being bound, if any.
 };
 
 // For the syntax trees of text that the catalog stores.
@@ -79,6 +85,9 @@ BoundExpression* BindExpression(std::string_view text, const ExpressionRequest& 
 // The value that INSERT gives to an omitted column: its sequence, its default or NULL, in the column's type.
 BoundExpression* BindColumnDefault(const Column& column, const BindContext& context,
                                    BoundStatement& statement);
+
+// For each column of `view`, whether INSERT and UPDATE can assign to it.
+std::vector<bool> ListUpdatableColumns(const Table& view, BindContext context);
 
 // Throws 42704 for an unknown type. Does not know serial.
 Type BindTypeName(const ast::TypeName& name, const BindContext& context);

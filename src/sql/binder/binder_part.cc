@@ -55,7 +55,7 @@ ColumnId BinderPart::AddColumn(std::string_view name, Type type, ColumnRole role
 }
 
 void BinderPart::RequirePrivileges(const Table& table, PrivilegeMask privileges) {
-  if (state_.views.empty())
+  if (state_.views.empty() && context_.bindings == nullptr)
     PrivilegeChecker(*context_.catalog, context_.functions).RequireAll(table, privileges);
 }
 

@@ -103,7 +103,8 @@ bool CompareExpressions(const BoundExpression& left, const BoundExpression& righ
 
 bool IsSameFunction(const Function* left, const Function* right) {
   return left == right || (left != nullptr && right != nullptr && left->routine != nullptr &&
-                           right->routine != nullptr && left->routine->oid == right->routine->oid);
+                           right->routine != nullptr && left->routine->oid == right->routine->oid &&
+                           left->routine->has_ascii_collation == right->routine->has_ascii_collation);
 }
 
 bool IsSameExpression(const BoundExpression& left, const BoundExpression& right) {

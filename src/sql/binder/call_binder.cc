@@ -231,16 +231,21 @@ BoundExpression* CallBinder::BindAggregate(const ast::Expression& syntax, Resolv
 BoundSetCall CallBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole role, const BoundFrom* from) {
   const Function& function = *call.resolved.function;
   BoundSetCall bound{&function, CopyArray(call.arguments), static_cast<ColumnId>(statement_.columns.size())};
-  if (function.output_columns.empty()) {
-    AddColumn(function.name, call.resolved.result_type, role, from);
-    statement_.columns[bound.first_column].has_ascii_collation =
-        HasAsciiCollation(statement_, call.arguments);
-  }
+  if (function.output_columns.empty()) AddColumn(function.name, call.resolved.result_type, role, from);
   for (const OutputColumn& column : function.output_columns) {
     AddColumn(column.name,
               {column.type == oid::kAnyElement ? call.resolved.element_type : column.type, column.typmod},
               role, from);
   }
+  const RowShape fields = function.routine != nullptr ? function.routine->result_fields : RowShape();
+  for (size_t index = 0; index < fields.size(); ++index) {
+    statement_.columns[bound.first_column + index].has_ascii_collation = fields[index].has_ascii_collation;
+    origins_[bound.first_column + index].record_shape =
+        binder_.routines.MakeRecordShape(fields[index].GetNestedFields());
+  }
+  if (fields.empty() && function.output_columns.size() <= 1)
+    statement_.columns[bound.first_column].has_ascii_collation =
+        HasAsciiCollation(statement_, call.arguments);
   bound.column_count = static_cast<uint32_t>(statement_.columns.size() - bound.first_column);
   return bound;
 }
@@ -274,7 +279,10 @@ BoundExpression* CallBinder::BindSetCall(const ast::Expression& syntax, const Re
   for (ColumnId id = bound.first_column; id < witness; ++id) {
     fields.push_back({statement_.columns[id].name, MakeReference(id, syntax.location)});
   }
-  return binder_.names.MakeNullUnless(MakeReference(witness, syntax.location), binder_.names.MakeRow(fields));
+  BoundExpression* row = binder_.names.MakeRow(fields);
+  if (routine != nullptr && !routine->result_fields.empty())
+    binder_.names.SetRowTable(*row, context_.catalog->FindTable(routine->result_fields[0].table_oid));
+  return binder_.names.MakeNullUnless(MakeReference(witness, syntax.location), row);
 }
 
 }  // namespace tusker::sql

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "io/fiber.h"
 #include "sql/functions/collated_functions.h"
+#include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
@@ -27,6 +29,14 @@ CollationKind DeriveCollation(const BoundStatement& statement, std::span<BoundEx
 }
 
 }  // namespace
+
+CollationKind ResolveCollateClause(std::string_view name, Oid type) {
+  if (type != oid::kUnknown && !IsCollatable(type))
+    ThrowError(sqlstate::kDatatypeMismatch, "collations are not supported by type {}", FormatTypeName(type));
+  if (name == "default" || name == "C.utf8") return CollationKind::kExplicitDefault;
+  if (name == "C" || name == "POSIX" || name == "ucs_basic") return CollationKind::kExplicitAscii;
+  ThrowError(sqlstate::kUndefinedObject, "collation \"{}\" for encoding \"UTF8\" does not exist", name);
+}
 
 bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands) {
   const CollationKind kind = DeriveCollation(statement, operands);

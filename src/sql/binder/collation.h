@@ -4,6 +4,9 @@
 
 namespace tusker::sql {
 
+// For COLLATE `name` on a value of `type`. Throws 42804 or 42704.
+CollationKind ResolveCollateClause(std::string_view name, Oid type);
+
 // Whether an operation on `operands` has a collation such as "C", by PostgreSQL's rules of derivation.
 bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands);
 

@@ -3,6 +3,7 @@
 #include "io/fiber.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/functions/extensions/extensions.h"
 
 namespace tusker::sql {
 namespace {
@@ -11,8 +12,10 @@ using Syntax = ast::ExpressionKind;
 
 constexpr size_t kMaxSubscriptCount = 6;
 
-bool IsByteOrderCollation(std::string_view name) {
-  return name == "C" || name == "POSIX" || name == "default" || name == "ucs_basic" || name == "C.utf8";
+bool IsOperator(const ast::Expression& syntax) {
+  return syntax.kind == Syntax::kOperator || syntax.kind == Syntax::kAnyArray ||
+         syntax.kind == Syntax::kAllArray || syntax.kind == Syntax::kAnySubquery ||
+         syntax.kind == Syntax::kAllSubquery;
 }
 
 }  // namespace
@@ -21,6 +24,12 @@ BoundExpression* ExpressionBinder::Bind(const ast::Expression& syntax) {
   io::CheckStackDepth();
   context_.functions.CheckInterrupts();
   BoundExpression* bound = BindByKind(syntax);
+  if (context_.bindings != nullptr) {
+    context_.bindings->syntax_nodes[bound] = &syntax;
+    const auto is_called = [&](const Function& function) { return &function == bound->function; };
+    if (IsOperator(syntax) && std::ranges::any_of(GetTrigramOperators(), is_called))
+      context_.bindings->trigram_operators.insert(&syntax);
+  }
   if (bound->function != nullptr)
     bound->function = ApplyCollation(statement_, bound->function, bound->arguments);
   if (bound->location < 0) bound->location = syntax.location;
@@ -132,18 +141,9 @@ BoundExpression* ExpressionBinder::BindCast(const ast::Expression& syntax) {
 
 BoundExpression* ExpressionBinder::BindCollate(const ast::Expression& syntax) {
   BoundExpression* operand = Bind(*syntax.arguments[0]);
-  const Oid type = operand->type.oid;
-  if (type != oid::kUnknown && !IsCollatable(type)) {
-    ThrowAt(syntax.location, sqlstate::kDatatypeMismatch, "collations are not supported by type {}",
-            GetTypeName(type));
-  }
-  if (!IsByteOrderCollation(syntax.names.back())) {
-    ThrowAt(syntax.location, sqlstate::kUndefinedObject,
-            "collation \"{}\" for encoding \"UTF8\" does not exist", syntax.names.back());
-  }
   BoundExpression* result = CopyNode(*operand);
-  const bool is_default = syntax.names.back() == "default" || syntax.names.back() == "C.utf8";
-  result->collate_clause = is_default ? CollationKind::kExplicitDefault : CollationKind::kExplicitAscii;
+  result->collate_clause = RunAtLocation(
+      syntax.location, [&] { return ResolveCollateClause(syntax.names.back(), operand->type.oid); });
   return result;
 }
 

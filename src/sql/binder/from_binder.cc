@@ -126,6 +126,34 @@ VisibleRelation FromBinder::MakeVisible(BoundFrom& item, ast::NameList column_al
   return relation;
 }
 
+void FromBinder::RecordItem(const ast::FromItem& syntax, VisibleRelation& relation,
+                            std::vector<NameBindings::ColumnRange> ranges) {
+  if (context_.bindings == nullptr) return;
+  if (ranges.empty()) ranges.push_back({relation.row_type, relation.columns.size()});
+  NameBindings::Item& item = context_.bindings->items[&syntax];
+  item = {.name = relation.name, .ranges = std::move(ranges)};
+  relation.syntax = &syntax;
+  for (uint32_t position = 0; position < relation.columns.size(); ++position) {
+    VisibleColumn& column = relation.columns[position];
+    item.column_names.push_back(column.name);
+    item.merged_count += syntax.kind == ast::FromKind::kJoin && column.source.item == nullptr;
+    if (column.source.item == nullptr || !syntax.alias.empty()) column.source = {&syntax, position};
+  }
+}
+
+std::vector<NameBindings::ColumnRange> FromBinder::ListColumnRanges(const BoundFrom& functions) const {
+  std::vector<NameBindings::ColumnRange> ranges;
+  for (const BoundSetCall& call : functions.calls) {
+    const RowShape fields = call.function != nullptr && call.function->routine != nullptr
+                                ? call.function->routine->result_fields
+                                : RowShape();
+    ranges.push_back(
+        {fields.empty() ? nullptr : context_.catalog->FindTable(fields[0].table_oid), call.column_count});
+  }
+  if (functions.has_ordinality) ranges.push_back({nullptr, 1});
+  return ranges;
+}
+
 // Two tables of different schemas may have the same name, if neither has an alias.
 void FromBinder::CheckNameConflicts(const Namespace& left, const Namespace& right) {
   for (const VisibleRelation& added : right) {
@@ -146,6 +174,7 @@ BoundFrom* FromBinder::BindView(const Table& view) {
   BoundQuery* query = nullptr;
   {
     const ScopedAssignment search_path(context_.search_path, SearchPath());
+    const ScopedAssignment bindings(context_.bindings, nullptr);
     const ScopeGuard guard(*this, /*sees_outer_names=*/false);
     state_.views.push_back(&view);
     query =
@@ -176,7 +205,7 @@ BoundFrom* FromBinder::BindNamedItem(const ast::FromItem& syntax, Namespace& nam
   }
   binder_.names.ReserveWitness(*item);
   if (!syntax.alias.empty()) item->alias = arena_.Copy(syntax.alias);
-  names.push_back(MakeVisible(*item, syntax.column_aliases));
+  RecordItem(syntax, names.emplace_back(MakeVisible(*item, syntax.column_aliases)));
   return item;
 }
 
@@ -189,8 +218,10 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
   for (const ast::Expression* call : syntax.calls) {
     const std::string_view name = InferColumnName(*call);
     const bool is_plain_call = call->kind == ast::ExpressionKind::kCall && call->call == nullptr;
+    // PostgreSQL's grammar expands this before it looks for functions.
+    const bool is_multiple_unnest = name == "unnest" && call->names.size() == 1 && call->arguments.size() > 1;
     std::optional<ResolvedCall> resolved =
-        is_plain_call ? binder_.routines.ResolveCall(*call, &syntax) : std::nullopt;
+        is_plain_call && !is_multiple_unnest ? binder_.routines.ResolveCall(*call, &syntax) : std::nullopt;
     if (resolved && resolved->resolved.function->kind == FunctionKind::kSetReturning) {
       calls.push_back(std::move(*resolved));
     } else if (!is_plain_call || !IsSetFunctionName(name)) {
@@ -216,11 +247,6 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
             ? binder_.calls.AddSetCallColumns(call, ColumnRole::kInput, item)
             : BoundSetCall{nullptr, CopyArray(call.arguments),
                            AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
-    if (function != nullptr && function->routine != nullptr) {
-      ColumnId id = item->calls[index].first_column;
-      for (const RowShape fields : function->routine->output_parameter_fields)
-        origins_[id++].record_shape = binder_.routines.MakeRecordShape(fields);
-    }
     const bool has_named_columns = function != nullptr && !function->output_columns.empty();
     if (calls.size() == 1 && !has_named_columns) statement_.columns[item->first_column].name = item->alias;
     for (const BoundExpression* argument : call.arguments) item->is_lateral |= UsesColumn(*argument, *scope_);
@@ -228,7 +254,7 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
   item->has_ordinality = syntax.has_ordinality;
   if (item->has_ordinality) AddColumn("ordinality", oid::kInt8, ColumnRole::kInput, item);
   item->column_count = static_cast<uint32_t>(statement_.columns.size() - item->first_column);
-  names.push_back(MakeVisible(*item, syntax.column_aliases));
+  RecordItem(syntax, names.emplace_back(MakeVisible(*item, syntax.column_aliases)), ListColumnRanges(*item));
   return item;
 }
 
@@ -317,12 +343,13 @@ BoundFrom* FromBinder::BindJoin(const ast::FromItem& syntax, Namespace& names) {
     const VisibleRelation merged{.name = arena_.Copy(syntax.using_alias),
                                  .columns = result.columns.first(syntax.using_columns.size()),
                                  .has_alias = true,
-                                 .shows_columns = false};
+                                 .shows_columns = false,
+                                 .syntax = &syntax};
     CheckNameConflicts(names, {merged});
     names.push_back(merged);
   }
   ApplyColumnAliases(result, syntax.column_aliases, arena_);
-  names.push_back(result);
+  RecordItem(syntax, names.emplace_back(result));
   return join;
 }
 
@@ -352,7 +379,7 @@ BoundFrom* FromBinder::BindFromItem(const ast::FromItem& syntax, Namespace& name
   binder_.names.ReserveWitness(*item);
   for (const ColumnId id : item->query->outer_columns)
     item->is_lateral |= origins_[id].depth == scope_->depth;
-  names.push_back(MakeVisible(*item, syntax.column_aliases));
+  RecordItem(syntax, names.emplace_back(MakeVisible(*item, syntax.column_aliases)));
   return item;
 }
 

@@ -17,6 +17,10 @@ class FromBinder : BinderPart {
   BoundFrom* MakeJoin(BoundFrom* left, BoundFrom* right);
   void AddOutputColumn(BoundFrom& item, std::string_view name, Type type, const BoundOutput* output);
   VisibleRelation MakeVisible(BoundFrom& item, ast::NameList column_aliases = {});
+  // Adds the item that `relation` stands for to BindContext::bindings, if that is set. `ranges` may be empty
+  // if no column is a table's.
+  void RecordItem(const ast::FromItem& syntax, VisibleRelation& relation,
+                  std::vector<NameBindings::ColumnRange> ranges = {});
 
  private:
   BoundFrom* BindFromItem(const ast::FromItem& syntax, Namespace& names);
@@ -26,6 +30,7 @@ class FromBinder : BinderPart {
   BoundFrom* BindJoin(const ast::FromItem& syntax, Namespace& names);
   std::vector<VisibleColumn> MergeJoinColumns(const ast::FromItem& syntax, const VisibleRelation& left,
                                               const VisibleRelation& right, BoundFrom& join);
+  std::vector<NameBindings::ColumnRange> ListColumnRanges(const BoundFrom& functions) const;
   void CheckNameConflicts(const Namespace& left, const Namespace& right);
 };
 

@@ -70,6 +70,7 @@ void GroupingBinder::CheckGrouped(ColumnId id, int location, bool is_in_subquery
         return is_key(item.first_column + key.column_index);
       })) {
     scope_->group_keys.push_back({MakeReference(id), id});
+    if (context_.bindings != nullptr) context_.bindings->grouped_table_oids.insert(item.table->oid);
     return;
   }
   if (is_in_subquery) {

@@ -182,6 +182,7 @@ void ModificationBinder::BindInsertSource(const ast::Query& syntax, const Modifi
     values = IsPlainValues(*syntax.source) ? BindInsertValues(syntax, columns, query)
                                            : BindInsertQuery(syntax, columns, query);
   }
+  if (context_.bindings != nullptr) context_.bindings->inserted_column_counts[&syntax] = values.size();
   Expressions row(table.columns.size());
   for (size_t index = 0; index < values.size(); ++index) row[columns[index]] = values[index];
   std::vector<BoundAssignment> assignments;

@@ -1,5 +1,6 @@
 #include "sql/binder/name_resolver.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/record.h"
@@ -66,6 +67,7 @@ BoundExpression* NameResolver::FindColumnInScope(const Scope& scope, std::string
       ThrowAt(location, sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
     CheckLateralReference(relation, location);
     match = column;
+    last_matched_relation_ = &relation;
   }
   return match;
 }
@@ -184,13 +186,28 @@ BoundExpression* NameResolver::MakeRow(const std::vector<BoundOutput>& fields) {
   return row;
 }
 
-BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, int location) {
-  // The "row" of a function that returns a scalar is that scalar.
-  if (relation.from != nullptr && relation.from->kind == FromKind::kFunctions &&
-      relation.columns.size() == 1) {
-    return UseColumn(relation.columns[0], location);
-  }
+BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, const ast::Expression& syntax) {
+  const int location = syntax.location;
+  if (context_.bindings != nullptr && relation.syntax != nullptr)
+    context_.bindings->whole_rows[&syntax] = relation.syntax;
   std::vector<BoundOutput> fields;
+  if (const BoundFrom* from = relation.from; from != nullptr && from->kind == FromKind::kFunctions) {
+    const Function* function =
+        from->calls.size() == 1 && !from->has_ordinality ? from->calls[0].function : nullptr;
+    const RowShape shape =
+        function != nullptr && function->routine != nullptr ? function->routine->result_fields : RowShape();
+    if (!shape.empty() && shape[0].table_oid != 0) {
+      for (size_t index = 0; index < shape.size(); ++index)
+        fields.push_back({shape[index].name, UseColumn(relation.columns[index], location)});
+      BoundExpression* row = MakeRow(fields);
+      whole_rows_.push_back(
+          {state_.views.empty() ? nullptr : state_.views.back(), row->field_names, relation.columns, false});
+      SetRowTable(*row, context_.catalog->FindTable(shape[0].table_oid));
+      return PropagateOuterJoinNull(relation, row);
+    }
+    // The "row" of a function that returns a scalar is that scalar.
+    if (relation.columns.size() == 1) return UseColumn(relation.columns[0], location);
+  }
   if (relation.row_type == nullptr) {
     for (const VisibleColumn& column : relation.columns)
       fields.push_back({column.name, UseColumn(column, location)});
@@ -204,15 +221,21 @@ BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, int
     fields.push_back({column.name, MakeReference(id, location)});
   }
   BoundExpression* row = MakeRow(fields);
-  whole_rows_.push_back(
-      {state_.views.empty() ? nullptr : state_.views.back(), row->field_names, relation.columns});
+  const Table* view = state_.views.empty() ? nullptr : state_.views.back();
+  const ViewDependency* dependency =
+      view != nullptr ? view->view->FindDependency(relation.row_type->oid) : nullptr;
+  whole_rows_.push_back({view, row->field_names, relation.columns,
+                         dependency != nullptr && dependency->column_count < kMaxColumnCount});
+  SetRowTable(*row, relation.row_type);
   return PropagateOuterJoinNull(relation, row);
 }
 
-std::vector<std::string_view> NameResolver::GetSelectableFieldNames(const BoundExpression& shape) const {
+std::vector<std::string_view> NameResolver::GetSelectableFieldNames(const BoundExpression& record,
+                                                                    const BoundExpression& shape) const {
+  const bool is_copy = record.kind == Kind::kColumn || record.kind == Kind::kScalarSubquery;
   for (const WholeRowFields& row : whole_rows_) {
     if (row.view != (state_.views.empty() ? nullptr : state_.views.back()) ||
-        row.field_names != shape.field_names)
+        row.field_names != shape.field_names || (is_copy && !row.has_fixed_names))
       continue;
     std::vector<std::string_view> names;
     for (const VisibleColumn& column : row.columns) names.push_back(column.name);
@@ -227,6 +250,32 @@ BoundExpression* NameResolver::SelectNamedField(BoundExpression* record, const B
   return MakeField(record, shape, index);
 }
 
+const Table* NameResolver::FindRowTable(const BoundExpression& shape) const {
+  const auto entry = row_tables_.find(shape.field_names);
+  return entry == row_tables_.end() || shape.arguments.empty() ? nullptr : entry->second;
+}
+
+void NameResolver::RecordField(const ast::Expression& syntax, const BoundExpression& shape, size_t index) {
+  if (context_.bindings == nullptr) return;
+  if (const Table* table = FindRowTable(shape))
+    context_.bindings->fields[&syntax] = {table, GetFieldColumnIndex(*table, index)};
+}
+
+// The position of a system column is past the item's last.
+void NameResolver::RecordColumn(const ast::Expression& syntax, const VisibleRelation& relation) {
+  if (context_.bindings == nullptr) return;
+  const auto column = std::ranges::find(relation.columns, syntax.names.back(), &VisibleColumn::name);
+  const auto position = static_cast<uint32_t>(column - relation.columns.begin());
+  if (column == relation.columns.end()) {
+    if (relation.syntax != nullptr) context_.bindings->columns[&syntax] = {relation.syntax, position};
+  } else if (column->source.item != nullptr) {
+    context_.bindings->columns[&syntax] = column->source;
+  } else if (relation.row_type != nullptr) {
+    context_.bindings->fields[&syntax] = {relation.row_type,
+                                          GetFieldColumnIndex(*relation.row_type, position)};
+  }
+}
+
 BoundExpression* NameResolver::BindColumn(const ast::Expression& syntax) {
   if (BoundExpression* variable = binder_.routines.BindVariable(syntax)) return variable;
   const int location = syntax.location;
@@ -235,19 +284,23 @@ BoundExpression* NameResolver::BindColumn(const ast::Expression& syntax) {
   }
   if (syntax.kind == ast::ExpressionKind::kStar) {
     if (syntax.names.empty()) ThrowAt(location, sqlstate::kSyntaxError, "* is not allowed here");
-    return MakeWholeRow(GetRelation(syntax.names, location), location);
+    return MakeWholeRow(GetRelation(syntax.names, location), syntax);
   }
   const std::string_view name = syntax.names.back();
   if (syntax.names.size() > 1) {
     const VisibleRelation& relation = GetRelation(syntax.names.first(syntax.names.size() - 1), location);
+    RecordColumn(syntax, relation);
     if (BoundExpression* column = FindColumnInRelation(relation, name, location)) return column;
     ThrowAt(location, sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation.name, name);
   }
   for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
-    if (BoundExpression* column = FindColumnInScope(*scope, name, location)) return column;
+    BoundExpression* column = FindColumnInScope(*scope, name, location);
+    if (column == nullptr) continue;
+    RecordColumn(syntax, *last_matched_relation_);
+    return column;
   }
   if (const VisibleRelation* relation = FindRelation(syntax.names, location))
-    return MakeWholeRow(*relation, location);
+    return MakeWholeRow(*relation, syntax);
   ThrowAt(location, sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
 }
 
@@ -263,17 +316,27 @@ bool NameResolver::ExpandStar(const ast::Expression& syntax, std::vector<BoundOu
       ThrowAt(syntax.location, sqlstate::kWrongObjectType, "type {} is not composite",
               GetTypeName(record->type.oid));
     }
-    const std::vector<std::string_view> names = GetSelectableFieldNames(*shape);
+    const std::vector<std::string_view> names = GetSelectableFieldNames(*record, *shape);
+    if (context_.bindings != nullptr && FindRowTable(*shape) != nullptr)
+      context_.bindings->expanded_rows[&syntax] = FindRowTable(*shape);
     for (size_t index = 0; index < names.size(); ++index) {
       outputs.push_back({names[index], SelectNamedField(record, *shape, index)});
     }
     return true;
   }
   if (syntax.kind != ast::ExpressionKind::kStar) return false;
+  if (context_.bindings != nullptr) context_.bindings->stars.erase(&syntax);  // It may be bound again.
   const auto append_columns = [&](const VisibleRelation& relation) {
     for (const VisibleColumn& column : relation.columns) {
       outputs.push_back({column.name, UseColumn(column, syntax.location)});
     }
+    if (context_.bindings == nullptr) return;
+    if (relation.syntax == nullptr) {  // EXCLUDED, or the table of a standalone expression.
+      context_.bindings->expanded_rows[&syntax] = relation.row_type;
+      return;
+    }
+    std::vector<ItemColumn>& sources = context_.bindings->stars[&syntax];
+    for (const VisibleColumn& column : relation.columns) sources.push_back(column.source);
   };
   if (!syntax.names.empty()) {
     append_columns(GetRelation(syntax.names, syntax.location));
@@ -296,8 +359,15 @@ const BoundExpression* NameResolver::FindRecordShape(const BoundExpression& expr
       return &expression;
     case Kind::kColumn:
       return origins_[expression.index].record_shape;
-    case Kind::kParameter:
     case Kind::kFunction:
+      if (expression.function == &kSelectField) {
+        const BoundExpression* shape = FindRecordShape(*expression.arguments[0]);
+        return shape == nullptr
+                   ? nullptr
+                   : FindRecordShape(*shape->arguments[expression.arguments[1]->value.GetInteger()]);
+      }
+      [[fallthrough]];
+    case Kind::kParameter:
       return binder_.routines.FindRecordShape(expression);
     case Kind::kScalarSubquery:
       return FindRecordShape(*expression.subquery->outputs[0].expression);
@@ -317,6 +387,8 @@ BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExp
   BoundExpression* field = MakeNode(Kind::kFunction, shape.arguments[index]->type,
                                     {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))});
   field->function = &kSelectField;
+  if (HasAsciiCollation(statement_, shape.arguments.subspan(index, 1)))
+    field->collate_clause = CollationKind::kImplicitAscii;
   return field;
 }
 
@@ -330,10 +402,12 @@ BoundExpression* NameResolver::BindField(const ast::Expression& syntax) {
   }
   if (const BoundExpression* shape = FindRecordShape(*record)) {
     using Names = std::span<const std::string_view>;
-    const std::vector<std::string_view> selectable_names = GetSelectableFieldNames(*shape);
+    const std::vector<std::string_view> selectable_names = GetSelectableFieldNames(*record, *shape);
     for (const Names names : {Names(selectable_names), Names(shape->field_names, shape->arguments.size())}) {
       const auto name = std::find(names.begin(), names.end(), syntax.text);
-      if (name != names.end()) return SelectNamedField(record, *shape, name - names.begin());
+      if (name == names.end()) continue;
+      RecordField(syntax, *shape, name - names.begin());
+      return SelectNamedField(record, *shape, name - names.begin());
     }
   }
   ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",

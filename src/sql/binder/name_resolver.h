@@ -22,16 +22,27 @@ class NameResolver : BinderPart {
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
   BoundExpression* MakeField(BoundExpression* record, const BoundExpression& shape, size_t index);
   BoundExpression* BindField(const ast::Expression& syntax);
+  // The table whose row type a kRow has, or null.
+  const Table* FindRowTable(const BoundExpression& shape) const;
+  void SetRowTable(const BoundExpression& shape, const Table* table) {
+    row_tables_[shape.field_names] = table;
+  }
+  // Adds to BindContext::bindings, if that is set, that `syntax` selects a field of `shape`.
+  void RecordField(const ast::Expression& syntax, const BoundExpression& shape, size_t index);
 
  private:
   const VisibleRelation& GetRelation(ast::NameList names, int location);
-  BoundExpression* MakeWholeRow(const VisibleRelation& relation, int location);
+  BoundExpression* MakeWholeRow(const VisibleRelation& relation, const ast::Expression& syntax);
   void AddWitness(BoundFrom& item);
   BoundExpression* PropagateOuterJoinNull(const VisibleRelation& relation, BoundExpression* value);
-  std::vector<std::string_view> GetSelectableFieldNames(const BoundExpression& shape) const;
+  std::vector<std::string_view> GetSelectableFieldNames(const BoundExpression& record,
+                                                        const BoundExpression& shape) const;
+  void RecordColumn(const ast::Expression& syntax, const VisibleRelation& relation);
   BoundExpression* SelectNamedField(BoundExpression* record, const BoundExpression& shape, size_t index);
 
   std::vector<WholeRowFields> whole_rows_;
+  absl::flat_hash_map<const std::string_view*, const Table*> row_tables_;  // By BoundExpression::field_names.
+  const VisibleRelation* last_matched_relation_ = nullptr;                 // Of FindColumnInScope.
 };
 
 }  // namespace tusker::sql

@@ -73,6 +73,7 @@ uint32_t QueryBinder::FindOrAddOutput(const ast::Expression& syntax, Clause clau
       }
       match = match.value_or(index);
     }
+    if (match && context_.bindings != nullptr) context_.bindings->output_indexes[&syntax] = *match;
   } else if (syntax.kind == ast::ExpressionKind::kInteger) {
     if (syntax.integer < 1 || syntax.integer > query.visible_count) {
       ThrowAt(syntax.location, sqlstate::kInvalidColumnReference, "{} position {} is not in select list",
@@ -224,6 +225,7 @@ void QueryBinder::BindLocking(const ast::Query& syntax, BoundQuery& query) {
         ThrowAt(name.location, sqlstate::kFeatureNotSupported,
                 "{} cannot be applied to a join, function or WITH query", clause_name);
       }
+      if (context_.bindings != nullptr) context_.bindings->locked_items[&name] = relation->syntax;
       LockItem(query, item, clause, relation->is_nullable);
     }
   }

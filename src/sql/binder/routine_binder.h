@@ -16,8 +16,9 @@ class RoutineBinder : BinderPart {
 
   // bind_routine_call.cc
 
-  // Returns nothing, and binds nothing, if no user-defined routine has the call's name. Otherwise the result
-  // may still be a built-in function. In `from_item`, a routine is a set-returning function in any case.
+  // Returns nothing if no user-defined routine has the call's name, or the call is a special form such as
+  // date(x). Otherwise the result may still be a built-in function. In `from_item`, a routine is a
+  // set-returning function in any case.
   std::optional<ResolvedCall> ResolveCall(const ast::Expression& syntax,
                                           const ast::FromItem* from_item = nullptr);
   std::vector<const Routine*> FindCalledRoutines(const ast::Expression& syntax) const;
@@ -34,7 +35,13 @@ class RoutineBinder : BinderPart {
   struct Candidate;
 
   std::optional<Candidate> MatchArguments(const Routine& routine, const ast::Expression& syntax,
-                                          std::span<const Oid> argument_types);
+                                          std::span<BoundExpression* const> arguments);
+  std::vector<Candidate> FindCandidates(std::span<const Routine* const> routines,
+                                        const ast::Expression& syntax,
+                                        std::span<BoundExpression* const> arguments);
+  bool PrecedesBuiltins(const Routine& routine) const;
+  bool IsSpecialForm(const ast::Expression& syntax, std::span<const Candidate> candidates,
+                     std::span<const Oid> types) const;
   ResolvedCall BindCandidate(const Candidate& candidate, ResolvedFunction resolved,
                              std::span<BoundExpression* const> written_arguments,
                              const ast::FromItem* from_item);

@@ -1,7 +1,6 @@
-// Finds the routines that stored expressions and views call. The catalog records no such dependency.
+// The row types that routines and trigger conditions use.
 #pragma once
 
-#include <string_view>
 #include <vector>
 
 #include "sql/binder/binder.h"
@@ -9,17 +8,6 @@
 #include "sql/catalog/routine.h"
 
 namespace tusker::sql {
-
-struct RoutineUse {
-  enum class Kind : uint8_t { kView, kDefault, kGeneratedColumn, kConstraint, kIndex, kTrigger };
-
-  Kind kind;
-  const Table* table;
-  size_t index = 0;  // Of the column, constraint, index or trigger in `table`.
-};
-
-// The results point into context.catalog.
-std::vector<RoutineUse> FindRoutineUses(const Routine& routine, const BindContext& context);
 
 // OLD and NEW, as parameters 0 and 1 of a trigger's WHEN condition.
 class TriggerRowVariables {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/binder/bound_query.h"
+#include "sql/binder/name_bindings.h"
 #include "sql/parser/ast_query.h"
 
 namespace tusker::sql {
@@ -81,6 +82,7 @@ struct VisibleColumn {
   std::string_view name;
   ColumnId id = 0;
   BoundExpression* merged = nullptr;  // Set instead of `id` for a column of USING or NATURAL.
+  ItemColumn source;                  // Set only for BindContext::bindings.
 };
 
 // A name that FROM defines. A join hides the columns of its inputs from unqualified lookup, and shows its
@@ -95,15 +97,18 @@ struct VisibleRelation {
   bool allows_lateral = true;       // False on the left of a RIGHT or FULL join, and for UPDATE's target.
   bool is_nullable = false;         // An outer join may extend it with nulls.
   const Table* row_type = nullptr;  // The table or view whose columns make up its whole row.
+  const ast::FromItem* syntax = nullptr;  // Set only for BindContext::bindings.
 };
 using Namespace = std::vector<VisibleRelation>;
 
 // A whole row has the current columns of its table. The text that names it selects fields by their aliases,
-// or, in a view, by the names and the count that they had when the view was defined.
+// or, in a view with a ViewDependency::column_count, by the names and the count that they had at its
+// creation.
 struct WholeRowFields {
   const Table* view;                    // Null outside views.
   const std::string_view* field_names;  // Identifies the row and its copies.
   std::span<const VisibleColumn> columns;
+  bool has_fixed_names;  // `columns` also names the fields of its copies.
 };
 
 struct CteEntry {

@@ -51,9 +51,11 @@ void StatementBinder::BindStatement(const ast::Query& query) {
     statement_.parameter_types.emplace_back(type == oid::kInvalid ? oid::kUnknown : type);
   }
   if (options_.variables != nullptr) {
+    if (options_.variables->is_standard_body) context_.search_path = {};
     for (const StatementVariable& variable : options_.variables->variables)
       statement_.parameter_types.push_back(variable.type);
   }
+  if (context_.defined_view != nullptr) views.push_back(context_.defined_view);
   statement_.literal_template.Initialize(options_.literals);
   statement_.query = queries.BindQuery(query);
   types.FinishParameters();
@@ -61,6 +63,7 @@ void StatementBinder::BindStatement(const ast::Query& query) {
 
 BoundExpression* StatementBinder::BindStored(std::string_view text, const ExpressionRequest& request) {
   const ScopedAssignment search_path(context_.search_path, SearchPath());
+  const ScopedAssignment bindings(context_.bindings, nullptr);
   const ScopedAssignment is_stored(is_stored_, true);
   return BindStandalone(*ParseExpression(text, syntax_arena, context_.accountant), request);
 }

@@ -51,6 +51,7 @@ void TargetBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& 
   if (!IsSingleTableSelect(definition)) ThrowNotUpdatable(view);
   if (syntax.on_conflict != nullptr) ThrowNotSupported("ON CONFLICT on a view");
   const ScopedAssignment search_path(context_.search_path, SearchPath());
+  const ScopedAssignment bindings(context_.bindings, nullptr);
   const ScopedAssignment parent(scope_->parent, nullptr);
   const ScopedAssignment ctes(scope_->ctes, {});
   const ast::FromItem& source = *definition.from[0];
@@ -107,11 +108,14 @@ TargetBinder::ModificationTarget TargetBinder::BindModificationTarget(const ast:
   AddRelation(*target.named_table, kRowExclusiveLock);
   if (target.named_table->kind == TableKind::kView) {
     BindTargetView(syntax, target);
-    return target;
+  } else {
+    CheckModifiable(*target.named_table);
+    target.item = binder_.from_items.MakeTableItem(*target.named_table, syntax.target->alias);
+    target.relation = binder_.from_items.MakeVisible(*target.item);
   }
-  CheckModifiable(*target.named_table);
-  target.item = binder_.from_items.MakeTableItem(*target.named_table, syntax.target->alias);
-  target.relation = binder_.from_items.MakeVisible(*target.item);
+  if (context_.bindings != nullptr)
+    binder_.from_items.RecordItem(*syntax.target, target.relation,
+                                  {{target.named_table, target.relation.columns.size()}});
   return target;
 }
 

@@ -95,6 +95,16 @@ BoundExpression* TypeConverter::BindParameter(const ast::Expression& syntax) {
   return parameter;
 }
 
+void TypeConverter::RecordConversion(const BoundExpression& expression, Oid target_type, Value value) {
+  if (context_.bindings == nullptr) return;
+  const auto node = context_.bindings->syntax_nodes.find(&expression);
+  if (node == context_.bindings->syntax_nodes.end()) return;
+  NameBindings::Conversion& conversion =
+      context_.bindings->conversions.insert({node->second, {expression.type.oid, target_type, value}})
+          .first->second;
+  conversion.is_ambiguous |= conversion.target_type != target_type;
+}
+
 // Only an interval's input needs its typmod. TryConvert applies the others.
 BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression, Type target) {
   BoundExpression* result = CopyNode(expression);
@@ -110,10 +120,14 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
   }
   TUSKER_CHECK(expression.kind == Kind::kConstant);
   if (target.oid == oid::kInterval || expression.value.IsNull()) result->type = target;
-  if (expression.value.IsNull()) return result;
+  if (expression.value.IsNull()) {
+    RecordConversion(expression, target.oid);
+    return result;
+  }
   const std::string_view text = expression.value.GetBytes();
   result->value = RunAtLocation(expression.location,
                                 [&] { return ParseText(result->type, text, context_.functions, arena_); });
+  RecordConversion(expression, target.oid, result->value);
   if (expression.is_literal) return MakeLiteralParameter(expression.index, /*is_negated=*/false, result);
   statement_.has_session_constants |= DependsOnSession(target.oid, text);
   return result;
@@ -131,6 +145,7 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
   }
   const std::optional<Cast> cast = FindCast(expression->type, target, cast_context);
   if (!cast) return nullptr;
+  if (!is_explicit && expression->type.oid != target.oid) RecordConversion(*expression, target.oid);
   if (expression->kind == Kind::kConstant && cast->conversion == nullptr &&
       cast->typmod_coercion == nullptr) {
     BoundExpression* constant = CopyNode(*expression);

@@ -28,6 +28,7 @@ class TypeConverter : BinderPart {
   void FinishParameters();
 
  private:
+  void RecordConversion(const BoundExpression& expression, Oid target_type, Value value = {});
   BoundExpression* MakeLiteralParameter(uint32_t literal_index, bool is_negated, BoundExpression* constant);
 
   std::vector<const BoundExpression*> untyped_parameters_;  // Where nothing suggested a type.

@@ -13,6 +13,8 @@ struct StatementVariable {
   std::string_view name;   // An identifier, or "$1".
   Type type;
   RowShape fields;  // Of a record. Empty if nothing has been assigned to it.
+  bool has_ascii_collation = false;
+  int alias_of_index = -1;  // An earlier element for the same variable, so that GROUP BY can match the two.
 };
 
 // What a name means that is both a variable and a column.
@@ -22,6 +24,7 @@ enum class VariableConflict : uint8_t { kError, kUseVariable, kUseColumn };
 struct StatementVariables {
   std::span<const StatementVariable> variables;
   VariableConflict conflict = VariableConflict::kError;
+  bool is_standard_body = false;  // The statement is stored text, which is bound without a search path.
 };
 
 }  // namespace tusker::sql

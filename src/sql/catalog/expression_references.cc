@@ -30,6 +30,9 @@ Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, cons
   }
   if (node.kind == Kind::kCall && node.names.size() == 2) {
     const std::vector<const Routine*> overloads = FindRoutines(catalog, node.names[0], node.names[1], {});
+    for (const Routine* overload : overloads) {
+      if (node.text == std::to_string(overload->oid)) return overload->oid;
+    }
     return overloads.empty() ? 0 : overloads[0]->oid;
   }
   if (node.kind != Kind::kCast) return 0;
@@ -45,6 +48,10 @@ ExpressionReferences FindReferences(const CatalogSnapshot& catalog, std::string_
   memory::Arena arena;
   VisitExpression(*ParseExpression(text, arena), [&](ast::Expression& node) {
     if (node.kind == Kind::kColumn) references.column_names.emplace_back(node.names.back());
+    if (node.kind == Kind::kField && !node.text.empty() &&
+        (node.arguments[0]->kind == Kind::kColumn || node.arguments[0]->kind == Kind::kStar)) {
+      references.column_names.emplace_back(node.text);  // (NEW).name.
+    }
     if (const Oid oid = FindNamedObject(catalog, {}, node); oid != 0) references.object_oids.push_back(oid);
   });
   return references;

@@ -18,7 +18,8 @@ struct ExpressionReferences {
 // `text` is a stored expression, or empty.
 ExpressionReferences FindReferences(const CatalogSnapshot& catalog, std::string_view text);
 
-// The enum or relation that `node` itself names, or 0. For a qualified call, the first routine of that name.
+// The enum or relation that `node` itself names, or 0. For a qualified call without an OID, the first routine
+// of that name.
 Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, const ast::Expression& node);
 // The string literal by which `node` names a relation, or null.
 ast::Expression* FindRelationLiteral(const ast::Expression& node);

@@ -29,6 +29,8 @@ size_t Routine::EstimateMemoryBytes() const {
   size_t bytes = 2 * sizeof(Routine) + body.size() + comment.size();
   for (const RoutineParameter& parameter : parameters)
     bytes += sizeof parameter + parameter.default_expression.size();
+  for (const ViewDependency& dependency : body_dependencies)
+    bytes += sizeof dependency + dependency.used_columns.size() * sizeof(int);
   for (const auto& setting : settings) bytes += sizeof setting + setting.second.size();
   return bytes;
 }
@@ -36,9 +38,16 @@ size_t Routine::EstimateMemoryBytes() const {
 std::vector<RowField> GetRowFields(const Table& table) {
   std::vector<RowField> fields;
   for (const Column& column : table.columns) {
-    if (!column.is_dropped) fields.push_back({column.name, column.GetType()});
+    if (!column.is_dropped)
+      fields.push_back({column.name, column.GetType(), column.collation_oid != 0, table.oid});
   }
   return fields;
+}
+
+int GetFieldColumnIndex(const Table& table, size_t field_index) {
+  for (int index = 0;; ++index) {
+    if (!table.columns[index].is_dropped && field_index-- == 0) return index;
+  }
 }
 
 std::vector<const Routine*> FindRoutines(const CatalogSnapshot& catalog, std::string_view schema_name,

@@ -56,9 +56,12 @@ struct Routine {
   double cost = kDefaultCost;
   double row_count = 0;
   std::string comment;
+  // Unless this is kString, `body` is stored text: see binder/stored_definition.h.
+  RoutineBodyForm body_form = RoutineBodyForm::kString;
+  std::vector<ViewDependency> body_dependencies;  // The objects of any kind that such a body uses.
   TUSKER_FIELDS(oid, schema_oid, name, owner_oid, is_procedure, language, parameters, result_type,
                 returns_set, body, volatility, is_strict, is_security_definer, settings, is_leakproof,
-                parallel_safety, cost, row_count, comment)
+                parallel_safety, cost, row_count, comment, body_form, body_dependencies)
 
   std::vector<RoutineType> GetInputTypes() const;
   // Whether a parameter or the result has the enum, an array of it, or the row type of the table.
@@ -68,6 +71,8 @@ struct Routine {
 
 // The columns that are not dropped. The names point into `table`.
 std::vector<RowField> GetRowFields(const Table& table);
+// The index of the column that is element `field_index` of those.
+int GetFieldColumnIndex(const Table& table, size_t field_index);
 
 // The routines that a possibly qualified name can mean, in the order of the search path.
 std::vector<const Routine*> FindRoutines(const CatalogSnapshot& catalog, std::string_view schema_name,

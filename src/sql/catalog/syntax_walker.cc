@@ -1,7 +1,5 @@
 #include "sql/catalog/syntax_walker.h"
 
-#include <algorithm>
-
 #include "io/fiber.h"
 
 namespace tusker::sql {
@@ -9,14 +7,9 @@ namespace tusker::sql {
 void SyntaxWalker::Walk(ast::Query& query) {
   io::CheckStackDepth();
   if (visit_query) visit_query(query);
-  const size_t outer_cte_count = cte_names_.size();
-  for (const ast::Cte& cte : query.is_recursive ? query.ctes : std::span<ast::Cte>())
-    cte_names_.push_back(cte.name);
-  for (ast::Cte& cte : query.ctes) {
-    Walk(*cte.query);
-    cte_names_.push_back(cte.name);
-  }
-  for (ast::Query* side : {query.left, query.right}) {
+  for (ast::Cte& cte : query.ctes) Walk(*cte.query);
+  if (query.target != nullptr) Walk(*query.target);
+  for (ast::Query* side : {query.left, query.right, query.source}) {
     if (side != nullptr) Walk(*side);
   }
   for (ast::FromItem* item : query.from) Walk(*item);
@@ -27,7 +20,14 @@ void SyntaxWalker::Walk(ast::Query& query) {
   Walk(query.distinct_on);
   Walk(query.group_by);
   Walk(query.order_by);
-  cte_names_.resize(outer_cte_count);
+  Walk(query.assignments);
+  if (ast::OnConflict* conflict = query.on_conflict) {
+    for (const ast::IndexElement& element : conflict->index_elements) Walk(element.expression);
+    Walk(conflict->index_predicate);
+    Walk(conflict->assignments);
+    Walk(conflict->condition);
+  }
+  if (leave_query) leave_query(query);
 }
 
 void SyntaxWalker::Walk(ast::Expression* expression) {
@@ -44,11 +44,7 @@ void SyntaxWalker::Walk(ast::Expression* expression) {
 
 void SyntaxWalker::Walk(ast::FromItem& item) {
   io::CheckStackDepth();
-  if (item.kind == ast::FromKind::kTable && visit_relation &&
-      (!item.table.schema.empty() ||
-       std::count(cte_names_.begin(), cte_names_.end(), item.table.name) == 0)) {
-    visit_relation(item);
-  }
+  if (visit_item) visit_item(item);
   if (item.query != nullptr) Walk(*item.query);
   for (ast::FromItem* side : {item.left, item.right}) {
     if (side != nullptr) Walk(*side);
@@ -70,6 +66,13 @@ void SyntaxWalker::Walk(ast::ExpressionList expressions) {
 
 void SyntaxWalker::Walk(std::span<ast::SortKey> keys) {
   for (const ast::SortKey& key : keys) Walk(key.expression);
+}
+
+void SyntaxWalker::Walk(std::span<ast::Assignment> assignments) {
+  for (const ast::Assignment& assignment : assignments) {
+    Walk(assignment.subscripts);
+    if (assignment.source_index <= 0) Walk(assignment.value);  // The columns of SET (a, b) share it.
+  }
 }
 
 }  // namespace tusker::sql

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <string_view>
-#include <vector>
 
 #include "sql/parser/ast_query.h"
 
@@ -13,10 +11,10 @@ namespace tusker::sql {
 class SyntaxWalker {
  public:
   std::function<void(ast::Query&)> visit_query;
+  std::function<void(ast::Query&)> leave_query;  // After its children.
   std::function<void(ast::Expression&)> visit_expression;
-  std::function<void(ast::FromItem&)> visit_relation;  // Named items of FROM, other than CTEs.
+  std::function<void(ast::FromItem&)> visit_item;  // Also the target of a data modification.
 
-  // `query` must not contain a data modification.
   void Walk(ast::Query& query);
   void Walk(ast::Expression* expression);
 
@@ -25,8 +23,7 @@ class SyntaxWalker {
   void Walk(ast::Window& window);
   void Walk(ast::ExpressionList expressions);
   void Walk(std::span<ast::SortKey> keys);
-
-  std::vector<std::string_view> cte_names_;  // Those in scope.
+  void Walk(std::span<ast::Assignment> assignments);
 };
 
 }  // namespace tusker::sql

@@ -8,7 +8,6 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
-#include "sql/ddl/views.h"
 
 namespace tusker::sql {
 namespace {
@@ -31,8 +30,20 @@ void RequireTypeChangeable(const SchemaChange& change, const Table& table, int c
       ThrowError(sqlstate::kFeatureNotSupported,
                  "cannot alter type of a column used in a trigger definition");
   }
-  if (!FindDependentViews(*catalog, table.oid, column_index).empty()) {
-    ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used by a view or rule");
+  const BindContext context = change.MakeBindContext();
+  const auto uses_column = [&](const ViewDependency& dependency) {
+    return Contains(dependency.used_columns, column_index);
+  };
+  for (const StoredDefinition& definition :
+       FindDependentDefinitions(context, table.oid, table.name, uses_column)) {
+    using Kind = StoredDefinition::Kind;
+    if (definition.table != nullptr && definition.table->oid == table.oid &&
+        definition.kind != Kind::kTrigger)
+      continue;
+    ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used by {}",
+               definition.kind == Kind::kView  ? "a view or rule"
+               : definition.routine != nullptr ? "a function or procedure"
+                                               : "an expression of table " + definition.table->name);
   }
   for (const Column& column : table.columns) {
     if (Contains(FindReferences(*catalog, column.generation_expression).column_names,
@@ -132,6 +143,8 @@ void ColumnRetyper::AddAction(const ast::AlterTableAction& action) {
 
 void ColumnRetyper::Apply() {
   if (retypings_.empty()) return;
+  for (const auto& retyping : retypings_)
+    FixOperandTypes(change_, original_->oid, original_->GetColumnIndex(retyping.action->name));
   const TablePointer table = change_.FindTable(original_->oid);
   Table definition = *table;
   std::vector<ComputedColumn> columns;

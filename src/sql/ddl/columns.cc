@@ -132,6 +132,7 @@ bool AddColumn(const SchemaChange& change, const Table& table, const ast::AlterT
   const BindContext context = change.MakeBindContext();
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(nullptr, context);
   const BoundExpression& initial_value = *BindColumnDefault(column, context, *statement);
+  UpdateDefinitions(change, definition);
   if (added.generated != nullptr || IsVolatile(initial_value)) {
     RewriteTable(change, table, std::move(definition), {{column_index, &initial_value}});
   } else {

@@ -8,7 +8,6 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
-#include "sql/ddl/views.h"
 
 namespace tusker::sql {
 namespace {
@@ -151,21 +150,6 @@ void ObjectDropper::LockDependents(absl::FunctionRef<bool(const Table&)> is_depe
   });
 }
 
-void ObjectDropper::DropDependentViews(const Table& table, const std::string& dropped,
-                                       absl::FunctionRef<bool(const ViewDependency&)> is_affected) {
-  const auto is_dependent = [&](const Table& view) {
-    const ViewDependency* dependency = view.view.has_value() ? view.view->FindDependency(table.oid) : nullptr;
-    return dependency != nullptr && is_affected(*dependency) && !targets_.contains(view.oid);
-  };
-  LockDependents(is_dependent);
-  for (const Oid view_oid : FindDependentViews(*change_.GetCatalog(), table.oid)) {
-    const TablePointer view = change_.FindTable(view_oid);
-    if (view == nullptr || !is_dependent(*view)) continue;
-    AllowCascade(Describe(*view), dropped);
-    DropRelation(view_oid);
-  }
-}
-
 void ObjectDropper::DropReferences(const Table& table, const std::string& dropped,
                                    absl::FunctionRef<bool(const Constraint&)> is_affected) {
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
@@ -180,45 +164,15 @@ void ObjectDropper::DropReferences(const Table& table, const std::string& droppe
   }
 }
 
-// Removes the defaults, generated columns, checks and indexes that name a sequence or an enum.
-void ObjectDropper::DropUsesInExpressions(Oid object_oid, const std::string& dropped) {
+void ObjectDropper::DropSequenceDefaults(Oid sequence_oid, const std::string& dropped) {
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
-  const auto names_object = [&](const std::string& text) {
-    return text.find('.') != std::string::npos &&
-           Contains(FindReferences(*catalog, text).object_oids, object_oid);
-  };
-  for (const auto& entry : catalog->GetTables()) {
-    const Table& table = *entry.second;
-    if (targets_.contains(table.oid)) continue;
-    DropDependentTriggers(table, dropped,
-                          [&](const Trigger& trigger) { return names_object(trigger.condition); });
-    for (int index = 0; index < static_cast<int>(table.columns.size()); ++index) {
-      const Column& column = table.columns[index];
-      const auto describe_column = [&] {
-        return fmt::format("column {} of {}", column.name, Describe(table));
-      };
-      if (names_object(column.generation_expression)) {
-        AllowCascade(describe_column(), dropped);
-        DropColumn(table.oid, index);
-      }
-      if (column.default_sequence_oid != object_oid && !names_object(column.default_expression)) continue;
-      if (column.identity != IdentityKind::kNone) ThrowRequired(dropped, describe_column());
-      AllowCascade("default value for " + describe_column(), dropped);
-      if (LockExclusively(table.oid) == nullptr) break;
-      change_.EditTable(table.oid, [&](Table& edited) {
-        if (edited.columns[index].default_oid == column.default_oid)
-          SetColumnDefault(change_, edited.columns[index], nullptr);
-      });
-    }
-    for (const Constraint& constraint : table.constraints) {
-      if (!names_object(constraint.check_expression)) continue;
-      AllowCascade(fmt::format("constraint {} on {}", constraint.name, Describe(table)), dropped);
-      DropConstraint(table.oid, constraint.oid);
-    }
-    for (const Index& index : table.indexes) {
-      if (!AnyIndexExpression(index, names_object)) continue;
-      AllowCascade("index " + index.name, dropped);
-      DropIndex(table.oid, index.oid);
+  for (const auto& [table_oid, table] : catalog->GetTables()) {
+    for (size_t index = 0; index < table->columns.size() && !targets_.contains(table_oid); ++index) {
+      const Column& column = table->columns[index];
+      if (column.default_sequence_oid != sequence_oid) continue;
+      if (column.identity != IdentityKind::kNone)
+        ThrowRequired(dropped, fmt::format("column {} of {}", column.name, Describe(*table)));
+      DropDefault(*table, index, dropped);
     }
   }
 }
@@ -238,11 +192,12 @@ void ObjectDropper::DropRelation(Oid oid) {
   if (table == nullptr) return;
   AddTarget(oid);
   const std::string description = Describe(*table);
-  DropDependentViews(*table, description, [](const ViewDependency&) { return true; });
+  DropDependentDefinitions(oid, table->name, description);
+  for (const Index& index : table->indexes) DropDependentDefinitions(index.oid, index.name, description);
   DropRoutinesWithType(oid, description);
   CatalogTransaction& catalog = change_.GetContext().catalog;
   if (table->kind == TableKind::kSequence) {
-    DropUsesInExpressions(oid, description);
+    DropSequenceDefaults(oid, description);
     change_.GetTransaction().DropSequence(table->sequence->counter_id);
   } else if (table->kind == TableKind::kTable) {
     DropReferences(*table, description, [](const Constraint&) { return true; });
@@ -265,9 +220,11 @@ void ObjectDropper::DropIndex(Oid table_oid, Oid index_oid) {
   const std::string description = owner == nullptr
                                       ? "index " + index.name
                                       : fmt::format("constraint {} on {}", owner->name, Describe(*table));
-  DropDependentViews(*table, description, [&](const ViewDependency& dependency) {
-    return index.is_primary && dependency.needs_primary_key;
-  });
+  DropDependentDefinitions(index_oid, index.name, description);
+  if (index.is_primary) {
+    DropDependentDefinitions(table_oid, table->name, description,
+                             [](const ViewDependency& dependency) { return dependency.needs_primary_key; });
+  }
   DropReferences(*table, description,
                  [&](const Constraint& constraint) { return constraint.index_oid == index_oid; });
   table = change_.FindTable(table_oid);
@@ -308,9 +265,6 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   DropDependentTriggers(*table, description, [&](const Trigger& trigger) {
     return DoesTriggerUseColumn(*catalog, *table, trigger, column_index);
   });
-  DropDependentViews(*table, description, [&](const ViewDependency& dependency) {
-    return Contains(dependency.used_columns, column_index);
-  });
   for (int index = 0; index < static_cast<int>(table->columns.size()); ++index) {
     if (!reads_column(table->columns[index].generation_expression)) continue;
     AllowCascade(fmt::format("column {} of {}", table->columns[index].name, Describe(*table)), description);
@@ -331,9 +285,11 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
       DropIndex(table_oid, index.oid);
     }
   }
-  RemoveColumnFromViews(change_, *table, column_index);
+  DropDependentDefinitions(table_oid, table->name, description, [&](const ViewDependency& dependency) {
+    return Contains(dependency.used_columns, column_index);
+  });
   // Rows keep the bytes of the column until they are next written. Nothing decodes them.
-  change_.EditTable(table_oid, [&](Table& edited) {
+  EditTableAndDefinitions(change_, table_oid, [&](Table& edited) {
     ExcludeOlderSnapshots(change_, edited);
     edited.columns[column_index] = {.name = fmt::format("........pg.dropped.{}........", column_index + 1),
                                     .type_oid = oid::kBytea,
@@ -345,7 +301,6 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
 void ObjectDropper::DropEnum(Oid oid) {
   change_.Lock(oid, TableLockMode::kAccessExclusive);
   LockDependents([&](const Table& table) {
-    if (table.view.has_value()) return Contains(table.view->enum_oids, oid);
     return std::any_of(table.columns.begin(), table.columns.end(),
                        [&](const Column& column) { return (column.type_oid & ~Oid{1}) == oid; });
   });
@@ -355,11 +310,6 @@ void ObjectDropper::DropEnum(Oid oid) {
   const std::string description = "type " + FormatEnumName(*catalog, *type, change_.GetSearchPath());
   DropRoutinesWithType(oid, description);
   for (const auto& [table_oid, table] : catalog->GetTables()) {
-    if (table->view.has_value() && Contains(table->view->enum_oids, oid) &&
-        change_.FindTable(table_oid) != nullptr) {
-      AllowCascade(Describe(*table), description);
-      DropRelation(table_oid);
-    }
     for (int index = 0; table->kind == TableKind::kTable && index < static_cast<int>(table->columns.size());
          ++index) {
       if (catalog->FindEnum(table->columns[index].type_oid) != type) continue;
@@ -367,7 +317,7 @@ void ObjectDropper::DropEnum(Oid oid) {
       DropColumn(table_oid, index);
     }
   }
-  DropUsesInExpressions(oid, description);
+  DropDependentDefinitions(oid, type->name, description);
   change_.GetContext().catalog.Remove(Kind::kEnum, oid);
 }
 
@@ -402,6 +352,7 @@ void ObjectDropper::DropSchema(Oid oid) {
     if (current->FindEnum(type_oid) != nullptr && current->FindEnum(type_oid)->schema_oid == oid)
       DropEnum(type_oid);
   }
+  DropDependentDefinitions(oid, catalog->FindSchema(oid)->name, description);
   change_.GetContext().catalog.Remove(Kind::kSchema, oid);
 }
 

@@ -7,7 +7,7 @@
 
 namespace tusker::sql {
 
-struct RoutineUse;
+struct StoredDefinition;
 
 // Drops objects with their parts. An independent object that depends on one is dropped too with CASCADE, and
 // is otherwise an error (2BP01). Each method locks what it drops, and does nothing if that is already gone.
@@ -35,12 +35,10 @@ class ObjectDropper {
   // With CASCADE, locks the relations that are to be affected, so that they still are when they are changed.
   void LockDependents(absl::FunctionRef<bool(const Table&)> is_dependent) const;
 
-  void DropDependentViews(const Table& table, const std::string& dropped,
-                          absl::FunctionRef<bool(const ViewDependency&)> is_affected);
   void DropReferences(const Table& table, const std::string& dropped,
                       absl::FunctionRef<bool(const Constraint&)> is_affected);
   void DropOwnedSequences(Oid table_oid, int column_index);
-  void DropUsesInExpressions(Oid object_oid, const std::string& dropped);
+  void DropSequenceDefaults(Oid sequence_oid, const std::string& dropped);
 
   // drop_routines.cc
   void DropDependentTriggers(const Table& table, const std::string& dropped,
@@ -48,7 +46,15 @@ class ObjectDropper {
   void DropDependentRoutines(const std::string& dropped,
                              absl::FunctionRef<bool(const Routine&)> is_dependent);
   void DropRoutinesWithType(Oid object_oid, const std::string& dropped);
-  void DropRoutineUse(const RoutineUse& use, const std::string& dropped);
+
+  // drop_definitions.cc
+  // Drops the views, routines, defaults, generated columns, checks, indexes and triggers whose text uses an
+  // object. `name` is the object's.
+  void DropDependentDefinitions(Oid object_oid, std::string_view name, const std::string& dropped,
+                                absl::FunctionRef<bool(const ViewDependency&)> is_affected = IsAnyDependency);
+  void DropDefinition(const StoredDefinition& definition, const std::string& dropped);
+  void DropDefault(const Table& table, size_t column_index, const std::string& dropped);
+  static bool IsAnyDependency(const ViewDependency& /*dependency*/) { return true; }
 
   const SchemaChange& change_;
   const bool is_cascade_;

@@ -78,7 +78,7 @@ void AlterEnum(SchemaChange& change, const ast::AlterEnumStatement& statement) {
     InsertLabel(type, type.labels.end(), statement.new_label);
   } else if (statement.action == Action::kRename) {
     GetLabel(type, statement.existing_label)->name = statement.new_label;
-    UpdateEnumLabel(change, type.oid, statement.existing_label, statement.new_label);
+    UpdateDefinitions(change, type);
   } else {
     const auto neighbor = GetLabel(type, statement.existing_label);
     InsertLabel(type, statement.action == Action::kAddAfter ? std::next(neighbor) : neighbor,

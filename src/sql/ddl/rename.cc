@@ -33,7 +33,7 @@ TablePointer OpenObject(const SchemaChange& change, const ast::ObjectName& objec
 // A constraint has the name of its index.
 void RenameIndex(const SchemaChange& change, const Table& table, Oid index_oid, std::string_view name) {
   change.ClaimRelationName(table.schema_oid, name);
-  change.EditTable(table.oid, [&](Table& edited) {
+  EditTableAndDefinitions(change, table.oid, [&](Table& edited) {
     GetByOid(edited.indexes, index_oid).name = name;
     for (Constraint& constraint : edited.constraints) {
       if (constraint.kind == ConstraintKind::kForeignKey || constraint.index_oid != index_oid) continue;
@@ -62,13 +62,12 @@ void RenameColumn(const SchemaChange& change, const Table& table, std::string_vi
     ThrowError(sqlstate::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists", name,
                table.name);
   }
-  KeepColumnNameInViews(change, table, column_index);
-  change.EditTable(table.oid, [&](Table& edited) {
+  EditTableAndDefinitions(change, table.oid, [&](Table& edited) {
     ExcludeOlderSnapshots(change, edited);
     edited.columns[column_index].name = name;
-    if (edited.view.has_value()) return ApplyViewColumnNames(edited, table.columns);
-    RenameColumnInExpressions(edited, old_name, name);
   });
+  if (table.view.has_value())
+    change.EditTable(table.oid, [&](Table& edited) { ApplyViewColumnNames(change, edited); });
 }
 
 void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid, std::string_view name) {
@@ -81,22 +80,19 @@ void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid
       MoveRelation(change, *sequence, schema_oid, sequence->name);
     }
   }
-  const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
-  change.EditTable(table.oid, [&](Table& edited) {
+  EditTableAndDefinitions(change, table.oid, [&](Table& edited) {
     ExcludeOlderSnapshots(change, edited);
     edited.schema_oid = schema_oid;
     edited.name = name;
   });
-  UpdateObjectNames(change, *before);
 }
 
 void MoveEnum(const SchemaChange& change, EnumType type, Oid schema_oid, std::string_view name) {
   change.RequireUnusedTypeName(schema_oid, name);
-  const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
   type.schema_oid = schema_oid;
   type.name = name;
+  UpdateDefinitions(change, type);
   change.GetContext().catalog.PutEnum(std::move(type));
-  UpdateObjectNames(change, *before);
 }
 
 void RenameSchema(const SchemaChange& change, std::string_view old_name, std::string_view name) {
@@ -113,10 +109,12 @@ void RenameSchema(const SchemaChange& change, std::string_view old_name, std::st
   for (const auto& [oid, type] : members->GetEnums()) {
     if (type->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);
   }
-  const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
+  for (const auto& [oid, routine] : members->GetRoutines()) {
+    if (routine->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);
+  }
   schema.name = name;
+  UpdateDefinitions(change, schema);
   change.GetContext().catalog.PutSchema(std::move(schema));
-  UpdateObjectNames(change, *before);
 }
 
 }  // namespace

@@ -192,28 +192,27 @@ void CheckReplacement(const Routine& old_routine, const Routine& routine) {
   }
 }
 
-// Stored expressions hold calls as text, so an overload that matches one better would change its meaning.
-void RequireNoCapturedCalls(const SchemaChange& change, const Routine& routine) {
-  const BindContext context = change.MakeBindContext();
-  if (FindRoutines(*context.catalog, "", routine.name, {&routine.schema_oid, 1}).size() > 1 &&
-      !FindRoutineUses(routine, context).empty()) {
-    ThrowNotSupported(
-        fmt::format("changing which overload of {} a view or a table's definition calls", routine.name));
-  }
-}
-
 void MoveRoutine(const SchemaChange& change, const Routine& old_routine, Oid schema_oid,
                  std::string_view name) {
   Routine routine = old_routine;
   routine.schema_oid = schema_oid;
   routine.name = name;
   if (ClaimSignature(change, routine).has_value()) ThrowDuplicate(routine);
-  RequireNoCapturedCalls(change, old_routine);
-  const std::shared_ptr<const CatalogSnapshot> before = change.GetCatalog();
-  change.GetContext().catalog.PutRoutine(routine);
-  if (FindRoutines(*before, "", old_routine.name, {&old_routine.schema_oid, 1}).size() == 1)
-    UpdateObjectNames(change, *before);
-  RequireNoCapturedCalls(change, routine);
+  UpdateDefinitions(change, routine);
+  routine = *change.GetCatalog()->FindRoutine(routine.oid);  // Its own definitions may have been rewritten.
+  routine.schema_oid = schema_oid;
+  routine.name = name;
+  change.GetContext().catalog.PutRoutine(std::move(routine));
+}
+
+void DefineStandardBody(const SchemaChange& change, Routine& routine) {
+  for (const RoutineType type : routine.GetInputTypes()) {
+    if (IsPolymorphicType(type.oid))
+      ThrowInvalidDefinition("SQL function with unquoted function body cannot have polymorphic arguments");
+  }
+  CanonicalText body = StoreQueries(change, routine.body, &routine);
+  routine.body = std::move(body.text);
+  routine.body_dependencies = std::move(body.dependencies);
 }
 
 std::vector<const Routine*> FindNamedRoutines(const SchemaChange& change, const CatalogSnapshot& catalog,
@@ -270,8 +269,8 @@ std::optional<Routine> OpenRoutine(const SchemaChange& change, const ast::Routin
 void AddRoutine(const SchemaChange& change, Routine routine) {
   if (ClaimSignature(change, routine).has_value()) ThrowDuplicate(routine);
   routine.oid = change.AllocateOid();
-  change.GetContext().catalog.PutRoutine(routine);
-  RequireNoCapturedCalls(change, routine);
+  UpdateDefinitions(change, routine);
+  change.GetContext().catalog.PutRoutine(std::move(routine));
 }
 
 void ApplyStoredSetting(const SchemaChange& change, const ast::SetStatement& setting,
@@ -296,22 +295,23 @@ void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& stat
                   .language = statement.language == "sql" ? RoutineLanguage::kSql : RoutineLanguage::kPlpgsql,
                   .returns_set = statement.returns_set,
                   .body = std::string(statement.body),
-                  .row_count = statement.returns_set ? Routine::kDefaultRowCount : 0};
+                  .row_count = statement.returns_set ? Routine::kDefaultRowCount : 0,
+                  .body_form = statement.body_form};
   DefineParameters(change, statement.parameters, routine);
   DefineResultType(change, statement, routine);
   ApplyAttributes(change, statement.attributes, routine);
+  if (routine.body_form != RoutineBodyForm::kString) DefineStandardBody(change, routine);
   if (const std::optional<Routine> existing = ClaimSignature(change, routine)) {
     if (!statement.or_replace) ThrowDuplicate(routine);
     RequireNoExtensionMember(*existing);
     CheckReplacement(*existing, routine);
     routine.oid = existing->oid;
     routine.comment = existing->comment;
-    change.GetContext().catalog.PutRoutine(routine);
   } else {
     routine.oid = change.AllocateOid();
-    change.GetContext().catalog.PutRoutine(routine);
-    RequireNoCapturedCalls(change, routine);
   }
+  UpdateDefinitions(change, routine);
+  change.GetContext().catalog.PutRoutine(routine);
   if (change.GetContext().functions.FindSetting("check_function_bodies") == "off") return;
   BindContext context = change.MakeBindContext();
   std::vector<Oid> search_path;
@@ -328,12 +328,14 @@ void AlterRoutine(SchemaChange& change, const ast::AlterRoutineStatement& statem
   // Whoever stores a call of a routine holds ACCESS SHARE on it.
   const TableLockMode mode =
       statement.action <= Action::kSetSchema ? TableLockMode::kAccessExclusive : TableLockMode::kExclusive;
+  ObjectDropper dropper(change, statement.is_cascade);
+  std::vector<Oid> dropped_oids;
   for (const ast::RoutineName& name : statement.routines) {
     std::optional<Routine> routine = OpenRoutine(change, name, mode, statement.if_exists);
     if (!routine.has_value()) continue;
     RequireNoExtensionMember(*routine);
     if (statement.action == Action::kDrop) {
-      ObjectDropper(change, statement.is_cascade).DropRoutine(routine->oid);
+      dropper.AddTarget(dropped_oids.emplace_back(routine->oid));
     } else if (statement.action == Action::kRename) {
       MoveRoutine(change, *routine, routine->schema_oid, statement.value);
     } else if (statement.action == Action::kSetSchema) {
@@ -346,6 +348,7 @@ void AlterRoutine(SchemaChange& change, const ast::AlterRoutineStatement& statem
       change.GetContext().catalog.PutRoutine(std::move(*routine));
     }
   }
+  for (const Oid oid : dropped_oids) dropper.DropRoutine(oid);
 }
 
 }  // namespace tusker::sql

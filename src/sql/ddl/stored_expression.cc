@@ -1,134 +1,35 @@
 #include "sql/ddl/stored_expression.h"
 
-#include "sql/catalog/object_names.h"
-#include "sql/catalog/routine.h"
-#include "sql/catalog/syntax_walker.h"
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "sql/ddl/views.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/table/write_program.h"
-#include "sql/types/array.h"
-#include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
 
 using Kind = ast::ExpressionKind;
 
-// Both return whether they changed the node.
-using ExpressionEditor = absl::FunctionRef<bool(ast::Expression&, memory::Arena&)>;
-using RelationEditor = absl::FunctionRef<bool(ast::FromItem&)>;
-
-// Returns whether the text of one of the table's expressions or of its query has changed.
-bool EditDefinitions(Table& table, ExpressionEditor edit_expression, RelationEditor edit_relation) {
-  memory::Arena arena;
-  size_t edit_count = 0;
-  SyntaxWalker walker;
-  walker.visit_expression = [&](ast::Expression& node) { edit_count += edit_expression(node, arena); };
-  walker.visit_relation = [&](ast::FromItem& item) { edit_count += edit_relation(item); };
-  const auto edit_text = [&](std::string& text) {
-    if (text.empty()) return;
-    ast::Expression* root = ParseExpression(text, arena);
-    walker.Walk(root);
-    text = DeparseExpression(*root);
-  };
-  for (Column& column : table.columns) {
-    edit_text(column.default_expression);
-    edit_text(column.generation_expression);
-  }
-  for (Constraint& constraint : table.constraints) edit_text(constraint.check_expression);
-  for (Trigger& trigger : table.triggers) edit_text(trigger.condition);
-  for (Index& index : table.indexes) {
-    edit_text(index.predicate);
-    for (IndexKey& key : index.keys) edit_text(key.expression);
-  }
-  if (table.view.has_value()) {
-    ast::Query& query = *ParseQuery(table.view->query, arena);
-    walker.Walk(query);
-    table.view->query = DeparseQuery(query);
-  }
-  return edit_count > 0;
-}
-
-bool EditParameterDefaults(Routine& routine, ExpressionEditor edit_expression) {
-  memory::Arena arena;
-  bool is_edited = false;
-  for (RoutineParameter& parameter : routine.parameters) {
-    if (parameter.default_expression.empty()) continue;
-    ast::Expression& root = *ParseExpression(parameter.default_expression, arena);
-    VisitExpression(root, [&](ast::Expression& node) { is_edited |= edit_expression(node, arena); });
-    parameter.default_expression = DeparseExpression(root);
-  }
-  return is_edited;
-}
-
-void EditAllDefinitions(const SchemaChange& change, ExpressionEditor edit_expression,
-                        RelationEditor edit_relation) {
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  const auto edit = [&](Table& table) { return EditDefinitions(table, edit_expression, edit_relation); };
-  for (const auto& [oid, table] : catalog->GetTables()) {
-    if (Table copy = *table; edit(copy)) change.EditTable(oid, edit);
-  }
-  for (const auto& [oid, listed] : catalog->GetRoutines()) {
-    if (Routine copy = *listed; !EditParameterDefaults(copy, edit_expression)) continue;
-    change.Lock(oid, TableLockMode::kExclusive);
-    const std::shared_ptr<const CatalogSnapshot> current = change.GetCatalog();
-    if (current->FindRoutine(oid) == nullptr) continue;
-    Routine routine = *current->FindRoutine(oid);
-    EditParameterDefaults(routine, edit_expression);
-    change.GetContext().catalog.PutRoutine(std::move(routine));
-  }
-}
-
-bool KeepRelation(ast::FromItem& /*item*/) { return false; }
-
-// Returns whether the node had another name for the object.
-bool SetObjectName(const CatalogSnapshot& catalog, Oid oid, ast::Expression& node, memory::Arena& arena) {
-  if (const Routine* routine = catalog.FindRoutine(oid)) {
-    const ast::NameList names = arena.NewArray<std::string_view>(2);
-    names[0] = arena.Copy(catalog.FindSchema(routine->schema_oid)->name);
-    names[1] = arena.Copy(routine->name);
-    return !std::ranges::equal(std::exchange(node.names, names), names);
-  }
-  if (ast::Expression* literal = FindRelationLiteral(node)) {
-    const std::optional<RelationName> relation = FindRelationName(catalog, oid);
-    if (!relation.has_value()) return false;
-    const std::string_view name =
-        arena.Copy(FormatQualifiedName(catalog, relation->schema_oid, relation->name));
-    return std::exchange(literal->text, name) != name;
-  }
-  const EnumType* type = catalog.FindEnum(oid);
-  if (type == nullptr) return false;
-  const ast::QualifiedName name{.schema = arena.Copy(catalog.FindSchema(type->schema_oid)->name),
-                                .name = arena.Copy(type->name)};
-  const ast::QualifiedName old_name = std::exchange(node.type->name, name);
-  return old_name.schema != name.schema || old_name.name != name.name;
-}
-
-// Without a modifier, which would make the cast truncate.
-ast::TypeName MakeTypeName(const SchemaChange& change, Oid type, memory::Arena& arena) {
-  const Oid element_type =
-      IsArrayType(type) && GetArrayType(GetElementType(type)) == type ? GetElementType(type) : type;
-  const std::string name =
-      element_type == oid::kBpchar ? "bpchar" : FormatTypeName(element_type, &change.GetContext().functions);
-  return ParseTypeName(element_type == type ? name : name + "[]", arena);
-}
-
-void WrapInCast(ast::Expression& node, const ast::TypeName& type, memory::Arena& arena) {
-  const ast::ExpressionList arguments = arena.NewArray<ast::Expression*>(1);
-  arguments[0] = arena.New<ast::Expression>(node);
-  node = {.kind = Kind::kCast, .arguments = arguments};
-  node.type = arena.New<ast::TypeName>(type);
-}
-
-// The sequence of nextval('name') or nextval('name'::regclass), or 0 for any other stored expression.
+// The sequence of nextval('name'::regclass), or 0 for any other stored expression.
 Oid FindDefaultSequence(const SchemaChange& change, std::string_view text) {
   memory::Arena arena;
   const ast::Expression& expression = *ParseExpression(text, arena);
-  if (!IsCallOf(expression, "nextval")) return 0;
-  const ast::Expression& naming_node =
-      expression.arguments[0]->kind == Kind::kCast ? *expression.arguments[0] : expression;
-  const TablePointer sequence = change.FindTable(FindNamedObject(*change.GetCatalog(), {}, naming_node));
+  if (!IsCallOf(expression, "nextval") || !expression.text.empty()) return 0;
+  const TablePointer sequence =
+      change.FindTable(FindNamedObject(*change.GetCatalog(), {}, *expression.arguments[0]));
   return sequence != nullptr && sequence->kind == TableKind::kSequence ? sequence->oid : 0;
+}
+
+void LockDependencies(const SchemaChange& change, std::span<const ViewDependency> dependencies) {
+  for (const ViewDependency& dependency : dependencies) {
+    const Table* indexed_table = change.GetCatalog()->FindIndex(dependency.table_oid).table;
+    const Oid oid = indexed_table != nullptr ? indexed_table->oid : dependency.table_oid;
+    if (oid >= kFirstUserObjectOid) change.Lock(oid, TableLockMode::kAccessShare);
+  }
 }
 
 StoredExpression NormalizeExpression(const SchemaChange& change, const ast::Expression& expression,
@@ -140,91 +41,115 @@ StoredExpression NormalizeExpression(const SchemaChange& change, const ast::Expr
   VisitColumns(bound, [&](ColumnId id) {
     if (!Contains(stored.columns, static_cast<int>(id))) stored.columns.push_back(id);
   });
-
-  memory::Arena& arena = statement->arena;
-  ast::Expression& copy =
-      *ParseLocatedQuery("SELECT " + DeparseExpression(expression), arena).targets[0].expression;
-  ExpressionNormalizer normalizer(change, arena);
-  statement->routine_calls.clear();  // Their locations are those of the original text.
-  normalizer.AddConstants(*BindExpression(copy, request, context, *statement));
-  normalizer.AddCalls(*statement);
-  if (copy.kind == Kind::kString && request.target_type.oid == oid::kBool) {
-    copy = {.kind = Kind::kBoolean,
-            .integer = ParseText(oid::kBool, copy.text, context.functions, arena).GetInteger()};
-  } else if (copy.kind == Kind::kString && request.target_type.oid != oid::kInvalid) {
-    WrapInCast(copy, MakeTypeName(change, request.target_type.oid, arena), arena);
-  }
-  VisitExpression(copy, [&](ast::Expression& node) {
-    if (request.variables != nullptr) return normalizer.Normalize(node);  // OLD and NEW keep their names.
-    if (node.kind == Kind::kColumn) node.names = node.names.last(1);
-    const bool names_column = node.kind == Kind::kColumn && request.table->FindColumn(node.names[0]) >= 0;
-    if (!names_column && (node.kind == Kind::kColumn || node.kind == Kind::kStar)) {
+  const std::string text = DeparseExpression(expression);
+  VisitExpression(*ParseExpression(text, statement->arena), [&](const ast::Expression& node) {
+    if (request.variables != nullptr || (node.kind != Kind::kColumn && node.kind != Kind::kStar)) return;
+    if (node.kind == Kind::kStar || request.table->FindColumn(node.names.back()) < 0)
       ThrowNotSupported("a whole row or a system column in a table's definition");
-    }
-    normalizer.Normalize(node);
   });
-  stored.text = DeparseExpression(copy);
-  RebindExpression(change, stored.text, request);
+  CanonicalText canonical = RewriteExpression(text, request, context, *context.catalog, {.is_new = true});
+  LockDependencies(change, canonical.dependencies);
+  stored.text = std::move(canonical.text);
   return stored;
 }
 
-}  // namespace
-
-void ExpressionNormalizer::AddConstants(const BoundExpression& bound) {
-  ContainsExpression(bound, [&](const BoundExpression& node) {
-    if (node.kind == ExpressionKind::kConstant && node.location >= 0 && !node.value.IsNull() &&
-        (!IsInputImmutable(node.type.oid) || node.type.oid >= kFirstUserObjectOid)) {
-      constants_[node.location] = &node;
+// Returns a copy of `owner` with the texts that `rewrite` returns, or nothing if those are the same.
+template <typename Owner>
+std::optional<Owner> RewriteOwner(
+    const CatalogSnapshot& catalog, const Owner& owner,
+    absl::FunctionRef<std::optional<CanonicalText>(const StoredDefinition&)> rewrite) {
+  std::optional<Owner> copy;
+  const std::vector<StoredDefinition> definitions = ListDefinitions(owner);
+  for (size_t index = 0; index < definitions.size(); ++index) {
+    std::optional<CanonicalText> result = rewrite(definitions[index]);
+    if (!result.has_value() || result->text == *definitions[index].text) continue;
+    if (!copy.has_value()) copy.emplace(owner);
+    if constexpr (std::is_same_v<Owner, Table>) {
+      if (definitions[index].kind == StoredDefinition::Kind::kView) {
+        copy->view = MakeViewDefinition(catalog, std::move(*result));
+        continue;
+      }
     }
-
-    return false;
-  });
-}
-
-void ExpressionNormalizer::AddCalls(const BoundStatement& statement) {
-  for (const BoundRoutineCall& call : statement.routine_calls) {
-    if (call.location >= 0) called_routines_[call.location] = call.routine_oid;
+    const_cast<std::string&>(*ListDefinitions(*copy)[index].text) = std::move(result->text);
   }
+  return copy;
 }
 
-void ExpressionNormalizer::NormalizeLiteral(ast::Expression& node) {
-  ast::Expression& literal = node.kind == Kind::kCast ? *node.arguments[0] : node;
-  if (literal.kind != Kind::kString) return;
-  auto constant = constants_.find(std::exchange(literal.location, -1));
-  if (constant == constants_.end()) constant = constants_.find(node.location);
-  if (constant == constants_.end()) return;
-  const Oid type = constant->second->type.oid;
-  if (&literal != &node && BindTypeName(*node.type, change_.MakeBindContext()).oid != type) return;
-  std::string text;
-  FormatText(type, constant->second->value, change_.GetContext().functions, text);
-  literal.text = arena_.Copy(text);
-  if (&literal == &node) WrapInCast(node, MakeTypeName(change_, type, arena_), arena_);
+// Excludes other editors of a table's or routine's descriptor.
+void LockOwner(const SchemaChange& change, Oid oid, bool is_routine) {
+  change.Lock(oid, is_routine ? TableLockMode::kExclusive : TableLockMode::kAccessShare);
+  if (change.FindTable(oid) != nullptr) change.EditTable(oid, [](Table&) {});
 }
 
-void ExpressionNormalizer::Normalize(ast::Expression& node) {
-  NormalizeLiteral(node);
-  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
-  if (const auto call = called_routines_.find(node.location);
-      node.kind == Kind::kCall && call != called_routines_.end()) {
-    change_.Lock(call->second, TableLockMode::kAccessShare);
-    if (catalog->FindRoutine(call->second) != nullptr) SetObjectName(*catalog, call->second, node, arena_);
+// `name` is the object's name in the catalog.
+void UpdateDefinitions(const SchemaChange& change, const CatalogChange& pending, const std::string& name) {
+  std::set<Oid> locked_oids;
+  while (true) {
+    const BindContext context = change.MakeBindContext();
+    const std::shared_ptr<const CatalogSnapshot> target = context.catalog->Apply({&pending, 1});
+    std::map<Oid, std::set<const std::string*>> candidates;  // By owner.
+    for (const StoredDefinition& definition : FindCandidateDefinitions(*context.catalog, pending.oid, name))
+      candidates[definition.GetOwnerOid()].insert(definition.text);
+    const auto rewrite = [&](const StoredDefinition& definition) {
+      return candidates[definition.GetOwnerOid()].contains(definition.text)
+                 ? TryRewrite(definition, context, *target)
+                 : std::nullopt;
+    };
+    std::vector<Table> tables;
+    std::vector<Routine> routines;
+    const size_t locked_count = locked_oids.size();
+    for (const auto& [oid, texts] : candidates) {
+      if (const Table* table = context.catalog->FindTable(oid)) {
+        if (std::optional<Table> edited = RewriteOwner(*context.catalog, *table, rewrite))
+          tables.push_back(std::move(*edited));
+      } else if (std::optional<Routine> edited =
+                     RewriteOwner(*context.catalog, *context.catalog->FindRoutine(oid), rewrite)) {
+        routines.push_back(std::move(*edited));
+      }
+    }
+    for (const Table& table : tables) {
+      if (locked_oids.insert(table.oid).second) LockOwner(change, table.oid, /*is_routine=*/false);
+    }
+    for (const Routine& routine : routines) {
+      if (locked_oids.insert(routine.oid).second) LockOwner(change, routine.oid, /*is_routine=*/true);
+    }
+    if (locked_oids.size() > locked_count) continue;  // Others may have changed them before they were locked.
+    for (Table& table : tables) change.GetContext().catalog.PutTable(std::move(table));
+    for (Routine& routine : routines) change.GetContext().catalog.PutRoutine(std::move(routine));
     return;
   }
-  const Oid oid = FindNamedObject(*catalog, change_.GetSearchPath(), node);
-  if (oid == 0) return;
-  change_.Lock(oid, TableLockMode::kAccessShare);
-  SetObjectName(*catalog, oid, node, arena_);
-  if (!Contains(named_objects_, oid)) named_objects_.push_back(oid);
 }
 
-ast::Query& ParseLocatedQuery(std::string_view text, memory::Arena& arena) {
-  return *ParseStatements(arena.Copy(text), arena)[0]->As<ast::QueryStatement>().query;
+template <typename Object>
+CatalogChange MakeChange(CatalogChange::Kind kind, const Object& object) {
+  return {.kind = kind, .oid = object.oid, .object = std::make_shared<Object>(object)};
 }
+
+}  // namespace
 
 StoredExpression StoreExpression(const SchemaChange& change, const ast::Expression& expression,
                                  const ExpressionRequest& request) {
   StoredExpression stored;
   change.RepeatUntilStable([&] { stored = NormalizeExpression(change, expression, request); });
+  RebindExpression(change, stored.text, request);
+  return stored;
+}
+
+CanonicalText StoreQueries(const SchemaChange& change, std::string_view text, const Routine* routine) {
+  CanonicalText stored;
+  try {
+    change.RepeatUntilStable([&] {
+      const BindContext context = change.MakeBindContext();
+      stored = RewriteQueries(text, routine, context, *context.catalog, {.is_new = true});
+      LockDependencies(change, stored.dependencies);
+    });
+    const BindContext context = MakeStoredExpressionContext(change.GetContext());
+    RewriteQueries(stored.text, routine, context, *context.catalog,
+                   {});  // Text that cannot be bound is never stored.
+  } catch (Error& error) {
+    error.query_offset = -1;  // It is not one into the client's statement.
+    throw;
+  }
   return stored;
 }
 
@@ -246,52 +171,54 @@ void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Exp
   if (column.default_sequence_oid == 0) column.default_expression = std::move(text);
 }
 
-void RenameColumnInExpressions(Table& table, std::string_view old_name, std::string_view new_name) {
-  const auto rename = [&](ast::Expression& node, memory::Arena&) {
-    const bool is_match = node.kind == Kind::kColumn && node.names.back() == old_name;
-    if (is_match) node.names.back() = new_name;
-    return is_match;
-  };
-  EditDefinitions(table, rename, KeepRelation);
+void UpdateDefinitions(const SchemaChange& change, const Table& pending) {
+  UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kTable, pending),
+                    std::string(change.FindTable(pending.oid)->name));
 }
 
-void UpdateObjectNames(const SchemaChange& change, const CatalogSnapshot& before) {
-  const std::shared_ptr<const CatalogSnapshot> after = change.GetCatalog();
-  const auto update_expression = [&](ast::Expression& node, memory::Arena& arena) {
-    const Oid oid = FindNamedObject(before, {}, node);
-    return oid != 0 && SetObjectName(*after, oid, node, arena);
-  };
-  const auto update_relation = [&](ast::FromItem& item) {
-    const Table* table = after->FindTable(before.FindRelationOid(item.table.schema, item.table.name, {}));
-    if (table == nullptr) return false;
-    const ast::QualifiedName old_name = std::exchange(
-        item.table, {.schema = after->FindSchema(table->schema_oid)->name, .name = table->name});
-    if (item.alias.empty() && old_name.name != table->name) item.alias = old_name.name;
-    return old_name.schema != item.table.schema || old_name.name != table->name;
-  };
-  EditAllDefinitions(change, update_expression, update_relation);
-}
-
-void UpdateEnumLabel(const SchemaChange& change, Oid enum_oid, std::string_view old_label,
-                     std::string_view new_label) {
+void UpdateDefinitions(const SchemaChange& change, const Routine& pending) {
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  const auto update_literal = [&](ast::Expression& node, memory::Arena& arena) {
-    if (FindNamedObject(*catalog, {}, node) != enum_oid || node.arguments[0]->kind != Kind::kString)
-      return false;
-    std::string_view& text = node.arguments[0]->text;
-    if (!node.type->is_array) return text == old_label && std::exchange(text, new_label) != new_label;
-    TypeContext context;
-    const ArrayView array(ParseText(oid::kTextArray, text, context, arena));
-    const std::span<Value> labels = array.GetElements(arena);
-    for (Value& label : labels) {
-      if (!label.IsNull() && label.GetBytes() == old_label) label = Value::FromBytes(new_label);
-    }
-    std::string new_text;
-    FormatText(oid::kTextArray, MakeArray(oid::kText, labels, array.GetDimensions(), arena), context,
-               new_text);
-    return std::exchange(text, arena.Copy(new_text)) != new_text;
-  };
-  EditAllDefinitions(change, update_literal, KeepRelation);
+  const Routine* stored = catalog->FindRoutine(pending.oid);
+  const CatalogChange replacement = MakeChange(CatalogChange::Kind::kRoutine, pending);
+  // Calls of the new name that have no OID yet must not be captured.
+  if (stored != nullptr && (stored->name != pending.name || stored->schema_oid != pending.schema_oid)) {
+    UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kRoutine, *stored), pending.name);
+    return UpdateDefinitions(change, replacement, stored->name);
+  }
+  UpdateDefinitions(change, replacement, pending.name);
+}
+
+void UpdateDefinitions(const SchemaChange& change, const EnumType& pending) {
+  UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kEnum, pending),
+                    std::string(change.GetCatalog()->FindEnum(pending.oid)->name));
+}
+
+void UpdateDefinitions(const SchemaChange& change, const Schema& pending) {
+  UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kSchema, pending),
+                    std::string(change.GetCatalog()->FindSchema(pending.oid)->name));
+}
+
+void EditTableAndDefinitions(const SchemaChange& change, Oid table_oid,
+                             absl::FunctionRef<void(Table&)> edit) {
+  Table pending = *change.FindTable(table_oid);
+  edit(pending);
+  UpdateDefinitions(change, pending);
+  change.EditTable(table_oid, edit);
+}
+
+void FixOperandTypes(const SchemaChange& change, Oid table_oid, int column_index) {
+  const BindContext context = change.MakeBindContext();
+  const Table& table = *context.catalog->FindTable(table_oid);
+  std::optional<Table> edited =
+      RewriteOwner(*context.catalog, table, [&](const StoredDefinition& definition) {
+        const bool is_affected = (definition.kind == StoredDefinition::Kind::kConstraint ||
+                                  definition.kind == StoredDefinition::Kind::kIndex) &&
+                                 Contains(FindReferences(*context.catalog, *definition.text).column_names,
+                                          table.columns[column_index].name);
+        return is_affected ? TryRewrite(definition, context, *context.catalog, {.prepares_type_change = true})
+                           : std::nullopt;
+      });
+  if (edited.has_value()) change.PutTable(std::move(*edited));
 }
 
 }  // namespace tusker::sql

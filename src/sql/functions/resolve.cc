@@ -228,15 +228,19 @@ Oid SubstitutePolymorphicType(Oid type, std::span<const Oid> declared_types,
 
 ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> argument_types,
                                  TypeContext* context, std::span<const Function* const> routines,
-                                 bool includes_builtins) {
+                                 bool includes_builtins, size_t preceding_count) {
   if (argument_types.size() > kMaxArgumentCount) {
     ThrowError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
                kMaxArgumentCount);
   }
   Candidates candidates = includes_builtins ? FindCandidates(name, argument_types.size()) : Candidates();
-  for (const Function* routine : routines) {
-    if (FindExactMatch(candidates, routine->routine->argument_types) == nullptr)
-      candidates.push_back(routine);
+  for (size_t index = 0; index < routines.size(); ++index) {
+    const Function* equal = FindExactMatch(candidates, routines[index]->routine->argument_types);
+    if (equal == nullptr) {
+      candidates.push_back(routines[index]);
+    } else if (equal->routine == nullptr && index < preceding_count) {
+      *std::ranges::find(candidates, equal) = routines[index];
+    }
   }
   SelectCandidates(candidates, argument_types);
   if (candidates.size() == 1) return Instantiate(*candidates[0], argument_types);

@@ -25,11 +25,11 @@ struct ResolvedFunction {
 // those errors. The parser's names for SQL syntax resolve too: "~~", "like_escape", "btrim", "extract",
 // "timezone".
 // `routines` are user-defined candidates with one parameter for each argument. Of candidates with the same
-// types, only the first counts.
+// types, only the first counts. Built-in functions come after the first `preceding_count` of `routines`.
 ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> argument_types,
                                  TypeContext* context = nullptr,
                                  std::span<const Function* const> routines = {},
-                                 bool includes_builtins = true);
+                                 bool includes_builtins = true, size_t preceding_count = 0);
 // What `type` stands for in a resolved call whose parameters have `declared_types`.
 Oid SubstitutePolymorphicType(Oid type, std::span<const Oid> declared_types,
                               std::span<const Oid> argument_types);

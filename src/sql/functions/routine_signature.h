@@ -1,6 +1,7 @@
 // What a bound call of a user-defined function or procedure knows about it.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <string_view>
 
@@ -12,8 +13,17 @@ namespace tusker::sql {
 struct RowField {
   std::string_view name;
   Type type;
+  bool has_ascii_collation = false;
+  Oid table_oid = 0;  // Set in every field of a table's row type.
+  // The fields of a field that is itself a record, if they are known.
+  const RowField* nested_fields = nullptr;
+  size_t nested_count = 0;
 
-  bool operator==(const RowField&) const = default;
+  std::span<const RowField> GetNestedFields() const { return {nested_fields, nested_count}; }
+  bool operator==(const RowField& other) const {
+    return name == other.name && type == other.type && has_ascii_collation == other.has_ascii_collation &&
+           table_oid == other.table_oid && std::ranges::equal(GetNestedFields(), other.GetNestedFields());
+  }
 };
 
 // The fields of a record, or the columns of a result.
@@ -21,8 +31,12 @@ using RowShape = std::span<const RowField>;
 
 inline RowShape CopyRowShape(RowShape shape, memory::Arena& arena) {
   const std::span<RowField> copy = arena.NewArray<RowField>(shape.size());
-  for (size_t index = 0; index < shape.size(); ++index)
-    copy[index] = {arena.Copy(shape[index].name), shape[index].type};
+  for (size_t index = 0; index < shape.size(); ++index) {
+    copy[index] = shape[index];
+    copy[index].name = arena.Copy(shape[index].name);
+    if (shape[index].nested_count > 0)
+      copy[index].nested_fields = CopyRowShape(shape[index].GetNestedFields(), arena).data();
+  }
   return copy;
 }
 
@@ -36,10 +50,9 @@ struct RoutineSignature {
   Oid oid = 0;
   std::span<const Oid> argument_types;  // As declared, in the order in which the call lists its arguments.
   RowShape result_fields;               // Empty unless the result is a record whose fields are known.
-  // For each output parameter, its own fields if it has a table's row type.
-  std::span<const RowShape> output_parameter_fields;
   // Of a procedure: for each of result_fields, the index of its argument in the CALL, or -1 if it is omitted.
   std::span<const int> output_argument_indexes;
+  bool has_ascii_collation = false;  // Of the arguments together. Parameters and variables inherit it.
 };
 
 }  // namespace tusker::sql

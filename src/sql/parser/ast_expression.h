@@ -76,7 +76,7 @@ enum class ExpressionKind : uint8_t {
   kColumn,     // `names`: [[schema.]table.]column.
   kStar,       // `names` is the qualifier, and may be empty.
   kDefault,
-  kCall,  // `names` and `arguments`; `call` may be null.
+  kCall,  // `names` and `arguments`; `call` may be null. For `text`, see kRoutineOidPrefix in deparser.h.
   // CURRENT_DATE and the like: `text` is the keyword in lower case, `integer` the precision or -1.
   kValueFunction,
   kNamedArgument,  // `text` => arguments[0].

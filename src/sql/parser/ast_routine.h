@@ -37,6 +37,7 @@ struct CreateRoutineStatement : StatementOf<StatementKind::kCreateRoutine> {
   bool returns_set = false;
   std::string_view language;
   std::string_view body;  // BEGIN ATOMIC and RETURN arrive as the equivalent list of statements.
+  RoutineBodyForm body_form = RoutineBodyForm::kString;
   RoutineAttributes attributes;
 };
 

@@ -2,6 +2,7 @@
 #include <cstring>
 
 #include "io/fiber.h"
+#include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 // PostgreSQL's headers come last.
 #include "sql/parser/converter.h"
@@ -240,6 +241,12 @@ ast::ExpressionList Converter::SpreadVariadicArgument(ast::ExpressionList argume
 ast::Expression* Converter::ConvertCall(const FuncCall& raw) {
   ast::Expression* call = NewExpression(Kind::kCall, raw.location);
   call->names = ConvertNames(raw.funcname);
+  if (const std::string_view before = text_.substr(0, std::max(raw.location, 0)); before.ends_with("*/")) {
+    const size_t end = before.size() - 2;
+    const size_t start = before.substr(0, end).find_last_not_of("0123456789") + 1;
+    if (before.substr(0, start).ends_with(kRoutineOidPrefix))
+      call->text = arena_.Copy(before.substr(start, end - start));
+  }
   call->arguments = ConvertExpressions(raw.args);
   if (raw.func_variadic) {
     call->variadic_position = static_cast<uint8_t>(std::min<size_t>(call->arguments.size(), UINT8_MAX));

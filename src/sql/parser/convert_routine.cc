@@ -113,6 +113,8 @@ ast::Statement* Converter::ConvertCreateRoutine(const CreateFunctionStmt& raw) {
   if (raw.sql_body != nullptr) {
     statement->language = "sql";
     statement->body = arena_.Copy(ExtractStandardBody(statement_text_));
+    statement->body_form =
+        IsA(raw.sql_body, ReturnStmt) ? RoutineBodyForm::kReturn : RoutineBodyForm::kAtomic;
     ++body_count;
   }
   for (const ast::Option& option : statement->attributes.options) {

@@ -2,7 +2,6 @@
 
 #include <cctype>
 
-#include "common/error.h"
 #include "io/fiber.h"
 #include "sql/types/format.h"
 
@@ -86,6 +85,9 @@ class Deparser {
   void Write(const ast::FromItem* item);
   void Write(const ast::Cte& cte);
   void Write(const ast::ColumnDeclaration& column) { Write(Identifier{column.name}, " ", column.type); }
+  void Write(const ast::Assignment& assignment);
+  void Write(const ast::IndexElement& element);
+  void Write(const ast::OnConflict& conflict);
   void WriteUpperCase(std::string_view word);
   void WriteString(std::string_view value);
   void WriteOperand(const ast::Expression* operand);
@@ -96,6 +98,7 @@ class Deparser {
   void WriteSubscripts(const ast::Expression& expression);
   void WriteJoin(const ast::FromItem& item);
   void WriteSelect(const ast::Query& query);
+  void WriteModification(const ast::Query& query);
 
   std::string text_;
 };
@@ -188,9 +191,14 @@ void Deparser::WriteCall(std::string_view name, ast::ExpressionList arguments) {
 
 void Deparser::WriteCall(const ast::Expression& expression) {
   const ast::CallOptions options = expression.call != nullptr ? *expression.call : ast::CallOptions{};
+  if (!expression.text.empty()) Write(kRoutineOidPrefix, expression.text, "*/");
   WriteList(expression.names, ".");
   Write("(", options.is_star ? "*" : "", options.is_distinct ? "DISTINCT " : "");
-  WriteList(expression.arguments);
+  const size_t plain_count =
+      expression.variadic_position != 0 ? expression.variadic_position - 1 : expression.arguments.size();
+  WriteList(expression.arguments.first(plain_count));
+  WriteClause(plain_count > 0 ? ", VARIADIC ARRAY[" : "VARIADIC ARRAY[",
+              expression.arguments.subspan(plain_count), "]");
   WriteClause(options.is_within_group ? ") WITHIN GROUP (ORDER BY " : " ORDER BY ", options.order_by);
   Write(")");
   WriteClause(" FILTER (WHERE ", options.filter, ")");
@@ -407,14 +415,56 @@ void Deparser::WriteSelect(const ast::Query& query) {
   WriteClause(" WINDOW ", query.windows);
 }
 
+void Deparser::Write(const ast::Assignment& assignment) {
+  Write(assignment.source_index == 0 ? "(" : "", Identifier{assignment.column});
+  for (const ast::Expression* subscript : assignment.subscripts) Write("[", subscript, "]");
+  if (assignment.source_index + 1 < assignment.source_count) return;
+  WriteClause(assignment.source_index >= 0 ? ") = " : " = ", assignment.value);
+}
+
+void Deparser::Write(const ast::IndexElement& element) {
+  if (element.expression == nullptr) Write(Identifier{element.column});
+  WriteClause("(", element.expression, ")");
+  if (!element.collation.empty()) Write(" COLLATE ", Identifier{element.collation});
+  if (!element.operator_class.empty()) Write(" ", Identifier{element.operator_class});
+  Write(element.is_descending ? " DESC" : "", element.nulls_first ? " NULLS FIRST" : "");
+}
+
+void Deparser::Write(const ast::OnConflict& conflict) {
+  Write(" ON CONFLICT");
+  WriteClause(" (", conflict.index_elements, ")");
+  WriteClause(" WHERE ", conflict.index_predicate);
+  if (!conflict.constraint_name.empty()) Write(" ON CONSTRAINT ", Identifier{conflict.constraint_name});
+  Write(conflict.is_update ? " DO UPDATE" : " DO NOTHING");
+  WriteClause(" SET ", conflict.assignments);
+  WriteClause(" WHERE ", conflict.condition);
+}
+
+void Deparser::WriteModification(const ast::Query& query) {
+  static constexpr std::string_view kOverriding[] = {"", " OVERRIDING USER VALUE",
+                                                     " OVERRIDING SYSTEM VALUE"};
+  const bool is_insert = query.kind == ast::QueryKind::kInsert;
+  const bool is_update = query.kind == ast::QueryKind::kUpdate;
+  Write(is_insert ? "INSERT INTO " : is_update ? "UPDATE " : "DELETE FROM ", query.target->table);
+  if (!query.target->alias.empty()) Write(" AS ", Identifier{query.target->alias});
+  WriteClause(is_insert ? " (" : " SET ", query.assignments, is_insert ? ")" : "");
+  Write(kOverriding[static_cast<size_t>(query.overriding)]);
+  if (is_insert && query.source == nullptr) Write(" DEFAULT VALUES");
+  if (query.source != nullptr) Write(" ", query.source);
+  if (query.on_conflict != nullptr) Write(*query.on_conflict);
+  WriteClause(is_update ? " FROM " : " USING ", query.from);
+  WriteClause(" WHERE ", query.where);
+  WriteClause(" RETURNING ", query.targets);
+}
+
 void Deparser::Write(const ast::Query* query) {
   static constexpr std::string_view kOperators[] = {") UNION ", ") INTERSECT ", ") EXCEPT "};
   static constexpr std::string_view kStrengths[] = {"", " FOR KEY SHARE", " FOR SHARE", " FOR NO KEY UPDATE",
                                                     " FOR UPDATE"};
   static constexpr std::string_view kWaits[] = {"", " SKIP LOCKED", " NOWAIT"};
   io::CheckStackDepth();
-  if (query->IsModification()) ThrowNotSupported("a data modification in a stored query");
   WriteClause(query->is_recursive ? "WITH RECURSIVE " : "WITH ", query->ctes, " ");
+  if (query->IsModification()) return WriteModification(*query);
   if (query->kind == ast::QueryKind::kSetOperation) {
     Write("(", query->left, kOperators[static_cast<size_t>(query->set_operator)],
           query->is_all ? "ALL (" : "(", query->right, ")");

@@ -10,9 +10,12 @@
 
 namespace tusker::sql {
 
+// Stored text keeps the identity of a called routine in a comment before its name: /*oid:16384*/public.f(1).
+// The digits are the `text` of the kCall. They choose among the overloads of that name.
+inline constexpr std::string_view kRoutineOidPrefix = "/*oid:";
+
 // Operators are enclosed in parentheses, as pg_get_expr prints them: (a > 0).
 std::string DeparseExpression(const ast::Expression& expression);
-// `query` must not be or contain a data modification.
 std::string DeparseQuery(const ast::Query& query);
 std::string DeparseTypeName(const ast::TypeName& type);
 

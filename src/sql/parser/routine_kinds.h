@@ -5,6 +5,9 @@
 
 namespace tusker::sql {
 
+// AS 'text', or one of the SQL standard's forms: RETURN and BEGIN ATOMIC.
+enum class RoutineBodyForm : uint8_t { kString, kReturn, kAtomic };
+
 // The values are those of pg_proc.proargmodes.
 enum class ParameterMode : uint8_t { kIn = 'i', kOut = 'o', kInOut = 'b', kVariadic = 'v', kTable = 't' };
 

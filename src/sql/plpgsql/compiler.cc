@@ -110,7 +110,7 @@ void ValidateSqlBody(const Routine& routine, const Program& program, const BindC
     arena.Reset();
     const Fragment& fragment = *statement->query.fragment;
     const ast::Statement& syntax = *ParseStatements(fragment.text, arena, context.accountant)[0];
-    const StatementVariables variables{fragment.variables, program.conflict};
+    const StatementVariables variables{fragment.variables, program.conflict, program.is_standard_body};
     last_query = syntax.kind == ast::StatementKind::kQuery
                      ? BindQuery(*syntax.As<ast::QueryStatement>().query, context, {.variables = &variables})
                      : nullptr;
@@ -138,6 +138,7 @@ const Program& CompileRoutine(const Routine& routine, std::span<const Type> argu
       arena.Copy(program.is_sql ? fmt::format("SQL function \"{}\"", routine.name)
                                 : "PL/pgSQL function " +
                                       FormatRoutineSignature(*context.catalog, routine, context.search_path));
+  program.is_standard_body = routine.body_form != RoutineBodyForm::kString;
   if (program.is_sql) program.conflict = VariableConflict::kUseColumn;
   program.returns_set = routine.returns_set;
   program.is_strict = routine.is_strict;

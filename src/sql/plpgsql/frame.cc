@@ -155,14 +155,17 @@ std::optional<std::string> Frame::EvaluateAsText(const Fragment& expression) {
 StatementResult Frame::Execute(const Query& query, RowSink& sink) {
   if (query.is_dynamic) return ExecuteDynamic(query, sink);
   const Fragment& fragment = *query.fragment;
-  StatementRequest request{fragment.text, {fragment.variables, program_.conflict}, GatherValues(fragment)};
+  StatementRequest request{fragment.text,
+                           {fragment.variables, program_.conflict, program_.is_standard_body},
+                           GatherValues(fragment)};
   if (fragment.has_dynamic_variables) {
     const std::span<StatementVariable> variables =
         scratch_.NewArray<StatementVariable>(fragment.slots.size());
     for (size_t index = 0; index < variables.size(); ++index) {
       const VariableState& state = states_[fragment.slots[index]];
-      variables[index] = {fragment.variables[index].label, fragment.variables[index].name, state.type,
-                          state.fields};
+      variables[index] = fragment.variables[index];
+      variables[index].type = state.type;
+      variables[index].fields = state.fields;
     }
     request.variables.variables = variables;
   }

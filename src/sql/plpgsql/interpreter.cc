@@ -326,6 +326,7 @@ class Interpreter {
 }  // namespace
 
 Value RunProgram(const Program& program, Host& host, const Invocation& invocation) {
+  if (program.block == nullptr) return RunProgram(host.LoadBody(program), host, invocation);
   return Interpreter(program, host, invocation).Run();
 }
 

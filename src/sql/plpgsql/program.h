@@ -127,6 +127,7 @@ struct Statement {
 struct Program {
   std::string_view description;  // For the context of errors: PL/pgSQL function f(integer).
   bool is_sql = false;
+  bool is_standard_body = false;  // See StatementVariables.
   std::span<const Variable> variables;
   std::span<const Slot> input_slots;
   std::span<const Slot> output_slots;

@@ -104,6 +104,8 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
     }
     variables.push_back(
         {arena_.Copy(label), arena_.Copy(name), variables_[slot].type, variables_[slot].fields});
+    if (const auto earlier = std::ranges::find(slots, slot); earlier != slots.end())
+      variables.back().alias_of_index = static_cast<int>(earlier - slots.begin());
     slots.push_back(slot);
     fragment->has_dynamic_variables |= variables_[slot].is_dynamic;
   };

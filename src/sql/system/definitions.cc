@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "sql/binder/stored_definition.h"
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
-#include "sql/catalog/view_aliases.h"
 #include "sql/functions/resolve.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
@@ -161,6 +161,12 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
 }
 
 void DefinitionFormatter::ShortenName(ast::Expression& node) const {
+  if (node.kind == ast::ExpressionKind::kCall) node.text = {};
+  if (node.kind == ast::ExpressionKind::kOperator && node.names.size() == 2) {
+    const Schema* schema = catalog_.FindSchema(node.names[0]);
+    if (schema != nullptr && std::ranges::count(search_path_, schema->oid) > 0)
+      node.names = node.names.last(1);
+  }
   if (node.kind == ast::ExpressionKind::kCall && node.names.size() == 2 &&
       FindFunctions(node.names[1]).empty()) {
     const std::vector<const Routine*> visible = FindRoutines(catalog_, "", node.names[1], search_path_);
@@ -184,27 +190,35 @@ std::string DefinitionFormatter::FormatExpression(std::string_view stored_text) 
   return DeparseExpression(*root);
 }
 
-std::string DefinitionFormatter::FormatView(const Table& view) const {
-  const std::string& text = view.view->query;
-  const auto could_capture_name = [&](const Column& column) {
-    return text.find(column.name) != std::string::npos || text.find("NATURAL") != std::string::npos;
-  };
-  memory::Arena arena;
-  ast::Query& query = *ParseQuery(text, arena);
-  size_t hidden_count = 0;
+void DefinitionFormatter::ShortenNames(ast::Query& query) const {
   SyntaxWalker walker;
   walker.visit_expression = [&](ast::Expression& node) { ShortenName(node); };
-  // The view does not see the columns that were added after it, but a view created from this text would.
-  walker.visit_relation = [&](ast::FromItem& item) {
-    const Table& table = catalog_.GetTable(item.table.schema, item.table.name, {});
-    for (size_t index = view.view->FindDependency(table.oid)->column_count; index < table.columns.size();
-         ++index) {
-      if (table.columns[index].is_dropped || !could_capture_name(table.columns[index])) continue;
-      ExtendColumnAliases(item, table, index, arena) = arena.Copy(fmt::format("unused_{}", ++hidden_count));
-    }
-  };
   walker.Walk(query);
+}
+
+std::string DefinitionFormatter::FormatView(const Table& view) const {
+  // The text of an earlier release relies on ViewDependency::column_count, which a dump cannot carry.
+  const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
+  const std::optional<CanonicalText> rewritten =
+      TryRewrite({StoredDefinition::Kind::kView, &view.view->query, &view}, context, *context.catalog);
+  memory::Arena arena;
+  ast::Query& query = *ParseQuery(rewritten.has_value() ? rewritten->text : view.view->query, arena);
+  ShortenNames(query);
   return " " + DeparseQuery(query) + ";";
+}
+
+std::optional<std::string> DefinitionFormatter::FormatStandardBody(const Routine& routine) const {
+  if (routine.body_form == RoutineBodyForm::kString) return std::nullopt;
+  memory::Arena arena;
+  std::string text = "BEGIN ATOMIC\n";
+  for (const ast::Statement* statement : ParseStatements(routine.body, arena)) {
+    ast::Query& query = *statement->As<ast::QueryStatement>().query;
+    ShortenNames(query);
+    if (routine.body_form == RoutineBodyForm::kReturn && query.targets.size() == 1)
+      return "RETURN " + DeparseExpression(*query.targets[0].expression);
+    text += " " + DeparseQuery(query) + ";\n";
+  }
+  return text + "END";
 }
 
 }  // namespace tusker::sql

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "sql/catalog/catalog_function_context.h"
-#include "sql/parser/ast_expression.h"
+#include "sql/parser/ast_query.h"
 
 namespace tusker::sql {
 
@@ -14,7 +15,9 @@ namespace tusker::sql {
 class DefinitionFormatter {
  public:
   explicit DefinitionFormatter(CatalogFunctionContext& context)
-      : catalog_(context.GetCatalogSnapshot()), search_path_(context.GetSearchPathOids()) {}
+      : context_(context),
+        catalog_(context.GetCatalogSnapshot()),
+        search_path_(context.GetSearchPathOids()) {}
 
   const CatalogSnapshot& GetCatalog() const { return catalog_; }
   SearchPath GetSearchPath() const { return search_path_; }
@@ -28,11 +31,15 @@ class DefinitionFormatter {
   std::string FormatIndex(const Table& table, const Index& index, bool is_pretty) const;
   std::string FormatConstraint(const Table& table, const Constraint& constraint, bool is_pretty) const;
   std::string FormatView(const Table& view) const;
+  // RETURN ... or BEGIN ATOMIC ... END. Nothing if the body is a string.
+  std::optional<std::string> FormatStandardBody(const Routine& routine) const;
 
  private:
   void ShortenName(ast::Expression& node) const;
+  void ShortenNames(ast::Query& query) const;
   std::string FormatForeignKey(const Table& table, const Constraint& constraint) const;
 
+  CatalogFunctionContext& context_;
   const CatalogSnapshot& catalog_;
   const std::vector<Oid> search_path_;
 };

@@ -1,6 +1,7 @@
 // pg_depend, by which pg_dump orders objects, and pg_description.
-#include "sql/binder/routine_uses.h"
-#include "sql/catalog/expression_references.h"
+#include <set>
+
+#include "sql/binder/stored_definition.h"
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/system/system_scan.h"
@@ -31,14 +32,6 @@ void AddDependency(SystemScan& scan, ObjectAddress dependent, ObjectAddress refe
                {"deptype", type}});
 }
 
-void AddExpressionDependencies(SystemScan& scan, ObjectAddress dependent, std::string_view text) {
-  for (const Oid oid : FindReferences(scan.catalog, text).object_oids) {
-    if (scan.catalog.FindRoutine(oid) != nullptr) continue;  // Only binding tells which overload it is.
-    AddDependency(scan, dependent, {scan.catalog.FindEnum(oid) != nullptr ? kPgTypeOid : kPgClassOid, oid},
-                  kNormal);
-  }
-}
-
 void AddColumnDependencies(SystemScan& scan, const Table& table, int column_index) {
   const Column& column = table.columns[column_index];
   const ObjectAddress address{kPgClassOid, table.oid, column_index + 1};
@@ -51,8 +44,6 @@ void AddColumnDependencies(SystemScan& scan, const Table& table, int column_inde
   if (column.default_sequence_oid != 0) {
     AddDependency(scan, default_address, {kPgClassOid, column.default_sequence_oid}, kNormal);
   }
-  AddExpressionDependencies(scan, default_address, column.default_expression);
-  AddExpressionDependencies(scan, default_address, column.generation_expression);
 }
 
 void AddConstraintDependencies(SystemScan& scan, const Table& table, const Constraint& constraint) {
@@ -67,30 +58,13 @@ void AddConstraintDependencies(SystemScan& scan, const Table& table, const Const
   } else if (constraint.kind != ConstraintKind::kCheck) {
     AddDependency(scan, {kPgClassOid, constraint.index_oid}, address, kInternal);
   }
-  AddExpressionDependencies(scan, address, constraint.check_expression);
 }
 
 void AddIndexDependencies(SystemScan& scan, const Table& table, const Index& index) {
   if (table.FindOwningConstraint(index.oid) != nullptr) return;
   const ObjectAddress address{kPgClassOid, index.oid};
-  for (const IndexKey& key : index.keys) {
+  for (const IndexKey& key : index.keys)
     AddDependency(scan, address, {kPgClassOid, table.oid, key.column_index + 1}, kAutomatic);
-    AddExpressionDependencies(scan, address, key.expression);
-  }
-  AddExpressionDependencies(scan, address, index.predicate);
-}
-
-void AddViewDependencies(SystemScan& scan, const Table& view) {
-  const ObjectAddress rule{kPgRewriteOid, GetRuleOid(view.oid)};
-  AddDependency(scan, rule, {kPgClassOid, view.oid}, kInternal);
-  for (const ViewDependency& dependency : view.view->dependencies) {
-    AddDependency(scan, rule, {kPgClassOid, dependency.table_oid}, kNormal);
-    const Table* table = scan.catalog.FindTable(dependency.table_oid);
-    if (!dependency.needs_primary_key || table == nullptr || table->GetPrimaryIndex() == nullptr) continue;
-    AddDependency(scan, rule, {kPgConstraintOid, table->FindOwningConstraint(table->indexes[0].oid)->oid},
-                  kNormal);
-  }
-  for (const Oid type : view.view->enum_oids) AddDependency(scan, rule, {kPgTypeOid, type}, kNormal);
 }
 
 void AddSequenceDependency(SystemScan& scan, const Table& sequence) {
@@ -101,19 +75,51 @@ void AddSequenceDependency(SystemScan& scan, const Table& sequence) {
                 scan.catalog.IsIdentitySequence(sequence) ? kInternal : kAutomatic);
 }
 
-ObjectAddress GetAddress(const RoutineUse& use) {
-  switch (use.kind) {
-    case RoutineUse::Kind::kView:
-      return {kPgRewriteOid, GetRuleOid(use.table->oid)};
-    case RoutineUse::Kind::kConstraint:
-      return {kPgConstraintOid, use.table->constraints[use.index].oid};
-    case RoutineUse::Kind::kIndex:
-      return {kPgClassOid, use.table->indexes[use.index].oid};
-    case RoutineUse::Kind::kTrigger:
-      return {kPgTriggerOid, use.table->triggers[use.index].oid};
+ObjectAddress GetAddress(const StoredDefinition& definition) {
+  const Table* table = definition.table;
+  switch (definition.kind) {
+    case StoredDefinition::Kind::kView:
+      return {kPgRewriteOid, GetRuleOid(table->oid)};
+    case StoredDefinition::Kind::kConstraint:
+      return {kPgConstraintOid, table->constraints[definition.index].oid};
+    case StoredDefinition::Kind::kIndex:
+      return {kPgClassOid, table->indexes[definition.index].oid};
+    case StoredDefinition::Kind::kTrigger:
+      return {kPgTriggerOid, table->triggers[definition.index].oid};
+    case StoredDefinition::Kind::kParameterDefault:
+    case StoredDefinition::Kind::kBody:
+      return {kPgProcOid, definition.routine->oid};
     default:
-      return {kPgAttrdefOid, use.table->columns[use.index].default_oid};
+      return {kPgAttrdefOid, table->columns[definition.index].default_oid};
   }
+}
+
+ObjectAddress GetAddress(const CatalogSnapshot& catalog, Oid oid) {
+  if (catalog.FindRoutine(oid) != nullptr) return {kPgProcOid, oid};
+  if (catalog.FindEnum(oid) != nullptr) return {kPgTypeOid, oid};
+  if (catalog.FindSchema(oid) != nullptr) return {kPgNamespaceOid, oid};
+  const auto [table, index] = catalog.FindIndex(oid);
+  const Constraint* constraint = index != nullptr ? table->FindOwningConstraint(oid) : nullptr;
+  return constraint != nullptr ? ObjectAddress{kPgConstraintOid, constraint->oid}
+                               : ObjectAddress{kPgClassOid, oid};
+}
+
+void AddDefinitionDependencies(SystemScan& scan, const StoredDefinition& definition) {
+  const ObjectAddress address = GetAddress(definition);
+  if (definition.kind == StoredDefinition::Kind::kView)
+    AddDependency(scan, address, {kPgClassOid, definition.table->oid}, kInternal);
+  // Every other object is named with its schema.
+  if (definition.table != nullptr && definition.text->find('.') == std::string::npos) return;
+  const BindContext context{
+      scan.context.catalog.GetListedSnapshot(), {}, scan.context.functions, &scan.context.accountant};
+  std::set<Oid> oids;
+  for (const ViewDependency& dependency : FindDependencies(definition, context)) {
+    if (dependency.table_oid != definition.GetOwnerOid()) oids.insert(dependency.table_oid);
+    const Table* table = scan.catalog.FindTable(dependency.table_oid);
+    if (dependency.needs_primary_key && table != nullptr && table->GetPrimaryIndex() != nullptr)
+      oids.insert(table->GetPrimaryIndex()->oid);
+  }
+  for (const Oid oid : oids) AddDependency(scan, address, GetAddress(scan.catalog, oid), kNormal);
 }
 
 void AddRoutineDependencies(SystemScan& scan, const Routine& routine) {
@@ -125,10 +131,8 @@ void AddRoutineDependencies(SystemScan& scan, const Routine& routine) {
   };
   add_type(routine.result_type);
   for (const RoutineParameter& parameter : routine.parameters) add_type(parameter.type);
-  const BindContext context{
-      scan.context.catalog.GetListedSnapshot(), {}, scan.context.functions, &scan.context.accountant};
-  for (const RoutineUse& use : FindRoutineUses(routine, context))
-    AddDependency(scan, GetAddress(use), address, kNormal);
+  for (const StoredDefinition& definition : ListDefinitions(routine))
+    AddDefinitionDependencies(scan, definition);
 }
 
 void AddExtensionDependencies(SystemScan& scan, const Extension& extension, Oid schema_oid) {
@@ -157,7 +161,10 @@ void ProduceDependencies(SystemScan& scan) {
     for (size_t index = 0; index < table.columns.size(); ++index) AddColumnDependencies(scan, table, index);
     for (const Constraint& constraint : table.constraints) AddConstraintDependencies(scan, table, constraint);
     for (const Index& index : table.indexes) AddIndexDependencies(scan, table, index);
-    if (table.view.has_value()) AddViewDependencies(scan, table);
+    for (const StoredDefinition& definition : ListDefinitions(table))
+      AddDefinitionDependencies(scan, definition);
+    for (const Trigger& trigger : table.triggers)
+      AddDependency(scan, {kPgTriggerOid, trigger.oid}, {kPgProcOid, trigger.routine_oid}, kNormal);
     if (table.sequence.has_value()) AddSequenceDependency(scan, table);
   });
 }

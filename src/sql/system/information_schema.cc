@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/binder/binder.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/system/system_scan.h"
 
@@ -65,6 +66,18 @@ void ProduceSchemas(SystemScan& scan) {
   }
 }
 
+std::vector<bool> ListUpdatableColumns(SystemScan& scan, const Table& table) {
+  if (table.kind != TableKind::kView)
+    return std::vector<bool>(table.columns.size(), table.kind == TableKind::kTable);
+  return ListUpdatableColumns(
+      table,
+      {scan.context.catalog.GetListedSnapshot(), {}, scan.context.functions, &scan.context.accountant});
+}
+
+bool IsUpdatable(SystemScan& scan, const Table& table) {
+  return table.kind == TableKind::kTable || std::ranges::count(ListUpdatableColumns(scan, table), true) > 0;
+}
+
 void ProduceTables(SystemScan& scan) {
   scan.VisitTables(
       [&](const Table& table) {
@@ -76,13 +89,13 @@ void ProduceTables(SystemScan& scan) {
                      {"table_type", !is_stored                                          ? "VIEW"
                                     : IsTemporarySchema(scan.catalog, table.schema_oid) ? "LOCAL TEMPORARY"
                                                                                         : "BASE TABLE"},
-                     {"is_insertable_into", FormatYesOrNo(is_stored)},
+                     {"is_insertable_into", FormatYesOrNo(IsUpdatable(scan, table))},
                      {"is_typed", "NO"}});
       },
       /*includes_system=*/true);
 }
 
-void AddColumn(SystemScan& scan, const Table& table, size_t column_index) {
+void AddColumn(SystemScan& scan, const Table& table, size_t column_index, bool is_updatable) {
   const Column& column = table.columns[column_index];
   const TypeDescription type = DescribeType(scan.catalog, column.GetType());
   const bool is_generated = !column.generation_expression.empty();
@@ -123,14 +136,15 @@ void AddColumn(SystemScan& scan, const Table& table, size_t column_index) {
        {"identity_cycle", FormatYesOrNo(identity != nullptr && identity->is_cyclic)},
        {"is_generated", is_generated ? "ALWAYS" : "NEVER"},
        {"generation_expression", scan.MakeTextOrNull(is_generated ? expression : "")},
-       {"is_updatable", FormatYesOrNo(table.kind == TableKind::kTable)}});
+       {"is_updatable", FormatYesOrNo(is_updatable)}});
 }
 
 void ProduceColumns(SystemScan& scan) {
   scan.VisitTables(
       [&](const Table& table) {
+        const std::vector<bool> updatable_flags = ListUpdatableColumns(scan, table);
         for (size_t index = 0; table.kind != TableKind::kSequence && index < table.columns.size(); ++index) {
-          if (!table.columns[index].is_dropped) AddColumn(scan, table, index);
+          if (!table.columns[index].is_dropped) AddColumn(scan, table, index, updatable_flags[index]);
         }
       },
       /*includes_system=*/true);
@@ -139,13 +153,14 @@ void ProduceColumns(SystemScan& scan) {
 void ProduceViews(SystemScan& scan) {
   scan.VisitTables([&](const Table& table) {
     if (!table.view.has_value()) return;
+    const bool is_updatable = IsUpdatable(scan, table);
     scan.AddRow({{"table_catalog", scan.database_name},
                  {"table_schema", scan.GetSchemaName(table.schema_oid)},
                  {"table_name", table.name},
                  {"view_definition", scan.formatter.FormatView(table)},
                  {"check_option", "NONE"},
-                 {"is_updatable", "NO"},
-                 {"is_insertable_into", "NO"},
+                 {"is_updatable", FormatYesOrNo(is_updatable)},
+                 {"is_insertable_into", FormatYesOrNo(is_updatable)},
                  {"is_trigger_updatable", "NO"},
                  {"is_trigger_deletable", "NO"},
                  {"is_trigger_insertable_into", "NO"}});

@@ -71,9 +71,15 @@ std::string FormatRoutine(const DefinitionFormatter& formatter, const Routine& r
     text += fmt::format(" SET {} TO {}\n", QuoteIdentifier(name),
                         is_list ? JoinLiterals(*elements) : QuoteLiteral(value == "\"\"" ? "" : value));
   }
+  if (const std::optional<std::string> body = formatter.FormatStandardBody(routine))
+    return text + *body + "\n";
   std::string tag = routine.is_procedure ? "$procedure" : "$function";
   while (routine.body.find(tag) != std::string::npos) tag += 'x';
   return text + fmt::format("AS {0}${1}{0}$\n", tag, routine.body);
+}
+
+std::optional<std::string> FormatStandardBody(const DefinitionFormatter& formatter, const Routine& routine) {
+  return formatter.FormatStandardBody(routine);
 }
 
 std::string FormatTrigger(const DefinitionFormatter& formatter, const Table& table, const Trigger& trigger,
@@ -137,8 +143,7 @@ constexpr Function kFunctions[] = {
     Define("pg_get_function_arguments", DescribeRoutine<FormatParameters<ParameterList::kWithDefaults>>),
     Define("pg_get_function_identity_arguments", DescribeRoutine<FormatParameters<ParameterList::kIdentity>>),
     Define("pg_get_function_result", DescribeRoutine<FormatResult>),
-    Define("pg_get_function_sqlbody",
-           [](const FunctionCall&, const Value*) { return Value(); }),  // Bodies are stored as text.
+    Define("pg_get_function_sqlbody", DescribeRoutine<FormatStandardBody>),
     Define("pg_function_is_visible", IsFunctionVisible, oid::kBool),
     Define("pg_get_triggerdef", GetTriggerDefinition),
     DefineScalar("pg_get_triggerdef", {oid::kOid, oid::kBool}, oid::kText, GetTriggerDefinition).Stable(),

@@ -28,6 +28,10 @@ void ProduceLanguages(SystemScan& scan) {
   }
 }
 
+std::string_view GetSourceText(const Routine& routine) {
+  return routine.body_form == RoutineBodyForm::kString ? std::string_view(routine.body) : "";
+}
+
 void AddProcedureRow(SystemScan& scan, const Routine& routine) {
   std::vector<int64_t> input_types;
   std::vector<Value> all_types;
@@ -72,7 +76,8 @@ void AddProcedureRow(SystemScan& scan, const Routine& routine) {
                {"proallargtypes", has_modes ? MakeArray(oid::kOid, all_types, arena) : Value()},
                {"proargmodes", has_modes ? MakeArray(oid::kChar, modes, arena) : Value()},
                {"proargnames", has_names ? scan.MakeTextArray(names) : Value()},
-               {"prosrc", routine.body},
+               {"prosrc", GetSourceText(routine)},
+               {"prosqlbody", scan.MakeTextOrNull(scan.formatter.FormatStandardBody(routine).value_or(""))},
                {"proacl", scan.MakeAccessList(SecuredKind::kRoutine, routine.oid)},
                {"proconfig", scan.MakeTextArray(settings)}});
 }
@@ -97,7 +102,7 @@ void ProduceTriggers(SystemScan& scan) {
                    {"tgnargs", trigger.arguments.size()},
                    {"tgattr", scan.MakeIntegerVector(oid::kInt2, column_numbers)},
                    {"tgargs", arguments},
-                   {"tgqual", scan.MakeTextOrNull(trigger.condition)}});
+                   {"tgqual", scan.MakeTextOrNull(scan.formatter.FormatExpression(trigger.condition))}});
     }
   });
 }
@@ -119,7 +124,7 @@ void ProduceStandardRoutines(SystemScan& scan) {
          {"routine_type", scan.MakeText(routine->is_procedure ? "PROCEDURE" : "FUNCTION")},
          {"data_type", scan.MakeTextOrNull(type_name)},
          {"routine_body", scan.MakeText(routine->language == RoutineLanguage::kSql ? "SQL" : "EXTERNAL")},
-         {"routine_definition", routine->body},
+         {"routine_definition", GetSourceText(*routine)},
          {"external_language", ToUpperCase(GetLanguageName(routine->language))}});
   }
 }
@@ -132,18 +137,19 @@ void ProduceStandardTriggers(SystemScan& scan) {
     for (const Trigger& trigger : table.triggers) {
       for (const auto& [bit, event_name] : kTriggerEventNames) {
         if ((trigger.type & bit) == 0 || bit == trigger_type::kTruncate) continue;
-        scan.AddRow({{"trigger_catalog", scan.database_name},
-                     {"trigger_schema", scan.GetSchemaName(table.schema_oid)},
-                     {"trigger_name", trigger.name},
-                     {"event_manipulation", event_name},
-                     {"event_object_catalog", scan.database_name},
-                     {"event_object_schema", scan.GetSchemaName(table.schema_oid)},
-                     {"event_object_table", table.name},
-                     {"action_order", ++counts[trigger.type & (bit | kBefore | kRow)]},
-                     {"action_condition", scan.MakeTextOrNull(trigger.condition)},
-                     {"action_statement", FormatTriggerAction(scan.formatter, trigger)},
-                     {"action_orientation", scan.MakeText((trigger.type & kRow) != 0 ? "ROW" : "STATEMENT")},
-                     {"action_timing", scan.MakeText((trigger.type & kBefore) != 0 ? "BEFORE" : "AFTER")}});
+        scan.AddRow(
+            {{"trigger_catalog", scan.database_name},
+             {"trigger_schema", scan.GetSchemaName(table.schema_oid)},
+             {"trigger_name", trigger.name},
+             {"event_manipulation", event_name},
+             {"event_object_catalog", scan.database_name},
+             {"event_object_schema", scan.GetSchemaName(table.schema_oid)},
+             {"event_object_table", table.name},
+             {"action_order", ++counts[trigger.type & (bit | kBefore | kRow)]},
+             {"action_condition", scan.MakeTextOrNull(scan.formatter.FormatExpression(trigger.condition))},
+             {"action_statement", FormatTriggerAction(scan.formatter, trigger)},
+             {"action_orientation", scan.MakeText((trigger.type & kRow) != 0 ? "ROW" : "STATEMENT")},
+             {"action_timing", scan.MakeText((trigger.type & kBefore) != 0 ? "BEFORE" : "AFTER")}});
       }
     }
   });

@@ -14,35 +14,46 @@ namespace {
 constexpr char kProgramKeySuffix = 'R';
 constexpr char kStatementKeySuffix = 'V';
 
+void AppendRowShape(std::string& key, RowShape fields) {
+  AppendVarint(key, fields.size());
+  for (const RowField& field : fields) {
+    AppendLengthPrefixed(key, field.name);
+    Append<Type>(key, field.type);
+    key.push_back(static_cast<char>(field.has_ascii_collation));
+    AppendVarint(key, field.table_oid);
+    AppendRowShape(key, field.GetNestedFields());
+  }
+}
+
 void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view search_path,
                       std::string& key) {
   key.clear();
   AppendLengthPrefixed(key, request.text);
   AppendLengthPrefixed(key, search_path);
   key.push_back(static_cast<char>(request.variables.conflict));
+  key.push_back(static_cast<char>(request.variables.is_standard_body));
   for (const StatementVariable& variable : request.variables.variables) {
     AppendLengthPrefixed(key, variable.label);
     AppendLengthPrefixed(key, variable.name);
     Append<Type>(key, variable.type);
-    AppendVarint(key, variable.fields.size());
-    for (const RowField& field : variable.fields) {
-      AppendLengthPrefixed(key, field.name);
-      Append<Type>(key, field.type);
-    }
+    key.push_back(static_cast<char>(variable.has_ascii_collation));
+    AppendVarint(key, variable.alias_of_index + 1);
+    AppendRowShape(key, variable.fields);
   }
   key.push_back(kStatementKeySuffix);
 }
 
 const StatementVariables* CopyVariables(const StatementVariables& source, memory::Arena& arena) {
   static constexpr StatementVariables kNoVariables;
-  if (source.variables.empty()) return &kNoVariables;
+  if (source.variables.empty() && !source.is_standard_body) return &kNoVariables;
   const std::span<StatementVariable> copies = arena.NewArray<StatementVariable>(source.variables.size());
   for (size_t index = 0; index < copies.size(); ++index) {
     const StatementVariable& variable = source.variables[index];
-    copies[index] = {arena.Copy(variable.label), arena.Copy(variable.name), variable.type,
-                     CopyRowShape(variable.fields, arena)};
+    copies[index] = {
+        arena.Copy(variable.label),           arena.Copy(variable.name),    variable.type,
+        CopyRowShape(variable.fields, arena), variable.has_ascii_collation, variable.alias_of_index};
   }
-  return arena.New<StatementVariables>(StatementVariables{copies, source.conflict});
+  return arena.New<StatementVariables>(StatementVariables{copies, source.conflict, source.is_standard_body});
 }
 
 }  // namespace
@@ -70,7 +81,8 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
   if (trigger_table == nullptr && !are_settings_applied)
     PrivilegeChecker(*bind.context.catalog, session.context).RequireExecution(*routine);
   entry = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), routine->name, "");
-  const bool includes_body = true;
+  const bool includes_body =
+      are_settings_applied || (routine->settings.empty() && !routine->is_security_definer);
   entry->program = &plpgsql::CompileRoutine(*routine, argument_types, trigger_table, bind.context,
                                             entry->arena, includes_body);
   cache.Insert(key_buffer, entry);

@@ -119,7 +119,11 @@ TEST_F(RoutineTest, AnOverloadCannotChangeAStoredCall) {
   Execute(
       "CREATE FUNCTION f(bigint) RETURNS int IMMUTABLE RETURN 1; CREATE TABLE t (a int); CREATE INDEX ON t "
       "(f(a))");
-  EXPECT_EQ(Query("CREATE FUNCTION f(int) RETURNS text IMMUTABLE RETURN 'a'"), "ERROR 0A000");
+  EXPECT_EQ(Query("CREATE FUNCTION f(int) RETURNS text IMMUTABLE RETURN 'a'"), "CREATE FUNCTION");
+  Execute("INSERT INTO t VALUES (1)");
+  EXPECT_EQ(Query("SELECT a FROM t WHERE f(a::bigint) = 1"), "1");
+  EXPECT_EQ(Query("DROP FUNCTION f(bigint)"), "ERROR 2BP01");
+  EXPECT_EQ(Query("DROP FUNCTION f(int)"), "DROP FUNCTION");
   EXPECT_EQ(Query("CREATE FUNCTION f(date) RETURNS text IMMUTABLE RETURN 'a'"), "CREATE FUNCTION");
 }
 

@@ -1,0 +1,213 @@
+#include "sql/binder/stored_definition.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/binder/bind_error.h"
+#include "sql/binder/routine_uses.h"
+#include "sql/parser/deparser.h"
+#include "sql/parser/parser.h"
+
+namespace tusker::sql {
+namespace {
+
+using DefinitionKind = StoredDefinition::Kind;
+
+// Each parameter as $n, name and routine.name.
+class ParameterVariables {
+ public:
+  ParameterVariables(const Routine& routine, const CatalogSnapshot& catalog, memory::Arena& arena) {
+    int number = 0;
+    for (const RoutineParameter& parameter : routine.parameters) {
+      if (!IsInputMode(parameter.mode)) continue;
+      StatementVariable variable{.name = arena.Copy(fmt::format("${}", ++number)),
+                                 .type = parameter.type.oid};
+      if (const Table* table = catalog.FindTable(parameter.type.table_oid))
+        variable.fields = CopyRowShape(GetRowFields(*table), arena);
+      list_.push_back(variable);
+      variable.alias_of_index = static_cast<int>(list_.size() - 1);
+      variable.name = parameter.name;
+      list_.push_back(variable);
+      variable.label = routine.name;
+      list_.push_back(variable);
+    }
+    variables_ = {list_, VariableConflict::kUseColumn};
+  }
+  ParameterVariables(const ParameterVariables&) = delete;
+
+  const StatementVariables* GetVariables() const { return &variables_; }
+
+ private:
+  std::vector<StatementVariable> list_;
+  StatementVariables variables_;
+};
+
+void AddDefinition(std::vector<StoredDefinition>& definitions, const StoredDefinition& definition) {
+  if (!definition.text->empty()) definitions.push_back(definition);
+}
+
+// Quoting doubles a quotation mark, so only the part of `name` before the first one counts.
+bool ContainsName(std::string_view text, std::string_view name) {
+  const std::string_view prefix = name.substr(0, name.find_first_of("\"'\\"));
+  const auto is_word = [&](size_t offset) {
+    return offset < text.size() && (absl::ascii_isalnum(text[offset]) || text[offset] == '_');
+  };
+  for (size_t offset = text.find(prefix); offset != std::string_view::npos;
+       offset = text.find(prefix, offset + 1)) {
+    if (!is_word(offset - 1) && !is_word(offset + prefix.size())) return true;
+  }
+  return false;
+}
+
+std::vector<ViewDependency> GetRecordedDependencies(const StoredDefinition& definition) {
+  if (definition.kind == DefinitionKind::kBody) return definition.routine->body_dependencies;
+  if (definition.kind != DefinitionKind::kView) return {};
+  std::vector<ViewDependency> dependencies = definition.table->view->dependencies;
+  for (const Oid oid : definition.table->view->enum_oids) dependencies.push_back({oid});
+  return dependencies;
+}
+
+}  // namespace
+
+std::vector<StoredDefinition> ListDefinitions(const Table& table) {
+  std::vector<StoredDefinition> definitions;
+  const auto add = [&](DefinitionKind kind, const std::string& text, size_t index) {
+    AddDefinition(definitions, {kind, &text, &table, nullptr, index});
+  };
+  if (table.view.has_value()) add(DefinitionKind::kView, table.view->query, 0);
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    add(DefinitionKind::kDefault, table.columns[index].default_expression, index);
+    add(DefinitionKind::kGeneratedColumn, table.columns[index].generation_expression, index);
+  }
+  for (size_t index = 0; index < table.constraints.size(); ++index)
+    add(DefinitionKind::kConstraint, table.constraints[index].check_expression, index);
+  for (size_t index = 0; index < table.indexes.size(); ++index) {
+    add(DefinitionKind::kIndex, table.indexes[index].predicate, index);
+    for (const IndexKey& key : table.indexes[index].keys) add(DefinitionKind::kIndex, key.expression, index);
+  }
+  for (size_t index = 0; index < table.triggers.size(); ++index)
+    add(DefinitionKind::kTrigger, table.triggers[index].condition, index);
+  return definitions;
+}
+
+std::vector<StoredDefinition> ListDefinitions(const Routine& routine) {
+  std::vector<StoredDefinition> definitions;
+  for (size_t index = 0; index < routine.parameters.size(); ++index)
+    AddDefinition(definitions, {DefinitionKind::kParameterDefault,
+                                &routine.parameters[index].default_expression, nullptr, &routine, index});
+  if (routine.body_form != RoutineBodyForm::kString)
+    AddDefinition(definitions, {DefinitionKind::kBody, &routine.body, nullptr, &routine});
+  return definitions;
+}
+
+std::vector<StoredDefinition> ListDefinitions(const CatalogSnapshot& catalog) {
+  std::vector<StoredDefinition> definitions;
+  for (const auto& [oid, table] : catalog.GetTables())
+    std::ranges::copy(ListDefinitions(*table), std::back_inserter(definitions));
+  for (const auto& [oid, routine] : catalog.GetRoutines())
+    std::ranges::copy(ListDefinitions(*routine), std::back_inserter(definitions));
+  return definitions;
+}
+
+CanonicalText RewriteExpression(std::string_view text, const ExpressionRequest& request, BindContext context,
+                                const CatalogSnapshot& target, const RewriteOptions& options) {
+  memory::Arena arena = MakeSyntaxArena(context);
+  NameBindings bindings;
+  context.bindings = &bindings;
+  const BoundDefinition definition{nullptr, ParseExpression(text, arena, context.accountant), bindings,
+                                   context, arena};
+  const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
+  BindExpression(*definition.expression, request, context, *statement);
+  CanonicalText result{.dependencies = ListDependencies(definition)};
+  RewriteDefinition(definition, target, options);
+  result.text = DeparseExpression(*definition.expression);
+  return result;
+}
+
+CanonicalText RewriteQueries(std::string_view text, const Routine* routine, BindContext context,
+                             const CatalogSnapshot& target, const RewriteOptions& options) {
+  memory::Arena arena = MakeSyntaxArena(context);
+  std::optional<ParameterVariables> parameters;
+  if (routine != nullptr) parameters.emplace(*routine, *context.catalog, arena);
+  CanonicalText result;
+  for (const ast::Statement* syntax : ParseStatements(text, arena, context.accountant)) {
+    if (syntax->kind == ast::StatementKind::kUnsupported)
+      ThrowNotSupported(syntax->As<ast::UnsupportedStatement>().feature);
+    if (syntax->kind != ast::StatementKind::kQuery)
+      ThrowNotSupported(fmt::format("{} in an SQL-standard routine body", syntax->command_tag));
+    NameBindings bindings;
+    context.bindings = &bindings;
+    const BoundDefinition definition{syntax->As<ast::QueryStatement>().query, nullptr, bindings, context,
+                                     arena};
+    const std::unique_ptr<BoundStatement> statement = BindQuery(
+        *definition.query, context, {.variables = parameters ? parameters->GetVariables() : nullptr});
+    std::ranges::copy(ListDependencies(definition), std::back_inserter(result.dependencies));
+    RewriteDefinition(definition, target, options);
+    result.text += (result.text.empty() ? "" : ";\n ") + DeparseQuery(*definition.query);
+  }
+  return result;
+}
+
+std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, BindContext context,
+                                        const CatalogSnapshot& target, const RewriteOptions& options) {
+  context.search_path = {};
+  const std::string& text = *definition.text;
+  try {
+    if (definition.kind == DefinitionKind::kTrigger)
+      return RewriteExpression(text, TriggerRowVariables(*definition.table).MakeRequest(), context, target,
+                               options);
+    if (definition.kind == DefinitionKind::kBody)
+      return RewriteQueries(text, definition.routine, context, target, options);
+    if (definition.kind != DefinitionKind::kView)
+      return RewriteExpression(text, {ExpressionUsage::kTransform, definition.table}, context, target,
+                               options);
+    context.defined_view = definition.table;
+    return RewriteQueries(text, nullptr, context, target, options);
+  } catch (const Error& error) {
+    if (!IsDefinitionError(error)) throw;
+    return std::nullopt;
+  }
+}
+
+std::vector<ViewDependency> FindDependencies(const StoredDefinition& definition, const BindContext& context) {
+  std::vector<ViewDependency> dependencies = GetRecordedDependencies(definition);
+  if (definition.kind == DefinitionKind::kBody) return dependencies;
+  if (const std::optional<CanonicalText> bound = TryRewrite(definition, context, *context.catalog))
+    dependencies.insert(dependencies.end(), bound->dependencies.begin(), bound->dependencies.end());
+  return dependencies;
+}
+
+std::vector<StoredDefinition> FindCandidateDefinitions(const CatalogSnapshot& catalog, Oid object_oid,
+                                                       std::string_view name) {
+  std::vector<std::string_view> names = {name};
+  if (const Table* table = catalog.FindTable(object_oid)) {
+    for (const Index& index : table->indexes) names.push_back(index.name);
+    for (const auto& [oid, routine] : catalog.GetRoutines()) {
+      if (routine->UsesType(object_oid)) names.push_back(routine->name);
+    }
+  }
+  std::vector<StoredDefinition> definitions = ListDefinitions(catalog);
+  std::erase_if(definitions, [&](const StoredDefinition& definition) {
+    return definition.GetOwnerOid() != object_oid &&
+           std::ranges::count(GetRecordedDependencies(definition), object_oid, &ViewDependency::table_oid) ==
+               0 &&
+           std::ranges::none_of(names,
+                                [&](std::string_view each) { return ContainsName(*definition.text, each); });
+  });
+  return definitions;
+}
+
+std::vector<StoredDefinition> FindDependentDefinitions(
+    const BindContext& context, Oid object_oid, std::string_view name,
+    absl::FunctionRef<bool(const ViewDependency&)> is_affected) {
+  std::vector<StoredDefinition> definitions = FindCandidateDefinitions(*context.catalog, object_oid, name);
+  std::erase_if(definitions, [&](const StoredDefinition& definition) {
+    return std::ranges::none_of(FindDependencies(definition, context), [&](const ViewDependency& dependency) {
+      return dependency.table_oid == object_oid && is_affected(dependency);
+    });
+  });
+  return definitions;
+}
+
+}  // namespace tusker::sql

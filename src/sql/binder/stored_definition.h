@@ -1,0 +1,78 @@
+// The SQL text that the catalog stores for views, expressions and SQL-standard routine bodies. It means the
+// same in every session, and in a dump:
+//
+// - Relations, enums, routines and extension operators have their schema. A call also has its routine's OID,
+// and
+//   casts to the types of the parameters.
+// - A literal whose meaning depends on the session or the catalog has its canonical form and a cast.
+// - Every * is expanded, and no item of FROM has the name of another one that is visible from it.
+//
+// DDL keeps that meaning: it binds the text in the catalog as it is, and rewrites it for the catalog as it
+// will be. Text of earlier releases takes this form at its first rewrite.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/binder/definition_rewriter.h"
+#include "sql/catalog/routine.h"
+
+namespace tusker::sql {
+
+// One text of a table or routine, which it points into.
+struct StoredDefinition {
+  enum class Kind : uint8_t {
+    kView,
+    kDefault,
+    kGeneratedColumn,
+    kConstraint,
+    kIndex,
+    kTrigger,
+    kParameterDefault,
+    kBody
+  };
+
+  Kind kind;
+  const std::string* text = nullptr;
+  const Table* table = nullptr;
+  const Routine* routine = nullptr;
+  size_t index = 0;  // Of the column, constraint, index, trigger or parameter.
+
+  Oid GetOwnerOid() const { return table != nullptr ? table->oid : routine->oid; }
+};
+
+// Those whose text is not empty.
+std::vector<StoredDefinition> ListDefinitions(const Table& table);
+std::vector<StoredDefinition> ListDefinitions(const Routine& routine);
+std::vector<StoredDefinition> ListDefinitions(const CatalogSnapshot& catalog);
+
+struct CanonicalText {
+  std::string text;
+  std::vector<ViewDependency> dependencies;
+};
+
+// These bind `text` in `context`, and rewrite it for `target`.
+CanonicalText RewriteExpression(std::string_view text, const ExpressionRequest& request, BindContext context,
+                                const CatalogSnapshot& target, const RewriteOptions& options);
+// `text` is a view's query, or with a `routine` its statements.
+CanonicalText RewriteQueries(std::string_view text, const Routine* routine, BindContext context,
+                             const CatalogSnapshot& target, const RewriteOptions& options);
+// Ignores the search path. Returns nothing if the text cannot be bound, as some that earlier releases left
+// cannot.
+std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, BindContext context,
+                                        const CatalogSnapshot& target, const RewriteOptions& options = {});
+
+// Those that the catalog records for it, and those that binding it shows.
+std::vector<ViewDependency> FindDependencies(const StoredDefinition& definition, const BindContext& context);
+
+// The definitions of `catalog` that may use the object, judged by their text alone. `name` is the object's.
+std::vector<StoredDefinition> FindCandidateDefinitions(const CatalogSnapshot& catalog, Oid object_oid,
+                                                       std::string_view name);
+
+// The definitions of context.catalog that have a dependency on the object for which `is_affected` holds.
+std::vector<StoredDefinition> FindDependentDefinitions(
+    const BindContext& context, Oid object_oid, std::string_view name,
+    absl::FunctionRef<bool(const ViewDependency&)> is_affected);
+
+}  // namespace tusker::sql
