@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <filesystem>
@@ -50,20 +51,61 @@ std::string QuoteForShell(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
 }
 
+std::string GetMachineDirectory(const std::string& output_directory, const std::string& host) {
+  return output_directory + "/machines/" + host + "/";
+}
+
+std::string FormatEtcdPeerUrl(const std::string& host) {
+  return "https://" + FormatAddress(host, kEtcdPeerPort);
+}
+
+// By host, the variables with which each etcd member first starts. Members of an earlier run keep theirs, and
+// later ones join those, one after the other: by themselves they would form a second cluster.
+std::map<std::string, std::string> PlanEtcdCluster(const MachineList& list,
+                                                   const std::string& output_directory,
+                                                   std::vector<std::string>& join_commands) {
+  std::map<std::string, std::string> variables;
+  std::vector<std::string> members;
+  std::vector<std::string> new_hosts;
+  for (const std::string& host : list.ListHosts("etcd")) {
+    const std::string path = GetMachineDirectory(output_directory, host) + "etcd.env";
+    if (!fs::exists(path)) {
+      new_hosts.push_back(host);
+      continue;
+    }
+    members.push_back(host + "=" + FormatEtcdPeerUrl(host));
+    for (const std::string& line : std::vector<std::string>(absl::StrSplit(ReadTextFile(path), '\n'))) {
+      if (line.starts_with("ETCD_INITIAL_CLUSTER")) variables[host] += line + "\n";
+    }
+  }
+  const bool is_new_cluster = members.empty();
+  for (const std::string& host : new_hosts) {
+    members.push_back(host + "=" + FormatEtcdPeerUrl(host));
+    if (is_new_cluster) continue;
+    variables[host] = fmt::format("ETCD_INITIAL_CLUSTER={}\nETCD_INITIAL_CLUSTER_STATE=existing\n",
+                                  absl::StrJoin(members, ","));
+    join_commands.push_back(
+        fmt::format("etcdctl member add {} --peer-urls={}", host, FormatEtcdPeerUrl(host)));
+  }
+  for (const std::string& host : new_hosts)
+    variables.emplace(host, fmt::format("ETCD_INITIAL_CLUSTER={}\n", absl::StrJoin(members, ",")));
+  return variables;
+}
+
 class MachineWriter {
  public:
   MachineWriter(const MachineList& list, const Machine& machine, const std::string& output_directory)
       : list_(list),
         machine_(machine),
         admin_directory_(output_directory + "/admin/"),
-        directory_(output_directory + "/machines/" + machine.host + "/"),
+        directory_(GetMachineDirectory(output_directory, machine.host)),
         start_script_(fmt::format(kStartScriptHeader, list.data_directory)) {}
 
-  void WriteFiles() {
+  void WriteFiles(const std::string& etcd_cluster_variables) {
     // A machine that has lost a role must not keep that role's secrets.
     fs::remove_all(directory_);
     fs::create_directories(directory_);
-    if (machine_.roles.contains("etcd")) AddEtcdMember();
+    if (machine_.roles.contains("etcd")) AddEtcdMember(etcd_cluster_variables);
     if (machine_.roles.contains("controller")) AddController();
     if (machine_.roles.contains("storage")) AddStorageNode();
     if (machine_.roles.contains("agent")) AddAgent();
@@ -104,15 +146,13 @@ class MachineWriter {
         fmt::format("start_node {0} tusker-{0} --config {1}.toml\n", role, GetInstalledPath(role));
   }
 
-  void AddEtcdMember() {
-    std::vector<std::string> members = list_.ListHosts("etcd");
-    for (std::string& member : members) member = fmt::format("{0}=https://{0}:{1}", member, kEtcdPeerPort);
+  void AddEtcdMember(const std::string& cluster_variables) {
     std::string variables = fmt::format(
-        "ETCD_NAME={0}\nETCD_DATA_DIR={1}/etcd\nETCD_INITIAL_CLUSTER={2}\nETCD_AUTO_COMPACTION_RETENTION=1h\n"
+        "ETCD_NAME={0}\nETCD_DATA_DIR={1}/etcd\n{2}ETCD_AUTO_COMPACTION_RETENTION=1h\n"
         "ETCD_PRE_VOTE=true\n"
         "ETCD_ADVERTISE_CLIENT_URLS=https://{0}:{3}\nETCD_LISTEN_CLIENT_URLS=https://0.0.0.0:{3}\n"
         "ETCD_INITIAL_ADVERTISE_PEER_URLS=https://{0}:{4}\nETCD_LISTEN_PEER_URLS=https://0.0.0.0:{4}\n",
-        machine_.host, list_.data_directory, absl::StrJoin(members, ","), kEtcdClientPort, kEtcdPeerPort);
+        machine_.host, list_.data_directory, cluster_variables, kEtcdClientPort, kEtcdPeerPort);
     const std::string stem = IssueCertificate("etcd", "etcd-ca");
     for (const char* prefix : {"ETCD", "ETCD_PEER"}) {
       variables += fmt::format(
@@ -205,10 +245,14 @@ void WriteAdminFiles(const MachineList& list, const std::string& directory) {
 
 }  // namespace
 
-void WriteDeployment(const MachineList& list, const std::string& output_directory) {
+std::vector<std::string> WriteDeployment(const MachineList& list, const std::string& output_directory) {
   const std::string directory = fs::weakly_canonical(fs::absolute(output_directory));
   WriteAdminFiles(list, directory + "/admin");
-  for (const Machine& machine : list.machines) MachineWriter(list, machine, directory).WriteFiles();
+  std::vector<std::string> join_commands;
+  std::map<std::string, std::string> etcd_variables = PlanEtcdCluster(list, directory, join_commands);
+  for (const Machine& machine : list.machines)
+    MachineWriter(list, machine, directory).WriteFiles(etcd_variables[machine.host]);
+  return join_commands;
 }
 
 }  // namespace tusker::admin

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "admin/files.h"
 #include "admin/process_info.h"
@@ -30,6 +31,8 @@ constexpr int64_t kStartTimeoutNs = 120 * kSecond;
 constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
 // A killed process can hold its port or lock for a moment longer than it is listed.
 constexpr int kMaxStartAttemptCount = 5;
+constexpr int64_t kLossCheckDelayNs = 3 * kSecond;
+constexpr int64_t kAgentExitTimeoutNs = 3 * kSecond;
 constexpr int64_t kRestartDelayNs = 300 * kMillisecond;
 
 std::string GetSettingsPath(const std::string& directory) { return directory + "/cluster.json"; }
@@ -76,6 +79,14 @@ void KillAndWait(const std::vector<int>& pids) {
     while (ReadProcessInfo(pid).value_or(ProcessInfo()).start_ticks == start_ticks)
       io::SleepFor(kMillisecond);
   }
+}
+
+// As is that of a purged database, which a restored backup of etcd lists again. It will never serve.
+bool IsVolumeLost(ApiClient& api, const json& database) {
+  if (database.value("waiting_for", "").find("storage nodes") == std::string::npos) return false;
+  const json copies = api.Call("GET", ApiClient::GetDatabasePath(database.at("name"))).at("copies");
+  return std::all_of(copies.begin(), copies.end(),
+                     [](const json& copy) { return copy.at("state") == "rebuilding"; });
 }
 
 void WriteFileIfChanged(const std::string& path, const std::string& contents) {
@@ -244,6 +255,8 @@ void LocalCluster::StartAll() {
     api.Call("POST", "/v1/nodes", {{"name", node.name}, {"zone", node.zone}, {"address", node.address}},
              kStartTimeoutNs);
   }
+  const int64_t loss_check_time_ns = io::GetMonotonicNs() + kLossCheckDelayNs;
+  std::set<std::string> lost_names;
   while (true) {
     const json nodes = api.Call("GET", "/v1/nodes").at("nodes");
     const size_t up_count =
@@ -257,7 +270,14 @@ void LocalCluster::StartAll() {
     const int64_t request_start_ns = io::GetMonotonicNs();
     const json databases = api.Call("GET", "/v1/databases?status=true").at("databases");
     for (const json& database : databases) {
-      if (database.at("state") != "starting") continue;
+      if (database.at("state") != "starting" || lost_names.contains(database.at("name"))) continue;
+      if (up_count >= expected_count && io::GetMonotonicNs() > loss_check_time_ns &&
+          IsVolumeLost(api, database)) {
+        fmt::print(stderr, "No storage node has the data of database {}. If it was purged, purge it again.\n",
+                   database.at("name").dump());
+        lost_names.insert(database.at("name"));
+        continue;
+      }
       waiting_for = fmt::format("database {} does not serve: {}", database.at("name").dump(),
                                 database.value("waiting_for", ""));
     }
@@ -270,6 +290,11 @@ void LocalCluster::StartAll() {
 
 void LocalCluster::StopNode(const LocalNode& node) {
   if (node.role == "gateway") WritePrivateFile(node.directory + "/stopped", "");
+  if (const int pid = GetPid(node); node.role == "agent" && pid != 0 && kill(pid, SIGTERM) == 0) {
+    // It saves the usage of its computes first.
+    const int64_t deadline_ns = io::GetMonotonicNs() + kAgentExitTimeoutNs;
+    while (GetPid(node) == pid && io::GetMonotonicNs() < deadline_ns) io::SleepFor(kMillisecond);
+  }
   KillAndWait({GetPid(node)});
   if (node.role != "agent") return;
   // A compute that has just been started may not hold its lock yet.

@@ -59,8 +59,9 @@ absl::Status Agent::Start() {
       environment_, options_.controller_addresses, options_.cluster_key,
       control::RegisterNode{options_.name, control::NodeRole::kAgent, options_.zone, options_.address,
                             options_.budget_units},
-      control::ControllerClient::Handlers{on_message, std::bind_front(&Agent::MakeHeartbeat, this),
-                                          [this] { return ListStorageNodes(); }});
+      control::ControllerClient::Handlers{
+          on_message, std::bind_front(&Agent::MakeHeartbeat, this),
+          [this](control::RegisterNode& request) { request.storage_nodes = ListStorageNodes(); }});
   loop_.SpawnFiber([this] { ReviewBudgetPeriodically(); });
   loop_.SpawnFiber([this] { CheckComputesPeriodically(); });
   loop_.SpawnFiber([this] { RetryFailedUpdatesPeriodically(); });
@@ -95,6 +96,10 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
   rpc::AnswerCall<control::LocateCompute>(
       channel, message, [this](const auto& request) -> absl::StatusOr<control::ComputeLocation> {
         const Compute* const compute = FindCompute(request.database_id);
+        if (compute != nullptr &&
+            request.login_version.value_or(UINT64_MAX) < compute->config.assignment.login_version)
+          return absl::UnauthenticatedError(
+              "its password or name has changed, and this gateway has not been told yet");
         if (compute != nullptr && !compute->report.address.empty())
           return control::ComputeLocation{compute->report.address};
         start_limiter_.Prioritize(request.database_id);

@@ -40,8 +40,10 @@ class Agent {
  public:
   Agent(const io::Environment& environment, ProcessLauncher& launcher, AgentOptions options);
 
-  // Both run on a fiber.
+  // These run on a fiber.
   absl::Status Start();
+  // Before the process exits. The computes may end too, and their counters with them.
+  absl::Status SaveUsage() { return usage_ ? usage_->SaveTotals().status() : absl::OkStatus(); }
   std::vector<service::Sample> CollectMetrics();
 
  private:

@@ -1,10 +1,12 @@
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <filesystem>
 
 #include "agent/agent.h"
 #include "agent/host_limits.h"
 #include "control/state_file.h"
 #include "service/program.h"
+#include "service/signals.h"
 
 namespace tusker::agent {
 namespace {
@@ -80,6 +82,12 @@ int main(int argument_count, char** arguments) {
   io::SystemLoop loop;
   agent::SystemProcessLauncher launcher(loop);
   agent::Agent agent(io::MakeSystemEnvironment(loop), launcher, options);
+  const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [&](int) {
+    loop.SpawnFiber([&] {
+      service::ExitOnError(agent.SaveUsage());
+      std::_Exit(0);
+    });
+  });
   std::vector<std::unique_ptr<agent::SupervisedProcess>> gateways;
   for (const std::string& directory : gateway_directories)
     gateways.push_back(agent::SuperviseGateway(loop, launcher, directory));

@@ -12,7 +12,8 @@ constexpr int64_t kHourUs = 3600 * kSecond / kMicrosecond;
 UsageMeter::UsageMeter(const State& state)
     : meter_id_(state.meter_id), loaded_time_us_(state.time_us), first_open_hour_(state.first_open_hour) {
   for (const Cursor& cursor : state.cursors) counters_[cursor.database_id].cursor = cursor;
-  for (const control::UsageReport& total : state.totals) totals_[{total.hour, total.database_id}] = total;
+  for (const control::UsageReport& total : state.totals)
+    totals_[{total.hour, total.database_id, total.database_name}] = total;
 }
 
 void UsageMeter::Record(const std::string& database_name, const control::ComputeReport& report, Time now) {
@@ -61,7 +62,8 @@ void UsageMeter::Advance(Counter& counter, Time now) {
         std::min(now.wall_us, (hour + 1) * kHourUs) - std::max(start_us, hour * kHourUs);
     const int64_t open_hour = std::max(hour, first_open_hour_);
     const control::UsageReport empty{cursor.database_id, counter.database_name, open_hour, meter_id_};
-    totals_.try_emplace({open_hour, cursor.database_id}, empty).first->second.unit_seconds +=
+    totals_.try_emplace({open_hour, cursor.database_id, counter.database_name}, empty)
+        .first->second.unit_seconds +=
         increase * static_cast<double>(overlap_us) / static_cast<double>(now.wall_us - start_us);
   }
 }
@@ -78,7 +80,7 @@ UsageMeter::State UsageMeter::TakeSnapshot(Time now) {
 }
 
 void UsageMeter::ForgetClosedHours(const State& snapshot) {
-  totals_.erase(totals_.begin(), totals_.lower_bound({snapshot.first_open_hour, 0}));
+  totals_.erase(totals_.begin(), totals_.lower_bound({snapshot.first_open_hour, 0, ""}));
 }
 
 }  // namespace tusker::agent

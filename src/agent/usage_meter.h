@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "control/controller_messages.h"
@@ -64,7 +65,8 @@ class UsageMeter {
   const int64_t loaded_time_us_;
   int64_t first_open_hour_;
   std::map<control::DatabaseId, Counter> counters_;
-  std::map<std::pair<int64_t, control::DatabaseId>, control::UsageReport> totals_;  // By hour first.
+  // By hour, database and name.
+  std::map<std::tuple<int64_t, control::DatabaseId, std::string>, control::UsageReport> totals_;
 };
 
 }  // namespace tusker::agent

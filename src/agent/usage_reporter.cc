@@ -56,10 +56,16 @@ void UsageReporter::ReportPeriodically() {
   }
 }
 
+absl::StatusOr<UsageMeter::State> UsageReporter::SaveTotals() {
+  const std::lock_guard lock(save_mutex_);
+  UsageMeter::State state = meter_.TakeSnapshot(GetTime());
+  TUSKER_RETURN_IF_ERROR(io::ReplaceFile(environment_.disk, path_, control::EncodeState(state)));
+  return state;
+}
+
 absl::Status UsageReporter::SaveAndReport() {
   const UsageMeter::Time now = GetTime();
-  const UsageMeter::State state = meter_.TakeSnapshot(now);
-  TUSKER_RETURN_IF_ERROR(io::ReplaceFile(environment_.disk, path_, control::EncodeState(state)));
+  TUSKER_ASSIGN_OR_RETURN(const UsageMeter::State state, SaveTotals());
   for (auto first = state.totals.begin(); first != state.totals.end();) {
     const auto end = first + std::min<ptrdiff_t>(kMaxReportsPerCall, state.totals.end() - first);
     const std::shared_ptr<rpc::Channel> controller = get_controller_();

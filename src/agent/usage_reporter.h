@@ -23,6 +23,8 @@ class UsageReporter {
   // Of totals that the controller has not acknowledged.
   int64_t GetUnreportedNs() const { return GetTime().monotonic_ns - last_report_ns_; }
 
+  // Parks. The next process reports the totals if this one does not.
+  absl::StatusOr<UsageMeter::State> SaveTotals();
   [[noreturn]] void ReportPeriodically();
   // Call it when a compute has ended. Its usage can no longer be recovered from its own counter.
   void ReportSoon();
@@ -41,6 +43,7 @@ class UsageReporter {
   int64_t last_report_ns_;
   uint64_t request_count_ = 1;  // The saved totals may not have been acknowledged.
   uint64_t reported_request_count_ = 0;
+  io::FiberMutex save_mutex_;
   io::ConditionVariable report_requested_;
 };
 

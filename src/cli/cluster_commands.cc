@@ -140,6 +140,7 @@ json GetLocalStatus(Context& context) {
   for (const admin::LocalNode& node : cluster.GetNodes()) {
     const int pid = cluster.GetPid(node);
     json entry = reports.contains(node.name) ? reports[node.name] : json::object();
+    const char* const running_state = entry.value("state", "") == "unreachable" ? "unreachable" : "up";
     entry.update({{"name", node.name},
                   {"role", node.role},
                   {"zone", node.zone},
@@ -147,7 +148,7 @@ json GetLocalStatus(Context& context) {
                   {"address", node.address},
                   {"metrics_address", node.metrics_address},
                   {"data_dir", node.data_directory},
-                  {"state", pid != 0 ? "up" : "down"}});
+                  {"state", pid != 0 ? running_state : "down"}});
     status["nodes"].push_back(entry);
   }
   return status;

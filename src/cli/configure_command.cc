@@ -1,4 +1,5 @@
 // tusker configure.
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -19,12 +20,18 @@ void AddConfigureCommand(CLI::App& app) {
   command->add_option("--output", arguments->output_directory, "The directory for the results")->required();
   command->callback([arguments] {
     const admin::MachineList list = admin::ParseMachineList(arguments->list_path);
-    admin::WriteDeployment(list, arguments->output_directory);
+    const std::vector<std::string> join_commands = admin::WriteDeployment(list, arguments->output_directory);
     fmt::print(
         stderr,
         "Copy the files of {0}/machines/HOST to {1} on each of the {2} machines, and start their nodes.\n"
         "Then run \"sh {0}/admin/register.sh\".\n",
         arguments->output_directory, list.config_directory, list.machines.size());
+    if (join_commands.empty()) return;
+    fmt::print(
+        stderr,
+        "The new etcd members join those of the earlier run. For each in turn, run its command and start "
+        "it:\n  {}\n",
+        absl::StrJoin(join_commands, "\n  "));
   });
 }
 

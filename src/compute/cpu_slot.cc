@@ -5,6 +5,7 @@
 #include "compute/cpu_limiter.h"
 #include "control/agent_messages.h"
 #include "io/fiber.h"
+#include "transaction/interruption_count.h"
 
 namespace tusker::compute {
 namespace {
@@ -33,6 +34,8 @@ void CpuSlot::SetRequired(bool is_required) {
 void CpuSlot::Grant() {
   loop_.Post([this] {
     is_requested_ = false;
+    loop_.CancelTimer(poll_timer_);
+    grant_interruption_count_ = transaction::interruption_count;
     last_slice_ns_ = io::GetMonotonicNs();
     if (std::exchange(grant_ns_, last_slice_ns_) == 0) ReleaseWhenDone();
     loop_.ResumeTimeSlices();
@@ -47,7 +50,17 @@ bool CpuSlot::AdmitTimeSlice() {
   if (GetProcessCpuTimeNs() - release_cpu_time_ns_ < kAllowedCpuTimeNs) return true;
   is_requested_ = true;
   callbacks_.request();
+  PollForInterruptions();
   return false;
+}
+
+// After an interruption, statements get a time slice each second without a slot, so that the interrupted one
+// ends. If they always did, thousands of queued statements would reach their writes at the same time.
+void CpuSlot::PollForInterruptions() {
+  poll_timer_ = loop_.RunAfter(kSecond, [this] {
+    if (transaction::interruption_count != grant_interruption_count_) loop_.ResumeTimeSlices();
+    PollForInterruptions();
+  });
 }
 
 bool CpuSlot::IsStillNeeded() const {

@@ -32,6 +32,7 @@ class CpuSlot {
   bool AdmitTimeSlice();
   bool IsStillNeeded() const;
   void ReleaseWhenDone();
+  void PollForInterruptions();
 
   io::SystemLoop& loop_;
   const Callbacks callbacks_;
@@ -40,6 +41,8 @@ class CpuSlot {
   int64_t grant_ns_ = 0;  // Zero while it holds no slot.
   int64_t last_slice_ns_ = 0;
   int64_t release_cpu_time_ns_ = 0;
+  io::TimerId poll_timer_;
+  uint64_t grant_interruption_count_ = 0;
 };
 
 }  // namespace tusker::compute

@@ -102,7 +102,8 @@ struct LocateCompute {
   using Reply = ComputeLocation;
 
   DatabaseId database_id = 0;
-  TUSKER_FIELDS(database_id)
+  std::optional<uint64_t> login_version;  // The call fails with kUnauthenticated if it is outdated.
+  TUSKER_FIELDS(database_id, login_version)
 };
 
 // Controller to agent, and agent to compute. The compute saves its sessions in the volume and exits. Fails

@@ -50,9 +50,11 @@ struct Assignment {
   std::string initial_isolation;
   int hold_seconds = 30;  // How long demand must be low before a shrink.
   int cpu_percent = 70;   // The part of its cores that a size is chosen to use.
+  // Rises when the password or the name changes. The agent refuses a gateway whose route has a lower one.
+  uint64_t login_version = 0;
   TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
                 pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes,
-                storage_quota_bytes, initial_isolation, hold_seconds, cpu_percent)
+                storage_quota_bytes, initial_isolation, hold_seconds, cpu_percent, login_version)
 
   bool operator==(const Assignment&) const = default;
 };

@@ -64,7 +64,7 @@ void ControllerClient::SendHeartbeats(const std::shared_ptr<rpc::Channel>& chann
   // Closed first, so that no update of the old leader follows the new one's state.
   if (const auto previous = std::exchange(channel_, channel)) previous->Close();
   search_start_ns_.reset();
-  if (handlers_.list_storage_nodes) registration_.storage_nodes = handlers_.list_storage_nodes();
+  if (handlers_.update_registration) handlers_.update_registration(registration_);
   channel->Send(registration_);
   for (bool is_first = true; !channel->IsClosed(); is_first = false) {
     is_heartbeat_due_ = false;

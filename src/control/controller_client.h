@@ -15,8 +15,8 @@ class ControllerClient {
     std::function<void(rpc::Channel&, const rpc::Message&)> on_message;
     // Optional. `is_first` is true for the first heartbeat of a connection.
     std::function<Heartbeat(bool is_first)> make_heartbeat;
-    // Optional. Supplies RegisterNode::storage_nodes for each connection.
-    std::function<std::vector<storage::Member>()> list_storage_nodes;
+    // Optional. Fills in the fields that change, for each connection.
+    std::function<void(RegisterNode&)> update_registration;
   };
 
   ControllerClient(const io::Environment& environment, const std::vector<std::string>& addresses,

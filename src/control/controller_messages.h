@@ -23,7 +23,9 @@ struct RegisterNode {
   int budget_units = 0;  // Of an agent.
   // The members of an agent's assignments, where the controller looks for databases that etcd lacks.
   std::vector<storage::Member> storage_nodes;
-  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes)
+  // The index in the ids of a gateway's sessions. It keeps that one if etcd has lost its record.
+  std::optional<uint32_t> gateway_index;
+  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index)
 };
 
 struct ComputeSummary {
@@ -62,6 +64,13 @@ struct ComputeFault {
   TUSKER_FIELDS(database_id, generation, kind, message)
 };
 
+// A host whose agent does not answer a gateway, although another host's does.
+struct SilentHost {
+  std::string agent_address;
+  int64_t silence_ns = 0;
+  TUSKER_FIELDS(agent_address, silence_ns)
+};
+
 // Agent or gateway to controller.
 struct Heartbeat {
   static constexpr uint16_t kType = 171;
@@ -79,9 +88,12 @@ struct Heartbeat {
   int64_t budget_bytes = 0;
   std::vector<ComputeFault> faults;  // Always all of them, so that a lost report needs no repair.
   bool has_unreported_usage = false;
-  std::vector<int64_t> movable_bytes;  // The memory grant of each of `movable_ids`.
+  std::vector<int64_t> movable_bytes;    // The memory grant of each of `movable_ids`.
+  std::vector<SilentHost> silent_hosts;  // From a gateway.
+  // In a gateway's first heartbeat: the computes that it has links to. Their agents may be down.
+  std::vector<ComputeSummary> linked_computes;
   TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes,
-                faults, has_unreported_usage, movable_bytes)
+                faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes)
 };
 
 // What one database has used in one hour, as one meter has counted it so far.
@@ -178,7 +190,10 @@ struct Route {
   pgwire::ScramVerifier verifier;
   std::string agent_address;
   uint64_t generation = 0;
-  TUSKER_FIELDS(database_id, database_name, owner_name, verifier, agent_address, generation)
+  std::string compute_address;  // Only while the agent is down.
+  uint64_t login_version = 0;   // See Assignment.
+  TUSKER_FIELDS(database_id, database_name, owner_name, verifier, agent_address, generation, compute_address,
+                login_version)
 };
 
 // The top bits of a session id are the index of its gateway.
@@ -199,8 +214,9 @@ struct RouteUpdate {
   bool is_complete = false;  // Every other database is removed.
   std::vector<Route> routes;
   std::vector<DatabaseId> removed_database_ids;
-  std::vector<GatewayPeer> gateways;  // Always all of them.
-  TUSKER_FIELDS(is_complete, routes, removed_database_ids, gateways)
+  std::vector<GatewayPeer> gateways;         // Always all of them.
+  std::vector<std::string> agent_addresses;  // Likewise.
+  TUSKER_FIELDS(is_complete, routes, removed_database_ids, gateways, agent_addresses)
 };
 
 // A client's CancelRequest, from the gateway that received it to the one that has the session.

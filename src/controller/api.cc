@@ -1,5 +1,7 @@
 #include "controller/api.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
@@ -308,8 +310,18 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
 }
 
 Api::Result Api::AddStorageNode(const Call& call) {
-  const NodeRecord node{call.body.at("name"), NodeRole::kStorage, call.body.at("zone"),
-                        call.body.at("address")};
+  const auto get_text = [&](const char* field) {
+    return std::string(absl::StripAsciiWhitespace(call.body.at(field).get<std::string>()));
+  };
+  NodeRecord node{get_text("name"), NodeRole::kStorage, get_text("zone"), get_text("address")};
+  // Another spelling of a zone would count as another zone, and get two more copies of a volume.
+  for (const auto& [name, other] : store_.GetNodes()) {
+    if (other.role != NodeRole::kStorage ||
+        !absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(other.zone), get_text("zone")))
+      continue;
+    node.zone = other.zone;
+    if (name == node.name) break;
+  }
   if (node.name.empty() || node.zone.empty() || node.address.find(':') == std::string::npos) {
     return absl::InvalidArgumentError(
         "a storage node needs a name, a zone, and an address of the form host:port");
@@ -387,6 +399,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
         {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
   } else if (compute.waiting_for.empty()) {
     description.update(DescribeStatus(compute.status));
+    if (const std::string stall = fleet_.DescribeStall(record); !stall.empty())
+      description.update({{"state", "stalled"}, {"waiting_for", stall}});
   } else {
     description.update({{"state", "starting"}, {"waiting_for", compute.waiting_for}});
   }
@@ -396,7 +410,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
 Api::Result Api::ListDatabases(const Call& call) {
   std::vector<DatabaseRecord> records;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kPurging) records.push_back(record);
+    if (record.state != DatabaseState::kPurging && record.purge_request_time_us == 0)
+      records.push_back(record);
   }
   std::sort(records.begin(), records.end(), [](const auto& left, const auto& right) {
     return left.assignment.database_name < right.assignment.database_name;
@@ -443,8 +458,10 @@ Api::Result Api::ResizeDatabase(const Call& call) {
 
 Api::Result Api::DropDatabase(const Call& call) {
   if (call.is_applied) return MakeIdReply(call.receipt.database_id);
-  return MakeIdReply(fleet_.DropDatabase(DatabaseReference::Parse(call.arguments[0]),
-                                         call.query.value("purge", "") == "true", call.receipt));
+  const auto id = fleet_.DropDatabase(DatabaseReference::Parse(call.arguments[0]),
+                                      call.query.value("purge", "") == "true", call.receipt);
+  if (id.ok()) fleet_.WaitUntilFenced(*id);
+  return MakeIdReply(id);
 }
 
 Api::Result Api::UndropDatabase(const Call& call) {

@@ -101,10 +101,26 @@ absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string
   return description;
 }
 
+bool ArchiveManager::HasWholeLog(const DatabaseRecord& record) const {
+  const auto volume_end = FindVolumeEnd(nodes_, record);
+  if (!volume_end.ok()) return false;
+  const auto index = archive::VolumeIndex::Load(
+      archive::OpenVolumeStore(environment_.disk, directory_, record.assignment.database_id));
+  return index.ok() && index->GetEnd() >= *volume_end && !index->GetImages().empty();
+}
+
 absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, int64_t time_us) const {
   if (time_us != archive::kLatestTimeUs && time_us > environment_.GetClock().GetWallTimeUs())
     return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(name, time_us));
+  // A purge ends when its last commits are archived.
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + kArchiveWaitTimeoutNs;
+       time_us == archive::kLatestTimeUs && io::GetMonotonicNs() < deadline_ns;
+       io::SleepFor(kPollIntervalNs)) {
+    const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
+    if (record == nullptr || record->state != DatabaseState::kDropped || record->purge_request_time_us == 0)
+      break;
+  }
   const archive::ObjectStore objects =
       archive::OpenVolumeStore(environment_.disk, directory_, source.database_id);
   auto point = archive::FindRestorePoint(objects, time_us, std::nullopt);

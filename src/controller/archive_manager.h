@@ -28,6 +28,8 @@ class ArchiveManager {
   void AssignTasks();
   void SaveCatalog();
   absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name) const;
+  // True if the archive can restore the last commit that the volume has now.
+  bool HasWholeLog(const DatabaseRecord& record) const;
   // `time_us` may be archive::kLatestTimeUs.
   absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, int64_t time_us) const;
 

@@ -210,7 +210,8 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
   const bool is_unused =
       record->state == DatabaseState::kCreating && answer_count > members.size() - storage::kReadQuorum;
   if (!is_unused &&
-      storage::FindSufficientValue({members}, votes, record->assignment.max_rollback_nodes) == 0)
+      storage::FindSufficientValue({members}, votes,
+                                   control::MakeVolumeProbe(record->assignment).max_rollback_nodes) == 0)
     return absl::UnavailableError("too few storage nodes report their promises");
 
   // A writer has opened the volume under a change that reached neither this etcd nor these storage nodes.
@@ -220,6 +221,8 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
                record->assignment.generation, promised_generation);
     DatabaseRecord corrected = *record;
     corrected.state = DatabaseState::kReady;
+    corrected.needs_fencing = false;
+    corrected.purge_request_time_us = 0;
     corrected.assignment.generation = std::max(fleet_.MakeGeneration(corrected), promised_generation + 1);
     UpdateNameHistory(*record, corrected, clock_.GetWallTimeUs());
     ++corrected.version;

@@ -4,8 +4,20 @@
 #include "common/status.h"
 #include "controller/copy_health.h"
 #include "io/fiber.h"
+#include "io/parallel.h"
 
 namespace tusker::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentPurgeCount = 16;
+
+FleetOptions MakeFleetOptions(const ControllerOptions& options) {
+  FleetOptions fleet = options.fleet;
+  fleet.has_archive = !options.archive_directory.empty();
+  return fleet;
+}
+
+}  // namespace
 
 Controller::Controller(const io::Environment& environment, ControllerOptions options, Credentials credentials)
     : environment_(environment),
@@ -18,7 +30,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       nodes_(environment, store_, options_.cluster_key),
       hosts_(environment.GetClock(), store_, nodes_),
       storage_loads_(environment.GetClock(), store_, nodes_),
-      fleet_(environment, store_, nodes_, hosts_, storage_loads_, options_.fleet),
+      fleet_(environment, store_, nodes_, hosts_, storage_loads_, MakeFleetOptions(options_)),
       mover_(store_, nodes_, hosts_, fleet_),
       membership_(environment, store_, nodes_, fleet_, options_.cluster_key, options_.replace_delay_ns),
       auditor_(environment.GetClock(), store_, nodes_, fleet_, membership_, usage_,
@@ -46,6 +58,7 @@ absl::Status Controller::Start() {
                    .on_change = [this] { HandleLeadershipChange(); }});
   });
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
+  RunWhileLeading(200 * kMillisecond, [this] { nodes_.PublishComputeAddresses(); });
   RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
   RunWhileLeading(50 * kMillisecond, [this] { reconciler_.StartRepairs(); });
   RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });
@@ -103,10 +116,11 @@ void Controller::PurgeDatabases() {
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady) ids.push_back(id);
   }
-  for (const control::DatabaseId id : ids) {
-    const absl::Status status = fleet_.PurgeIfDue(id);
-    if (!status.ok()) LogWarning("cannot purge database {:016x}: {}", id, GetStatusMessage(status));
-  }
+  io::ForEachConcurrently(ids.size(), kMaxConcurrentPurgeCount, [&](size_t index) {
+    const absl::Status status = fleet_.PurgeIfDue(
+        ids[index], [this](const DatabaseRecord& record) { return archives_.HasWholeLog(record); });
+    if (!status.ok()) LogWarning("cannot purge database {:016x}: {}", ids[index], GetStatusMessage(status));
+  });
 }
 
 std::vector<service::Sample> Controller::CollectMetrics() const {

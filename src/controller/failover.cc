@@ -29,6 +29,7 @@ void Failover::MoveDatabasesOffDeadHosts() {
     isolation_end_ns_ = io::GetMonotonicNs();
 
   std::set<std::string> silent_hosts;
+  std::set<std::string> hosts_without_gateways;
   int64_t timeout_time_ns = 0;
   bool has_destination = false;
   for (const auto& [name, node] : store_.GetNodes()) {
@@ -37,6 +38,7 @@ void Failover::MoveDatabasesOffDeadHosts() {
     if (const int64_t remaining_ns = control::kHeartbeatTimeoutNs - GetSilenceNs(name);
         remaining_ns <= kProbeTimeoutNs) {
       silent_hosts.insert(name);
+      if (nodes_.IsUnreachableFromGateways(name)) hosts_without_gateways.insert(name);
       timeout_time_ns = std::max(timeout_time_ns, io::GetMonotonicNs() + remaining_ns);
     }
     has_destination |= hosts_.CanTakeDatabases(node);
@@ -51,6 +53,8 @@ void Failover::MoveDatabasesOffDeadHosts() {
     }
     control::ComputeSummary& compute = unreachable_computes.emplace_back(nodes_.GetComputeSummary(id));
     compute.database_id = id;
+    // That the compute answers this controller would be of no use to its clients.
+    if (hosts_without_gateways.contains(record.host)) compute.address.clear();
     compute.granted_units = std::max(compute.granted_units, record.assignment.min_units);
   }
   std::sort(unreachable_computes.begin(), unreachable_computes.end(),
@@ -78,7 +82,7 @@ void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, i
   std::vector<uint8_t> is_alive(computes.size());
   io::ForEachConcurrently(computes.size(), computes.size(), [&](size_t index) {
     const control::ComputeSummary& compute = computes[index];
-    is_alive[index] = !compute.address.empty() && nodes_.Probe(compute.address, kProbeTimeoutNs);
+    is_alive[index] = !compute.address.empty() && nodes_.ProbeCompute(compute, kProbeTimeoutNs);
     if (is_alive[index]) next_probe_times_ns_[compute.database_id] = io::GetMonotonicNs() + kProbeIntervalNs;
   });
   io::SleepFor(std::max<int64_t>(0, timeout_time_ns - io::GetMonotonicNs()));
@@ -98,8 +102,8 @@ absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
       return absl::AbortedError("the database is no longer on the failed host");
     }
     TUSKER_ASSIGN_OR_RETURN(const std::string host, hosts_.ChooseHost(record.assignment));
-    LogWarning("host {} is dead: database {} fails over to {}", record.host, record.assignment.database_name,
-               host);
+    LogWarning("host {} is {}: database {} fails over to {}", record.host,
+               nodes_.IsUp(record.host) ? "unreachable" : "dead", record.assignment.database_name, host);
     record.host = host;
     record.assignment.generation = fleet_.MakeGeneration(record);
     return absl::OkStatus();

@@ -5,7 +5,9 @@
 #include "archive/restore_point.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "controller/copy_health.h"
 #include "io/blocking.h"
+#include "io/fiber.h"
 #include "io/parallel.h"
 
 namespace tusker::controller {
@@ -18,6 +20,10 @@ constexpr size_t kMaxScheduleCount = 100;
 constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd value is at most 1.5 MiB.
 constexpr size_t kSaltBytes = 16;
 constexpr int64_t kStorageCallTimeoutNs = 10 * kSecond;
+constexpr int64_t kFencingTimeoutNs = 10 * kSecond;
+constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
+// For how long a purge waits for the fencing and the archive.
+constexpr int64_t kMaxPurgeDelayUs = 600 * kSecond / kMicrosecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 
 absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) {
@@ -51,6 +57,10 @@ absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& rec
                   min_units, max_units, kMaxUnits));
 }
 
+void RaiseLoginVersion(control::Assignment& assignment, int64_t time_us) {
+  assignment.login_version = std::max<uint64_t>(assignment.login_version + 1, time_us);
+}
+
 absl::Status MakeNotFoundError(const std::string& name) {
   return absl::NotFoundError(fmt::format("database \"{}\" does not exist", name));
 }
@@ -59,7 +69,9 @@ std::string DescribeCandidate(const DatabaseRecord& record) {
   const char* const state_names[] = {"creating", "ready", "dropped", "purged already"};
   return fmt::format("{}: created {}, {}",
                      FormatQualifiedName(record.assignment.database_name, record.assignment.database_id),
-                     archive::FormatTime(record.create_time_us), state_names[static_cast<int>(record.state)]);
+                     archive::FormatTime(record.create_time_us),
+                     state_names[static_cast<int>(record.purge_request_time_us != 0 ? DatabaseState::kPurging
+                                                                                    : record.state)]);
 }
 
 }  // namespace
@@ -106,6 +118,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   TUSKER_ASSIGN_OR_RETURN(assignment.members,
                           ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
   TUSKER_ASSIGN_OR_RETURN(record.host, hosts_.ChooseHost(assignment));
+  TUSKER_RETURN_IF_ERROR(hosts_.CheckSchedulesKeepRoom(record.host, assignment));
   TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
   store_.MarkAudited(creation.id);
   return assignment;
@@ -190,6 +203,7 @@ absl::Status Fleet::SetPassword(const std::string& name, const std::string& pass
                                 const Receipt& receipt) {
   return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     record.verifier = MakeVerifier(password);
+    RaiseLoginVersion(record.assignment, GetWallTimeUs());
     return absl::OkStatus();
   });
 }
@@ -198,7 +212,8 @@ std::vector<const DatabaseRecord*> Fleet::FindDatabases(const DatabaseReference&
                                                         DatabaseState state) const {
   std::vector<const DatabaseRecord*> records;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == state && reference.Matches(record)) records.push_back(&record);
+    if (record.state == state && record.purge_request_time_us == 0 && reference.Matches(record))
+      records.push_back(&record);
   }
   return records;
 }
@@ -213,7 +228,8 @@ absl::StatusOr<const DatabaseRecord*> Fleet::FindDatabaseToDrop(const DatabaseRe
       // The command may be meant for a later database of the name, such as a clone that has just failed.
       for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
         for (const auto& [id, record] : *records) {
-          if (reference.Matches(record) && record.purge_time_us > candidates[0]->drop_time_us)
+          if (reference.Matches(record) &&
+              std::max(record.purge_time_us, record.purge_request_time_us) > candidates[0]->drop_time_us)
             candidates.push_back(&record);
         }
       }
@@ -239,13 +255,39 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
     purges = true;
   }
   LogInfo("{} database {}", purges ? "purging" : "dropping", FormatQualifiedName(reference.name, id));
-  const auto mark_dropped = [&](DatabaseRecord& dropped) {
-    dropped.state = DatabaseState::kDropped;
-    dropped.drop_time_us = GetWallTimeUs();
-    return absl::OkStatus();
-  };
-  TUSKER_RETURN_IF_ERROR(purges ? PurgeLocked(id, receipt) : UpdateLocked(id, {receipt}, mark_dropped));
+  TUSKER_RETURN_IF_ERROR(DropLocked(id, purges, receipt));
   return id;
+}
+
+absl::Status Fleet::DropLocked(control::DatabaseId id, bool purges, const Receipt& receipt) {
+  const DatabaseRecord current = *store_.FindDatabase(id);
+  const bool is_ready = current.state == DatabaseState::kReady;
+  const bool needs_fencing =
+      is_ready ? IsArchived(current) || !nodes_.IsUp(current.host) : current.needs_fencing;
+  if (purges && (current.state == DatabaseState::kCreating || (!needs_fencing && !IsArchived(current))))
+    return PurgeLocked(id, receipt);
+  TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [&](DatabaseRecord& dropped) {
+    dropped.state = DatabaseState::kDropped;
+    if (is_ready) dropped.drop_time_us = GetWallTimeUs();
+    if (purges) dropped.purge_request_time_us = GetWallTimeUs();
+    dropped.needs_fencing = needs_fencing;
+    dropped.assignment.opening_max_rollback_nodes.reset();
+    return absl::OkStatus();
+  }));
+  // An agent that has not answered the change in time no longer counts as up.
+  if (!is_ready || needs_fencing || nodes_.IsUp(current.host)) return absl::OkStatus();
+  return UpdateLocked(id, {}, [](DatabaseRecord& dropped) {
+    dropped.needs_fencing = true;
+    return absl::OkStatus();
+  });
+}
+
+void Fleet::WaitUntilFenced(control::DatabaseId id) const {
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + kFencingTimeoutNs;
+       io::GetMonotonicNs() < deadline_ns; io::SleepFor(kPollIntervalNs)) {
+    const DatabaseRecord* const record = store_.FindDatabase(id);
+    if (record == nullptr || !record->needs_fencing || nodes_.IsUp(record->host)) return;
+  }
 }
 
 absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReference& reference,
@@ -263,6 +305,7 @@ absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReferenc
     if (std::exchange(restored.state, DatabaseState::kReady) != DatabaseState::kDropped)
       return MakeNotLeaderError();
     restored.assignment.generation = MakeGeneration(restored);
+    restored.needs_fencing = false;
     TUSKER_ASSIGN_OR_RETURN(restored.host, hosts_.ChooseHost(restored.assignment));
     return absl::OkStatus();
   }));
@@ -287,17 +330,28 @@ absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt) 
   });
 }
 
-absl::Status Fleet::PurgeIfDue(control::DatabaseId id) {
-  const DatabaseRecord* record = store_.FindDatabase(id);
-  if (record == nullptr || name_mutex_.IsLocked(record->assignment.database_name)) return absl::OkStatus();
-  const bool is_in_grace_period =
-      record->state == DatabaseState::kDropped &&
-      GetWallTimeUs() - record->drop_time_us < options_.drop_grace_period_ns / kMicrosecond;
-  if (record->state == DatabaseState::kReady || is_in_grace_period || IsSeeding(record->assignment))
+absl::Status Fleet::PurgeIfDue(control::DatabaseId id,
+                               absl::FunctionRef<bool(const DatabaseRecord&)> has_whole_log) {
+  const DatabaseRecord* stored = store_.FindDatabase(id);
+  if (stored == nullptr || stored->state == DatabaseState::kReady || IsSeeding(stored->assignment))
     return absl::OkStatus();
+  const bool is_requested = stored->state == DatabaseState::kPurging || stored->purge_request_time_us != 0;
   // The record may predate the end of the creation, or an undrop.
-  if (record->state != DatabaseState::kPurging && !store_.IsAudited(id)) return absl::OkStatus();
-  const auto lock = LockName(record->assignment.database_name);
+  if (!is_requested && !store_.IsAudited(id)) return absl::OkStatus();
+  const int64_t due_time_us = is_requested
+                                  ? stored->purge_request_time_us
+                                  : stored->drop_time_us + options_.drop_grace_period_ns / kMicrosecond;
+  if (stored->state == DatabaseState::kDropped && !is_requested && GetWallTimeUs() < due_time_us)
+    return absl::OkStatus();
+  const DatabaseRecord record = *stored;
+  if (record.state == DatabaseState::kDropped && GetWallTimeUs() < due_time_us + kMaxPurgeDelayUs &&
+      (record.needs_fencing || (IsArchived(record) && !has_whole_log(record))))
+    return absl::OkStatus();
+  stored = store_.FindDatabase(id);
+  if (stored == nullptr || stored->version != record.version ||
+      name_mutex_.IsLocked(record.assignment.database_name))
+    return absl::OkStatus();
+  const auto lock = LockName(record.assignment.database_name);
   return PurgeLocked(id, {});
 }
 
@@ -324,7 +378,10 @@ absl::Status Fleet::ChangeSettings(const std::string& name, const DatabaseSettin
                                    const Receipt& receipt) {
   return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     control::Assignment& assignment = record.assignment;
+    const int previous_min_units = assignment.min_units;
     TUSKER_RETURN_IF_ERROR(ApplySettings(settings, record));
+    if (assignment.min_units > previous_min_units)
+      TUSKER_RETURN_IF_ERROR(hosts_.CheckSchedulesKeepRoom(record.host, assignment));
     for (const control::Schedule& schedule : assignment.schedules) {
       if (schedule.units > assignment.max_units && schedule.end_time_us > GetWallTimeUs()) {
         return absl::FailedPreconditionError(fmt::format("schedule {} needs {} units, more than max_units {}",
@@ -392,7 +449,8 @@ absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_node
       return absl::InvalidArgumentError(
           fmt::format("max_rollback_nodes must be from 0 to {}", record.assignment.max_rollback_nodes - 1));
     }
-    if (DescribeCompute(record, false).waiting_for.empty())
+    // A compute that serves gets no confirmation of its generation, and so no write quorum, before the audit.
+    if (store_.IsAudited(record.assignment.database_id) && DescribeCompute(record, false).waiting_for.empty())
       return absl::FailedPreconditionError("the database serves already");
     LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
     record.assignment.opening_max_rollback_nodes = max_rollback_nodes;
@@ -408,8 +466,12 @@ void Fleet::ClearOpeningSettings() {
       records.push_back(record);
   }
   for (const DatabaseRecord& record : records) {
-    if (!DescribeCompute(record, false).waiting_for.empty()) continue;
-    UpdateDatabase(record.assignment.database_id, [](DatabaseRecord& recovered) {
+    if (!store_.IsAudited(record.assignment.database_id) ||
+        !DescribeCompute(record, false).waiting_for.empty() ||
+        (record.assignment.opening_max_rollback_nodes && !DescribeStall(record).empty()))
+      continue;
+    UpdateDatabase(record.assignment.database_id, [&](DatabaseRecord& recovered) {
+      if (recovered.version != record.version) return absl::AbortedError("the record has changed");
       recovered.assignment.opening_max_rollback_nodes.reset();
       recovered.assignment.initial_isolation.clear();
       return absl::OkStatus();
@@ -428,6 +490,22 @@ control::ComputeDescription Fleet::DescribeCompute(const DatabaseRecord& record,
   if (auto description = nodes_.CallAgent(record.host, request, kDescribeTimeoutNs); description.ok())
     return *std::move(description);
   return {.waiting_for = fmt::format("the agent of host {} does not answer", record.host)};
+}
+
+std::string Fleet::DescribeStall(const DatabaseRecord& record) const {
+  const control::Assignment& assignment = record.assignment;
+  const bool lacks_quorum = std::ranges::any_of(
+      nodes_.GetLastHeartbeat(record.host).faults, [&](const control::ComputeFault& fault) {
+        return fault.database_id == assignment.database_id && fault.generation == assignment.generation &&
+               fault.kind == control::ComputeFault::Kind::kNoQuorum;
+      });
+  if (!lacks_quorum) return "";
+  const size_t current_count = ListCurrentCopies(nodes_, assignment).size();
+  const bool is_audited = store_.IsAudited(assignment.database_id);
+  if (is_audited && current_count >= storage::kWriteQuorum) return "";
+  return fmt::format("commits need {} current copies, and there are {}{}", storage::kWriteQuorum,
+                     current_count,
+                     is_audited ? "" : "; start more storage nodes, or see \"tusker db recover\"");
 }
 
 absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Receipt& receipt,
@@ -498,6 +576,8 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
   DatabaseRecord record = previous;
   TUSKER_RETURN_IF_ERROR(mutate(record));
   UpdateNameHistory(previous, record, GetWallTimeUs());
+  if (record.assignment.database_name != previous.assignment.database_name)
+    RaiseLoginVersion(record.assignment, GetWallTimeUs());
   // Another controller may have changed the record while `mutate` was parked.
   if (term != store_.GetTerm()) return MakeNotLeaderError();
   // A change to what may be an old backup must not outrank the changes that followed the backup.

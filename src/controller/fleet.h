@@ -15,6 +15,7 @@ struct FleetOptions {
   // Supplies the cluster-wide settings of new databases.
   control::Assignment defaults;
   int64_t drop_grace_period_ns = 24 * 3600 * kSecond;
+  bool has_archive = false;
 };
 
 // A field without a value keeps its current one, or its default.
@@ -72,6 +73,8 @@ class Fleet {
                                                    const Receipt& receipt);
   absl::StatusOr<control::DatabaseId> UndropDatabase(const DatabaseReference& reference,
                                                      const Receipt& receipt);
+  // Parks, for a limited time, while a compute of the dropped database may still commit.
+  void WaitUntilFenced(control::DatabaseId id) const;
   absl::Status ChangeSettings(const std::string& name, const DatabaseSettings& settings,
                               const Receipt& receipt);
   // Returns its id. Refuses a schedule that the database's host could not honor, or whose statements are
@@ -105,7 +108,11 @@ class Fleet {
   // was assigned after a backup of etcd, even if no writer used it, is not assigned again after a restore.
   uint64_t MakeGeneration(const DatabaseRecord& record) const;
   // Purges the database if its creation was interrupted, its grace period is over, or a purge is unfinished.
-  absl::Status PurgeIfDue(control::DatabaseId id);
+  // `has_whole_log` tells whether the archive has every commit of a dropped one.
+  absl::Status PurgeIfDue(control::DatabaseId id,
+                          absl::FunctionRef<bool(const DatabaseRecord&)> has_whole_log);
+  // Whether the compute serves, but commits wait for storage nodes. Returns the reason, or an empty text.
+  std::string DescribeStall(const DatabaseRecord& record) const;
 
  private:
   // These two need the lock of the database's name.
@@ -118,6 +125,10 @@ class Fleet {
   absl::Status CreateVolume(const control::Assignment& assignment);
   absl::Status CheckPrewarmSql(const std::string& name, const std::string& sql);
   absl::Status PurgeLocked(control::DatabaseId id, const Receipt& receipt);
+  absl::Status DropLocked(control::DatabaseId id, bool purges, const Receipt& receipt);
+  bool IsArchived(const DatabaseRecord& record) const {
+    return options_.has_archive && record.archive_retention_seconds != 0;
+  }
   absl::Status MarkPurging(control::DatabaseId id, const Receipt& receipt);
   // Before a database takes `name`, so that a command that names it cannot mean a failed creation instead.
   absl::Status AbandonFailedCreations(const std::string& name);

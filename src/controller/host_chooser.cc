@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/fault_injection.h"
+#include "common/status.h"
 #include "controller/placement.h"
 
 namespace tusker::controller {
@@ -55,6 +56,20 @@ std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::Data
 absl::Status HostChooser::CheckHostHasRoom(const std::string& host,
                                            const control::Assignment& assignment) const {
   return CheckRoom(host, SumLoads(assignment.database_id)[host], assignment);
+}
+
+absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
+                                                 const control::Assignment& assignment) const {
+  if (assignment.min_units <= 1) return absl::OkStatus();
+  const HostLoad load = SumLoads(assignment.database_id)[host];
+  for (const control::Assignment* neighbor : load.reserving_assignments) {
+    if (control::GetScheduledUnits(*neighbor, clock_.GetWallTimeUs(), INT64_MAX) == 0) continue;
+    const absl::Status status = CheckRoom(host, load, assignment);
+    if (status.ok()) return status;
+    return absl::ResourceExhaustedError(
+        fmt::format("database \"{}\" has a schedule: {}", neighbor->database_name, GetStatusMessage(status)));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status HostChooser::CheckRoom(const std::string& host, HostLoad load,

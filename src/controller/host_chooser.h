@@ -24,6 +24,9 @@ class HostChooser {
       const control::Assignment& assignment,
       absl::FunctionRef<bool(const std::string&)> is_allowed = [](const std::string&) { return true; }) const;
   absl::Status CheckHostHasRoom(const std::string& host, const control::Assignment& assignment) const;
+  // A minimum size may exceed the host's budget, and then waits, unless it would take the units of a
+  // schedule.
+  absl::Status CheckSchedulesKeepRoom(const std::string& host, const control::Assignment& assignment) const;
 
   // A host that has lost its databases to a fault is the least loaded, and reports no fault any more.
   void AvoidHost(const std::string& host);

@@ -41,16 +41,25 @@ std::optional<std::vector<storage::Member>> Membership::PlanReplacement(
 }
 
 void Membership::ReplaceMembers() {
-  // Only a node whose zone has a spare can be replaced.
-  std::map<std::string, size_t> usable_counts;
-  for (const auto& [name, node] : store_.GetNodes()) {
-    usable_counts[node.zone] +=
-        node.role == control::NodeRole::kStorage && !node.is_draining && nodes_.IsUp(name);
-  }
+  std::map<std::string, std::vector<std::string>> usable_names_by_zone;
   std::set<std::string> leaving_names;
   for (const auto& [name, node] : store_.GetNodes()) {
-    if (MustLeave(name) && usable_counts[node.zone] >= kCopiesPerZone) leaving_names.insert(name);
+    if (node.role != control::NodeRole::kStorage) continue;
+    if (MustLeave(name)) {
+      leaving_names.insert(name);
+    } else if (nodes_.IsUp(name)) {
+      usable_names_by_zone[node.zone].push_back(name);
+    }
   }
+  // Only a member whose zone has a spare can be replaced.
+  const auto has_replaceable_member = [&](const std::vector<storage::Member>& members) {
+    return std::ranges::any_of(members, [&](const storage::Member& member) {
+      return leaving_names.contains(member.name) &&
+             std::ranges::any_of(usable_names_by_zone[member.zone], [&](const std::string& name) {
+               return FindMember(members, name) == nullptr;
+             });
+    });
+  };
 
   std::vector<control::DatabaseId> ids;
   std::vector<control::DatabaseId> waiting_ids;
@@ -65,9 +74,7 @@ void Membership::ReplaceMembers() {
           std::all_of(record.next_members.begin(), record.next_members.end(), [&](const auto& member) {
             return nodes_.IsUp(member.name) || FindMember(members, member.name) != nullptr;
           });
-    } else if (!leaving_names.empty() && store_.IsAudited(id) &&
-               std::any_of(members.begin(), members.end(),
-                           [&](const auto& member) { return leaving_names.contains(member.name); })) {
+    } else if (!leaving_names.empty() && store_.IsAudited(id) && has_replaceable_member(members)) {
       waiting_ids.push_back(id);
     }
   }
@@ -164,8 +171,8 @@ bool Membership::AreCopiesTrusted(control::DatabaseId id, const std::vector<stor
 
 bool Membership::MustOpenVolume(const DatabaseRecord& record) const {
   if (record.is_rebuilding) return HasCopies(record);
-  return record.state == DatabaseState::kDropped &&
-         (!record.next_members.empty() || repair_ids_.contains(record.assignment.database_id));
+  return record.state == DatabaseState::kDropped && (record.needs_fencing || !record.next_members.empty() ||
+                                                     repair_ids_.contains(record.assignment.database_id));
 }
 
 void Membership::ChangeVolumesWithoutWriters() {
@@ -231,6 +238,15 @@ absl::Status Membership::OpenUntilSettled(const volume::QuorumVolumeOptions& opt
   memory::Accountant accountant;
   TUSKER_ASSIGN_OR_RETURN(const auto volume,
                           volume::QuorumVolume::Open(environment_, accountant, options, deadline_ns));
+  fleet_
+      .UpdateDatabase(options.volume_id,
+                      [&](DatabaseRecord& record) {
+                        const bool is_current = record.GetMaxGeneration() == options.generation;
+                        return is_current && std::exchange(record.needs_fencing, false)
+                                   ? absl::OkStatus()
+                                   : absl::AbortedError("nothing has changed");
+                      })
+      .IgnoreError();  // The next round opens the volume again.
   if (!next_members.empty()) volume->ChangeMembers(next_members);
   bool is_changing = true;
   while (is_changing && io::GetMonotonicNs() < deadline_ns) {

@@ -5,6 +5,7 @@
 #include "control/state_file.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
+#include "pgwire/link.h"
 #include "storage_protocol/messages.h"
 
 namespace tusker::controller {
@@ -14,6 +15,9 @@ using control::NodeRole;
 
 constexpr int64_t kPublishTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollTimeoutNs = 2 * kSecond;
+constexpr int64_t kGatewaySilenceTimeoutNs = 2 * kSecond;
+constexpr int64_t kMaxHeartbeatIntervalNs = 2 * control::kHeartbeatIntervalNs;
+constexpr int64_t kProbePollIntervalNs = 10 * kMillisecond;
 constexpr size_t kMaxFiberCount = 64;
 constexpr size_t kMaxUpdateBytes = 8 * kMiB;
 // Of a storage node's disk, for log that is not yet folded into pages and for the writes that free space.
@@ -25,6 +29,14 @@ template <typename Update>
 void SendWithoutWaiting(rpc::Channel& channel, const Update& update) {
   channel.StartCall(Update::kType, Encode(update), kPublishTimeoutNs,
                     [](absl::StatusOr<std::string_view>) {});
+}
+
+bool HasAllCopiesAdmitted(const StateStore& store, const storage::NodeStatus& node) {
+  const auto copy_count = std::ranges::count_if(store.GetDatabases(), [&](const auto& entry) {
+    return FindMember(entry.second.assignment.members, node.name) != nullptr;
+  });
+  return node.trusted_volume_count == node.volume_count &&
+         std::cmp_greater_equal(node.volume_count, copy_count);
 }
 
 }  // namespace
@@ -95,7 +107,30 @@ bool NodeRegistry::WasSilentBeforeTerm(const std::string& name) const {
          (entry == states_.end() || entry->second.last_answer_ns == 0);
 }
 
+// It takes a majority, because a failover closes the sessions of the gateways that do reach the host.
+bool NodeRegistry::IsUnreachableFromGateways(const std::string& name) const {
+  const NodeRecord* const host = store_.FindNode(name);
+  if (host == nullptr || !IsUp(name)) return false;
+  const NodeState& agent = states_.at(name);
+  int gateway_count = 0;
+  int report_count = 0;
+  for (const auto& [node_name, node] : states_) {
+    if (!node.is_gateway || !IsUp(node_name)) continue;
+    ++gateway_count;
+    for (const control::SilentHost& silent_host : node.heartbeat.silent_hosts) {
+      // Only the time for which the agent is known to have run counts. Its own pause harms no session.
+      const int64_t start_ns =
+          std::max(node.last_answer_ns - silent_host.silence_ns, agent.responsive_since_ns);
+      const int64_t end_ns = std::min(node.last_answer_ns, agent.last_answer_ns);
+      report_count +=
+          silent_host.agent_address == host->address && end_ns - start_ns >= kGatewaySilenceTimeoutNs;
+    }
+  }
+  return 2 * report_count > gateway_count;
+}
+
 bool NodeRegistry::IsUnreachable(const std::string& name) const {
+  if (IsUnreachableFromGateways(name)) return true;
   return IsUp(name) && states_.at(name).channel != nullptr &&
          std::min(monitor_.GetSilenceNs(name), io::GetMonotonicNs() - states_.at(name).registration_time_ns) >
              2 * control::kHeartbeatTimeoutNs;
@@ -152,21 +187,52 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
     return;
   }
   rpc::AnswerCall<control::Heartbeat>(channel, message, [&](const control::Heartbeat& heartbeat) {
-    if (NodeState* state = FindState(channel)) {
-      state->last_answer_ns = io::GetMonotonicNs();
-      state->heartbeat = heartbeat;
-      state->heartbeat.changed_computes = {};
-    }
-    for (const control::ComputeSummary& summary : heartbeat.changed_computes) {
-      // A host that returns after a failover first reports the assignments that it has lost.
-      const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
-      const auto host = record != nullptr ? states_.find(record->host) : states_.end();
-      if (host != states_.end() && host->second.channel.get() == &channel)
-        computes_[summary.database_id] = summary;
-    }
+    RecordHeartbeat(channel, heartbeat);
     return control::Acknowledgement();
   });
   handlers_.on_message(channel, message);
+}
+
+void NodeRegistry::RecordHeartbeat(const rpc::Channel& channel, const control::Heartbeat& heartbeat) {
+  NodeState* const state = FindState(channel);
+  if (state == nullptr) return;
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (now_ns - std::exchange(state->last_answer_ns, now_ns) > kMaxHeartbeatIntervalNs)
+    state->responsive_since_ns = now_ns;
+  state->heartbeat = heartbeat;
+  state->heartbeat.changed_computes = {};
+  state->heartbeat.linked_computes = {};
+  for (const control::ComputeSummary& summary : heartbeat.changed_computes) {
+    // A host that returns after a failover first reports the assignments that it has lost.
+    const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
+    if (record != nullptr && &states_[record->host] == state) computes_[summary.database_id] = summary;
+  }
+  for (const control::ComputeSummary& summary : heartbeat.linked_computes) {
+    const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
+    if (record == nullptr || record->assignment.generation != summary.generation ||
+        !GetComputeSummary(summary.database_id).address.empty())
+      continue;
+    control::ComputeSummary& known = computes_[summary.database_id];
+    known = {summary.database_id, summary.address, known.granted_units, summary.generation};
+    states_[record->host].are_compute_addresses_published = false;
+  }
+}
+
+void NodeRegistry::PublishComputeAddresses() {
+  std::set<std::string> hosts;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role != NodeRole::kAgent) continue;
+    const bool is_down = !IsUp(name);
+    if (!std::exchange(states_[name].are_compute_addresses_published, is_down) && is_down) hosts.insert(name);
+  }
+  if (hosts.empty()) return;
+  control::RouteUpdate update = MakeRouteUpdate(false);
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state != DatabaseState::kReady || !hosts.contains(record.host)) continue;
+    if (control::Route route = MakeRoute(record); !route.compute_address.empty())
+      update.routes.push_back(std::move(route));
+  }
+  if (!update.routes.empty()) SendToGateways(update);
 }
 
 absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel,
@@ -183,6 +249,8 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   if (stored == nullptr && request.role == NodeRole::kGateway) {
     std::set<uint32_t> used_indexes;
     for (const control::GatewayPeer& peer : MakeRouteUpdate(false).gateways) used_indexes.insert(peer.index);
+    if (!used_indexes.contains(request.gateway_index.value_or(0)))
+      record.gateway_index = request.gateway_index.value_or(0);
     while (used_indexes.contains(record.gateway_index)) ++record.gateway_index;
     if (record.gateway_index >= control::kMaxGatewayCount)
       return absl::ResourceExhaustedError("too many gateways");
@@ -197,7 +265,8 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   NodeState& state = states_[request.name];
   if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   state = {.channel = channel, .last_answer_ns = io::GetMonotonicNs(), .is_answering = true};
-  state.registration_time_ns = state.last_answer_ns;
+  state.registration_time_ns = state.responsive_since_ns = state.last_answer_ns;
+  state.is_gateway = request.role == NodeRole::kGateway;
   state.heartbeat.has_unreported_usage = true;  // Until its first heartbeat says otherwise.
   if (request.role == NodeRole::kGateway) {
     SendWithoutWaiting(*channel, MakeRouteUpdate(true));
@@ -273,12 +342,15 @@ void NodeRegistry::SendToGateways(const control::RouteUpdate& update) {
 control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
   const control::Assignment& assignment = record.assignment;
   const NodeRecord* const host = store_.FindNode(record.host);
+  const control::ComputeSummary compute = GetComputeSummary(assignment.database_id);
   return {assignment.database_id,
           assignment.database_name,
           assignment.owner_name,
           record.verifier,
           host != nullptr ? host->address : "",
-          assignment.generation};
+          assignment.generation,
+          !IsUp(record.host) && compute.generation == assignment.generation ? compute.address : "",
+          assignment.login_version};
 }
 
 control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) const {
@@ -286,6 +358,8 @@ control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) con
                                   includes_all_routes && are_routes_complete_ && HasStorageNodes()};
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role == NodeRole::kGateway) update.gateways.push_back({name, node.gateway_index, node.address});
+    if (node.role == NodeRole::kAgent && !node.address.empty())
+      update.agent_addresses.push_back(node.address);
   }
   if (!includes_all_routes) return update;
   for (const auto& [id, database] : store_.GetDatabases()) {
@@ -373,13 +447,20 @@ void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
   if (progress->pending_count > 0) progress->finished.Wait();
 }
 
-bool NodeRegistry::Probe(const std::string& address, int64_t timeout_ns) {
+bool NodeRegistry::ProbeCompute(const control::ComputeSummary& compute, int64_t timeout_ns) {
+  const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   io::Event finished;
   const auto channel =
-      rpc::Channel::Connect(environment_, address, cluster_key_,
+      rpc::Channel::Connect(environment_, compute.address, cluster_key_,
                             {.on_ready = [&](rpc::Channel&) { finished.Set(); },
                              .on_close = [&](rpc::Channel&, const absl::Status&) { finished.Set(); }});
-  finished.WaitUntil(io::GetMonotonicNs() + timeout_ns);
+  finished.WaitUntil(deadline_ns);
+  if (!channel->IsReady()) return false;
+  // The compute of another database closes the channel before it reads the ping.
+  channel->Send(pgwire::LinkHello{compute.database_id});
+  channel->SendPing();
+  while (channel->IsReady() && channel->HasUnansweredPing() && io::GetMonotonicNs() < deadline_ns)
+    io::SleepFor(kProbePollIntervalNs);
   return channel->IsReady();
 }
 
@@ -392,7 +473,9 @@ void NodeRegistry::PollStorageNode(const std::string& name) {
   state.is_answering = status.ok() && status->name == name;
   if (!state.is_answering) return;
   state.last_answer_ns = io::GetMonotonicNs();
-  const bool has_restarted = !state.storage_status || state.storage_status->boot_id != status->boot_id;
+  // A new leader knows no boot ids, and must not wake every idle writer of the fleet for that.
+  const bool has_restarted = state.storage_status ? state.storage_status->boot_id != status->boot_id
+                                                  : !HasAllCopiesAdmitted(store_, *status);
   state.storage_status = *std::move(status);
   if (!has_restarted) return;
   // A node with an empty disk does not know its peers, through which it would wake the idle writers of its

@@ -35,8 +35,10 @@ class NodeRegistry {
   bool IsUp(const std::string& name) const;
   // The node was silent already before this controller began to lead, and has not answered since.
   bool WasSilentBeforeTerm(const std::string& name) const;
-  // The agent sends heartbeats, but accepts no connection at the address that it has registered.
+  // The agent sends heartbeats, but at the address that it has registered it does not answer this controller,
+  // or most gateways.
   bool IsUnreachable(const std::string& name) const;
+  bool IsUnreachableFromGateways(const std::string& name) const;
   // False for an agent of release 0.1.0.
   bool CanReconcile(const std::string& name) const;
   // Null if the node has never answered.
@@ -61,8 +63,11 @@ class NodeRegistry {
   void PollStorageNode(const std::string& name);
   void PollStorageNodes();
 
-  // True if a process with the cluster key completes a handshake at `address` in time.
-  bool Probe(const std::string& address, int64_t timeout_ns);
+  // Called periodically. Tells the gateways where the computes of agents that are down listen.
+  void PublishComputeAddresses();
+
+  // True if that database's compute answers at its address in time. Another may have taken the address.
+  bool ProbeCompute(const control::ComputeSummary& compute, int64_t timeout_ns);
 
   rpc::ChannelPool& GetChannels() { return channels_; }
   template <typename Request>
@@ -81,9 +86,13 @@ class NodeRegistry {
     std::optional<storage::NodeStatus> storage_status;
     control::Heartbeat heartbeat;
     int64_t registration_time_ns = 0;
+    int64_t responsive_since_ns = 0;  // No heartbeat has been late since then.
+    bool is_gateway = false;
+    bool are_compute_addresses_published = false;
   };
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
+  void RecordHeartbeat(const rpc::Channel& channel, const control::Heartbeat& heartbeat);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
   void SendAssignments(rpc::Channel& channel, const std::string& host) const;
   void SendStorageSpace() const;

@@ -19,7 +19,7 @@ void ReachabilityMonitor::Start() {
     for (;; io::SleepFor(kPingIntervalNs)) {
       // Before the answers are collected, so that a pause of this process counts as isolation too.
       if (IsIsolated()) isolation_end_ns_ = io::GetMonotonicNs();
-      for (auto& [name, peer] : peers_) PingPeer(peer);
+      for (auto& [name, peer] : peers_) peer.Ping();
     }
   });
 }
@@ -27,25 +27,25 @@ void ReachabilityMonitor::Start() {
 void ReachabilityMonitor::UpdatePeers() {
   const absl::StatusOr<std::vector<NodeRecord>> nodes = store_.ReadNodes();
   if (!nodes.ok()) return;
-  std::map<std::string, Peer> previous_peers = std::exchange(peers_, {});
+  std::map<std::string, control::PingedPeer> previous_peers = std::exchange(peers_, {});
   for (const NodeRecord& node : *nodes) {
     if (node.role == control::NodeRole::kGateway || node.address.empty()) continue;
-    Peer& previous = previous_peers[node.name];
-    peers_[node.name] = previous.address == node.address
-                            ? std::move(previous)
-                            : Peer{.address = node.address, .answer_time_ns = io::GetMonotonicNs()};
+    if (auto previous = previous_peers.extract(node.name);
+        previous && previous.mapped().GetAddress() == node.address)
+      peers_.insert(std::move(previous));
+    peers_.try_emplace(node.name, environment_, node.address, cluster_key_, control::kHeartbeatTimeoutNs);
     if (node.role == control::NodeRole::kAgent && !store_.IsLeader())
-      RequestComputes(node.name, peers_[node.name]);
+      RequestComputes(node.name, peers_.at(node.name).GetChannel());
   }
 }
 
-void ReachabilityMonitor::RequestComputes(const std::string& name, const Peer& agent) {
-  if (agent.channel == nullptr || agent.channel->GetPeerVersion() < control::kReconcilingPeerVersion) return;
-  agent.channel->StartCall(control::ListComputes::kType, Encode(control::ListComputes()), kUpdateIntervalNs,
-                           [this, name](absl::StatusOr<std::string_view> reply) {
-                             if (auto list = Decode<control::ComputeList>(reply.value_or("")))
-                               computes_by_host_[name] = *std::move(list);
-                           });
+void ReachabilityMonitor::RequestComputes(const std::string& name, rpc::Channel* agent) {
+  if (agent == nullptr || agent->GetPeerVersion() < control::kReconcilingPeerVersion) return;
+  agent->StartCall(control::ListComputes::kType, Encode(control::ListComputes()), kUpdateIntervalNs,
+                   [this, name](absl::StatusOr<std::string_view> reply) {
+                     if (auto list = Decode<control::ComputeList>(reply.value_or("")))
+                       computes_by_host_[name] = *std::move(list);
+                   });
 }
 
 std::vector<control::ComputeSummary> ReachabilityMonitor::TakeComputes() {
@@ -55,18 +55,6 @@ std::vector<control::ComputeSummary> ReachabilityMonitor::TakeComputes() {
   return computes;
 }
 
-void ReachabilityMonitor::PingPeer(Peer& peer) {
-  const int64_t now_ns = io::GetMonotonicNs();
-  if (peer.channel != nullptr && peer.channel->IsReady() && !peer.channel->HasUnansweredPing()) {
-    peer.answer_time_ns = now_ns;
-    peer.channel->SendPing();
-  } else if (peer.channel == nullptr || peer.channel->IsClosed() ||
-             now_ns - std::max(peer.connect_time_ns, peer.answer_time_ns) > control::kHeartbeatTimeoutNs) {
-    peer.connect_time_ns = now_ns;
-    peer.channel = rpc::Channel::Connect(environment_, peer.address, cluster_key_, {});
-  }
-}
-
 bool ReachabilityMonitor::IsIsolated() const {
   const auto is_silent = [this](const auto& entry) { return GetSilenceNs(entry.first) >= kMinSilenceNs; };
   return 2 * std::count_if(peers_.begin(), peers_.end(), is_silent) >= std::ssize(peers_);
@@ -74,14 +62,14 @@ bool ReachabilityMonitor::IsIsolated() const {
 
 int64_t ReachabilityMonitor::GetSilenceNs(const std::string& name) const {
   const auto entry = peers_.find(name);
-  return entry == peers_.end() ? 0 : io::GetMonotonicNs() - entry->second.answer_time_ns;
+  return entry == peers_.end() ? 0 : io::GetMonotonicNs() - entry->second.GetAnswerTimeNs();
 }
 
 std::map<std::string, int64_t> ReachabilityMonitor::ListSilentNodes() const {
   std::map<std::string, int64_t> start_times_ns;
   if (IsIsolated()) return start_times_ns;
   for (const auto& [name, peer] : peers_) {
-    const int64_t start_ns = std::max(peer.answer_time_ns, isolation_end_ns_);
+    const int64_t start_ns = std::max(peer.GetAnswerTimeNs(), isolation_end_ns_);
     if (io::GetMonotonicNs() - start_ns >= kMinSilenceNs) start_times_ns[name] = start_ns;
   }
   return start_times_ns;

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "control/pinged_peer.h"
 #include "controller/state_store.h"
-#include "rpc/channel.h"
 
 namespace tusker::controller {
 
@@ -24,22 +24,14 @@ class ReachabilityMonitor {
   std::vector<control::ComputeSummary> TakeComputes();
 
  private:
-  struct Peer {
-    std::string address;
-    std::shared_ptr<rpc::Channel> channel;
-    int64_t connect_time_ns = 0;
-    int64_t answer_time_ns = 0;
-  };
-
   void UpdatePeers();
-  void RequestComputes(const std::string& name, const Peer& agent);
-  void PingPeer(Peer& peer);
+  void RequestComputes(const std::string& name, rpc::Channel* agent);
   bool IsIsolated() const;
 
   const io::Environment environment_;
   StateStore& store_;
   const std::string cluster_key_;
-  std::map<std::string, Peer> peers_;
+  std::map<std::string, control::PingedPeer> peers_;
   std::map<std::string, control::ComputeList> computes_by_host_;
   int64_t isolation_end_ns_ = 0;
 };

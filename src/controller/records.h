@@ -43,9 +43,14 @@ struct DatabaseRecord {
   // The latest intervals, oldest first. Empty in a record of an older release; see GetNameHistory.
   std::vector<NameInterval> name_history;
   int64_t purge_time_us = 0;
+  // It is dropped, and the controller has yet to open its volume. That fences a compute that the agent could
+  // not stop, and tells the storage nodes the last commit, so that they can archive it.
+  bool needs_fencing = false;
+  // If not zero, it is dropped for good, and is purged as soon as it is fenced and archived.
+  int64_t purge_request_time_us = 0;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
-                name_history, purge_time_us)
+                name_history, purge_time_us, needs_fencing, purge_request_time_us)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.

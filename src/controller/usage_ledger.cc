@@ -78,11 +78,12 @@ absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEn
   if (!stored.empty()) {
     TUSKER_ASSIGN_OR_RETURN(record, control::DecodeState<UsageRecord>(stored[0].value));
   }
-  std::map<control::DatabaseId, size_t> indexes;
+  std::map<std::pair<control::DatabaseId, std::string>, size_t> indexes;
   for (size_t index = 0; index < record.entries.size(); ++index)
-    indexes[record.entries[index].database_id] = index;
+    indexes[{record.entries[index].database_id, record.entries[index].database_name}] = index;
   for (const UsageEntry& entry : entries) {
-    const auto [position, is_new] = indexes.emplace(entry.database_id, record.entries.size());
+    const auto [position, is_new] =
+        indexes.emplace(std::pair(entry.database_id, entry.database_name), record.entries.size());
     if (is_new) record.entries.push_back(entry);
     UsageEntry& merged = record.entries[position->second];
     merged.stored_bytes = std::max(merged.stored_bytes, entry.stored_bytes);
@@ -115,17 +116,18 @@ absl::Status UsageLedger::ReadHours(uint32_t shard, int64_t first_hour, int64_t 
                                     const Visitor& visit) {
   TUSKER_ASSIGN_OR_RETURN(const auto values,
                           etcd_.ReadRange(GetKey(shard, first_hour), GetKey(shard, end_hour)));
-  std::map<std::pair<int64_t, control::DatabaseId>, UsageEntry> sums;
+  std::map<std::tuple<int64_t, control::DatabaseId, std::string>, UsageEntry> sums;
   for (const EtcdClient::Entry& value : values) {
     TUSKER_ASSIGN_OR_RETURN(const UsageRecord record, control::DecodeState<UsageRecord>(value.value));
     for (const UsageEntry& entry : record.entries) {
-      const auto [position, is_new] = sums.emplace(std::pair(record.hour, entry.database_id), entry);
+      const auto [position, is_new] =
+          sums.emplace(std::tuple(record.hour, entry.database_id, entry.database_name), entry);
       if (is_new) continue;
       position->second.stored_bytes += entry.stored_bytes;
       position->second.unit_milliseconds += entry.unit_milliseconds;
     }
   }
-  for (const auto& [hour_and_id, entry] : sums) visit(hour_and_id.first, entry);
+  for (const auto& [key, entry] : sums) visit(std::get<0>(key), entry);
   return absl::OkStatus();
 }
 

@@ -21,9 +21,18 @@ constexpr size_t kClientsPerNewLink = 4;
 void Database::SetRoute(control::Route route) {
   const bool has_moved = route.generation != route_.generation;
   route_ = std::move(route);
+  // It is not saved with the route, because only the agent can tell a restarted gateway that that is
+  // outdated.
+  std::string address = std::exchange(route_.compute_address, "");
+  if (has_moved || !address.empty()) compute_address_ = std::move(address);
   if (!has_moved) return;
-  compute_address_.clear();
   CloseLinks(MakeComputeLostError(), route_.generation);
+}
+
+std::optional<control::ComputeSummary> Database::FindLinkedCompute() const {
+  if (compute_address_.empty() || std::ranges::none_of(links_, &Link::IsOpen)) return std::nullopt;
+  return control::ComputeSummary{
+      .database_id = route_.database_id, .address = compute_address_, .generation = route_.generation};
 }
 
 void Database::MarkDropped() {
@@ -86,8 +95,10 @@ void Database::StartConnecting() {
 absl::Status Database::OpenLink() {
   const uint64_t generation = route_.generation;
   const absl::StatusOr<control::ComputeLocation> location = gateway_.GetPeers().Call(
-      route_.agent_address, control::LocateCompute{route_.database_id}, kAttemptTimeoutNs);
-  if (absl::IsFailedPrecondition(location.status())) return location.status();
+      route_.agent_address, control::LocateCompute{route_.database_id, route_.login_version},
+      kAttemptTimeoutNs);
+  if (absl::IsFailedPrecondition(location.status()) || absl::IsUnauthenticated(location.status()))
+    return location.status();
   if (!location.ok() && compute_address_.empty()) {
     return absl::UnavailableError("the agent of its host does not answer: " +
                                   GetStatusMessage(location.status()));
@@ -127,7 +138,8 @@ void Database::ServeWaitingClients(const absl::Status& last_attempt) {
       link->Send({pgwire::RecordKind::kClose, waiting.id});
     } else if (link != nullptr) {
       client->AttachToLink(*link);
-    } else if (is_refused || (has_expired && client->GetHandover().empty())) {
+    } else if (is_refused ||
+               ((has_expired || absl::IsUnauthenticated(last_attempt)) && client->GetHandover().empty())) {
       client->Fail(Error(sqlstate::kCannotConnectNow,
                          fmt::format("database \"{}\" is not available: {}", route_.database_name,
                                      GetStatusMessage(last_attempt))));

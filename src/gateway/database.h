@@ -19,6 +19,7 @@ class Database : public std::enable_shared_from_this<Database> {
   const control::Route& GetRoute() const { return route_; }
   // A new generation ends the sessions on the old compute, which is being fenced.
   void SetRoute(control::Route route);
+  std::optional<control::ComputeSummary> FindLinkedCompute() const;
   // Ends every session.
   void MarkDropped();
 

@@ -21,6 +21,7 @@ constexpr int kMaxEventCount = 256;
 // One round of polling takes about a microsecond, and an interrupt up to a few dozen.
 constexpr int64_t kMaxPollRoundNs = 2 * kMicrosecond;
 constexpr int64_t kMinPreemptionNs = 200 * kMicrosecond;
+constexpr int64_t kMaxGateDelayNs = 30 * kSecond;
 constexpr int64_t kMaxLowPriorityNs = 1 * kMillisecond;
 
 // A negative `timeout_ns` waits without limit.
@@ -301,7 +302,7 @@ void SystemLoop::RunTimeSlice() {
   time_slices_.pop_front();
   task();
   RunDeferredTasks();
-  const int64_t delay_ns = time_slice_gate_ && !time_slice_gate_() ? kSecond : time_slice_delay_ns_;
+  const int64_t delay_ns = time_slice_gate_ && !time_slice_gate_() ? kMaxGateDelayNs : time_slice_delay_ns_;
   if (delay_ns == 0) return;
   is_time_slice_delayed_ = true;
   time_slice_timer_ = RunAfter(delay_ns, [this] { is_time_slice_delayed_ = false; });

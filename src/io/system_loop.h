@@ -64,7 +64,7 @@ class SystemLoop final : public EventLoop {
   // Loop thread only. The pause after each time slice, during which the loop runs only its other work.
   void SetTimeSliceDelay(int64_t delay_ns) { time_slice_delay_ns_ = delay_ns; }
   // Loop thread only. `gate` is asked after each time slice. If it returns false, the next one waits for
-  // ResumeTimeSlices, but at most a second, so that a cancelled statement still ends.
+  // ResumeTimeSlices, but at most 30 s.
   void SetTimeSliceGate(std::function<bool()> gate) { time_slice_gate_ = std::move(gate); }
   void ResumeTimeSlices();
   // Loop thread only. The long computations that wait for their next time slice.

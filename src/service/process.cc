@@ -31,7 +31,10 @@ absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, cons
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  sigset_t blocked_signals;  // The child must not inherit those of a SignalWatcher.
+  sigemptyset(&blocked_signals);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
   pid_t pid = 0;
   const int error =
       posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(), environ);

@@ -9,6 +9,7 @@
 #include "io/fiber.h"
 #include "transaction/atomic_maximum.h"
 #include "transaction/engine_core.h"
+#include "transaction/interruption_count.h"
 #include "transaction/lock/lock_monitor.h"
 
 namespace tusker::transaction {
@@ -109,6 +110,7 @@ std::vector<std::string> Engine::SampleKeys(TreeId tree, size_t sample_count, ui
 
 void Engine::Interrupt(SessionState& session, Interruption reason) {
   RaiseAtomic(session.interruption_, reason);
+  ++interruption_count;
   core_->locks.InterruptWait(session);
 }
 

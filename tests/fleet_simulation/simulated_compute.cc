@@ -94,8 +94,11 @@ void SimulatedCompute::HandleRecord(Link& link, const pgwire::LinkRecord& record
     const pgwire::OpenSession open =
         Decode<pgwire::OpenSession>(record.payload).value_or(pgwire::OpenSession());
     link.sessions[record.session_id].clear();
-    if (open.session_image.empty())
-      SendRecord(*link.channel, {RecordKind::kData, record.session_id, 0, kReadyForQuery});
+    // The gateway forwards no input of a resumed session before the compute has answered.
+    SendRecord(*link.channel,
+               open.session_image.empty()
+                   ? pgwire::LinkRecord{RecordKind::kData, record.session_id, 0, kReadyForQuery}
+                   : pgwire::LinkRecord{RecordKind::kCredit, record.session_id});
     if (!open.pending_input.empty()) HandleInput(link, record.session_id, open.pending_input, 0);
   } else if (record.kind == RecordKind::kData) {
     HandleInput(link, record.session_id, record.payload, record.payload.size());

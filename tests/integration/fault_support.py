@@ -1,11 +1,41 @@
-"""Faults of one node's resolver, network paths and disk."""
+"""Faults of one node's resolver, network paths, disk and threads."""
 
 import contextlib
+import ctypes
 import os
+import signal
 import socket
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
+
+
+@contextlib.contextmanager
+def stop_thread(pid, thread_name):
+    """Stops one thread of a process, which no signal can do."""
+    ptrace_seize, ptrace_interrupt, wait_for_threads = 0x4206, 0x4207, 0x40000000
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    (thread_id,) = (int(task.name) for task in tasks if (task / "comm").read_text().strip() == thread_name)
+    libc = ctypes.CDLL(None, use_errno=True)
+
+    def attach():
+        for request in (ptrace_seize, ptrace_interrupt):
+            if libc.ptrace(request, thread_id, None, None) != 0:
+                pytest.skip(f"ptrace is not permitted: {os.strerror(ctypes.get_errno())}")
+        os.waitpid(thread_id, wait_for_threads)
+
+    with ThreadPoolExecutor(1) as tracer:
+        tracer.submit(attach).result()
+        # The process cannot end until its tracer has reaped the thread.
+        reaped = tracer.submit(os.waitpid, thread_id, wait_for_threads)
+        try:
+            yield
+        finally:
+            if not reaped.done():
+                os.kill(pid, signal.SIGKILL)
 
 
 class FaultShim:

@@ -53,6 +53,23 @@ def test_added_machine_joins_under_the_same_keys(tmp_path):
     assert "storage-c3 --address c3:7000" in (tmp_path / "output/admin/register.sh").read_text()
 
 
+def test_added_etcd_members_join_the_existing_cluster(tmp_path):
+    def read_cluster_variables(host):
+        lines = (tmp_path / f"output/machines/{host}/etcd.env").read_text().splitlines()
+        return dict(line.split("=", 1) for line in lines if line.startswith("ETCD_INITIAL_CLUSTER"))
+
+    run_configure(tmp_path, EXAMPLE)
+    first_variables = read_cluster_variables("control-a")
+    text = EXAMPLE + '\n[[machines]]\nhosts = ["etcd-4", "etcd-5"]\nzone = "a"\nroles = ["etcd"]\n'
+    assert "member add etcd-5 --peer-urls=https://etcd-5:2380" in run_configure(tmp_path, text).stderr
+    assert run_configure(tmp_path, text).returncode == 0
+    assert read_cluster_variables("control-a") == first_variables
+    for host, member_count in (("etcd-4", 4), ("etcd-5", 5)):
+        variables = read_cluster_variables(host)
+        assert variables["ETCD_INITIAL_CLUSTER_STATE"] == "existing"
+        assert len(variables["ETCD_INITIAL_CLUSTER"].split(",")) == member_count
+
+
 def test_file_as_an_editor_saves_it_gives_the_same_result(tmp_path):
     run_configure(tmp_path, EXAMPLE)
     expected_configs = read_configs(tmp_path)

@@ -1,12 +1,14 @@
 """What the agent of a compute host grants, and what it meters."""
 
 import contextlib
+import signal
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from control_plane_support import signal_all
 
 from support.cluster import wait_until
 
@@ -105,6 +107,36 @@ def test_long_statements_of_small_databases_queue_for_cpu(start_cluster):
                 wait_until(lambda: connection.cancel() or statement.done())
         for statement in statements:
             statement.result()
+
+
+def test_statement_that_queues_for_cpu_does_not_advance_but_times_out(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--host-units", "1")
+    with ThreadPoolExecutor(40) as executor, contextlib.ExitStack() as stack:
+        urls = list(executor.map(lambda index: cluster.create_database(f"d{index}", 1, 1), range(40)))
+        workers, observers = (
+            [stack.enter_context(psycopg.connect(url, autocommit=True)) for url in urls] for _ in range(2)
+        )
+
+        def run_until_timeout(connection):
+            connection.execute("CREATE SEQUENCE progress; SET statement_timeout = '12s'")
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute("SELECT count(nextval('progress')) FROM generate_series(1, 100000000000)")
+
+        def is_queued(observer):
+            return "no free CPU" in observer.execute("SELECT resize_reason FROM tusker_status").fetchone()[0]
+
+        statements = [executor.submit(run_until_timeout, connection) for connection in workers]
+        agent = cluster.get_node("agent-1")
+        wait_until(lambda: read_metric(cluster, "tusker_host_queued_cpu_requests") == 8)
+        with contextlib.ExitStack() as resumption:
+            resumption.callback(signal_all, [agent["pid"]], signal.SIGCONT)
+            signal_all([agent["pid"]], signal.SIGSTOP)  # So that the queue stays as it is.
+            observer = wait_until(lambda: next(filter(is_queued, observers), None))
+            first_value = observer.execute("SELECT nextval('progress')").fetchone()[0]
+            time.sleep(2.5)
+            assert observer.execute("SELECT nextval('progress')").fetchone()[0] == first_value + 1
+            for statement in statements:
+                statement.result(timeout=20)
 
 
 def test_idle_neighbor_moves_when_the_host_is_short(start_cluster):

@@ -113,3 +113,24 @@ def test_a_schema_change_on_the_source_ends_the_import(cluster, reference_url, t
             assert process.wait(60) == 1
         finally:
             process.kill()
+
+
+def test_a_skipped_view_leaves_no_placeholder(run_import, reference_url):
+    run_psql(reference_url, """
+        CREATE TABLE customer (id int PRIMARY KEY, name text);
+        CREATE MATERIALIZED VIEW sale AS SELECT 1 AS id;
+        CREATE VIEW balance AS SELECT c.id, c.name, count(*) FROM customer c, sale GROUP BY c.id;
+        CREATE VIEW report AS TABLE balance""")
+    result = run_import(reference_url, "--skip-unsupported")
+    for name in ("balance", "report"):
+        assert f"VIEW public.{name}:" in result.stderr
+        assert query_value(result.stdout.strip(), f"SELECT to_regclass('{name}')") is None
+
+
+def test_the_operators_environment_does_not_replace_a_default(run_import, reference_url, monkeypatch):
+    run_psql(reference_url, f"ALTER DATABASE {get_database_name(reference_url)} SET timezone = 'Asia/Tokyo'")
+    with monkeypatch.context() as patch:
+        patch.setenv("PGTZ", "UTC")
+        patch.setenv("PGOPTIONS", "-c timezone=UTC")
+        result = run_import(reference_url)
+    assert query_value(result.stdout.strip(), "SHOW timezone") == "Asia/Tokyo"

@@ -316,7 +316,7 @@ void CheckedTransaction::UseScratchTree(size_t row_count) {
 void CheckedTransaction::RebuildIndex() {
   Execute("rebuild the index", [&] {
     transaction_.LockTable(kTableId, transaction::TableLockMode::kAccessExclusive);
-    transaction_.RequireTableWritersVisible(kTableId);
+    transaction_.RequireTableWritersVisible(kTableId, database_.table_tree);
     transaction_.DropTree(GetIndexTree());
     effects_.new_index_tree = transaction_.CreateTree();
     transaction::Cursor cursor;

@@ -104,7 +104,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
 
   std::vector<std::string> problems;
   // libpq would send these as settings, which hide those of the source.
-  for (const char* variable : {"PGTZ", "PGDATESTYLE"}) unsetenv(variable);
+  for (const char* variable : {"PGTZ", "PGDATESTYLE", "PGOPTIONS"}) unsetenv(variable);
   const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
   const std::string snapshot = BeginSnapshot(*source);
   CheckSource(*source, problems);
@@ -118,11 +118,13 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   }
   ExpandUserSchema(*source, defaults);
   ExpandUserSchema(*source, schema.before_data);
-  {
-    const StagingDatabase trial(api, settings);
+  json trial_settings = settings;
+  trial_settings["archive_retention_seconds"] = 0;
+  do {
+    const StagingDatabase trial(api, trial_settings);
     AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
     AppendTo(problems, ListUnsupportedObjects(*OpenImportSession(trial.GetUrl()), schema));
-  }
+  } while (RemovePlaceholderViews(schema, problems));
   if (!problems.empty()) {
     fmt::print(stderr, "Not supported:\n  {}\n", absl::StrJoin(problems, "\n  "));
     if (std::ranges::any_of(problems, IsAboutTable))

@@ -24,8 +24,6 @@ std::string MakeDumpConnectionString(const std::string& url) {
   for (const PQconninfoOption* parameter = parameters.get(); parameter->keyword != nullptr; ++parameter) {
     std::string value = parameter->val != nullptr ? parameter->val : "";
     if (std::string_view(parameter->keyword) == "options") {
-      if (const char* inherited = std::getenv("PGOPTIONS"); inherited != nullptr && value.empty())
-        value = inherited;
       value += " -c standard_conforming_strings=on";
     }
     if (!value.empty())
@@ -113,6 +111,22 @@ std::vector<std::string> ListUnsupportedObjects(bench::Connection& target, const
       objects.push_back({object.description, "CREATE OR REPLACE" + object.sql.substr(object.sql.find(' '))});
   }
   return CreateObjects(target, objects);
+}
+
+bool RemovePlaceholderViews(SchemaDump& schema, std::vector<std::string>& failures) {
+  size_t removed_count = 0;
+  for (std::string& failure : failures) {
+    const size_t name_end = failure.find(" _RETURN: ");
+    if (!failure.starts_with("RULE ") || name_end == std::string::npos) continue;
+    const std::string name = failure.substr(5, name_end - 5);
+    for (std::vector<SchemaObject>* objects : {&schema.before_data, &schema.after_data}) {
+      removed_count += std::erase_if(*objects, [&](const SchemaObject& object) {
+        return object.description == "VIEW " + name || object.description == "RULE " + name + " _RETURN";
+      });
+    }
+    failure = "VIEW " + name + failure.substr(failure.find(':', name_end));
+  }
+  return removed_count > 0;
 }
 
 }  // namespace tusker::cli

@@ -25,5 +25,8 @@ SchemaDump DumpSchema(const std::string& url, const std::string& snapshot);
 std::vector<std::string> CreateObjects(bench::Connection& target, const std::vector<SchemaObject>& objects);
 // Creates the whole schema in an empty database, and also checks the bodies of its functions.
 std::vector<std::string> ListUnsupportedObjects(bench::Connection& target, const SchemaDump& schema);
+// For some views, pg_dump first creates a placeholder with a row of nulls, and later replaces it. Removes
+// both steps of each view whose replacement is among `failures`. Returns true if there was one.
+bool RemovePlaceholderViews(SchemaDump& schema, std::vector<std::string>& failures);
 
 }  // namespace tusker::cli
