@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
 #include <atomic>
@@ -15,6 +16,9 @@ namespace tusker::cli {
 namespace {
 
 using bench::Connection;
+
+constexpr char kByteOrderMark[] = "\xef\xbb\xbf";
+constexpr char kEscapedByteOrderMark[] = R"(\357\273\277)";
 
 // The relations that pg_dump creates.
 constexpr char kUserRelations[] = R"(
@@ -56,8 +60,15 @@ void FinishCopy(Connection& connection) {
     RequireSuccess(connection, PQresultStatus(bench::QueryResult(result).Get()) == PGRES_COMMAND_OK);
 }
 
-// Includes the generated columns, which the COPY of a table leaves out. The first field is a constant, so no
-// value is at the start of the data, where a byte order mark is special.
+// Tusker escapes a byte order mark at the start of a value, and PostgreSQL does not.
+uint64_t HashField(absl::string_view field) {
+  const bool has_mark =
+      absl::ConsumePrefix(&field, kByteOrderMark) || absl::ConsumePrefix(&field, kEscapedByteOrderMark);
+  return HashBytes({field.data(), field.size()}) + (has_mark ? 1 : 0);
+}
+
+// Includes the generated columns, which the COPY of a table leaves out. The first field is a constant, so
+// that a row without columns differs from one with an empty value.
 Digest ReadTable(Connection& connection, const std::string& table,
                  absl::FunctionRef<void(const Fields&)> on_row) {
   StartCopy(connection, fmt::format("COPY (SELECT 0, * FROM {}) TO STDOUT", table), PGRES_COPY_OUT);
@@ -71,10 +82,14 @@ Digest ReadTable(Connection& connection, const std::string& table,
     for (const absl::string_view field : absl::StrSplit(line, '\t')) fields.push_back(field);
     fields.erase(fields.begin());
     ++digest.row_count;
-    digest.hash_sum += HashBytes({line.data(), line.size()});
     digest.column_hash_sums.resize(fields.size());
-    for (size_t index = 0; index < fields.size(); ++index)
-      digest.column_hash_sums[index] += HashBytes({fields[index].data(), fields[index].size()});
+    uint64_t row_hash = 0;
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const uint64_t hash = HashField(fields[index]);
+      digest.column_hash_sums[index] += hash;
+      row_hash = HashInteger(row_hash + hash);
+    }
+    digest.hash_sum += row_hash;
     on_row(fields);
   }
   FinishCopy(connection);
@@ -89,7 +104,7 @@ void FormatStoredFields(const bench::QueryResult& columns, const Fields& fields,
   }
   if (!line.empty()) line.pop_back();
   line.push_back('\n');
-  if (line.starts_with("\xef\xbb\xbf")) line.replace(0, 3, R"(\357\273\277)");
+  if (line.starts_with(kByteOrderMark)) line.replace(0, std::size(kByteOrderMark) - 1, kEscapedByteOrderMark);
 }
 
 std::string DescribeDifference(const bench::QueryResult& columns, const Digest& expected,
