@@ -10,6 +10,8 @@
 | Custom settings were lost | `pg_settings` omits them | They come from `pg_db_role_setting`, and from the names that the schema reads |
 | Backslashes were doubled | `pg_dump` follows the source's `standard_conforming_strings` | Its session turns that on |
 | A first value with U+FEFF could not be copied | `COPY FROM` strips a byte order mark | The import escapes it |
+| A skipped view returned a row of nulls | `pg_dump` creates a placeholder first | Both steps are removed, and the trial is repeated |
+| The operator's `PGTZ` became the default time zone | libpq sends it as a setting | The import ignores it, `PGDATESTYLE` and `PGOPTIONS` |
 | The import deadlocked with DDL on the source | `pg_dump` queued behind DDL that waited for the import | `--lock-wait-timeout` |
 | A table that was created and truncated at the start could look empty (not reproduced) | It was not in the locked list | The snapshot is taken again |
 

@@ -9,6 +9,8 @@ directly after `--archive-retention 0`, or directly before a controller's restar
 
 **Fix.** The record becomes a tombstone in the same transaction. The auditor deletes any copy that has one, and the catalog derives the expiry from it.
 
+A restored backup of etcd has no tombstone, so it lists the database again. `tusker up` now reports one that no node has, instead of waiting for it.
+
 **Cost.** One etcd key for each purge, for at least 7 days. A node that is removed and returns later than that keeps its copy.
 
 **Test.** `test_replaced_nodes_do_not_bring_a_purged_database_back` and `test_a_purge_decides_when_its_archive_expires`.
