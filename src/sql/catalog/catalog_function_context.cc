@@ -10,6 +10,7 @@
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/types/format.h"
 #include "sql/types/text.h"
+#include "transaction/transaction.h"
 
 namespace tusker::sql {
 
@@ -155,11 +156,23 @@ std::vector<std::string> CatalogFunctionContext::GetSearchPath(bool include_impl
 
 int64_t CatalogFunctionContext::AdvanceSequence(Oid sequence) {
   return GetCatalogTransaction().AdvanceSequence(
-      GetSequence(sequence, privilege::kUsage | privilege::kUpdate));
+      LockSequence(sequence, privilege::kUsage | privilege::kUpdate));
 }
 
 void CatalogFunctionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_called) {
-  GetCatalogTransaction().SetSequencePosition(GetSequence(sequence, privilege::kUpdate), {value, is_called});
+  CatalogTransaction& catalog = GetCatalogTransaction();
+  const Table& table = LockSequence(sequence, privilege::kUpdate);
+  const int64_t previous_value = catalog.GetSequencePosition(table).last_value;
+  catalog.SetSequencePosition(table, {value, is_called});
+  // A rerun may skip values, but must not see the sequence set back by the undone run.
+  if (table.sequence->increment > 0 ? value < previous_value : value > previous_value)
+    catalog.GetTransaction().ForbidRerun();
+}
+
+// ALTER SEQUENCE gives the sequence a new counter, so the old one must not move while that is uncommitted.
+const Table& CatalogFunctionContext::LockSequence(Oid sequence, PrivilegeMask sufficient_privileges) {
+  GetCatalogTransaction().GetTransaction().LockTable(sequence, transaction::TableLockMode::kRowExclusive);
+  return GetSequence(sequence, sufficient_privileges);
 }
 
 const Table& CatalogFunctionContext::GetSequence(Oid sequence, PrivilegeMask sufficient_privileges) {

@@ -59,6 +59,7 @@ class CatalogFunctionContext : public FunctionContext {
   const Table& GetSequence(Oid sequence, uint16_t sufficient_privileges);
 
  private:
+  const Table& LockSequence(Oid sequence, uint16_t sufficient_privileges);
   std::optional<Oid> FindRoutineBySignature(std::string_view text);
 
   std::vector<std::shared_ptr<const CatalogSnapshot>> snapshots_;  // The last one is the newest.

@@ -111,6 +111,7 @@ struct Index {
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;
+  uint32_t builder_command = 0;
   bool is_ahead_of_builder = false;  // It holds rows that the builder's own snapshot does not see.
 };
 

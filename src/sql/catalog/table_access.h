@@ -15,12 +15,12 @@ inline void RequireReadable(CatalogTransaction& catalog, const Table& table) {
   catalog.RequireAsListed(table);
 }
 
-// An index holds no versions from before it was built, so an older snapshot must use another access path.
+// An index holds no versions from before it was built, so an older snapshot or statement must use another
+// access path.
 inline bool CanReadIndex(transaction::Transaction& transaction, const Index& index) {
   if (index.builder_transaction_id == 0) return true;
-  if (index.is_ahead_of_builder && index.builder_transaction_id == transaction.GetIdIfAssigned()) {
-    return false;
-  }
+  if (index.builder_transaction_id == transaction.GetIdIfAssigned())
+    return !index.is_ahead_of_builder && transaction.IsCommandVisible(index.builder_command);
   return transaction.IsVisible(index.builder_transaction_id);
 }
 

@@ -151,6 +151,8 @@ void VerifyNotNull(const SchemaChange& change, const Table& table, int column_in
   ScanLatestRows(change.GetContext(), table, [&](std::string_view, std::span<const Value> row) {
     if (row[column_index].IsNull()) ThrowColumnHasNulls(change.GetContext(), table, column_index);
   });
+  // Plans rely on NOT NULL, which need not hold in an older snapshot.
+  change.EditTable(table.oid, [&](Table& edited) { ExcludeOlderSnapshots(change, edited); });
 }
 
 }  // namespace tusker::sql

@@ -9,6 +9,7 @@
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/views.h"
 #include "sql/executor/execution.h"
+#include "sql/planner/plan_node.h"
 #include "sql/table/query_locks.h"
 #include "sql/table/table_writer.h"
 
@@ -28,6 +29,8 @@ std::optional<Table> StartTable(const SchemaChange& change, const auto& statemen
   if (statement.on_commit == ast::OnCommit::kDrop) table.on_commit = OnCommitAction::kDrop;
   change.Lock(table.oid, TableLockMode::kAccessExclusive);
   table.tree_id = change.GetTransaction().CreateTree();
+  // Its name may have meant other rows, so an older snapshot must not find it empty.
+  table.rewriter_transaction_id = change.GetTransaction().GetOrAssignId();
   return table;
 }
 
@@ -198,8 +201,6 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
   for (const ast::Constraint& constraint : OrderConstraints(statement.constraints)) {
     AddConstraint(change, table_oid, constraint);
   }
-  // To an older snapshot, a new table is empty.
-  change.EditTable(table_oid, [](Table& created) { created.rewriter_transaction_id = 0; });
 }
 
 std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatement& statement) {
@@ -227,7 +228,8 @@ std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatemen
   int64_t row_count = 0;
   while (const Value* values = execution.Next()) {
     std::copy_n(values, row.size(), row.begin());
-    writer.InsertBatched(row, ++row_count);
+    ++row_count;
+    plan.GetTree().calls_routines ? writer.Insert(row) : writer.InsertBatched(row, row_count);
   }
   writer.Finish();
   return fmt::format("SELECT {}", row_count);

@@ -115,6 +115,7 @@ void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
     Index& built = GetByOid(table.indexes, index.oid);
     built.is_valid = true;
     built.builder_transaction_id = change.GetTransaction().GetOrAssignId();
+    built.builder_command = change.GetTransaction().GetCommand();
   });
 }
 

@@ -104,7 +104,10 @@ void RenameSchema(const SchemaChange& change, std::string_view old_name, std::st
   // Waits for the transactions that are storing the old name in a definition.
   const std::shared_ptr<const CatalogSnapshot> members = change.GetCatalog();
   for (const auto& [oid, table] : members->GetTables()) {
-    if (table->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);
+    if (table->schema_oid != schema.oid) continue;
+    change.Lock(oid, TableLockMode::kAccessExclusive);
+    if (table->kind == TableKind::kTable && change.FindTable(oid) != nullptr)
+      change.EditTable(oid, [&](Table& edited) { ExcludeOlderSnapshots(change, edited); });
   }
   for (const auto& [oid, type] : members->GetEnums()) {
     if (type->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);

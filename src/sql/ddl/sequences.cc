@@ -168,6 +168,11 @@ void ChangeSequence(const SchemaChange& change, Oid sequence_oid, std::span<cons
     ApplyOwner(change, options, table);
     if (restart_value.has_value()) return ReplaceCounter(change, *table.sequence, *restart_value);
     CheckWithinBounds(*table.sequence, "RESTART", position.last_value);
+    const auto is_owner_option = [](const ast::Option& option) { return option.name == "owned_by"; };
+    if (new_type == 0 && std::ranges::all_of(options, is_owner_option)) return;
+    // A rollback also takes back the values that the new options have produced.
+    ReplaceCounter(change, *table.sequence, position.last_value);
+    if (position.is_called) catalog.SetSequencePosition(table, position);
   });
 }
 

@@ -44,6 +44,7 @@ void CreateIndexTree(const SchemaChange& change, Index& index) {
   index.is_ahead_of_builder = !transaction.TryAdvanceSnapshot();
   index.tree_id = transaction.CreateTree();
   index.builder_transaction_id = transaction.GetOrAssignId();
+  index.builder_command = transaction.GetCommand();
 }
 
 void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {

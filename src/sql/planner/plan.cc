@@ -207,6 +207,12 @@ bool Plan::CheckSizes(Catalog& catalog, int64_t now_ns) const {
 }
 
 bool Plan::CanRunIn(transaction::Transaction& transaction) const {
+  // The plan may also rely on a unique index that it does not scan, for example to leave out a join.
+  for (const BoundRelation& relation : statement_->relations) {
+    for (const Index& index : relation.table->indexes) {
+      if (index.is_unique && index.is_valid && !CanReadIndex(transaction, index)) return false;
+    }
+  }
   return std::all_of(tree_->scans.begin(), tree_->scans.end(), [&](const ScanNode* scan) {
     return !scan->IsSecondary() || CanReadIndex(transaction, *scan->index);
   });

@@ -176,9 +176,11 @@ class Interpreter {
       });
       return handler != block.branches.end();
     };
+    const uint64_t cursor_mark = queries_.GetCursorMark();
     std::optional<Error> error =
         host_.RunSubtransaction([&] { flow = RunStatements(block.body); }, find_handler);
     if (!error.has_value()) return flow;
+    queries_.CloseCursorsSince(cursor_mark);
     AppendContext(program_, current_, error->context);
     frame_.Assign({block.slot}, {Value::FromBytes(error->sqlstate.GetCode()), oid::kText});
     frame_.Assign({block.slot + 1}, {Value::FromBytes(error->message), oid::kText});

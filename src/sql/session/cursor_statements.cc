@@ -13,7 +13,6 @@ constexpr uint64_t kPastLastRow = INT64_MAX;
 
 uint64_t GetMagnitude(int64_t count) { return count < 0 ? 0 - static_cast<uint64_t>(count) : count; }
 
-// A cursor's statement cannot be rerun once its DECLARE has ended.
 void OpenCursor(ActiveSession& session, Portal& cursor, std::shared_ptr<const CachedPlan> plan) {
   StartExecution(session, cursor, std::move(plan), cursor.parameters);
   cursor.state = Portal::State::kRunning;
@@ -117,20 +116,42 @@ Portal& GetCursor(ActiveSession& session, std::string_view name) {
   return *cursor;
 }
 
+bool IsUnstartedQuery(const Portal& portal) {
+  return portal.state == Portal::State::kReady && portal.prepared != nullptr &&
+         portal.prepared->returns_rows && portal.syntax == nullptr;
+}
+
+void OpenBoundQuery(ActiveSession& session, Portal& portal) {
+  BeginEngineStatement(session, portal, {.is_rerunnable = false});
+  std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *portal.prepared, portal.parameters);
+  EndEngineStatement(portal);
+  if (plan->plan.GetStatement().has_modification) return;
+  BeginEngineStatement(session, portal);
+  OpenCursor(session, portal, std::move(plan));
+}
+
 Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch) {
   Portal& cursor = GetCursor(session, fetch.syntax->As<ast::FetchStatement>().name);
-  if (cursor.state == Portal::State::kReady && cursor.prepared != nullptr && cursor.prepared->returns_rows &&
-      cursor.syntax == nullptr) {
-    // A portal of the extended protocol that has not been executed yet.
+  if (IsUnstartedQuery(cursor)) {
     BeginEngineStatement(session, cursor, {.is_rerunnable = false});
     OpenCursor(session, cursor, AcquirePreparedPlan(session, *cursor.prepared, cursor.parameters));
+    if (cursor.plan->plan.GetStatement().has_modification) {
+      // The client may never fetch the last row, and a statement's writes are atomic.
+      cursor.is_producing = true;
+      cursor.workspace->execution->BufferRemainingRows();
+      cursor.is_producing = false;
+      EndEngineStatement(cursor);
+    }
   }
   if (cursor.source != Portal::Source::kRows || !cursor.returns_rows ||
       (fetch.source == Portal::Source::kFetch && !std::equal(cursor.columns.begin(), cursor.columns.end(),
                                                              fetch.columns.begin(), fetch.columns.end()))) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", cursor.name);
   }
-  if (cursor.statement.IsOpen()) cursor.transaction->ResumeStatement(cursor.statement);
+  if (cursor.statement.IsOpen()) {
+    cursor.transaction->ResumeStatement(cursor.statement);
+    cursor.transaction->ForbidRerun();
+  }
   return cursor;
 }
 

@@ -20,4 +20,10 @@ Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch);
 // Returns the next row of a FETCH, or null at its end.
 const Value* FetchRow(Portal& fetch, Portal& cursor);
 
+// Whether `portal` is a query that Bind has made, and that has not started.
+bool IsUnstartedQuery(const Portal& portal);
+// Locks the tables of such a portal, which is session.running_portal. Unless the query writes, also takes its
+// snapshot, so that it shows no later change.
+void OpenBoundQuery(ActiveSession& session, Portal& portal);
+
 }  // namespace tusker::sql

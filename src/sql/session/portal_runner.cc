@@ -2,6 +2,7 @@
 
 #include "io/fiber.h"
 #include "sql/parser/parser.h"
+#include "sql/planner/plan_node.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
@@ -68,13 +69,23 @@ void PrepareToPause(const ActiveSession& session, Portal& portal) {
   }
 }
 
-Progress SendRows(ActiveSession& session, Portal& portal) {
+// A statement that may meet a conflict stays rerunnable for its own share of output, however much of the
+// client's buffer earlier statements have taken.
+bool CanExceedOutputLimit(const Portal& portal, size_t own_output_bytes) {
+  constexpr size_t kRerunnableOutputBytes = 64 * kKiB;
+  return own_output_bytes < kRerunnableOutputBytes && portal.source == Portal::Source::kRows &&
+         portal.statement.IsOpen() &&
+         (portal.plan->plan.GetStatement().has_row_locks || portal.plan->plan.GetTree().calls_routines);
+}
+
+Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
   SessionClient& client = session.data.client;
   const ResultShape shape = portal.GetShape();
   Portal* cursor = portal.source == Portal::Source::kFetch ? &ResumeFetchedCursor(session, portal) : nullptr;
   while (const Value* row =
              cursor != nullptr ? FetchRow(portal, *cursor) : StepPortal(portal, /*is_backward=*/false)) {
-    const bool has_room = client.SendRow(shape, row, session.context);
+    const bool has_room = client.SendRow(shape, row, session.context) ||
+                          CanExceedOutputLimit(portal, client.GetOutputMark() - output_mark);
     const bool is_at_limit = ++session.sent_row_count == session.row_limit;
     if (is_at_limit || !has_room) {
       PrepareToPause(session, portal);
@@ -100,7 +111,7 @@ Progress SendCopyData(ActiveSession& session, Portal& portal) {
   return Progress::kDone;
 }
 
-Progress ContinuePortal(ActiveSession& session, Portal& portal) {
+Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_mark) {
   if (portal.state == Portal::State::kReady) {
     StartPortal(session, portal);
     if (portal.state == Portal::State::kClosed)
@@ -112,11 +123,14 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal) {
       session.data.client.SendRowDescription(portal.GetShape());
   } else if (portal.statement.IsOpen()) {
     portal.transaction->ResumeStatement(portal.statement);
+    // A query that Bind has opened can still be rerun, which must keep what other statements have changed
+    // since.
+    if (portal.produced_count == 0) portal.change_mark = session.block.MarkStatementStart();
   }
   switch (portal.source) {
     case Portal::Source::kRows:
     case Portal::Source::kFetch:
-      return SendRows(session, portal);
+      return SendRows(session, portal, output_mark);
     case Portal::Source::kCopyIn:
       return Progress::kAwaitingCopyData;
     case Portal::Source::kCopyOut:
@@ -166,7 +180,7 @@ Progress RunPortal(ActiveSession& session) {
   if (portal.state == Portal::State::kReady && portal.statement.IsOpen()) session.context.CheckInterrupts();
   while (true) {
     try {
-      return ContinuePortal(session, portal);
+      return ContinuePortal(session, portal, output_mark);
     } catch (const transaction::RerunStatement&) {
     }
     client.DiscardOutput(output_mark);

@@ -328,7 +328,7 @@ std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, 
   std::shared_ptr<PreparedStatement> cached =
       session.data.database.GetPlanCache().Find(MakePreparedKey(session, text, {}));
   const bool is_usable = cached != nullptr && cached->kind == PreparedStatement::Kind::kUtility &&
-                         cached->parameter_types.empty();
+                         cached->parameter_types.empty() && cached->described_version == kAnyVersion;
   return is_usable ? cached : nullptr;
 }
 

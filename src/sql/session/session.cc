@@ -303,6 +303,18 @@ void Session::Bind(const BindRequest& request) {
                        request.parameter_formats.IsBinary(index), request.parameters[index].GetBytes());
   }
   RetainParameters(portal);
+  // Execute nearly always follows the Bind of the unnamed portal at once, and can wait for locks without a
+  // stack.
+  if (!request.portal_name.empty()) OpenIfUnstartedQuery(portal);
+}
+
+void Session::OpenIfUnstartedQuery(Portal& portal) {
+  if (!IsUnstartedQuery(portal) || data_.active->block.GetState() == BlockState::kFailed) return;
+  const io::InterruptionScope interruption(&data_.engine_state);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+  StartStatement(portal, 0);
+  OpenBoundQuery(*data_.active, portal);
+  EndStatement();
 }
 
 std::span<const Oid> Session::GetParameterTypes(std::string_view statement_name) {
@@ -331,6 +343,8 @@ Progress Session::Execute(std::string_view portal_name, uint64_t row_limit) {
   if (portal.state == Portal::State::kDone && !portal.returns_rows) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", portal_name);
   }
+  if (!portal_name.empty() && data_.active->unnamed_portal)
+    OpenIfUnstartedQuery(*data_.active->unnamed_portal);
   StartStatement(portal, row_limit);
   return ContinueExecute();
 }

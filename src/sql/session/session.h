@@ -108,6 +108,7 @@ class Session {
   void Deactivate();
   Progress ContinueScript();
   Progress ContinueExecute();
+  void OpenIfUnstartedQuery(Portal& portal);
   void StartStatement(Portal& portal, uint64_t row_limit);
   void EndStatement();
   const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name) const;

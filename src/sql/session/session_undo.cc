@@ -75,7 +75,12 @@ void SessionUndo::Apply(SessionData& session) {
 }
 
 void SessionUndo::Restore(SessionData& session) {
-  if (settings_ != nullptr) session.ReplaceSettings(std::move(settings_));
+  if (settings_ != nullptr) {
+    // The commit that has created or dropped the temporary schema stays, and takes effect once it is durable.
+    if (const std::string_view name = session.settings->temporary_schema; name != settings_->temporary_schema)
+      settings_ = settings_->WithResetValue("temporary_schema", name);
+    session.ReplaceSettings(std::move(settings_));
+  }
   if (sequence_values_) session.sequence_values = std::move(*sequence_values_);
   if (channels_) session.database.GetNotificationHub().SetChannels(session, std::move(*channels_));
   session.database.GetNotificationHub().Requeue(session, delivered_);

@@ -66,12 +66,14 @@ void TemporarySchemaReaper::DropScheduledSchemas() {
 bool TemporarySchemaReaper::TryDropSchema(const std::string& schema_name) {
   try {
     // The parameters override the database's defaults. The timeout lets the destructor end the fiber.
+    // Only a transaction with an id sees a schema whose creation is not yet durable.
     LocalSession(database_, "tusker",
                  {{"lock_timeout", "1s"},
                   {"statement_timeout", "0"},
                   {"default_transaction_read_only", "off"},
                   {"default_transaction_isolation", "read committed"}})
-        .RunAndDiscard(fmt::format("DROP SCHEMA IF EXISTS {} CASCADE", schema_name));
+        .RunAndDiscard(
+            fmt::format("SELECT pg_current_xact_id(); DROP SCHEMA IF EXISTS {} CASCADE", schema_name));
     return true;
   } catch (const Error& error) {
     LogWarning("could not drop temporary schema {}, and will try again: {}", schema_name, error.message);

@@ -66,3 +66,25 @@ BEGIN
 END $$;
 CALL record_level();
 SELECT * FROM level;
+
+-- A block that is rolled back closes the cursors that it has opened, and no others.
+CREATE FUNCTION sum_quotients() RETURNS int LANGUAGE plpgsql AS $$
+DECLARE
+  divisors CURSOR (divisor int) FOR SELECT divisor;
+  dividends CURSOR FOR SELECT generate_series(10, 30, 10);
+  fetched int; dividend int; total int := 0;
+BEGIN
+  OPEN dividends;
+  FOR item IN 0..2 LOOP
+    BEGIN
+      OPEN divisors(item);
+      FETCH divisors INTO fetched;
+      FETCH dividends INTO dividend;
+      total := total + dividend / fetched;
+      CLOSE divisors;
+    EXCEPTION WHEN division_by_zero THEN NULL;
+    END;
+  END LOOP;
+  RETURN total;
+END $$;
+SELECT sum_quotients();

@@ -50,7 +50,8 @@ void StartCall(ActiveSession& session, Portal& portal) {
     return;
   portal.SetOwnColumns(DescribeRowFields(sink.GetRow().fields));
   if (portal.prepared != nullptr && !std::ranges::equal(portal.columns, portal.prepared->columns))
-    ThrowError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    throw Error(sqlstate::kFeatureNotSupported, "cached plan must not change result type")
+        .WithRoutine("RevalidateCachedQuery");
   Database& database = session.data.database;
   portal.stored_rows =
       std::make_unique<StoredRows>(database.GetSpillSpace(), database.GetAccountant(), portal.columns.size());
@@ -58,6 +59,7 @@ void StartCall(ActiveSession& session, Portal& portal) {
   portal.produced_count = 1;
   portal.source = Portal::Source::kRows;
   portal.returns_rows = portal.is_exhausted = true;
+  EndEngineStatement(portal);  // Only a query is still running while its rows are sent.
 }
 
 }  // namespace tusker::sql
