@@ -66,7 +66,7 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
     command->add_option_function<std::string>(
         "--start-at",
         [=](const std::string& text) {
-          options->start_time = ParseTimeFlag(text, absl::Now(), absl::LocalTimeZone());
+          options->start_time = ParseTimeFlag(text, absl::Now());
         },
         "When to start, so that the on-sales of several databases coincide");
   }

@@ -194,7 +194,7 @@ class DatabaseCommands {
     json settings = GetBounds();
     settings["time"] = absl::AsciiStrToLower(absl::StripAsciiWhitespace(start_text_));
     if (settings["time"] != "latest")
-      settings["time"] = absl::FormatTime(ParseTimeFlag(start_text_, absl::Now(), absl::LocalTimeZone()),
+      settings["time"] = absl::FormatTime(ParseTimeFlag(start_text_, absl::Now()),
                                           absl::UTCTimeZone());
     SeedDatabase("/restore", settings);
   }
@@ -284,7 +284,7 @@ class DatabaseCommands {
   }
 
   void Schedule() {
-    const absl::Time start_time = ParseTimeFlag(start_text_, absl::Now(), absl::LocalTimeZone());
+    const absl::Time start_time = ParseTimeFlag(start_text_, absl::Now());
     std::string prewarm_sql = prewarm_path_.empty() ? "" : admin::ReadTextFile(prewarm_path_);
     constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
     if (prewarm_sql.starts_with(kByteOrderMark)) prewarm_sql.erase(0, kByteOrderMark.size());

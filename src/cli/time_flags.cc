@@ -3,11 +3,51 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
+#include <cstdlib>
+#include <ctime>
+#include <regex>
+#include <set>
 #include <stdexcept>
 
 namespace tusker::cli {
+namespace {
+
+// The C library would silently use UTC instead.
+void CheckTimeZoneVariable() {
+  const char* const value = std::getenv("TZ");
+  if (value == nullptr) return;
+  const std::string name(absl::StripPrefix(value, ":"));
+  const std::regex posix_prefix("^([A-Za-z]{3,}|<[^>]+>)[-+]?[0-9]");
+  if (absl::TimeZone zone; name.empty() || absl::LoadTimeZone(name, &zone) || std::regex_search(name, posix_prefix))
+    return;
+  throw std::runtime_error(fmt::format(
+      "TZ is \"{}\", which is not a time zone; correct it, or add an offset such as +01:00 to the time", value));
+}
+
+// Unlike absl::LocalTimeZone, the C library accepts a TZ in POSIX form.
+absl::Duration GetLocalOffset(absl::Time time) {
+  const time_t seconds = absl::ToTimeT(time);
+  tm fields{};
+  localtime_r(&seconds, &fields);
+  return absl::Seconds(fields.tm_gmtoff);
+}
+
+// The times at which the local clock shows what a UTC clock shows at `utc_time`.
+std::set<absl::Time> FindLocalTimes(absl::Time utc_time) {
+  CheckTimeZoneVariable();
+  tzset();
+  std::set<absl::Time> times;
+  for (const absl::Time nearby_time : {utc_time - absl::Hours(24), utc_time + absl::Hours(24)}) {
+    const absl::Duration offset = GetLocalOffset(nearby_time);
+    if (GetLocalOffset(utc_time - offset) == offset) times.insert(utc_time - offset);
+  }
+  return times;
+}
+
+}  // namespace
 
 absl::Duration ParseDurationFlag(const std::string& text) {
   const std::string normalized = absl::StrReplaceAll(absl::AsciiStrToLower(text), {{" ", ""},
@@ -38,22 +78,23 @@ absl::Duration ParseDurationFlag(const std::string& text) {
   return duration;
 }
 
-absl::Time ParseTimeFlag(const std::string& text, absl::Time now, absl::TimeZone local_zone) {
+absl::Time ParseTimeFlag(const std::string& text, absl::Time now) {
   const std::string normalized =
       absl::StrReplaceAll(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(text)), {{"UTC", "Z"}});
   if (normalized == "NOW") return now;
   if (normalized.starts_with('+')) return now + ParseDurationFlag(normalized.substr(1));
   if (normalized.starts_with('-')) return now - ParseDurationFlag(normalized.substr(1));
-  if (absl::Time date; absl::ParseTime("%Y-%m-%d", normalized, &date, nullptr))
-    return absl::FromCivil(absl::ToCivilDay(date, absl::UTCTimeZone()), local_zone);
+  if (absl::Time date; absl::ParseTime("%Y-%m-%d", normalized, &date, nullptr)) {
+    // A day whose midnight is skipped starts with the change of the offset.
+    const std::set<absl::Time> times = FindLocalTimes(date);
+    return times.empty() ? date - GetLocalOffset(date - absl::Hours(24)) : *times.begin();
+  }
   for (const std::string date_format : {"%Y-%m-%dT", "%Y-%m-%d "}) {
     for (const std::string time_format : {"%H:%M:%E*S", "%H:%M"}) {
       absl::Time time;
       if (absl::ParseTime(date_format + time_format + " %Ez", normalized, &time, nullptr)) return time;
       if (!absl::ParseTime(date_format + time_format, normalized, &time, nullptr)) continue;
-      const absl::TimeZone::TimeInfo local = local_zone.At(absl::ToCivilSecond(time, absl::UTCTimeZone()));
-      if (local.kind == absl::TimeZone::TimeInfo::UNIQUE)
-        return local.pre + absl::UTCTimeZone().At(time).subsecond;
+      if (const std::set<absl::Time> times = FindLocalTimes(time); times.size() == 1) return *times.begin();
       throw std::runtime_error(fmt::format(
           "\"{}\" falls in a change of daylight saving time; add an offset such as +01:00", text));
     }

@@ -2,32 +2,57 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
+
 namespace tusker::cli {
 namespace {
 
 TEST(TimeFlagsTest, AcceptsCommonSpellings) {
-  absl::TimeZone berlin;
-  ASSERT_TRUE(absl::LoadTimeZone("Europe/Berlin", &berlin));
+  setenv("TZ", "Europe/Berlin", 1);
   const absl::Time expected = absl::FromCivil(absl::CivilSecond(2027, 3, 1, 9, 0, 0), absl::UTCTimeZone());
   for (const char* text : {"2027-03-01T09:00:00Z", " 2027-03-01 10:00 ", "2027-03-01t10:00:00+01:00",
                            "2027-03-01 09:00 utc", "2027-03-01 04:00:00-05", "+1h", "+60 Minutes"}) {
-    EXPECT_EQ(ParseTimeFlag(text, expected - absl::Hours(1), berlin), expected) << text;
+    EXPECT_EQ(ParseTimeFlag(text, expected - absl::Hours(1)), expected) << text;
   }
   for (const char* text : {"01/03/2027 10:00", "2027-10-31 02:30", "2027-03-28 02:30", "", "+5", "+d",
                            "+nand", "+1d5", "2027-02-30"}) {
-    EXPECT_THROW(ParseTimeFlag(text, expected, berlin), std::runtime_error) << text;
+    EXPECT_THROW(ParseTimeFlag(text, expected), std::runtime_error) << text;
   }
 }
 
 TEST(TimeFlagsTest, AcceptsDatesDaysAndThePast) {
+  setenv("TZ", "Etc/GMT-1", 1);
   const absl::TimeZone zone = absl::FixedTimeZone(3600);
   const absl::Time midnight = absl::FromCivil(absl::CivilDay(2027, 1, 1), zone);
-  EXPECT_EQ(ParseTimeFlag("2027-01-01", absl::UnixEpoch(), zone), midnight);
-  EXPECT_EQ(ParseTimeFlag("2027-01-01 00:00:00.25", midnight, zone), midnight + absl::Milliseconds(250));
-  EXPECT_EQ(ParseTimeFlag("-1h", midnight, zone), midnight - absl::Hours(1));
-  EXPECT_EQ(ParseTimeFlag("+2d", midnight, zone), midnight + absl::Hours(48));
-  EXPECT_EQ(ParseTimeFlag("-1 day 6 hours", midnight, zone), midnight - absl::Hours(30));
+  EXPECT_EQ(ParseTimeFlag("2027-01-01", absl::UnixEpoch()), midnight);
+  EXPECT_EQ(ParseTimeFlag("2027-01-01 00:00:00.25", midnight), midnight + absl::Milliseconds(250));
+  EXPECT_EQ(ParseTimeFlag("-1h", midnight), midnight - absl::Hours(1));
+  EXPECT_EQ(ParseTimeFlag("+2d", midnight), midnight + absl::Hours(48));
+  EXPECT_EQ(ParseTimeFlag("-1 day 6 hours", midnight), midnight - absl::Hours(30));
   EXPECT_EQ(ParseDurationFlag("90 seconds"), absl::Seconds(90));
+}
+
+std::string ConvertToUtc(const char* zone, const char* text) {
+  setenv("TZ", zone, 1);
+  return absl::FormatTime("%F %R", ParseTimeFlag(text, absl::UnixEpoch()), absl::UTCTimeZone());
+}
+
+TEST(TimeFlagsTest, AcceptsEveryFormOfTheTimeZoneVariable) {
+  for (const char* zone : {"JST-9", "<+09>-9", "Asia/Tokyo", ":Asia/Tokyo", "/usr/share/zoneinfo/Asia/Tokyo"})
+    EXPECT_EQ(ConvertToUtc(zone, "2099-03-01 10:00"), "2099-03-01 01:00") << zone;
+  EXPECT_EQ(ConvertToUtc("UTC+3", "2027-03-01"), "2027-03-01 03:00");
+  EXPECT_EQ(ConvertToUtc("", "2027-03-01 10:00"), "2027-03-01 10:00");
+  const char* const berlin = "CET-1CEST,M3.5.0,M10.5.0/3";
+  EXPECT_EQ(ConvertToUtc(berlin, "2027-03-28 01:59"), "2027-03-28 00:59");
+  EXPECT_EQ(ConvertToUtc(berlin, "2027-03-28 03:00"), "2027-03-28 01:00");
+  EXPECT_THROW(ConvertToUtc(berlin, "2027-03-28 02:30"), std::runtime_error);
+  EXPECT_THROW(ConvertToUtc(berlin, "2027-10-31 02:30"), std::runtime_error);
+  EXPECT_EQ(ConvertToUtc("CST5CDT,M3.2.0/0,M11.1.0/1", "2027-03-14"), "2027-03-14 05:00");
+}
+
+TEST(TimeFlagsTest, RefusesALocalTimeInAnUnknownZone) {
+  EXPECT_THROW(ConvertToUtc("Europe/Berln", "2027-03-01 10:00"), std::runtime_error);
+  EXPECT_EQ(ConvertToUtc("Europe/Berln", "2027-03-01 10:00+01"), "2027-03-01 09:00");
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ struct UsageArguments {
 };
 
 std::string FormatParameter(const char* name, const std::string& time_text) {
-  const absl::Time time = ParseTimeFlag(time_text, absl::Now(), absl::LocalTimeZone());
+  const absl::Time time = ParseTimeFlag(time_text, absl::Now());
   return fmt::format("{}={}", name, absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", time, absl::UTCTimeZone()));
 }
 
