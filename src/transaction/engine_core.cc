@@ -23,7 +23,7 @@ EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::V
       writer(pool, transactions, undo_logs),
       garbage(pool, undo_logs, writer),
       retired_trees(transactions, transaction_memory),
-      sequences(pool, transaction_memory),
+      sequences(pool, status_log, transaction_memory),
       locks(lock_memory),
       table_locks(locks),
       spilled_locks(pool, transactions, status_log.GetNewestCommitLsn()),

@@ -104,6 +104,7 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
   counter.options = options;
   counter.state = {value, true};
   const __int128 range_end = value + __int128{counter.reserved_count} * options.increment;
+  status_log_.AppendTimestamp();
   StoreCounter(id, counter, {static_cast<int64_t>(range_end), true});
   session.RaiseDependencyLsn(counter.reservation_lsn);
   return value;
@@ -113,6 +114,7 @@ void Sequences::SetState(SessionState& session, SequenceId id, SequenceState sta
   const std::lock_guard lock(GetPartition(id).write_mutex);
   Counter counter = LoadCounter(id, /*ends_reservation=*/true);
   counter.state = state;
+  status_log_.AppendTimestamp();
   StoreCounter(id, counter, state);
   session.RaiseDependencyLsn(counter.reservation_lsn);
 }

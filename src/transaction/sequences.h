@@ -12,6 +12,7 @@
 #include "common/spin_lock.h"
 #include "io/sync.h"
 #include "transaction/engine.h"
+#include "transaction/outcome/status_log.h"
 #include "transaction/sharded_reservation.h"
 
 namespace tusker::transaction {
@@ -19,7 +20,7 @@ namespace tusker::transaction {
 // Thread-safe. Calls park and throw like the buffer pool. See Engine for their meaning.
 class Sequences {
  public:
-  Sequences(buffer::BufferPool& pool, ShardedReservation& memory) : pool_(pool), memory_(memory) {}
+  Sequences(buffer::BufferPool& pool, StatusLog& status_log, ShardedReservation& memory) : pool_(pool), status_log_(status_log), memory_(memory) {}
 
   std::optional<int64_t> GetNextValue(SessionState& session, SequenceId id, const SequenceOptions& options);
   void SetState(SessionState& session, SequenceId id, SequenceState state);
@@ -53,6 +54,7 @@ class Sequences {
   void StoreCounter(SequenceId id, Counter& counter, SequenceState durable_state);
 
   buffer::BufferPool& pool_;
+  StatusLog& status_log_;
   ShardedReservation& memory_;
   std::array<Partition, kPartitionCount> partitions_;
 };

@@ -109,13 +109,25 @@ void StatusLog::FreeExpiredPage() {
 }
 
 // archive::ParseCommitTimeUs recognizes a commit by the shape of this redo.
+void StatusLog::WriteCommitRecord(buffer::MiniTransaction& mini_transaction, page::PageId page_id,
+                                  size_t byte_offset, uint8_t bits) {
+  const int64_t time_us = clock_.GetWallTimeUs();
+  const buffer::LatchedPage page = mini_transaction.Latch(page_id);
+  mini_transaction.WriteValue<int64_t>(page, kCommitTimeOffset, time_us);
+  mini_transaction.WriteValue<uint8_t>(page, byte_offset, page.data[byte_offset] | bits);
+}
+
+void StatusLog::AppendTimestamp() {
+  if (const Range range = range_.load(); range.end_index == 0) ReserveRange(range);
+  buffer::MiniTransaction mini_transaction(pool_);
+  WriteCommitRecord(mini_transaction, range_.load().status_page, kBitsOffset, 0);
+  mini_transaction.Commit();
+}
+
 Lsn StatusLog::Commit(const Assignment& assignment) {
   const TransactionId id = assignment.id;
-  const int64_t time_us = clock_.GetWallTimeUs();
   buffer::MiniTransaction mini_transaction(pool_);
-  const buffer::LatchedPage page = mini_transaction.Latch(assignment.status_page);
-  mini_transaction.WriteValue<int64_t>(page, kCommitTimeOffset, time_us);
-  mini_transaction.WriteValue<uint8_t>(page, GetByteOffset(id), page.data[GetByteOffset(id)] | GetBit(id));
+  WriteCommitRecord(mini_transaction, assignment.status_page, GetByteOffset(id), GetBit(id));
   // A snapshot at or past the commit LSN may be taken as soon as the record is appended. It then waits for
   // the outcome instead of reading "active".
   transactions_.SetOutcome(id, Outcome::Kind::kActive, {Outcome::Kind::kCommitting});

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "buffer/buffer_pool.h"
+#include "buffer/mini_transaction.h"
 #include "io/clock.h"
 #include "io/sync.h"
 #include "transaction/outcome/transaction_table.h"
@@ -35,6 +36,9 @@ class StatusLog {
 
   // Appends the commit record and publishes the outcome. If it throws, it has done neither.
   Lsn Commit(const Assignment& assignment);
+  // Appends a record that has the shape and the time of a commit, but sets no bit. A restore to an earlier time
+  // ends before it, so it must precede each visible change that no commit publishes.
+  void AppendTimestamp();
   // At least the LSN of every commit whose outcome is published.
   const std::atomic<Lsn>& GetNewestCommitLsn() const { return newest_commit_lsn_; }
 
@@ -46,6 +50,8 @@ class StatusLog {
     page::PageId status_page = page::kNoPage;
   };
 
+  void WriteCommitRecord(buffer::MiniTransaction& mini_transaction, page::PageId page_id, size_t byte_offset,
+                         uint8_t bits);
   void ReserveRange(Range exhausted_range);
   void FreeExpiredPage();
   std::optional<page::PageId> FindPage(TransactionId id) const;
