@@ -62,6 +62,16 @@ struct EndMarker {
   static std::optional<EndMarker> ParseName(const std::string& name);
 };
 
+// Is empty. It shows that the archiver skipped the log after `start`, so that later log is of no use until an
+// image follows. Without it, such log means that objects have been lost.
+struct GapMarker {
+  Position start;
+  uint64_t nonce = 0;
+
+  std::string FormatName() const;
+  static std::optional<GapMarker> ParseName(const std::string& name);
+};
+
 struct Manifest {
   uint64_t lineage_id = 0;
   uint32_t redo_version = 0;
@@ -72,7 +82,7 @@ struct Manifest {
   TUSKER_FIELDS(lineage_id, redo_version, object_names, page_count, stored_bytes)
 };
 
-// The writer's wall-clock time, if `entry` commits a transaction.
+// The writer's wall-clock time, if `entry` commits a transaction or announces the change of a sequence.
 std::optional<int64_t> ParseCommitTimeUs(const storage::LogEntry& entry);
 
 }  // namespace tusker::archive

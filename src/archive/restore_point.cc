@@ -42,7 +42,10 @@ std::string FormatTime(int64_t time_us) {
 absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t time_us,
                                               std::optional<Position> volume_end) {
   TUSKER_ASSIGN_OR_RETURN(VolumeIndex index, VolumeIndex::Load(store));
-  if (time_us == kLatestTimeUs && !volume_end.has_value()) {
+  const std::optional<Position> gap_start = time_us == kLatestTimeUs ? index.FindOpenGap() : std::nullopt;
+  if (gap_start.has_value()) {
+    volume_end = gap_start;
+  } else if (time_us == kLatestTimeUs && !volume_end.has_value()) {
     volume_end = index.GetKnownEnd();
     // A listing beside an archiver can have a marker and miss the log object that preceded it.
     if (*volume_end > index.GetEnd()) {
@@ -55,7 +58,7 @@ absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t 
     const auto later =
         std::ranges::find_if(logs, [&](const LogObject& log) { return log.max_commit_time_us > time_us; });
     const Position end = index.FindLogEnd(image->start);
-    RestorePoint point{*image, end.lsn, time_us};
+    RestorePoint point{*image, end.lsn, time_us, gap_start.has_value()};
     if (time_us == kLatestTimeUs) {
       point.time_us = image->time_us;
       for (const LogObject& log : logs) point.time_us = std::max(point.time_us, log.max_commit_time_us);

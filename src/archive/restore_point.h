@@ -4,14 +4,15 @@
 
 namespace tusker::archive {
 
-// As a time: the end of the archive, whatever the volume committed after it. It fails if the archive
-// shows that its last objects are missing.
+// As a time: the end of the last restorable range, whatever the volume committed after it. It fails if the
+// archive shows that objects are missing.
 inline constexpr int64_t kLatestTimeUs = INT64_MAX;
 
 struct RestorePoint {
   ImageObject image;
   Lsn end_lsn = 0;
   int64_t time_us = 0;  // The requested one, or for kLatestTimeUs that of the last commit or image.
+  bool precedes_gap = false;  // For kLatestTimeUs: the archive has later log, which no image reaches.
 };
 
 // Finds the longest prefix of the log without a commit after `time_us`. `volume_end`, if it is known, covers

@@ -95,6 +95,23 @@ TEST_F(RestorePointTest, DoesNotJoinLogOfAnotherEpochAtTheSameLsn) {
   EXPECT_EQ(DescribePoint(25 * kMinuteUs, MakePosition(4, 2)), "OUT_OF_RANGE");
 }
 
+TEST_F(RestorePointTest, LatestEndsAtAGapButNotAtALostObject) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20});
+  WriteLog(MakePosition(4), {50});
+  WriteObject(EndMarker{MakePosition(5)}.FormatName(), "");
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "OUT_OF_RANGE");
+  WriteObject(GapMarker{MakePosition(2)}.FormatName(), "");
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "0-2");
+  EXPECT_EQ(DescribePoint(30 * kMinuteUs), "OUT_OF_RANGE");
+  WriteImage(MakePosition(4), 5, 55);
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "4-5");
+  WriteLog(MakePosition(7), {80});
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "OUT_OF_RANGE");
+  WriteObject(GapMarker{MakePosition(6)}.FormatName(), "");  // The object that ended there is lost.
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "OUT_OF_RANGE");
+}
+
 TEST_F(RestorePointTest, RefusesATimeThatTheClockPassedTwice) {
   WriteImage(MakePosition(0), 0, 0);
   WriteLog(MakePosition(0), {10, 500});

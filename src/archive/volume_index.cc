@@ -19,6 +19,8 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
       end_ = std::max(end_, image->start);
     } else if (const auto marker = EndMarker::ParseName(name)) {
       end_markers_.push_back(*marker);
+    } else if (const auto gap = GapMarker::ParseName(name)) {
+      last_gap_start_ = std::max(last_gap_start_.value_or(Position()), gap->start);
     }
   }
   std::ranges::sort(images_, {},
@@ -44,6 +46,12 @@ Position VolumeIndex::GetKnownEnd() const {
   Position end = end_;
   for (const EndMarker& marker : end_markers_) end = std::max(end, marker.end);
   return end;
+}
+
+std::optional<Position> VolumeIndex::FindOpenGap() const {
+  if (!last_gap_start_.has_value() || HasImageAfter(*last_gap_start_)) return std::nullopt;
+  // A second archiver may have had the log that the first skipped.
+  return FindLogEnd(*last_gap_start_) < end_ || *last_gap_start_ == end_ ? last_gap_start_ : std::nullopt;
 }
 
 absl::StatusOr<bool> VolumeIndex::HasWholeImage(const ObjectStore& store, const ImageObject& image) const {
@@ -99,7 +107,8 @@ absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t 
     const std::string stem = name.substr(0, name.find('.'));  // An interrupted write leaves a suffix.
     const auto log = LogObject::ParseName(stem);
     const auto pages = PagesObject::ParseName(stem);
-    if ((log.has_value() && log->end <= first_needed) ||
+    const auto gap = GapMarker::ParseName(stem);
+    if ((log.has_value() && log->end <= first_needed) || (gap.has_value() && HasImageAfter(gap->start)) ||
         (pages.has_value() && pages->start < first_needed && !used_names.contains(name))) {
       TUSKER_RETURN_IF_ERROR(store.RemoveObject(name));
     }

@@ -25,6 +25,10 @@ class VolumeIndex {
   Position GetEnd() const { return end_; }
   // The same with the end markers. It is higher if the last log objects are lost, or were never written.
   Position GetKnownEnd() const;
+  // Where the restorable log ends, if a gap follows it and no image has ended that gap.
+  std::optional<Position> FindOpenGap() const;
+  // False if the volume's first writer has left no trace, as in a clone that never became ready.
+  bool HasWriterLog() const { return GetKnownEnd().generation != 0; }
   const std::vector<EndMarker>& GetEndMarkers() const { return end_markers_; }
   size_t GetObjectCount() const { return names_.size(); }
   // True if the image and all of its pages objects exist. Parks.
@@ -44,9 +48,12 @@ class VolumeIndex {
     int64_t max_commit_time_us = 0;
   };
 
+  bool HasImageAfter(Position position) const { return !images_.empty() && images_.back().start > position; }
+
   std::vector<std::string> names_;
   std::vector<ImageObject> images_;
   std::vector<EndMarker> end_markers_;
+  std::optional<Position> last_gap_start_;
   std::map<Position, LogRun> runs_;  // By start.
   Position end_;
 };

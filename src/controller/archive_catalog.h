@@ -53,6 +53,8 @@ class ArchiveCatalog {
   std::optional<Entry> MakeNewEntry(const DatabaseRecord& record) const;
   absl::Status SaveRecord(control::DatabaseId id);
   absl::Status RemoveExpiredArchive();
+  // Removes the first image of a clone or restore that was purged before it became ready.
+  absl::Status RemoveAbandonedImage();
 
   const io::Environment environment_;
   StateStore& store_;
@@ -61,6 +63,7 @@ class ArchiveCatalog {
   const archive::ObjectStore name_histories_;
   int64_t term_ = 0;  // Of the members below.
   std::map<control::DatabaseId, Entry> entries_;
+  std::set<control::DatabaseId> checked_tombstone_ids_;
 };
 
 }  // namespace tusker::controller

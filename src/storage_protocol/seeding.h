@@ -2,6 +2,7 @@
 // protocol.
 #pragma once
 
+#include "storage_protocol/archiving.h"
 #include "storage_protocol/log_format.h"
 #include "storage_protocol/messages.h"
 
@@ -24,12 +25,26 @@ struct SeedOrigin {
 
 enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };
 
+// A seeded volume has no log from LSN 0, so its archive needs an image from before its first writer.
+struct FirstImageTask {
+  std::string directory;
+  ArchiveTask task;
+  TUSKER_FIELDS(directory, task)
+};
+
+struct FirstImageProgress {
+  uint64_t page_count = 0;
+  std::string error;
+  TUSKER_FIELDS(page_count, error)
+};
+
 struct SeedProgress {
   SeedStage stage = SeedStage::kCopyingPages;
   uint64_t copied_page_count = 0;
   Lsn min_end_lsn = 0;  // The start LSN, or that of the newest image. Final after kCopyingPages.
   Lsn applied_lsn = 0;
-  TUSKER_FIELDS(stage, copied_page_count, min_end_lsn, applied_lsn)
+  std::optional<FirstImageProgress> first_image;  // While one is requested and incomplete.
+  TUSKER_FIELDS(stage, copied_page_count, min_end_lsn, applied_lsn, first_image)
 };
 
 // Starts the seeding if `end_lsn` is absent, and reports its progress or its error. Repeat it: a node
@@ -43,7 +58,8 @@ struct SeedVolumeRequest {
   CreateVolumeRequest volume;
   SeedOrigin origin;
   std::optional<Lsn> end_lsn;
-  TUSKER_FIELDS(volume, origin, end_lsn)
+  std::optional<FirstImageTask> first_image;  // For one of the complete copies.
+  TUSKER_FIELDS(volume, origin, end_lsn, first_image)
 };
 
 }  // namespace tusker::storage

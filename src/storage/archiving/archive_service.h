@@ -2,6 +2,7 @@
 
 #include "storage/archiving/volume_archiver.h"
 #include "storage/volume_table.h"
+#include "storage_protocol/seeding.h"
 
 namespace tusker::storage {
 
@@ -12,14 +13,23 @@ class ArchiveService {
 
   // Never parks.
   ArchiveReport AssignTasks(const AssignArchiveTasksRequest& request);
+  // Archives a seeded volume for as long as the calls repeat. Returns nothing once that is complete. Never parks.
+  std::optional<FirstImageProgress> PollFirstImage(const FirstImageTask& task);
 
  private:
+  struct FirstImage {
+    std::shared_ptr<VolumeArchiver> archiver;
+    int64_t poll_time_ns = 0;
+  };
+
+  void StartPolling();
   void PollVolumes();
 
   ArchiveResources resources_;
   VolumeTable& volumes_;
   std::string directory_;
   absl::btree_map<VolumeId, std::shared_ptr<VolumeArchiver>> archivers_;
+  absl::btree_map<VolumeId, FirstImage> first_images_;
   bool is_polling_ = false;
 };
 

@@ -53,6 +53,8 @@ void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
     log_status_ = absl::UnavailableError("the archiving node has no copy of the volume");
     return;
   }
+  // A copy is replaced if its history was abandoned, and then the log does not continue its pages.
+  if (std::exchange(replica_, replica).lock() != replica) image_ = nullptr;
   const Position committed = GetCommittedEnd(replica->GetStored());
   if (end_.has_value() && log_status_.ok()) replica->RecordArchiveProgress(end_->lsn);
   const bool has_image_work = image_ != nullptr ? image_->has_all_pages : unrestorable_since_ns_.has_value();
@@ -147,6 +149,7 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
   if (!can_continue) {
     if (end_->lsn != 0)
       ReportGap(fmt::format("no copy has the log from LSN {} to {}", end_->lsn, committed.lsn));
+    if (last_image_.has_value()) unmarked_gap_start_ = end_;
     end_ = committed;
     last_image_.reset();
     image_ = nullptr;
@@ -156,6 +159,7 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
     unrestorable_since_ns_ = unarchived_since_ns_;
   if (image_ == nullptr && !is_cancelled_ && IsImageDue(stored)) StartImage(replica);
   TUSKER_RETURN_IF_ERROR(listing_status);
+  TUSKER_RETURN_IF_ERROR(WriteGapMarker());
   while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(*replica, committed.lsn));
   TUSKER_RETURN_IF_ERROR(WriteEndMarker());
   unarchived_since_ns_ = start_ns;
@@ -191,6 +195,14 @@ absl::Status VolumeArchiver::WriteLogObject(Replica& replica, Lsn max_end_lsn) {
   return absl::OkStatus();
 }
 
+absl::Status VolumeArchiver::WriteGapMarker() {
+  if (!unmarked_gap_start_.has_value()) return absl::OkStatus();
+  const archive::GapMarker marker{*unmarked_gap_start_, context_.environment.random.GenerateUint64()};
+  TUSKER_RETURN_IF_ERROR(CallWorker([&] { return store_.WriteObject(marker.FormatName(), ""); }));
+  unmarked_gap_start_.reset();
+  return absl::OkStatus();
+}
+
 absl::Status VolumeArchiver::WriteEndMarker() {
   if (std::ranges::any_of(end_markers_, [&](const auto& marker) { return marker.end >= *end_; }))
     return absl::OkStatus();
@@ -218,8 +230,10 @@ void VolumeArchiver::StartImage(const std::shared_ptr<Replica>& replica) {
                    {stored.GetRecord().identity.lineage_id, page::kRedoVersion}});
   image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
   if (image_->has_all_pages) return;
+  image_->is_first = end_->generation == 0;
   context_.fibers.StartDeferred([this, self = shared_from_this(), replica, image = image_] {
-    const std::lock_guard lock(resources_.image_slots);
+    std::optional<std::lock_guard<Semaphore>> lock;
+    if (!image->is_first) lock.emplace(resources_.image_slots);
     const absl::Status status = WritePages(*replica, *image);
     if (!status.ok()) context_.background_workers.Run([&] { RemovePages(*image); });
     if (image != image_) return;
@@ -261,7 +275,7 @@ absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
         leaf.page_ids.insert(leaf.page_ids.end(), reply.page_ids.begin(), reply.page_ids.end());
         leaf.images += reply.images;
         leaf.next_page_id = page_id = reply.next_page_id;
-        context_.scrub_rate.Pace(std::ssize(reply.images));
+        (image.is_first ? context_.repair_rate : context_.scrub_rate).Pace(std::ssize(reply.images));
         return absl::OkStatus();
       }));
     }
@@ -269,9 +283,12 @@ absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
     TUSKER_RETURN_IF_ERROR(CallWorker([&] { return store_.WriteObject(object.FormatName(), Encode(leaf)); }));
     manifest.object_names.push_back(object.FormatName());
     manifest.page_count += leaf.page_ids.size();
+    image.written_page_count += leaf.page_ids.size();
   }
-  image.object.time_us = context_.environment.GetClock().GetWallTimeUs();
+  const int64_t end_time_us = context_.environment.GetClock().GetWallTimeUs();
   image.object.min_end_lsn = std::max(image.object.min_end_lsn, stored.GetKnownCommitPoint());
+  // Without a writer, the pages are still those of the creation.
+  if (!image.is_first || image.object.min_end_lsn > image.object.start.lsn) image.object.time_us = end_time_us;
   return absl::OkStatus();
 }
 

@@ -31,6 +31,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
     image_ = nullptr;
   }
   ArchiveLag GetLag() const;
+  bool HasImage() const { return last_image_.has_value(); }
+  uint64_t GetImagePageCount() const { return image_ != nullptr ? image_->written_page_count : 0; }
 
  private:
   // An image that is being written. It is abandoned once `image_` no longer points to it.
@@ -39,6 +41,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
     std::optional<archive::ImageObject> base;
     archive::Manifest manifest;
     bool has_all_pages = false;
+    uint64_t written_page_count = 0;
+    // No writer has opened the volume yet. The image is part of its seeding, and has the rate of that.
+    bool is_first = false;
   };
 
   template <typename Body>
@@ -52,6 +57,7 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::StatusOr<bool> HasWholeImage(const archive::VolumeIndex& index, const archive::ImageObject& image);
   void ReportGap(const std::string& description);
   absl::Status WriteLogObject(Replica& replica, Lsn max_end_lsn);
+  absl::Status WriteGapMarker();
   absl::Status WriteEndMarker();
   bool IsImageDue(const StoredVolume& stored) const;
   void StartImage(const std::shared_ptr<Replica>& replica);
@@ -69,6 +75,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   std::shared_ptr<PendingImage> image_;
   std::string last_object_name_;  // Of the log object that this archiver wrote through `end_`, if any.
   std::vector<archive::EndMarker> end_markers_;
+  std::optional<archive::Position> unmarked_gap_start_;
+  std::weak_ptr<Replica> replica_;  // The copy that `image_` was read from.
   bool needs_listing_ = true;
   int64_t next_listing_ns_ = 0;
   std::optional<int64_t> unarchived_since_ns_;

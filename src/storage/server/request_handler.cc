@@ -209,9 +209,10 @@ absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& reques
 absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& request,
                                                    rpc::Channel& /*channel*/) {
   TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume));
-  TUSKER_ASSIGN_OR_RETURN(const SeedProgress progress, volumes_.SeedVolume(request));
-  if (progress.stage == SeedStage::kComplete)
-    TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
+  TUSKER_ASSIGN_OR_RETURN(SeedProgress progress, volumes_.SeedVolume(request));
+  if (progress.stage != SeedStage::kComplete) return progress;
+  TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
+  if (request.first_image.has_value()) progress.first_image = archive_service_.PollFirstImage(*request.first_image);
   return progress;
 }
 
