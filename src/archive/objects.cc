@@ -94,8 +94,8 @@ std::optional<GapMarker> GapMarker::ParseName(const std::string& name) {
   return CheckName(name, GapMarker{{numbers[0], numbers[1], numbers[2]}, numbers[3]});
 }
 
-// The redo of transaction::StatusLog::WriteCommitRecord, which is part of the stored format: on one page, a write of the
-// time right after the header, and a write of one byte.
+// The redo of transaction::StatusLog::WriteCommitRecord, which is part of the stored format: on one page, a
+// write of the time right after the header, and a write of one byte.
 std::optional<int64_t> ParseCommitTimeUs(const storage::LogEntry& entry) {
   page::RedoReader redo_reader(entry.body);
   page::RedoRecord record;

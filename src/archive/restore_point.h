@@ -11,7 +11,7 @@ inline constexpr int64_t kLatestTimeUs = INT64_MAX;
 struct RestorePoint {
   ImageObject image;
   Lsn end_lsn = 0;
-  int64_t time_us = 0;  // The requested one, or for kLatestTimeUs that of the last commit or image.
+  int64_t time_us = 0;        // The requested one, or for kLatestTimeUs that of the last commit or image.
   bool precedes_gap = false;  // For kLatestTimeUs: the archive has later log, which no image reaches.
 };
 

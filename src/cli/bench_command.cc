@@ -65,9 +65,7 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
         ->check(CLI::Range(1, 1000));
     command->add_option_function<std::string>(
         "--start-at",
-        [=](const std::string& text) {
-          options->start_time = ParseTimeFlag(text, absl::Now());
-        },
+        [=](const std::string& text) { options->start_time = ParseTimeFlag(text, absl::Now()); },
         "When to start, so that the on-sales of several databases coincide");
   }
   command->add_option("--hold-seconds", options->hold_seconds, "As for `tusker db resize`");

@@ -194,8 +194,7 @@ class DatabaseCommands {
     json settings = GetBounds();
     settings["time"] = absl::AsciiStrToLower(absl::StripAsciiWhitespace(start_text_));
     if (settings["time"] != "latest")
-      settings["time"] = absl::FormatTime(ParseTimeFlag(start_text_, absl::Now()),
-                                          absl::UTCTimeZone());
+      settings["time"] = absl::FormatTime(ParseTimeFlag(start_text_, absl::Now()), absl::UTCTimeZone());
     SeedDatabase("/restore", settings);
   }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }

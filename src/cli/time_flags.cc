@@ -21,10 +21,12 @@ void CheckTimeZoneVariable() {
   if (value == nullptr) return;
   const std::string name(absl::StripPrefix(value, ":"));
   const std::regex posix_prefix("^([A-Za-z]{3,}|<[^>]+>)[-+]?[0-9]");
-  if (absl::TimeZone zone; name.empty() || absl::LoadTimeZone(name, &zone) || std::regex_search(name, posix_prefix))
+  if (absl::TimeZone zone;
+      name.empty() || absl::LoadTimeZone(name, &zone) || std::regex_search(name, posix_prefix))
     return;
   throw std::runtime_error(fmt::format(
-      "TZ is \"{}\", which is not a time zone; correct it, or add an offset such as +01:00 to the time", value));
+      "TZ is \"{}\", which is not a time zone; correct it, or add an offset such as +01:00 to the time",
+      value));
 }
 
 // Unlike absl::LocalTimeZone, the C library accepts a TZ in POSIX form.

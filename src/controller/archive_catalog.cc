@@ -130,7 +130,8 @@ absl::Status ArchiveCatalog::RemoveAbandonedImage() {
   const auto& tombstones = store_.GetTombstones();
   std::erase_if(checked_tombstone_ids_, [&](control::DatabaseId id) { return !tombstones.contains(id); });
   const auto tombstone = std::ranges::find_if(tombstones, [&](const auto& item) {
-    return item.second.name_history.empty() && !entries_.contains(item.first) && !checked_tombstone_ids_.contains(item.first);
+    return item.second.name_history.empty() && !entries_.contains(item.first) &&
+           !checked_tombstone_ids_.contains(item.first);
   });
   if (tombstone == tombstones.end()) return absl::OkStatus();
   const control::DatabaseId id = tombstone->first;
@@ -148,8 +149,9 @@ absl::Status ArchiveCatalog::CheckEveryVolumeIsListed(
     control::DatabaseId id = 0;
     if (absl::SimpleHexAtoi(name, &id) && !entries.contains(id) &&
         store_.FindDatabaseOrTombstone(id) == nullptr) {
-      TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
-                              archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id)));
+      TUSKER_ASSIGN_OR_RETURN(
+          const archive::VolumeIndex index,
+          archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id)));
       if (!index.HasWriterLog()) continue;
       return absl::FailedPreconditionError(fmt::format(
           "the archive object that names database {} is missing; give NAME.ID, or a time instead of "

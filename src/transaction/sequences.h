@@ -20,7 +20,8 @@ namespace tusker::transaction {
 // Thread-safe. Calls park and throw like the buffer pool. See Engine for their meaning.
 class Sequences {
  public:
-  Sequences(buffer::BufferPool& pool, StatusLog& status_log, ShardedReservation& memory) : pool_(pool), status_log_(status_log), memory_(memory) {}
+  Sequences(buffer::BufferPool& pool, StatusLog& status_log, ShardedReservation& memory)
+      : pool_(pool), status_log_(status_log), memory_(memory) {}
 
   std::optional<int64_t> GetNextValue(SessionState& session, SequenceId id, const SequenceOptions& options);
   void SetState(SessionState& session, SequenceId id, SequenceState state);

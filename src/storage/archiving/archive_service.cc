@@ -47,7 +47,8 @@ void ArchiveService::StartPolling() {
 void ArchiveService::PollVolumes() {
   while ((!archivers_.empty() || !first_images_.empty()) && resources_.context.fibers.Sleep(kSecond)) {
     absl::erase_if(first_images_, [&](const auto& item) {
-      const bool is_abandoned = resources_.context.fibers.GetNowNs() - item.second.poll_time_ns > kFirstImagePollTimeoutNs;
+      const bool is_abandoned =
+          resources_.context.fibers.GetNowNs() - item.second.poll_time_ns > kFirstImagePollTimeoutNs;
       if (is_abandoned) item.second.archiver->Cancel();
       return is_abandoned;
     });

@@ -13,7 +13,8 @@ class ArchiveService {
 
   // Never parks.
   ArchiveReport AssignTasks(const AssignArchiveTasksRequest& request);
-  // Archives a seeded volume for as long as the calls repeat. Returns nothing once that is complete. Never parks.
+  // Archives a seeded volume for as long as the calls repeat. Returns nothing once that is complete. Never
+  // parks.
   std::optional<FirstImageProgress> PollFirstImage(const FirstImageTask& task);
 
  private:

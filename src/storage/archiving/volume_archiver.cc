@@ -288,7 +288,8 @@ absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
   const int64_t end_time_us = context_.environment.GetClock().GetWallTimeUs();
   image.object.min_end_lsn = std::max(image.object.min_end_lsn, stored.GetKnownCommitPoint());
   // Without a writer, the pages are still those of the creation.
-  if (!image.is_first || image.object.min_end_lsn > image.object.start.lsn) image.object.time_us = end_time_us;
+  if (!image.is_first || image.object.min_end_lsn > image.object.start.lsn)
+    image.object.time_us = end_time_us;
   return absl::OkStatus();
 }
 

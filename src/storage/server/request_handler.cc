@@ -212,7 +212,8 @@ absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& requ
   TUSKER_ASSIGN_OR_RETURN(SeedProgress progress, volumes_.SeedVolume(request));
   if (progress.stage != SeedStage::kComplete) return progress;
   TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
-  if (request.first_image.has_value()) progress.first_image = archive_service_.PollFirstImage(*request.first_image);
+  if (request.first_image.has_value())
+    progress.first_image = archive_service_.PollFirstImage(*request.first_image);
   return progress;
 }
 

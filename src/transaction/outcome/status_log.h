@@ -36,8 +36,8 @@ class StatusLog {
 
   // Appends the commit record and publishes the outcome. If it throws, it has done neither.
   Lsn Commit(const Assignment& assignment);
-  // Appends a record that has the shape and the time of a commit, but sets no bit. A restore to an earlier time
-  // ends before it, so it must precede each visible change that no commit publishes.
+  // Appends a record that has the shape and the time of a commit, but sets no bit. A restore to an earlier
+  // time ends before it, so it must precede each visible change that no commit publishes.
   void AppendTimestamp();
   // At least the LSN of every commit whose outcome is published.
   const std::atomic<Lsn>& GetNewestCommitLsn() const { return newest_commit_lsn_; }
