@@ -34,17 +34,18 @@ def test_procedure_that_has_committed_does_not_get_58000(private_cluster, connec
         begin
           insert into payout values (1);
           commit;
-          perform pg_advisory_xact_lock(1);
+          while not exists (select from pg_stat_activity where application_name = 'continue') loop
+            perform pg_sleep(0.02);
+          end loop;
           insert into payout values (2);
-        end $$;
-        select pg_advisory_lock(1)""")
+        end $$""")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         call = executor.submit(execute, caller, "call pay_all()")
-        wait_until(lambda: count_waiting_locks(other) == 1 and execute(other, "table payout") == [(1,)])
+        wait_until(lambda: execute(other, "table payout") == [(1,)])
         with pause_quorum(private_cluster):
             assert execute(other, "insert into payout values (3)") == "08007"
             wait_until(lambda: execute(other, "insert into payout values (4)") == "58000")
-            other.close()
+            other.execute("set application_name = 'continue'")
             assert call.result() == "08007"
     wait_for_quorum(caller)
 
