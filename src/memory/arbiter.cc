@@ -27,12 +27,25 @@ constexpr size_t kMaxWaitersPerEvent = 64;
 constexpr size_t kAllWaiters = std::numeric_limits<size_t>::max();
 // A host with room answers a request for a larger size well within this.
 constexpr int64_t kGrowthTimeoutNs = 100 * kMillisecond;
-// The share of the maximum that claims other than the leader may pin, if that is more than the bonus.
+// The share of the maximum that the leader cannot count on, if that is more than the bonus.
 constexpr int64_t kPinnedShareDivisor = 16;
+// The part of that share which is never granted. It is for the statements that send their first rows while
+// they are small, which no rule admits, and that ask for a budget only when the rest has been granted.
+constexpr int64_t kUngrantedShareBytes = kBonusBytes / 2;
+// What a statement that waits with a stack keeps beside its pinned memory: the stack, and what it held when
+// it was small.
+constexpr int64_t kParkedStatementBytes = 2 * AccountScope::kMaxSmallBytes;
 // A plan and its operators' buffers take this much, and are no reason to buffer a whole result.
 constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
 constexpr int64_t kPurgeTimeoutNs = 400 * kMillisecond;
+
+// What the leader loses to a claim that pins `pinned_bytes`.
+int64_t GetPinnedCostBytes(const Claim& claim, int64_t pinned_bytes) {
+  const bool keeps_stack = pinned_bytes > AccountScope::kMaxSmallBytes ||
+                           (claim.IsWaiting() && claim.IsParked() && !claim.CanRestart());
+  return pinned_bytes + (keeps_stack ? kParkedStatementBytes : 0);
+}
 
 }  // namespace
 
@@ -334,10 +347,11 @@ bool Arbiter::IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t ma
 // Needs are not known in advance, so the leader, which is exempt, may need nearly everything.
 bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_bytes,
                      std::optional<int64_t> stalled_since_ns) const {
-  int64_t limit_bytes = std::max(kBonusBytes, max_cap_bytes / kPinnedShareDivisor);
+  int64_t limit_bytes = std::max(kBonusBytes, max_cap_bytes / kPinnedShareDivisor) - kUngrantedShareBytes;
   // Statements that grow until they wait must leave room for short messages.
   if (pinned_bytes > limit_bytes / 8) limit_bytes -= limit_bytes / 4;
-  if (&claim == exempt_claim_ || budget_bytes_ - claim.budget_bytes <= limit_bytes ||
+  if (&claim == exempt_claim_ ||
+      budget_bytes_ - claim.budget_bytes + std::ssize(holders_) * kParkedStatementBytes <= limit_bytes ||
       IsMutationEnabled("unbounded_pinned_memory")) {
     return true;
   }
@@ -354,14 +368,16 @@ bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_b
                            holder->wait_end_ns <= *stalled_since_ns;
       if (is_small || is_idle) continue;
     }
-    other_bytes += holder->pinned_bytes;
+    const int64_t cost_bytes = GetPinnedCostBytes(*holder, holder->pinned_bytes);
+    other_bytes += cost_bytes;
     if (GetRank(*holder) > highest_rank) {
       highest_rank = GetRank(*holder);
-      leader_bytes = holder->pinned_bytes;
+      leader_bytes = cost_bytes;
     }
   }
   if (claim.pinned_bytes >= highest_rank) return true;
-  return other_bytes + (pinned_bytes > highest_rank ? 0 : pinned_bytes - leader_bytes) <= limit_bytes;
+  if (pinned_bytes <= highest_rank) other_bytes += GetPinnedCostBytes(claim, pinned_bytes) - leader_bytes;
+  return other_bytes <= limit_bytes;
 }
 
 bool Arbiter::ExpectsGrowth(const Pass& pass, const Claim& claim) const {

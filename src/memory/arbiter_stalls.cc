@@ -14,6 +14,19 @@ using Outcome = Claim::Outcome;
 constexpr int64_t kRunningStallNs = 2 * kSecond;
 constexpr int64_t kIdleStallNs = 500 * kMillisecond;
 
+// The youngest holder whose end lets the largest one go on, or else the largest. So one error ends a
+// deadlock.
+Claim* ChooseVictim(const std::vector<Claim*>& blocked_claims, int64_t free_bytes) {
+  Claim* const largest = *std::ranges::max_element(
+      blocked_claims, {}, [](const Claim* claim) { return claim->budget_bytes.load(); });
+  const int64_t missing_bytes = largest->request.required_bytes - largest->budget_bytes - free_bytes;
+  Claim* victim = largest;
+  for (Claim* claim : blocked_claims) {
+    if (claim != largest && claim->budget_bytes >= std::max<int64_t>(missing_bytes, 1)) victim = claim;
+  }
+  return victim;
+}
+
 }  // namespace
 
 // The order and the limit on retained memory assume that holders finish. One that waits for its client or for
@@ -107,7 +120,6 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
     head = *holder;
   }
   const int64_t free_bytes = pass.limit_bytes - pass.fixed_bytes - budget_bytes_;
-  Claim* victim = head;
   bool awaits_client = false;
   for (Claim* claim : pass.blocked_claims) {
     const int64_t missing_bytes = claim->request.required_bytes - claim->budget_bytes - free_bytes;
@@ -116,7 +128,6 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
       return EndWait(*head, Outcome::kPreempted);
     awaits_client |=
         holders.client_paced_bytes > 0 && missing_bytes <= holders.client_paced_bytes + kBonusBytes;
-    if (claim->budget_bytes > 0) victim = claim;
   }
   const bool awaits_host =
       pass.limit_bytes + Accountant::kFixedReserveBytes < accountant_.GetMaxCapBytes(head->start_ns);
@@ -125,6 +136,8 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
     return;
   }
   CountRarePath("memory.deadlock");
+  Claim* victim = ChooseVictim(pass.blocked_claims, free_bytes + kBonusBytes);
+  if (victim->budget_bytes == 0) victim = head;
   victim->failure = Error(sqlstate::kDeadlockDetected, "deadlock detected")
                         .WithDetail(
                             "Statements that cannot be restarted hold the memory of max_units, and wait "

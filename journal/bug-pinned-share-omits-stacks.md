@@ -1,0 +1,20 @@
+# Statements that each fit alone deadlocked on memory
+
+Found by `test_statements_that_cannot_restart_each_need_most_of_the_memory`, which failed in one of six runs on a busy machine.
+
+**Symptom.** 40P01 after 10 s, and again every 10 s for other statements, although each statement fits the maximum.
+
+**Cause.** The leader is promised the whole capacity, and the others share 4 MiB of the headroom. That share counted only granted budgets. It left out each
+waiter's stack, the 44 KiB that it held while it was small, and the statements that sent their first rows after the share was full. A dump of the arbiter
+showed 4.4 MiB for the others. The leader, which needs 37.6 MiB of about 39, stopped short. The next holder was exempted in the hope that it would finish, grew to
+18.8 MiB as well, and then neither could go on. The victim was the youngest holder, whose 44 KiB ended nothing.
+
+**Fix.** Each such statement counts with 128 KiB more, and 2 MiB of the share is never granted. In 24 runs, the leader's last request had at least 2.5 MiB to spare.
+The victim of a deadlock that remains is the youngest holder whose memory lets the largest one go on.
+
+No rule can cover every case: statements that have sent rows while they were small hold their stacks without asking, so enough of them take what the leader needs.
+Running such a query again and skipping the rows that it has sent would remove that case. It fails for volatile queries, and was not built.
+
+**Cost.** At up to 3 units, statements that cannot be undone share 2 MiB instead of 4 beside the leader, so fewer uploads run at once. Not measured.
+
+**Test.** That test, unchanged.
