@@ -80,7 +80,8 @@ absl::Status ComputeNode::Start() {
     if (pending_assignment_) ApplyAssignment(*std::exchange(pending_assignment_, std::nullopt));
     if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
   });
-  link_server_->LoadSessions();  // They may need a larger size.
+  link_server_->LoadSessions([this](int units) { resizer_->SetLoadingUnits(units); });
+  resizer_->SetLoadingUnits(0);
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   agent_->ReportServing(address);
   LogInfo("serving database {} at {} with {} units", config_.assignment.database_name, address,
@@ -131,7 +132,9 @@ absl::StatusOr<control::Handover> ComputeNode::HandOver(const control::HandOverS
   };
   absl::Status status;
   // Saving the sessions reads pages and waits for log space, which the volume's own thread must not do.
-  io::RunOnFiber(background_loop_, [&] { status = link_server_->HandOverSessions(is_unroutable); });
+  io::RunOnFiber(background_loop_, [&] {
+    status = link_server_->HandOverSessions(is_unroutable, [this] { return resizer_->GetStatus().units; });
+  });
   TUSKER_RETURN_IF_ERROR(status);
   LogInfo("exiting: the sessions have been handed over");
   // The agent normally ends the process sooner, when it gets the reply.

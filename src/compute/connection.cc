@@ -19,6 +19,8 @@ constexpr size_t kMinCopyWindowBytes = 16 << 10;
 constexpr size_t kFirstWindowBytes = 128 << 10;
 // The buffer and its predecessor, the statement's own copy, and the row that is made from that.
 constexpr int64_t kBudgetPerInputByte = 4;
+// A statement that pauses keeps no larger buffer for its output.
+constexpr size_t kMaxIdleOutputBytes = 8 << 10;
 
 }  // namespace
 
@@ -109,8 +111,10 @@ bool Connection::RetryHeldOutputLocked() {
   const OutputGate::Decision decision =
       is_peer_closed_ ? OutputGate::Decision::kRelease
                       : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
+  const bool was_held = is_held_;
   is_held_ = decision == OutputGate::Decision::kHold;
   if (is_held_) return false;
+  if (was_held) GetSession().RestartIdleTimeout();
   if (decision == OutputGate::Decision::kRelease) {
     SendOutputLocked();
   } else {
@@ -155,6 +159,16 @@ bool Connection::IsRunnableLocked() const {
   const bool has_work = has_notification_ || status_ == Status::kOutputFull || returned_input_bytes_ > 0 ||
                         (buffers_ != nullptr && !buffers_->arrived.empty());
   return has_work && output_credit_bytes_ > 0 && !link_->IsCongestedLocked();
+}
+
+bool Connection::IsAwaited() {
+  const std::lock_guard change_lock(link_change_lock_);
+  if (link_ == nullptr) return false;
+  const std::lock_guard lock(link_->GetLock());
+  if (is_scheduled_ || is_held_ || status_ == Status::kWaitingForLock) return false;
+  const bool has_input = returned_input_bytes_ > 0 || (buffers_ != nullptr && !buffers_->arrived.empty());
+  // Without credit, it waits for the client to read.
+  return !has_input || output_credit_bytes_ <= 0;
 }
 
 void Connection::WakeAfterLockWait() {
@@ -376,8 +390,18 @@ void Connection::ReserveLargeOutput(size_t size_bytes) {
   reservation->Grow(static_cast<int64_t>(2 * size_bytes));
 }
 
+void Connection::DiscardOutput(size_t mark) {
+  ProtocolSession::DiscardOutput(mark);
+  // The reservations of the discarded values would add up over the reruns.
+  if (!buffers_->large_output || mark > kOutputLimitBytes) return;
+  buffers_->output.shrink_to_fit();
+  buffers_->large_output.reset();
+}
+
 void Connection::EndTurn(Result result, size_t input_window_bytes) {
-  const bool is_lock_holder = GetSession().IsLockHolder() || buffers_->large_input.has_value();
+  // A long message and a statement that has paused hold memory that only their next turns can free.
+  const bool is_lock_holder = GetSession().IsLockHolder() || buffers_->large_input.has_value() ||
+                              (result.status == Status::kOutputFull && !GetSession().IsIdle());
   const bool is_between_transactions =
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_->GetLock());
@@ -387,6 +411,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   if (is_between_transactions) is_transaction_marked_ = false;
   if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
   if (buffers_->input.empty() && buffers_->arrived.empty()) SettleUncreditedInputLocked();
+  if (!buffers_->input.empty()) GetSession().RestartIdleTimeout();  // A request is arriving.
   status_ = result.status;
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();
@@ -444,10 +469,8 @@ void Connection::SendOutputLocked() {
   buffers.output.clear();
   buffers.gate = {};
   buffers.undo = nullptr;
-  if (buffers.large_output) {
-    buffers.output.shrink_to_fit();
-    link_->KeepUntilSentLocked(*std::exchange(buffers.large_output, std::nullopt));
-  }
+  if (buffers.large_output || buffers.output.capacity() > kMaxIdleOutputBytes) buffers.output.shrink_to_fit();
+  if (buffers.large_output) link_->KeepUntilSentLocked(*std::exchange(buffers.large_output, std::nullopt));
 }
 
 ConnectionBuffers& Connection::GetBuffersLocked() {

@@ -83,6 +83,8 @@ class Connection final : public ProtocolSession, public Job {
 
   void Run() override;
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
+  void DiscardOutput(size_t mark) override;
+  bool IsAwaited() override;
   void WakeAfterLockWait() override;
   void WakeForTermination() override;
   void WakeForInterruption() override;

@@ -79,6 +79,7 @@ void Connection::ReplaceWith(Connection& detached) {
     detached.output_credit_bytes_ = output_credit_bytes_;
     detached.input_credit_bytes_ = input_credit_bytes_;
     detached.unsent_credit_bytes_ = 0;
+    detached.GetSession().RestartIdleTimeout();
     ConnectionBuffers& buffers = detached.GetBuffersLocked();
     buffers.arrived = std::move(buffers_->arrived);
     detached.is_lock_holder_ = is_lock_holder || buffers.large_input.has_value();

@@ -48,9 +48,11 @@ class LinkServer final : private volume::VolumeListener {
   // and saves them in the volume. Once that is durable, the process may end. Otherwise it fails with
   // kAborted, and serves on with every session. It does not begin while `is_unroutable` holds for a session's
   // id.
-  absl::Status HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable);
-  // Before Listen. Parks and may throw. Continues the sessions that an earlier compute has saved.
-  void LoadSessions();
+  absl::Status HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable,
+                                absl::FunctionRef<int()> get_units);
+  // Before Listen. Parks and may throw. Continues the sessions that an earlier compute has saved, and first
+  // calls `reserve_units` with that compute's size if there are any.
+  void LoadSessions(absl::FunctionRef<void(int units)> reserve_units);
   // Before Listen, after a compute of protocol version 2 or lower, which gives the gateways whole images. No
   // transaction starts until that many sessions with advisory locks or channels have been restored, or for a
   // few seconds.

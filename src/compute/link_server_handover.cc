@@ -11,6 +11,7 @@
 #include "compute/link.h"
 #include "compute/link_server.h"
 #include "io/fiber.h"
+#include "sql/session/session_file.h"
 #include "transaction/engine.h"
 
 namespace tusker::compute {
@@ -23,6 +24,12 @@ constexpr int64_t kPollIntervalNs = kMillisecond;
 // Most pauses end sooner, without a look at the lock table.
 constexpr int64_t kLockCheckDelayNs = 3 * kMillisecond;
 constexpr int64_t kLockHolderTimeoutNs = 3 * kSecond;
+
+// The first record of the saved sessions.
+struct FileHeader {
+  int units = 0;
+  TUSKER_FIELDS(units)
+};
 
 absl::Status MakeSilentGatewayError() {
   return absl::AbortedError("a gateway with sessions does not answer");
@@ -54,7 +61,8 @@ std::vector<pgwire::SessionId> ListAwaitedLockHolders(transaction::Engine& engin
 
 }  // namespace
 
-absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable) {
+absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable,
+                                          absl::FunctionRef<int()> get_units) {
   std::unique_lock lock(mutex_);
   if (is_paused_ || std::exchange(is_handing_over_, true))
     return absl::AbortedError("the previous move has not finished");
@@ -75,6 +83,7 @@ absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::Session
   if (status.ok()) {
     // This also makes the commits durable whose notifications are queued.
     status = WriteDurably(lock, [&] {
+      file->Append(Encode(FileHeader{get_units()}));
       detached_sessions_->Save(*file);
       file->Finish(options_.database_id);
     });
@@ -175,8 +184,9 @@ absl::Status LinkServer::WriteDurably(std::unique_lock<std::mutex>& lock, absl::
   return absl::OkStatus();
 }
 
-void LinkServer::LoadSessions() {
+void LinkServer::LoadSessions(absl::FunctionRef<void(int units)> reserve_units) {
   buffer::RecordFileReader file(pool_, buffer::kSavedSessionsRootPage, options_.database_id);
+  if (!file.IsAtEnd()) reserve_units(sql::ReadRecord<FileHeader>(file).units);
   detached_sessions_->Load(file);
   if (const size_t session_count = detached_sessions_->GetCount(); session_count > 0)
     LogInfo("loaded {} sessions of the previous compute", session_count);

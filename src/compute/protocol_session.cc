@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "sql/session/session_roles.h"
 
 namespace tusker::compute {
@@ -116,6 +117,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
     if (size_bytes == 0) break;
     const std::string_view message = input.substr(consumed_bytes, size_bytes);
     consumed_bytes += size_bytes;
+    if (should_flush_) memory::AccountScope::NotePendingReply();
     RunStep([&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
     io::YieldIfNeeded();
   }
@@ -130,6 +132,8 @@ ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint6
   bool ends_inside_cycle = false;
   for (std::string_view rest = output; !rest.empty();
        rest.remove_prefix(pgwire::GetMessageSize(rest, SIZE_MAX))) {
+    // A client that never learns of its COPY waits for the answer to that Sync.
+    if (rest[0] == 'G' && mode_ == Mode::kCopyIn && has_ignored_sync_) ends_with_ready_ = true;
     ends_inside_cycle = rest[0] != 'Z';
     ready_count += ends_inside_cycle ? 0 : 1;
   }
@@ -207,7 +211,10 @@ bool ProtocolSession::BeginMessage(char type) {
   // A client may go on sending the data of a COPY that has failed.
   if (type == 'd' || type == 'c' || type == 'f') return false;
   mode_ = Mode::kReady;
-  is_cycle_open_ = true;
+  if (!is_cycle_open_) is_only_preparing_ = session_.IsIdle();
+  if (type == 'B' || type == 'E' || type == pgwire::kAnsweredBeginType) is_only_preparing_ = false;
+  // A Flush between two requests asks for nothing.
+  if (type != 'H') is_cycle_open_ = true;
   ends_with_ready_ = type == 'Q' || type == 'S' || type == 'F';
   return true;
 }
@@ -236,6 +243,12 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
     case 'H':
       body.ExpectEnd();
       should_flush_ = true;
+      // A client may prepare statements and send no Sync until its next query. Its session is idle meanwhile.
+      if (is_cycle_open_ && is_only_preparing_) {
+        session_.Sync();
+        session_.BecomeReady();
+        is_cycle_open_ = false;
+      }
       return;
     case 'S':
       body.ExpectEnd();
@@ -257,9 +270,12 @@ void ProtocolSession::HandleCopyMessage(char type, MessageReader body) {
       return HandleProgress(session_.FinishCopy());
     case 'f':
       ThrowError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}", body.ReadString());
+    // A client of the extended protocol sends these before it knows that the statement is a COPY.
     case 'H':
+      return;
     case 'S':
-      return;  // A client of the extended protocol sends these before it knows that the statement is a COPY.
+      has_ignored_sync_ = true;
+      return;
     default:
       ThrowError(sqlstate::kProtocolViolation, "unexpected message type 0x{:02X} during COPY from stdin",
                  int{type});
@@ -334,6 +350,7 @@ void ProtocolSession::HandleProgress(sql::Progress progress) {
       return;
     case sql::Progress::kAwaitingCopyData:
       mode_ = Mode::kCopyIn;
+      has_ignored_sync_ = false;
       should_flush_ = true;
       return;
   }

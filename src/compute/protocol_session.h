@@ -101,6 +101,8 @@ class ProtocolSession : public ResultEncoder {
   bool should_flush_ = false;
   bool ends_with_ready_ : 1 = false;  // The current message is a Query or a Sync.
   bool is_cycle_open_ : 1 = false;  // A message has started since the last ReadyForQuery, and has not failed.
+  bool is_only_preparing_ : 1 = false;  // The open cycle began outside a transaction, and has no portal.
+  bool has_ignored_sync_ : 1 = false;   // During the current COPY.
   bool is_waiting_for_lock_ : 1 = false;
   bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };

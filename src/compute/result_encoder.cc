@@ -1,5 +1,7 @@
 #include "compute/result_encoder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -65,6 +67,7 @@ void ResultEncoder::SendRowDescription(const sql::ResultShape& shape) {
 bool ResultEncoder::SendRow(const sql::ResultShape& shape, const sql::Value* row, sql::TypeContext& context) {
   std::string& output = *output_;
   const size_t start_offset = output.size();
+  absl::Cleanup remove_partial_row = [&] { output.resize(start_offset); };  // Any append may throw.
   char buffer[1024];
   char* position = buffer + pgwire::kMessageHeaderBytes + sizeof(int16_t);
   buffer[0] = 'D';
@@ -82,15 +85,11 @@ bool ResultEncoder::SendRow(const sql::ResultShape& shape, const sql::Value* row
       position = end;
     } else {
       flush_buffer();
-      try {
-        AppendFormattedValue(type, is_binary, row[index], context);
-      } catch (...) {
-        output.resize(start_offset);
-        throw;
-      }
+      AppendFormattedValue(type, is_binary, row[index], context);
     }
   }
   flush_buffer();
+  std::move(remove_partial_row).Cancel();
   StoreBigEndian<uint32_t>(&output[start_offset + 1], output.size() - start_offset - 1);
   return output.size() < kOutputLimitBytes;
 }

@@ -28,7 +28,7 @@ class ResultEncoder : public sql::SessionClient {
   void SendCopyDone() final { SendEmptyMessage('c'); }
 
   size_t GetOutputMark() final { return output_->size(); }
-  void DiscardOutput(size_t mark) final { output_->resize(mark); }
+  void DiscardOutput(size_t mark) override { output_->resize(mark); }
   bool IsOutputFull() final { return output_->size() >= kOutputLimitBytes; }
 
  protected:

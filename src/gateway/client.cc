@@ -113,6 +113,7 @@ void Client::HandleLoginReply(const pgwire::LinkRecord& record) {
 
 void Client::AttachToLink(Link& link) {
   link_ = &link;
+  database_id_ = link.GetDatabaseId();
   link_->AddClient(*this);
   if (needs_verifier_) return SendLoginQuery();
   if (handshake_ != nullptr)
@@ -143,13 +144,13 @@ void Client::SendKeyData() {
   stream_->Write(key_data);
 }
 
-void Client::HandleLinkLoss(control::DatabaseId database_id, const Error& error) {
+void Client::HandleLinkLoss(const Error& error) {
   const bool was_opening = IsOpening();
   link_ = nullptr;
   if (!was_opening || error.sqlstate != sqlstate::kCrashShutdown || ++lost_link_count_ > kMaxLostLinkCount)
     return Fail(error);
   try {
-    gateway_.ConnectToDatabase(*this, database_id);
+    gateway_.ConnectToDatabase(*this, database_id_);
   } catch (const Error& refusal) {
     Fail(refusal);
   }
@@ -210,7 +211,6 @@ void Client::PauseInput() {
 
 void Client::ContinueOnNextCompute() {
   SendQueuedOutput();
-  const control::DatabaseId database_id = link_->GetDatabaseId();
   std::exchange(link_, nullptr)->RemoveClient(*this);
   try {
     // Only a compute of protocol version 2 or lower sends whole images. No message of the link could hold it.
@@ -223,7 +223,7 @@ void Client::ContinueOnNextCompute() {
           "terminating connection because the database moved, and the session's state exceeds {} bytes",
           max_bytes);
     }
-    gateway_.ConnectToDatabase(*this, database_id);
+    gateway_.ConnectToDatabase(*this, database_id_);
   } catch (const Error& error) {
     Fail(error);
   }
@@ -282,6 +282,8 @@ void Client::SendQueuedOutput() {
 
 void Client::UpdateOutputCredit() {
   const size_t unsent_bytes = stream_->GetUnsentBytes();
+  if (buffered_bytes_ == 0 && unsent_bytes > 0)
+    backlog_start_ns_ = gateway_.GetLoop().GetClock().GetMonotonicNs();
   gateway_.AddBufferedBytes(
       static_cast<int64_t>(unsent_bytes - std::exchange(buffered_bytes_, unsent_bytes)));
   if (link_ == nullptr || IsOpening() || buffered_bytes_ > 0 ||

@@ -26,6 +26,10 @@ class Client final : private io::StreamHandler {
 
   pgwire::SessionId GetId() const { return id_; }
   size_t GetBufferedBytes() const { return buffered_bytes_; }
+  // Since when the client has had unread output without a break.
+  int64_t GetBacklogStartNs() const { return backlog_start_ns_; }
+  // Zero until the session has had a link.
+  control::DatabaseId GetDatabaseId() const { return database_id_; }
   // The payload of the kOpen that resumes the session after a move. Empty for a new session.
   std::string_view GetHandover() const { return handover_; }
 
@@ -33,7 +37,7 @@ class Client final : private io::StreamHandler {
   void AttachToLink(Link& link);
   // The link has ended, and has already forgotten this client. A session that was opening waits for the
   // next compute, and any other ends with `error`.
-  void HandleLinkLoss(control::DatabaseId database_id, const Error& error);
+  void HandleLinkLoss(const Error& error);
   void PauseInput();
   // Returns whether the session counted toward Link::GetUncreditedCount.
   bool TakeUncreditedFlag() { return std::exchange(has_uncredited_input_, false); }
@@ -79,6 +83,8 @@ class Client final : private io::StreamHandler {
   ConnectionSlots::Slot slot_;
   Link* link_ = nullptr;
   io::TimerId timer_;
+  control::DatabaseId database_id_ = 0;
+  int64_t backlog_start_ns_ = 0;
   const pgwire::SessionId id_;
   uint32_t cancel_secret_ = 0;
   size_t input_credit_bytes_ = 0;

@@ -4,6 +4,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <map>
+#include <queue>
+
 #include "common/error.h"
 #include "common/log.h"
 #include "control/state_file.h"
@@ -205,12 +208,31 @@ bool Gateway::AddQueuedBytes(int64_t byte_count) {
   return queued_bytes_ <= kMaxQueuedBytes;
 }
 
+// The database that holds most loses a client, and that is the one which has held most for longest. So a
+// client that is reading a large value goes after those that have stopped.
 void Gateway::EvictStalledClients() {
-  std::vector<std::pair<size_t, pgwire::SessionId>> backlogs;
-  for (const auto& [id, client] : clients_) backlogs.emplace_back(client->GetBufferedBytes(), id);
-  std::sort(backlogs.rbegin(), backlogs.rend());
-  for (const auto& [backlog_bytes, id] : backlogs) {
-    if (buffered_bytes_ <= options_.max_buffered_bytes * 9 / 10) break;
+  struct Backlogs {
+    size_t total_bytes = 0;
+    std::priority_queue<std::pair<double, pgwire::SessionId>> clients;
+  };
+  std::map<control::DatabaseId, Backlogs> databases;
+  const int64_t now_ns = GetLoop().GetClock().GetMonotonicNs();
+  for (const auto& [id, client] : clients_) {
+    if (client->GetBufferedBytes() == 0) continue;
+    Backlogs& backlogs = databases[client->GetDatabaseId()];
+    backlogs.total_bytes += client->GetBufferedBytes();
+    backlogs.clients.emplace(static_cast<double>(client->GetBufferedBytes()) *
+                                 static_cast<double>(now_ns - client->GetBacklogStartNs() + 1),
+                             id);
+  }
+  while (buffered_bytes_ > options_.max_buffered_bytes * 9 / 10) {
+    Backlogs& backlogs = std::ranges::max_element(databases, {}, [](const auto& entry) {
+                           return entry.second.total_bytes;
+                         })->second;
+    const pgwire::SessionId id = backlogs.clients.top().second;
+    backlogs.clients.pop();
+    const size_t backlog_bytes = FindClient(id)->GetBufferedBytes();
+    backlogs.total_bytes -= backlog_bytes;
     LogWarning("closing session {}, which has not read {} bytes: the output buffers are full", id,
                backlog_bytes);
     RemoveClient(id);

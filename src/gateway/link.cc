@@ -126,7 +126,7 @@ void Link::Close(const Error& error) {
       weak_from_this().lock();  // A client may make the database drop this link.
   channel_->Close();
   handshake_ended_.Set();
-  for (const auto& [id, client] : std::exchange(clients_, {})) client->HandleLinkLoss(database_id_, error);
+  for (const auto& [id, client] : std::exchange(clients_, {})) client->HandleLinkLoss(error);
 }
 
 }  // namespace tusker::gateway

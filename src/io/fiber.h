@@ -38,6 +38,8 @@ void MoveFiberTo(EventLoop& target);
 
 // Throws 54001 if little stack remains. Call it in every recursion whose depth depends on input.
 void CheckStackDepth();
+// A recursion with small frames need only check at every this many levels.
+inline constexpr int kLevelsPerStackCheck = 32;
 
 // While it exists, the waits of this fiber that call CheckInterruption can be ended by `source`, which is any
 // object with a method `void CheckInterruption() const` that throws. Does nothing outside a fiber.

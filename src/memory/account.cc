@@ -79,6 +79,7 @@ bool AccountScope::TryPinStatement() {
 bool AccountScope::ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting) {
   const AccountScope* scope = io::GetAccountScope();
   if (scope == nullptr) return false;
+  if (scope->has_pending_reply_) return true;
   const LockWaitScope lock_wait;
   for (int64_t interval_ns = kMinLockPollIntervalNs; !scope->accountant_.IsShort();
        interval_ns = std::min(interval_ns * 5 / 4, kMaxLockPollIntervalNs)) {
@@ -86,6 +87,10 @@ bool AccountScope::ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting
     io::SleepFor(interval_ns);
   }
   return true;
+}
+
+void AccountScope::NotePendingReply() {
+  if (AccountScope* scope = io::GetAccountScope()) scope->has_pending_reply_ = true;
 }
 
 bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks) {

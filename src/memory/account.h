@@ -60,6 +60,9 @@ class AccountScope {
   // True if a statement that can be undone should not keep its memory and its stack during a lock wait. The
   // lock's holder may need that memory only later, so a large statement parks here while `is_waiting`.
   static bool ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting);
+  // The fiber holds the reply to an earlier request, which leaves only when the scope ends. The lock's holder
+  // may be waiting for that reply, so ShouldReleaseForLockWait is true from now on.
+  static void NotePendingReply();
 
   // Admits a statement that is still in the gateway: promises `desired_bytes` to it, or less at a small size,
   // but at least `required_bytes`. Returns false if `callbacks` now wait; call it again afterwards. Throws
@@ -111,6 +114,7 @@ class AccountScope {
   RestartScope* restart_scope_ = nullptr;
   bool is_preempted_ = false;
   bool is_awaiting_lock_ = false;
+  bool has_pending_reply_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
 };
 

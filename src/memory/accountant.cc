@@ -140,6 +140,34 @@ int64_t Accountant::GetMaxCapBytes(int64_t start_ns) const {
   return max_cap_bytes_;
 }
 
+int64_t Accountant::GetReachableCapBytes() const {
+  const AccountScope* const scope = io::GetAccountScope();
+  return std::max(GetCapBytes(),
+                  scope != nullptr ? GetMaxCapBytes(scope->GetStartNs()) : max_cap_bytes_.load());
+}
+
+void Accountant::WaitForSessionState(int64_t bytes) {
+  const auto get_state_bytes = [&] {
+    return GetUsedBytes(Consumer::kSessions) + GetUsedBytes(Consumer::kPlans) + bytes;
+  };
+  // The permanent memory includes what running statements have allocated, so it does not decide alone.
+  const auto exceeds_cap = [&](int64_t cap_bytes) {
+    return get_state_bytes() > cap_bytes / 2 &&
+           kFixedReserveBytes + GetPermanentBytes() + get_state_bytes() > cap_bytes;
+  };
+  if (exceeds_cap(GetCapBytes())) {
+    const int64_t max_cap_bytes = GetReachableCapBytes();
+    if (exceeds_cap(max_cap_bytes)) Reclaim(get_state_bytes(), kBufferPoolReclaimOrder);
+    if (exceeds_cap(max_cap_bytes)) {
+      ThrowError(sqlstate::kOutOfMemory,
+                 "out of memory: {} bytes for sessions and their prepared statements do not fit the cap at "
+                 "max_units ({} bytes)",
+                 get_state_bytes(), max_cap_bytes);
+    }
+  }
+  Reservation(*this, Consumer::kSessions).Grow(bytes);
+}
+
 int64_t Accountant::GetMinPoolBytes() const {
   // A host cannot keep the usual minimum for each of thousands of idle databases.
   return GetGrantBytes() == kUnlimited ? kMinBufferPoolBytes

@@ -125,6 +125,13 @@ class Accountant {
   bool IsShort() const;
   // True while a large statement waits for a budget.
   bool HasWaitingStatements() const;
+  // The largest cap that the calling fiber's transaction can count on. A limit whose excess aborts work or
+  // closes a session is a share of this, and not of the present cap.
+  int64_t GetReachableCapBytes() const;
+  // Call it before ForceGrow adds about `bytes` to the lasting state of a session. Parks like
+  // Reservation::Grow, and throws 53200 at once if the sessions' state would leave no room for the statements
+  // that remove it.
+  void WaitForSessionState(int64_t bytes);
   // The cap above the present maximum that waiting work is entitled to by an earlier maximum, or zero.
   int64_t GetEntitledCapBytes() const { return entitled_cap_bytes_.Get(); }
 

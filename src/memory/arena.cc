@@ -15,7 +15,12 @@ void Arena::AddBlock(size_t byte_count) {
   const size_t size_bytes =
       std::max(byte_count + sizeof(Block), std::clamp(block_bytes_, kFirstBlockBytes, kMaxBlockBytes));
   if (reservation_) reservation_->Grow(static_cast<int64_t>(size_bytes));
-  blocks_ = new (::operator new(size_bytes)) Block{blocks_, size_bytes};
+  try {
+    blocks_ = new (::operator new(size_bytes)) Block{blocks_, size_bytes};
+  } catch (...) {
+    if (reservation_) reservation_->Shrink(static_cast<int64_t>(size_bytes));
+    throw;
+  }
   block_bytes_ += size_bytes;
   position_ = reinterpret_cast<char*>(blocks_ + 1);
   limit_ = reinterpret_cast<char*>(blocks_) + size_bytes;

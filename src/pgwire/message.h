@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <string>
 #include <string_view>
 
@@ -44,7 +45,8 @@ class MessageReader {
   std::string_view body_;
 };
 
-// Appends one message to `output`. The destructor fills in its length.
+// Appends one message to `output`. The destructor fills in its length, or removes the message if an exception
+// ends it.
 class MessageWriter {
  public:
   MessageWriter(std::string& output, char type) : output_(output), length_offset_(output.size() + 1) {
@@ -53,7 +55,13 @@ class MessageWriter {
   }
   MessageWriter(const MessageWriter&) = delete;
   MessageWriter& operator=(const MessageWriter&) = delete;
-  ~MessageWriter() { StoreBigEndian<uint32_t>(&output_[length_offset_], output_.size() - length_offset_); }
+  ~MessageWriter() {
+    if (std::uncaught_exceptions() > exception_count_) {
+      output_.resize(length_offset_ - 1);
+    } else {
+      StoreBigEndian<uint32_t>(&output_[length_offset_], output_.size() - length_offset_);
+    }
+  }
 
   MessageWriter& AddByte(char value) {
     output_.push_back(value);
@@ -79,6 +87,7 @@ class MessageWriter {
  private:
   std::string& output_;
   const size_t length_offset_;
+  const int exception_count_ = std::uncaught_exceptions();
 };
 
 enum class Severity { kDebug, kLog, kInfo, kNotice, kWarning, kError, kFatal };

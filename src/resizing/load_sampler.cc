@@ -16,7 +16,8 @@ constexpr double kIdleCpuCores = 0.03;
 constexpr double kIdleMissesPerSecond = 20;
 constexpr int64_t kMaxReadLatencyNs = 10 * kMillisecond;
 constexpr double kLatencyRiseSeconds = 15;
-// Cached plans beyond this are dropped in a shrink, so they are no reason to stay large.
+// Cached plans beyond this are dropped in a shrink, so they are no reason to stay large, unless they are
+// pinned.
 constexpr int64_t kNeededPlanBytes = 2 * kMiB;
 
 }  // namespace
@@ -31,7 +32,8 @@ void LoadSampler::Reset(int64_t now_ns) {
 int LoadSampler::GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const {
   const int64_t droppable_bytes =
       accountant_.GetUsedBytes(Consumer::kBufferPool) +
-      std::max<int64_t>(accountant_.GetUsedBytes(Consumer::kPlans) - kNeededPlanBytes, 0);
+      std::max<int64_t>(
+          accountant_.GetUsedBytes(Consumer::kPlans) - std::max(kNeededPlanBytes, pinned_plan_bytes_), 0);
   const int64_t frame_bytes = std::max(pool_bytes, Accountant::kMinBufferPoolBytes);
   const int64_t descriptor_bytes = frame_bytes / page::kPageBytes * sizeof(buffer::Frame);
   return autoscaler::GetMemoryUnits(accountant_.GetUsedBytes() - droppable_bytes + added_bytes +

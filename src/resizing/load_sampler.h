@@ -23,6 +23,8 @@ class LoadSampler {
   void Reset(int64_t now_ns);
   LoadSample TakeSample(int64_t now_ns);
 
+  // What a reclaim has just failed to drop, because sessions hold it, or zero.
+  void SetPinnedPlanBytes(int64_t bytes) { pinned_plan_bytes_ = bytes; }
   // The smallest size that holds the other consumers, those that wait, and a pool of `pool_bytes`.
   int GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const;
 
@@ -34,6 +36,7 @@ class LoadSampler {
   memory::Accountant& accountant_;
   ResizeHost& host_;
   const UnitScale scale_;
+  int64_t pinned_plan_bytes_ = 0;
   int64_t last_sample_ns_ = 0;
   CpuCounters last_cpu_;
   buffer::PoolStatistics last_pool_;

@@ -54,6 +54,10 @@ void Resizer::RequestShrink(int max_units) {
   });
 }
 
+void Resizer::SetLoadingUnits(int units) {
+  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.loading_units = units; });
+}
+
 void Resizer::SaveHotPages(int64_t deadline_ns) { controller_->SaveHotPages(deadline_ns); }
 
 control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }

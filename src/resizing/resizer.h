@@ -71,6 +71,9 @@ class Resizer {
   // Why work waits for the host below the limits of the current size. Also call it when the grant has risen.
   void SetHostShortage(const std::string& shortage);
   void RequestShrink(int max_units);
+  // While the sessions are loaded that a compute of `units` has saved, that size stays available, even above
+  // max_units, because their state may have delayed a shrink. Zero ends it.
+  void SetLoadingUnits(int units);
   // Before a move. Parks until the current hot page list is in the log, or until the deadline.
   void SaveHotPages(int64_t deadline_ns);
   control::ComputeStatus GetStatus();

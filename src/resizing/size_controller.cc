@@ -131,6 +131,7 @@ void SizeController::ReadMailbox() {
     grant_shortage_ = mailbox_.shortage;
   }
   host_shortage_ = mailbox_.host_shortage;
+  loading_units_ = mailbox_.loading_units;
   if (std::exchange(mailbox_.is_host_short, false)) {
     is_host_short_ = true;
     grant_trimmer_.NoteShortage(GetNowNs());
@@ -158,6 +159,12 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
     memory_monitor_.Purge();
   } else {
     memory_monitor_.Measure();
+  }
+  // A waiter needs a larger size if the plans do not give way to it.
+  if (accountant_.IsShort() && !is_blocked && now_ns - last_plan_trim_ns_ >= kBusyIntervalNs &&
+      sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes()) <= units_) {
+    last_plan_trim_ns_ = now_ns;
+    TrimPlans(units_);
   }
 
   last_sample_ = sampler_.TakeSample(now_ns);
@@ -188,6 +195,10 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
 }
 
 void SizeController::UpdateCeiling() {
+  if (loading_units_ > 0) {
+    ceiling_units_ = std::max(assignment_.max_units, loading_units_);
+    return;
+  }
   const int state_units =
       autoscaler::GetMemoryUnits(accountant_.GetFixedBytes() + Accountant::kFixedReserveBytes, scale_);
   // One more unit leaves room for the statements that remove the state, such as DROP TABLE.
@@ -205,7 +216,7 @@ int SizeController::ChooseNextUnits() {
   const int running_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetPromisedBytes());
   const int waiting_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes());
   return std::max({std::min(std::max(target_units_, waiting_units), admission_units),
-                   std::min(running_units, units_),
+                   std::min(std::max(running_units, loading_units_), units_),
                    autoscaler::GetMemoryUnits(accountant_.GetEntitledCapBytes(), scale_)});
 }
 
@@ -355,7 +366,10 @@ std::string SizeController::TryShrink(int units) {
 void SizeController::TrimPlans(int units) {
   const int64_t excess_bytes =
       accountant_.GetUsedBytes(Consumer::kPlans) - scale_.GetMemoryCapBytes(units) / kPlanShareDivisor;
-  if (excess_bytes > 0) accountant_.Reclaim(excess_bytes, Accountant::kBufferPoolReclaimOrder);
+  const bool is_pinned =
+      excess_bytes > 0 &&
+      accountant_.Reclaim(excess_bytes, Accountant::kBufferPoolReclaimOrder) < excess_bytes;
+  sampler_.SetPinnedPlanBytes(is_pinned ? accountant_.GetUsedBytes(Consumer::kPlans) : 0);
 }
 
 std::string SizeController::DescribeMemoryShortage(int units) const {

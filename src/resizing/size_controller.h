@@ -35,6 +35,7 @@ class SizeController {
     std::string host_shortage;
     bool is_host_short = false;
     int host_max_units = 0;
+    int loading_units = 0;
     bool is_stopping = false;
   };
 
@@ -121,7 +122,9 @@ class SizeController {
   bool is_step_urgent_ = false;
   bool is_host_short_ = false;
   bool is_stopping_ = false;
+  int loading_units_ = 0;  // See Resizer::SetLoadingUnits.
   int64_t last_release_ns_ = 0;
+  int64_t last_plan_trim_ns_ = 0;
   std::set<uint64_t> prewarmed_schedule_ids_;
 
   int units_;

@@ -71,6 +71,7 @@ class Proxy:
         self.is_open = threading.Event()
         self.is_open.set()
         self.on_lost_reply = None  # If set, the next reply is dropped with its connection, and it is called.
+        self.on_reply = None  # If set, it is called with each chunk of replies before that is forwarded.
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port = self._listener.getsockname()[1]
         threading.Thread(target=self._accept_connections, daemon=True).start()
@@ -99,6 +100,8 @@ class Proxy:
     def _copy_bytes(self, source, destination, is_reply):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
+                if is_reply and (observer := self.on_reply):
+                    observer(data)
                 self.is_open.wait()
                 if is_reply and (callback := self.on_lost_reply):
                     self.on_lost_reply = None

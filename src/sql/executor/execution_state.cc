@@ -1,5 +1,7 @@
 #include "sql/executor/execution_state.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -55,6 +57,24 @@ Operator* MakePlainOperator(ExecutionState& state, const PlanNode& node) {
   }
   TUSKER_UNREACHABLE();
 }
+
+// A cursor may be fetched deep in a recursion, with far less stack than its opening had.
+class StackCheckOperator final : public Operator {
+ public:
+  StackCheckOperator(ExecutionState& state, Operator* input) : Operator(state), input_(input) {}
+
+  void Open() override {
+    io::CheckStackDepth();
+    input_->Open();
+  }
+  bool Next() override {
+    io::CheckStackDepth();
+    return input_->Next();
+  }
+
+ private:
+  Operator* const input_;
+};
 
 class InstrumentedOperator final : public Operator {
  public:
@@ -174,7 +194,10 @@ void ExecutionState::DestroyObjects() {
 
 Operator* ExecutionState::MakeOperator(const PlanNode& node) {
   io::CheckStackDepth();
+  const int depth = ++operator_depth_;
+  const absl::Cleanup leave_level = [this] { --operator_depth_; };
   Operator* result = MakePlainOperator(*this, node);
+  if (depth % io::kLevelsPerStackCheck == 0) result = New<StackCheckOperator>(*this, result);
   if (statistics_ == nullptr) return result;
   return New<InstrumentedOperator>(*this, result, statistics_[node.id], measures_time_);
 }

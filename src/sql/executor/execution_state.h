@@ -143,6 +143,7 @@ class ExecutionState final : public SubqueryRunner {
   int64_t read_cost_ = 0;
   uint64_t row_count_ = 0;
   uint64_t change_count_ = 0;
+  int operator_depth_ = 0;  // Of the operator that is being made.
 };
 
 }  // namespace tusker::sql

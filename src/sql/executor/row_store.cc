@@ -51,7 +51,9 @@ std::string_view RowStore::Reader::Read(uint64_t index) {
 }
 
 void RowStore::Append(std::string_view record) {
-  if (chunks_.empty() || !chunks_.back().chunk->HasRoomFor(record.size())) AddChunk(record.size());
+  // The last chunk has been spilled if an exception has ended AddChunk.
+  if (spilled_count_ == chunks_.size() || !chunks_.back().chunk->HasRoomFor(record.size()))
+    AddChunk(record.size());
   Chunk& chunk = *chunks_.back().chunk;
   const size_t begin = chunk.GetBegin(chunk.record_count);
   std::copy(record.begin(), record.end(), chunk.bytes.get() + begin);

@@ -1,5 +1,6 @@
 #include "sql/expression/expression_compiler.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -71,9 +72,18 @@ bool IsRowIndependent(const BoundExpression& expression) {
 
 const CompiledExpression* ExpressionCompiler::Compile(const BoundExpression& expression, bool uses_caches) {
   io::CheckStackDepth();
-  if (!uses_caches || !IsRowIndependent(expression)) return CompileNode(expression, uses_caches);
-  const CompiledExpression* node = CompileNode(expression, false);
-  return node->IsLeaf() ? node : MakeCachedNode(arena_, cache_count_++, node, DependsOnSession(expression));
+  const int depth = ++depth_;
+  const absl::Cleanup leave_level = [this] { --depth_; };
+  const bool is_cached = uses_caches && IsRowIndependent(expression);
+  const CompiledExpression* node = CompileNode(expression, uses_caches && !is_cached);
+  if (node->IsLeaf()) return node;
+  if (is_cached) node = MakeCachedNode(arena_, cache_count_++, node, DependsOnSession(expression));
+  if (depth % io::kLevelsPerStackCheck != 0) return node;
+  // A cached plan also runs deep in a recursion, with far less stack than its compilation had.
+  return MakeNode(arena_, [node](EvaluationState& state) {
+    io::CheckStackDepth();
+    return node->Evaluate(state);
+  });
 }
 
 const CompiledExpression* ExpressionCompiler::CompileNode(const BoundExpression& expression,

@@ -39,6 +39,7 @@ class ExpressionCompiler {
 
   memory::Arena& arena_;
   uint32_t cache_count_ = 0;
+  int depth_ = 0;  // Of the expression that is being compiled.
 };
 
 inline bool IsSubquery(const BoundExpression& expression) {

@@ -13,10 +13,11 @@ const Value* ProduceRow(Portal& portal) {
   Execution& execution = *portal.workspace->execution;
   portal.is_producing = true;
   const Value* row = execution.Next();
+  // A row that has left the execution and is not stored is lost, so an exception here fails the cursor too.
+  if (row != nullptr && portal.stored_rows != nullptr) portal.stored_rows->Append(row);
   portal.is_producing = false;
   if (row != nullptr) {
     ++portal.produced_count;
-    if (portal.stored_rows != nullptr) portal.stored_rows->Append(row);
     return row;
   }
   if (!portal.returns_rows) portal.row_count = execution.GetRowCount();

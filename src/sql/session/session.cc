@@ -401,8 +401,11 @@ void Session::WriteCopyData(std::string_view data) {
 Progress Session::FinishCopy() {
   data_.engine_state.CheckInterruption();
   Portal& portal = *data_.active->running_portal;
-  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
-  portal.row_count = portal.copy_in->Finish();
+  {
+    const io::InterruptionScope interruption(&data_.engine_state);
+    const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+    portal.row_count = portal.copy_in->Finish();
+  }
   portal.source = Portal::Source::kNone;
   return Resume();
 }

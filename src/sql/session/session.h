@@ -88,6 +88,8 @@ class Session {
   std::string_view HandleError(Error& error);
   // Sends the settings that have changed, starts the idle timeout, and returns the status for ReadyForQuery.
   char BecomeReady();
+  // On any thread, while no other method runs. See SessionClient::IsAwaited.
+  void RestartIdleTimeout() { data_.RestartIdleTimeout(); }
   // For a session that awaits its next request. Returns whether it may have sent any.
   bool DeliverNotifications();
 

@@ -81,6 +81,10 @@ class SessionClient {
   virtual SessionUndoPointer* GetUndoSlot() { return nullptr; }
   virtual bool IsOutputFull() = 0;
 
+  // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
+  // Call Session::RestartIdleTimeout when such a wait ends.
+  virtual bool IsAwaited() { return true; }
+
   // These run on any thread, and must only schedule work.
   // Exactly once after each Progress::kWaitingForLock, possibly before the session has returned it.
   virtual void WakeAfterLockWait() = 0;

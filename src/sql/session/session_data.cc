@@ -28,8 +28,21 @@ void SessionData::ReplaceSettings(SettingsPointer new_settings) {
   settings.swap(new_settings);
 }
 
+void SessionData::RestartIdleTimeout() {
+  if (activity.state == ActivityState::kActive) return;
+  int64_t deadline_ns = activity.deadline_ns.load(std::memory_order_relaxed);
+  if (deadline_ns == 0) return;
+  const int64_t timeout_ns = activity.state == ActivityState::kIdle
+                                 ? settings->idle_session_timeout_ns
+                                 : settings->idle_in_transaction_timeout_ns;
+  activity.deadline_ns.compare_exchange_strong(deadline_ns, io::GetMonotonicNs() + timeout_ns);
+}
+
 void SessionData::AddStatement(std::string_view name, std::shared_ptr<PreparedStatement> statement,
                                bool is_from_sql) {
+  // A shared name, and the session's entry for it.
+  constexpr int64_t kMaxNameStateBytes = 256;
+  database.GetAccountant().WaitForSessionState(kMaxNameStateBytes);
   SessionUndo::SaveStatement(*this, name);
   statements.Add(database.GetPlanCache(), name, std::move(statement), is_from_sql);
 }

@@ -36,8 +36,9 @@ struct Activity {
   uint32_t statement_id = 0;  // Of the last statement, if it is in the plan cache.
   int64_t backend_start_us = 0;
   int64_t state_change_us = 0;
-  // Of the statement timeout while active, and otherwise of the idle timeout. Zero: none.
-  int64_t deadline_ns = 0;
+  // Of the statement timeout while active, and otherwise of the idle timeout. Zero: none. RestartIdleTimeout
+  // postpones it without the lock.
+  std::atomic<int64_t> deadline_ns{0};
   int64_t next_check_ns = 0;  // When the timeout service will next look at this session. Zero: never.
 };
 
@@ -57,6 +58,9 @@ struct SessionData {
   void Terminate(TerminationReason reason);
   // Arms the timeout, unless `timeout_ns` is zero. The caller holds activity.lock.
   void SetDeadline(int64_t timeout_ns);
+  // Postpones an idle timeout that is armed. The caller holds activity.lock, or keeps the session from
+  // running.
+  void RestartIdleTimeout();
   // These change `statements` as its own methods do, in a way that can be undone.
   void AddStatement(std::string_view name, std::shared_ptr<PreparedStatement> statement, bool is_from_sql);
   void RemoveStatement(std::string_view name);

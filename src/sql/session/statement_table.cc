@@ -40,10 +40,11 @@ void StatementTable::Add(PlanCache& cache, std::string_view name,
                kMaxStatementCount);
   }
   if (count_ == capacity_) {
-    capacity_ = capacity_ < 32 ? capacity_ + 4 : capacity_ * 2;
-    auto entries = std::make_unique<const NamedStatement*[]>(capacity_);
+    const uint32_t capacity = capacity_ < 32 ? capacity_ + 4 : capacity_ * 2;
+    auto entries = std::make_unique<const NamedStatement*[]>(capacity);
     std::copy_n(entries_.get(), count_, entries.get());
     entries_ = std::move(entries);
+    capacity_ = capacity;
   }
   const size_t position = FindPosition(name);
   std::copy_backward(&entries_[position], entries_.get() + count_, entries_.get() + count_ + 1);

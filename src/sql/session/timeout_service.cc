@@ -37,10 +37,15 @@ void TimeoutService::RunChecks() {
 void TimeoutService::CheckSession(SessionData& session, int64_t now_ns) {
   Activity& activity = session.activity;
   const std::lock_guard lock(activity.lock);
+  if (activity.deadline_ns != 0 && activity.deadline_ns <= now_ns &&
+      activity.state != ActivityState::kActive && !session.client.IsAwaited()) {
+    session.RestartIdleTimeout();
+  }
   const bool has_expired = activity.deadline_ns != 0 && activity.deadline_ns <= now_ns;
   if (has_expired) activity.deadline_ns = 0;
-  MoveCheck(session.engine_state.GetSessionId(), activity.next_check_ns, activity.deadline_ns);
-  activity.next_check_ns = activity.deadline_ns;
+  const int64_t deadline_ns = activity.deadline_ns;
+  MoveCheck(session.engine_state.GetSessionId(), std::exchange(activity.next_check_ns, deadline_ns),
+            deadline_ns);
   if (!has_expired) return;
   if (activity.state == ActivityState::kActive) {
     database_.GetEngine().Interrupt(session.engine_state, transaction::Interruption::kStatementTimeout);

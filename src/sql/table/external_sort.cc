@@ -198,6 +198,7 @@ void ExternalSorter::Add(std::string_view key, std::string_view payload) {
 
 void ExternalSorter::AppendEntry(std::string_view key, std::string_view payload) {
   const size_t record_bytes = Record::GetSizeBytes(key, payload);
+  max_record_bytes_ = std::max(max_record_bytes_, record_bytes);
   if (record_bytes > block_free_bytes_ || entries_.size() == entries_.capacity()) ReserveRecord(record_bytes);
   const auto* record =
       new (block_position_) Record{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(payload.size()),
@@ -291,7 +292,9 @@ void ExternalSorter::SpillRun() {
 
 void ExternalSorter::ReduceRunCount() {
   while (true) {
-    const size_t fan_in = GetOperatorLimitBytes(accountant_, 0) / SpillFile::kBlockBytes;
+    // The reader of a run holds at least one whole record.
+    const size_t fan_in = std::max<size_t>(
+        2, GetOperatorLimitBytes(accountant_, 0) / std::max(SpillFile::kBlockBytes, max_record_bytes_));
     if (runs_.size() <= fan_in) return;
     auto output = std::make_unique<SpillFile>(space_, accountant_);
     std::vector<SpillFile::Extent> output_runs;
@@ -344,6 +347,7 @@ void ExternalSorter::Clear() {
   ReleaseMemory();
   limit_ = kNoLimit;
   has_cutoff_ = false;
+  max_record_bytes_ = 0;
   read_index_ = 0;
 }
 

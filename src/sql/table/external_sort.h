@@ -68,6 +68,7 @@ class ExternalSorter {
   std::function<void()> check_interruption_;
   memory::Reservation reservation_;
   int64_t held_bytes_ = 0;
+  size_t max_record_bytes_ = 0;
 
   std::vector<Entry> entries_;
   std::vector<std::unique_ptr<char[]>> blocks_;

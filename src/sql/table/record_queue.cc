@@ -6,10 +6,11 @@ namespace tusker::sql {
 
 void RecordQueue::Append(std::string_view record) {
   if (records_.size() < kMaxMemoryBytes) {
-    AppendLengthPrefixed(records_, record);
+    // Both may throw, and the queue outlives the statement, so they precede the change.
+    records_.reserve(records_.size() + kMaxVarintBytes + record.size());
     const int64_t growth_bytes = static_cast<int64_t>(records_.capacity()) - reservation_.GetBytes();
     if (growth_bytes > 0) reservation_.Grow(growth_bytes);
-    return;
+    return AppendLengthPrefixed(records_, record);
   }
   if (file_ == nullptr) file_ = std::make_unique<SpillFile>(space_, accountant_);
   file_->Append({}, record);

@@ -1,5 +1,7 @@
 #include "sql/table/spill_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <filesystem>
 
@@ -25,8 +27,8 @@ void ThrowIfFailed(const absl::Status& status) {
 
 void ReserveBuffer(std::string& buffer, size_t size_bytes, memory::Reservation& reservation) {
   const int64_t missing_bytes = static_cast<int64_t>(size_bytes) - reservation.GetBytes();
-  if (missing_bytes <= 0) return;
-  reservation.Grow(missing_bytes);
+  if (missing_bytes > 0) reservation.Grow(missing_bytes);
+  if (buffer.capacity() >= size_bytes) return;
   // std::string::reserve may double the capacity, so allocate the exact size in a new string.
   std::string larger;
   larger.reserve(size_bytes);
@@ -88,7 +90,8 @@ void SpillFile::WriteBlock() {
   const uint64_t offset = size_bytes_;
   Store<uint32_t>(block_.data(), body.size());
   Store<uint32_t>(block_.data() + 4, ComputeChecksum(body, offset));
-  size_bytes_ += block_.size();
+  // A block that is not written stays in memory, so the file has no hole if its owner outlives the error.
+  absl::Cleanup return_space = [&] { space_.used_bytes -= std::ssize(block_); };
   if ((space_.used_bytes += static_cast<int64_t>(block_.size())) > space_.quota_bytes) {
     ThrowError(sqlstate::kConfigurationLimitExceeded, "temporary files exceed the spill quota ({} bytes)",
                space_.quota_bytes);
@@ -98,6 +101,8 @@ void SpillFile::WriteBlock() {
     RequireShareOfDisk(space_);
   }
   ThrowIfFailed(file_->Write(offset, block_));
+  std::move(return_space).Cancel();
+  size_bytes_ += block_.size();
   block_.clear();
 }
 

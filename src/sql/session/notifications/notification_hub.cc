@@ -122,7 +122,9 @@ void NotificationHub::WakeListenersWhenDurable() {
 // Ending the slowest listener tells it that it has missed something. Failing the senders would let one idle
 // transaction stop every commit that notifies.
 void NotificationHub::LimitBacklogLocked() {
-  while (batch_bytes_ + reservation_.GetBytes() > accountant_.GetCapBytes() / 4 && !listeners_.empty()) {
+  if (batch_bytes_ + reservation_.GetBytes() <= accountant_.GetCapBytes() / 4) return;
+  const int64_t max_bytes = accountant_.GetReachableCapBytes() / 4;
+  while (batch_bytes_ + reservation_.GetBytes() > max_bytes && !listeners_.empty()) {
     Listener& slowest = *std::ranges::max_element(listeners_, {}, [](const auto& entry) {
                            return entry.second->backlog_bytes;
                          })->second;

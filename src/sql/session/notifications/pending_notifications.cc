@@ -64,10 +64,10 @@ void PendingNotifications::Add(Action action, std::string_view channel, std::str
   }
   Notification notification{session_.engine_state.GetSessionId(), std::string(channel), std::string(payload)};
   // A quarter of what NotificationHub keeps for all listeners.
-  const int64_t max_bytes = session_.database.GetAccountant().GetCapBytes() / 16;
+  const int64_t max_bytes = session_.database.GetAccountant().GetReachableCapBytes() / 16;
   if (reservation_.GetBytes() + notification.EstimateMemoryBytes() > max_bytes) {
     ThrowError(sqlstate::kProgramLimitExceeded,
-               "the notifications of a transaction are limited to {} bytes at the database's current size",
+               "the notifications of a transaction are limited to {} bytes at the database's max_units",
                max_bytes);
   }
   reservation_.Grow(notification.EstimateMemoryBytes());

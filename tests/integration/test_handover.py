@@ -1,0 +1,201 @@
+"""A handover carries every session, whatever its size and whichever gateway is late, or is called off."""
+
+import contextlib
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from control_plane_support import (
+    create_with_row,
+    get_other_host,
+    move_database,
+    start_nodes,
+    stop_nodes,
+)
+from fault_support import FaultShim, Proxy
+from test_application_gateway import ApplicationGateway
+from wire_client import FLUSH, SYNC, WireClient, make_bind, make_execute, make_parse
+
+from support.cluster import wait_until
+
+LINK_PAUSE_RECORD = b"\x06" + bytes(12)  # See src/pgwire/link.h.
+TOKEN_PREFIX = b"\xff" * 4  # See src/compute/detached_sessions.cc.
+
+
+@pytest.fixture
+def two_hosts(start_cluster):
+    return start_cluster("--gateways", "1", "--compute-hosts", "2")
+
+
+@pytest.fixture
+def connect():
+    with contextlib.ExitStack() as stack:
+        yield lambda url: stack.enter_context(psycopg.connect(url, autocommit=True, sslmode="disable"))
+
+
+def get_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+def collect_payloads(connection):
+    payloads = []
+    connection.add_notify_handler(lambda notification: payloads.append(notification.payload))
+    return payloads
+
+
+def start_move(cluster, name):
+    command = cluster.make_command("db", "move", name, "--host", get_other_host(cluster, name))
+    return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+
+
+def test_a_late_gateways_session_keeps_its_lock_and_channel_through_two_moves(two_hosts, connect, tmp_path):
+    url = create_with_row(two_hosts, "a")
+    gateway = ApplicationGateway(two_hosts, tmp_path / "urls")
+    with Proxy(f"127.0.0.1:{two_hosts.port}") as login_proxy:
+        proxied_url = url.replace(f":{two_hosts.port}/", f":{login_proxy.port}/")
+        gateway.make_local_url = lambda _: url.replace(f":{two_hosts.port}/", f":{gateway.port}/")
+        with gateway.serve(proxied_url) as local_url:
+            holder, other = connect(local_url), connect(url)
+            payloads = collect_payloads(holder)
+            holder.execute("LISTEN sales; SELECT pg_advisory_lock(1)")
+            login_proxy.is_open.clear()
+            for payload in "12":
+                move_database(two_hosts, "a")
+                assert get_value(other, "SELECT pg_try_advisory_xact_lock(1)") is False
+                other.execute(f"NOTIFY sales, '{payload}'")
+            login_proxy.is_open.set()
+            assert get_value(holder, "SELECT pg_advisory_unlock(1)") is True
+            assert get_value(holder, "SELECT pg_backend_pid()") == holder.info.backend_pid
+            assert payloads == ["1", "2"]
+
+
+@pytest.mark.parametrize("first_held_bytes", [LINK_PAUSE_RECORD, TOKEN_PREFIX], ids=["pause", "token"])
+def test_a_gateway_that_stops_during_a_handover_calls_it_off(
+    start_cluster, connect, tmp_path, first_held_bytes
+):
+    cluster, shim = start_cluster("--gateways", "2", "--compute-hosts", "2"), FaultShim(tmp_path)
+    url = create_with_row(cluster, "a")
+    address = re.findall(r"serving database \S+ at (\S+)", cluster.run("db", "logs", "a").stdout)[-1]
+    old_host = cluster.get_database_status("a")["host"]
+    with Proxy(address) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        stop_nodes(cluster, "gateway-2")
+        shim.restart_node(cluster, "gateway-1")
+        stalled = connect(url)
+        stalled.execute("CREATE TEMP TABLE own AS SELECT 5 AS id; SELECT pg_advisory_lock(1)")
+        start_nodes(cluster, "gateway-2")
+
+        def connect_to_other_gateway():
+            connection = connect(url)
+            return connection if connection.info.backend_pid >> 22 != stalled.info.backend_pid >> 22 else None
+
+        other = wait_until(connect_to_other_gateway)
+        proxy.on_reply = lambda data: first_held_bytes in data and proxy.is_open.clear()
+        with start_move(cluster, "a") as move:
+            try:
+                wait_until(lambda: not proxy.is_open.is_set())
+                assert get_value(other, "SELECT pg_try_advisory_xact_lock(1)") is False
+                assert cluster.get_database_status("a")["host"] == old_host
+            finally:
+                proxy.on_reply = None
+                proxy.is_open.set()
+        assert move.returncode == 0 and cluster.get_database_status("a")["host"] != old_host
+        assert stalled.execute("SELECT id, pg_advisory_unlock(1) FROM own").fetchone() == (5, True)
+
+
+def test_state_beyond_a_links_message_size_is_carried(two_hosts, connect):
+    url, neighbor = two_hosts.create_database("a"), connect(two_hosts.create_database("b"))
+    parameter_bytes = 70 << 20
+    with contextlib.closing(WireClient(url)) as uploader:
+        uploader.exchange(make_parse("", "SELECT length($1::text)") + SYNC)
+        request = make_bind("", "", [b"x" * parameter_bytes]) + make_execute("") + SYNC
+        uploader.send(request[:-100])
+        monitor, query = connect(url), "SELECT used_bytes FROM tusker_memory WHERE consumer = 'links'"
+        wait_until(lambda: get_value(monitor, query) > parameter_bytes)
+        move_database(two_hosts, "a")
+        assert uploader.exchange(request[-100:]) == f"2 D({parameter_bytes}) C(SELECT 1) Z(I)"
+    assert get_value(neighbor, "SELECT 1") == 1
+
+
+def test_shared_statements_and_notifications_stay_shared(two_hosts, connect):
+    url = two_hosts.create_database("a", max_units=1)
+    sender, listeners = connect(url), [connect(url) for _ in range(30)]
+    payloads = [collect_payloads(listener) for listener in listeners]
+    for listener in listeners:
+        listener.execute("LISTEN events")
+        for index in range(100):
+            listener.pgconn.prepare(b"s%d" % index, b"SELECT %d -- %s" % (index, b"x" * 2000))
+    # Far more than the sockets hold, so that the compute keeps most of it.
+    for batch in range(8):
+        sender.execute(f"SELECT pg_notify('events', {batch} || ':' || n || repeat('p', 7000)) "
+                       "FROM generate_series(1, 140) n")
+    move_database(two_hosts, "a")
+    assert get_value(sender, "SELECT used_bytes FROM tusker_memory WHERE consumer = 'sessions'") < 16 << 20
+    expected = [f"{batch}:{n}" + "p" * 7000 for batch in range(8) for n in range(1, 141)]
+    for listener, received in zip(listeners, payloads):
+        wait_until(lambda: listener.execute("SELECT 1") and len(received) >= len(expected))
+        assert received == expected
+        assert listener.pgconn.exec_prepared(b"s99", []).get_value(0, 0) == b"99"
+
+
+def test_a_move_keeps_the_size_of_a_delayed_shrink(two_hosts, connect):
+    session = connect(two_hosts.create_database("a", min_units=8, max_units=8))
+    for index in range(50):
+        session.pgconn.prepare(b"s%d" % index, b"SELECT %d -- %s" % (index, b"x" * (1 << 20)))
+    two_hosts.resize_database("a", 1, 1, wait=False)
+    wait_until(lambda: two_hosts.get_database_status("a")["resize_state"] == "delayed")
+    move_database(two_hosts, "a")
+    assert session.pgconn.exec_prepared(b"s49", []).get_value(0, 0) == b"49"
+    session.execute("DEALLOCATE ALL")
+    wait_until(lambda: two_hosts.get_database_status("a")["units"] == 1)
+
+
+def test_a_handover_without_a_quorum_waits_and_notifies_only_of_saved_commits(two_hosts, connect):
+    url = create_with_row(two_hosts, "a")
+    listener, sender = connect(url), connect(url)
+    payloads = collect_payloads(listener)
+    listener.execute("LISTEN paid; SELECT count(*) FROM t")
+    stopped_names = ["storage-1", "storage-3", "storage-5"]
+    stop_nodes(two_hosts, *stopped_names)
+    sender.pgconn.send_query(b"INSERT INTO t VALUES (2); NOTIFY paid, '2'")
+    sender.close()
+    command = two_hosts.make_command("db", "rename", "a", "b")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as rename:
+        rename.stderr.readline()  # It waits or has ended.
+        assert get_value(listener, "SELECT count(*) FROM t") == 1 and not payloads
+        start_nodes(two_hosts, *stopped_names)
+    assert rename.returncode == 0
+    wait_until(lambda: get_value(listener, "SELECT current_database()") == "b")
+    wait_until(lambda: get_value(listener, "SELECT count(*) FROM t") == 1 + len(payloads))
+
+
+def test_clients_that_take_turns_on_a_session_lock_do_not_block_a_move(two_hosts, connect):
+    url, has_moved = two_hosts.create_database("a"), threading.Event()
+
+    def take_turns(connection):
+        while not has_moved.is_set():
+            connection.execute("SELECT pg_advisory_lock(1)")
+            connection.execute("SELECT pg_sleep(0.005)")
+            assert get_value(connection, "SELECT pg_advisory_unlock(1)")
+
+    with ThreadPoolExecutor(6) as executor:
+        clients = [executor.submit(take_turns, connect(url)) for _ in range(6)]
+        try:
+            two_hosts.run("db", "move", "a", "--host", get_other_host(two_hosts, "a"), timeout=60)
+        finally:
+            has_moved.set()
+        for client in clients:
+            client.result()
+
+
+def test_a_session_that_only_prepares_or_flushes_does_not_block_a_move(two_hosts):
+    url = two_hosts.create_database("a")
+    with contextlib.closing(WireClient(url)) as preparer, contextlib.closing(WireClient(url)) as flusher:
+        assert preparer.exchange(make_parse("s", "SELECT 7") + FLUSH, "1") == "1"
+        assert flusher.exchange(SYNC + FLUSH) == "Z(I)"
+        two_hosts.run("db", "move", "a", "--host", get_other_host(two_hosts, "a"), timeout=60)
+        assert preparer.exchange(make_bind("", "s") + make_execute("") + SYNC) == "2 D(7) C(SELECT 1) Z(I)"
+        assert flusher.exchange(SYNC) == "Z(I)"
