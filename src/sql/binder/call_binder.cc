@@ -107,7 +107,30 @@ BoundExpression* CallBinder::BindValueFunction(const ast::Expression& syntax) {
   return MakeCall(name == "user" || name == "current_role" ? "current_user" : name, {});
 }
 
-BoundExpression* CallBinder::BindCall(const ast::Expression& syntax) {
+const ast::Expression& CallBinder::DropVoidParameters(const ast::Expression& syntax) {
+  std::vector<Type>& types = statement_.parameter_types;
+  const auto is_void = [&](const ast::Expression* argument) {
+    return argument->kind == ast::ExpressionKind::kParameter && options_.allows_parameters &&
+           argument->integer >= 1 && argument->integer <= std::ssize(types) &&
+           types[argument->integer - 1].oid == oid::kVoid;
+  };
+  if (syntax.kind != ast::ExpressionKind::kCall || std::ranges::none_of(syntax.arguments, is_void))
+    return syntax;
+  if (syntax.call != nullptr && syntax.call->is_procedure) {
+    for (const ast::Expression* argument : syntax.arguments) {
+      if (is_void(argument)) types[argument->integer - 1] = oid::kUnknown;
+    }
+    return syntax;
+  }
+  auto* copy = state_.syntax_arena.New<ast::Expression>(syntax);
+  copy->arguments = state_.syntax_arena.NewArray<ast::Expression*>(
+      syntax.arguments.size() - std::ranges::count_if(syntax.arguments, is_void));
+  std::ranges::remove_copy_if(syntax.arguments, copy->arguments.begin(), is_void);
+  return *copy;
+}
+
+BoundExpression* CallBinder::BindCall(const ast::Expression& written_syntax) {
+  const ast::Expression& syntax = DropVoidParameters(written_syntax);
   if (std::optional<ResolvedCall> call = binder_.routines.ResolveCall(syntax))
     return BindResolvedCall(syntax, std::move(*call));
   const ast::Expression& rewritten = RewriteOrderedSetCall(syntax, state_.syntax_arena);
@@ -260,8 +283,14 @@ BoundExpression* CallBinder::BindSetCall(const ast::Expression& syntax, const Re
       ThrowNotSupported("nesting set-returning functions");
   }
   std::vector<BoundSetCall>& calls = scope_->set_calls;
+  // PostgreSQL too runs equal calls once if they are parts of larger expressions, or repeat a select item in
+  // ORDER BY.
+  const bool needs_own_call =
+      &syntax == scope_->select_item &&
+      (call.resolved.function->volatility == Volatility::kVolatile ||
+       std::ranges::any_of(call.arguments, [](const auto* argument) { return IsVolatile(*argument); }));
   const auto existing = std::find_if(calls.begin(), calls.end(), [&](const BoundSetCall& other) {
-    return IsSameFunction(other.function, call.resolved.function) &&
+    return !needs_own_call && IsSameFunction(other.function, call.resolved.function) &&
            IsEquivalent(other.arguments, call.arguments);
   });
   BoundSetCall& bound = existing != calls.end()

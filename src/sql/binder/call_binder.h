@@ -9,7 +9,10 @@ class CallBinder : BinderPart {
  public:
   using BinderPart::BinderPart;
 
-  BoundExpression* BindCall(const ast::Expression& syntax);
+  // JDBC passes a parameter of type void for each output. As in PostgreSQL, a function's call loses it, and
+  // in CALL it takes the type of the procedure's parameter.
+  const ast::Expression& DropVoidParameters(const ast::Expression& syntax);
+  BoundExpression* BindCall(const ast::Expression& written_syntax);
   BoundExpression* BindValueFunction(const ast::Expression& syntax);
   Expressions BindCallArguments(std::string_view name, const ast::Expression& syntax);
   ResolvedCall ResolveCall(std::string_view name, Expressions arguments, int location);

@@ -215,7 +215,8 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
   // All arguments are bound first, because the item's column ids must be consecutive.
   std::vector<ResolvedCall> calls;  // Without a function, for a scalar expression.
   std::vector<std::string_view> call_names;
-  for (const ast::Expression* call : syntax.calls) {
+  for (const ast::Expression* written_call : syntax.calls) {
+    const ast::Expression* call = &binder_.calls.DropVoidParameters(*written_call);
     const std::string_view name = InferColumnName(*call);
     const bool is_plain_call = call->kind == ast::ExpressionKind::kCall && call->call == nullptr;
     // PostgreSQL's grammar expands this before it looks for functions.

@@ -6,6 +6,14 @@
 namespace tusker::sql {
 namespace {
 
+// Whoever may write the row may draw its identity, and has no other access to the sequence.
+Value AdvanceIdentity(const FunctionCall& call, const Value* arguments) {
+  const ScopedAssignment exemption(call.context.is_acting_for_definition, true);
+  return Value::FromInteger(call.context.AdvanceSequence(arguments[0].GetInteger()));
+}
+constexpr Function kAdvanceIdentity =
+    DefineScalar("nextval", {oid::kRegclass}, oid::kInt8, AdvanceIdentity).Volatile();
+
 // The arguments are the array, the element and the subscripts.
 Value SetElement(const FunctionCall& call, const Value* arguments) {
   int64_t subscripts[kMaxArrayDimensions];
@@ -82,6 +90,7 @@ BoundExpression* ModificationBinder::BindDefault(const Column& column) {
   BoundExpression* value = MakeConstant(arena_, column.GetType(), Value::Null());
   if (column.default_sequence_oid != 0) {
     value = binder_.calls.MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
+    if (column.identity != IdentityKind::kNone) value->function = &kAdvanceIdentity;
     value = binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
   } else if (!column.default_expression.empty()) {
     value = binder_.BindStored(

@@ -30,6 +30,7 @@ void QueryBinder::BindTargets(std::span<const ast::Target> targets, Clause claus
   std::vector<BoundOutput>& outputs = scope_->outputs;
   for (const ast::Target& target : targets) {
     if (!binder_.names.ExpandStar(*target.expression, outputs)) {
+      scope_->select_item = target.expression;
       BoundExpression* expression = binder_.expressions.Bind(*target.expression);
       std::string_view name = target.alias;
       if (name.empty() && target.expression->kind == ast::ExpressionKind::kScalarSubquery) {

@@ -133,6 +133,7 @@ struct Scope {
   Scope* parent = nullptr;  // Null also for a view's query.
   uint32_t depth = 0;
   Clause clause = Clause::kNone;
+  const ast::Expression* select_item = nullptr;  // The last one whose binding has begun.
   bool is_lateral_active = false;
   bool has_recursive_ctes = false;
   int forward_reference_depth = 0;  // How many of its CTEs are being bound for an earlier one.

@@ -190,12 +190,9 @@ void PrivilegeChecker::RequireAll(const Table& table, PrivilegeMask privileges) 
 }
 
 void PrivilegeChecker::RequireSequenceAccess(const Table& sequence, PrivilegeMask privileges) const {
-  PrivilegeMask held = GetPrivileges(SecuredKind::kSequence, sequence.oid);
-  if (catalog_.IsIdentitySequence(sequence) &&
-      (GetPrivileges(SecuredKind::kTable, sequence.sequence->owner_table_oid) & privilege::kInsert) != 0) {
-    held |= privilege::kUsage;
-  }
-  if ((held & privileges) == 0) ThrowPermissionDenied(sequence);
+  if (!session_.is_acting_for_definition &&
+      (GetPrivileges(SecuredKind::kSequence, sequence.oid) & privileges) == 0)
+    ThrowPermissionDenied(sequence);
 }
 
 }  // namespace tusker::sql

@@ -121,7 +121,7 @@ class PrivilegeChecker {
   void RequireExecution(const Routine& routine) const;
   // Also requires USAGE on the schema. Throws 0A000 for a temporary table of another session.
   void RequireAll(const Table& table, PrivilegeMask privileges) const;
-  // One of `privileges` suffices. INSERT on a table implies USAGE on the sequences of its identity columns.
+  // One of `privileges` suffices.
   void RequireSequenceAccess(const Table& sequence, PrivilegeMask privileges) const;
   bool CanRead(const Table& table) const {
     return (GetPrivileges(GetSecuredKind(table), table.oid) & privilege::kSelect) != 0;

@@ -22,6 +22,16 @@ std::string Abbreviate(std::string_view text) {
   return std::string(TruncateUtf8(text, kMaxQuotedBytes)) + (text.size() > kMaxQuotedBytes ? "..." : "");
 }
 
+CopyOptions MakeOptions(ExecutionContext& context, const ast::CopyStatement& statement,
+                        const CopyTarget& target) {
+  CopyOptions options = ParseCopyOptions(statement.options, /*is_from=*/true, target.column_names);
+  // The session of a restore has this setting off. A dump of PostgreSQL has a value's U+FEFF unescaped, and
+  // never a byte order mark.
+  options.skips_byte_order_mark =
+      options.format == CopyFormat::kCsv || context.functions.FindSetting("check_function_bodies") != "off";
+  return options;
+}
+
 }  // namespace
 
 class CopyIn::Implementation {
@@ -29,7 +39,7 @@ class CopyIn::Implementation {
   Implementation(ExecutionContext& context, const ast::CopyStatement& statement)
       : context_(context),
         target_(OpenCopyTarget(context, statement)),
-        options_(ParseCopyOptions(statement.options, /*is_from=*/true, target_.column_names)),
+        options_(MakeOptions(context, statement, target_)),
         reader_(options_, target_.columns.size(), context.accountant),
         writer_(context, *target_.table),
         arena_(context.accountant, memory::Consumer::kOperators),

@@ -181,12 +181,11 @@ void AlterConstraint(const SchemaChange& change, const Table& table, const Actio
   });
 }
 
-// A transaction must not escape a deferred check by dropping its constraint. PostgreSQL refuses the drop if
-// any check is pending. A check that passes needs no refusal.
+// A transaction must not escape a deferred check by dropping its constraint, or by changing the type or the
+// values of its key. PostgreSQL refuses that if any check is pending. A check that passes needs no refusal.
 void RunPendingChecks(const SchemaChange& change, const Table& table, const Constraint& constraint) {
-  if (!constraint.is_deferrable) return;
   try {
-    SetConstraintMode(change.GetContext(), {&constraint.oid, 1}, /*is_deferred=*/false);
+    RunDeferredChecks(change.GetContext(), {&constraint.oid, 1});
   } catch (const Error& error) {
     if (error.sqlstate != sqlstate::kForeignKeyViolation && error.sqlstate != sqlstate::kUniqueViolation)
       throw;
@@ -196,14 +195,24 @@ void RunPendingChecks(const SchemaChange& change, const Table& table, const Cons
   }
 }
 
+// For the constraints on a column, and the foreign keys that reference it.
+void RunPendingChecks(const SchemaChange& change, const Table& table, int column_index) {
+  for (const Constraint& constraint : table.constraints) {
+    if (Contains(constraint.columns, column_index)) RunPendingChecks(change, table, constraint);
+  }
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  for (const ForeignKeyReference& reference : catalog->GetReferences(table.oid)) {
+    const Constraint& constraint =
+        *catalog->FindTable(reference.table_oid)->FindConstraint(reference.constraint_oid);
+    if (Contains(constraint.referenced_columns, column_index)) RunPendingChecks(change, table, constraint);
+  }
+}
+
 void DropMember(const SchemaChange& change, const Table& table, const Action& action) {
   ObjectDropper dropper(change, action.is_cascade);
   const bool is_column = action.kind == Kind::kDropColumn;
   if (is_column && table.FindColumn(action.name) >= 0) {
-    for (const Constraint& constraint : table.constraints) {
-      if (Contains(constraint.columns, table.FindColumn(action.name)))
-        RunPendingChecks(change, table, constraint);
-    }
+    RunPendingChecks(change, table, table.FindColumn(action.name));
     dropper.DropColumn(table.oid, table.FindColumn(action.name));
   } else if (!is_column && table.FindConstraint(action.name) != nullptr) {
     RunPendingChecks(change, table, *table.FindConstraint(action.name));
@@ -300,6 +309,7 @@ void AlterTable(SchemaChange& change, const ast::AlterTableStatement& statement)
   for (const Action& action : statement.actions) {
     if (action.kind == Kind::kSetType && table->kind == TableKind::kTable) {
       retyper.AddAction(action);
+      RunPendingChecks(change, *table, table->GetColumnIndex(action.name));
     } else {
       EnqueueAction(action, queue);
     }

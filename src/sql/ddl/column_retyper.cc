@@ -90,8 +90,8 @@ void CheckDefaultFitsType(const SchemaChange& change, const Column& column) {
 }
 
 // Checks the constraints on both sides of a column whose type or values have changed.
-void RecheckConstraints(const SchemaChange& change, const Table& table, int column_index,
-                        bool has_new_values) {
+void RecheckConstraints(const SchemaChange& change, const Table& table, int column_index, bool has_new_values,
+                        bool has_new_operators) {
   const auto recheck = [&](const Table& child, const Constraint& constraint) {
     if (constraint.kind == ConstraintKind::kForeignKey) {
       CheckForeignKeyTypes(
@@ -100,7 +100,8 @@ void RecheckConstraints(const SchemaChange& change, const Table& table, int colu
     } else if (constraint.kind == ConstraintKind::kCheck) {
       RebindExpression(change, constraint.check_expression, {ExpressionUsage::kCheck, &child});
     }
-    if (has_new_values && constraint.is_validated) VerifyConstraint(change, child, constraint);
+    const bool may_fail = has_new_values || (has_new_operators && constraint.kind == ConstraintKind::kCheck);
+    if (may_fail && constraint.is_validated) VerifyConstraint(change, child, constraint);
   };
   for (const Constraint& constraint : table.constraints) {
     if (Contains(constraint.columns, column_index)) recheck(table, constraint);
@@ -184,9 +185,9 @@ void ColumnRetyper::Apply() {
                                    : change_.PutTable(std::move(definition));
   if (changes_values) change_.GetContext().catalog.Remove(CatalogChange::Kind::kStatistics, table->oid);
   for (const auto& [column_index, transform] : columns)
-    RecheckConstraints(
-        change_, *altered, column_index,
-        !KeepsStoredValues(transform, column_index) || has_new_collation(*altered, column_index));
+    RecheckConstraints(change_, *altered, column_index, !KeepsStoredValues(transform, column_index),
+                       altered->columns[column_index].type_oid != table->columns[column_index].type_oid ||
+                           has_new_collation(*altered, column_index));
 }
 
 }  // namespace tusker::sql

@@ -232,7 +232,8 @@ std::string CreateTableAs(SchemaChange& change, const ast::CreateTableAsStatemen
     plan.GetTree().calls_routines ? writer.Insert(row) : writer.InsertBatched(row, row_count);
   }
   writer.Finish();
-  return fmt::format("SELECT {}", row_count);
+  change.GetSession().SetRowCount(row_count);
+  return "SELECT";
 }
 
 }  // namespace tusker::sql

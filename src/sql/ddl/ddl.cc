@@ -119,6 +119,27 @@ void SetConstraints(SchemaChange& change, const ast::SetConstraintsStatement& st
   SetConstraintMode(change.GetContext(), oids, statement.is_deferred);
 }
 
+// As in PostgreSQL, these statements may not change a table under a cursor, which goes on with the old
+// definition.
+void RequireNoOpenCursor(const SchemaChange& change, const CatalogSnapshot& before,
+                         const ast::Statement& statement, size_t first_change_index) {
+  using Kind = ast::StatementKind;
+  if (statement.kind == Kind::kDrop
+          ? statement.As<ast::DropStatement>().object_kind == ast::ObjectKind::kIndex
+          : !Contains(std::array{Kind::kAlterTable, Kind::kTruncate, Kind::kCreateIndex}, statement.kind))
+    return;
+  const std::span<const CatalogChange> changes = change.GetContext().catalog.GetChanges();
+  for (const CatalogChange& each : changes.subspan(std::min(first_change_index, changes.size()))) {
+    const Table* table = each.kind == CatalogChange::Kind::kTable ? before.FindTable(each.oid) : nullptr;
+    if (table == nullptr || table->kind != TableKind::kTable ||
+        !change.GetSession().IsReadByCursor(table->oid))
+      continue;
+    ThrowError(sqlstate::kObjectInUse,
+               "cannot {} because table \"{}\" is being used by an open cursor of this session",
+               statement.command_tag, table->name);
+  }
+}
+
 // Calls `handler` if the statement has its type.
 template <typename T>
 bool RunIfMatching(void (*handler)(SchemaChange&, const T&), SchemaChange& change,
@@ -169,6 +190,7 @@ std::string ExecuteDdl(ExecutionContext& context, DdlSession& session, const ast
                        ChangeExtensions, SetConstraints)) {
     ThrowNotSupported(statement.command_tag);
   }
+  RequireNoOpenCursor(change, *before, statement, first_change_index);
   ApplyDefaultPrivileges(change, *before, first_change_index);
   return command_tag;
 }

@@ -29,8 +29,11 @@ class DdlSession {
 
   // For CREATE TABLE AS.
   virtual Parameters GetParameters() const { return {}; }
+  virtual void SetRowCount(uint64_t /*row_count*/) {}
   // True after BEGIN, and within a query string of several statements.
   virtual bool IsInTransactionBlock() const = 0;
+  // Whether an open cursor or portal of the session reads the table.
+  virtual bool IsReadByCursor(Oid /*table_oid*/) const { return false; }
   // Severity WARNING if the SQLSTATE's class is not 00, 42 or 2B, and otherwise NOTICE.
   virtual void SendNotice(Error notice) = 0;
   // For CREATE INDEX CONCURRENTLY, outside a block only: commits the transaction, begins another one and a

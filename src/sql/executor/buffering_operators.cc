@@ -85,7 +85,7 @@ class MaterializeOperator final : public Operator {
       : Operator(state),
         columns_(node.input.columns),
         input_(state.MakeOperator(*node.inputs[0])),
-        correlation_(node.input.outer_columns),
+        correlation_(node.input.tracked_columns),
         rows_(state.GetContext().spill_space, state.GetAccountant()) {}
 
   void Open() override {

@@ -114,8 +114,8 @@ class RecursiveUnionOperator final : public Operator {
 CteRows::CteRows(ExecutionState& state, const CtePlan& plan)
     : state_(state),
       plan_(plan),
-      correlation_(plan.outer_columns),
-      outer_row_(state, plan.outer_columns),
+      correlation_(plan.tracked_columns),
+      outer_row_(state, plan.tracked_columns),
       rows_(state.GetContext().spill_space, state.GetAccountant()) {}
 
 // A suspended plan may keep pointers to outer values, and may resume under a later row with the same values.

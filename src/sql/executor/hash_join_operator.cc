@@ -305,7 +305,7 @@ class HashJoinOperator final : public Operator {
         probe_(state.MakeOperator(*node.inputs[0])),
         build_(state.MakeOperator(*node.inputs[1])),
         encoder_(state, node),
-        correlation_(node.build.outer_columns),
+        correlation_(node.build.tracked_columns),
         arena_(state),
         hash_(state, node, *probe_, encoder_) {}
 

@@ -81,6 +81,12 @@ class CorrelationTracker {
   std::string current_;
 };
 
+// See BufferedInput.
+inline void AdvanceVersions(ColumnList version_columns, Value* slots) {
+  for (const ColumnId column : version_columns)
+    slots[column] = Value::FromInteger(slots[column].GetInteger() + 1);
+}
+
 // Always inlined: passing the row through memory costs a scan more than decoding it does.
 [[gnu::always_inline]] inline void LoadFields(std::span<const FieldLoad> loads, transaction::RowView row,
                                               Value* slots) {

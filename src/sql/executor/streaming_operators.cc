@@ -138,6 +138,7 @@ class NestedLoopOperator final : public Operator {
   bool Next() override {
     if (is_inner_open_ && inner_->Next()) return true;
     while (outer_->Next()) {
+      AdvanceVersions(node_.version_columns, slots_);
       inner_->Open();
       const bool has_match = inner_->Next();
       is_inner_open_ = has_match && (node_.type == JoinType::kInner || node_.type == JoinType::kLeft);

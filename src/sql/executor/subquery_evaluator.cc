@@ -28,6 +28,7 @@ class ValueEvaluator final : public SubqueryEvaluator {
     if (correlation_.HasChanged(state_.GetSlots()) ||
         (is_correlated && (plan_.is_volatile || state_.GetEvaluationState().HasSessionChanged()))) {
       arena_.Reset();
+      AdvanceVersions(plan_.version_columns, state_.GetSlots());
       root_->Open();
       value_ = Compute();
     }
@@ -102,6 +103,7 @@ class QuantifierEvaluator final : public SubqueryEvaluator {
 
   Value Evaluate(const Value* operands, memory::Arena& /*arena*/) override {
     if (!plan_.outer_columns.empty()) {
+      AdvanceVersions(plan_.version_columns, state_.GetSlots());
       root_->Open();
       return TestEachRow(operands, [&] { return ReadFromPlan(); });
     }

@@ -73,6 +73,9 @@ class FunctionContext : public TypeContext {
   virtual TransactionOutcome GetTransactionOutcome(uint64_t transaction_id);
 
   virtual void ResetStatementStatistics() {}
+
+  // Set while a sequence or a name is used on behalf of the owner's definition, which needs no privilege.
+  bool is_acting_for_definition = false;
 };
 
 }  // namespace tusker::sql

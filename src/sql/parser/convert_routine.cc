@@ -241,7 +241,8 @@ ast::Statement* Converter::ConvertRoutineStatement(const Node* node) {
     }
     case T_AlterOwnerStmt: {
       const auto& raw = CastNode<AlterOwnerStmt>(node);
-      return ConvertObjectAction(raw.objectType, ObjectAction::kSetOwner, raw.object, raw.newowner->rolename);
+      return ConvertObjectAction(raw.objectType, ObjectAction::kSetOwner, raw.object,
+                                 GetRoleName(*raw.newowner));
     }
     case T_CommentStmt: {
       const auto& raw = CastNode<CommentStmt>(node);

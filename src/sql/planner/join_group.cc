@@ -226,12 +226,13 @@ class GroupBuilder {
     AddItem(group, std::move(item));
   }
 
-  bool CanMerge(const JoinGroup& group, const BoundQuery& query, ColumnId first_column,
-                Position position) const {
+  bool CanMerge(const JoinGroup& group, BoundQuery& query, ColumnId first_column, Position position) const {
     if (!IsSimpleQuery(query) || group.items.size() >= kMaxMergingItemCount) return false;
     if (computed_depth_ == kMaxComputedDepth && HasComputedOutput(query)) return false;
     if (query.has_row_locks && (position != Position::kOutermost || !can_lock_rows_)) return false;
     if (query.where != nullptr && IsVolatile(*query.where)) return false;
+    // Its items could otherwise be joined in an order that repeats a volatile one for the same outer row.
+    if (!query.outer_columns.empty() && IsVolatile(query)) return false;
     for (uint32_t index = 0; index < query.visible_count; ++index) {
       const BoundExpression& output = *query.outputs[index].expression;
       if (IsVolatile(output)) return false;

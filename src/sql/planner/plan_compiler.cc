@@ -1,6 +1,7 @@
 #include "sql/planner/plan_compiler.h"
 
 #include <functional>
+#include <map>
 
 #include "common/check.h"
 #include "common/error.h"
@@ -84,7 +85,9 @@ class PlanCompiler {
     ColumnSet needed;
     needed.Add(outputs);
     const bool was_reopened = std::exchange(is_reopened_, is_reopened);
+    const bool was_inner_side = std::exchange(is_inner_side_, false);
     const Footprint footprint = Visit(root, needed);
+    is_inner_side_ = was_inner_side;
     is_reopened_ = was_reopened;
     needed.Remove(footprint.written);
     return ToList(Unite(needed, footprint.outer));
@@ -93,8 +96,31 @@ class PlanCompiler {
   void CompileCte(CtePlan& cte) {
     if (std::exchange(cte.is_compiled, true)) return;
     const int earlier_scan_count = shared_correlated_scan_count_;
+    const int earlier_volatile_count = volatile_count_;
     cte.outer_columns = CompileRoot(cte.root, cte.outputs, !cte.cte->query->outer_columns.empty());
+    cte.is_volatile = volatile_count_ > earlier_volatile_count;
+    cte.tracked_columns = MakeTrackedColumns(cte.outer_columns, cte.is_volatile);
     cte.is_eager = !cte.outer_columns.empty() && shared_correlated_scan_count_ > earlier_scan_count;
+  }
+
+  ColumnList MakeTrackedColumns(ColumnList outer_columns, bool is_volatile) {
+    if (!is_volatile) return outer_columns;
+    std::vector<ColumnId> columns(outer_columns.begin(), outer_columns.end());
+    for (const ColumnId column : outer_columns) {
+      if (!version_columns_.contains(column))
+        version_columns_[column] = context_.statement.AddColumn("version", oid::kInt8);
+      columns.push_back(version_columns_[column]);
+    }
+    return context_.CopyArray(columns);
+  }
+
+  // The versions of the columns that `writer` supplies to a subtree that has been compiled.
+  ColumnList FindVersionColumns(const ColumnSet& outer_columns, const Footprint& writer) {
+    std::vector<ColumnId> versions;
+    for (const auto& [column, version] : version_columns_) {
+      if (outer_columns.Contains(column) && writer.written.Contains(column)) versions.push_back(version);
+    }
+    return context_.CopyArray(versions);
   }
 
   ColumnList ToList(const ColumnSet& columns) { return context_.CopyArray(columns.ToVector()); }
@@ -107,11 +133,15 @@ class PlanCompiler {
     if (expression.bound == nullptr) return;
     ContainsExpression(*expression.bound, [&](const BoundExpression& node) {
       if (node.kind == ExpressionKind::kColumn) used.Add(node.index);
+      CountIfVolatile(node.function);
       if (!IsSubquery(node)) return false;
       SubqueryPlan& subplan = *context_.subplans[node.index];
       if (!std::exchange(subplan.is_compiled, true)) {
+        const int earlier_volatile_count = volatile_count_;
         subplan.outer_columns =
             CompileRoot(subplan.root, subplan.outputs, !node.subquery->outer_columns.empty());
+        subplan.is_volatile |= volatile_count_ > earlier_volatile_count;
+        unversioned_subplans_.push_back(&subplan);
       }
       used.Add(subplan.outer_columns);
       return false;
@@ -120,6 +150,9 @@ class PlanCompiler {
   }
   void CompileExpressions(std::span<PlanExpression> expressions, ColumnSet& used, bool uses_caches = true) {
     for (PlanExpression& expression : expressions) CompileExpression(expression, used, uses_caches);
+  }
+  void CountIfVolatile(const Function* function) {
+    volatile_count_ += function != nullptr && function->volatility == Volatility::kVolatile;
   }
   static void AddKeys(std::span<const KeyColumn> keys, ColumnSet& used) {
     for (const KeyColumn& key : keys) used.Add(key.column);
@@ -132,11 +165,22 @@ class PlanCompiler {
       node = node->inputs[node->As<JoinNode>().type == JoinType::kLeft ? 0 : 1];
     node->id = node_count_++;
     ColumnSet used;
+    const size_t earlier_subplan_count = unversioned_subplans_.size();
+    const int earlier_volatile_count = volatile_count_;
     Footprint footprint = VisitKind(*node, needed, used);
+    for (; unversioned_subplans_.size() > earlier_subplan_count; unversioned_subplans_.pop_back()) {
+      ColumnSet outer_columns;
+      outer_columns.Add(unversioned_subplans_.back()->outer_columns);
+      unversioned_subplans_.back()->version_columns = FindVersionColumns(outer_columns, footprint);
+    }
+    // As in PostgreSQL, each evaluation of a subquery runs the volatile subqueries of its FROM again, but not
+    // a function there that has no outer argument.
+    const bool is_rerun = node->kind == PlanKind::kMaterialize && volatile_count_ > earlier_volatile_count &&
+                          !is_inner_side_ && !node->inputs[0]->inputs.empty();
     footprint.outer.Add(used);
     footprint.outer.Remove(footprint.written);
     if ((node->kind == PlanKind::kProject && node->As<ProjectNode>().projections.empty()) ||
-        (node->kind == PlanKind::kMaterialize && !is_reopened_)) {
+        (node->kind == PlanKind::kMaterialize && (!is_reopened_ || is_rerun))) {
       node = node->inputs[0];
     }
     return footprint;
@@ -146,7 +190,9 @@ class PlanCompiler {
   }
   Footprint VisitReopened(PlanNode*& node, const ColumnSet& needed) {
     const bool was_reopened = std::exchange(is_reopened_, true);
+    const bool was_inner_side = std::exchange(is_inner_side_, true);
     Footprint footprint = Visit(node, needed);
+    is_inner_side_ = was_inner_side;
     is_reopened_ = was_reopened;
     return footprint;
   }
@@ -223,7 +269,10 @@ class PlanCompiler {
   }
 
   Footprint VisitSetCall(SetCallNode& node, const ColumnSet& needed, ColumnSet& used) {
-    for (SetCall& call : node.calls) CompileExpressions(call.arguments, used, false);
+    for (SetCall& call : node.calls) {
+      CompileExpressions(call.arguments, used, false);
+      CountIfVolatile(call.call->function);
+    }
     Footprint footprint = node.inputs.empty() ? Footprint() : VisitInput(node, needed, used);
     for (const SetCall& call : node.calls)
       footprint.written.AddRange(call.call->first_column, call.call->column_count);
@@ -237,6 +286,7 @@ class PlanCompiler {
     } else {
       CompileCte(*node.cte);
       used.Add(node.cte->outer_columns);
+      volatile_count_ += node.cte->is_volatile && !node.cte->outer_columns.empty();
       if (!node.cte->outer_columns.empty() && node.cte->cte->reference_count > 1)
         ++shared_correlated_scan_count_;
     }
@@ -262,11 +312,13 @@ class PlanCompiler {
   // `key_columns` are read while the input is copied, and are not copied themselves.
   Footprint VisitBuffered(PlanNode*& input, const ColumnSet& needed, const ColumnSet& key_columns,
                           BufferedInput& buffered) {
+    const int earlier_volatile_count = volatile_count_;
     Footprint footprint = Visit(input, Unite(needed, key_columns));
     buffered.columns = Intersect(needed, footprint.written);
     ColumnSet outer_columns = Unite(footprint.outer, key_columns);
     outer_columns.Remove(footprint.written);
-    buffered.outer_columns = ToList(outer_columns);
+    buffered.tracked_columns =
+        MakeTrackedColumns(ToList(outer_columns), volatile_count_ > earlier_volatile_count);
     return footprint;
   }
 
@@ -275,6 +327,7 @@ class PlanCompiler {
     node.inner_columns = Intersect(needed, footprint.written);
     const Footprint outer_side = VisitInput(node, needed, footprint.outer);
     CheckIndependence(outer_side, footprint);
+    node.version_columns = FindVersionColumns(footprint.outer, outer_side);
     footprint.Add(outer_side);
     return footprint;
   }
@@ -427,8 +480,12 @@ class PlanCompiler {
   ExpressionCompiler expressions_;
   std::vector<const ScanNode*> scans_;
   uint32_t node_count_ = 0;
-  int shared_correlated_scan_count_ = 0;  // Of CTEs with outer columns and several readers.
-  bool is_reopened_ = false;              // The current subtree may be opened many times in one execution.
+  bool is_inner_side_ = false;                       // Something in the same root reopens the node.
+  int volatile_count_ = 0;                           // Of the volatile calls compiled so far.
+  std::map<ColumnId, ColumnId> version_columns_;     // By the outer column of a volatile input.
+  std::vector<SubqueryPlan*> unversioned_subplans_;  // Those of the nodes that are being visited.
+  int shared_correlated_scan_count_ = 0;             // Of CTEs with outer columns and several readers.
+  bool is_reopened_ = false;  // The current subtree may be opened many times in one execution.
 };
 
 }  // namespace

@@ -210,7 +210,9 @@ struct CtePlan {
   // Of a recursive CTE: the slot that changes with each iteration. Readers of the work table depend on it as
   // on an outer column.
   ColumnId iteration_column = kNoColumn;
-  ColumnList outer_columns;  // Compiled.
+  ColumnList outer_columns;    // Compiled.
+  ColumnList tracked_columns;  // Compiled. As in BufferedInput.
+  bool is_volatile = false;    // Compiled.
   // Compiled. It reads a correlated CTE that another reader may restart, so it cannot stay suspended.
   bool is_eager = false;
   bool is_compiled = false;
@@ -237,10 +239,12 @@ struct ProjectNode : PlanNodeOf<PlanKind::kProject> {
 };
 
 // The columns that a node copies out of an input, and the outer columns on which they depend. The copies are
-// reused for as long as the outer columns keep their values.
+// reused for as long as the tracked columns keep their values.
 struct BufferedInput {
   ColumnList columns;
-  ColumnList outer_columns;
+  // The outer columns. Volatile rows must not be reused for another outer row with equal values, so they also
+  // track the version of each: a slot that changes whenever the column is given a row's value.
+  ColumnList tracked_columns;
 };
 
 struct MaterializeNode : PlanNodeOf<PlanKind::kMaterialize> {
@@ -261,7 +265,8 @@ struct JoinNode : PlanNode {
 struct NestedLoopNode : JoinNode {
   NestedLoopNode() : JoinNode{{PlanKind::kNestedLoop}} {}
 
-  ColumnList inner_columns;  // Compiled.
+  ColumnList inner_columns;    // Compiled.
+  ColumnList version_columns;  // Compiled. Those that each outer row advances. See BufferedInput.
 };
 
 struct HashKey {
@@ -419,8 +424,9 @@ struct SubqueryPlan {
   PlanNode* root = nullptr;
   ColumnList outputs;
   bool is_volatile = false;
-  ColumnList outer_columns;  // Compiled.
-  bool is_compiled = false;  // False if nothing evaluates it.
+  ColumnList outer_columns;    // Compiled.
+  ColumnList version_columns;  // Compiled. Those that each evaluation advances. See BufferedInput.
+  bool is_compiled = false;    // False if nothing evaluates it.
 };
 
 struct PlanTree {

@@ -30,6 +30,17 @@ class SchemaChangeSession final : public DdlSession {
             GetInnerBindOptions(portal_).variables};
   }
   bool IsInTransactionBlock() const override { return session_.IsInTransactionBlock(); }
+  void SetRowCount(uint64_t row_count) override { portal_.row_count = row_count; }
+  bool IsReadByCursor(Oid table_oid) const override {
+    return std::ranges::any_of(session_.named_portals, [&](const std::unique_ptr<Portal>& portal) {
+      return portal.get() != &portal_ && portal->state != Portal::State::kClosed && portal->plan != nullptr &&
+             (portal->is_declared ? portal->savepoint_serial >= 0
+                                  : portal->state == Portal::State::kRunning) &&
+             std::ranges::any_of(
+                 portal->plan->plan.GetStatement().relations,
+                 [&](const BoundRelation& relation) { return relation.table->oid == table_oid; });
+    });
+  }
   void SendNotice(Error notice) override { session_.SendNotice(notice); }
 
   ExecutionContext& CommitAndBegin() override {

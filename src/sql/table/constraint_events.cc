@@ -298,13 +298,16 @@ void CheckDeferredConstraints(ExecutionContext& context) {
   });
 }
 
+// The events stay queued: a rollback to a savepoint may undo what satisfies them now.
+void RunDeferredChecks(ExecutionContext& context, std::span<const Oid> constraint_oids) {
+  if (context.catalog.attachment == nullptr) return;
+  GetDeferredConstraints(context).VisitEvents(
+      [&](const ConstraintEvent& event) { EventHandler(context, event).CheckIfListed(constraint_oids); });
+}
+
 void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constraint_oids, bool is_deferred) {
-  // The events stay queued: a rollback to a savepoint may undo what satisfies them now.
+  if (!is_deferred) RunDeferredChecks(context, constraint_oids);
   DeferredConstraints& deferred = GetDeferredConstraints(context);
-  if (!is_deferred) {
-    deferred.VisitEvents(
-        [&](const ConstraintEvent& event) { EventHandler(context, event).CheckIfListed(constraint_oids); });
-  }
   for (const Oid constraint_oid : constraint_oids) deferred.SetMode(constraint_oid, is_deferred);
   if (constraint_oids.empty()) deferred.SetMode(0, is_deferred);
 }

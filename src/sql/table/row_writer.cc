@@ -49,6 +49,7 @@ bool RowWriter::Close() {
   for (std::string& key : deferred_keys_) key.clear();
   own_events_.Clear();
   triggers_ = nullptr;
+  stale_entry_finders_.clear();
   loader_ = nullptr;
   snapshot_ = nullptr;
   arena_.Reset();
@@ -146,11 +147,34 @@ void RowWriter::EraseEntry(const IndexProgram& index, const IndexEntry& entry) {
   transaction.Erase(index.index->tree_id, entry.key);
 }
 
+// Sets old_entry_ to the entry of a locked row. Returns false if it has none.
+bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view key,
+                                  std::span<const Value> row) {
+  EvaluationState state = MakeState(row);
+  const bool has_entry = program_->EncodeEntry(index, state, key, old_entry_);
+  if (!index.calls_routines || !index.index->is_valid) return has_entry;
+  if (!has_entry) {
+    // The predicate may have held when the row was written. An expression could fail outside it.
+    if (std::ranges::any_of(index.index->keys, [](const IndexKey& part) { return part.column_index < 0; }))
+      return false;
+    size_t value_bytes = 0;
+    for (const IndexKey& part : index.index->keys) value_bytes += row[part.column_index].GetExternalSize();
+    if (value_bytes > kMaxKeyBytes / 4) return false;
+    program_->EncodeUnfilteredEntry(index, state, key, old_entry_);
+  }
+  const transaction::TreeId tree = index.index->tree_id;
+  if (HasIndexEntry(context_->transaction, tree, old_entry_.key, key)) return true;
+  if (!has_entry) return false;
+  std::optional<std::string> stored_key =
+      stale_entry_finders_.try_emplace(tree, *context_, tree).first->second.FindEntryKey(key);
+  if (stored_key) old_entry_.key = std::move(*stored_key);
+  return stored_key.has_value();
+}
+
 void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_view key,
                              std::span<const Value> row) {
-  EvaluationState state = MakeState(row);
   for (const IndexProgram& index : indexes) {
-    if (program_->EncodeEntry(index, state, key, old_entry_)) EraseEntry(index, old_entry_);
+    if (EncodeStoredEntry(index, key, row)) EraseEntry(index, old_entry_);
   }
 }
 
@@ -273,8 +297,11 @@ std::optional<transaction::Entry> RowWriter::LockConflictingRow() {
   }
   const RowStatus status =
       transaction.LockRow(tree, conflict_table_key_, {.view = GetLockView(transaction)}, &found_row_);
-  if (status == RowStatus::kNotFound) return std::nullopt;
-  if (conflict_index_ != program_->primary_index) {
+  if (conflict_index_->calls_routines) {
+    if (!ResolveStaleConflict(status != RowStatus::kNotFound)) return std::nullopt;
+  } else if (status == RowStatus::kNotFound) {
+    return std::nullopt;
+  } else if (conflict_index_ != program_->primary_index) {
     program_->DecodeRow(found_row_.GetRow(), old_values_);
     EvaluationState state = MakeState(old_values_);
     if (!program_->EncodeEntry(*conflict_index_, state, conflict_table_key_, entry_) ||
@@ -283,6 +310,25 @@ std::optional<transaction::Entry> RowWriter::LockConflictingRow() {
     }
   }
   return transaction::Entry{conflict_table_key_, found_row_.GetRow()};
+}
+
+// For an index whose keys cannot be computed again. Returns true if the locked row still has the conflicting
+// entry. Throws XX002 for an entry without a row, which an older release may have left.
+bool RowWriter::ResolveStaleConflict(bool is_row_found) {
+  transaction::Transaction& transaction = context_->transaction;
+  const transaction::TreeId index_tree = conflict_index_->index->tree_id;
+  const auto has_entry = [&] {
+    return HasIndexEntry(transaction, index_tree, conflict_index_key_, conflict_table_key_);
+  };
+  if (is_row_found) return has_entry();
+  if (!transaction.Get(program_->table.tree_id, conflict_table_key_, found_row_,
+                       {.view = ReadView::kLatest}) &&
+      has_entry()) {
+    throw Error(sqlstate::kIndexCorrupted,
+                fmt::format("index \"{}\" has an entry without a row", conflict_index_->index->name))
+        .WithHint("REINDEX it.");
+  }
+  return false;
 }
 
 bool RowWriter::IsAnyChanged(std::span<const int> columns) const {
@@ -394,9 +440,8 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
 
 void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
                             std::span<const Value> new_row) {
-  EvaluationState old_state = MakeState(old_values_);
   EvaluationState new_state = MakeState(new_row);
-  const bool had_entry = program_->EncodeEntry(index, old_state, old_key, old_entry_);
+  const bool had_entry = EncodeStoredEntry(index, old_key, old_values_);
   const bool has_entry = program_->EncodeEntry(index, new_state, key_, entry_);
   if (had_entry && has_entry && old_entry_.key == entry_.key &&
       old_entry_.row.GetBytes() == entry_.row.GetBytes()) {

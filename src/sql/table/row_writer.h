@@ -9,6 +9,7 @@
 
 #include "sql/table/constraint_events.h"
 #include "sql/table/foreign_key.h"
+#include "sql/table/stale_entry_finder.h"
 #include "sql/table/tree_loader.h"
 #include "sql/table/write_program.h"
 
@@ -59,6 +60,8 @@ class RowWriter {
   const IndexProgram* InsertEntries(std::span<const Value> row);
   bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
   void EraseEntry(const IndexProgram& index, const IndexEntry& entry);
+  bool EncodeStoredEntry(const IndexProgram& index, std::string_view key, std::span<const Value> row);
+  bool ResolveStaleConflict(bool is_row_found);
   void EraseEntries(std::span<const IndexProgram> indexes, std::string_view key, std::span<const Value> row);
   void UpdateEntry(const IndexProgram& index, std::string_view old_key, std::span<const Value> new_row);
   bool IsAnyChanged(std::span<const int> columns) const;
@@ -87,6 +90,7 @@ class RowWriter {
   IndexEntry entry_;
   IndexEntry old_entry_;
   transaction::RowBuffer found_row_;
+  std::map<transaction::TreeId, StaleEntryFinder> stale_entry_finders_;
   std::vector<Value> old_values_;
   std::vector<uint8_t> is_changed_;  // By column, during Update.
 

@@ -86,6 +86,9 @@ class TableWriter {
 // CatalogTransaction::attachment is not null.
 void CheckDeferredConstraints(ExecutionContext& context);
 
+// Runs the checks that wait for the commit, and leaves them queued. An empty `constraint_oids` means all.
+void RunDeferredChecks(ExecutionContext& context, std::span<const Oid> constraint_oids);
+
 // SET CONSTRAINTS. An empty `constraint_oids` means all.
 void SetConstraintMode(ExecutionContext& context, std::span<const Oid> constraint_oids, bool is_deferred);
 

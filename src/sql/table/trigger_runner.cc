@@ -26,17 +26,34 @@ std::string EncodeCall(const TriggerCall& call) {
                            get_bytes(call.new_row)});
 }
 
+// A generated column counts as assigned if one of its inputs is, or if a trigger may assign one.
+bool IsAssigned(const WriteProgram& program, const TriggerEvent& event, int column_index) {
+  const auto is_listed = [&](int column) { return std::ranges::count(event.assigned_columns, column) > 0; };
+  const auto is_before_row_update = [](const Trigger& trigger) {
+    constexpr int kBeforeRowUpdate = kBefore | kRow | trigger_type::kUpdate;
+    return (trigger.type & kBeforeRowUpdate) == kBeforeRowUpdate;
+  };
+  const auto generated = std::ranges::find(program.generated_columns, column_index,
+                                           &WriteProgram::GeneratedColumn::column_index);
+  return is_listed(column_index) || (generated != program.generated_columns.end() &&
+                                     (std::ranges::any_of(generated->input_columns, is_listed) ||
+                                      std::ranges::any_of(program.table.triggers, is_before_row_update)));
+}
+
 // `timing` is a combination of kBefore and kRow.
-bool DoesFire(const Trigger& trigger, uint8_t timing, const TriggerEvent& event) {
+bool DoesFire(const WriteProgram& program, const Trigger& trigger, uint8_t timing,
+              const TriggerEvent& event) {
   return (trigger.type & (kBefore | kRow | event.type)) == (timing | event.type) &&
          (trigger.mode == 'O' || trigger.mode == 'A') &&
          (event.type != trigger_type::kUpdate || trigger.columns.empty() ||
-          std::ranges::find_first_of(trigger.columns, event.assigned_columns) != trigger.columns.end());
+          std::ranges::any_of(trigger.columns,
+                              [&](int column) { return IsAssigned(program, event, column); }));
 }
 
-bool DoesAnyFire(const Table& table, uint8_t timing, const TriggerEvent& event) {
-  return std::ranges::any_of(table.triggers,
-                             [&](const Trigger& trigger) { return DoesFire(trigger, timing, event); });
+bool DoesAnyFire(const WriteProgram& program, uint8_t timing, const TriggerEvent& event) {
+  return std::ranges::any_of(program.table.triggers, [&](const Trigger& trigger) {
+    return DoesFire(program, trigger, timing, event);
+  });
 }
 
 Value PackRow(const Table& table, std::span<const Value> row, memory::Arena& arena) {
@@ -83,7 +100,8 @@ void TriggerRunner::BeginStatement(const WriteProgram& program, const TriggerEve
   auto position = statement_calls_.begin();  // The event that begins last ends first.
   for (const Trigger& trigger : program.table.triggers) {
     const TriggerCall call{program.table, trigger, event.type};
-    if (!DoesFire(trigger, trigger.type & kBefore, event) || !IsConditionTrue(program, call)) continue;
+    if (!DoesFire(program, trigger, trigger.type & kBefore, event) || !IsConditionTrue(program, call))
+      continue;
     if ((trigger.type & kBefore) != 0) {
       context_.functions.CallTrigger(call, scratch_arena_);
     } else {
@@ -95,7 +113,7 @@ void TriggerRunner::BeginStatement(const WriteProgram& program, const TriggerEve
 bool TriggerRunner::FireBeforeRow(const WriteProgram& program, const TriggerEvent& event,
                                   std::span<const Value> old_row, std::span<Value> new_row) {
   const Table& table = program.table;
-  if (!DoesAnyFire(table, kBefore | kRow, event)) return true;
+  if (!DoesAnyFire(program, kBefore | kRow, event)) return true;
   memory::Arena& arena = event.type == trigger_type::kInsert ? insert_arena_ : update_arena_;
   arena.Reset();
   scratch_arena_.Reset();
@@ -107,7 +125,7 @@ bool TriggerRunner::FireBeforeRow(const WriteProgram& program, const TriggerEven
   Value new_record = PackRow(table, new_row, arena);
   for (const Trigger& trigger : table.triggers) {
     const TriggerCall call{table, trigger, event.type, old_record, new_record};
-    if (!DoesFire(trigger, kBefore | kRow, event) || !IsConditionTrue(program, call)) continue;
+    if (!DoesFire(program, trigger, kBefore | kRow, event) || !IsConditionTrue(program, call)) continue;
     const Value result = context_.functions.CallTrigger(call, arena);
     if (result.IsNull()) return false;
     if (!new_row.empty()) new_record = result;
@@ -121,7 +139,7 @@ void TriggerRunner::QueueAfterRow(const WriteProgram& program, const TriggerEven
                                   absl::FunctionRef<void(std::string_view record)> queue) {
   const Table& table = program.table;
   const auto is_due = [&](const Trigger& trigger) {
-    return DoesFire(trigger, kRow, event) &&
+    return DoesFire(program, trigger, kRow, event) &&
            (trigger.name < "RI_ConstraintTrigger") == (order == Order::kBeforeForeignKeys);
   };
   if (std::ranges::none_of(table.triggers, is_due)) return;

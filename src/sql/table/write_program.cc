@@ -72,7 +72,9 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
     if (column.generation_expression.empty()) continue;
     const ExpressionRequest request{
         .usage = ExpressionUsage::kGenerated, .target_type = column.GetType(), .column_name = column.name};
-    generated_columns.push_back({index, Compile(column.generation_expression, request, bind_context)});
+    GeneratedColumn& generated = generated_columns.emplace_back(GeneratedColumn{index});
+    generated.expression =
+        Compile(column.generation_expression, request, bind_context, &generated.input_columns);
   }
   for (const Constraint& constraint : table.constraints) {
     if (constraint.kind == ConstraintKind::kForeignKey) foreign_keys.push_back(&constraint);
@@ -111,6 +113,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& c
                        .is_referenceable = index.is_unique && index.predicate.empty()};
   if (!index.is_unique) program.deferrable_key = table.FindOwningConstraint(index.oid);
   memory::Arena& arena = statement_->arena;
+  const size_t earlier_call_count = statement_->routine_calls.size();
   for (const IndexKey& key : index.keys) {
     const CompiledExpression* expression = nullptr;
     if (key.column_index >= 0) {
@@ -128,6 +131,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& c
     program.input_columns.insert(program.input_columns.end(), program.predicate_columns.begin(),
                                  program.predicate_columns.end());
   }
+  program.calls_routines = statement_->routine_calls.size() > earlier_call_count;
   return program;
 }
 
@@ -163,6 +167,12 @@ bool WriteProgram::EncodeEntry(const IndexProgram& program, EvaluationState& sta
                                std::string_view table_key, IndexEntry& entry) const {
   if (program.index->is_unbuilt) return false;
   if (program.predicate != nullptr && !program.predicate->Evaluate(state).IsTrue()) return false;
+  EncodeUnfilteredEntry(program, state, table_key, entry);
+  return true;
+}
+
+void WriteProgram::EncodeUnfilteredEntry(const IndexProgram& program, EvaluationState& state,
+                                         std::string_view table_key, IndexEntry& entry) const {
   const Index& index = *program.index;
   const bool has_null = EncodeKey(program, state, entry.key);
   entry.must_be_unique = index.is_unique && (!has_null || index.is_nulls_not_distinct);
@@ -178,7 +188,6 @@ bool WriteProgram::EncodeEntry(const IndexProgram& program, EvaluationState& sta
   entry.builder.EndColumn();
   for (const int column : index.included_columns) AddColumn(column, state.columns[column], entry.builder);
   entry.row = entry.builder.Finish();
-  return true;
 }
 
 const IndexProgram& WriteProgram::GetIndexProgram(Oid index_oid) const {

@@ -33,6 +33,7 @@ struct IndexProgram {
   std::vector<int> input_columns;  // Of the keys, the predicate and the included columns.
   // Whether a foreign key could reference it, so that changing its columns needs a FOR UPDATE lock.
   bool is_referenceable = false;
+  bool calls_routines = false;                 // In a key or the predicate. See stale_entry_finder.h.
   const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
 
   // Whether deferrable_key forbids another row with this row's key.
@@ -55,7 +56,8 @@ class WriteProgram : public DerivedState::Base {
   };
   struct GeneratedColumn {
     int column_index;
-    const CompiledExpression* expression;
+    const CompiledExpression* expression = nullptr;
+    std::vector<int> input_columns;
   };
 
   // Valid for as long as `table`, which must not change afterwards.
@@ -84,6 +86,9 @@ class WriteProgram : public DerivedState::Base {
   // Returns false if the row does not satisfy the index's predicate.
   bool EncodeEntry(const IndexProgram& program, EvaluationState& state, std::string_view table_key,
                    IndexEntry& entry) const;
+  // The same for a row that may not satisfy it.
+  void EncodeUnfilteredEntry(const IndexProgram& program, EvaluationState& state, std::string_view table_key,
+                             IndexEntry& entry) const;
 
   const IndexProgram& GetIndexProgram(Oid index_oid) const;
   bool CallsRoutines() const { return !statement_->routine_calls.empty(); }

@@ -20,3 +20,18 @@ INSERT INTO ticket DEFAULT VALUES;
 CREATE TABLE ticket_copy (LIKE ticket INCLUDING ALL);
 INSERT INTO ticket_copy (note) VALUES ('a'), ('b'), ('c') RETURNING id;
 SELECT start_value, min_value, max_value, increment_by, cycle FROM pg_sequences WHERE sequencename = 'ticket_copy_id_seq' AND schemaname = current_schema;
+-- UPDATE OF a generated column fires when one of its inputs is assigned, or a BEFORE trigger could assign one.
+CREATE TABLE line (quantity int, note text, total int GENERATED ALWAYS AS (quantity * 25) STORED);
+CREATE TABLE fired (name text);
+CREATE FUNCTION record_call() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO fired VALUES (TG_NAME); RETURN NEW; END';
+CREATE TRIGGER after_row AFTER UPDATE OF total ON line FOR EACH ROW EXECUTE FUNCTION record_call();
+CREATE TRIGGER before_statement BEFORE UPDATE OF total ON line EXECUTE FUNCTION record_call();
+CREATE TRIGGER after_statement AFTER UPDATE OF total ON line EXECUTE FUNCTION record_call();
+INSERT INTO line VALUES (1);
+UPDATE line SET note = 'a';
+DELETE FROM fired RETURNING name;
+UPDATE line SET quantity = 4;
+DELETE FROM fired RETURNING name;
+CREATE TRIGGER before_row BEFORE UPDATE OF total ON line FOR EACH ROW EXECUTE FUNCTION record_call();
+UPDATE line SET note = 'b';
+DELETE FROM fired RETURNING name;

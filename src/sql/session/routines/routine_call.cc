@@ -277,7 +277,7 @@ StatementResult RoutineCall::RunUtility(const std::shared_ptr<PreparedStatement>
                  syntax.command_tag);
     }
   }
-  if (!portal->returns_rows) return {};
+  if (!portal->returns_rows) return {.row_count = portal->row_count.value_or(0)};
   const ColumnList columns = GetRowFields(portal->columns);
   sink.Start(columns);
   for (uint64_t index = 0; index < portal->produced_count && sink.AddRow(portal->stored_rows->Read(index));)

@@ -1,0 +1,24 @@
+-- A row's index entry is removed with it, although the function no longer gives its key.
+CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT $1::date';
+SET TIME ZONE 'UTC';
+CREATE TABLE sale (id int PRIMARY KEY, sold_at timestamptz, padding text);
+INSERT INTO sale SELECT g, '2027-01-01 20:00+00', repeat('x', 100) FROM generate_series(1, 3000) g;
+CREATE INDEX by_day ON sale (get_day(sold_at));
+CREATE INDEX early ON sale (sold_at) WHERE get_day(sold_at) = '2027-01-01';
+CREATE TABLE daily_total (id int PRIMARY KEY, sold_at timestamptz, total int);
+CREATE UNIQUE INDEX ON daily_total (get_day(sold_at));
+INSERT INTO daily_total VALUES (1, '2027-01-01 20:00+00', 1), (2, '2027-01-02 01:00+00', 1);
+SET TIME ZONE 'Asia/Tokyo';
+DELETE FROM sale WHERE id <= 1000;
+UPDATE sale SET id = -id WHERE id <= 2000;
+UPDATE sale SET sold_at = '2027-03-01 01:00+00' WHERE id % 2 = 0;
+INSERT INTO daily_total VALUES (3, '2027-01-01 03:00+00', 1) ON CONFLICT (get_day(sold_at)) DO UPDATE SET total = daily_total.total + 1 RETURNING id, total;
+-- The key that this row computes now is that of the other row.
+DELETE FROM daily_total WHERE id = 1;
+INSERT INTO daily_total VALUES (4, '2027-01-02 01:00+00', 1);
+INSERT INTO daily_total VALUES (5, '2027-01-01 01:00+00', 1);
+DELETE FROM sale WHERE id % 2 <> 0;
+SET TIME ZONE 'UTC';
+SELECT count(*) FROM sale WHERE get_day(sold_at) = '2027-01-01';
+SELECT count(*) FROM sale WHERE get_day(sold_at) > '2027-01-01';
+SELECT count(*) FROM sale WHERE get_day(sold_at) = '2027-01-01' AND sold_at = '2027-01-01 20:00+00';
