@@ -137,6 +137,7 @@ paths:
     parameters: *name
     post:
       summary: Start restoring the database from the archive, under a new name. The name may be NAME.ID. Otherwise it is like a clone.
+      description: The reply also has the `restored_time`, and `lacks_later_commits` if `latest` is known to end before the source did.
       requestBody:
         content:
           application/json:
@@ -155,7 +156,7 @@ paths:
       - {name: id, in: path, required: true, schema: {type: string}}
     get:
       summary: Get the `stage` of a new database that is being copied, and the `done_bytes` and `total_bytes` of that stage
-      description: The stages are `copying pages`, `applying log` and `complete`. If the copy has failed, the reply is 409.
+      description: The stages are `copying pages`, `applying log`, `archiving` and `complete`. If the copy has failed, the reply is 409.
       responses: *responses
   /v1/databases/{name}/upgrade:
     parameters: *name

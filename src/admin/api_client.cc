@@ -111,6 +111,11 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
   const json reply = Call("POST", path, settings);
   // The work goes on if this process ends, so the password is saved first.
   std::string url = SaveUrl(settings.at("name"), reply);
+  if (reply.contains("restored_time")) {
+    fmt::print(stderr, "restoring the database as of {}\n", reply.value("restored_time", ""));
+    if (reply.value("lacks_later_commits", false))
+      fmt::print(stderr, "warning: the source went on after that time, but its archive lags or has a gap\n");
+  }
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
     const json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
     if (progress.at("stage") == "complete") return url;

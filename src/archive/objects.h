@@ -72,6 +72,15 @@ struct GapMarker {
   static std::optional<GapMarker> ParseName(const std::string& name);
 };
 
+// Is empty. The controller writes it before a purge: no commit through `time_us` lies beyond `end`.
+struct PurgeMarker {
+  Position end;
+  int64_t time_us = 0;
+
+  std::string FormatName() const;
+  static std::optional<PurgeMarker> ParseName(const std::string& name);
+};
+
 struct Manifest {
   uint64_t lineage_id = 0;
   uint32_t redo_version = 0;

@@ -43,6 +43,7 @@ absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t 
                                               std::optional<Position> volume_end) {
   TUSKER_ASSIGN_OR_RETURN(VolumeIndex index, VolumeIndex::Load(store));
   const std::optional<Position> gap_start = time_us == kLatestTimeUs ? index.FindOpenGap() : std::nullopt;
+  if (!volume_end.has_value()) volume_end = index.FindPurgeEnd(time_us);
   if (gap_start.has_value()) {
     volume_end = gap_start;
   } else if (time_us == kLatestTimeUs && !volume_end.has_value()) {

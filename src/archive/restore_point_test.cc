@@ -112,6 +112,18 @@ TEST_F(RestorePointTest, LatestEndsAtAGapButNotAtALostObject) {
   EXPECT_EQ(DescribePoint(kLatestTimeUs), "OUT_OF_RANGE");
 }
 
+TEST_F(RestorePointTest, APurgeMarkerShowsThatNoCommitFollowed) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20});
+  WriteObject(PurgeMarker{MakePosition(2), 30 * kMinuteUs}.FormatName(), "");
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs), "0-2");
+  EXPECT_EQ(DescribePoint(35 * kMinuteUs), "OUT_OF_RANGE");
+  WriteObject(PurgeMarker{MakePosition(3), kLatestTimeUs}.FormatName(), "");
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "OUT_OF_RANGE");
+  WriteLog(MakePosition(2), {40});
+  EXPECT_EQ(DescribePoint(45 * kMinuteUs), "0-3");
+}
+
 TEST_F(RestorePointTest, RefusesATimeThatTheClockPassedTwice) {
   WriteImage(MakePosition(0), 0, 0);
   WriteLog(MakePosition(0), {10, 500});

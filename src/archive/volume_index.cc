@@ -21,6 +21,9 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
       end_markers_.push_back(*marker);
     } else if (const auto gap = GapMarker::ParseName(name)) {
       last_gap_start_ = std::max(last_gap_start_.value_or(Position()), gap->start);
+    } else if (const auto purge = PurgeMarker::ParseName(name)) {
+      if (!last_purge_marker_.has_value() || last_purge_marker_->time_us < purge->time_us)
+        last_purge_marker_ = purge;
     }
   }
   std::ranges::sort(images_, {},
@@ -52,6 +55,18 @@ std::optional<Position> VolumeIndex::FindOpenGap() const {
   if (!last_gap_start_.has_value() || HasImageAfter(*last_gap_start_)) return std::nullopt;
   // A second archiver may have had the log that the first skipped.
   return FindLogEnd(*last_gap_start_) < end_ || *last_gap_start_ == end_ ? last_gap_start_ : std::nullopt;
+}
+
+std::optional<Position> VolumeIndex::FindPurgeEnd(int64_t time_us) const {
+  if (!last_purge_marker_.has_value() || last_purge_marker_->time_us < time_us) return std::nullopt;
+  return last_purge_marker_->end;
+}
+
+std::optional<ImageObject> VolumeIndex::FindBaseImage() const {
+  const auto image = std::find_if(images_.rbegin(), images_.rend(), [&](const ImageObject& each) {
+    return FindLogEnd(each.start) == end_ && end_.lsn >= each.min_end_lsn;
+  });
+  return image != images_.rend() ? std::optional(*image) : std::nullopt;
 }
 
 absl::StatusOr<bool> VolumeIndex::HasWholeImage(const ObjectStore& store, const ImageObject& image) const {

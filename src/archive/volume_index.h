@@ -27,6 +27,10 @@ class VolumeIndex {
   Position GetKnownEnd() const;
   // Where the restorable log ends, if a gap follows it and no image has ended that gap.
   std::optional<Position> FindOpenGap() const;
+  // Covers every commit through `time_us`, if a purge marker shows that.
+  std::optional<Position> FindPurgeEnd(int64_t time_us) const;
+  // The newest from which the log reaches GetEnd.
+  std::optional<ImageObject> FindBaseImage() const;
   // False if the volume's first writer has left no trace, as in a clone that never became ready.
   bool HasWriterLog() const { return GetKnownEnd().generation != 0; }
   const std::vector<EndMarker>& GetEndMarkers() const { return end_markers_; }
@@ -54,6 +58,7 @@ class VolumeIndex {
   std::vector<ImageObject> images_;
   std::vector<EndMarker> end_markers_;
   std::optional<Position> last_gap_start_;
+  std::optional<PurgeMarker> last_purge_marker_;
   std::map<Position, LogRun> runs_;  // By start.
   Position end_;
 };

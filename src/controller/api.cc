@@ -491,15 +491,22 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
   // Like the password, the id is the same for every attempt.
   const Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1,
                                  call.body.at("name"), ParseSettings(call.body), call.password};
+  Receipt receipt = call.receipt;
   if (!call.is_applied) {
     TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, make_plan());
-    TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, call.receipt));
+    receipt.restored_moment = plan.moment;
+    TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, receipt));
   }
   TUSKER_RETURN_IF_ERROR(seeder_.GetProgress(creation.id).status());
   const DatabaseRecord* const record = store_.FindDatabase(creation.id);
   if (record == nullptr) return absl::FailedPreconditionError("the new database was dropped");
-  return json{{"id", fmt::format("{:016x}", creation.id)},
-              {"url", FormatUrl(record->assignment, call.password)}};
+  json reply = {{"id", fmt::format("{:016x}", creation.id)},
+                {"url", FormatUrl(record->assignment, call.password)}};
+  if (const std::optional<RestoredMoment>& moment = receipt.restored_moment) {
+    reply["restored_time"] = archive::FormatTime(moment->time_us);
+    reply["lacks_later_commits"] = moment->lacks_later_commits;
+  }
+  return reply;
 }
 
 Api::Result Api::CloneDatabase(const Call& call) {
@@ -523,7 +530,7 @@ Api::Result Api::GetCreation(const Call& call) {
   if (!absl::SimpleHexAtoi(call.arguments[0], &id))
     return absl::InvalidArgumentError("a database's id has 16 hexadecimal digits");
   TUSKER_ASSIGN_OR_RETURN(const Seeder::Progress progress, seeder_.GetProgress(id));
-  return json{{"stage", kStageNames[static_cast<int>(progress.stage)]},
+  return json{{"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},
               {"done_bytes", progress.done_bytes},
               {"total_bytes", progress.total_bytes}};
 }

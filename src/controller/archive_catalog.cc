@@ -9,6 +9,10 @@
 namespace tusker::controller {
 namespace {
 
+constexpr int64_t kProbeIntervalNs = 10 * kSecond;
+// For how long after a purge an archiver may still be writing.
+constexpr int64_t kLastWriteDelayUs = 5 * kSecond / kMicrosecond;
+
 std::string FormatId(control::DatabaseId id) { return fmt::format("{:016x}", id); }
 
 ArchiveCatalog::Entry MakeEntry(const DatabaseRecord& record) {
@@ -64,6 +68,7 @@ absl::Status ArchiveCatalog::SaveChanges() {
     TUSKER_ASSIGN_OR_RETURN(entries_, ListEntries());
     term_ = term;
   }
+  TUSKER_RETURN_IF_ERROR(ReloadIfEmptied());
   // Only a stored purge lets an archive expire. Any other may be the last trace of a lost cluster.
   std::vector<control::DatabaseId> ids;
   for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
@@ -77,7 +82,7 @@ absl::Status ArchiveCatalog::SaveChanges() {
     status.Update(SaveRecord(id));
   }
   status.Update(RemoveExpiredArchive());
-  status.Update(RemoveAbandonedImage());
+  status.Update(RemoveOrphanedObjects());
   return status;
 }
 
@@ -109,7 +114,9 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
       FormatId(id), Encode(NameHistory{entry->version, GetNameHistory(*record)})));
   TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));
   const Entry previous = std::exchange(entries_[id], *entry);
-  return previous.id != 0 ? objects_.RemoveObject(previous.FormatName()) : absl::OkStatus();
+  if (previous.id != 0) return objects_.RemoveObject(previous.FormatName());
+  added_ids_.push_back(id);
+  return absl::OkStatus();
 }
 
 absl::Status ArchiveCatalog::RemoveExpiredArchive() {
@@ -126,18 +133,33 @@ absl::Status ArchiveCatalog::RemoveExpiredArchive() {
   return absl::OkStatus();
 }
 
-absl::Status ArchiveCatalog::RemoveAbandonedImage() {
+absl::Status ArchiveCatalog::ReloadIfEmptied() {
+  const int64_t now_ns = environment_.GetClock().GetMonotonicNs();
+  if (now_ns < next_probe_time_ns_) return absl::OkStatus();
+  if (!entries_.empty() && !objects_.HasObject(entries_.begin()->second.FormatName())) {
+    TUSKER_ASSIGN_OR_RETURN(entries_, ListEntries());
+  }
+  next_probe_time_ns_ = now_ns + kProbeIntervalNs;
+  return absl::OkStatus();
+}
+
+absl::Status ArchiveCatalog::RemoveOrphanedObjects() {
   const auto& tombstones = store_.GetTombstones();
+  const int64_t now_us = environment_.GetClock().GetWallTimeUs();
   std::erase_if(checked_tombstone_ids_, [&](control::DatabaseId id) { return !tombstones.contains(id); });
   const auto tombstone = std::ranges::find_if(tombstones, [&](const auto& item) {
-    return item.second.name_history.empty() && !entries_.contains(item.first) &&
-           !checked_tombstone_ids_.contains(item.first);
+    const auto& [id, record] = item;
+    return !entries_.contains(id) && !checked_tombstone_ids_.contains(id) &&
+           now_us > kLastWriteDelayUs + (record.name_history.empty() ? record.purge_time_us
+                                                                     : MakeEntry(record).expiry_time_us);
   });
   if (tombstone == tombstones.end()) return absl::OkStatus();
   const control::DatabaseId id = tombstone->first;
+  const bool has_expired = !tombstone->second.name_history.empty() && tombstone->second.purge_time_us != 0;
   const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(objects));
-  if (!index.HasWriterLog()) TUSKER_RETURN_IF_ERROR(objects.RemoveAllObjects());
+  // A database that an older release dropped has no name history either.
+  if (has_expired || !index.HasWriterLog()) TUSKER_RETURN_IF_ERROR(objects.RemoveAllObjects());
   checked_tombstone_ids_.insert(id);
   return absl::OkStatus();
 }

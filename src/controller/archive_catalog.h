@@ -29,7 +29,12 @@ class ArchiveCatalog {
         objects_(environment.disk, directory, archive::kCatalogPrefix),
         name_histories_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/names") {}
 
-  // Both park. SaveChanges makes no request unless a record has changed or an archive has expired.
+  bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
+  // Those whose entry was absent when it was written, so that their other objects may be lost too.
+  std::vector<control::DatabaseId> TakeAddedIds() { return std::exchange(added_ids_, {}); }
+
+  // Both park. Unless a record has changed or an archive has expired, SaveChanges only checks now and then
+  // that one entry still exists.
   absl::Status SaveChanges();
   // The database that had the name at `time_us` or, if none is known to, the only one whose last name it is.
   // Fails, and lists the candidates, rather than guess.
@@ -52,9 +57,11 @@ class ArchiveCatalog {
   // The entry that `record` needs, unless the archive has it.
   std::optional<Entry> MakeNewEntry(const DatabaseRecord& record) const;
   absl::Status SaveRecord(control::DatabaseId id);
+  absl::Status ReloadIfEmptied();
   absl::Status RemoveExpiredArchive();
-  // Removes the first image of a clone or restore that was purged before it became ready.
-  absl::Status RemoveAbandonedImage();
+  // Of a purged database without an entry: the first image of a clone or restore that never became ready, or
+  // what an archiver wrote while its archive was deleted.
+  absl::Status RemoveOrphanedObjects();
 
   const io::Environment environment_;
   StateStore& store_;
@@ -64,6 +71,8 @@ class ArchiveCatalog {
   int64_t term_ = 0;  // Of the members below.
   std::map<control::DatabaseId, Entry> entries_;
   std::set<control::DatabaseId> checked_tombstone_ids_;
+  std::vector<control::DatabaseId> added_ids_;
+  int64_t next_probe_time_ns_ = 0;
 };
 
 }  // namespace tusker::controller

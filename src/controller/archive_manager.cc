@@ -14,7 +14,13 @@ namespace {
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 constexpr int64_t kMaxLagNs = 10 * kSecond;
 constexpr int64_t kArchiveWaitTimeoutNs = 12 * kSecond;
+constexpr int64_t kMaxEntryDelayUs = 3 * kSecond / kMicrosecond;
 constexpr int64_t kPollIntervalNs = 250 * kMillisecond;
+
+bool NeedsArchiver(const DatabaseRecord& record) {
+  const bool has_volume = record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
+  return has_volume && record.archive_retention_seconds != 0;
+}
 
 }  // namespace
 
@@ -24,7 +30,8 @@ ArchiveManager::Archiver ArchiveManager::ChooseArchiver(const control::Assignmen
   std::vector<std::string> names = ListCurrentCopies(nodes_, assignment);
   if (std::ranges::count(names, previous.node_name) > 0) return {previous.node_name, now_ns};
   // A change abandons the image in progress, so a short lag causes none.
-  if (nodes_.IsUp(previous.node_name) && (names.empty() || now_ns - previous.current_time_ns < kMaxLagNs))
+  if (FindMember(assignment.members, previous.node_name) != nullptr && nodes_.IsUp(previous.node_name) &&
+      (names.empty() || now_ns - previous.current_time_ns < kMaxLagNs))
     return previous;
   if (names.empty()) names.push_back(assignment.members[0].name);
   return {names[HashInteger(assignment.database_id) % names.size()], now_ns};
@@ -34,12 +41,17 @@ void ArchiveManager::AssignTasks() {
   std::map<control::DatabaseId, Archiver> archivers;
   std::map<std::string, std::vector<storage::ArchiveTask>> tasks;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    const bool has_volume = record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
-    if (!has_volume || record.archive_retention_seconds == 0) continue;
+    if (!NeedsArchiver(record)) continue;
     archivers[id] = ChooseArchiver(record.assignment);
-    tasks[archivers[id].node_name].push_back({id, record.create_time_us, record.archive_retention_seconds});
+    // After the loss of the cluster, objects without an entry would make every name ambiguous.
+    if (!catalog_.HasEntry(id) &&
+        std::abs(environment_.GetClock().GetWallTimeUs() - record.create_time_us) < kMaxEntryDelayUs)
+      continue;
+    tasks[archivers[id].node_name].push_back(
+        {id, record.create_time_us, record.archive_retention_seconds, listing_versions_[id]});
   }
   archivers_ = std::move(archivers);
+  std::erase_if(listing_versions_, [&](const auto& item) { return !archivers_.contains(item.first); });
 
   std::vector<NodeRecord> nodes;
   for (const auto& [name, node] : store_.GetNodes()) {
@@ -64,6 +76,7 @@ void ArchiveManager::AssignTasks() {
 
 void ArchiveManager::SaveCatalog() {
   const absl::Status status = catalog_.SaveChanges();
+  for (const control::DatabaseId id : catalog_.TakeAddedIds()) RequestListing(id);
   if (std::exchange(catalog_status_, status).ok() && !status.ok())
     LogWarning("cannot update the archive's list of databases: {}", GetStatusMessage(status));
 }
@@ -82,18 +95,22 @@ absl::StatusOr<control::Assignment> ArchiveManager::FindDatabase(const std::stri
   return catalog_.FindDatabase(DatabaseReference::Parse(name), time_us);
 }
 
-absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name) const {
+absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name) {
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(name, archive::kLatestTimeUs));
   const control::DatabaseId id = source.database_id;
   const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id));
   storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
   if (lag.error.empty()) lag.error = GetStatusMessage(index.ok() ? catalog_status_ : index.status());
   nlohmann::json description = {{"restorable", nlohmann::json::array()}};
+  if (const DatabaseRecord* record = store_.FindDatabase(id);
+      record != nullptr && NeedsArchiver(*record) && !archivers_.contains(id))
+    archivers_[id] = ChooseArchiver(record->assignment);
   if (archivers_.contains(id))
     description.update(
         {{"archive_node", archivers_.at(id).node_name}, {"archive_lag_seconds", lag.lag_ns / kSecond}});
   if (!lag.error.empty()) description["archive_error"] = lag.error;
   if (!index.ok()) return description;
+  if (archivers_.contains(id)) CheckObjects(id, *index);
   for (const auto& range : index->ListTimeRanges()) {
     description["restorable"].push_back({{"start_time", archive::FormatTime(range.start_time_us)},
                                          {"end_time", archive::FormatTime(range.end_time_us)}});
@@ -101,57 +118,95 @@ absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string
   return description;
 }
 
-bool ArchiveManager::HasWholeLog(const DatabaseRecord& record) const {
+void ArchiveManager::RequestListing(control::DatabaseId id) {
+  listing_versions_[id] = environment_.random.GenerateUint64();
+}
+
+bool ArchiveManager::CheckObjects(control::DatabaseId id, const archive::VolumeIndex& index) {
+  const std::optional<archive::ImageObject> image = index.FindBaseImage();
+  const bool is_whole =
+      image.has_value() &&
+      index.HasWholeImage(archive::OpenVolumeStore(environment_.disk, directory_, id), *image)
+          .value_or(false);
+  // An idle archiver does not notice a loss by itself.
+  if (!is_whole || index.GetEnd() < index.GetKnownEnd()) RequestListing(id);
+  return is_whole;
+}
+
+bool ArchiveManager::PreparePurge(const DatabaseRecord& record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  // Until a purge is requested, an undrop can still lead to more commits.
+  const int64_t time_us =
+      record.purge_request_time_us != 0 ? archive::kLatestTimeUs : environment_.GetClock().GetWallTimeUs();
   const auto volume_end = FindVolumeEnd(nodes_, record);
   if (!volume_end.ok()) return false;
-  const auto index = archive::VolumeIndex::Load(
-      archive::OpenVolumeStore(environment_.disk, directory_, record.assignment.database_id));
-  return index.ok() && index->GetEnd() >= *volume_end && !index->GetImages().empty();
+  const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
+  const auto index = archive::VolumeIndex::Load(objects);
+  if (!index.ok() || !CheckObjects(id, *index) || index->GetEnd() < *volume_end) return false;
+  // A purge may be meant to free a full disk, so it does not depend on the marker.
+  objects.WriteObject(archive::PurgeMarker{*volume_end, time_us}.FormatName(), "").IgnoreError();
+  return true;
+}
+
+std::optional<archive::Position> ArchiveManager::WaitForArchive(control::DatabaseId id) const {
+  const int64_t deadline_ns = io::GetMonotonicNs() + kArchiveWaitTimeoutNs;
+  const DatabaseRecord* record = store_.FindDatabase(id);
+  // A purge itself waits for the archive.
+  for (; record != nullptr && record->state == DatabaseState::kDropped &&
+         (record->needs_fencing || record->purge_request_time_us != 0) && io::GetMonotonicNs() < deadline_ns;
+       record = store_.FindDatabase(id)) {
+    io::SleepFor(kPollIntervalNs);
+  }
+  if (record == nullptr || record->state == DatabaseState::kPurging) return std::nullopt;
+  const bool is_archived = record->archive_retention_seconds != 0;
+  const auto volume_end = FindVolumeEnd(nodes_, DatabaseRecord(*record));
+  if (!volume_end.ok()) return std::nullopt;
+  for (const int64_t log_deadline_ns =
+           std::min(io::GetMonotonicNs() + kArchiveWaitTimeoutNs, deadline_ns + kArchiveWaitTimeoutNs);
+       is_archived && io::GetMonotonicNs() < log_deadline_ns; io::SleepFor(kPollIntervalNs)) {
+    const auto index =
+        archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id));
+    if (!index.ok() ||
+        (index->GetEnd() >= *volume_end && !index->GetImages().empty() && !index->FindOpenGap()))
+      break;
+  }
+  return *volume_end;
 }
 
 absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, int64_t time_us) const {
-  if (time_us != archive::kLatestTimeUs && time_us > environment_.GetClock().GetWallTimeUs())
+  const bool is_latest = time_us == archive::kLatestTimeUs;
+  if (!is_latest && time_us > environment_.GetClock().GetWallTimeUs())
     return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(name, time_us));
-  // A purge ends when its last commits are archived.
-  for (const int64_t deadline_ns = io::GetMonotonicNs() + kArchiveWaitTimeoutNs;
-       time_us == archive::kLatestTimeUs && io::GetMonotonicNs() < deadline_ns;
-       io::SleepFor(kPollIntervalNs)) {
-    const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
-    if (record == nullptr || record->state != DatabaseState::kDropped || record->purge_request_time_us == 0)
-      break;
-  }
   const archive::ObjectStore objects =
       archive::OpenVolumeStore(environment_.disk, directory_, source.database_id);
+  const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
+  const bool has_record = record != nullptr;
+  const bool is_dropped = has_record && record->state == DatabaseState::kDropped;
   auto point = archive::FindRestorePoint(objects, time_us, std::nullopt);
-  if (const DatabaseRecord* record = store_.FindDatabase(source.database_id);
-      absl::IsOutOfRange(point.status()) && record != nullptr && record->state != DatabaseState::kPurging) {
-    // No archived commit follows that time, so the volume must show that the archive lacks none.
-    const auto volume_end = FindVolumeEnd(nodes_, DatabaseRecord(*record));
-    for (const int64_t deadline_ns = io::GetMonotonicNs() + kArchiveWaitTimeoutNs; volume_end.ok();
-         io::SleepFor(kPollIntervalNs)) {
-      const auto index = archive::VolumeIndex::Load(objects);
-      if (index.ok() && (index->GetEnd() < *volume_end || index->GetImages().empty()) &&
-          io::GetMonotonicNs() < deadline_ns)
-        continue;
-      point = archive::FindRestorePoint(objects, time_us, *volume_end);
-      break;
-    }
+  std::optional<archive::Position> volume_end;
+  // If no archived commit follows the time, the volume must show that the archive lacks none.
+  if ((has_record && absl::IsOutOfRange(point.status())) || (is_latest && is_dropped)) {
+    volume_end = WaitForArchive(source.database_id);
+    point = archive::FindRestorePoint(objects, time_us, is_latest ? std::nullopt : volume_end);
   }
   if (!point.ok()) return absl::FailedPreconditionError(point.status().message());
   const std::string image_name = point->image.FormatName();
   const auto manifest = objects.ReadStruct<archive::Manifest>(image_name);
   if (!manifest.ok()) return absl::FailedPreconditionError(manifest.status().message());
-  return SeedPlan{source,
-                  {source.database_id,
-                   manifest->lineage_id,
-                   manifest->redo_version,
-                   point->image.start.lsn,
-                   {},
-                   directory_,
-                   image_name,
-                   point->end_lsn},
-                  manifest->stored_bytes};
+  return SeedPlan{
+      source,
+      {source.database_id,
+       manifest->lineage_id,
+       manifest->redo_version,
+       point->image.start.lsn,
+       {},
+       directory_,
+       image_name,
+       point->end_lsn},
+      manifest->stored_bytes,
+      RestoredMoment{point->time_us, point->precedes_gap || (is_latest && volume_end.has_value() &&
+                                                             point->end_lsn < volume_end->lsn)}};
 }
 
 }  // namespace tusker::controller

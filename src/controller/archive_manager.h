@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "archive/volume_index.h"
 #include "controller/archive_catalog.h"
 #include "controller/seeder.h"
 #include "service/metrics.h"
@@ -27,9 +28,10 @@ class ArchiveManager {
   // These park.
   void AssignTasks();
   void SaveCatalog();
-  absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name) const;
-  // True if the archive can restore the last commit that the volume has now.
-  bool HasWholeLog(const DatabaseRecord& record) const;
+  absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name);
+  // For a dropped and fenced volume. Returns true, and marks the archive, if that can restore its last
+  // commit.
+  bool PreparePurge(const DatabaseRecord& record);
   // `time_us` may be archive::kLatestTimeUs.
   absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, int64_t time_us) const;
 
@@ -39,6 +41,13 @@ class ArchiveManager {
     int64_t current_time_ns = 0;  // When its copy last was current.
   };
 
+  // Returns false, and has the archiver check its objects, unless an image and the log lead to the last of
+  // them.
+  bool CheckObjects(control::DatabaseId id, const archive::VolumeIndex& index);
+  void RequestListing(control::DatabaseId id);
+  // Waits, for a limited time, until the archive has what the volume has committed. Returns the end of that,
+  // if the volume's nodes can tell.
+  std::optional<archive::Position> WaitForArchive(control::DatabaseId id) const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
   absl::StatusOr<control::Assignment> FindDatabase(const std::string& name, int64_t time_us) const;
 
@@ -50,6 +59,7 @@ class ArchiveManager {
   absl::Status catalog_status_;
   std::map<control::DatabaseId, Archiver> archivers_;
   std::map<control::DatabaseId, storage::ArchiveLag> lags_;
+  std::map<control::DatabaseId, uint64_t> listing_versions_;
   uint64_t gap_count_ = 0;
 };
 

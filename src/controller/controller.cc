@@ -40,7 +40,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       rebalancer_(store_, nodes_, hosts_, mover_),
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
                           options_.rebalance_delay_ns),
-      seeder_(store_, nodes_, fleet_),
+      seeder_(store_, nodes_, fleet_, options_.archive_directory),
       archives_(environment, store_, nodes_, options_.archive_directory),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_},
            credentials_.api_token, options_.client_address, options_.cluster_key, environment.random) {}
@@ -118,7 +118,7 @@ void Controller::PurgeDatabases() {
   }
   io::ForEachConcurrently(ids.size(), kMaxConcurrentPurgeCount, [&](size_t index) {
     const absl::Status status = fleet_.PurgeIfDue(
-        ids[index], [this](const DatabaseRecord& record) { return archives_.HasWholeLog(record); });
+        ids[index], [this](const DatabaseRecord& record) { return archives_.PreparePurge(record); });
     if (!status.ok()) LogWarning("cannot purge database {:016x}: {}", ids[index], GetStatusMessage(status));
   });
 }

@@ -71,6 +71,14 @@ struct DatabaseRecord {
   }
 };
 
+// What a restore holds.
+struct RestoredMoment {
+  int64_t time_us = 0;
+  bool lacks_later_commits =
+      false;  // The latest moment was requested, and the source is known to have gone on.
+  TUSKER_FIELDS(time_us, lacks_later_commits)
+};
+
 // Proof that an API request has made its change. It is stored in the same transaction as the change.
 struct Receipt {
   std::string key_hash;      // Of the Idempotency-Key. Empty if there was none: nothing is stored then.
@@ -78,7 +86,8 @@ struct Receipt {
   std::string salt;          // Of a new password, which is derived again for a repeated request.
   uint64_t schedule_id = 0;  // The database's last one after the change.
   control::DatabaseId database_id = 0;  // Of the changed database.
-  TUSKER_FIELDS(key_hash, request_hash, salt, schedule_id, database_id)
+  std::optional<RestoredMoment> restored_moment;
+  TUSKER_FIELDS(key_hash, request_hash, salt, schedule_id, database_id, restored_moment)
 };
 
 struct NodeRecord {

@@ -1,5 +1,6 @@
 #include "controller/seeder.h"
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/fiber.h"
@@ -13,6 +14,7 @@ using storage::SeedStage;
 constexpr int64_t kPollIntervalNs = 50 * kMillisecond;
 constexpr int64_t kCallTimeoutNs = 3 * kSecond;
 constexpr int64_t kNodeTimeoutNs = 15 * kSecond;
+constexpr int64_t kArchiveStallTimeoutNs = 30 * kSecond;
 constexpr int64_t kErrorRetentionNs = 600 * kSecond;
 
 absl::Status MakeInterruptedError() {
@@ -54,7 +56,7 @@ absl::StatusOr<Seeder::Progress> Seeder::GetProgress(control::DatabaseId id) con
 }
 
 void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
-  if (copy.progress.stage == SeedStage::kComplete) return;
+  if (copy.progress.stage == SeedStage::kComplete && !request.first_image.has_value()) return;
   const auto reply = nodes_.GetChannels().Call(copy.member.address, request, kCallTimeoutNs);
   const int64_t now_ns = io::GetMonotonicNs();
   if (reply.ok()) {
@@ -66,6 +68,46 @@ void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
   }
 }
 
+bool Seeder::IsInterrupted(control::DatabaseId id, int64_t term) const {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  return term != store_.GetTerm() || record == nullptr || record->state != DatabaseState::kCreating;
+}
+
+// An image that is read beside a writer restores nothing before its end. But an archive that is full or hangs
+// must not prevent a recovery: then the database starts without the image, and its archive's lag shows that.
+absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::vector<Copy> copies,
+                                       uint64_t estimated_bytes, int64_t term) {
+  const control::DatabaseId id = request.volume.volume_id;
+  if (IsInterrupted(id, term)) return MakeInterruptedError();
+  const DatabaseRecord record = *store_.FindDatabase(id);
+  if (archive_directory_.empty() || record.archive_retention_seconds == 0) return absl::OkStatus();
+  request.first_image = {archive_directory_, {id, record.create_time_us, record.archive_retention_seconds}};
+  std::ranges::rotate(copies, copies.begin() + static_cast<ptrdiff_t>(HashInteger(id) % copies.size()));
+  std::string error;
+  for (Copy& copy : copies) {
+    uint64_t done_bytes = 0;
+    int64_t progress_time_ns = copy.reply_time_ns = io::GetMonotonicNs();
+    for (error.clear(); error.empty(); io::SleepFor(kPollIntervalNs)) {
+      if (IsInterrupted(id, term)) return MakeInterruptedError();
+      copy.progress.first_image = copy.progress.first_image.value_or(storage::FirstImageProgress());
+      PollCopy(request, copy);
+      if (!copy.progress.first_image.has_value()) return absl::OkStatus();
+      error = copy.failure.ok() ? copy.progress.first_image->error : GetStatusMessage(copy.failure);
+      const uint64_t written_bytes = copy.progress.first_image->page_count * page::kPageBytes;
+      if (std::exchange(done_bytes, written_bytes) < written_bytes) progress_time_ns = io::GetMonotonicNs();
+      seedings_[id] =
+          Progress{SeedStage::kApplyingLog, done_bytes, std::max(done_bytes, estimated_bytes), true};
+      if (io::GetMonotonicNs() - progress_time_ns > kArchiveStallTimeoutNs) {
+        LogWarning("database {} starts without an image: the archive makes no progress",
+                   request.volume.database_name);
+        return absl::OkStatus();
+      }
+    }
+  }
+  LogWarning("database {} starts without an image: {}", request.volume.database_name, error);
+  return absl::OkStatus();
+}
+
 absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, int64_t term) {
   const control::DatabaseId id = assignment.database_id;
   storage::SeedVolumeRequest request{{id, assignment.database_name, assignment.members}, plan.origin};
@@ -73,9 +115,7 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
   copies.reserve(assignment.members.size());
   for (const storage::Member& member : assignment.members) copies.push_back({member, io::GetMonotonicNs()});
   for (std::string failures;; io::SleepFor(kPollIntervalNs)) {
-    const DatabaseRecord* const record = store_.FindDatabase(id);
-    if (term != store_.GetTerm() || record == nullptr || record->state != DatabaseState::kCreating)
-      return MakeInterruptedError();
+    if (IsInterrupted(id, term)) return MakeInterruptedError();
     if (copies.size() < storage::kWriteQuorum) {
       return absl::FailedPreconditionError(
           fmt::format("fewer than {} storage nodes can build the volume{}", storage::kWriteQuorum, failures));
@@ -94,7 +134,8 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
         std::ranges::min(copies, {}, [](const Copy& copy) {
           return std::tuple(copy.progress.stage, copy.progress.applied_lsn, copy.progress.copied_page_count);
         }).progress;
-    if (slowest.stage == SeedStage::kComplete) return absl::OkStatus();
+    if (slowest.stage == SeedStage::kComplete)
+      return ArchiveFirstImage(request, copies, plan.estimated_bytes, term);
     if (slowest.stage == SeedStage::kCopyingPages) {
       const uint64_t copied_bytes = slowest.copied_page_count * page::kPageBytes;
       seedings_[id] = Progress{slowest.stage, copied_bytes, std::max(copied_bytes, plan.estimated_bytes)};

@@ -10,10 +10,12 @@ struct SeedPlan {
   control::Assignment settings;  // Of the source.
   storage::SeedOrigin origin;
   uint64_t estimated_bytes = 0;
+  std::optional<RestoredMoment> moment;
 };
 
 // Creates databases whose storage nodes build their volumes from the contents of another. Such a database
-// stays in kCreating until four copies are complete, so one whose seeding is interrupted is purged.
+// stays in kCreating until four copies and the archive's first image are complete, so one whose seeding is
+// interrupted is purged.
 class Seeder {
  public:
   // Of the slowest copy, in its current stage.
@@ -21,10 +23,12 @@ class Seeder {
     storage::SeedStage stage = storage::SeedStage::kCopyingPages;
     uint64_t done_bytes = 0;
     uint64_t total_bytes = 0;
+    bool is_archiving = false;  // The copies are complete, and the bytes are those of the first image.
   };
 
-  Seeder(StateStore& store, NodeRegistry& nodes, Fleet& fleet)
-      : store_(store), nodes_(nodes), fleet_(fleet) {}
+  // `archive_directory` is empty if the cluster has no archive.
+  Seeder(StateStore& store, NodeRegistry& nodes, Fleet& fleet, std::string archive_directory)
+      : store_(store), nodes_(nodes), fleet_(fleet), archive_directory_(std::move(archive_directory)) {}
 
   // Returns once the record and the receipt are stored. The work goes on in the background.
   absl::Status StartSeeding(const Fleet::Creation& creation, const SeedPlan& plan, const Receipt& receipt);
@@ -35,11 +39,15 @@ class Seeder {
   struct Copy;
 
   absl::Status SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, int64_t term);
+  bool IsInterrupted(control::DatabaseId id, int64_t term) const;
+  absl::Status ArchiveFirstImage(storage::SeedVolumeRequest request, std::vector<Copy> copies,
+                                 uint64_t estimated_bytes, int64_t term);
   void PollCopy(const storage::SeedVolumeRequest& request, Copy& copy);
 
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
+  const std::string archive_directory_;
   std::map<control::DatabaseId, absl::StatusOr<Progress>> seedings_;  // Running, or recently failed.
 };
 

@@ -106,11 +106,7 @@ absl::Status VolumeArchiver::ListArchive() {
     return absl::OkStatus();
   }
 
-  std::optional<archive::ImageObject> base;
-  for (const archive::ImageObject& image : index.GetImages()) {
-    if (index.FindLogEnd(image.start) == index.GetEnd() && index.GetEnd().lsn >= image.min_end_lsn)
-      base = image;
-  }
+  std::optional<archive::ImageObject> base = index.FindBaseImage();
   if (base.has_value()) {
     TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *base));
     if (!is_whole) base.reset();
