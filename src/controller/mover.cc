@@ -48,8 +48,14 @@ absl::Status Mover::CheckDestination(const DatabaseRecord& record, const std::st
 absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover) {
   const control::DatabaseId id = record.assignment.database_id;
   if (!store_.IsAudited(id)) return MakeUnauditedError();
-  TUSKER_ASSIGN_OR_RETURN(handover,
-                          nodes_.CallAgent(record.host, control::HandOverSessions{id}, kHandoverTimeoutNs));
+  // A handover whose record etcd refuses would stall the sessions until their agent gives up waiting for it.
+  TUSKER_RETURN_IF_ERROR(store_.PutDatabase(record, {}));
+  control::HandOverSessions request{id};
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == control::NodeRole::kGateway && !nodes_.IsUp(name))
+      request.disconnected_gateway_indexes.push_back(node.gateway_index);
+  }
+  TUSKER_ASSIGN_OR_RETURN(handover, nodes_.CallAgent(record.host, request, kHandoverTimeoutNs));
   handover.exited_generation = std::exchange(record.assignment.generation, fleet_.MakeGeneration(record));
   return absl::OkStatus();
 }
@@ -95,6 +101,9 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
   const auto second_lock = fleet_.LockName(std::max(name, new_name));
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
   TUSKER_RETURN_IF_ERROR(fleet_.CheckNameIsFree(new_name));
+  // Without a quorum the rename waits, as it does for a transaction.
+  if (const absl::Status status = PrepareHost(current.host, current.assignment); !status.ok())
+    return absl::AbortedError(status.message());
   Fleet::Update update{receipt};
   return fleet_.UpdateLocked(current.assignment.database_id, update, [&](DatabaseRecord& record) {
     TUSKER_RETURN_IF_ERROR(HandOver(record, update.handover));
@@ -107,10 +116,11 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
 absl::Status Mover::UpgradeCompute(const std::string& name) {
   const auto lock = fleet_.LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
-  // The new compute raises the stored format, after which the database cannot fail over to an older host.
+  // The new compute may raise a stored format, after which the database cannot fail over to an older host.
+  const uint16_t required_version =
+      std::max(control::kReconcilingPeerVersion, hosts_.GetRequiredVersion(current.assignment.database_id));
   for (const auto& [host, node] : store_.GetNodes()) {
-    if (node.protocol_version < control::kReconcilingPeerVersion &&
-        (host == current.host || hosts_.CanTakeDatabases(node))) {
+    if (node.protocol_version < required_version && (host == current.host || hosts_.CanTakeDatabases(node))) {
       return absl::FailedPreconditionError(
           fmt::format("the agent of host {} runs an older release; upgrade or drain that host first", host));
     }
