@@ -36,7 +36,19 @@ install_node_driver() {
   fi
 }
 
+# tests/upgrade starts from the previous release, if the history has its commit.
+build_previous_release() {
+  local commit=ce991b7
+  local directory=$PWD/build/release-$commit
+  if [[ -v TUSKER_OLD_BIN_DIR ]] || ! git cat-file -e "$commit" 2>/dev/null; then return; fi
+  mkdir -p "$directory"
+  git archive "$commit" | tar -x -C "$directory"
+  (cd "$directory" && build_variant release programs -DTUSKER_BUILD_TESTS=OFF)
+  export TUSKER_OLD_BIN_DIR=$directory/build/release/bin
+}
+
 run_release() {
+  build_previous_release
   install_node_driver
   scripts/install_clients.sh
   build_variant release all -DTUSKER_BUILD_TESTS=ON

@@ -29,6 +29,11 @@ ONSALE_SECONDS = float(os.environ.get("TUSKER_ONSALE_SECONDS", 60))
 DATABASE_NAME = "tickets"
 
 
+def is_first_release():
+    """Release 0.1.0 has no `db clone`, and its databases have the C locale."""
+    return "clone" not in subprocess.check_output([OLD_DIRECTORY / "tusker", "db", "--help"], text=True)
+
+
 class MixedCluster(Cluster):
     """Starts with the programs of `bin_directory`, and with one database."""
 
@@ -174,7 +179,8 @@ def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
         assert list_hosts() == {"agent-1"}
         cluster.restart_node("agent-2")
         wait_until(lambda: list_hosts() == {"agent-2"})
-        assert [query_upper_case(url) for url in (cluster.url, *new_urls)] == ["é", "É", "É", "É"]
+        assert query_upper_case(cluster.url) == ("é" if is_first_release() else "É")
+        assert [query_upper_case(url) for url in new_urls] == ["É"] * 3
 
 
 def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
@@ -196,7 +202,7 @@ def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
             connection.execute("ALTER TABLE t ALTER n SET (counter = true)")
         install_compute(OLD_DIRECTORY)
         (log_path,) = cluster.data_directory.glob("nodes/*/data/computes/*/log")
-        wait_until(lambda: "transaction format version 2" in log_path.read_text())
+        wait_until(lambda: "transaction format version 3" in log_path.read_text())
         with pytest.raises(psycopg.OperationalError):
             psycopg.connect(cluster.url, connect_timeout=2)
         install_compute(BIN_DIRECTORY)
