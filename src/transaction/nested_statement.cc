@@ -59,7 +59,8 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
 NestedStatement::~NestedStatement() {
   const io::InterruptionScope no_interruption;  // is_nested_command may need a large allocation.
   // While the outermost statement unwinds for a rerun, it keeps every lock.
-  if (attempt_number_ > 1 && !transaction_.locks_.IsWaiting() && !first_.is_outermost_rerun_)
+  if (attempt_number_ > 1 && !transaction_.locks_.IsWaiting() && !first_.is_outermost_rerun_ &&
+      !first_.is_first_rerun_)
     transaction_.locks_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
   const Statement::Attempt nested = std::exchange(statement_.attempt_, std::move(saved_attempt_));
   Statement::Attempt& enclosing = statement_.attempt_;
@@ -97,24 +98,31 @@ void NestedStatement::PrepareRerun() {
   first_.is_outermost_rerun_ |= has_released_enclosing_lock_;
   // A pending lock wait is a stackless one, which needs the whole stack unwound.
   if (transaction_.locks_.IsWaiting() || first_.is_outermost_rerun_) throw RerunStatement{};
+  if (first_.is_first_rerun_ && this != &first_) throw RerunStatement{};
+  is_first_rerun_ = false;
   CountRarePath("transaction.nested_statement_rerun");
   ++attempt_number_;
   transaction_.locks_.UnclaimRequestsFrom(first_lock_sequence_);
   transaction_.UndoAttempt();
 }
 
-void NestedStatement::TryRerunOutermost(Lsn min_lsn) {
-  if (statement_.snapshot_ != &transaction_.snapshot_ || !transaction_.CanRerunOutermost()) return;
+void NestedStatement::TryRerunEnclosing(Lsn min_lsn) {
+  if (statement_.snapshot_ != &transaction_.snapshot_) return;
+  // A procedure that has committed cannot be rerun, but each of its statements can.
+  const bool is_outermost = transaction_.CanRerunOutermost();
+  if (!is_outermost && !transaction_.CanRerunFirstNested()) return;
+  NestedStatement* inner = this;  // Directly inside the statement to rerun.
+  while (inner->parent_ != (is_outermost ? nullptr : &first_)) inner = inner->parent_;
   ReadSet& read_set = transaction_.read_set_;
   const absl::Cleanup restore_nesting = [&, earlier_reads = read_set.GetEarlierExtent()] {
     read_set.SetEarlierExtent(earlier_reads);
     transaction_.nested_ = this;
   };
-  read_set.SetEarlierExtent(first_.saved_earlier_reads_);
-  transaction_.nested_ = nullptr;
+  read_set.SetEarlierExtent(inner->saved_earlier_reads_);
+  transaction_.nested_ = inner->parent_;
   if (transaction_.TryMoveSnapshot(min_lsn) == Transaction::MoveResult::kRefused) return;
   CountRarePath("transaction.outermost_statement_rerun");
-  first_.is_outermost_rerun_ = true;
+  (is_outermost ? first_.is_outermost_rerun_ : first_.is_first_rerun_) = true;
   throw RerunStatement{};
 }
 

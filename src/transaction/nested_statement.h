@@ -27,7 +27,7 @@ class NestedStatement {
   NestedStatement& operator=(const NestedStatement&) = delete;
   ~NestedStatement();
 
-  // After RerunStatement: undoes this statement's writes. Throws RerunStatement again if the outermost
+  // After RerunStatement: undoes this statement's writes. Throws RerunStatement again if an enclosing
   // statement has to be rerun.
   void PrepareRerun();
 
@@ -35,8 +35,9 @@ class NestedStatement {
   friend class LockOwner;
   friend class Transaction;
 
-  // Throws RerunStatement for the outermost statement, unless that cannot be rerun at `min_lsn`.
-  void TryRerunOutermost(Lsn min_lsn);
+  // Throws RerunStatement for the outermost statement, or else for first_, unless neither can be rerun at
+  // `min_lsn`.
+  void TryRerunEnclosing(Lsn min_lsn);
 
   Transaction& transaction_;
   Statement& statement_;
@@ -62,6 +63,7 @@ class NestedStatement {
   uint32_t first_command_ = 0;
   uint32_t attempt_number_ = 1;
   bool is_outermost_rerun_ = false;  // Set in first_.
+  bool is_first_rerun_ = false;      // Likewise.
   // It has released a session-level lock of an enclosing statement, so it can be rerun only together with
   // that.
   bool has_released_enclosing_lock_ = false;

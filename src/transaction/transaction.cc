@@ -171,6 +171,18 @@ bool Transaction::CanRerunOutermost() const {
                          statement_->attempt_.write_count + nested_->enclosing_write_count_);
 }
 
+// For a statement that runs inside NestedStatement::first_.
+bool Transaction::CanRerunFirstNested() const {
+  const NestedStatement& first = nested_->first_;
+  for (const NestedStatement* nested = nested_; nested != &first; nested = nested->parent_) {
+    if (!nested->saved_options_.is_rerunnable) return false;
+  }
+  return nested_ != &first && statement_->options_.is_rerunnable && !first.has_released_enclosing_lock_ &&
+         HasAttemptsLeft(first.attempt_number_, statement_->attempt_.write_count +
+                                                    nested_->enclosing_write_count_ -
+                                                    first.enclosing_write_count_);
+}
+
 // Moves the snapshot to the commit point or to `min_lsn`, unless that would change what earlier statements
 // have read. With `checks_statement`, also finds out whether it changes what the current one has read.
 Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_statement) {
@@ -225,7 +237,7 @@ void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
     min_lsn = core_.GetNewestCommitLsn();
   const MoveResult result = TryMoveSnapshot(min_lsn, checks_statement);
   if (result == MoveResult::kRefused) {
-    if (nested_ != nullptr) nested_->TryRerunOutermost(min_lsn);
+    if (nested_ != nullptr) nested_->TryRerunEnclosing(min_lsn);
     ThrowSerializationFailure(
         open_statements_->next_open_ != nullptr
             ? "An open cursor keeps the transaction at its snapshot."
@@ -236,6 +248,7 @@ void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
 
 bool Transaction::TryAdvanceSnapshot() {
   const Statement& statement = GetStatement();
+  if (statement.snapshot_->lsn >= core_.GetNewestCommitLsn()) return true;
   return (statement.snapshot_ != &snapshot_ || !statement.attempt_.has_read) &&
          TryMoveSnapshot(core_.GetNewestCommitLsn()) != MoveResult::kRefused;
 }

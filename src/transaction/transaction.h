@@ -331,6 +331,7 @@ class Transaction {
   void LeaveStatement();
   bool CanRerun() const;
   bool CanRerunOutermost() const;
+  bool CanRerunFirstNested() const;
   void UndoAttempt();
   void NoteSessionLockRelease(const AdvisoryLock& lock);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);

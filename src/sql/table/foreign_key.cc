@@ -208,8 +208,15 @@ bool ParentLookup::LockParent(KeyValues values) {
     const bool has_advanced = table_key_.empty()
                                   ? transaction_->AdvanceToLatestVersion(index_->tree_id, key_)
                                   : transaction_->AdvanceToLatestVersion(parent_->tree_id, table_key_);
-    if (!has_advanced) return false;
+    if (has_advanced) continue;
+    // Nor does such an index hold the keys that only the snapshot has.
+    if (options.view == ReadView::kLatest || transaction_->IsVisible(index_->builder_transaction_id))
+      return false;
+    transaction_->RequireVisible(index_->builder_transaction_id);
   }
+  // The row may have got this key before it was unique, and so without a conflict with the lock.
+  if (!CanReadIndex(*transaction_, *index_) && !table_key_.empty())
+    transaction_->AdvanceToLatestVersion(parent_->tree_id, table_key_);
   found_key_.swap(key_);
   return true;
 }
