@@ -8,6 +8,8 @@ whether or not there was room. And a volume with nothing to checkpoint took any 
 **Fix.** A node drops the last uncommitted frames, and asks for them when it has room. The writer resends four chunks for each such acknowledgement. Beyond its limits, a
 volume takes only what a commit needs: one frame past the commit point, or the log through a marker or an admission. A node in that state asks for the commit point.
 
+That alone left 44 of the 72 loads failing: they took 19 s together, and a commit's timeout ran while its log was advancing. The timeout now starts again whenever the commit point comes closer.
+
 **Cost.** Three flags at the end of an acknowledgement. An older writer ignores them, and resends on its timer.
 
 **Tests.** `NodeLimitsTest.ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum` and `UncommittedLogOfManyVolumesStaysWithinTheRedoMemory`.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "common/error.h"
 #include "common/units.h"
@@ -36,13 +37,17 @@ class OutputGate {
     if (needs_read_lease_ && !volume.HasReadLease()) volume.RequestReadLease();
   }
 
-  // commit_timeout counts from the first call that does not release. A lease can lapse while output waits for
-  // the commit point, so call Volume::RequestReadLease after each retry that holds.
+  // commit_timeout counts from the first call that does not release, and again whenever the commit point has
+  // come closer: storage that is only busy has its quorum. A lease can lapse while output waits for the
+  // commit point, so call Volume::RequestReadLease after each retry that holds.
   Decision Decide(volume::Volume& volume, int64_t commit_timeout_ns) {
-    const bool is_durable = volume.GetCommitPoint() >= dependency_lsn_;
+    const page::Lsn commit_point = volume.GetCommitPoint();
+    const bool is_durable = commit_point >= dependency_lsn_;
     if (is_durable && (!needs_read_lease_ || volume.HasReadLease())) return Decision::kRelease;
     const int64_t now_ns = io::GetMonotonicNs();
-    if (deadline_ns_ == 0) {
+    const page::Lsn previous_commit_point = std::exchange(last_commit_point_, commit_point);
+    if (deadline_ns_ == 0 ||
+        (previous_commit_point < dependency_lsn_ && commit_point > previous_commit_point)) {
       deadline_ns_ = now_ns + commit_timeout_ns;
     } else if (now_ns - last_decision_ns_ > kMaxRetryIntervalNs) {
       // The process was paused, so the storage nodes have had no chance to answer.
@@ -76,6 +81,7 @@ class OutputGate {
   static constexpr int64_t kStallGraceNs = 500 * kMillisecond;
 
   page::Lsn dependency_lsn_ = 0;
+  page::Lsn last_commit_point_ = 0;
   int64_t deadline_ns_ = 0;
   int64_t last_decision_ns_ = 0;
   bool needs_read_lease_ = false;

@@ -67,6 +67,11 @@ class Disk {
 // Uses io_uring where the kernel allows it, and otherwise a thread pool.
 Disk& GetSystemDisk();
 
+// An io_uring write can complete after its process has been killed. This blocks the thread until no such
+// write is in flight to a file of `directory` that was opened with `direct`, and no process has one open that
+// way.
+absl::Status WaitForEarlierWrites(const std::string& directory);
+
 absl::StatusOr<std::string> ReadFile(Disk& disk, const std::string& path);
 // Replaces the file atomically and durably.
 absl::Status ReplaceFile(Disk& disk, const std::string& path, std::string_view contents);

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -136,6 +137,7 @@ class SystemDisk final : public Disk {
     TUSKER_RETURN_IF_ERROR(ConvertResult(descriptor, "open", path));
     // Fails on file systems without direct I/O, where the file stays buffered.
     const bool is_direct = options.direct && fcntl(static_cast<int>(descriptor), F_SETFL, O_DIRECT) == 0;
+    if (options.direct) flock(static_cast<int>(descriptor), LOCK_SH | LOCK_NB);  // For WaitForEarlierWrites.
     return std::make_unique<SystemFile>(descriptor, path, is_direct);
   }
 
@@ -201,6 +203,22 @@ class SystemDisk final : public Disk {
 };
 
 }  // namespace
+
+// A request in flight refers to its open file description, whose lock therefore outlasts the process too.
+absl::Status WaitForEarlierWrites(const std::string& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::end(entry); entry.increment(error)) {
+    const std::string path = entry->path();
+    const int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC);
+    if (descriptor < 0) continue;  // This process cannot write it either.
+    const int error_number = TEMP_FAILURE_RETRY(flock(descriptor, LOCK_EX)) == 0 ? 0 : errno;
+    close(descriptor);
+    TUSKER_RETURN_IF_ERROR(ConvertResult(-error_number, "lock", path));
+  }
+  return error == std::errc::no_such_file_or_directory ? absl::OkStatus()
+                                                       : ConvertResult(-error.value(), "list", directory);
+}
 
 Disk& GetSystemDisk() {
   static auto* const disk = new SystemDisk;

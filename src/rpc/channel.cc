@@ -260,6 +260,12 @@ void Channel::Close() {
   }
 }
 
+// A client's first bytes are few, so they stay unsent only until the connection is established.
+bool Channel::IsConnecting() const {
+  return !IsClosed() && state_ == State::kAwaitingHello &&
+         (own_hello_.empty() || stream_->GetUnsentBytes() > 0);
+}
+
 size_t Channel::GetUnsentBytes() const {
   return IsClosed() ? 0 : early_output_.size() + stream_->GetUnsentBytes();
 }

@@ -84,6 +84,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private io::
   void Close();
   bool IsClosed() const { return stream_ == nullptr; }
   bool IsReady() const { return !IsClosed() && state_ == State::kReady; }
+  // True while not even the peer's kernel has answered, which tells an unreachable peer from a slow one.
+  bool IsConnecting() const;
   size_t GetUnsentBytes() const;
   void Flush();
   void SetReading(bool is_reading);

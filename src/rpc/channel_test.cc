@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/units.h"
+#include "io/fiber.h"
 #include "io/system_loop.h"
 #include "rpc/server.h"
 
@@ -120,6 +121,22 @@ TEST(HostNameTest, ChannelToLocalhostAnswersCallsAndPings) {
     EXPECT_TRUE(channel->HasUnansweredPing());
     ASSERT_TRUE(channel->Call(Echo{"second"}, 60 * kSecond).ok());
     EXPECT_FALSE(channel->HasUnansweredPing());
+  });
+}
+
+TEST(ConnectingTest, APeerThatAcceptsButStaysSilentIsNotUnreachable) {
+  io::LoopThread thread("test");
+  io::RunOnFiber(thread.GetLoop(), [&] {
+    const io::Environment environment = io::MakeSystemEnvironment(thread.GetLoop());
+    std::unique_ptr<io::Stream> accepted_stream;
+    const auto listener = environment.network.Listen(
+        environment.loop, "127.0.0.1:0", {},
+        [&](std::unique_ptr<io::Stream> stream) { accepted_stream = std::move(stream); });
+    const auto channel = Channel::Connect(environment, (*listener)->GetAddress(), kKey, {});
+    EXPECT_TRUE(channel->IsConnecting());
+    while (accepted_stream == nullptr) io::SleepFor(kMillisecond);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(channel->Call(Echo{"text"}, 200 * kMillisecond).status()));
+    EXPECT_FALSE(channel->IsConnecting());
   });
 }
 

@@ -12,6 +12,7 @@
 #include "service/metrics.h"
 #include "service/program.h"
 #include "service/signals.h"
+#include "storage/format/data_directory.h"
 #include "storage/storage_node.h"
 
 const char* malloc_conf = tusker::storage::kAllocatorConfiguration;
@@ -142,6 +143,8 @@ void Run(int argument_count, char** arguments) {
   flags.node.cluster_key = service::ExitOnError(service::ReadSecretFile(flags.cluster_key_path));
   flags.node.on_failure = [](const absl::Status&) { std::_Exit(1); };
   service::ExitOnError(LockDataDirectory(flags.node.data_directory));
+  for (const auto get_directory : {GetJournalDirectory, GetPagesDirectory, GetLogDirectory})
+    service::ExitOnError(io::WaitForEarlierWrites(get_directory(flags.node.data_directory)));
 
   io::SystemLoop loop;
   loop.SetPolling(flags.poll_us * kMicrosecond);

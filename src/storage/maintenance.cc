@@ -47,6 +47,7 @@ void Maintenance::ReclaimRedoMemory() {
   for (const auto& [volume_id, replica] : replicas_) {
     if (replica->IsWaitingForMemory()) replica->Advance();
     if (excess_bytes <= 0) continue;
+    replica->StartSettlingTail();
     const StoredVolume& stored = replica->GetStored();
     if (replica->IsCheckpointing()) {
       excess_bytes -= stored.GetRedoBytes();

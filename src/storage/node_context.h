@@ -45,7 +45,8 @@ struct NodeContext {
   FiberScope fibers{environment.loop};
   WorkerPool page_workers{environment.loop, options.page_thread_count, "pages"};
   WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
-  RetentionResources retention{environment.disk, background_workers, options.retention,
+  SpaceReclaimer reclaimer{environment.disk, fibers, options};
+  RetentionResources retention{environment.disk, background_workers, reclaimer, options.retention,
                                GetLogDirectory(options.data_directory)};
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, options,

@@ -92,6 +92,10 @@ struct StorageNodeOptions {
   int64_t fetch_log_bytes = 512 * kKiB;  // In one reply to a peer, and in one chunk of retained log.
   int64_t repair_bytes_per_second = 256 * kMiB;
   int64_t scrub_bytes_per_second = 64 * kMiB;
+  // Removed files of retained log and of the journal are freed at this rate. See
+  // journal/bug-log-expiry-stalls-commits.md.
+  int64_t reclaim_bytes_per_second = 32 * kMiB;
+  int64_t reclaim_step_bytes = 512 * kKiB;
   int64_t scrub_interval_ns = int64_t{24} * 3600 * kSecond;  // Zero: only on request.
   int64_t peer_timeout_ns = 2 * kSecond;
   int64_t retry_delay_ns = 20 * kMillisecond;  // Doubles up to peer_timeout_ns.

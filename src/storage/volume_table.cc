@@ -5,10 +5,18 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "io/parallel.h"
 #include "storage/seeding/archive_source.h"
 #include "storage/seeding/live_source.h"
 
 namespace tusker::storage {
+namespace {
+
+constexpr int kMaxReplayCount = 3;
+constexpr int64_t kReplayDelayFactor = 5;  // Of disk_full_retry_ns.
+constexpr size_t kConcurrentOpenCount = 16;
+
+}  // namespace
 
 absl::Status VolumeTable::Recover() {
   const StorageNodeOptions& options = context_.options;
@@ -20,17 +28,9 @@ absl::Status VolumeTable::Recover() {
 
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
-  uint64_t unknown_batch_number = 0;
-  auto recovered = RecoverJournal(context_.environment.disk, directory, *salt, [&](const Batch& batch) {
-    if (!ReplayBatch(batch, volumes)) unknown_batch_number = batch.header.number;
-  });
+  auto recovered = ReplayJournal(*salt, volumes);
   if (!recovered.ok()) return recovered.status();
-  // Its checksum was valid, so this is no damage.
-  if (unknown_batch_number != 0) {
-    return absl::FailedPreconditionError(fmt::format(
-        "batch {} in {} has a record type, log entry or redo version that this release cannot read",
-        unknown_batch_number, directory));
-  }
+  TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> incomplete_ids, ListVolumesWithoutPages(volumes));
   // This follows every check of the formats, and precedes every write in the new one.
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull(
       [&] { return RaiseFormatVersion(context_.environment, options.data_directory, options.name); }));
@@ -39,7 +39,9 @@ absl::Status VolumeTable::Recover() {
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
   context_.journal = std::make_unique<Journal>(
       context_.environment.disk, context_.fibers, options.journal, directory, *salt, *std::move(recovered),
-      Journal::Callbacks{.on_new_segment = context_.request_maintenance, .on_failure = context_.fail});
+      Journal::Callbacks{.on_new_segment = context_.request_maintenance,
+                         .on_failure = context_.fail,
+                         .remove_file = std::bind_front(&SpaceReclaimer::RemoveFile, &context_.reclaimer)});
 
   for (auto& [volume_id, replayed] : volumes) {
     if (!replayed.record.has_value()) continue;
@@ -49,6 +51,7 @@ absl::Status VolumeTable::Recover() {
     record.is_root_current = !record.is_empty || (record.is_root_current && !may_lack_records);
     const bool has_two_records = replayed.earlier_copy_batch_number != 0;
     const auto replica = std::make_shared<Replica>(context_, volume_id, std::move(replayed), false);
+    if (incomplete_ids.contains(volume_id)) replica->SetLacksPageFile();
     AddReplica(replica);
     // Once every volume has been copied forward, the next recovery starts after the damage.
     if (is_damaged) {
@@ -59,6 +62,75 @@ absl::Status VolumeTable::Recover() {
   }
   RemoveOrphanedPageFiles();
   return AdoptLogFiles();
+}
+
+// Damage is recorded for good, and a fault that passes may affect every node. So only the same few blocks, if
+// they are unreadable in every attempt, count as damage.
+absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, ReplayedVolumes& volumes) {
+  io::Disk& disk = context_.environment.disk;
+  const std::string directory = GetJournalDirectory(context_.options.data_directory);
+  absl::StatusOr<RecoveredJournal> journal;
+  uint64_t unknown_batch_number = 0;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto previous_blocks =
+        journal.ok() ? journal->unreadable_blocks : decltype(journal->unreadable_blocks)();
+    volumes.clear();
+    journal = RecoverJournal(disk, directory, salt, [&](const Batch& batch) {
+      if (!ReplayBatch(batch, volumes)) unknown_batch_number = batch.header.number;
+    });
+    if (journal.ok() ? journal->unreadable_blocks.empty() : !absl::IsUnavailable(journal.status())) break;
+    if (attempt_count == kMaxReplayCount) {
+      if (!journal.ok() || journal->unreadable_blocks == previous_blocks) break;
+      return absl::UnavailableError(fmt::format("reads of {} fail at changing offsets", directory));
+    }
+    context_.fibers.Sleep(kReplayDelayFactor * context_.options.journal.disk_full_retry_ns);
+  }
+  if (!journal.ok()) return journal;
+  // Its checksum was valid, so this is no damage.
+  if (unknown_batch_number != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "batch {} in {} has a record type, log entry or redo version that this release cannot read",
+        unknown_batch_number, directory));
+  }
+  if (!journal->live_segments.empty() || !journal->free_segments.empty()) return journal;
+  // All page files would be removed as orphans.
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                          disk.ListDirectory(context_.store_resources.directory));
+  if (std::ranges::none_of(names, [](const std::string& name) { return name.ends_with(".pages"); }))
+    return journal;
+  return absl::DataLossError(
+      fmt::format("{} has page files but no journal; restore it, or empty the directory to rebuild the node "
+                  "from its peers",
+                  context_.options.data_directory));
+}
+
+absl::StatusOr<absl::btree_set<VolumeId>> VolumeTable::ListVolumesWithoutPages(
+    const ReplayedVolumes& volumes) const {
+  std::vector<std::pair<VolumeId, uint64_t>> slot_counts;
+  for (const auto& [volume_id, replayed] : volumes) {
+    if (!replayed.record.has_value() || replayed.record->root.page_id_limit == 0) continue;
+    const StoreRoot& root = replayed.record->root;
+    uint64_t slot_count = root.block_count;
+    for (const auto* blocks : {&root.image_directories, &root.delta_directories, &root.bitmap_blocks}) {
+      for (const Location& block : *blocks)
+        slot_count = std::max(slot_count, block.HasSlot() ? block.slot + uint64_t{1} : 0);
+    }
+    slot_counts.emplace_back(volume_id, slot_count);
+  }
+  absl::btree_set<VolumeId> volume_ids;
+  absl::Status status;
+  io::ForEachConcurrently(slot_counts.size(), kConcurrentOpenCount, [&](size_t index) {
+    const auto [volume_id, slot_count] = slot_counts[index];
+    const std::string path = context_.store_resources.directory + "/" + GetPageFileName(volume_id);
+    const auto file = context_.environment.disk.Open(path, {});
+    const absl::StatusOr<uint64_t> size_bytes = file.ok() ? (*file)->GetSize() : file.status();
+    if (!absl::IsNotFound(size_bytes.status())) status.Update(size_bytes.status());
+    if (size_bytes.value_or(0) >= slot_count * page::kPageBytes) return;
+    LogError("{} is missing or truncated; this copy will not vote until its peers have rebuilt it", path);
+    volume_ids.insert(volume_id);
+  });
+  TUSKER_RETURN_IF_ERROR(status);
+  return volume_ids;
 }
 
 absl::Status VolumeTable::RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write) {
@@ -169,6 +241,13 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
 }
 
 void VolumeTable::RunSeeding(VolumeId volume_id, Seeding& seeding) {
+  // A start refuses page files without a journal.
+  const auto has_journal = std::make_shared<bool>(false);
+  context_.journal->Append(RecordType::kNothing, volume_id, {}, {},
+                           [has_journal](uint64_t) { *has_journal = true; });
+  while (!*has_journal && !context_.journal->IsDiskFull() &&
+         context_.fibers.Sleep(context_.options.retry_delay_ns / 8)) {
+  }
   absl::StatusOr<VolumeRecord> record = seeding.BuildVolume();
   if (!record.ok()) {
     LogWarning("volume {} was not seeded: {}", volume_id, GetStatusMessage(record.status()));

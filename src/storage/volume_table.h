@@ -1,6 +1,8 @@
 // The volumes of a node: their recovery, creation and deletion. Log thread only, except for FindPageService.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 
 #include "storage/maintenance.h"
@@ -31,6 +33,9 @@ class VolumeTable {
   void Delete(VolumeId volume_id);
 
  private:
+  absl::StatusOr<RecoveredJournal> ReplayJournal(uint64_t salt, ReplayedVolumes& volumes);
+  // Those whose page file is missing, or too short for their root.
+  absl::StatusOr<absl::btree_set<VolumeId>> ListVolumesWithoutPages(const ReplayedVolumes& volumes) const;
   absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write);
   void AddReplica(const std::shared_ptr<Replica>& replica);
   std::shared_ptr<Replica> CreateReplica(VolumeId volume_id, VolumeRecord record);

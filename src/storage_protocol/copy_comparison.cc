@@ -20,7 +20,7 @@ absl::StatusOr<PageHashes> FetchPageHashes(rpc::ChannelPool& channels, const Mem
   for (int attempt_count = 1;; ++attempt_count) {
     absl::StatusOr<PageHashes> reply = channels.Call(member.address, request, kCallTimeoutNs);
     if (reply.ok()) return reply;
-    // The node is already fetching the damaged page from a peer.
+    // The node is already fetching the damaged page, or its whole copy, from a peer.
     if (!absl::IsDataLoss(reply.status()) || attempt_count == kMaxAttemptCount) {
       return absl::FailedPreconditionError(
           fmt::format("{}: {}", member.name, GetStatusMessage(reply.status())));

@@ -92,7 +92,9 @@ struct Configuration {
   std::vector<Member> members;
   // Not empty in a JOINT configuration, which needs a quorum in both sets.
   std::vector<Member> next_members;
-  TUSKER_FIELDS(members, next_members)
+  // Members that missed the volume's creation, and have not been admitted since.
+  std::vector<std::string> absent_names;
+  TUSKER_FIELDS(members, next_members, absent_names)
 
   bool IsJoint() const { return !next_members.empty(); }
   // Of both sets, without duplicates.

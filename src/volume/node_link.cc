@@ -29,6 +29,7 @@ void NodeLink::Connect() {
       {.on_message = [this](rpc::Channel&, const rpc::Message& message) { OnMessage(message); },
        .on_drain = [this](rpc::Channel&) { SendLog(); },
        .on_close = [this](rpc::Channel&, const absl::Status&) { Disconnect(); }});
+  is_unreachable_ = false;
   CallForState(storage::InspectRequest{stream_.options.volume_id}, &NodeLink::OnInspected);
 }
 
@@ -43,10 +44,23 @@ void NodeLink::Disconnect() {
     LogInfo("volume {}: lost the connection to storage node {}", stream_.options.volume_id, member_.name);
     owner_.OnLinkChange(*this);
   }
-  reconnect_delay_ns_ = std::min(std::max(2 * reconnect_delay_ns_, stream_.options.monitor_interval_ns / 4),
-                                 owner_.GetMaxReconnectDelayNs());
   reconnect_timer_ =
-      stream_.environment.loop.RunAfter(reconnect_delay_ns_, lifetime_.Guard([this] { Connect(); }));
+      stream_.environment.loop.RunAfter(ChooseReconnectDelayNs(), lifetime_.Guard([this] { Connect(); }));
+}
+
+// A writer that has work does not wait for this delay: see CheckProgress.
+int64_t NodeLink::ChooseReconnectDelayNs() {
+  const QuorumVolumeOptions& options = stream_.options;
+  const bool has_quorum = owner_.HasTrustedQuorum();
+  // With an attempt always pending, all idle writers of a host would connect in the second in which a zone
+  // returns.
+  if (has_quorum && is_unreachable_) {
+    const int64_t half_ns = options.idle_reconnect_ns / 2;
+    return half_ns + static_cast<int64_t>(stream_.environment.random.GenerateUint64() % (half_ns + 1));
+  }
+  reconnect_delay_ns_ = std::min(std::max(2 * reconnect_delay_ns_, options.monitor_interval_ns / 4),
+                                 has_quorum ? options.idle_reconnect_ns : options.node_timeout_ns / 2);
+  return reconnect_delay_ns_;
 }
 
 void NodeLink::Close() {
@@ -64,7 +78,11 @@ void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(c
       Request::kType, Encode(request), stream_.options.GetCallTimeoutNs(timeout_count_),
       lifetime_.Guard([this, on_state, number = connection_number_](absl::StatusOr<std::string_view> reply) {
         if (number != connection_number_) return;
-        if (absl::IsDeadlineExceeded(reply.status())) ++timeout_count_;
+        if (absl::IsDeadlineExceeded(reply.status())) {
+          is_unreachable_ = channel_->IsConnecting();
+          // A longer timeout helps only a node that is overloaded.
+          if (!is_unreachable_) ++timeout_count_;
+        }
         const std::optional<ReplicaState> state = reply.ok() ? Decode<ReplicaState>(*reply) : std::nullopt;
         if (!state.has_value() || state->node_name != member_.name) {
           LogDebug("storage node {}: {}", member_.name,

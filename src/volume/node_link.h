@@ -36,7 +36,7 @@ class NodeLink final : public ReadLink {
   class Owner {
    public:
     virtual storage::AttachRequest MakeAttachRequest(uint64_t boot_id, bool creates_copy) = 0;
-    virtual int64_t GetMaxReconnectDelayNs() = 0;
+    virtual bool HasTrustedQuorum() const = 0;
     // The link has attached or disconnected, or the node's trust has changed.
     virtual void OnLinkChange(NodeLink& link) = 0;
     virtual void OnAcknowledgement() = 0;
@@ -104,6 +104,7 @@ class NodeLink final : public ReadLink {
   void OnMessage(const rpc::Message& message);
   void OnAcknowledgement(const storage::AcknowledgementMessage& message);
   void UpdateReadTarget();
+  int64_t ChooseReconnectDelayNs();
   bool HasSocketRoom();
   void StartResend(bool has_dropped_frames);
   // `frame` starts at `lsn`, which then advances past it.
@@ -117,7 +118,8 @@ class NodeLink final : public ReadLink {
   uint64_t connection_number_ = 0;
   int64_t connect_time_ns_ = 0;
   int64_t reconnect_delay_ns_ = 0;
-  int timeout_count_ = 0;  // Since the link was last attached.
+  int timeout_count_ = 0;        // Since the link was last attached.
+  bool is_unreachable_ = false;  // The latest attempt to connect got no answer from the node's machine.
   io::TimerId reconnect_timer_;
 
   Session session_;

@@ -223,18 +223,51 @@ class Opener {
                                              options_.monitor_interval_ns / 2;
   }
 
+  // The members without a copy, if `log` has had no writer.
+  std::vector<std::string> ListAbsentMembers(const storage::LogSummary& log) const {
+    std::vector<std::string> names;
+    if (log.GetLastEpoch() != Epoch() || mode_ == OpeningMode::kRebuild) return names;
+    for (const Member& member : log.configuration.members) {
+      const auto contact = contacts_.find(member.name);
+      if (contact == contacts_.end() || !contact->second.state.has_value() ||
+          contact->second.state->trust == Trust::kEmpty)
+        names.push_back(member.name);
+    }
+    return names;
+  }
+
+  // If two members missed the creation and are still empty, the other four suffice: every commit is on all of
+  // them. To lose one, both must have been admitted and wiped, and two others rolled back to before that
+  // admission.
+  int FindMaxRollbackNodes(const storage::LogSummary& log, Reply reply) const {
+    const std::vector<std::string> names =
+        log.GetLastEpoch() == Epoch() ? ListAbsentMembers(log) : log.configuration.absent_names;
+    const bool are_all_empty = std::ranges::all_of(names, [&](const std::string& name) {
+      const auto contact = contacts_.find(name);
+      return contact != contacts_.end() && (contact->second.*reply).has_value() &&
+             (contact->second.*reply)->trust == Trust::kEmpty;
+    });
+    const int max_rollback_nodes = options_.GetMaxRollbackNodes(true);
+    if (!are_all_empty || names.size() != storage::kMemberCount - storage::kWriteQuorum)
+      return max_rollback_nodes;
+    return std::min(max_rollback_nodes, std::max(1, options_.max_rollback_nodes - 1));
+  }
+
   std::optional<Opening> ChooseLog() const {
     const Reply reply = IsMutationEnabled("merge_fence_and_read") ? &Contact::promise : &Contact::read;
     const Contact* best = FindHighestLog(reply);
     if (best == nullptr) return std::nullopt;
     const ReplicaState& state = *(best->*reply);
     const Configuration& configuration = state.log.configuration;
+    const int max_rollback_nodes = FindMaxRollbackNodes(state.log, reply);
     if (!HasQuorum(configuration, reply) ||
-        storage::FindSufficientValue(configuration, CollectVotes(configuration, reply),
-                                     options_.GetMaxRollbackNodes(true)) == 0) {
+        storage::FindSufficientValue(configuration, CollectVotes(configuration, reply), max_rollback_nodes) ==
+            0) {
       return std::nullopt;
     }
     Opening opening{*epoch_, state.identity, state.log, best->member};
+    opening.max_rollback_nodes = max_rollback_nodes;
+    opening.absent_names = ListAbsentMembers(state.log);
     if (mode_ == OpeningMode::kRebuild) opening.forced_members = options_.members;
     if (state.log.end_lsn > state.commit_point) CountRarePath("opening_adopted_tail");
     if (configuration.IsJoint()) CountRarePath("opening_found_joint_configuration");

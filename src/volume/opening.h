@@ -21,6 +21,8 @@ struct Opening {
   storage::Member log_holder;
   // If not empty, the membership that replaces the log's without a quorum of the latter.
   std::vector<storage::Member> forced_members;
+  int max_rollback_nodes = 0;             // Until the marker has committed.
+  std::vector<std::string> absent_names;  // Of a volume that has had no writer. See storage::Configuration.
 };
 
 // Parks. The errors are those of QuorumVolume::Open.

@@ -42,6 +42,9 @@ Lsn Replicator::Start() {
   if (!opening_.forced_members.empty()) {
     AppendConfiguration({opening_.forced_members});
     serving_lsn_ = configuration_lsn_;
+  } else if (opening_.absent_names.size() == storage::kMemberCount - storage::kWriteQuorum) {
+    AppendConfiguration({.members = configuration_.members, .absent_names = opening_.absent_names});
+    serving_lsn_ = configuration_lsn_;
   } else if (IsMutationEnabled("no_marker") && opening_.log.end_lsn > 0) {
     serving_lsn_ = opening_.log.end_lsn;  // The marker then leaves only with the first redo.
   }
@@ -52,6 +55,11 @@ Lsn Replicator::Start() {
 }
 
 void Replicator::Close() {
+  // Without a successor, the nodes would never learn of the last commits, and so not archive them.
+  for (const auto& link : links_) {
+    link->SendCommitPoint();
+    if (link->GetSession().is_attached) link->GetChannel().Flush();
+  }
   CloseLinks();
   while (is_confirming_) confirmation_ended_.Wait();
 }
@@ -82,10 +90,6 @@ storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool crea
   return request;
 }
 
-int64_t Replicator::GetMaxReconnectDelayNs() {
-  return HasTrustedQuorum() ? options_.idle_reconnect_ns : options_.node_timeout_ns / 2;
-}
-
 void Replicator::OnLinkChange(NodeLink& link) {
   NoteActivity();
   if (link.GetSession().is_attached && !link.IsTrusted() && !link.GetSession().is_admission_sent) {
@@ -105,6 +109,7 @@ void Replicator::OnAcknowledgement() {
   });
   UpdateFreshToken();
   AdmitNodes();
+  if (!configuration_.absent_names.empty()) RecordAbsentMembersReturn();
   UpdateCommitPoint();
   if (IsMembershipChanging()) AdvanceMembership();
 }
@@ -205,7 +210,8 @@ void Replicator::RenewLease() {
 void Replicator::UpdateFreshToken() {
   const auto votes = CollectVotes([](const NodeLink& link) { return link.GetSession().echoed_token; });
   const uint64_t token = storage::FindSufficientValue(
-      configuration_, votes, options_.GetMaxRollbackNodes(stream_.commit_point == 0));
+      configuration_, votes,
+      stream_.commit_point == 0 ? opening_.max_rollback_nodes : options_.max_rollback_nodes);
   if (token <= fresh_token_) return;
   fresh_token_ = token;
   const int64_t expiry_ns = static_cast<int64_t>(token) + options_.lease_ns;
@@ -257,6 +263,12 @@ void Replicator::ChangeMembers(std::vector<Member> members) {
   desired_members_ = HaveSameNames(members, final_members) ? std::vector<Member>() : std::move(members);
   UpdateLinks();
   NoteActivity();
+}
+
+void Replicator::RecordAbsentMembersReturn() {
+  const auto is_admitted = [&](const std::string& name) { return FindLink(name)->IsTrusted(); };
+  if (std::ranges::any_of(configuration_.absent_names, is_admitted))
+    AppendConfiguration({configuration_.members});
 }
 
 void Replicator::AppendConfiguration(Configuration configuration) {

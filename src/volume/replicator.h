@@ -51,7 +51,7 @@ class Replicator final : private NodeLink::Owner {
 
  private:
   storage::AttachRequest MakeAttachRequest(uint64_t boot_id, bool creates_copy) override;
-  int64_t GetMaxReconnectDelayNs() override;
+  bool HasTrustedQuorum() const override;
   void OnLinkChange(NodeLink& link) override;
   void OnAcknowledgement() override;
   void OnHigherEpoch() override;
@@ -59,7 +59,6 @@ class Replicator final : private NodeLink::Owner {
 
   template <typename GetValue>
   storage::Votes CollectVotes(GetValue get_value) const;
-  bool HasTrustedQuorum() const;
   NodeLink* FindLink(std::string_view name) const;
   void CloseLinks();
 
@@ -71,6 +70,7 @@ class Replicator final : private NodeLink::Owner {
   void AdmitNodes();
   void StartConfirmation();
 
+  void RecordAbsentMembersReturn();
   void AppendConfiguration(storage::Configuration configuration);
   void UpdateLinks();
   void SendPeers();

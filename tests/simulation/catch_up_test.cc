@@ -56,6 +56,11 @@ void RunCatchUpSeeds(int64_t retained_bytes, int64_t expected_page_copy_count) {
 
 TEST(CatchUpTest, AZoneCatchesUpFromTheRetainedLog) { RunCatchUpSeeds(16 * kMiB, 0); }
 
+// The node trims the spool while it replays it, and its checkpoints retain log meanwhile.
+TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfLittleLogIsRetained) {
+  RunCatchUpSeeds(16 * kKiB, std::ssize(kReturningNames));
+}
+
 TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfNoLogIsRetained) {
   RunCatchUpSeeds(0, std::ssize(kReturningNames));
 }

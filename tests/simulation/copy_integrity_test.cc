@@ -3,6 +3,7 @@
 
 #include "common/check.h"
 #include "storage/journal/journal_format.h"
+#include "storage_protocol/copy_comparison.h"
 #include "storage_protocol/seeding.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/volume_script.h"
@@ -72,6 +73,81 @@ TEST(CopyIntegrityTest, ARecoveryThatLosesNothingRebuildsNoCopy) {
     if (GetRarePathCount("empty_copy_created") != 0) FailRun("an intact copy was rebuilt");
   };
   EXPECT_EQ(FindFailure(4, body), "");
+}
+
+// Creates a volume on ABCD while E and F are down, commits, and stops everything.
+volume::QuorumVolumeOptions CreateWithoutAZone(Cluster& cluster, std::string_view admitted_names) {
+  volume::QuorumVolumeOptions options = cluster.MakeWriterOptions(1);
+  options.volume_id = kVolumeId + 1;
+  CrashNodes(cluster, "EF");
+  cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+    for (const storage::Member& member : cluster.GetMembers("ABCD"))
+      TUSKER_CHECK(channels
+                       .Call(member.address,
+                             storage::CreateVolumeRequest{options.volume_id, "new", options.members}, kSecond)
+                       .ok());
+  });
+  Writer& writer = OpenPlainWriter(cluster, options);
+  StartNodes(cluster, admitted_names);
+  for (const char name : admitted_names)
+    cluster.RequireProgress("the node is admitted",
+                            [&] { return Cluster::IsTrusted(cluster.GetNode(name), options.volume_id); });
+  cluster.GetScheduler().RunFor(kSettleNs);
+  CommitPages(cluster, writer, 1, 8, 'a');
+  cluster.CrashWriter(writer);
+  CrashNodes(cluster, "ABCDEF");
+  ++options.generation;
+  return options;
+}
+
+TEST(CopyIntegrityTest, AVolumeThatAZoneNeverHadOpensAfterAColdStart) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    const volume::QuorumVolumeOptions options = CreateWithoutAZone(cluster, "");
+    StartNodes(cluster, "ABCDE");
+    Writer& writer = StartPlainWriter(cluster, options);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (writer.volume != nullptr) ReportViolation("the volume opened although node F may hold commits");
+    StartNodes(cluster, "F");
+    cluster.RequireProgress("the writer opens", [&] { return writer.volume != nullptr; });
+    if (writer.volume->GetOpeningLsn() < 8000) ReportViolation("the commits are lost");
+    cluster.VerifyCopies(writer, options.members);
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
+TEST(CopyIntegrityTest, AVolumeWaitsIfAZoneWasAdmittedAndThenWiped) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    const volume::QuorumVolumeOptions options = CreateWithoutAZone(cluster, "EF");
+    for (const char name : {'E', 'F'}) cluster.GetNode(name).disk.Wipe();
+    StartNodes(cluster, "ABCDEF");
+    Writer& writer = StartPlainWriter(cluster, options);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (writer.volume != nullptr) ReportViolation("the volume opened on four restarted copies");
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
+TEST(CopyIntegrityTest, AComparisonDoesNotExcuseACopyThatIsBeingRebuilt) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 200, 'a');
+    Node& node = cluster.GetNode('A');
+    CrashNodes(cluster, "A");
+    node.disk.Wipe();
+    for (const char name : std::string_view("BCDEF"))
+      cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
+    cluster.GetScheduler().RunFor(kSecond);
+    StartNodes(cluster, "A");
+    cluster.RequireProgress("the copy exists", [&] { return Cluster::GetStatus(node).has_value(); });
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      if (storage::CompareCopies(channels, writer.options.members, kVolumeId).ok())
+        ReportViolation("an empty copy compares equal");
+    });
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
 }
 
 // Clones the volume as of an LSN before its end, and cuts the power of two nodes at a step of their seeding.

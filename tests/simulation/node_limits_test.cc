@@ -78,6 +78,103 @@ TEST(NodeLimitsTest, ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+TEST(NodeLimitsTest, TheTailOfACopyWithoutAWriterLeavesMemory) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.writer.send_window_bytes = kMiB;
+    options.node.checkpoint_bytes = kMiB;
+    options.node.journal.target_bytes = 4 * kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 2);
+    // Node A takes the log, and is cut off from the writer before that commits.
+    for (const char name : std::string_view("BCDEF")) cluster.GetNode(name).process->SetPaused(true);
+    const page::Lsn lsn = AppendPages(*writers[0], 1, 300, 'a');
+    Node& node = cluster.GetNode('A');
+    cluster.RequireProgress("node A has the tail",
+                            [&] { return Cluster::GetStatus(node)->flushed_lsn >= lsn; });
+    cluster.GetNetwork().SetBlocked(writers[0]->host, node.host, true);
+    for (const char name : std::string_view("BCDEF")) cluster.GetNode(name).process->SetPaused(false);
+    CommitPages(cluster, *writers[0], 1, 1, 'b');
+    cluster.GetScheduler().RunFor(50 * kMillisecond);  // The other nodes learn the commit point.
+    cluster.CrashWriter(*writers[0]);
+    cluster.GetNetwork().Heal();
+    cluster.GetNetwork().ResetConnections(writers[0]->host, node.host);
+    cluster.RequireProgress("the tail leaves memory", [&] {
+      CommitPages(cluster, *writers[1], 1, 1, 'c');
+      return GetNodeCounter(node, "redo_memory_bytes") < 64 * kKiB;
+    });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, ExpiredLogIsFreedInSmallSteps) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention = {.max_bytes = 16 * kMiB, .max_age_ns = kSecond, .file_bytes = 128 * kKiB};
+    options.node.reclaim_step_bytes = 16 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 150, 'a', 4000);
+    Node& node = cluster.GetNode('A');
+    cluster.GetScheduler().RunFor(options.node.retention.max_age_ns);
+    const auto retained_bytes = static_cast<int64_t>(GetNodeCounter(node, "retained_log_bytes"));
+    const int64_t step_count = node.disk.GetStepCount();
+    cluster.RequireProgress("the log expires",
+                            [&] { return GetNodeCounter(node, "retained_log_bytes") == 0; });
+    cluster.GetScheduler().RunFor(kSecond);
+    // Each change of the disk is two steps.
+    const int64_t change_count = (node.disk.GetStepCount() - step_count) / 2;
+    if (retained_bytes < 512 * kKiB || change_count < retained_bytes / options.node.reclaim_step_bytes - 4)
+      FailRun("{} bytes were freed in {} changes", retained_bytes, change_count);
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
+}
+
+TEST(NodeLimitsTest, FreedPagesReturnTheirSpaceAfterARestart) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.idle_free_space_bytes = 512 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 1, 200, 'a', 100);
+    cluster.GetScheduler().RunFor(kSecond);
+    CommitPages(cluster, writer, 1, 200, '\0', 1);
+    cluster.RequireProgress("the checkpoint frees the pages",
+                            [&] { return Cluster::GetStatus(node)->stored_bytes < 256 * kKiB; });
+    cluster.GetScheduler().RunFor(10 * kMillisecond);
+    CrashNodes(cluster, "A");
+    StartNodes(cluster, "A");
+    cluster.RequireProgress("the space returns",
+                            [&] { return node.disk.MeasureUsedBytes("/pages/") < 512 * kKiB; });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, ABusyVolumeReturnsTheSpaceOfADropThatSpansCheckpoints) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.idle_timeout_ns = 60 * kSecond;
+    options.node.idle_free_space_bytes = 64 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    const auto rewrite_until = [&](int64_t max_bytes) {
+      cluster.RequireProgress("the space returns", [&] {
+        CommitPages(cluster, writer, 5000, 4, 'b', 4000);
+        return cluster.GetNode('A').disk.MeasureUsedBytes("/pages/") < max_bytes;
+      });
+    };
+    CommitPages(cluster, writer, 1, 600, 'a', 1000);
+    CommitPages(cluster, writer, 5000, 60, 'b', 4000);
+    // A busy volume keeps four times the redo memory, which is 256 pages.
+    CommitPages(cluster, writer, 1, 400, '\0', 1);
+    rewrite_until(3 * kMiB);
+    CommitPages(cluster, writer, 401, 200, '\0', 1);
+    rewrite_until(kMiB);
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
+}
+
 TEST(NodeLimitsTest, RetriesOfACheckpointTakeNoFurtherSpace) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

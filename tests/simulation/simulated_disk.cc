@@ -60,7 +60,8 @@ class SimulatedDisk::SimulatedFile final : public io::File {
     const size_t read_bytes =
         std::min<uint64_t>(buffer.size(), content.size_bytes - std::min(offset, content.size_bytes));
     if (const auto unreadable = inode_->unreadable_blocks.lower_bound(offset / kBlockBytes);
-        unreadable != inode_->unreadable_blocks.end() && *unreadable < CountBlocks(offset + read_bytes)) {
+        inode_->is_unreadable ||
+        (unreadable != inode_->unreadable_blocks.end() && *unreadable < CountBlocks(offset + read_bytes))) {
       CountRarePath("simulator.read_failed");
       if (reads_first) disk_.WaitForDevice();
       return absl::InternalError("input/output error on the simulated disk");
@@ -294,6 +295,21 @@ void SimulatedDisk::Restore(const Snapshot& snapshot) {
   for (const auto& [path, content] : snapshot)
     names_[path] = std::make_shared<Inode>(Inode{content, content});
   durable_names_ = names_;
+}
+
+int64_t SimulatedDisk::MeasureUsedBytes(std::string_view path_part) const {
+  int64_t block_count = 0;
+  for (const auto& [path, inode] : names_) {
+    const std::vector<Block>& blocks = inode->written.blocks;
+    if (path.find(path_part) != std::string::npos)
+      block_count += std::ssize(blocks) - std::ranges::count(blocks, nullptr);
+  }
+  return block_count * static_cast<int64_t>(kBlockBytes);
+}
+
+void SimulatedDisk::SetUnreadablePaths(std::string_view path_part) {
+  for (const auto& [path, inode] : names_)
+    inode->is_unreadable = !path_part.empty() && path.find(path_part) != std::string::npos;
 }
 
 bool SimulatedDisk::FlipRandomBit(std::string_view path_part) {

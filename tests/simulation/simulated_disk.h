@@ -44,11 +44,15 @@ class SimulatedDisk final : public io::Disk {
   // What is durable now.
   Snapshot TakeSnapshot() const;
 
+  // Of the files whose paths contain `path_part`, without their holes.
+  int64_t MeasureUsedBytes(std::string_view path_part = "") const;
   // Inverts a bit in a random file whose path contains `path_part`. Returns false if there is no such file.
   bool FlipRandomBit(std::string_view path_part);
   void FlipBit(const std::string& path, uint64_t byte_offset);
   // While it is set, those two also make every read of the bit's block fail, until the block is written.
   void SetReadErrors(bool has_read_errors) { has_read_errors_ = has_read_errors; }
+  // Every read of a file whose path contains `path_part` fails, until the next call. Empty means none.
+  void SetUnreadablePaths(std::string_view path_part);
   // While the disk is full, new files and new blocks are refused. Overwrites succeed.
   void SetFull(bool is_full) { is_full_ = is_full; }
   // The next sync or durable write fails. Its blocks may be lost, and no later sync writes them.
@@ -66,6 +70,7 @@ class SimulatedDisk final : public io::Disk {
     Content durable;
     std::set<size_t> dirty_blocks;
     std::set<size_t> unreadable_blocks;
+    bool is_unreadable = false;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 

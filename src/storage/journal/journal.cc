@@ -250,7 +250,9 @@ void Journal::RemoveExcessSegments() {
 // blocks. A file that survives is found to be free by the next recovery.
 void Journal::RemoveSegment(SegmentFile& segment) {
   segment.file = nullptr;
-  disk_.Remove(GetSegmentPath(directory_, segment.file_number)).IgnoreError();
+  const std::string path = GetSegmentPath(directory_, segment.file_number);
+  (callbacks_.remove_file ? callbacks_.remove_file(path, segment.size_bytes) : disk_.Remove(path))
+      .IgnoreError();
 }
 
 void Journal::AddFreeSegment(const SegmentFile& segment) {

@@ -25,6 +25,8 @@ class Journal {
   struct Callbacks {
     std::function<void()> on_new_segment;
     std::function<void(const absl::Status&)> on_failure;  // The journal has stopped for good.
+    // Optional. Removes a segment's file, instead of the disk.
+    std::function<absl::Status(const std::string& path, uint64_t size_bytes)> remove_file;
   };
 
   Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,

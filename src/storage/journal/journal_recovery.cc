@@ -9,6 +9,7 @@
 
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "common/status.h"
 #include "common/units.h"
 
 namespace tusker::storage {
@@ -16,6 +17,8 @@ namespace {
 
 constexpr std::string_view kSegmentSuffix = ".segment";
 constexpr size_t kReadChunkBytes = kMiB;
+// More than this is no bad sector, but a device that fails.
+constexpr size_t kMaxUnreadableBlockCount = 16;
 
 struct Candidate {
   SegmentFile segment;
@@ -54,11 +57,14 @@ class SegmentReader {
 
   // Not OK if any header that has been read was of an unknown format.
   const absl::Status& GetFormatStatus() const { return format_status_; }
+  const absl::Status& GetReadStatus() const { return read_status_; }
+  const std::vector<std::pair<uint64_t, uint64_t>>& GetUnreadableBlocks() const { return unreadable_blocks_; }
 
  private:
   // One bad sector fails a whole read, so the read is then repeated for each block.
-  static void ReadChunk(Candidate& candidate, uint64_t offset, std::span<char> chunk) {
-    const absl::StatusOr<size_t> result = candidate.segment.file->Read(offset, chunk);
+  void ReadChunk(Candidate& candidate, uint64_t offset, std::span<char> chunk) {
+    const absl::StatusOr<size_t> result =
+        read_status_.ok() ? candidate.segment.file->Read(offset, chunk) : size_t{0};
     if (!result.ok() && chunk.size() > kBatchAlignment) {
       for (size_t start = 0; start < chunk.size(); start += kBatchAlignment)
         ReadChunk(candidate, offset + start, chunk.subspan(start, kBatchAlignment));
@@ -67,8 +73,11 @@ class SegmentReader {
     const size_t read_bytes = result.value_or(0);
     std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
     if (result.ok() || !candidate.unreadable_offsets.insert(offset).second) return;
-    if (candidate.unreadable_offsets.size() == 1)
-      LogError("offset {}: {}", offset, result.status().ToString());
+    LogError("offset {}: {}", offset, result.status().ToString());
+    unreadable_blocks_.emplace_back(candidate.segment.file_number, offset);
+    if (unreadable_blocks_.size() > kMaxUnreadableBlockCount)
+      read_status_ =
+          absl::UnavailableError("the disk cannot read the journal: " + GetStatusMessage(result.status()));
   }
 
   // Unreadable blocks come back as zeros.
@@ -91,6 +100,8 @@ class SegmentReader {
   const uint64_t salt_;
   io::AlignedBuffer buffer_;
   absl::Status format_status_;
+  absl::Status read_status_;
+  std::vector<std::pair<uint64_t, uint64_t>> unreadable_blocks_;
 };
 
 // Sorted by first batch number.
@@ -201,6 +212,8 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
   CheckForHiddenBatches(*candidates, reader, journal);
 
   if (!reader.GetFormatStatus().ok()) return reader.GetFormatStatus();
+  TUSKER_RETURN_IF_ERROR(reader.GetReadStatus());
+  journal.unreadable_blocks = reader.GetUnreadableBlocks();
 
   // After a process crash, the last batch and the newest file's name can be readable and yet not durable.
   if (last_file != nullptr) {

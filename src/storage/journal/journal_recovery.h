@@ -28,6 +28,7 @@ struct RecoveredJournal {
   bool is_damaged = false;
   bool may_lack_several_batches = false;
   bool needs_new_segment = false;  // What follows `end_offset` may be unreadable batches.
+  std::vector<std::pair<uint64_t, uint64_t>> unreadable_blocks;  // Each a file number and an offset.
 };
 
 using BatchVisitor = absl::FunctionRef<void(const Batch&)>;
@@ -35,7 +36,7 @@ using BatchVisitor = absl::FunctionRef<void(const Batch&)>;
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number);
 
 // Visits the readable live batches in order, and makes them durable. Refuses a journal of an unknown format.
-// Parks.
+// Fails with kUnavailable if many blocks are unreadable. Parks.
 absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
                                                 BatchVisitor visit);
 

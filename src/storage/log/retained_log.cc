@@ -223,7 +223,8 @@ void RetainedLog::RemoveFiles(size_t count) {
     output_offset_.reset();
   }
   for (; count > 0; --count) {
-    const absl::Status status = resources_.disk.Remove(GetPath(files_.front().start_lsn));
+    const absl::Status status =
+        resources_.reclaimer.RemoveFile(GetPath(files_.front().start_lsn), files_.front().size_bytes);
     if (!absl::IsNotFound(status)) removal_status_.Update(status);
     AddFileBytes(-static_cast<int64_t>(files_.front().size_bytes));
     files_.pop_front();

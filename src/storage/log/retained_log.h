@@ -11,6 +11,7 @@
 #include "storage/log/log_chunk.h"
 #include "storage/options.h"
 #include "storage/scheduling/semaphore.h"
+#include "storage/scheduling/space_reclaimer.h"
 #include "storage/scheduling/worker_pool.h"
 
 namespace tusker::storage {
@@ -19,6 +20,7 @@ namespace tusker::storage {
 struct RetentionResources {
   io::Disk& disk;
   WorkerPool& workers;  // Copy and checksum the chunks.
+  SpaceReclaimer& reclaimer;
   RetentionOptions options;
   std::string directory;
   int64_t file_bytes = 0;  // Of all files.

@@ -58,11 +58,15 @@ std::vector<BlockPointer> BlockFile::ReadBlocks(std::span<const uint32_t> slots)
   return blocks;
 }
 
-BlockPointer BlockFile::ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location) {
+absl::StatusOr<BlockPointer> BlockFile::ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location) {
   if (!location.HasSlot()) return nullptr;
-  BlockPointer block = ReadBlocks({&location.slot, 1})[0];
+  ++resources_.read_block_count;
+  const auto buffer = std::make_shared<io::AlignedBuffer>(kPageBytes);
+  TUSKER_ASSIGN_OR_RETURN(const size_t read_bytes,
+                          file_->Read(uint64_t{location.slot} * kPageBytes, {buffer->data(), kPageBytes}));
+  const BlockPointer block(buffer, reinterpret_cast<const Block*>(buffer->data()));
   const bool is_intact =
-      block != nullptr && ComputeBlockChecksum(kind, index, block->GetView()) == location.checksum;
+      read_bytes == kPageBytes && ComputeBlockChecksum(kind, index, block->GetView()) == location.checksum;
   return is_intact ? block : nullptr;
 }
 
@@ -84,7 +88,8 @@ bool BlockFile::LoadFreeSpace() {
   SlotAllocator allocator;
   bool is_intact = !locations.empty();
   io::ForEachConcurrently(locations.size(), kMaxConcurrentTransfers, [&](size_t index) {
-    const BlockPointer block = ReadVerifiedBlock(BlockKind::kBitmap, index, locations[index]);
+    const BlockPointer block =
+        ReadVerifiedBlock(BlockKind::kBitmap, index, locations[index]).value_or(nullptr);
     is_intact = is_intact && block != nullptr;
     if (is_intact) allocator.LoadBitmapBlock(index, *block);
   });
@@ -93,15 +98,19 @@ bool BlockFile::LoadFreeSpace() {
   return is_intact;
 }
 
-void BlockFile::RebuildFreeSpace(SlotAllocator map_slots) {
+absl::Status BlockFile::RebuildFreeSpace(SlotAllocator map_slots, bool is_complete) {
+  TUSKER_ASSIGN_OR_RETURN(const uint64_t file_bytes, file_->GetSize());
   const std::lock_guard lock(mutex_);
   if (!allocator_.has_value()) {
+    for (uint32_t slot = 0; !is_complete && slot < file_bytes / kPageBytes; ++slot)
+      map_slots.MarkReferenced(slot);
     // The slots of the damaged bitmap may be overwritten at once: no root can use what is left of it.
     if (!bitmap_blocks_.empty()) CountRarePath("free_space_damaged");
     bitmap_blocks_.clear();
     allocator_ = std::move(map_slots);
-    return;
+    return absl::OkStatus();
   }
+  if (!is_complete) return absl::OkStatus();
   // Rewriting the bitmap, a 65,536th of the file, is as cheap as verifying it.
   for (uint32_t index = 0; index < bitmap_blocks_.size(); ++index) {
     map_slots.MarkReferenced(bitmap_blocks_[index].slot);
@@ -109,6 +118,7 @@ void BlockFile::RebuildFreeSpace(SlotAllocator map_slots) {
   }
   // This frees the slots under map blocks that were lost.
   if (allocator_->Reconcile(map_slots) > 0) CountRarePath("free_space_damaged");
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<uint32_t>> BlockFile::WriteBlocks(std::span<const BlockPointer> blocks) {
@@ -207,7 +217,8 @@ absl::Status BlockFile::Flush(StoreRoot& root) {
   allocator_->GetDirtyBitmapBlocks().clear();
   root.bitmap_blocks = bitmap_blocks_;
   root.block_count = allocator_->GetReferencedCount();
-  root.reclaimable_slot_count = reclaimable_slot_count_;
+  // A restart from this root finds the superseded slots free.
+  root.reclaimable_slot_count = reclaimable_slot_count_ + allocator_->GetSupersededCount();
   return absl::OkStatus();
 }
 

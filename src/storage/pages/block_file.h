@@ -54,14 +54,15 @@ class BlockFile {
   // One block for each slot, unverified, or null if it is unreadable. Consecutive slots take one read, and
   // share their memory.
   std::vector<BlockPointer> ReadBlocks(std::span<const uint32_t> slots);
-  // Returns null if the block is unreadable or does not match `location`.
-  BlockPointer ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location);
+  // Returns null if the block does not match `location`. Fails if the disk does, which may pass.
+  absl::StatusOr<BlockPointer> ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location);
   absl::Status WriteHeader(VolumeId volume_id);
 
   // Makes the free space known, which all methods below need, unless the stored bitmap is absent or damaged.
   bool LoadFreeSpace();
   // The same from `map_slots`, the slots that the page map refers to. It also repairs the stored bitmap.
-  void RebuildFreeSpace(SlotAllocator map_slots);
+  // Unless they are complete, it frees no slot.
+  absl::Status RebuildFreeSpace(SlotAllocator map_slots, bool is_complete);
 
   // Returns the slot of each block.
   absl::StatusOr<std::vector<uint32_t>> WriteBlocks(std::span<const BlockPointer> blocks);

@@ -39,11 +39,11 @@ bool IsBlank(const Block& image) {
 
 class LeafMerge {
  public:
-  LeafMerge(const MergeTarget& target, uint32_t leaf_index)
+  LeafMerge(const MergeTarget& target, uint32_t leaf_index, MapLeaves leaves)
       : target_(target),
         options_(target.file.GetResources().options),
         leaf_index_(leaf_index),
-        old_leaves_(target.map.ReadLeaves(leaf_index)) {}
+        old_leaves_(std::move(leaves)) {}
 
   absl::StatusOr<std::vector<PageId>> Execute(std::span<const PageUpdate> updates) {
     for (const PageUpdate& update : updates) AddUpdate(update);
@@ -316,7 +316,14 @@ class LeafMerge {
 absl::StatusOr<std::vector<PageId>> MergeLeaf(const MergeTarget& target,
                                               std::span<const PageUpdate> updates) {
   target.map.RaisePageIdLimit(uint64_t{updates.back().page_id} + 1);
-  return LeafMerge(target, updates.front().page_id / kMapFanout).Execute(updates);
+  const uint32_t leaf_index = updates.front().page_id / kMapFanout;
+  const bool has_peer_image = std::ranges::any_of(updates, &PageUpdate::has_peer_image);
+  MapLeaves leaves = target.map.ReadLeaves(
+      leaf_index, has_peer_image ? ReadErrorPolicy::kDiscardBlock : ReadErrorPolicy::kKeepBlock);
+  if (!leaves.has_read_error) return LeafMerge(target, leaf_index, std::move(leaves)).Execute(updates);
+  std::vector<PageId> damaged_page_ids;
+  for (const PageUpdate& update : updates) damaged_page_ids.push_back(update.page_id);
+  return damaged_page_ids;
 }
 
 }  // namespace tusker::storage

@@ -18,7 +18,8 @@ struct PageUpdate {
   BlockPointer base;
   // Committed, and ascending. Those that the base or the stored page includes are skipped.
   std::vector<LoggedRecord> records;
-  bool is_repair = false;  // The stored page is damaged, so `base` replaces it whatever its LSN.
+  bool is_repair = false;       // The stored page is damaged, so `base` replaces it whatever its LSN.
+  bool has_peer_image = false;  // So a peer could read its leaf of the map.
 
   // Requires `base`.
   Lsn GetEndLsn() const {

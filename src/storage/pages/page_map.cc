@@ -64,20 +64,21 @@ void PageMap::RaisePageIdLimit(uint64_t page_id_limit) {
     directories.resize((GetLeafLimit() + kMapFanout - 1) / kMapFanout);
 }
 
-std::unique_lock<std::mutex> PageMap::LoadDirectories(uint32_t leaf_index) {
+std::unique_lock<std::mutex> PageMap::LoadDirectories(uint32_t leaf_index, ReadErrorPolicy policy) {
   const uint32_t index = leaf_index / kMapFanout;
   std::unique_lock lock(mutex_);
   for (const MapLayer layer : kLayers) {
     if (directories_[layer][index].block != nullptr) continue;
     const Location location = directories_[layer][index].location;
     lock.unlock();
-    BlockPointer block = location.slot == Location::kNoSlot
-                             ? GetZeroBlock()
-                             : file_.ReadVerifiedBlock(kDirectoryKinds[layer], index, location);
+    const absl::StatusOr<BlockPointer> result =
+        location.slot == Location::kNoSlot ? GetZeroBlock()
+                                           : file_.ReadVerifiedBlock(kDirectoryKinds[layer], index, location);
     lock.lock();
     // A directory moves only once it is in memory. So unless it is now, the read was of its current slot.
     Directory& directory = directories_[layer][index];
-    if (directory.block != nullptr) continue;
+    if (directory.block != nullptr || (!result.ok() && policy == ReadErrorPolicy::kKeepBlock)) continue;
+    BlockPointer block = result.value_or(nullptr);
     if (block == nullptr) {
       CountRarePath("map_directory_damaged");
       LogWarning("map directory {} of volume {} is damaged", index, volume_id_);
@@ -89,13 +90,21 @@ std::unique_lock<std::mutex> PageMap::LoadDirectories(uint32_t leaf_index) {
   return lock;
 }
 
+void PageMap::LocateLeaves(uint32_t leaf_index, ReadErrorPolicy policy, MapLeaves& leaves) {
+  leaves = {};
+  if (leaf_index >= GetLeafLimit()) return;
+  const std::unique_lock lock = LoadDirectories(leaf_index, policy);
+  for (const MapLayer layer : kLayers) {
+    const BlockPointer& directory = directories_[layer][leaf_index / kMapFanout].block;
+    leaves.locations[layer] = directory != nullptr ? GetLocation(*directory, leaf_index) : kLostLocation;
+    leaves.has_read_error = leaves.has_read_error || directory == nullptr;
+  }
+}
+
 std::array<Location, 2> PageMap::GetLeafLocations(uint32_t leaf_index) {
-  if (leaf_index >= GetLeafLimit()) return {};
-  const std::unique_lock lock = LoadDirectories(leaf_index);
-  std::array<Location, 2> locations;
-  for (const MapLayer layer : kLayers)
-    locations[layer] = GetLocation(*directories_[layer][leaf_index / kMapFanout].block, leaf_index);
-  return locations;
+  MapLeaves leaves;
+  LocateLeaves(leaf_index, ReadErrorPolicy::kKeepBlock, leaves);
+  return leaves.locations;
 }
 
 // Blocks are immutable, so that Flush can write them without the lock.
@@ -115,25 +124,31 @@ BlockCache::Key PageMap::GetCacheKey(Location location) const {
   return {cache_namespace_id_, uint64_t{location.slot} << 32 | location.checksum};
 }
 
-MapLeaves PageMap::ReadLeaves(uint32_t leaf_index) {
+MapLeaves PageMap::ReadLeaves(uint32_t leaf_index, ReadErrorPolicy policy) {
   MapLeaves leaves;
   while (leaves.blocks[kImageLayer] == nullptr || leaves.blocks[kDeltaLayer] == nullptr) {
-    leaves.locations = GetLeafLocations(leaf_index);
-    for (const MapLayer layer : kLayers)
-      leaves.blocks[layer] = ReadLeaf(layer, leaf_index, leaves.locations[layer]);
+    LocateLeaves(leaf_index, policy, leaves);
+    for (const MapLayer layer : kLayers) {
+      absl::StatusOr<BlockPointer> leaf = ReadLeaf(layer, leaf_index, leaves.locations[layer], policy);
+      leaves.has_read_error = leaves.has_read_error || !leaf.ok();
+      leaves.blocks[layer] = leaf.ok() ? *std::move(leaf) : MakeLostMapBlock(leaf_index, page_id_limit_);
+    }
   }
   return leaves;
 }
 
-BlockPointer PageMap::ReadLeaf(MapLayer layer, uint32_t leaf_index, Location location) {
+absl::StatusOr<BlockPointer> PageMap::ReadLeaf(MapLayer layer, uint32_t leaf_index, Location location,
+                                               ReadErrorPolicy policy) {
   if (location.slot == Location::kNoSlot) return GetZeroBlock();
   if (location.slot == Location::kLostSlot) return MakeLostMapBlock(leaf_index, page_id_limit_);
   BlockCache& cache = file_.GetResources().cache;
   if (BlockPointer leaf = cache.Find(GetCacheKey(location))) return leaf;
-  if (BlockPointer leaf = file_.ReadVerifiedBlock(kLeafKinds[layer], leaf_index, location)) {
-    cache.Insert(GetCacheKey(location), leaf, BlockCache::kProtected);
+  absl::StatusOr<BlockPointer> leaf = file_.ReadVerifiedBlock(kLeafKinds[layer], leaf_index, location);
+  if (leaf.ok() && *leaf != nullptr) {
+    cache.Insert(GetCacheKey(location), *leaf, BlockCache::kProtected);
     return leaf;
   }
+  if (!leaf.ok() && policy == ReadErrorPolicy::kKeepBlock) return leaf;
   const std::unique_lock lock = LoadDirectories(leaf_index);
   if (GetLocation(*directories_[layer][leaf_index / kMapFanout].block, leaf_index) == location) {
     CountRarePath("map_leaf_damaged");
@@ -219,7 +234,7 @@ absl::Status PageMap::Flush(StoreRoot& root) {
 
 absl::Status PageMap::RewriteDamagedBlocks() {
   const auto is_damaged = [&](BlockKind kind, uint32_t index, Location location) {
-    return location.HasSlot() && file_.ReadVerifiedBlock(kind, index, location) == nullptr;
+    return location.HasSlot() && file_.ReadVerifiedBlock(kind, index, location).value_or(nullptr) == nullptr;
   };
   for (const MapLayer layer : kLayers) {
     for (uint32_t index = 0; index * kMapFanout < GetLeafLimit(); ++index) {
@@ -228,20 +243,22 @@ absl::Status PageMap::RewriteDamagedBlocks() {
       lock.unlock();
       if (!is_damaged(kDirectoryKinds[layer], index, location)) continue;
       lock.lock();
-      directories_[layer][index].is_dirty = true;
+      if (directories_[layer][index].block != nullptr) directories_[layer][index].is_dirty = true;
     }
     for (uint32_t leaf_index = 0; leaf_index < GetLeafLimit(); ++leaf_index) {
-      if (is_damaged(kLeafKinds[layer], leaf_index, GetLeafLocations(leaf_index)[layer]))
-        TUSKER_RETURN_IF_ERROR(WriteLeaves(leaf_index, ReadLeaves(leaf_index).blocks));
+      if (!is_damaged(kLeafKinds[layer], leaf_index, GetLeafLocations(leaf_index)[layer])) continue;
+      const MapLeaves leaves = ReadLeaves(leaf_index);
+      if (!leaves.has_read_error) TUSKER_RETURN_IF_ERROR(WriteLeaves(leaf_index, leaves.blocks));
     }
   }
   return absl::OkStatus();
 }
 
-SlotAllocator PageMap::CollectSlots() {
-  SlotAllocator slots;
+bool PageMap::CollectSlots(SlotAllocator& slots) {
+  bool is_complete = true;
   for (uint32_t leaf_index = 0; leaf_index < GetLeafLimit(); ++leaf_index) {
     const MapLeaves leaves = ReadLeaves(leaf_index);
+    is_complete = is_complete && !leaves.has_read_error;
     if (std::ranges::none_of(leaves.locations, &Location::HasSlot)) continue;
     for (const uint32_t slot : leaves.ListSlots()) slots.MarkReferenced(slot);
     for (const Location& location : leaves.locations) {
@@ -254,7 +271,7 @@ SlotAllocator PageMap::CollectSlots() {
       if (directory.location.HasSlot()) slots.MarkReferenced(directory.location.slot);
     }
   }
-  return slots;
+  return is_complete;
 }
 
 }  // namespace tusker::storage

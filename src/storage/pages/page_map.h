@@ -32,10 +32,17 @@ struct PageEntry {
 
 enum MapLayer : uint8_t { kImageLayer, kDeltaLayer };
 
+// What becomes of a map block that the disk fails to read. The failure may pass, and may affect every copy.
+enum class ReadErrorPolicy : uint8_t {
+  kKeepBlock,     // Its entries look lost to this caller only, and the next one reads it again.
+  kDiscardBlock,  // Like a block that fails its checksum. Only for a block whose pages a peer supplies.
+};
+
 // The two leaves that describe one range of page ids, as of one moment.
 struct MapLeaves {
   std::array<BlockPointer, 2> blocks;
   std::array<Location, 2> locations;
+  bool has_read_error = false;  // The blocks then stand in for others, and must not be written.
 
   PageEntry GetEntry(page::PageId page_id) const {
     const size_t offset = page_id % kMapFanout * sizeof(Location);
@@ -55,10 +62,11 @@ class PageMap {
   void RaisePageIdLimit(uint64_t page_id_limit);
   uint32_t GetLeafLimit() const { return (page_id_limit_ + kMapFanout - 1) / kMapFanout; }
   std::array<Location, 2> GetLeafLocations(uint32_t leaf_index);
-  MapLeaves ReadLeaves(uint32_t leaf_index);
+  MapLeaves ReadLeaves(uint32_t leaf_index, ReadErrorPolicy policy = ReadErrorPolicy::kKeepBlock);
   bool HasUnflushedChanges();
 
-  // Writes the blocks that are not null, and makes them current together. One fiber at a time for each leaf.
+  // Writes the blocks that are not null, and makes them current together. One fiber at a time for each leaf,
+  // after a ReadLeaves without a read error.
   absl::Status WriteLeaves(uint32_t leaf_index, const std::array<BlockPointer, 2>& blocks);
 
   // These must not run beside a write.
@@ -66,7 +74,8 @@ class PageMap {
   absl::Status Flush(StoreRoot& root);
   // Reads the map from the disk, and rewrites its damaged blocks from memory, or else as lost.
   absl::Status RewriteDamagedBlocks();
-  SlotAllocator CollectSlots();
+  // Returns false if a read error hides some.
+  bool CollectSlots(SlotAllocator& slots);
 
  private:
   struct Directory {
@@ -75,12 +84,16 @@ class PageMap {
     bool is_dirty = false;
   };
 
-  // Returns with `mutex_` held, and both directories of the leaf in memory.
-  std::unique_lock<std::mutex> LoadDirectories(uint32_t leaf_index);
+  // Returns with `mutex_` held, and both directories of the leaf in memory, except after a read error.
+  std::unique_lock<std::mutex> LoadDirectories(uint32_t leaf_index,
+                                               ReadErrorPolicy policy = ReadErrorPolicy::kKeepBlock);
+  // Fills in all of `leaves` but their blocks.
+  void LocateLeaves(uint32_t leaf_index, ReadErrorPolicy policy, MapLeaves& leaves);
   // Needs that lock. Returns the previous location.
   Location SetLeafLocation(MapLayer layer, uint32_t leaf_index, Location location);
   // Returns null if the leaf has moved or was found damaged. Its location has then changed.
-  BlockPointer ReadLeaf(MapLayer layer, uint32_t leaf_index, Location location);
+  absl::StatusOr<BlockPointer> ReadLeaf(MapLayer layer, uint32_t leaf_index, Location location,
+                                        ReadErrorPolicy policy);
   BlockCache::Key GetCacheKey(Location location) const;
 
   BlockFile& file_;

@@ -195,6 +195,7 @@ absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids, 
     const DamagedPages::PageState state = damaged_pages_.GetState(page_id);
     PageUpdate update{page_id, state.replacement, index_.TakeFrozenSnapshot(page_id).CollectRecordsAfter(0)};
     update.is_repair = state.is_damaged || state.replacement != nullptr;
+    update.has_peer_image = state.replacement != nullptr;
     if (!update.records.empty() && update.records.front().redo.InitializesPage()) {
       update.base = GetZeroBlock();
     } else if (state.is_damaged) {
@@ -216,7 +217,8 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
     const DamagedPages::PageState state = damaged_pages_.GetState(image.page_id);
     updates.push_back({.page_id = image.page_id,
                        .base = image.block,
-                       .is_repair = state.is_damaged || state.replacement != nullptr});
+                       .is_repair = state.is_damaged || state.replacement != nullptr,
+                       .has_peer_image = true});
   }
   return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t, double) {});
 }

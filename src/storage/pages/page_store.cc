@@ -20,6 +20,12 @@ PageStore::OpenFile::OpenFile(PageStore& store, std::unique_ptr<io::File> handle
     : file(store.resources_, std::move(handle), store.lineage_id_, store.root_),
       map(file, store.volume_id_, store.leaf_namespace_id_, store.root_) {}
 
+absl::Status PageStore::OpenFile::RebuildFreeSpace() {
+  SlotAllocator slots;
+  const bool is_complete = map.CollectSlots(slots);
+  return file.RebuildFreeSpace(std::move(slots), is_complete);
+}
+
 PageStore::PageStore(StoreResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root)
     : resources_(resources),
       volume_id_(volume_id),
@@ -101,8 +107,7 @@ absl::Status PageStore::VerifyMap() {
   TUSKER_ASSIGN_OR_RETURN(open, OpenForWriting());
   TUSKER_RETURN_IF_ERROR(open->file.WriteHeader(volume_id_));
   TUSKER_RETURN_IF_ERROR(open->map.RewriteDamagedBlocks());
-  open->file.RebuildFreeSpace(open->map.CollectSlots());
-  return absl::OkStatus();
+  return open->RebuildFreeSpace();
 }
 
 std::optional<uint64_t> PageStore::PunchNextHole(uint64_t first_slot) {
@@ -191,7 +196,7 @@ absl::StatusOr<std::shared_ptr<PageStore::OpenFile>> PageStore::OpenForWriting()
   if (open->file.LoadFreeSpace()) return open;
   // The file is new, of format 1, or damaged.
   TUSKER_RETURN_IF_ERROR(open->file.WriteHeader(volume_id_));
-  open->file.RebuildFreeSpace(open->map.CollectSlots());
+  TUSKER_RETURN_IF_ERROR(open->RebuildFreeSpace());
   return open;
 }
 

@@ -55,6 +55,7 @@ class PageStore {
  private:
   struct OpenFile {
     OpenFile(PageStore& store, std::unique_ptr<io::File> handle);
+    absl::Status RebuildFreeSpace();
 
     BlockFile file;
     PageMap map;

@@ -31,6 +31,7 @@ class SlotAllocator {
   // Keeps the slot reserved until FreeSupersededSlots, which returns their number.
   void Supersede(uint32_t slot);
   size_t FreeSupersededSlots();
+  size_t GetSupersededCount() const { return superseded_slots_.size(); }
   bool HasSupersededSlots() const { return !superseded_slots_.empty(); }
   // Makes the referenced slots those of `other`. Returns how many differed.
   uint64_t Reconcile(const SlotAllocator& other);

@@ -14,6 +14,8 @@ namespace {
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
 constexpr int kMaxRoomBackoffShift = 7;
+// Of peer_timeout_ns, between two calls of FetchCommitPoint.
+constexpr int64_t kCommitPointIntervalFactor = 5;
 
 bool SleepAfterFailure(NodeContext& context, int failure_count) {
   return context.fibers.Sleep(context.options.retry_delay_ns
@@ -334,6 +336,26 @@ void SpoolLog(Replica& replica) {
     }
     return std::string();
   });
+}
+
+void FetchCommitPoint(Replica& replica) {
+  StoredVolume& stored = replica.GetStored();
+  const Epoch epoch = replica.GetPromisedEpoch();
+  const std::vector<Source> sources = FindSources(replica, stored.GetCommitPoint());
+  if (replica.IsShuttingDown() || epoch != replica.GetPromisedEpoch() ||
+      replica.GetWriterChannel() != nullptr)
+    return;
+  const FrameLog& log = stored.GetLog();
+  for (const Source& source : sources) {
+    const LogSummary& committed = source.range.committed;
+    const Lsn lsn =
+        std::min(committed.end_lsn, FindCommonPrefix(log.GetHistory(), log.GetEndLsn(), committed.history));
+    if (lsn > stored.GetCommitPoint()) CountRarePath("commit_point_fetched");
+    stored.RaiseCommitPoint(lsn);
+  }
+  replica.Advance();
+  replica.GetContext().fibers.Sleep(kCommitPointIntervalFactor *
+                                    replica.GetContext().options.peer_timeout_ns);
 }
 
 void RepairDamagedPages(Replica& replica) {

@@ -17,6 +17,10 @@ void SpoolLog(Replica& replica);
 
 void RepairDamagedPages(Replica& replica);
 
+// For a copy without a writer: asks the peers how much of its tail has committed, so that it can leave
+// memory.
+void FetchCommitPoint(Replica& replica);
+
 // Returns nothing if the reply is malformed, or a page fails its checksum. Never parks.
 std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& request,
                                                    const FetchPagesReply& reply, uint64_t lineage_id);

@@ -17,7 +17,9 @@ void LogSpool::ReleaseReplayedLog() {
   if (!end_lsn_.has_value()) return;
   const Lsn replayed_lsn = stored_.GetLog().GetEndLsn();
   if (replayed_lsn >= *end_lsn_) return Stop();
-  stored_.GetRetainedLog().PinFrom(std::max(start_lsn_, replayed_lsn));
+  // The next checkpoint retains its log from the previous one on. Log that does not touch the spool would
+  // replace it.
+  stored_.GetRetainedLog().PinFrom(std::max(start_lsn_, stored_.GetRecord().checkpoint.end_lsn));
 }
 
 bool LogSpool::HasFullChunk() const {

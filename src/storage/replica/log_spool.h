@@ -22,7 +22,7 @@ class LogSpool {
   // `start_lsn` is the one from which the log will continue after the page copy.
   void Start(Lsn start_lsn);
   void Stop();
-  // Follows the replay: releases what it has passed, and stops once it has reached the spool's end.
+  // Follows the replay: releases what a checkpoint covers, and stops once it has reached the spool's end.
   void ReleaseReplayedLog();
   bool HasFullChunk() const;
   // Writes while HasFullChunk. `fetch` supplies what the early frames lack. Parks.

@@ -49,7 +49,7 @@ Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replay
 
 Trust Replica::GetTrust() const {
   if (is_admitted_) return Trust::kTrusted;
-  if (stored_.GetRecord().is_empty) return Trust::kEmpty;
+  if (stored_.GetRecord().is_empty || lacks_page_file_) return Trust::kEmpty;
   return IsMutationEnabled("trust_restarted_disk") ? Trust::kTrusted : Trust::kSuspect;
 }
 
@@ -406,8 +406,15 @@ void Replica::StartBackgroundTask(bool& is_running, void (*body)(Replica&)) {
 
 void Replica::StartRepair() { StartBackgroundTask(is_repairing_, RepairDamagedPages); }
 
+void Replica::StartSettlingTail() {
+  const auto tail_bytes = static_cast<int64_t>(stored_.GetLog().GetEndLsn() - stored_.GetCommitPoint());
+  if (tail_bytes > context_.options.redo_memory_bytes / kGuaranteedShareDivisor &&
+      GetWriterChannel() == nullptr)
+    StartBackgroundTask(is_fetching_commit_point_, FetchCommitPoint);
+}
+
 void Replica::StartCheckpoint() {
-  if (is_checkpointing_ || is_copying_pages_ || !stored_.NeedsCheckpoint()) return;
+  if (is_checkpointing_ || is_copying_pages_ || lacks_page_file_ || !stored_.NeedsCheckpoint()) return;
   StartBackgroundTask(is_checkpointing_, [](Replica& replica) { replica.RunCheckpoint(); });
 }
 
@@ -450,10 +457,16 @@ void Replica::ChooseCheckpointThreshold() {
 }
 
 void Replica::StartPunchingHoles(int64_t kept_bytes) {
+  if (lacks_page_file_) return;
   const uint64_t stored_bytes = stored_.GetRecord().root.block_count * page::kPageBytes;
-  if (stored_.GetPages().GetStore().GetReclaimableBytes() <=
-      kept_bytes + stored_bytes / kKeptFreeSpaceDivisor)
+  const uint64_t margin_bytes = stored_bytes / kKeptFreeSpaceDivisor;
+  // A drop can span checkpoints, and its last part can be less than `kept_bytes`.
+  const bool is_still_shrinking =
+      stored_bytes + margin_bytes + context_.options.idle_free_space_bytes < punched_stored_bytes_;
+  if (is_punching_holes_ || (!is_still_shrinking && stored_.GetPages().GetStore().GetReclaimableBytes() <=
+                                                        kept_bytes + margin_bytes))
     return;
+  punched_stored_bytes_ = stored_bytes;
   StartBackgroundTask(is_punching_holes_, [](Replica& replica) {
     CountRarePath("holes_punched");
     replica.stored_.PunchHoles();
@@ -467,14 +480,10 @@ void Replica::StartScrub() {
 }
 
 void Replica::Scrub() {
-  if (IsShuttingDown() || std::exchange(is_scrubbing_, true)) return;
+  if (IsShuttingDown() || lacks_page_file_ || std::exchange(is_scrubbing_, true)) return;
   PageService& pages = stored_.GetPages();
   WorkerPool& workers = context_.background_workers;
-  absl::Status status;
-  {
-    std::lock_guard store_lock(stored_.GetStoreMutex());
-    if (!IsShuttingDown()) status = workers.Call([&] { return pages.GetStore().VerifyMap(); });
-  }
+  absl::Status status = stored_.VerifyMap();
   const auto repair_pages = [&] {
     if (HasDamagedPages()) StartRepair();
     while (is_repairing_ && context_.fibers.Sleep(context_.options.retry_delay_ns)) {

@@ -35,6 +35,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // The channel of the writer that holds the current promise, or null.
   std::shared_ptr<rpc::Channel> GetWriterChannel() const;
 
+  // Such a copy counts as empty, and the next writer has it rebuilt. Until then nothing records the loss,
+  // because the file may return.
+  void SetLacksPageFile() { lacks_page_file_ = true; }
+  bool LacksPageFile() const { return lacks_page_file_; }
   // True if the copy holds commits that the writer's log has abandoned, and so must be rebuilt. Parks.
   bool HoldsAbandonedCommits(const AttachRequest& request);
 
@@ -69,6 +73,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void StartCheckpoint();
   bool IsCheckpointing() const { return is_checkpointing_; }
   void StartRepair();
+  // Does nothing unless the copy has no writer, and a large tail that it does not know to be committed.
+  void StartSettlingTail();
   // Does nothing unless the page file has clearly more than `kept_bytes` of free space to return.
   void StartPunchingHoles(int64_t kept_bytes);
   bool IsPunchingHoles() const { return is_punching_holes_; }
@@ -119,6 +125,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_admitted_;
   // The journal may have lost the root that described the page file, so admission waits for a scrub.
   bool needs_scrub_;
+  bool lacks_page_file_ = false;
 
   // The attached writer. These are valid while `attached_epoch_` is the promise.
   Epoch attached_epoch_;
@@ -141,6 +148,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Lsn acknowledged_lsn_ = 0;
   bool is_acknowledgement_scheduled_ = false;
   int64_t checkpoint_threshold_bytes_ = 0;
+  uint64_t punched_stored_bytes_ = 0;  // The size of the stored pages when holes were last punched.
   bool was_active_ = false;
   bool is_out_of_space_ = false;  // The disk refused the latest checkpoint.
   bool is_copying_pages_ = false;
@@ -149,6 +157,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_checkpointing_ = false;
   bool is_punching_holes_ = false;
   bool is_repairing_ = false;
+  bool is_fetching_commit_point_ = false;
   bool is_scrubbing_ = false;
 };
 

@@ -290,6 +290,12 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
   return absl::OkStatus();
 }
 
+absl::Status StoredVolume::VerifyMap() {
+  const std::lock_guard lock(store_mutex_);
+  TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
+  return context_.background_workers.Call([&] { return pages_->GetStore().VerifyMap(); });
+}
+
 void StoredVolume::PunchHoles() {
   for (std::optional<uint64_t> slot = 0; slot.has_value();) {
     std::unique_lock lock(store_mutex_);

@@ -83,6 +83,8 @@ class StoredVolume {
   absl::Status SkipTo(const LogSummary& summary);
 
   // These park, and take the writer role themselves.
+  // See PageStore.
+  absl::Status VerifyMap();
   // Returns the page file's free slots to the file system.
   void PunchHoles();
   void Delete();

@@ -165,10 +165,12 @@ absl::StatusOr<ReplicaState> RequestHandler::Serve(const FenceRequest& request, 
 absl::StatusOr<ReplicaState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
   const auto replica = FindReplicaToFence(request.fence);
   if (!replica.ok()) return replica.status();
-  if ((*replica)->HoldsAbandonedCommits(request) && !(*replica)->IsShuttingDown()) {
-    CountRarePath("diverged_copy_deleted");
-    LogError("volume {}: this copy holds commits that a recovery has abandoned, and will be rebuilt",
-             request.fence.volume_id);
+  const bool lacks_page_file =
+      (*replica)->LacksPageFile() && request.fence.epoch >= (*replica)->GetPromisedEpoch();
+  if ((lacks_page_file || (*replica)->HoldsAbandonedCommits(request)) && !(*replica)->IsShuttingDown()) {
+    CountRarePath(lacks_page_file ? "incomplete_copy_deleted" : "diverged_copy_deleted");
+    LogError("volume {}: this copy {}, and will be rebuilt", request.fence.volume_id,
+             lacks_page_file ? "lacks its pages" : "holds commits that a recovery has abandoned");
     volumes_.Delete(request.fence.volume_id);
   }
   // The writer's next attempt creates an empty copy.
@@ -270,6 +272,13 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
   const auto replica = FindReplica(request.volume_id);
   if (!replica.ok()) return replica.status();
   (*replica)->NoteActivity();
+  // Such a copy lacks pages without being behind by their LSNs.
+  if ((*replica)->GetTrust() == Trust::kEmpty) return absl::DataLossError("the copy is being rebuilt");
+  // The hashes would otherwise rest on cached blocks of the map. A full disk only postpones their repair.
+  if (request.first_page_id == 0) {
+    const absl::Status status = (*replica)->GetStored().VerifyMap();
+    if (!absl::IsResourceExhausted(status)) TUSKER_RETURN_IF_ERROR(status);
+  }
   return context_.background_workers.Call(
       [&] { return HashPages(context_, (*replica)->GetStored().GetPages(), request.first_page_id); });
 }

@@ -1,0 +1,142 @@
+// Faults that pass without changing a byte, on every node at once, as when the nodes share a disk.
+#include <gtest/gtest.h>
+
+#include "storage_protocol/admin.h"
+#include "tests/simulation/page_workload.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/script.h"
+#include "tests/simulation/volume_script.h"
+
+namespace tusker::simulation {
+namespace {
+
+constexpr std::string_view kAllNames = "ABCDEF";
+
+// Starts with a volume whose pages are only in the page files. Every opening verifies all of them.
+class OutageScript {
+ public:
+  explicit OutageScript(uint64_t seed)
+      : cluster_(Cluster::Start(seed, MakeOptions())),
+        workload_(*new PageWorkload(cluster_, {.page_count = 32})),
+        script_(cluster_, workload_),
+        writer_(script_.OpenWriter(kAllNames)) {
+    workload_.Append(writer_, 100);
+    cluster_.GetScheduler().RunFor(kSecond);
+  }
+
+  void FailPageReads(bool is_map_loaded) {
+    CrashNodes(cluster_, kAllNames);
+    StartNodes(cluster_, kAllNames);
+    cluster_.GetScheduler().RunFor(100 * kMillisecond);
+    if (is_map_loaded) ReadPage(1);
+    SetUnreadablePaths("/pages/");
+    for (const page::PageId page_id : {1, 1001, 3001}) ReadPage(page_id);
+    workload_.Append(writer_, 20);
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      for (const Node& node : cluster_.GetNodes())
+        channels.Call(node.member.address, storage::ScrubRequest{kVolumeId}, kSecond).IgnoreError();
+    });
+    cluster_.GetScheduler().RunFor(2 * kSecond);
+    if (GetRarePathCount("simulator.read_failed") == 0) FailRun("no read failed");
+    SetUnreadablePaths("");
+    cluster_.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster_, kAllNames);
+    StartNodes(cluster_, kAllNames);
+    script_.Finish();
+  }
+
+  void StartWithUnreadableJournals() {
+    CrashNodes(cluster_, kAllNames);
+    SetUnreadablePaths("/journal/");
+    AttemptStarts();
+    SetUnreadablePaths("");
+    StartNodes(cluster_, kAllNames);
+    script_.Finish();
+  }
+
+  // As if the directory were not mounted yet.
+  void StartWithoutDirectory(std::string_view directory) {
+    cluster_.CrashWriter(writer_);
+    CrashNodes(cluster_, kAllNames);
+    std::map<std::string, SimulatedDisk::Snapshot> hidden_files;
+    for (Node& node : cluster_.GetNodes()) hidden_files[node.member.name] = TakeFiles(node, directory);
+    script_.StartWriter(kAllNames);
+    AttemptStarts();
+    for (Node& node : cluster_.GetNodes()) {
+      TakeFiles(node, directory);
+      SimulatedDisk::Snapshot files = node.disk.TakeSnapshot();
+      files.merge(hidden_files[node.member.name]);
+      node.disk.Restore(files);
+    }
+    StartNodes(cluster_, kAllNames);
+    script_.Finish();
+  }
+
+  void LosePageFiles() {
+    CrashNodes(cluster_, "ABC");
+    for (const char name : {'A', 'B', 'C'}) TakeFiles(cluster_.GetNode(name), "/pages/");
+    StartNodes(cluster_, "ABC");
+    for (const char name : {'A', 'B', 'C'}) cluster_.RequireCatchUp(writer_, cluster_.GetNode(name));
+    script_.RestoreDisks("DEF");
+    script_.Finish();
+  }
+
+ private:
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    return options;
+  }
+
+  static SimulatedDisk::Snapshot TakeFiles(Node& node, std::string_view directory) {
+    SimulatedDisk::Snapshot files = node.disk.TakeSnapshot();
+    SimulatedDisk::Snapshot taken_files = files;
+    std::erase_if(files, [&](const auto& file) { return file.first.find(directory) != std::string::npos; });
+    std::erase_if(taken_files, [&](const auto& file) { return files.contains(file.first); });
+    node.disk.Restore(files);
+    return taken_files;
+  }
+
+  void SetUnreadablePaths(std::string_view path_part) {
+    for (Node& node : cluster_.GetNodes()) node.disk.SetUnreadablePaths(path_part);
+  }
+
+  void AttemptStarts() {
+    for (Node& node : cluster_.GetNodes()) cluster_.StartNode(node);
+    cluster_.GetScheduler().RunFor(2 * kSecond);
+    CrashNodes(cluster_, kAllNames);
+  }
+
+  void ReadPage(page::PageId page_id) {
+    writer_.volume->ReadPage(page_id, writer_.volume->GetCommitPoint(),
+                             [](absl::StatusOr<std::string_view>) {});
+    cluster_.GetScheduler().RunFor(20 * kMillisecond);
+  }
+
+  Cluster& cluster_;
+  PageWorkload& workload_;
+  Script script_;
+  Writer& writer_;
+};
+
+TEST(DiskOutageTest, FailedReadsOfThePageMapLoseNoPage) {
+  EXPECT_EQ(FindFailure(4, [](uint64_t seed) { OutageScript(seed).FailPageReads(seed % 2 == 0); }), "");
+}
+
+TEST(DiskOutageTest, AStartWithAnUnreadableJournalChangesNothing) {
+  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { OutageScript(seed).StartWithUnreadableJournals(); }), "");
+}
+
+TEST(DiskOutageTest, AStartWithoutTheJournalOrThePagesLosesNothing) {
+  const auto body = [](uint64_t seed) {
+    OutageScript(seed).StartWithoutDirectory(seed % 2 == 0 ? "/journal/" : "/pages/");
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
+TEST(DiskOutageTest, ACopyWithoutItsPageFileIsRebuiltBeforeItCounts) {
+  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { OutageScript(seed).LosePageFiles(); }), "");
+}
+
+}  // namespace
+}  // namespace tusker::simulation
