@@ -50,7 +50,7 @@ void Agent::DistributeGrants() {
     if (compute == nullptr || compute->channel == nullptr) continue;
     const HostBudget::Share& share = budget_.GetShare(id);
     compute->channel->Send(control::UnitGrant{compute->report.request_sequence, share.held_units,
-                                              DescribeShortage(share), share.held_memory_bytes});
+                                              DescribeShortage(share), share.held_memory_bytes, budget_.GetMaxCapBytes(id)});
     unreported_ids_.insert(id);
     if (share.HasUnmetRequest() && shortage_start_ns_ == 0) shortage_began_.NotifyAll();
   }
@@ -88,6 +88,7 @@ void Agent::ReviewBudgetPeriodically() {
       movable_ids_.clear();
     } else if (now_ns >= first_grant_ns_) {
       if (shortage_start_ns_ == 0) shortage_start_ns_ = now_ns;
+      budget_.ReserveRequirement(now_ns);
       RequestShrinks(shortage);
       if (!std::exchange(is_surveying_, true)) loop_.SpawnFiber([this] { SurveyNeighbors(); });
     }
@@ -109,7 +110,10 @@ void Agent::RequestShrinks(Resources shortage) {
     const int64_t elapsed_ns = now_ns - compute.shrink_request_ns;
     const auto size = sizes.find(id);
     bool is_due = false;
-    if (share.held_units > share.GetReservedUnits()) {
+    if (share.priority_units > 0) {
+      // Lifts the limit of an earlier request.
+      is_due = elapsed_ns >= kReviewIntervalNs;
+    } else if (share.held_units > share.GetReservedUnits()) {
       // Those that want more are at their demand, unless they must give way.
       is_due = elapsed_ns >= kReviewIntervalNs && (size != sizes.end() || !share.HasUnmetRequest());
     } else if (shortage.bytes > 0 && share.scheduled_units == 0 && !share.needs_memory) {

@@ -1,6 +1,8 @@
 #include "agent/host_budget.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 namespace tusker::agent {
 namespace {
@@ -16,6 +18,8 @@ constexpr int64_t kMinGrantBytes = kMiB;
 constexpr int64_t kMinGrantStepBytes = 64 * kMiB;
 // A compute that asks again this soon after a return had not finished its work, and keeps its position.
 constexpr int64_t kPositionLifetimeNs = 2 * kSecond;
+// A database that has not shrunk after this long holds memory that only its statements' end releases.
+constexpr int64_t kShrinkTimeoutNs = 3 * kSecond;
 
 int GetUnitsAtLevel(const Share& share, int level_units) {
   return std::max(share.GetReservedUnits(), std::min(share.requested_units, level_units));
@@ -48,6 +52,12 @@ void HostBudget::SetRequest(DatabaseId id, const Request& request, int64_t now_n
       (share.queue_time_ns == 0 || now_ns - share.return_time_ns > kPositionLifetimeNs)) {
     share.queue_time_ns = now_ns;
   }
+  if (share.required_units == 0) share.requirement_time_ns = now_ns;
+  if (request.required_units == 0) {
+    share.priority_units = 0;
+    share.shrink_start_ns.reset();
+    share.cannot_shrink = false;
+  }
   static_cast<Request&>(share) = request;
   share.held_units = std::max(share.held_units, 1);
   share.requested_units = std::max(share.held_units, share.requested_units);
@@ -63,6 +73,37 @@ void HostBudget::SetReservation(const control::Assignment& assignment, int64_t n
   share.scale = {assignment.pool_bytes_per_unit};
   share.min_units = assignment.min_units;
   share.scheduled_units = control::GetScheduledUnits(assignment, now_us, now_us);
+}
+
+void HostBudget::ReserveRequirement(int64_t now_ns) {
+  const std::map<DatabaseId, int> sizes = PlanShrinks();
+  const auto get_guaranteed = [](const Share& share) {
+    const int units = std::max(share.min_units, share.scheduled_units);
+    return Resources{units - 1, share.GetBytesAt(units)};
+  };
+  Resources unreserved = budget_;
+  for (const auto& [id, share] : shares_) {
+    unreserved.units -= get_guaranteed(share).units;
+    unreserved.bytes -= get_guaranteed(share).bytes;
+  }
+  Share* chosen = nullptr;
+  std::tuple<bool, bool, int64_t> chosen_rank;
+  for (auto& [id, share] : shares_) {
+    if (share.required_units == 0) continue;
+    share.shrink_start_ns =
+        sizes.contains(id) ? std::optional(share.shrink_start_ns.value_or(now_ns)) : std::nullopt;
+    share.cannot_shrink |= now_ns - share.shrink_start_ns.value_or(now_ns) >= kShrinkTimeoutNs;
+    const bool had_priority = std::exchange(share.priority_units, 0) > 0;
+    const std::tuple rank(!share.cannot_shrink, !had_priority, share.requirement_time_ns);
+    const Resources own = get_guaranteed(share);
+    if (share.required_units - 1 <= unreserved.units + own.units &&
+        share.GetBytesAt(share.required_units) <= unreserved.bytes + own.bytes &&
+        (chosen == nullptr || rank < chosen_rank)) {
+      chosen = &share;
+      chosen_rank = rank;
+    }
+  }
+  if (chosen != nullptr) chosen->priority_units = chosen->required_units;
 }
 
 std::set<DatabaseId> HostBudget::Distribute() {
@@ -192,6 +233,13 @@ std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
     if (units - 1 > GetUnitsAtLevel(share, level_units)) holders.emplace(units - 1, id);
   }
   return sizes;
+}
+
+int64_t HostBudget::GetMaxCapBytes(DatabaseId id) const {
+  const Share& share = shares_.at(id);
+  int units = budget_.units + 1;
+  while (units > 1 && share.scale.GetMemoryCapBytes(units) > budget_.bytes) --units;
+  return share.scale.GetMemoryCapBytes(std::max(units, share.held_units));
 }
 
 Resources HostBudget::GetGranted() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -19,6 +20,9 @@ using control::kInitialMemoryBytes;
 // Reserved units (a minimum size, or a schedule that is near) are kept for their database, and so is the
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
 // with its whole memory cap. At the minimum size memory is granted in order of request, in steps that double.
+//
+// An equal share may be of no use to any of the statements that wait. So the size that a statement requires is
+// reserved too, for one database at a time.
 class HostBudget {
  public:
   struct Request {
@@ -26,6 +30,7 @@ class HostBudget {
     int requested_units = 1;
     int64_t held_memory_bytes = kInitialMemoryBytes;
     bool needs_memory = false;
+    int required_units = 0;  // See control::ComputeReport.
   };
 
   struct Share : Request {
@@ -36,8 +41,13 @@ class HostBudget {
     bool has_fresh_memory = false;
     int64_t queue_time_ns = 0;  // Its position among those that need memory.
     int64_t return_time_ns = 0;
+    // These apply while required_units is set.
+    int priority_units = 0;  // Its requirement, while that is the one that is reserved.
+    int64_t requirement_time_ns = 0;
+    std::optional<int64_t> shrink_start_ns;  // Since when it has been above its planned size.
+    bool cannot_shrink = false;
 
-    int GetReservedUnits() const { return std::max(min_units, scheduled_units); }
+    int GetReservedUnits() const { return std::max({min_units, scheduled_units, priority_units}); }
     int64_t GetBytes() const;
     // The memory that it would hold at a size of `units`.
     int64_t GetBytesAt(int units) const;
@@ -52,6 +62,9 @@ class HostBudget {
   void SetReservation(const control::Assignment& assignment, int64_t now_us);
   void Remove(control::DatabaseId id) { shares_.erase(id); }
 
+  // Chooses the requirement that is reserved: the oldest that the other reservations leave room for, unless
+  // another database cannot give up its units. Call it periodically while the host is short.
+  void ReserveRequirement(int64_t now_ns);
   // Grants what it can, and returns the databases whose grant rose.
   std::set<control::DatabaseId> Distribute();
   // The lower sizes that would let reservations be met, and each requester have an equal share.
@@ -60,6 +73,8 @@ class HostBudget {
   const Share& GetShare(control::DatabaseId id) const { return shares_.at(id); }
   const std::map<control::DatabaseId, Share>& GetShares() const { return shares_; }
   Resources GetBudget() const { return budget_; }
+  // The cap of the largest size that the database could have if it were alone on the host.
+  int64_t GetMaxCapBytes(control::DatabaseId id) const;
   Resources GetGranted() const;
   // The budget minus what is granted or reserved. It may be negative.
   Resources GetUncommitted() const;

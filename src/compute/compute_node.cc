@@ -99,6 +99,7 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_memory_grant = [this](int64_t bytes) {
     accountant_.SetGrant(bytes == control::kWholeCap ? memory::Accountant::kUnlimited : bytes);
   };
+  handlers.on_max_cap = [this](int64_t bytes) { accountant_.SetHostCap(bytes); };
   handlers.on_cpu_slot = [this] { cpu_slot_->Grant(); };
   handlers.on_shortage = [this](const std::string& shortage) {
     if (ready_resizer_ != nullptr) ready_resizer_->SetHostShortage(shortage);

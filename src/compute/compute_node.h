@@ -46,8 +46,8 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void SetCpuCores(double cpu_cores) override;
   int64_t GetSessionCount() override { return database_ ? database_->GetSessionCount() : 0; }
   void ReleaseIdleMemory() override;
-  void RequestUnits(int held_units, int requested_units) override {
-    agent_->SetUnits(held_units, requested_units);
+  void RequestUnits(int held_units, int requested_units, int required_units) override {
+    agent_->SetUnits(held_units, requested_units, required_units);
   }
   void ReturnMemory(int units, int64_t held_bytes) override { agent_->ReturnMemory(units, held_bytes); }
   void RunPrewarmSql(const std::string& sql) override;

@@ -59,11 +59,12 @@ void AgentClient::ReportQuorum(bool has_quorum) {
   });
 }
 
-void AgentClient::SetUnits(int held_units, int requested_units) {
+void AgentClient::SetUnits(int held_units, int requested_units, int required_units) {
   const auto update = [=, this] {
     AccumulateUnitSeconds();
     report_.held_units = held_units;
     report_.requested_units = std::max(held_units, requested_units);
+    report_.required_units = required_units;
     SendRequest();
   };
   // At once if possible, so that no grant for the previous request is delivered after this call.
@@ -110,6 +111,7 @@ void AgentClient::SetMemoryGrant(int64_t bytes) {
 
 void AgentClient::ApplyGrant(const UnitGrant& grant) {
   is_memory_request_answered_ = true;
+  if (grant.max_cap_bytes > 0 && handlers_.on_max_cap) handlers_.on_max_cap(grant.max_cap_bytes);
   if (grant.memory_bytes != report_.held_memory_bytes) SetMemoryGrant(grant.memory_bytes);
   if (report_.needs_memory) SetShortage(memory_shortage_, grant.shortage);
   AccumulateUnitSeconds();

@@ -23,6 +23,8 @@ class AgentClient {
     std::function<void(int units, const std::string& shortage)> on_grant;
     // The memory grant is now `bytes`, or kWholeCap.
     std::function<void(int64_t bytes)> on_memory_grant;
+    // See UnitGrant::max_cap_bytes.
+    std::function<void(int64_t bytes)> on_max_cap;
     std::function<void()> on_cpu_slot;
     // Why RequestMemory or RequestCpuSlot is not granted yet, or nothing once they are.
     std::function<void(const std::string& shortage)> on_shortage;
@@ -48,8 +50,8 @@ class AgentClient {
 
   // Replaces the previous call. The compute gives back its grant above `held_units`, which must not exceed
   // its last grant, and asks for `requested_units` if that is larger. on_grant answers, possibly in several
-  // steps.
-  void SetUnits(int held_units, int requested_units);
+  // steps. See ComputeReport for `required_units`.
+  void SetUnits(int held_units, int requested_units, int required_units = 0);
 
   // Asks for a larger memory grant. on_memory_grant answers.
   void RequestMemory();

@@ -29,8 +29,10 @@ struct ComputeReport {
   int64_t start_time_us = 0;  // When it began to serve. Identifies the process.
   double unit_seconds = 0;    // Since then.
   bool lacks_quorum = false;  // It serves, and its commits are stalled.
+  // The size without which a waiting statement cannot go on, or zero. At most requested_units.
+  int required_units = 0;
   TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence,
-                held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum)
+                held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum, required_units)
 };
 
 // Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.
@@ -41,7 +43,8 @@ struct UnitGrant {
   int units = 0;
   std::string shortage;  // Why fewer units or less memory than requested were granted.
   int64_t memory_bytes = kWholeCap;
-  TUSKER_FIELDS(request_sequence, units, shortage, memory_bytes)
+  int64_t max_cap_bytes = 0;  // The host can never grant a larger cap. Zero if that is unknown.
+  TUSKER_FIELDS(request_sequence, units, shortage, memory_bytes, max_cap_bytes)
 };
 
 // Agent to compute.

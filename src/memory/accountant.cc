@@ -134,10 +134,11 @@ void Accountant::SetGrant(int64_t bytes) {
 
 int64_t Accountant::GetMaxCapBytes(int64_t start_ns) const {
   const std::lock_guard lock(maximum_mutex_);
-  for (const EarlierMaximum& earlier : earlier_maximums_) {
-    if (earlier.end_ns >= start_ns) return std::max(earlier.cap_bytes, max_cap_bytes_.load());
-  }
-  return max_cap_bytes_;
+  const auto earlier = std::ranges::find_if(
+      earlier_maximums_, [&](const EarlierMaximum& maximum) { return maximum.end_ns >= start_ns; });
+  const int64_t bytes =
+      std::max(earlier != earlier_maximums_.end() ? earlier->cap_bytes : 0, max_cap_bytes_.load());
+  return std::min(bytes, std::max(host_cap_bytes_.load(), GetCapBytes()));
 }
 
 int64_t Accountant::GetReachableCapBytes() const {
@@ -200,6 +201,8 @@ int64_t Accountant::GetDemandBytes() const {
   return GetPromisedBytes() + GetWaitingBytes() + arbiter_->GetMissingBytes() + uncharged_bytes +
          new_work_bytes_.Get();
 }
+
+int64_t Accountant::GetRequiredCapBytes() const { return arbiter_->GetRequiredCapBytes(); }
 
 bool Accountant::HasWaitingStatements() const { return arbiter_->GetMissingBytes() > 0; }
 

@@ -101,6 +101,8 @@ class Accountant {
   // `max_cap_bytes` is the cap at the maximum size. A lower one applies to transactions that begin
   // afterwards.
   void SetCap(int64_t cap_bytes, int64_t max_cap_bytes);
+  // The host can never grant a cap above `cap_bytes`, so no work waits for one.
+  void SetHostCap(int64_t cap_bytes) { host_cap_bytes_ = cap_bytes; }
   int64_t GetCapBytes() const { return cap_bytes_.load(std::memory_order_relaxed); }
   int64_t GetUsedBytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   int64_t GetUsedBytes(Consumer consumer) const;
@@ -121,6 +123,8 @@ class Accountant {
   int64_t GetPromisedBytes() const;
   // How much more than GetUsedBytes would let all waiting work go on.
   int64_t GetDemandBytes() const;
+  // The cap without which the oldest statement that has waited for long cannot go on, or zero.
+  int64_t GetRequiredCapBytes() const;
   // True while some work waits for memory.
   bool IsShort() const;
   // True while a large statement waits for a budget.
@@ -218,7 +222,9 @@ class Accountant {
   // What charges must stay within.
   int64_t GetLimitBytes() const { return std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes()); }
   int64_t GetAdmissionCapBytes() const { return std::min(GetCapBytes(), admission_cap_bytes_.load()); }
-  // The highest maximum since a transaction began at `start_ns`.
+  // The host has asked for a size below the present one.
+  bool IsHostReclaiming() const { return admission_cap_bytes_ < std::min(GetCapBytes(), max_cap_bytes_.load()); }
+  // The highest maximum since a transaction began at `start_ns`, as far as the host could grant it.
   int64_t GetMaxCapBytes(int64_t start_ns) const;
   int64_t GetMinPoolBytes() const;
   // The part of GetFixedBytes that would stay without other work.
@@ -237,6 +243,7 @@ class Accountant {
 
   std::atomic<int64_t> cap_bytes_;
   std::atomic<int64_t> max_cap_bytes_;
+  std::atomic<int64_t> host_cap_bytes_{kUnlimited};
   std::atomic<int64_t> waiting_bytes_{0};
   std::atomic<int64_t> target_cap_bytes_{kUnlimited};
   std::atomic<int64_t> admission_cap_bytes_{kUnlimited};

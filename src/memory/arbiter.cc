@@ -27,6 +27,8 @@ constexpr size_t kMaxWaitersPerEvent = 64;
 constexpr size_t kAllWaiters = std::numeric_limits<size_t>::max();
 // A host with room answers a request for a larger size well within this.
 constexpr int64_t kGrowthTimeoutNs = 100 * kMillisecond;
+// A statement that has waited this long asks the host for its whole need, or gives its memory to the host.
+constexpr int64_t kHostTimeoutNs = 500 * kMillisecond;
 // The share of the maximum that the leader cannot count on, if that is more than the bonus.
 constexpr int64_t kPinnedShareDivisor = 16;
 // The part of that share which is never granted. It is for the statements that send their first rows while
@@ -198,7 +200,8 @@ bool Arbiter::Poll() {
 
 void Arbiter::Dispatch(size_t max_waiter_count) {
   if (waiters_.empty()) {
-    missing_bytes_ = head_bytes_ = 0;
+    missing_bytes_ = head_bytes_ = required_cap_bytes_ = 0;
+    reclaim_start_ns_.reset();
     return;
   }
   Pass pass = BeginPass();
@@ -210,7 +213,11 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
                [](const Claim* holder) { return holder->IsWaiting() && !holder->CanRestart(); });
   for (Claim* claim : claims) DecideRequest(pass, *claim);
   head_bytes_ = pass.head != nullptr ? pass.head->request.required_bytes : 0;
-  if (pass.is_complete) missing_bytes_ = pass.missing_bytes;
+  if (pass.is_complete) {
+    missing_bytes_ = pass.missing_bytes;
+    const bool is_stalled = pass.front_cap_bytes > 0 && SummarizeHolders().running_count == 0;
+    required_cap_bytes_ = is_stalled ? pass.front_cap_bytes : pass.oversized_cap_bytes;
+  }
   if (pass.blocked_claims.empty()) return;
   PreemptWaiters(pass);
   if (!pass.has_moved) ResolveStall(pass);
@@ -221,6 +228,8 @@ Arbiter::Pass Arbiter::BeginPass() {
   const int64_t now_ns = io::GetMonotonicNs();
   const int64_t limit_bytes = accountant_.GetLimitBytes();
   if (limit_bytes > std::exchange(limit_bytes_, limit_bytes)) last_growth_ns_ = now_ns;
+  reclaim_start_ns_ =
+      accountant_.IsHostReclaiming() ? std::optional(reclaim_start_ns_.value_or(now_ns)) : std::nullopt;
   return {now_ns, accountant_.GetFixedBytes(), limit_bytes,
           std::min(limit_bytes, accountant_.GetAdmissionCapBytes() - Accountant::kFixedReserveBytes)};
 }
@@ -272,7 +281,15 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   accountant_.RequestCap(
       Accountant::kFixedReserveBytes + pass.fixed_bytes + budget_bytes_ + pass.missing_bytes, max_cap_bytes);
   // A claim that only a larger size can hold blocks nobody: the host may never grant that size.
-  if (target_bytes + accountant_.GetPermanentBytes() > limit_bytes) return;
+  const bool is_oversized = target_bytes + accountant_.GetPermanentBytes() > limit_bytes;
+  if (pass.now_ns - claim.wait_start_ns >= kHostTimeoutNs) {
+    const int64_t base_bytes = Accountant::kFixedReserveBytes + pass.fixed_bytes;
+    if (pass.front_cap_bytes == 0)
+      pass.front_cap_bytes = std::min(base_bytes + budget_bytes_ + pass.missing_bytes, max_cap_bytes);
+    if (is_oversized && pass.oversized_cap_bytes == 0)
+      pass.oversized_cap_bytes = std::min(base_bytes + target_bytes, max_cap_bytes);
+  }
+  if (is_oversized) return;
   pass.is_at_front = false;
   if (pass.head != nullptr || fits) return;
   pass.head = &claim;
@@ -310,6 +327,8 @@ bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
                         "({} bytes, of which the database's other state needs {})",
                         claim.request.required_bytes, max_cap_bytes,
                         pass.fixed_bytes + Accountant::kFixedReserveBytes));
+  if (max_cap_bytes < accountant_.max_cap_bytes_)
+    claim.failure->hint = "The budget of the database's host is below max_units. Move it to a larger host.";
   EndWait(claim, Outcome::kRefused);
   return true;
 }
@@ -385,12 +404,14 @@ bool Arbiter::ExpectsGrowth(const Pass& pass, const Claim& claim) const {
          pass.now_ns - std::max(claim.wait_start_ns, last_growth_ns_) < kGrowthTimeoutNs;
 }
 
-// Of the waiters that can restart, only one keeps its memory and its stack.
+// Of the waiters that can restart, only one keeps its memory and its stack, unless the host needs them.
 void Arbiter::PreemptWaiters(Pass& pass) {
   if (IsMutationEnabled("never_preempt_statements")) return;
   for (Claim* claim : pass.blocked_claims) {
-    const bool is_spared = pass.is_at_front ? claim == pass.blocked_claims.front() : claim == pass.head;
-    if (is_spared || !claim->IsParked() || !claim->CanRestart() || claim == bypasser_) continue;
+    const bool is_first = pass.is_at_front ? claim == pass.blocked_claims.front() : claim == pass.head;
+    const bool is_spared = (is_first || claim == bypasser_) &&
+                           (!reclaim_start_ns_ || pass.now_ns - claim->wait_start_ns < kHostTimeoutNs);
+    if (is_spared || !claim->IsParked() || !claim->CanRestart()) continue;
     if (ExpectsGrowth(pass, *claim)) continue;
     EndWait(*claim, Outcome::kPreempted);
     pass.has_moved = true;

@@ -104,6 +104,7 @@ class Arbiter {
   int64_t GetMissingBytes() const { return missing_bytes_.load(std::memory_order_relaxed); }
   // The budget that the oldest blocked waiter needs. New work must leave room for it.
   int64_t GetHeadBytes() const { return head_bytes_.load(std::memory_order_relaxed); }
+  int64_t GetRequiredCapBytes() const { return required_cap_bytes_.load(std::memory_order_relaxed); }
   // How many claims are running, and so will release their memory by themselves.
   int CountRunningClaims();
 
@@ -168,6 +169,7 @@ class Arbiter {
   std::atomic<int64_t> budget_bytes_{0};
   std::atomic<int64_t> missing_bytes_{0};
   std::atomic<int64_t> head_bytes_{0};
+  std::atomic<int64_t> required_cap_bytes_{0};
 
   std::mutex mutex_;
   ClaimSet holders_;                                  // The claims with a budget. Guarded by mutex_.
@@ -183,6 +185,7 @@ class Arbiter {
   const Claim* exempt_claim_ =
       nullptr;                  // Leads, because the one that pins most cannot go on. Guarded by mutex_.
   int64_t last_bypass_ns_ = 0;  // Guarded by mutex_.
+  std::optional<int64_t> reclaim_start_ns_;  // Since when the host has asked for units. Guarded by mutex_.
 };
 
 }  // namespace tusker::memory

@@ -26,6 +26,10 @@ struct Arbiter::Pass {
   bool is_at_front = true;     // No waiter that fits the size has been passed over.
   bool has_moved = false;      // Some decision of this pass will release memory or has used it.
   int64_t missing_bytes = 0;
+  // The caps that the oldest blocked waiter needs, and the oldest one that only a larger size can hold. Those
+  // that have not waited for long are left out.
+  int64_t front_cap_bytes = 0;
+  int64_t oversized_cap_bytes = 0;
   // The smallest first budgets that were refused as unsafe. Thousands of messages may wait with the same.
   int64_t min_unretainable_bytes = Claim::kAllBytes;
   int64_t min_unpinnable_bytes = Claim::kAllBytes;

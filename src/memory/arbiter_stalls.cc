@@ -131,16 +131,19 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   }
   const bool awaits_host =
       pass.limit_bytes + Accountant::kFixedReserveBytes < accountant_.GetMaxCapBytes(head->start_ns);
-  if (awaits_client || UnblockHolder(pass) || awaits_host || head->too_large_since_ns ||
+  // The host has chosen another database, which may be waiting for the units that these claims hold.
+  const bool blocks_host = reclaim_start_ns_ && pass.now_ns - *reclaim_start_ns_ >= kDeadlockTimeoutNs;
+  if (awaits_client || ((UnblockHolder(pass) || awaits_host) && !blocks_host) || head->too_large_since_ns ||
       pass.now_ns - std::max(last_progress_ns_, last_bypass_ns_) < kDeadlockTimeoutNs) {
     return;
   }
-  CountRarePath("memory.deadlock");
   Claim* victim = ChooseVictim(pass.blocked_claims, free_bytes + kBonusBytes);
+  if (victim->budget_bytes == 0 && blocks_host) return;
   if (victim->budget_bytes == 0) victim = head;
+  CountRarePath("memory.deadlock");
   victim->failure = Error(sqlstate::kDeadlockDetected, "deadlock detected")
                         .WithDetail(
-                            "Statements that cannot be restarted hold the memory of max_units, and wait "
+                            "Statements that cannot be restarted hold the memory of max_units or of the host, and wait "
                             "for each other's memory or locks.")
                         .WithHint("Retry the transaction, or raise max_units.");
   EndWait(*victim, Outcome::kRefused);

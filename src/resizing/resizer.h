@@ -36,7 +36,7 @@ class ResizeHost {
   // Asks the workers to give back cached stacks and buffers. It may finish later.
   virtual void ReleaseIdleMemory() = 0;
   // As control::AgentClient::SetUnits. The answer comes through Resizer::SetGrant.
-  virtual void RequestUnits(int held_units, int requested_units) = 0;
+  virtual void RequestUnits(int held_units, int requested_units, int required_units) = 0;
   // As control::AgentClient::ReturnMemory.
   virtual void ReturnMemory(int units, int64_t held_bytes) = 0;
   // Runs read-only statements in a session of their own and discards the rows. Throws Error.

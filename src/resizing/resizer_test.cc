@@ -65,7 +65,7 @@ class ResizerTest : public testing::Test, public ResizeHost {
   void SetCpuCores(double cpu_cores) override { cpu_cores_ = cpu_cores; }
   int64_t GetSessionCount() override { return 0; }
   void ReleaseIdleMemory() override {}
-  void RequestUnits(int held_units, int requested_units) override {
+  void RequestUnits(int held_units, int requested_units, int /*required_units*/) override {
     const int units = std::max(held_units, std::min(requested_units, host_units_.load()));
     resizer_->SetGrant(units, units < requested_units ? "the host is full" : "");
   }

@@ -207,6 +207,11 @@ void SizeController::UpdateCeiling() {
                        : assignment_.max_units;
 }
 
+int SizeController::GetRequiredUnits() const {
+  const int units = autoscaler::GetMemoryUnits(accountant_.GetRequiredCapBytes(), scale_);
+  return units > units_ ? units : 0;
+}
+
 int SizeController::ChooseNextUnits() {
   if (units_ <= host_max_units_) host_max_expiry_ns_ = 0;
   // Waiting work may grow the size only this far. Running work keeps whatever size it uses.
@@ -214,7 +219,8 @@ int SizeController::ChooseNextUnits() {
       GetNowNs() < host_max_expiry_ns_ ? std::min(ceiling_units_, host_max_units_) : ceiling_units_;
   accountant_.SetAdmissionCap(scale_.GetMemoryCapBytes(admission_units));
   const int running_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetPromisedBytes());
-  const int waiting_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes());
+  const int waiting_units =
+      std::max(sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes()), GetRequiredUnits());
   return std::max({std::min(std::max(target_units_, waiting_units), admission_units),
                    std::min(std::max(running_units, loading_units_), units_),
                    autoscaler::GetMemoryUnits(accountant_.GetEntitledCapBytes(), scale_)});
@@ -234,11 +240,13 @@ void SizeController::MoveTowardTarget() {
     prewarmer_.StartPrewarm();
   }
   ApplyLimits();
-  if (const int requested_units = std::max({units_, next_units_, target_units_});
-      requested_units != requested_units_) {
+  const int required_units = GetRequiredUnits();
+  if (const int requested_units = std::max({units_, next_units_, target_units_, required_units});
+      requested_units != requested_units_ || required_units != required_units_) {
     requested_units_ = requested_units;
+    required_units_ = required_units;
     granted_units_ = units_;
-    host_.RequestUnits(units_, requested_units);
+    host_.RequestUnits(units_, requested_units, required_units);
   }
   if (next_units_ < units_ && !std::exchange(is_shrink_running_, true)) {
     prewarmer_.CancelPrewarm();
@@ -358,8 +366,9 @@ std::string SizeController::TryShrink(int units) {
     return DescribeMemoryShortage(units);
   }
   ApplySize(units);
-  requested_units_ = granted_units_ = units;
-  host_.RequestUnits(units, units);
+  granted_units_ = units;
+  requested_units_ = std::max(units, required_units_);
+  host_.RequestUnits(units, requested_units_, required_units_);
   return {};
 }
 

@@ -73,6 +73,8 @@ class SizeController {
   void ReadMailbox();
   void RunAutoscaler(int64_t now_ns, const ScheduleState& schedules);
   void UpdateCeiling();
+  // See control::ComputeReport::required_units.
+  int GetRequiredUnits() const;
   int ChooseNextUnits();
   void MoveTowardTarget();
   void StartScheduledPrewarms(const ScheduleState& schedules);
@@ -134,6 +136,7 @@ class SizeController {
   // and the other state allow.
   int ceiling_units_;
   int requested_units_;
+  int required_units_ = 0;  // As last reported.
   int granted_units_;
   int min_units_;  // With schedules.
   std::string reason_ = "initial size";
