@@ -164,9 +164,10 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
   unreported_ids_.insert(id);
   // Without a new request, what the report holds may predate a grant that is on its way.
   if (!is_new_channel && report.request_sequence == old_sequence) return;
-  budget_.SetRequest(
-      id, {report.held_units, report.requested_units, report.held_memory_bytes, report.needs_memory, report.required_units},
-      io::GetMonotonicNs());
+  budget_.SetRequest(id,
+                     {report.held_units, report.requested_units, report.held_memory_bytes,
+                      report.needs_memory, report.required_units},
+                     io::GetMonotonicNs());
   const bool is_request = budget_.GetShare(id).HasUnmetRequest();
   if (is_request) unanswered_ids_.insert(id);
   if (is_request || shortage_start_ns_ != 0) ScheduleDistribution();

@@ -50,7 +50,8 @@ void Agent::DistributeGrants() {
     if (compute == nullptr || compute->channel == nullptr) continue;
     const HostBudget::Share& share = budget_.GetShare(id);
     compute->channel->Send(control::UnitGrant{compute->report.request_sequence, share.held_units,
-                                              DescribeShortage(share), share.held_memory_bytes, budget_.GetMaxCapBytes(id)});
+                                              DescribeShortage(share), share.held_memory_bytes,
+                                              budget_.GetMaxCapBytes(id)});
     unreported_ids_.insert(id);
     if (share.HasUnmetRequest() && shortage_start_ns_ == 0) shortage_began_.NotifyAll();
   }

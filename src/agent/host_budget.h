@@ -21,8 +21,8 @@ using control::kInitialMemoryBytes;
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
 // with its whole memory cap. At the minimum size memory is granted in order of request, in steps that double.
 //
-// An equal share may be of no use to any of the statements that wait. So the size that a statement requires is
-// reserved too, for one database at a time.
+// An equal share may be of no use to any of the statements that wait. So the size that a statement requires
+// is reserved too, for one database at a time.
 class HostBudget {
  public:
   struct Request {

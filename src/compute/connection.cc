@@ -21,6 +21,34 @@ constexpr size_t kFirstWindowBytes = 128 << 10;
 constexpr int64_t kBudgetPerInputByte = 4;
 // A statement that pauses keeps no larger buffer for its output.
 constexpr size_t kMaxIdleOutputBytes = 8 << 10;
+// A client that reads promptly returns credit well within this.
+constexpr int64_t kStalledReaderTimeoutNs = 500 * kMillisecond;
+
+// Of the message at the start of `input`. Zero if its header is incomplete or invalid.
+size_t PeekMessageSize(std::string_view input) {
+  if (input.size() < pgwire::kMessageHeaderBytes) return 0;
+  const auto length = LoadBigEndian<int32_t>(input.data() + 1);
+  return length < 4 || length >= kGiB ? 0 : length + 1;
+}
+
+bool EndsInLongMessage(std::string_view input) {
+  size_t size_bytes = 0;
+  while ((size_bytes = PeekMessageSize(input)) > 0 && size_bytes <= input.size())
+    input.remove_prefix(size_bytes);
+  return size_bytes > kBaseWindowBytes;
+}
+
+// The size of the request for BEGIN at the start of `input`, if the gateway has answered one.
+size_t GetAnsweredBeginBytes(std::string_view input) {
+  if (!input.starts_with(pgwire::kAnsweredBeginType)) return 0;
+  size_t offset = 0;
+  for (char type = 0; type != 'Q' && type != 'S';) {
+    const size_t size_bytes = PeekMessageSize(input.substr(offset));
+    if (size_bytes == 0 || size_bytes > input.size() - offset) return input.size();
+    type = input[std::exchange(offset, offset + size_bytes)];
+  }
+  return offset;
+}
 
 }  // namespace
 
@@ -42,7 +70,11 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
   if (!input.empty() && !is_peer_closed_) {
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
+    if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
+    if (has_answered_begin_) has_timed_out_ = false;  // The statement may be arriving only now.
+    if (!is_scheduled_ && buffers_ == nullptr) has_answered_begin_ = input[0] == pgwire::kAnsweredBeginType;
     if (ShouldReturnInputLocked()) {
+      if (returned_input_bytes_ == 0) has_long_message_ = EndsInLongMessage(input);
       returned_input_bytes_ += input.size();
       link_->SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
     } else {
@@ -63,6 +95,8 @@ bool Connection::ShouldReturnInputLocked() const {
 
 void Connection::RecallInputLocked() {
   is_recalled_ = true;
+  if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
+  is_queued_ = false;
   if (returned_input_bytes_ == 0) return SubmitLocked();
   link_->SendLocked({pgwire::RecordKind::kRecall, GetId()});
 }
@@ -140,8 +174,24 @@ void Connection::ScheduleLocked() {
 }
 
 void Connection::SubmitLocked() {
-  if (returned_input_bytes_ > 0) return link_->EnqueueRecallLocked(*this, is_lock_holder_);
+  if (returned_input_bytes_ > 0) return link_->EnqueueRecallLocked(*this, is_lock_holder_, has_long_message_);
   link_->SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
+}
+
+void Connection::SubmitInterruptedLocked() {
+  has_long_message_ = false;  // It will be discarded.
+  SubmitLocked();
+}
+
+bool Connection::TryScheduleSpillLocked(int64_t now_ns) {
+  if (is_scheduled_ || is_held_ || buffers_ == nullptr || buffers_->large_pause_start_ns == 0 ||
+      output_credit_bytes_ > 0 || now_ns - buffers_->large_pause_start_ns < kStalledReaderTimeoutNs) {
+    return false;
+  }
+  buffers_->large_pause_start_ns = 0;
+  buffers_->should_spill = true;
+  ScheduleLocked();
+  return true;
 }
 
 bool Connection::IsRunnableLocked() const {
@@ -155,7 +205,8 @@ bool Connection::IsRunnableLocked() const {
     return link_->IsHandingOverLocked();
   if (is_peer_closed_) return true;
   // The statement must release its locks even if its client has stopped reading.
-  if (is_interrupted_ && status_ == Status::kOutputFull) return true;
+  if (status_ == Status::kOutputFull && (is_interrupted_ || (buffers_ != nullptr && buffers_->should_spill)))
+    return true;
   const bool has_work = has_notification_ || status_ == Status::kOutputFull || returned_input_bytes_ > 0 ||
                         (buffers_ != nullptr && !buffers_->arrived.empty());
   return has_work && output_credit_bytes_ > 0 && !link_->IsCongestedLocked();
@@ -197,7 +248,12 @@ void Connection::WakeForTermination() {
 }
 
 void Connection::WakeForInterruption() {
-  Wake([this] { is_interrupted_ = true; });
+  Wake([this] {
+    is_interrupted_ = true;
+    is_canceled_ |= is_queued_;
+    if (buffers_ != nullptr && buffers_->is_awaiting_admission)
+      buffers_->interruption = transaction::Interruption::kCancel;
+  });
 }
 
 void Connection::SetPauseExemptionLocked(bool is_exempt) {
@@ -254,6 +310,13 @@ void Connection::Run() {
   if (const int64_t output_bytes = get_large_output_bytes() - earlier_output_bytes; output_bytes > 0)
     account_scope->Subtract(output_bytes);
   if (result.status == Status::kWaitingForLock) account_scope->NoteLockWait();
+  if (buffers.should_spill && result.status == Status::kOutputFull) {
+    account_scope->ReturnUnusedBudget();
+  } else if (result.status != Status::kOutputFull || GetSession().IsIdle()) {
+    buffers.large_pause_start_ns = 0;
+  } else if (buffers.large_pause_start_ns != 0 || account_scope->MayHoldMuchMemory()) {
+    buffers.large_pause_start_ns = io::GetMonotonicNs();
+  }
   const size_t input_window_bytes =
       result.status == Status::kNeedsInput ? AdmitNextMessage(*account_scope, result) : 0;
   transaction_start_ms_ = static_cast<uint32_t>(account_scope->GetStartNs() / kMillisecond);
@@ -273,7 +336,13 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   ConnectionBuffers& buffers = GetBuffersLocked();
   has_lock_wait_ended_ = false;
   is_interrupted_ = false;
-  if (is_recalled_) link_->FinishRecallLocked(is_lock_holder_);
+  if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
+  if (is_canceled_) buffers.interruption = transaction::Interruption::kCancel;
+  if (has_timed_out_) buffers.interruption = transaction::Interruption::kStatementTimeout;
+  if (is_recalled_) link_->FinishRecallLocked(is_lock_holder_, has_long_message_);
+  if (std::exchange(buffers.is_awaiting_admission, false))
+    link_->CountAdmissionWaitLocked(is_lock_holder_, -1);
+  has_long_message_ = has_answered_begin_ = is_queued_ = is_canceled_ = has_timed_out_ = false;
   if (is_starting_transaction_) link_->GetTransactionQueueLocked().NoteStart();
   is_recalled_ = is_starting_transaction_ = is_pause_exempt_ = false;
   if (is_opening_) {
@@ -330,13 +399,53 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
 
 Connection::Result Connection::ProcessInput() {
   ConnectionBuffers& buffers = *buffers_;
+  if (buffers.interruption.load(std::memory_order_relaxed) != transaction::Interruption::kNone)
+    return FailInterruptedRequest(buffers.interruption.exchange(transaction::Interruption::kNone));
   const Result result = Process(buffers.input, buffers.output);
   buffers.input.erase(0, result.consumed_bytes);
+  if (result.consumed_bytes > 0) buffers.admission_deadline_ns = 0;
   if (buffers.large_input && result.consumed_bytes > 0) {
     buffers.input.shrink_to_fit();
     buffers.large_input.reset();
   }
   return result;
+}
+
+Connection::Result Connection::FailInterruptedRequest(transaction::Interruption interruption) {
+  ConnectionBuffers& buffers = *buffers_;
+  Result result = Process(std::string_view(buffers.input).substr(0, GetAnsweredBeginBytes(buffers.input)),
+                          buffers.output);
+  buffers.input.erase(0, result.consumed_bytes);
+  if (result.status != Status::kNeedsInput) return result;
+  bool should_flush = result.should_flush;
+  if (!IsDiscardingMessage() && PeekMessageSize(buffers.input) > 0 &&
+      std::string_view("QPBDEFd").find(buffers.input[0]) != std::string_view::npos) {
+    Error error = GetSession().MakeInterruptionError(interruption);
+    should_flush |= RefuseFirstMessage(error).should_flush;
+  }
+  result = ProcessInput();
+  result.should_flush |= should_flush;
+  return result;
+}
+
+Connection::Result Connection::RefuseFirstMessage(Error& error) {
+  ConnectionBuffers& buffers = *buffers_;
+  const size_t arrived_bytes =
+      std::min(buffers.input.size(), pgwire::GetMessageSize(buffers.input, SIZE_MAX));
+  const Result result =
+      RefuseMessage(std::string_view(buffers.input).substr(0, arrived_bytes), error, buffers.output);
+  buffers.input.erase(0, arrived_bytes);
+  buffers.input.shrink_to_fit();
+  buffers.large_input.reset();
+  buffers.admission_deadline_ns = 0;
+  memory::AccountScope::EndStatement();
+  return result;
+}
+
+bool Connection::IsAdmissionInterrupted(ConnectionBuffers& buffers) {
+  if (io::GetMonotonicNs() >= buffers.admission_deadline_ns)
+    buffers.interruption = transaction::Interruption::kStatementTimeout;
+  return buffers.interruption != transaction::Interruption::kNone || GetSession().GetTerminationError();
 }
 
 size_t Connection::AdmitNextMessage(memory::AccountScope& account_scope, Result& result) {
@@ -349,12 +458,9 @@ size_t Connection::AdmitNextMessage(memory::AccountScope& account_scope, Result&
   } catch (Error& error) {
     failure = std::move(error);
   }
-  ConnectionBuffers& buffers = *buffers_;
   const bool should_flush = result.should_flush;
-  result = RefuseMessage(std::exchange(buffers.input, {}), *failure, buffers.output);
+  result = RefuseFirstMessage(*failure);
   result.should_flush |= should_flush;
-  buffers.large_input.reset();
-  memory::AccountScope::EndStatement();
   return kMinCopyWindowBytes;
 }
 
@@ -365,12 +471,17 @@ std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& accou
   // The rest of the message stays in the gateway until its statement can probably run to its end.
   const auto admitted_bytes = static_cast<int64_t>(
       buffers.input.size() < kFirstWindowBytes ? std::min(message_bytes, kFirstWindowBytes) : message_bytes);
+  if (buffers.admission_deadline_ns == 0) {
+    const int64_t timeout_ns = GetSession().GetStatementTimeoutNs();
+    buffers.admission_deadline_ns = timeout_ns > 0 ? io::GetMonotonicNs() + timeout_ns : io::kNoDeadline;
+  }
   if (!account_scope.RequestBudget(
           admitted_bytes, kBudgetPerInputByte * admitted_bytes,
-          {.is_interrupted = [this] { return GetSession().GetTerminationError().has_value(); },
+          {.is_interrupted = [this, &buffers] { return IsAdmissionInterrupted(buffers); },
            .wake = [this] { WakeAfterLockWait(); }})) {
     return std::nullopt;
   }
+  buffers.admission_deadline_ns = 0;
   // The window doubles as the message arrives, so a client that only announces a length reserves little.
   const size_t window_bytes = std::min(message_bytes, std::max(kFirstWindowBytes, 2 * buffers.input.size()));
   if (!buffers.large_input)
@@ -413,6 +524,15 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   if (buffers_->input.empty() && buffers_->arrived.empty()) SettleUncreditedInputLocked();
   if (!buffers_->input.empty()) GetSession().RestartIdleTimeout();  // A request is arriving.
   status_ = result.status;
+  if (status_ == Status::kWaitingForLock && buffers_->admission_deadline_ns != 0) {
+    buffers_->is_awaiting_admission = true;
+    link_->CountAdmissionWaitLocked(is_lock_holder_, 1);
+    if (is_interrupted_ && IsCopyingIn()) buffers_->interruption = transaction::Interruption::kCancel;
+  }
+  if (std::exchange(buffers_->should_spill, false)) {
+    buffers_->large_pause_start_ns = 0;
+    link_->SpillPausedStatementLocked();
+  }
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   const bool has_output = result.should_flush && !buffers_->output.empty();
   if (has_output && RetryHeldOutputLocked()) return;
@@ -481,7 +601,7 @@ ConnectionBuffers& Connection::GetBuffersLocked() {
 void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
-      buffers_->undo == nullptr && buffers_->account.IsEmpty()) {
+      buffers_->undo == nullptr && buffers_->account.IsEmpty() && buffers_->large_pause_start_ns == 0) {
     link_->ReleaseBuffersLocked(std::move(buffers_));
   } else {
     link_->ChargeBuffersLocked(*buffers_);

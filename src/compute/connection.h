@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -33,6 +34,13 @@ struct ConnectionBuffers {
   memory::Account account;
   std::optional<memory::Reservation> large_input;
   std::optional<memory::Reservation> large_output;
+
+  // Why the first request in `input` must fail. While it waits for admission, any thread may set this.
+  std::atomic<transaction::Interruption> interruption{transaction::Interruption::kNone};
+  bool is_awaiting_admission = false;
+  bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
+  int64_t admission_deadline_ns = 0;
+  int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
 };
 
 // A turn is one run of the job: it takes the input that has arrived, processes it without the link's lock,
@@ -70,6 +78,17 @@ class Connection final : public ProtocolSession, public Job {
   void SubmitLocked();
   void RecallInputLocked();
 
+  // For a request that waits at the transaction gate, or in a queue for the recall of long messages.
+  void MarkQueuedLocked() { is_queued_ = true; }
+  void MarkTimedOutLocked() { has_timed_out_ = true; }
+  bool IsRequestInterruptedLocked() const {
+    return is_canceled_ || has_timed_out_ || is_terminating_ || (is_peer_closed_ && buffers_ == nullptr);
+  }
+  bool HasAnsweredBeginLocked() const { return has_answered_begin_ && !is_terminating_; }
+  void SubmitInterruptedLocked();
+  // Returns false unless its statement may hold much memory, and its client has not read for a while.
+  bool TryScheduleSpillLocked(int64_t now_ns);
+
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
   // Between transactions, with all output sent.
   bool IsIdleLocked() const { return is_between_transactions_ && !is_scheduled_ && !is_held_; }
@@ -85,6 +104,7 @@ class Connection final : public ProtocolSession, public Job {
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void DiscardOutput(size_t mark) override;
   bool IsAwaited() override;
+  bool ShouldSpillResult() override { return buffers_->should_spill; }
   void WakeAfterLockWait() override;
   void WakeForTermination() override;
   void WakeForInterruption() override;
@@ -111,6 +131,12 @@ class Connection final : public ProtocolSession, public Job {
   // Calls `set_flag` and schedules the job. On any thread, also while the connection is detached.
   void Wake(absl::FunctionRef<void()> set_flag);
   Result ProcessInput();
+  // Fails the first request of the input, if there is one, with 57014.
+  Result FailInterruptedRequest(transaction::Interruption interruption);
+  // Fails the first message of the input, which may be incomplete.
+  Result RefuseFirstMessage(Error& error);
+  // Polled by the arbiter, without the link's lock.
+  bool IsAdmissionInterrupted(ConnectionBuffers& buffers);
   // Calls ReserveInputWindow, and refuses the message if that fails. Updates `result`.
   size_t AdmitNextMessage(memory::AccountScope& account_scope, Result& result);
   // Returns how many bytes of input the connection can take, counted from the start of buffers_->input, or
@@ -147,6 +173,12 @@ class Connection final : public ProtocolSession, public Job {
   bool is_starting_transaction_ : 1 = false;  // No turn has begun since it asked for the slot.
   bool is_pause_exempt_ : 1 = false;
   bool is_recalled_ : 1 = false;  // From RecallInputLocked until its turn begins.
+  // These describe the request that waits for its first turn.
+  bool has_long_message_ : 1 = false;
+  bool has_answered_begin_ : 1 = false;  // See pgwire::kAnsweredBeginType.
+  bool is_queued_ : 1 = false;           // See MarkQueuedLocked.
+  bool is_canceled_ : 1 = false;
+  bool has_timed_out_ : 1 = false;
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
   uint32_t transaction_start_ms_ = 0;  // Belongs to the job. Wraps after 49 days.
   uint32_t unsent_credit_bytes_ = 0;   // The part of the input credit that the gateway has not been told.

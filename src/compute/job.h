@@ -48,6 +48,16 @@ class JobQueue {
     tail_ = other.tail_;
     size_ += std::exchange(other.size_, 0);
   }
+  // Removes and returns the jobs for which `predicate` holds. Both queues keep their order.
+  template <typename Predicate>
+  JobQueue ExtractIf(const Predicate& predicate) {
+    JobQueue extracted_jobs;
+    for (JobQueue jobs(std::move(*this)); !jobs.IsEmpty();) {
+      Job& job = jobs.Pop();
+      (predicate(job) ? extracted_jobs : *this).Push(job);
+    }
+    return extracted_jobs;
+  }
 
  private:
   Job* head_ = nullptr;

@@ -16,13 +16,8 @@ constexpr size_t kCongestionBytes = 1 << 20;
 constexpr size_t kMaxFreeBufferCount = 64;
 constexpr size_t kMaxRetainedBufferBytes = 8 << 10;
 constexpr int64_t kChargeStepBytes = 64 << 10;
-// Below this, returning input to the gateway is not worth its round trip.
-constexpr int64_t kMinReturnableBufferBytes = 64 << 10;
-// With a base window each, about as much again.
-constexpr int kMaxRecalledCount = 64;
 // The precision of commit_timeout.
 constexpr int64_t kHoldCheckIntervalNs = 100 * kMillisecond;
-constexpr int64_t kGateRetryIntervalNs = 2 * kMillisecond;
 // A client may send its last statements and close without waiting. They get this long.
 constexpr int64_t kAbandonedSessionTimeoutNs = kSecond;
 
@@ -100,6 +95,9 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
   for (size_t offset = 0; offset < sizeof connection; offset += 64) {
     __builtin_prefetch(reinterpret_cast<const char*>(&connection) + offset, /*is_write=*/1);
   }
+  // A cancel request that precedes a request in its batch was meant for an earlier one.
+  if (!sessions_to_cancel_.empty() && connection.IsIdleLocked())
+    std::erase(sessions_to_cancel_, record.session_id);
   if (record.kind == pgwire::RecordKind::kReturnedData)
     return connection.ReceiveRecalledLocked(record.payload);
   // Beyond the limits of uncredited input, the session ends as if its client had gone.
@@ -277,48 +275,6 @@ void Link::AttachToLoop(io::EventLoop& loop) {
   ScheduleServiceLocked();
 }
 
-void Link::SubmitNewTransactionLocked(Connection& connection) {
-  const bool was_waiting = transaction_queue_->HasWaitingJobs();
-  if (transaction_queue_->AcquireOrEnqueue(connection)) return connection.SubmitLocked();
-  if (!was_waiting) ScheduleServiceLocked();
-}
-
-bool Link::ShouldReturnInputLocked(bool begins_transaction) const {
-  if (buffered_bytes_ < kMinReturnableBufferBytes || !can_return_input_) return false;
-  return (begins_transaction && transaction_queue_->HasWaitingJobs()) ||
-         !server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false);
-}
-
-void Link::EnqueueRecallLocked(Connection& connection, bool is_lock_holder) {
-  RecallQueue& queue = recall_queues_[is_lock_holder ? 1 : 0];
-  queue.connections.Push(connection);
-  RecallInputLocked(queue);
-}
-
-void Link::FinishRecallLocked(bool is_lock_holder) {
-  RecallQueue& queue = recall_queues_[is_lock_holder ? 1 : 0];
-  --queue.recalled_count;
-  RecallInputLocked(queue);
-}
-
-void Link::RecallInputLocked(RecallQueue& queue) {
-  for (; queue.recalled_count < kMaxRecalledCount && !queue.connections.IsEmpty(); ++queue.recalled_count)
-    static_cast<Connection&>(queue.connections.Pop()).RecallInputLocked();
-}
-
-void Link::AdmitWaitingTransactionsLocked() {
-  // The sessions of a closed link only end.
-  for (JobQueue jobs = transaction_queue_->AdmitWaitingJobs(/*ignores_gate=*/is_closed_); !jobs.IsEmpty();) {
-    static_cast<Connection&>(jobs.Pop()).SubmitLocked();
-  }
-  if (!transaction_queue_->HasWaitingJobs()) return;
-  gate_timer_ = loop_->RunAfter(kGateRetryIntervalNs, [this] {
-    const std::lock_guard lock(lock_);
-    gate_timer_ = {};
-    AdmitWaitingTransactionsLocked();
-  });
-}
-
 void Link::SubmitLocked(Job& connection, bool is_lock_holder) {
   // On the worker that made the job runnable, which saves a wake-up when a commit hands a lock over.
   if (Worker* worker = Worker::GetCurrent()) return worker->Submit(connection, is_lock_holder);
@@ -396,7 +352,7 @@ void Link::Service() {
       ScheduleServiceLocked();
     });
   }
-  if (transaction_queue_->HasWaitingJobs() && gate_timer_ == io::TimerId()) AdmitWaitingTransactionsLocked();
+  if (HasQueuedRequestsLocked() && gate_timer_ == io::TimerId()) AdmitWaitingTransactionsLocked();
   sending_batch_.swap(batch_);
   const bool has_large_output = !unsent_reservations_.empty();
   lock.unlock();
@@ -468,6 +424,8 @@ void Link::ReleaseBuffersLocked(std::unique_ptr<ConnectionBuffers> buffers) {
   if (free_buffers_.size() < kMaxFreeBufferCount && buffers->charged_bytes <= kMaxRetainedBufferBytes &&
       !buffers->large_input && !buffers->large_output) {
     buffers->gate = {};
+    buffers->interruption = transaction::Interruption::kNone;
+    buffers->admission_deadline_ns = 0;
     free_buffers_.push_back(std::move(buffers));
   } else {
     AddChargeLocked(-static_cast<int64_t>(buffers->charged_bytes));
@@ -481,6 +439,7 @@ void Link::ReleaseIdleMemory() {
   }
   batch_.shrink_to_fit();
   held_connections_.shrink_to_fit();
+  SpillPausedStatementLocked();
 }
 
 void Link::AddChargeLocked(int64_t change_bytes) {

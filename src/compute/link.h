@@ -73,8 +73,14 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Whether input that arrives for a connection without buffers should wait in the gateway.
   bool ShouldReturnInputLocked(bool begins_transaction) const;
   // Calls the connection's RecallInputLocked once few enough recalled connections wait for their turn.
-  void EnqueueRecallLocked(Connection& connection, bool is_lock_holder);
-  void FinishRecallLocked(bool is_lock_holder);
+  void EnqueueRecallLocked(Connection& connection, bool is_lock_holder, bool has_long_message);
+  void FinishRecallLocked(bool is_lock_holder, bool has_long_message);
+  // The request of session `id` has left the queues, or has got more input.
+  void ResetRequestDeadlineLocked(pgwire::SessionId id) { request_deadlines_ns_.erase(id); }
+  // Counts the connections that hold the start of a long message while it waits for a budget.
+  void CountAdmissionWaitLocked(bool is_lock_holder, int change_count);
+  // If memory is short, has one statement whose client does not read move its result to a temporary file.
+  void SpillPausedStatementLocked();
   TransactionQueue& GetTransactionQueueLocked() { return *transaction_queue_; }
   void SendLocked(pgwire::LinkRecord record);
   // The connections that hold input of a kUncreditedData record.
@@ -99,9 +105,16 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   struct RecallQueue {
     JobQueue connections;
     int recalled_count = 0;  // Their turn has not begun.
+    int admission_wait_count = 0;
   };
 
-  static void RecallInputLocked(RecallQueue& queue);
+  RecallQueue& GetRecallQueueLocked(bool is_lock_holder, bool has_long_message) {
+    return (has_long_message ? long_recall_queues_ : recall_queues_)[is_lock_holder ? 1 : 0];
+  }
+  void RecallInputLocked();
+  bool HasQueuedRequestsLocked() const;
+  // Lets the requests leave their queues that were canceled, or whose statement_timeout has passed.
+  void ReleaseInterruptedRequestsLocked();
   void HandleMessage(const rpc::Message& message);
   bool HandleRecordLocked(const pgwire::LinkRecord& record);
   void SignalSessions();
@@ -154,6 +167,11 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Until the link is closed and has no connection: a task may keep the link alive longer than its server.
   std::optional<TransactionQueue> transaction_queue_;
   std::array<RecallQueue, 2> recall_queues_;  // Lock holders have the second, since others may wait for them.
+  // For input that ends in a message that needs a budget. A COMMIT must not wait behind those.
+  std::array<RecallQueue, 2> long_recall_queues_;
+  int64_t last_interruption_check_ns_ = 0;
+  // Of the queued requests that have a statement_timeout.
+  absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;
   std::string batch_;
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
   std::vector<memory::Reservation> unsent_reservations_;

@@ -118,4 +118,11 @@ JobQueue TransactionQueue::AdmitWaitingJobs(bool ignores_gate) {
   return admitted_jobs;
 }
 
+JobQueue TransactionQueue::AdmitInterruptedJobs(absl::FunctionRef<bool(Job&)> is_interrupted) {
+  JobQueue admitted_jobs = waiting_jobs_.ExtractIf(is_interrupted);
+  gate_.slot_count_ += static_cast<int64_t>(admitted_jobs.GetSize());
+  gate_.waiting_count_ -= static_cast<int64_t>(admitted_jobs.GetSize());
+  return admitted_jobs;
+}
+
 }  // namespace tusker::compute

@@ -2,6 +2,8 @@
 // wait before they begin, with their input in the gateway.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -59,6 +61,8 @@ class TransactionQueue {
   bool HasWaitingJobs() const { return !waiting_jobs_.IsEmpty(); }
   // Returns the waiting jobs that now have a slot. Call it every few milliseconds while some wait.
   JobQueue AdmitWaitingJobs(bool ignores_gate);
+  // Gives a slot to each waiting job for which `is_interrupted` holds, and returns those.
+  JobQueue AdmitInterruptedJobs(absl::FunctionRef<bool(Job&)> is_interrupted);
 
  private:
   bool MayAcquireBatch() const;

@@ -106,10 +106,15 @@ bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, 
 
 void AccountScope::NoteLockWait() {
   if (is_preempted_ || !HasClaim()) return;
-  last_allocation_.Shrink(last_allocation_.GetBytes());
   // Thousands may wait for one lock, whose holder may need a budget too.
-  if (held_bytes_ <= kMaxSmallBytes) return EndStatement();
   is_awaiting_lock_ = true;
+  ReturnUnusedBudget();
+}
+
+void AccountScope::ReturnUnusedBudget() {
+  if (!HasClaim()) return;
+  last_allocation_.Shrink(last_allocation_.GetBytes());
+  if (held_bytes_ <= kMaxSmallBytes) return EndStatement();
   accountant_.GetArbiter().Trim(GetClaim(), held_bytes_);
 }
 

@@ -73,6 +73,12 @@ class AccountScope {
   // the unused budget.
   void NoteLockWait();
 
+  // The statement waits for its client, and has released what it can.
+  void ReturnUnusedBudget();
+  // True if it has reserved, or has allocated in this scope, more than a paused statement should keep.
+  bool MayHoldMuchMemory() const { return has_large_allocation_ || held_bytes_ > kMaxPausedBytes; }
+  void NoteAllocation(int64_t bytes) { has_large_allocation_ |= bytes > kMaxPausedBytes; }
+
   // Reserves for an allocation whose owner does not, until the next such call or the end of the statement. By
   // then its memory has been measured as Consumer::kRuntime. Parks and throws like Reservation::Grow.
   void CoverAllocation(int64_t bytes);
@@ -90,6 +96,8 @@ class AccountScope {
   friend class LockWaitScope;
   friend class Reservation;
   friend class RestartScope;
+
+  static constexpr int64_t kMaxPausedBytes = 2 * kMaxSmallBytes;
 
   // Both count `bytes`. The first may park or throw like Reservation::Grow.
   void Add(int64_t bytes);
@@ -114,6 +122,7 @@ class AccountScope {
   RestartScope* restart_scope_ = nullptr;
   bool is_preempted_ = false;
   bool is_awaiting_lock_ = false;
+  bool has_large_allocation_ = false;
   bool has_pending_reply_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
 };

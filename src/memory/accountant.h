@@ -223,7 +223,9 @@ class Accountant {
   int64_t GetLimitBytes() const { return std::min(GetCapBytes() - kFixedReserveBytes, GetGrantBytes()); }
   int64_t GetAdmissionCapBytes() const { return std::min(GetCapBytes(), admission_cap_bytes_.load()); }
   // The host has asked for a size below the present one.
-  bool IsHostReclaiming() const { return admission_cap_bytes_ < std::min(GetCapBytes(), max_cap_bytes_.load()); }
+  bool IsHostReclaiming() const {
+    return admission_cap_bytes_ < std::min(GetCapBytes(), max_cap_bytes_.load());
+  }
   // The highest maximum since a transaction began at `start_ns`, as far as the host could grant it.
   int64_t GetMaxCapBytes(int64_t start_ns) const;
   int64_t GetMinPoolBytes() const;

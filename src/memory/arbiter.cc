@@ -37,6 +37,8 @@ constexpr int64_t kUngrantedShareBytes = kBonusBytes / 2;
 // What a statement that waits with a stack keeps beside its pinned memory: the stack, and what it held when
 // it was small.
 constexpr int64_t kParkedStatementBytes = 2 * AccountScope::kMaxSmallBytes;
+// A few short messages, whose clients may have stopped sending, do not keep the bonus from another statement.
+constexpr int64_t kMaxBytesBesideBonus = 3 * AccountScope::kMaxSmallBytes;
 // A plan and its operators' buffers take this much, and are no reason to buffer a whole result.
 constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
@@ -301,7 +303,8 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
 
 bool Arbiter::Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes, bool has_bonus) const {
   const int64_t other_bytes = budget_bytes_ - claim.budget_bytes;
-  return other_bytes + target_bytes <= capacity_bytes + (has_bonus || other_bytes == 0 ? kBonusBytes : 0);
+  has_bonus |= other_bytes <= kMaxBytesBesideBonus;
+  return other_bytes + target_bytes <= capacity_bytes + (has_bonus ? kBonusBytes : 0);
 }
 
 bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {

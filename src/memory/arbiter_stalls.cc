@@ -141,11 +141,12 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   if (victim->budget_bytes == 0 && blocks_host) return;
   if (victim->budget_bytes == 0) victim = head;
   CountRarePath("memory.deadlock");
-  victim->failure = Error(sqlstate::kDeadlockDetected, "deadlock detected")
-                        .WithDetail(
-                            "Statements that cannot be restarted hold the memory of max_units or of the host, and wait "
-                            "for each other's memory or locks.")
-                        .WithHint("Retry the transaction, or raise max_units.");
+  victim->failure =
+      Error(sqlstate::kDeadlockDetected, "deadlock detected")
+          .WithDetail(
+              "Statements that cannot be restarted hold the memory of max_units or of the host, and wait "
+              "for each other's memory or locks.")
+          .WithHint("Retry the transaction, or raise max_units.");
   EndWait(*victim, Outcome::kRefused);
 }
 

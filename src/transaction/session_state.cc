@@ -11,14 +11,16 @@ void SessionState::ClearInterruption() {
   }
 }
 
-void SessionState::ThrowInterruption() const {
-  switch (GetInterruption()) {
+void SessionState::ThrowInterruption() const { throw MakeInterruptionError(GetInterruption()); }
+
+Error MakeInterruptionError(Interruption interruption) {
+  switch (interruption) {
     case Interruption::kTerminate:
-      ThrowError(sqlstate::kAdminShutdown, "terminating connection due to administrator command");
+      return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
     case Interruption::kStatementTimeout:
-      ThrowError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout");
+      return {sqlstate::kQueryCanceled, "canceling statement due to statement timeout"};
     default:
-      ThrowError(sqlstate::kQueryCanceled, "canceling statement due to user request");
+      return {sqlstate::kQueryCanceled, "canceling statement due to user request"};
   }
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/error.h"
 #include "transaction/types.h"
 
 namespace tusker::transaction {
@@ -64,5 +65,7 @@ class SessionState {
   std::atomic<uint16_t> waiting_bucket_{kNoBucket};
   std::atomic<Interruption> interruption_{Interruption::kNone};
 };
+
+Error MakeInterruptionError(Interruption interruption);
 
 }  // namespace tusker::transaction

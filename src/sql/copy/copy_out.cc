@@ -6,6 +6,7 @@
 #include "sql/copy/copy_target.h"
 #include "sql/copy/record_writer.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/row_store.h"
 #include "sql/table/query_locks.h"
 #include "sql/table/write_program.h"
 #include "sql/types/format.h"
@@ -30,6 +31,22 @@ class CopyOut::Implementation {
   int64_t GetRowCount() const { return row_count_; }
 
   bool ReadMessage(std::string& output) {
+    if (spilled_index_ == spilled_messages_.GetRecordCount()) return ProduceMessage(output);
+    output.append(spilled_reader_.Read(spilled_index_++));
+    return true;
+  }
+
+  void SpillRemainingMessages() {
+    spilled_reader_.ReleaseMemory();
+    spilled_messages_.Spill();
+    for (std::string message; ProduceMessage(message); message.clear()) spilled_messages_.Append(message);
+    spilled_messages_.Spill();
+    execution_.reset();
+    cursor_.reset();
+  }
+
+ private:
+  bool ProduceMessage(std::string& output) {
     if (has_ended_) return false;
     if (!std::exchange(has_started_, true)) {
       if (options_.header != CopyHeader::kAbsent) {
@@ -48,13 +65,12 @@ class CopyOut::Implementation {
     return true;
   }
 
- private:
   void OpenTable(const ast::CopyStatement& statement) {
     target_ = OpenCopyTarget(context_, statement);
     program_ = &WriteProgram::Get(context_, *target_.table);
     for (const int index : target_.columns) types_.push_back(target_.table->columns[index].type_oid);
     table_row_.resize(types_.size());
-    cursor_.Open(context_.transaction, target_.table->tree_id, {}, {.is_bulk = true});
+    cursor_.emplace().Open(context_.transaction, target_.table->tree_id, {}, {.is_bulk = true});
   }
 
   void OpenQuery(const ast::Query& query) {
@@ -77,8 +93,8 @@ class CopyOut::Implementation {
       row_ = execution_->Next();
       return row_ != nullptr;
     }
-    if (!cursor_.Next()) return false;
-    const transaction::RowView stored_row = cursor_.GetRow();
+    if (!cursor_->Next()) return false;
+    const transaction::RowView stored_row = cursor_->GetRow();
     for (size_t position = 0; position < table_row_.size(); ++position) {
       table_row_[position] = program_->DecodeColumn(stored_row, target_.columns[position]);
     }
@@ -127,10 +143,14 @@ class CopyOut::Implementation {
   CopyOptions options_;
 
   const WriteProgram* program_ = nullptr;
-  transaction::Cursor cursor_;
+  std::optional<transaction::Cursor> cursor_;
   std::vector<Value> table_row_;
   std::optional<Plan> plan_;
   std::unique_ptr<Execution> execution_;
+
+  RowStore spilled_messages_{context_.spill_space, context_.accountant};
+  RowStore::Reader spilled_reader_{spilled_messages_};
+  uint64_t spilled_index_ = 0;
 
   const Value* row_ = nullptr;
   bool has_started_ = false;
@@ -145,6 +165,7 @@ CopyOut::~CopyOut() = default;
 bool CopyOut::IsBinary() const { return implementation_->IsBinary(); }
 int CopyOut::GetColumnCount() const { return implementation_->GetColumnCount(); }
 bool CopyOut::ReadMessage(std::string& output) { return implementation_->ReadMessage(output); }
+void CopyOut::SpillRemainingMessages() { implementation_->SpillRemainingMessages(); }
 int64_t CopyOut::GetRowCount() const { return implementation_->GetRowCount(); }
 
 }  // namespace tusker::sql

@@ -14,6 +14,8 @@ const Value* Execution::Next() { return state_->Next(); }
 
 void Execution::BufferRemainingRows() { state_->BufferRemainingRows(); }
 
+void Execution::SpillRemainingRows() { state_->SpillRemainingRows(); }
+
 uint64_t Execution::GetRowCount() const { return state_->GetRowCount(); }
 
 }  // namespace tusker::sql

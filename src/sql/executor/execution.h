@@ -34,6 +34,8 @@ class Execution {
   // execution no longer uses the transaction. For a portal that suspends a statement with modifications, and
   // for cursors WITH HOLD.
   void BufferRemainingRows();
+  // Likewise, but keeps no row in memory. Invalidates the last row. May be repeated.
+  void SpillRemainingRows();
 
   // For the command tag: the rows that the outermost modification has changed, or that a query has returned.
   uint64_t GetRowCount() const;

@@ -177,15 +177,23 @@ void ExecutionState::Complete() {
   is_complete_ = true;
 }
 
-void ExecutionState::BufferRemainingRows() {
+void ExecutionState::BufferRemainingRows(bool should_spill) {
   if (is_complete_) return;
   auto* rows = arena_.New<BufferedRows>(context_);
+  if (should_spill) rows->store.Spill();
   std::string record;
   while (Next() != nullptr) {
     EncodeColumns(tree_.outputs, slots_, record);
     rows->store.Append(record);
   }
   buffered_rows_ = rows;
+}
+
+void ExecutionState::SpillRemainingRows() {
+  BufferRemainingRows(/*should_spill=*/true);
+  if (buffered_rows_ == nullptr) return;
+  buffered_rows_->reader.ReleaseMemory();
+  buffered_rows_->store.Spill();
 }
 
 void ExecutionState::DestroyObjects() {

@@ -47,7 +47,8 @@ class ExecutionState final : public SubqueryRunner {
 
   // See Execution.
   const Value* Next();
-  void BufferRemainingRows();
+  void BufferRemainingRows(bool should_spill = false);
+  void SpillRemainingRows();
   uint64_t GetRowCount() const { return row_count_; }
 
   // The rest is for operators.

@@ -51,6 +51,7 @@ std::string_view RowStore::Reader::Read(uint64_t index) {
 }
 
 void RowStore::Append(std::string_view record) {
+  if (is_spilling_ && std::ssize(record) >= kMaxChunkBytes) return AppendToFile(record);
   // The last chunk has been spilled if an exception has ended AddChunk.
   if (spilled_count_ == chunks_.size() || !chunks_.back().chunk->HasRoomFor(record.size()))
     AddChunk(record.size());
@@ -59,6 +60,23 @@ void RowStore::Append(std::string_view record) {
   std::copy(record.begin(), record.end(), chunk.bytes.get() + begin);
   Store<uint32_t>(chunk.GetOffsetAddress(chunk.record_count++), begin + record.size());
   ++record_count_;
+}
+
+// As a chunk of its own, without the copy in memory.
+void RowStore::AppendToFile(std::string_view record) {
+  SpillChunks();
+  char end_offset[4];
+  Store<uint32_t>(end_offset, record.size());
+  const uint64_t begin_offset = file_->Flush();
+  file_->Append({end_offset, sizeof end_offset}, record);
+  chunks_.push_back({record_count_, nullptr, {begin_offset, file_->Flush()}});
+  ++spilled_count_;
+  ++record_count_;
+}
+
+void RowStore::Spill() {
+  is_spilling_ = true;
+  SpillChunks();
 }
 
 void RowStore::Clear() {
@@ -76,7 +94,7 @@ void RowStore::AddChunk(size_t record_bytes) {
                                       std::clamp(total_bytes_ / 2, kMinChunkBytes, kMaxChunkBytes));
   auto chunk = std::make_shared<Chunk>(accountant_);
   if (total_bytes_ + size_bytes > kUnchargedBytes &&
-      (resident_bytes_ + size_bytes > GetOperatorLimitBytes(accountant_, resident_bytes_) ||
+      (is_spilling_ || resident_bytes_ + size_bytes > GetOperatorLimitBytes(accountant_, resident_bytes_) ||
        !chunk->reservation.TryGrowOrReclaim(size_bytes))) {
     SpillChunks();
     chunk->reservation.Grow(size_bytes);

@@ -24,6 +24,7 @@ class RowStore {
     // Requires `index` to be below the record count. The result is valid until the reader's next call, also
     // if the store is cleared or spills.
     std::string_view Read(uint64_t index);
+    void ReleaseMemory() { chunk_.reset(); }
 
    private:
     struct Chunk;
@@ -39,6 +40,8 @@ class RowStore {
   void Append(std::string_view record);
   uint64_t GetRecordCount() const { return record_count_; }
   void Clear();
+  // Moves the records to the file. From now on, at most one small chunk of later ones stays in memory.
+  void Spill();
 
  private:
   using Chunk = Reader::Chunk;
@@ -51,6 +54,7 @@ class RowStore {
 
   void AddChunk(size_t record_bytes);
   void SpillChunks();
+  void AppendToFile(std::string_view record);
   std::shared_ptr<const Chunk> LoadChunk(uint64_t index);
 
   SpillSpace& space_;
@@ -61,6 +65,7 @@ class RowStore {
   int64_t total_bytes_ = 0;
   uint64_t record_count_ = 0;
   uint64_t generation_ = 0;  // Counts the calls of Clear.
+  bool is_spilling_ = false;
   std::unique_ptr<SpillFile> file_;
 };
 

@@ -45,10 +45,9 @@ Database::~Database() { GetAccountant().RemoveReclaimer(&plan_cache_); }
 bool Database::CancelStatement(uint32_t process_id) {
   return VisitSession(process_id, [this](SessionData& session) {
     const std::lock_guard lock(session.activity.lock);
-    if (session.activity.state == ActivityState::kActive) {
+    if (session.activity.state == ActivityState::kActive)
       GetEngine().Interrupt(session.engine_state, transaction::Interruption::kCancel);
-      session.client.WakeForInterruption();
-    }
+    session.client.WakeForInterruption();
   });
 }
 

@@ -111,7 +111,18 @@ Progress SendCopyData(ActiveSession& session, Portal& portal) {
   return Progress::kDone;
 }
 
+// Completes a paused statement into a temporary file. It stays paused, so that it can still be canceled.
+void SpillResult(const ActiveSession& session, Portal& portal) {
+  if (portal.source == Portal::Source::kCopyOut) return portal.copy_out->SpillRemainingMessages();
+  // A client that sets a row limit may never ask for the rest.
+  if (portal.source != Portal::Source::kRows || session.row_limit != 0 || portal.is_exhausted) return;
+  portal.workspace->execution->SpillRemainingRows();
+  EndEngineStatement(portal);
+}
+
 Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_mark) {
+  const bool is_paused = portal.state == Portal::State::kRunning &&
+                         (session.sent_row_count > 0 || portal.source == Portal::Source::kCopyOut);
   if (portal.state == Portal::State::kReady) {
     StartPortal(session, portal);
     if (portal.state == Portal::State::kClosed)
@@ -126,6 +137,10 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
     // A query that Bind has opened can still be rerun, which must keep what other statements have changed
     // since.
     if (portal.produced_count == 0) portal.change_mark = session.block.MarkStatementStart();
+  }
+  if (is_paused && session.data.client.ShouldSpillResult()) {
+    SpillResult(session, portal);
+    return Progress::kOutputFull;
   }
   switch (portal.source) {
     case Portal::Source::kRows:

@@ -550,6 +550,13 @@ std::optional<Error> Session::GetTerminationError() const {
   }
 }
 
+Error Session::MakeInterruptionError(transaction::Interruption interruption) const {
+  const bool has_timed_out =
+      !IsIdle() && data_.engine_state.GetInterruption() == transaction::Interruption::kStatementTimeout;
+  return transaction::MakeInterruptionError(has_timed_out ? transaction::Interruption::kStatementTimeout
+                                                          : interruption);
+}
+
 bool Session::IsLockHolder() const {
   return data_.active != nullptr ? data_.active->IsLockHolder() : data_.engine_state.HasSessionLocks();
 }

@@ -100,6 +100,14 @@ class Session {
   // The FATAL error with which the session has to end, if any. Thread-safe.
   std::optional<Error> GetTerminationError() const;
 
+  // For a request that has not begun. The interruption of a running COPY takes precedence over
+  // `interruption`.
+  Error MakeInterruptionError(transaction::Interruption interruption) const;
+  // On any thread, while no other method runs. Zero: none.
+  int64_t GetStatementTimeoutNs() const {
+    return data_.settings != nullptr ? data_.settings->statement_timeout_ns : 0;
+  }
+
   uint32_t GetProcessId() const { return data_.engine_state.GetSessionId(); }
   Database& GetDatabase() const { return data_.database; }
   // True if other sessions may be waiting for this one.

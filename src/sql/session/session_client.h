@@ -80,6 +80,8 @@ class SessionClient {
   // and resets it when it sends the output. See Session::AbandonOutput.
   virtual SessionUndoPointer* GetUndoSlot() { return nullptr; }
   virtual bool IsOutputFull() = 0;
+  // True if a paused statement is resumed only to free its memory, because its client does not read.
+  virtual bool ShouldSpillResult() { return false; }
 
   // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
   // Call Session::RestartIdleTimeout when such a wait ends.
@@ -90,7 +92,8 @@ class SessionClient {
   virtual void WakeAfterLockWait() = 0;
   // Session::GetTerminationError has a value now.
   virtual void WakeForTermination() = 0;
-  // The running statement was cancelled, or has timed out. If it is paused, Resume throws.
+  // The running statement was cancelled, or has timed out. If it is paused, Resume throws. Also for a cancel
+  // request while no statement runs, since the client may hold a request that waits for admission.
   virtual void WakeForInterruption() {}
   // Session::DeliverNotifications may have something to send.
   virtual void WakeForNotification() {}

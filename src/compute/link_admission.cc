@@ -1,0 +1,133 @@
+// What a link does while memory is short: the queues in which its requests wait, and its paused statements.
+#include <algorithm>
+#include <mutex>
+
+#include "compute/link.h"
+#include "compute/link_server.h"
+#include "io/fiber.h"
+
+namespace tusker::compute {
+namespace {
+
+// Below this, returning input to the gateway is not worth its round trip.
+constexpr int64_t kMinReturnableBufferBytes = 64 << 10;
+// With a base window each, about as much again.
+constexpr int kMaxRecalledCount = 64;
+// Enough to keep the arbiter's queue from running empty.
+constexpr int kMaxLongRecalledCount = 16;
+constexpr int64_t kGateRetryIntervalNs = 2 * kMillisecond;
+// The precision of a cancel request and of statement_timeout for a queued request.
+constexpr int64_t kInterruptionCheckIntervalNs = 100 * kMillisecond;
+// A request whose BEGIN the gateway has answered opens a transaction even if it fails. Those leave this much.
+constexpr int64_t kKeptHeadroomBytes = 5 * kMiB / 4;
+constexpr int64_t kFailedTransactionBytes = 2 * kKiB;
+
+}  // namespace
+
+void Link::SubmitNewTransactionLocked(Connection& connection) {
+  const bool was_waiting = transaction_queue_->HasWaitingJobs();
+  if (transaction_queue_->AcquireOrEnqueue(connection)) return connection.SubmitLocked();
+  connection.MarkQueuedLocked();
+  if (!was_waiting) ScheduleServiceLocked();
+}
+
+bool Link::ShouldReturnInputLocked(bool begins_transaction) const {
+  if (buffered_bytes_ < kMinReturnableBufferBytes || !can_return_input_) return false;
+  return (begins_transaction && transaction_queue_->HasWaitingJobs()) ||
+         !server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false);
+}
+
+void Link::EnqueueRecallLocked(Connection& connection, bool is_lock_holder, bool has_long_message) {
+  GetRecallQueueLocked(is_lock_holder, has_long_message).connections.Push(connection);
+  if (has_long_message) {
+    connection.MarkQueuedLocked();
+    ScheduleServiceLocked();
+  }
+  RecallInputLocked();
+}
+
+void Link::FinishRecallLocked(bool is_lock_holder, bool has_long_message) {
+  --GetRecallQueueLocked(is_lock_holder, has_long_message).recalled_count;
+  RecallInputLocked();
+}
+
+void Link::CountAdmissionWaitLocked(bool is_lock_holder, int change_count) {
+  GetRecallQueueLocked(is_lock_holder, /*has_long_message=*/true).admission_wait_count += change_count;
+  if (change_count < 0) RecallInputLocked();
+}
+
+void Link::RecallInputLocked() {
+  const auto recall_first = [](RecallQueue& queue) {
+    ++queue.recalled_count;
+    static_cast<Connection&>(queue.connections.Pop()).RecallInputLocked();
+  };
+  for (RecallQueue& queue : recall_queues_) {
+    while (!queue.connections.IsEmpty() && queue.recalled_count < kMaxRecalledCount) recall_first(queue);
+  }
+  // A long message keeps its start in the compute until it has a budget, so a turn does not free its memory.
+  for (RecallQueue& queue : long_recall_queues_) {
+    while (!queue.connections.IsEmpty() && queue.recalled_count < kMaxLongRecalledCount &&
+           (queue.admission_wait_count < kMaxLongRecalledCount || is_closed_ ||
+            server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false))) {
+      recall_first(queue);
+    }
+  }
+}
+
+bool Link::HasQueuedRequestsLocked() const {
+  return transaction_queue_->HasWaitingJobs() ||
+         std::ranges::any_of(long_recall_queues_,
+                             [](const RecallQueue& queue) { return !queue.connections.IsEmpty(); });
+}
+
+void Link::AdmitWaitingTransactionsLocked() {
+  // The sessions of a closed link only end.
+  for (JobQueue jobs = transaction_queue_->AdmitWaitingJobs(/*ignores_gate=*/is_closed_); !jobs.IsEmpty();) {
+    static_cast<Connection&>(jobs.Pop()).SubmitLocked();
+  }
+  RecallInputLocked();
+  if (is_closed_) return;
+  ReleaseInterruptedRequestsLocked();
+  if (!HasQueuedRequestsLocked()) {
+    request_deadlines_ns_ = {};
+    return;
+  }
+  gate_timer_ = loop_->RunAfter(kGateRetryIntervalNs, [this] {
+    const std::lock_guard lock(lock_);
+    gate_timer_ = {};
+    AdmitWaitingTransactionsLocked();
+  });
+}
+
+void Link::ReleaseInterruptedRequestsLocked() {
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (now_ns - last_interruption_check_ns_ < kInterruptionCheckIntervalNs) return;
+  last_interruption_check_ns_ = now_ns;
+  int64_t spare_bytes = server_.GetAccountant().GetHeadroomBytes() - kKeptHeadroomBytes;
+  const auto is_interrupted = [&](Job& job) {
+    auto& connection = static_cast<Connection&>(job);
+    if (const int64_t timeout_ns = connection.GetSession().GetStatementTimeoutNs(); timeout_ns > 0) {
+      if (now_ns >= request_deadlines_ns_.try_emplace(connection.GetId(), now_ns + timeout_ns).first->second)
+        connection.MarkTimedOutLocked();
+    }
+    if (!connection.IsRequestInterruptedLocked()) return false;
+    if (connection.HasAnsweredBeginLocked()) spare_bytes -= kFailedTransactionBytes;
+    return !connection.HasAnsweredBeginLocked() || spare_bytes >= 0;
+  };
+  JobQueue jobs = transaction_queue_->AdmitInterruptedJobs(is_interrupted);
+  for (RecallQueue& queue : long_recall_queues_) {
+    JobQueue interrupted_jobs = queue.connections.ExtractIf(is_interrupted);
+    jobs.Append(interrupted_jobs);
+  }
+  while (!jobs.IsEmpty()) static_cast<Connection&>(jobs.Pop()).SubmitInterruptedLocked();
+}
+
+void Link::SpillPausedStatementLocked() {
+  if (!server_.GetAccountant().IsShort()) return;
+  const int64_t now_ns = io::GetMonotonicNs();
+  for (const auto& [id, connection] : connections_) {
+    if (connection->TryScheduleSpillLocked(now_ns)) return;
+  }
+}
+
+}  // namespace tusker::compute
