@@ -63,8 +63,15 @@ absl::Status Controller::Start() {
   RunWhileLeading(50 * kMillisecond, [this] { reconciler_.StartRepairs(); });
   RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
-  RunWhileLeading(200 * kMillisecond, [this] { membership_.ReplaceMembers(); });
-  RunWhileLeading(1 * kSecond, [this] { membership_.ChangeVolumesWithoutWriters(); });
+  // These two act on unaudited records too, so the inventory must first have replaced those of an old backup.
+  RunWhileLeading(200 * kMillisecond, [this] {
+    auditor_.WaitForInventory();
+    membership_.ReplaceMembers();
+  });
+  RunWhileLeading(1 * kSecond, [this] {
+    auditor_.WaitForInventory();
+    membership_.ChangeVolumesWithoutWriters();
+  });
   RunWhileLeading(2 * kSecond, [this] { rebalancer_.MoveDatabasesOffDrainingHosts(); });
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });

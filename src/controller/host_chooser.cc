@@ -65,7 +65,7 @@ absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
   for (const control::Assignment* neighbor : load.reserving_assignments) {
     if (control::GetScheduledUnits(*neighbor, clock_.GetWallTimeUs(), INT64_MAX) == 0) continue;
     const absl::Status status = CheckRoom(host, load, assignment);
-    if (status.ok()) return status;
+    if (status.ok()) break;
     return absl::ResourceExhaustedError(
         fmt::format("database \"{}\" has a schedule: {}", neighbor->database_name, GetStatusMessage(status)));
   }

@@ -145,7 +145,9 @@ absl::Status Membership::StartRebuild(const std::string& name, const Receipt& re
         const std::vector<storage::Member>& members = record.assignment.members;
         const size_t survivor_count = std::count_if(
             members.begin(), members.end(), [&](const auto& member) { return nodes_.IsUp(member.name); });
-        if (survivor_count != storage::kReadQuorum) {
+        // A rebuild whose new nodes have failed is planned again, with the members that have returned since.
+        if (survivor_count < storage::kReadQuorum ||
+            (survivor_count > storage::kReadQuorum && !record.is_rebuilding)) {
           return absl::FailedPreconditionError(fmt::format(
               "{} of the 6 storage nodes of database \"{}\" are up, and a rebuild needs exactly {}: with "
               "more, "

@@ -59,6 +59,30 @@ Link* Database::FindLeastLoadedLink() {
 }
 
 void Database::AddClient(Client& client) {
+  if (!gateway_.MayMissRoutes() || !client.GetHandover().empty() || FindLeastLoadedLink() == nullptr)
+    return AttachOrEnqueue(client);
+  // Like OpenLink, it asks the agent whether the password and the name are still those of the route.
+  const auto finish = [this, self = shared_from_this(), id = client.GetId()](const absl::Status& status) {
+    Client* const checked = gateway_.FindClient(id);
+    if (checked == nullptr) return;
+    absl::IsUnauthenticated(status) ? RefuseClient(*checked, status) : AttachOrEnqueue(*checked);
+  };
+  gateway_.GetPeers()
+      .GetChannel(route_.agent_address)
+      ->StartCall(control::LocateCompute::kType,
+                  Encode(control::LocateCompute{route_.database_id, route_.login_version}), kAttemptTimeoutNs,
+                  [&loop = gateway_.GetLoop(), finish](absl::StatusOr<std::string_view> reply) {
+                    loop.Post(std::bind_front(finish, reply.status()));
+                  });
+}
+
+void Database::RefuseClient(Client& client, const absl::Status& reason) const {
+  client.Fail(Error(
+      sqlstate::kCannotConnectNow,
+      fmt::format("database \"{}\" is not available: {}", route_.database_name, GetStatusMessage(reason))));
+}
+
+void Database::AttachOrEnqueue(Client& client) {
   Link* const link = FindLeastLoadedLink();
   if (link == nullptr || !MayOpenSessions()) {
     waiting_clients_.push_back(
@@ -140,9 +164,7 @@ void Database::ServeWaitingClients(const absl::Status& last_attempt) {
       client->AttachToLink(*link);
     } else if (is_refused ||
                ((has_expired || absl::IsUnauthenticated(last_attempt)) && client->GetHandover().empty())) {
-      client->Fail(Error(sqlstate::kCannotConnectNow,
-                         fmt::format("database \"{}\" is not available: {}", route_.database_name,
-                                     GetStatusMessage(last_attempt))));
+      RefuseClient(*client, last_attempt);
     } else {
       waiting_clients_.push_back(waiting);
     }

@@ -48,6 +48,8 @@ class Database : public std::enable_shared_from_this<Database> {
     std::string handover;
   };
 
+  void AttachOrEnqueue(Client& client);
+  void RefuseClient(Client& client, const absl::Status& reason) const;
   void ServeWaitingClients(const absl::Status& last_attempt);
   // Keeps the links to a compute of `kept_generation`.
   void CloseLinks(const Error& error, std::optional<uint64_t> kept_generation = {});

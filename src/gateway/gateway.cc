@@ -59,9 +59,24 @@ absl::Status Gateway::JoinCluster() {
       environment_, options_.controller_addresses, options_.cluster_key,
       control::RegisterNode{options_.name, control::NodeRole::kGateway, options_.zone,
                             peer_server_->GetAddress()},
-      control::ControllerClient::Handlers{.on_message = on_message});
+      control::ControllerClient::Handlers{on_message, std::bind_front(&Gateway::MakeHeartbeat, this),
+                                          [this](control::RegisterNode& request) {
+                                            if (routes_received_.IsSet()) request.gateway_index = own_index_;
+                                          }});
   routes_received_.Wait();
   return absl::OkStatus();
+}
+
+control::Heartbeat Gateway::MakeHeartbeat(bool is_first) const {
+  control::Heartbeat heartbeat{.silent_hosts = host_monitor_.ListSilentHosts()};
+  if (!is_first) return heartbeat;
+  for (const auto& [id, database] : databases_) {
+    if (auto compute = database->FindLinkedCompute())
+      heartbeat.linked_computes.push_back(*std::move(compute));
+  }
+  // The order of the map differs between runs, which the simulator must be able to replay.
+  std::ranges::sort(heartbeat.linked_computes, {}, &control::ComputeSummary::database_id);
+  return heartbeat;
 }
 
 absl::Status Gateway::LoadDatabaseUrls() {
@@ -267,6 +282,7 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
     database->SetRoute(route);
     database_ids_[route.database_name] = route.database_id;
   }
+  host_monitor_.SetHosts(update.agent_addresses);
   gateways_ = update.gateways;
   for (const control::GatewayPeer& peer : gateways_) {
     if (peer.name == options_.name) own_index_ = peer.index;

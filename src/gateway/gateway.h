@@ -9,6 +9,7 @@
 
 #include "control/controller_client.h"
 #include "gateway/database.h"
+#include "gateway/host_monitor.h"
 #include "gateway/send_queue.h"
 #include "io/system_loop.h"
 #include "io/tls.h"
@@ -60,6 +61,8 @@ class Gateway {
 
   const GatewayOptions& GetOptions() const { return options_; }
   bool IsOnApplicationHost() const { return !options_.database_urls_path.empty(); }
+  // It belongs to the cluster, and has no connection to a controller.
+  bool MayMissRoutes() const { return controller_ != nullptr && controller_->GetChannel() == nullptr; }
   const io::Environment& GetEnvironment() const { return environment_; }
   io::EventLoop& GetLoop() const { return environment_.loop; }
   rpc::ChannelPool& GetPeers() { return peers_; }
@@ -86,6 +89,7 @@ class Gateway {
   absl::Status JoinCluster();
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
+  control::Heartbeat MakeHeartbeat(bool is_first) const;
   void ApplyRoutes(const control::RouteUpdate& update);
   void ForgetName(const control::Route& route);
   void RemoveDatabase(control::DatabaseId database_id);
@@ -100,6 +104,7 @@ class Gateway {
   std::vector<std::unique_ptr<io::LoopThread>> handshake_threads_;  // Started on first use.
   size_t tls_handshake_count_ = 0;
   rpc::ChannelPool peers_;
+  HostMonitor host_monitor_{environment_, options_.cluster_key};
   std::unique_ptr<rpc::Server> peer_server_;
   std::unique_ptr<control::ControllerClient> controller_;
   std::unique_ptr<io::Listener> listener_;

@@ -51,6 +51,42 @@ void CutHostFromStorage(uint64_t seed) {
   setup.fleet.RequireCommits(kRecoveryTimeoutNs);
 }
 
+void CutHostFromGateways(uint64_t seed) {
+  const OneDatabase setup(seed);
+  std::vector<HostId> sources = {setup.host.GetHost()};
+  std::vector<HostId> targets;
+  for (size_t zone = 0; zone < SimulatedFleet::kZoneCount; ++zone) {
+    if (zone != setup.zone || setup.fleet.GetGenerator().DrawOneIn(2))
+      targets.push_back(setup.fleet.GetGateway(zone).GetHost());
+  }
+  if (setup.fleet.GetGenerator().DrawOneIn(2)) sources.swap(targets);
+  setup.fleet.SetBlocked(sources, targets, true);
+  setup.fleet.RequireCommits(kRecoveryTimeoutNs);
+}
+
+// In each of these faults, some gateways get no answer from the host, and a failover would not help.
+void SilenceHostWithoutFailover(uint64_t seed) {
+  const OneDatabase setup(seed);
+  SimulatedFleet& fleet = setup.fleet;
+  std::vector<HostId> agents;
+  std::vector<HostId> gateways;
+  for (size_t zone = 0; zone < SimulatedFleet::kZoneCount; ++zone) {
+    agents.push_back(fleet.GetAgent(zone).GetHost());
+    gateways.push_back(fleet.GetGateway(zone).GetHost());
+  }
+  const std::function<void(bool)> faults[] = {
+      [&](bool is_active) { fleet.SetBlocked(gateways, agents, is_active); },
+      [&](bool is_active) { fleet.SetBlocked({gateways[setup.zone]}, {agents[setup.zone]}, is_active); },
+      [&](bool is_active) { setup.host.GetService()->SetPaused(is_active); }};
+  for (const auto& set_fault : faults) {
+    set_fault(true);
+    fleet.RunFor(fleet.GetGenerator().DrawUniform(kSecond, 8 * kSecond));
+    set_fault(false);
+    fleet.RunFor(kRecoveryTimeoutNs);
+    setup.RequireFirstSessionCommits();
+  }
+}
+
 void CutOffLeadersZone(uint64_t seed) {
   const OneDatabase setup(seed);
   setup.fleet.SetZoneCutOff(setup.zone, true);
@@ -171,6 +207,8 @@ void LowerMemoryBudget(uint64_t seed) {
 std::vector<Scenario> ListFleetScenarios() {
   return {{"hung_compute", "keep_hung_compute", HangCompute},
           {"host_without_storage", "", CutHostFromStorage},
+          {"host_without_gateways", "", CutHostFromGateways},
+          {"silent_host_without_failover", "", SilenceHostWithoutFailover},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},
           {"move_to_full_disk", "", MoveToFullDisk},
