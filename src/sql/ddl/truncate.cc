@@ -52,7 +52,12 @@ void Truncate(SchemaChange& change, const ast::TruncateStatement& statement) {
     for (const Oid sequence_oid : change.GetCatalog()->FindOwnedSequences(oid))
       RestartSequence(change, sequence_oid);
   }
-  triggers.Finish();
+  for (const Oid oid : oids) {
+    const TablePointer table = change.FindTable(oid);
+    if (table == nullptr || table->triggers.empty()) continue;
+    triggers.QueueAfterStatement(WriteProgram::Get(change.GetContext(), *table), {trigger_type::kTruncate},
+                                 [&](std::string_view record) { triggers.FireQueued(record); });
+  }
 }
 
 }  // namespace tusker::sql

@@ -122,6 +122,10 @@ class ModifyOperator : public Operator {
       GetWriter().BeginStatement(event, assigned_columns);
   }
 
+  void EndStatement() {
+    if (writer_ != nullptr) writer_->EndStatement();
+  }
+
   // Evaluating an expression may have changed the row since it was locked. Writing from the locked version
   // would then restore a deleted row or leave index entries behind. As in PostgreSQL, the first change wins.
   bool IsLockedVersionObsolete(std::string_view key) {
@@ -191,6 +195,7 @@ class InsertOperator final : public ModifyOperator {
       CountRow();
       return true;
     }
+    EndStatement();
     return false;
   }
 
@@ -239,7 +244,10 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
   bool Next() override {
     do {
       change_count_before_lock_ = state_.GetChangeCount();
-      if (is_incremented_ || !input_.Next()) return false;
+      if (is_incremented_ || !input_.Next()) {
+        EndStatement();
+        return false;
+      }
       arena_.Reset();
     } while (!(node_.modification->kind == ModificationKind::kUpdate ? UpdateRow() : DeleteRow()));
     CountRow();

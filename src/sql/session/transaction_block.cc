@@ -270,8 +270,9 @@ void TransactionBlock::Commit() {
       commit_lsn = scope_->catalog.Commit([this] { return scope_->transaction.Commit(); });
     };
     scope_->notifications != nullptr ? scope_->notifications->Commit(commit) : commit();
+    has_unreported_commit_ |= commit_lsn != 0 || scope_->notifications != nullptr;
     if (commit_lsn != 0) {
-      session_.data.has_committed = has_unreported_commit_ = true;
+      session_.data.has_committed = true;
       session_.data.database.GetEngine().ThrottleWriter();
     }
   }

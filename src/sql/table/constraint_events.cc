@@ -199,7 +199,7 @@ class EventHandler {
                       writer.Delete(key, row);
                       return true;
                     });
-      return;
+      return writer.EndStatement();
     }
     const std::vector<int>& columns = is_delete && !constraint_->on_delete_columns.empty()
                                           ? constraint_->on_delete_columns
@@ -216,6 +216,7 @@ class EventHandler {
                     writer.Update(key, row, new_row, columns);
                     return true;
                   });
+    writer.EndStatement();
   }
 
   Value ComputeNewValue(ReferentialAction action, std::span<const int> columns, size_t position,
@@ -274,7 +275,6 @@ void ConstraintEventQueue::Process(ExecutionContext& context) {
       EventHandler(context, event).Run(*this);
     });
   }
-  if (triggers_ != nullptr) triggers_->Finish();
 }
 
 TriggerRunner& ConstraintEventQueue::GetTriggerRunner(ExecutionContext& context) {

@@ -20,7 +20,7 @@ struct ConstraintEvent {
   Oid table_oid = 0;  // The constraint's.
   Oid constraint_oid = 0;
   // Stored rows with the constraint's columns, in its order. `new_key` is for kParentUpdated. For
-  // kKeyWritten, `key` is an index key, and for kTriggerCall a record of TriggerRunner::QueueAfterRow.
+  // kKeyWritten, `key` is an index key, and for kTriggerCall a record for TriggerRunner::FireQueued.
   std::string_view key;
   std::string_view new_key;
   uint64_t key_layout = 0;  // GetKeyLayout when the event was made.
@@ -38,7 +38,7 @@ void DeferEvent(ExecutionContext& context, const ConstraintEvent& event);
 // The events of one statement. It allocates nothing while it is empty.
 class ConstraintEventQueue {
  public:
-  bool IsEmpty() const { return records_ == nullptr && triggers_ == nullptr; }
+  bool IsEmpty() const { return records_ == nullptr; }
   TriggerRunner& GetTriggerRunner(ExecutionContext& context);
   void Add(ExecutionContext& context, const ConstraintEvent& event);
   void Clear() {
@@ -46,8 +46,8 @@ class ConstraintEventQueue {
     triggers_ = nullptr;
   }
 
-  // Runs the actions, checks and AFTER ROW triggers in order, and then those that they cause in turn. Hands
-  // the checks of deferred constraints to the transaction. Then fires the AFTER STATEMENT triggers.
+  // Runs the actions, checks and AFTER triggers in order, and then those that they cause in turn. Hands
+  // the checks of deferred constraints to the transaction.
   void Process(ExecutionContext& context);
 
  private:

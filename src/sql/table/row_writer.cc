@@ -48,6 +48,7 @@ bool RowWriter::Close() {
   for (ParentLookup& lookup : parent_lookups_) lookup.Close();
   for (std::string& key : deferred_keys_) key.clear();
   own_events_.Clear();
+  begun_events_.clear();
   triggers_ = nullptr;
   stale_entry_finders_.clear();
   loader_ = nullptr;
@@ -483,9 +484,25 @@ void RowWriter::CheckInsertedRow(std::span<const Value> row) {
 void RowWriter::QueueTriggers(const TriggerEvent& event, TriggerOrder order, std::span<const Value> old_row,
                               std::span<const Value> new_row) {
   if (triggers_ == nullptr) return;
-  triggers_->QueueAfterRow(*program_, event, order, old_row, new_row, [this](std::string_view record) {
-    events_->Add(*context_, {.kind = ConstraintEvent::Kind::kTriggerCall, .key = record});
-  });
+  triggers_->QueueAfterRow(*program_, event, order, old_row, new_row,
+                           [this](std::string_view record) { QueueTriggerCall(record); });
+}
+
+void RowWriter::QueueTriggerCall(std::string_view record) {
+  events_->Add(*context_, {.kind = ConstraintEvent::Kind::kTriggerCall, .key = record});
+}
+
+void RowWriter::BeginStatement(const TriggerEvent& event) {
+  if (triggers_ == nullptr) return;
+  events_->GetTriggerRunner(*context_).BeginStatement(*program_, event);
+  begun_events_.push_back(event);
+}
+
+void RowWriter::EndStatement() {
+  for (; !begun_events_.empty(); begun_events_.pop_back()) {
+    events_->GetTriggerRunner(*context_).QueueAfterStatement(
+        *program_, begun_events_.back(), [this](std::string_view record) { QueueTriggerCall(record); });
+  }
 }
 
 void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> row) {
@@ -567,6 +584,7 @@ std::string_view RowWriter::EncodeColumns(std::span<const int> columns, std::spa
 
 void RowWriter::Finish() {
   if (loader_ != nullptr) loader_->Finish();
+  EndStatement();
   if (!own_events_.IsEmpty()) own_events_.Process(*context_);
 }
 

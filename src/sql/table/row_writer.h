@@ -25,9 +25,8 @@ class RowWriter {
   // Never parks or throws. Returns false if the buffers have grown too large to keep.
   bool Close();
 
-  void BeginStatement(const TriggerEvent& event) {
-    if (triggers_ != nullptr) events_->GetTriggerRunner(*context_).BeginStatement(*program_, event);
-  }
+  void BeginStatement(const TriggerEvent& event);
+  void EndStatement();
   ConstraintEventQueue& GetEvents() const { return *events_; }
   bool CallsRoutines() const { return program_->CallsRoutines(); }
   void PostponeParentChecks() { postpones_parent_checks_ = true; }
@@ -70,6 +69,7 @@ class RowWriter {
   void CheckInsertedRow(std::span<const Value> row);
   void QueueTriggers(const TriggerEvent& event, TriggerRunner::Order order, std::span<const Value> old_row,
                      std::span<const Value> new_row);
+  void QueueTriggerCall(std::string_view record);
   bool CanBatch() const;
   void CheckParent(size_t foreign_key_index, std::span<const Value> row);
   void QueueKeyCheck(const IndexProgram& index, std::span<const Value> row);
@@ -106,6 +106,7 @@ class RowWriter {
   bool postpones_parent_checks_ = false;
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;
+  std::vector<TriggerEvent> begun_events_;   // Their AFTER STATEMENT triggers are not yet queued.
   std::unique_ptr<TriggerRunner> triggers_;  // For row triggers. Null if the table has no trigger.
 };
 

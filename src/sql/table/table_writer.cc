@@ -41,6 +41,8 @@ void TableWriter::BeginStatement(uint8_t event, std::span<const int> assigned_co
   writer_->BeginStatement({event, assigned_columns});
 }
 
+void TableWriter::EndStatement() { writer_->EndStatement(); }
+
 bool TableWriter::CallsRoutines() const { return writer_->CallsRoutines(); }
 
 void TableWriter::PostponeParentChecks() { writer_->PostponeParentChecks(); }

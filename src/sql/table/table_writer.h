@@ -33,6 +33,8 @@ class TableWriter {
   // Call it before the first change, even if none follows, for the statement triggers. `event` is a bit of
   // trigger_type.
   void BeginStatement(uint8_t event, std::span<const int> assigned_columns = {});
+  // Call it after the last change, if other writers of the statement may still make some.
+  void EndStatement();
 
   // Looks up the parents of written rows in Finish instead of at once, for a statement that may go on to
   // remove
@@ -73,8 +75,8 @@ class TableWriter {
   // delete.
   bool Delete(std::string_view key, transaction::RowView old_row);
 
-  // Runs referential actions and the foreign key checks that had to wait for the end of the statement, and
-  // then the AFTER triggers. Call it once, after every writer of the statement has written its last row.
+  // Runs referential actions, the AFTER triggers, and the foreign key checks that had to wait for the end of
+  // the statement. Call it once, after every writer of the statement has written its last row.
   void Finish();
 
  private:

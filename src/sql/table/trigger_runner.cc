@@ -17,13 +17,14 @@ struct QueuedCall {
   uint8_t event = 0;
   std::string_view old_row;  // Empty for NULL.
   std::string_view new_row;
-  TUSKER_FIELDS(table_oid, trigger_oid, event, old_row, new_row)
+  uint64_t end_count = 0;  // Of a statement trigger: see TriggerRunner::end_counts_.
+  TUSKER_FIELDS(table_oid, trigger_oid, event, old_row, new_row, end_count)
 };
 
-std::string EncodeCall(const TriggerCall& call) {
+std::string EncodeCall(const TriggerCall& call, uint64_t end_count = 0) {
   const auto get_bytes = [](Value row) { return row.IsNull() ? std::string_view("") : row.GetBytes(); };
   return Encode(QueuedCall{call.table.oid, call.trigger.oid, call.event, get_bytes(call.old_row),
-                           get_bytes(call.new_row)});
+                           get_bytes(call.new_row), end_count});
 }
 
 // A generated column counts as assigned if one of its inputs is, or if a trigger may assign one.
@@ -94,19 +95,21 @@ bool TriggerRunner::IsConditionTrue(const WriteProgram& program, const TriggerCa
 }
 
 void TriggerRunner::BeginStatement(const WriteProgram& program, const TriggerEvent& event) {
-  const std::pair<Oid, uint8_t> key(program.table.oid, event.type);
-  if (std::ranges::count(begun_events_, key) > 0) return;
-  begun_events_.push_back(key);
-  auto position = statement_calls_.begin();  // The event that begins last ends first.
+  if (!end_counts_.try_emplace({program.table.oid, event.type}).second) return;
   for (const Trigger& trigger : program.table.triggers) {
     const TriggerCall call{program.table, trigger, event.type};
-    if (!DoesFire(program, trigger, trigger.type & kBefore, event) || !IsConditionTrue(program, call))
-      continue;
-    if ((trigger.type & kBefore) != 0) {
+    if (DoesFire(program, trigger, kBefore, event) && IsConditionTrue(program, call))
       context_.functions.CallTrigger(call, scratch_arena_);
-    } else {
-      position = statement_calls_.insert(position, EncodeCall(call)) + 1;
-    }
+  }
+}
+
+void TriggerRunner::QueueAfterStatement(const WriteProgram& program, const TriggerEvent& event,
+                                        absl::FunctionRef<void(std::string_view record)> queue) {
+  const uint64_t end_count = ++end_counts_[{program.table.oid, event.type}];
+  for (const Trigger& trigger : program.table.triggers) {
+    const TriggerCall call{program.table, trigger, event.type};
+    if (DoesFire(program, trigger, /*timing=*/0, event) && IsConditionTrue(program, call))
+      queue(EncodeCall(call, end_count));
   }
 }
 
@@ -157,6 +160,7 @@ void TriggerRunner::FireQueued(std::string_view record) {
   context_.functions.CheckInterrupts();
   scratch_arena_.Reset();
   const QueuedCall queued = Decode<QueuedCall>(record).value();
+  if (queued.end_count != 0 && queued.end_count != end_counts_[{queued.table_oid, queued.event}]) return;
   const std::shared_ptr<const CatalogSnapshot> catalog = context_.catalog.GetSnapshot();
   const Table* table = catalog->FindTable(queued.table_oid);
   if (table == nullptr) return;
@@ -167,10 +171,6 @@ void TriggerRunner::FireQueued(std::string_view record) {
   };
   context_.functions.CallTrigger(
       {*table, *trigger, queued.event, get_row(queued.old_row), get_row(queued.new_row)}, scratch_arena_);
-}
-
-void TriggerRunner::Finish() {
-  for (const std::string& record : statement_calls_) FireQueued(record);
 }
 
 }  // namespace tusker::sql

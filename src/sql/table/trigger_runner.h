@@ -3,8 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <span>
-#include <vector>
 
 #include "sql/expression/execution_context.h"
 #include "sql/parser/routine_kinds.h"
@@ -35,9 +35,11 @@ class TriggerRunner {
   void QueueAfterRow(const WriteProgram& program, const TriggerEvent& event, Order order,
                      std::span<const Value> old_row, std::span<const Value> new_row,
                      absl::FunctionRef<void(std::string_view record)> queue);
+  // Likewise for AFTER STATEMENT triggers. It cancels the calls that were queued for this table and event
+  // before, and have not yet been fired.
+  void QueueAfterStatement(const WriteProgram& program, const TriggerEvent& event,
+                           absl::FunctionRef<void(std::string_view record)> queue);
   void FireQueued(std::string_view record);
-  // Fires the AFTER STATEMENT triggers.
-  void Finish();
 
  private:
   bool IsConditionTrue(const WriteProgram& program, const TriggerCall& call);
@@ -47,8 +49,8 @@ class TriggerRunner {
   // ON CONFLICT DO UPDATE uses the result of the INSERT triggers while the UPDATE triggers run.
   memory::Arena insert_arena_;
   memory::Arena update_arena_;
-  std::vector<std::pair<Oid, uint8_t>> begun_events_;  // Tables and event types.
-  std::vector<std::string> statement_calls_;
+  // By table and event type, from BeginStatement on: the number of QueueAfterStatement calls.
+  std::map<std::pair<Oid, uint8_t>, uint64_t> end_counts_;
 };
 
 }  // namespace tusker::sql
