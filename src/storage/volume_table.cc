@@ -96,8 +96,12 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
   // All page files would be removed as orphans.
   TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                           disk.ListDirectory(context_.store_resources.directory));
-  if (std::ranges::none_of(names, [](const std::string& name) { return name.ends_with(".pages"); }))
-    return journal;
+  const auto has_pages = [&](const std::string& name) {
+    const auto file = disk.Open(context_.store_resources.directory + "/" + name, {});
+    return name.ends_with(".pages") &&
+           (!file.ok() || (*file)->GetSize().value_or(UINT64_MAX) > page::kPageBytes);
+  };
+  if (std::ranges::none_of(names, has_pages)) return journal;
   return absl::DataLossError(
       fmt::format("{} has page files but no journal; restore it, or empty the directory to rebuild the node "
                   "from its peers",
