@@ -17,10 +17,10 @@ inline constexpr TreeId kGarbageTree = kRootPage + 2;   // garbage.h
 inline constexpr TreeId kStatusTree = kRootPage + 3;    // status_log.h
 inline constexpr TreeId kSequenceTree = kRootPage + 4;  // sequences.h
 
-// Covers every format in this directory, and what the SQL layer stores in the trees. Format 2 adds catalog
-// fields that a reader of format 1 would skip, and then answer wrongly. Every volume of format 1 is valid in
-// format 2.
-inline constexpr uint64_t kFormatVersion = 2;
+// Covers every format in this directory, and what the SQL layer stores in the trees. Formats 2 and 3 each add
+// catalog fields that an earlier reader would skip, and then answer wrongly. Every volume of an earlier
+// format is valid in a later one.
+inline constexpr uint64_t kFormatVersion = 3;
 
 // The content of kRootPage, after the page header. All zeros in a new volume.
 struct RootPage {

@@ -40,6 +40,12 @@ def read_script(version: int) -> str:
     return "".join((DIRECTORY / f"format_{number}.sql").read_text() for number in range(1, version + 1))
 
 
+def pack_cluster(cluster: Cluster, archive: Path) -> None:
+    command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9"]
+    command += [f"--exclude={pattern}" for pattern in EXCLUDED_FILES]
+    subprocess.run([*command, "-cf", str(archive), "."], cwd=cluster.data_directory, check=True)
+
+
 def make_archive(version: int) -> None:
     # The small redo memory forces checkpoints, so that the data is partly in pages and partly in the journal.
     flags = ["--gateways", "1", "--node-flag", "storage:--redo-memory-mib=8"]
@@ -55,10 +61,7 @@ def make_archive(version: int) -> None:
         run_psql(url, "UPDATE sales.orders SET total = total WHERE id = 1")
         cluster.run("down")
         unfinished.close()
-        command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9"]
-        command += [f"--exclude={pattern}" for pattern in EXCLUDED_FILES]
-        command += ["-cf", str(DIRECTORY / f"format_{version}.tar.xz"), "."]
-        subprocess.run(command, cwd=cluster.data_directory, check=True)
+        pack_cluster(cluster, DIRECTORY / f"format_{version}.tar.xz")
 
 
 if __name__ == "__main__":

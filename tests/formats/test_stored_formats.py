@@ -33,7 +33,7 @@ def read_through_indexes(url):
 
 def test_stored_formats(postgresql):
     # The archives have the same ports, so they cannot be separate tests that run in parallel.
-    for version in (1, 2):
+    for version in (1, 2, 3):
         verify_archive(postgresql.create_database(), version)
 
 
@@ -42,6 +42,9 @@ def verify_archive(reference_url, version):
     with Cluster(ports=reserve_ports(), archive=DIRECTORY / f"format_{version}.tar.xz") as cluster:
         url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
         assert run_psql(url, READS) == run_psql(reference_url, READS)
+        if version >= 3:
+            read_counts = "SELECT * FROM sales.order_counts ORDER BY 1"
+            assert run_psql(url, read_counts) == run_psql(reference_url, read_counts)
         assert read_through_indexes(url) == read_through_indexes(reference_url)
         status = cluster.get_database_status(DATABASE_NAME)
         assert (status["min_units"], status["max_units"]) == (2, 9)

@@ -1,4 +1,6 @@
 // References to the variables of the routine that runs the statement.
+#include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 
@@ -85,7 +87,25 @@ const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& exp
   return MakeRecordShape(fields);
 }
 
+RowField RoutineBinder::DescribeField(std::string_view name, BoundExpression* value) {
+  const RowShape nested = DescribeRecordShape(binder_.names.FindRecordShape(*value));
+  return {name, value->type, HasAsciiCollation(statement_, {&value, 1}), 0, nested.data(), nested.size()};
+}
+
+RowShape RoutineBinder::DescribeRecordShape(const BoundExpression* shape) {
+  if (shape == nullptr) return {};
+  io::CheckStackDepth();
+  const Table* table = binder_.names.FindRowTable(*shape);
+  const std::span<RowField> fields = arena_.NewArray<RowField>(shape->arguments.size());
+  for (size_t index = 0; index < fields.size(); ++index) {
+    fields[index] = DescribeField(arena_.Copy(shape->field_names[index]), shape->arguments[index]);
+    fields[index].table_oid = table != nullptr ? table->oid : 0;
+  }
+  return fields;
+}
+
 const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
+  io::CheckStackDepth();
   std::vector<BoundOutput> outputs;
   for (const RowField& field : fields) {
     const BoundExpression* nested = MakeRecordShape(field.GetNestedFields());

@@ -119,8 +119,10 @@ std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, cons
 
 BoundExpression* BindExpression(const ast::Expression& expression, const ExpressionRequest& request,
                                 const BindContext& context, BoundStatement& statement) {
-  BoundExpression* bound = StatementBinder(context, {.variables = request.variables}, statement)
-                               .BindStandalone(expression, request);
+  StatementBinder binder(context, {.variables = request.variables}, statement);
+  BoundExpression* bound = binder.BindStandalone(expression, request);
+  if (request.variables != nullptr)
+    statement.result_fields = binder.routines.DescribeField("", bound).GetNestedFields();
   statement.expressions.push_back(bound);
   return bound;
 }

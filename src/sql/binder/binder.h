@@ -43,6 +43,8 @@ struct BindOptions {
   // see BoundStatement::literal_template. Must be empty if `allows_parameters`.
   std::span<const Literal> literals;
   const StatementVariables* variables = nullptr;  // For a statement of a routine, in place of the above.
+  // From an earlier binding of the same text. Those literals keep these values.
+  std::span<const SessionConstant> session_constants;
 };
 
 // Binds SELECT, VALUES, INSERT, UPDATE or DELETE.

@@ -9,6 +9,7 @@
 #include "memory/arena.h"
 #include "sql/binder/bound_query.h"
 #include "sql/binder/literal_template.h"
+#include "sql/functions/routine_signature.h"
 
 namespace tusker::sql {
 
@@ -32,6 +33,13 @@ struct BoundRelation {
 struct BoundRoutineCall {
   Oid routine_oid = 0;
   int location = -1;  // -1 inside a view or a default.
+};
+
+// The value of a literal that depends on the session or the clock.
+struct SessionConstant {
+  int location = -1;
+  Oid type = 0;
+  Value value;
 };
 
 // Owns a bound tree, and points to nothing of the syntax tree or the text. The planner may change it and
@@ -70,6 +78,9 @@ struct BoundStatement {
   // A constant depends on the session or the clock, as 'now'::timestamptz and '12:00'::timestamptz do. A
   // prepared statement keeps such a constant, but other sessions and later statements must not get its plan.
   bool has_session_constants = false;
+  std::vector<SessionConstant> session_constants;  // Those of the statement's own text.
+  // For a statement of a routine, the query's outputs. For an expression of one, the fields of its record.
+  RowShape result_fields;
 };
 
 }  // namespace tusker::sql

@@ -125,7 +125,7 @@ std::vector<ViewDependency> DependencyCollector::Collect() {
     if (node.kind == ast::ExpressionKind::kCast)
       AddUserObject(BindTypeName(*node.type, definition_.context).oid);
   };
-  definition_.query != nullptr ? walker.Walk(*definition_.query) : walker.Walk(definition_.expression);
+  definition_.Walk(walker);
   for (const auto& [node, column] : bindings_.columns) AddColumn(column);
   for (const auto& [node, column] : bindings_.fields) AddColumn(*column.table, column.index);
   for (const auto& [node, columns] : bindings_.stars) {

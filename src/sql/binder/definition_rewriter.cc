@@ -72,13 +72,12 @@ class DefinitionRewriter {
   void Rewrite();
 
  private:
-  void Walk(SyntaxWalker& walker) const {
-    definition_.query != nullptr ? walker.Walk(*definition_.query) : walker.Walk(definition_.expression);
-  }
   ast::NameList MakeNames(std::initializer_list<std::string_view> names) const;
   ast::Expression* MakeNode(const ast::Expression& node) const { return arena_.New<ast::Expression>(node); }
   ast::ExpressionList MakeList(ast::Expression* node) const {
-    return {arena_.New<ast::Expression*>(node), 1};
+    const ast::ExpressionList list = arena_.NewArray<ast::Expression*>(1);
+    list[0] = node;
+    return list;
   }
   std::string_view GetColumnName(TableColumn column) const;
 
@@ -153,7 +152,7 @@ NameSet DefinitionRewriter::Survey() {
          bindings_.routine_oids.contains(&node) ? node.arguments : ast::ExpressionList())
       routine_arguments_.insert(argument->kind == Syntax::kNamedArgument ? argument->arguments[0] : argument);
   };
-  Walk(walker);
+  definition_.Walk(walker);
   return names;
 }
 
@@ -414,11 +413,11 @@ void DefinitionRewriter::RenameOutputs(ast::Query& query) {
 }
 
 void DefinitionRewriter::Rewrite() {
-  namer_.emplace(bindings_, target_, Survey(), arena_);
+  namer_.emplace(bindings_, *definition_.context.catalog, target_, Survey(), arena_);
   SyntaxWalker walker;
   walker.visit_query = [&](ast::Query& query) { namer_->EnterQuery(query); };
   walker.leave_query = [&](ast::Query&) { namer_->LeaveQuery(); };
-  Walk(walker);
+  definition_.Walk(walker);
 
   for (auto next = nodes_.rbegin(); next != nodes_.rend(); ++next) {
     ast::Expression& node = **next;

@@ -7,6 +7,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/name_bindings.h"
+#include "sql/catalog/syntax_walker.h"
 
 namespace tusker::sql {
 
@@ -27,7 +28,13 @@ struct BoundDefinition {
   const NameBindings& bindings;
   const BindContext& context;
   memory::Arena& arena;  // That of the tree.
+
+  void Walk(SyntaxWalker& walker) const { query != nullptr ? walker.Walk(*query) : walker.Walk(expression); }
 };
+
+// BETWEEN and IN can read one literal as several types, which no cast can say. This turns those into separate
+// comparisons. Returns true if there was one: the tree's text must then be bound again.
+bool SplitAmbiguousComparisons(const BoundDefinition& definition);
 
 // Changes the tree, after which `definition.bindings` no longer describes it. `target` has every object that
 // the definition uses.

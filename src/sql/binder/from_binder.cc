@@ -248,6 +248,9 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
             ? binder_.calls.AddSetCallColumns(call, ColumnRole::kInput, item)
             : BoundSetCall{nullptr, CopyArray(call.arguments),
                            AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
+    if (function == nullptr)
+      statement_.columns[item->calls[index].first_column].has_ascii_collation =
+          HasAsciiCollation(statement_, call.arguments);
     const bool has_named_columns = function != nullptr && !function->output_columns.empty();
     if (calls.size() == 1 && !has_named_columns) statement_.columns[item->first_column].name = item->alias;
     for (const BoundExpression* argument : call.arguments) item->is_lateral |= UsesColumn(*argument, *scope_);

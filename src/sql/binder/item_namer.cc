@@ -12,9 +12,13 @@ namespace tusker::sql {
 
 using ItemKind = ast::FromKind;
 
-ItemNamer::ItemNamer(const NameBindings& bindings, const CatalogSnapshot& target, NameSet reserved_names,
-                     memory::Arena& arena)
-    : bindings_(bindings), target_(target), reserved_names_(std::move(reserved_names)), arena_(arena) {
+ItemNamer::ItemNamer(const NameBindings& bindings, const CatalogSnapshot& source,
+                     const CatalogSnapshot& target, NameSet reserved_names, memory::Arena& arena)
+    : bindings_(bindings),
+      source_(source),
+      target_(target),
+      reserved_names_(std::move(reserved_names)),
+      arena_(arena) {
   for (const auto& [star, columns] : bindings.stars) {
     for (const ItemColumn column : columns) expanded_items_.insert(column.item);
   }
@@ -145,6 +149,18 @@ void ItemNamer::ResolveNameConflicts(const ast::FromItem& item, std::vector<Name
   }
 }
 
+bool ItemNamer::IsCallRenamed(const ast::Expression* call) const {
+  if (call->kind == ast::ExpressionKind::kCast) return true;  // Its name may be that of an enum or of a call.
+  const auto routine_oid = bindings_.routine_oids.find(call);
+  if (routine_oid == bindings_.routine_oids.end()) return false;
+  const Routine& before = *source_.FindRoutine(routine_oid->second);
+  const Routine& after = *target_.FindRoutine(routine_oid->second);
+  return before.name != after.name ||
+         !std::ranges::equal(before.parameters, after.parameters, [](const auto& left, const auto& right) {
+           return left.name == right.name && left.mode == right.mode;
+         });
+}
+
 void ItemNamer::SetAliases(ast::FromItem& item, const NameBindings::Item& bound,
                            const NamedItem& named) const {
   // A column that is no table's has no default name here, so it keeps the alias that it has.
@@ -156,20 +172,13 @@ void ItemNamer::SetAliases(ast::FromItem& item, const NameBindings::Item& bound,
   }
   bool needs_alias = alias_count > 0 || !item.alias.empty() || named.name != bound.name;
   if (item.kind == ItemKind::kFunctions) {
-    // A function names the item, and the function or the item names its columns.
-    const auto is_renamed = [&](const ast::Expression* call) {
-      const auto routine_oid = bindings_.routine_oids.find(call);
-      const Routine* routine =
-          routine_oid != bindings_.routine_oids.end() ? target_.FindRoutine(routine_oid->second) : nullptr;
-      return routine != nullptr ? routine->name != call->names.back()
-                                : call->kind == ast::ExpressionKind::kCast;
-    };
-    const bool has_new_name = std::ranges::any_of(item.calls, is_renamed);
-    needs_alias |= has_new_name;
-    const bool has_several_ranges = bound.ranges.size() > 1;
+    // A function names the item, and the function, its parameters or the item name its columns.
+    const bool is_renamed =
+        named.name != bound.name ||
+        std::ranges::any_of(item.calls, [&](const ast::Expression* call) { return IsCallRenamed(call); });
+    needs_alias |= is_renamed;
     if (item.column_declarations.empty() &&
-        (named.name != bound.name ||
-         (has_several_ranges && (has_new_name || alias_count > 0 || !item.column_aliases.empty())))) {
+        (is_renamed || (bound.ranges.size() > 1 && !item.column_aliases.empty()))) {
       alias_count = named.columns.size();
     }
   } else if (const Table* table = bound.ranges[0].table) {

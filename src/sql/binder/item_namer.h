@@ -14,13 +14,14 @@ namespace tusker::sql {
 
 using NameSet = absl::flat_hash_set<std::string_view>;
 
-// Chooses the aliases of a definition's FROM items and of their columns, for a catalog that may differ from
-// the one of its bindings. No item hides another, a column keeps its name, and a new column captures no name.
+// Chooses the aliases of a definition's FROM items and of their columns, for a `target` catalog that may
+// differ from the `source` of its bindings. No item hides another, a column keeps its name, and a new column
+// captures no name.
 class ItemNamer {
  public:
   // `reserved_names` are those that the definition uses without a qualifier.
-  ItemNamer(const NameBindings& bindings, const CatalogSnapshot& target, NameSet reserved_names,
-            memory::Arena& arena);
+  ItemNamer(const NameBindings& bindings, const CatalogSnapshot& source, const CatalogSnapshot& target,
+            NameSet reserved_names, memory::Arena& arena);
 
   // Call these around the children of each query. EnterQuery edits the query's items.
   void EnterQuery(ast::Query& query);
@@ -52,9 +53,11 @@ class ItemNamer {
   std::vector<NamedColumn> ListColumns(const NameBindings::Item& bound) const;
   std::vector<NamedColumn> ListJoinColumns(ast::FromItem& join, const NameBindings::Item& bound);
   void ResolveNameConflicts(const ast::FromItem& item, std::vector<NamedColumn>& columns) const;
+  bool IsCallRenamed(const ast::Expression* call) const;
   void SetAliases(ast::FromItem& item, const NameBindings::Item& bound, const NamedItem& named) const;
 
   const NameBindings& bindings_;
+  const CatalogSnapshot& source_;
   const CatalogSnapshot& target_;
   const NameSet reserved_names_;
   memory::Arena& arena_;

@@ -30,6 +30,9 @@ class RoutineBinder : BinderPart {
   // A kRow with the fields of a record variable or of a routine's result, or null.
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
   const BoundExpression* MakeRecordShape(RowShape fields);
+  // The inverse. `shape` may be null.
+  RowShape DescribeRecordShape(const BoundExpression* shape);
+  RowField DescribeField(std::string_view name, BoundExpression* value);
 
  private:
   struct Candidate;

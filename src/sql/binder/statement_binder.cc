@@ -59,6 +59,12 @@ void StatementBinder::BindStatement(const ast::Query& query) {
   statement_.literal_template.Initialize(options_.literals);
   statement_.query = queries.BindQuery(query);
   types.FinishParameters();
+  if (options_.variables == nullptr) return;
+  const std::span<RowField> fields = arena_.NewArray<RowField>(statement_.query->visible_count);
+  for (size_t index = 0; index < fields.size(); ++index)
+    fields[index] = routines.DescribeField(statement_.query->outputs[index].name,
+                                           statement_.query->outputs[index].expression);
+  statement_.result_fields = fields;
 }
 
 BoundExpression* StatementBinder::BindStored(std::string_view text, const ExpressionRequest& request) {

@@ -119,6 +119,8 @@ CanonicalText RewriteExpression(std::string_view text, const ExpressionRequest& 
                                    context, arena};
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
   BindExpression(*definition.expression, request, context, *statement);
+  if (SplitAmbiguousComparisons(definition))
+    return RewriteExpression(DeparseExpression(*definition.expression), request, context, target, options);
   CanonicalText result{.dependencies = ListDependencies(definition)};
   RewriteDefinition(definition, target, options);
   result.text = DeparseExpression(*definition.expression);
@@ -142,9 +144,16 @@ CanonicalText RewriteQueries(std::string_view text, const Routine* routine, Bind
                                      arena};
     const std::unique_ptr<BoundStatement> statement = BindQuery(
         *definition.query, context, {.variables = parameters ? parameters->GetVariables() : nullptr});
-    std::ranges::copy(ListDependencies(definition), std::back_inserter(result.dependencies));
-    RewriteDefinition(definition, target, options);
-    result.text += (result.text.empty() ? "" : ";\n ") + DeparseQuery(*definition.query);
+    CanonicalText part;
+    if (SplitAmbiguousComparisons(definition)) {
+      part = RewriteQueries(DeparseQuery(*definition.query), routine, context, target, options);
+    } else {
+      part.dependencies = ListDependencies(definition);
+      RewriteDefinition(definition, target, options);
+      part.text = DeparseQuery(*definition.query);
+    }
+    std::ranges::move(part.dependencies, std::back_inserter(result.dependencies));
+    result.text += (result.text.empty() ? "" : ";\n ") + part.text;
   }
   return result;
 }

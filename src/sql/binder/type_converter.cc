@@ -129,7 +129,16 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
                                 [&] { return ParseText(result->type, text, context_.functions, arena_); });
   RecordConversion(expression, target.oid, result->value);
   if (expression.is_literal) return MakeLiteralParameter(expression.index, /*is_negated=*/false, result);
-  statement_.has_session_constants |= DependsOnSession(target.oid, text);
+  if (!DependsOnSession(target.oid, text)) return result;
+  statement_.has_session_constants = true;
+  if (expression.location < 0 || !options_.allows_parameters) return result;
+  const size_t index = statement_.session_constants.size();
+  if (index < options_.session_constants.size()) {
+    const SessionConstant& earlier = options_.session_constants[index];
+    if (earlier.location == expression.location && earlier.type == target.oid)
+      result->value = earlier.value.CopyTo(arena_);
+  }
+  statement_.session_constants.push_back({expression.location, target.oid, result->value});
   return result;
 }
 

@@ -105,9 +105,10 @@ struct Index {
   bool is_replica_identity = false;
   IndexMethod method = IndexMethod::kBtree;
   bool is_unbuilt = false;  // Only a definition. Its tree stays empty, and it is neither valid nor ready.
+  bool has_current_functions = false;  // False if an earlier release built it. See outdated_indexes.h.
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
                 is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity,
-                method, is_unbuilt)
+                method, is_unbuilt, has_current_functions)
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;
@@ -170,10 +171,12 @@ struct SequenceOptions {
                 owner_table_oid, owner_column_index, counter_id, restart_value)
 };
 
-// A relation that a view reads.
+// An object that a stored definition uses. Those that a view records are relations.
 struct ViewDependency {
   Oid table_oid = 0;
-  int column_count = 0;  // Columns from this index on were added after the view, and are invisible to it.
+  // Columns from this index on were added after the view, and are invisible to it. kMaxColumnCount if the
+  // text itself hides them, as all but that of earlier releases does.
+  int column_count = 0;
   std::vector<int> used_columns;
   bool needs_primary_key = false;  // The view groups by it, and selects other columns.
   TUSKER_FIELDS(table_oid, column_count, used_columns, needs_primary_key)

@@ -176,16 +176,18 @@ void CheckReplacement(const Routine& old_routine, const Routine& routine) {
     return parameters;
   };
   if (old_routine.result_type != routine.result_type || old_routine.returns_set != routine.returns_set ||
-      !std::ranges::equal(select(old_routine, IsOutputMode), select(routine, IsOutputMode),
-                          [](const auto& left, const auto& right) {
-                            return left.name == right.name && left.type == right.type;
-                          })) {
+      (routine.result_type == RoutineType{oid::kRecord} &&
+       !std::ranges::equal(select(old_routine, IsOutputMode), select(routine, IsOutputMode),
+                           [](const auto& left, const auto& right) {
+                             return left.name == right.name && left.type == right.type;
+                           }))) {
     ThrowInvalidDefinition("cannot change return type of existing function");
   }
   if (!std::ranges::equal(select(old_routine, IsInputMode), select(routine, IsInputMode),
                           [](const auto& before, const auto& after) {
                             return (before.name.empty() || before.name == after.name) &&
-                                   before.mode == after.mode &&
+                                   (before.mode == ParameterMode::kVariadic) ==
+                                       (after.mode == ParameterMode::kVariadic) &&
                                    (before.default_expression.empty() || !after.default_expression.empty());
                           })) {
     ThrowInvalidDefinition("cannot rename an input parameter of an existing function, or remove its default");

@@ -13,6 +13,7 @@ TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   definition.rewriter_transaction_id = transaction.GetOrAssignId();
   for (Index& index : definition.indexes) {
     index.tree_id = index.is_primary ? definition.tree_id : transaction.CreateTree();
+    index.has_current_functions = true;
     index.builder_transaction_id = 0;
     index.is_ahead_of_builder = false;
   }
@@ -43,6 +44,7 @@ void CreateIndexTree(const SchemaChange& change, Index& index) {
   transaction::Transaction& transaction = change.GetTransaction();
   index.is_ahead_of_builder = !transaction.TryAdvanceSnapshot();
   index.tree_id = transaction.CreateTree();
+  index.has_current_functions = true;
   index.builder_transaction_id = transaction.GetOrAssignId();
   index.builder_command = transaction.GetCommand();
 }

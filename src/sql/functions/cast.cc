@@ -134,6 +134,13 @@ Value ConvertJsonbToScalar(const FunctionCall& call, JsonbView value) {
   return CastValue(value.GetNumber(), kNumeric, target, kExplicit, call.context, call.arena);
 }
 
+Value ConvertArrayToVector(const FunctionCall& call, const ArrayView& array) {
+  const std::span<Value> elements = array.GetElements(call.arena);
+  if (array.GetDimensions().size() > 1 || std::ranges::any_of(elements, &Value::IsNull))
+    ThrowError(sqlstate::kDatatypeMismatch, "array is not a valid {}", FormatTypeName(call.result_type.oid));
+  return MakeVector(array.GetElementType(), elements, call.arena);
+}
+
 Value ConvertArray(const FunctionCall& call, const ArrayView& array) {
   const Type source = array.GetElementType();
   const Oid target = GetElementType(call.result_type.oid);
@@ -258,6 +265,8 @@ std::optional<Conversion> FindConversion(Oid source, Oid target) {
   if (is_source_oid && target == kInt8) return Conversion{nullptr, kAssignment};
   if (source == kJsonb && (target == kBool || GetNumberRank(target) != 0))
     return Conversion{&kConversion<ConvertJsonbToScalar>, kExplicit};
+  if ((target == kOidVector || target == kInt2Vector) && source == GetArrayType(GetElementType(target)))
+    return Conversion{&kConversion<ConvertArrayToVector>, kExplicit};
   if (IsArrayType(source) && IsArrayType(target) && target != kInt2Vector && target != kOidVector) {
     const std::optional<Conversion> element = FindConversion(GetElementType(source), GetElementType(target));
     if (!element) return {};

@@ -29,13 +29,15 @@ struct RowField {
 // The fields of a record, or the columns of a result.
 using RowShape = std::span<const RowField>;
 
-inline RowShape CopyRowShape(RowShape shape, memory::Arena& arena) {
+// A loop can nest a record in itself without limit. Fields below `max_depth` levels become unknown.
+inline RowShape CopyRowShape(RowShape shape, memory::Arena& arena, int max_depth = 8) {
   const std::span<RowField> copy = arena.NewArray<RowField>(shape.size());
   for (size_t index = 0; index < shape.size(); ++index) {
     copy[index] = shape[index];
     copy[index].name = arena.Copy(shape[index].name);
-    if (shape[index].nested_count > 0)
-      copy[index].nested_fields = CopyRowShape(shape[index].GetNestedFields(), arena).data();
+    if (max_depth == 1) copy[index].nested_count = 0;
+    if (copy[index].nested_count > 0)
+      copy[index].nested_fields = CopyRowShape(shape[index].GetNestedFields(), arena, max_depth - 1).data();
   }
   return copy;
 }

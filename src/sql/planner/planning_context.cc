@@ -1,6 +1,7 @@
 #include "sql/planner/planning_context.h"
 
 #include "sql/catalog/estimates.h"
+#include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/functions/resolve.h"
@@ -85,8 +86,8 @@ const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
   source->columns.AddRange(from.first_column, from.column_count);
   if (table.GetPrimaryIndex() == nullptr) source->indexes.emplace_back();
   for (const Index& index : table.indexes) {
-    if (index.is_primary ||
-        (index.is_valid && (options.reader == nullptr || CanReadIndex(*options.reader, index)))) {
+    if (index.is_primary || (index.is_valid && !IsIndexOutdated(index) &&
+                             (options.reader == nullptr || CanReadIndex(*options.reader, index)))) {
       source->indexes.push_back(MakeIndexSource(*this, from, index));
     }
   }

@@ -49,6 +49,8 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
   program.input_slots = builder.CopyArray(input_slots);
   program.output_slots = builder.CopyArray(output_slots);
   program.result_type = SubstitutePolymorphicType(routine.result_type.oid, declared_oids, argument_oids);
+  if (!program.is_sql && IsPolymorphicType(routine.result_type.oid) && output_slots.empty())
+    builder.DeclareVariable(builder.MakeVariable("$0", program.result_type, nullptr));
 }
 
 void DeclareTriggerInputs(const Table* table, ProgramBuilder& builder) {
@@ -126,13 +128,13 @@ void ValidateSqlBody(const Routine& routine, const Program& program, const BindC
 
 }  // namespace
 
-const Program& CompileRoutine(const Routine& routine, std::span<const Type> argument_types,
-                              const Table* trigger_table, const BindContext& context, memory::Arena& arena,
-                              bool includes_body) {
+const Program& CompileRoutine(const Routine& routine, const CallProperties& call, const BindContext& context,
+                              memory::Arena& arena, bool includes_body) {
   ProgramBuilder builder(routine.name, context, arena);
   Program& program = builder.GetProgram();
   program.routine_oid = routine.oid;
-  program.argument_types = builder.CopyArray<Type>({argument_types.begin(), argument_types.end()});
+  program.argument_types = builder.CopyArray<Type>({call.argument_types.begin(), call.argument_types.end()});
+  program.has_ascii_collation = call.has_ascii_collation;
   program.is_sql = routine.language == RoutineLanguage::kSql;
   program.description =
       arena.Copy(program.is_sql ? fmt::format("SQL function \"{}\"", routine.name)
@@ -149,10 +151,11 @@ const Program& CompileRoutine(const Routine& routine, std::span<const Type> argu
   program.settings = builder.CopyArray(settings);
   program.is_security_definer = routine.is_security_definer;
   if (routine.result_type.oid == oid::kTrigger) {
-    DeclareTriggerInputs(trigger_table, builder);
+    DeclareTriggerInputs(call.trigger_table, builder);
   } else {
-    DeclareParameters(routine, argument_types, builder);
+    DeclareParameters(routine, call.argument_types, builder);
   }
+  if (call.is_validation) builder.EnableExtraChecks();
   if (!includes_body) return builder.Finish(nullptr);
   return builder.Finish(&RunWithoutOffset([&]() -> const Statement& {
     return program.is_sql ? CompileSqlBody(routine.body, builder) : ParseBody(routine.body, builder);
@@ -173,7 +176,8 @@ void ValidateRoutine(const Routine& routine, const BindContext& context) {
     argument_types.emplace_back(type.oid);
   }
   memory::Arena arena = MakeSyntaxArena(context);
-  const Program& program = CompileRoutine(routine, argument_types, nullptr, context, arena);
+  const Program& program =
+      CompileRoutine(routine, {.argument_types = argument_types, .is_validation = true}, context, arena);
   if (program.is_sql) RunWithoutOffset([&] { ValidateSqlBody(routine, program, context); });
 }
 

@@ -15,11 +15,17 @@ inline constexpr RowField kTriggerInputs[] = {
     {"tg_relid", oid::kOid},         {"tg_relname", oid::kName}, {"tg_table_name", oid::kName},
     {"tg_table_schema", oid::kName}, {"tg_nargs", oid::kInt4},   {"tg_argv", oid::kTextArray}};
 
-// `argument_types` has one element for each input parameter, and decides the polymorphic types.
-// `trigger_table` is the table of NEW and OLD, or null. Without `includes_body`, Program::block is null.
-const Program& CompileRoutine(const Routine& routine, std::span<const Type> argument_types,
-                              const Table* trigger_table, const BindContext& context, memory::Arena& arena,
-                              bool includes_body = true);
+// What a program depends on besides the routine itself.
+struct CallProperties {
+  std::span<const Type> argument_types;  // One for each input parameter. They decide the polymorphic types.
+  bool has_ascii_collation = false;
+  const Table* trigger_table = nullptr;  // That of NEW and OLD.
+  bool is_validation = false;            // There is no call: the routine is being created.
+};
+
+// Without `includes_body`, Program::block is null.
+const Program& CompileRoutine(const Routine& routine, const CallProperties& call, const BindContext& context,
+                              memory::Arena& arena, bool includes_body = true);
 
 // For DO.
 const Program& CompileAnonymousBlock(std::string_view body, const BindContext& context, memory::Arena& arena);

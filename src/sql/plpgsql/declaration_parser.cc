@@ -1,6 +1,7 @@
 #include "sql/plpgsql/declaration_parser.h"
 
 #include "common/error.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_uses.h"
 #include "sql/parser/parser.h"
 
@@ -32,11 +33,13 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
     return {.type = source.type,
             .fields = source.fields,
             .is_dynamic = source.is_dynamic,
-            .is_cursor = source.is_cursor};
+            .is_cursor = source.is_cursor,
+            .has_ascii_collation = source.has_ascii_collation};
   }
   if (names.size() == 1) ThrowError(sqlstate::kSyntaxError, "variable \"{}\" does not exist", names[0]);
   const Table& table = GetTable(std::span(names).first(names.size() - 1), builder.GetContext());
-  return {.type = table.columns[table.GetColumnIndex(names.back())].GetType()};
+  const Column& column = table.columns[table.GetColumnIndex(names.back())];
+  return {.type = column.GetType(), .has_ascii_collation = column.collation_oid != 0};
 }
 
 // The result has no name.
@@ -92,7 +95,10 @@ Variable ParseVariable(TokenStream& tokens, std::string_view name, ProgramBuilde
   const bool is_constant = tokens.Accept("constant");
   Variable variable = ParseType(tokens, "; := = default not collate", builder);
   variable.is_constant = is_constant;
-  if (tokens.Accept("collate")) ReadDottedName(tokens);  // Every collation has the same order.
+  if (tokens.Accept("collate")) {
+    variable.has_ascii_collation = ResolveCollateClause(ReadDottedName(tokens).back(), variable.type.oid) ==
+                                   CollationKind::kExplicitAscii;
+  }
   variable.is_not_null = tokens.Accept("not");
   if (variable.is_not_null) tokens.Expect("null");
   if (tokens.Accept(":= = default")) variable.initializer = builder.MakeExpression(tokens.ReadUntil(";"));

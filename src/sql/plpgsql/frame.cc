@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/plpgsql/extra_checks.h"
 #include "sql/types/array.h"
 #include "sql/types/format.h"
 
@@ -38,15 +39,24 @@ void Frame::Store(Slot slot, Value value) {
 }
 
 RowShape Frame::InternShape(RowShape fields) {
+  if (std::ranges::any_of(fields, &RowField::nested_count))
+    fields = CopyRowShape(fields, scratch_);  // Limits the depth.
   for (const RowShape shape : shapes_) {
     if (std::ranges::equal(shape, fields)) return shape;
   }
   return shapes_.emplace_back(CopyRowShape(fields, arena_));
 }
 
+void Frame::CheckFieldCount(size_t target_count, const Row& row) {
+  if (target_count == row.fields.size()) return;
+  ReportExtraCheck(host_, "strict_multi_assignment", sqlstate::kDatatypeMismatch,
+                   "number of source and target fields in assignment does not match");
+}
+
 void Frame::AssignRecord(Slot slot, const Row& row) {
   const RowShape fields =
       program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
+  CheckFieldCount(fields.size(), row);
   const std::span<Value> values = scratch_.NewArray<Value>(fields.size());
   for (size_t index = 0; index < std::min(fields.size(), row.fields.size()); ++index)
     values[index] =
@@ -96,12 +106,19 @@ void Frame::Assign(const Target& target, TypedValue source) {
                                         ? scratch_.NewArray<Value>(state.fields.size())
                                         : UnpackRecord(state.value.Get(), scratch_).values;
     Value& value = values[field - state.fields.begin()];
-    value = ConvertForTarget(target, {value, field->type}, source);
+    value = target.subscripts.empty() ? ConvertField(source, *field, functions_, scratch_)
+                                      : ConvertForTarget(target, {value, field->type}, source);
     Store(target.slot, PackRecord(state.fields, values.data(), scratch_));
   } else if ((variable.type.oid != oid::kRecord && !variable.is_dynamic) || !target.subscripts.empty()) {
     Store(target.slot, ConvertForTarget(target, GetVariable(target.slot), source));
   } else if (source.type.oid == oid::kRecord && !source.value.IsNull()) {
-    AssignRecord(target.slot, UnpackRecord(source.value, scratch_));
+    Row row = UnpackRecord(source.value, scratch_);
+    if (std::ranges::equal(row.fields, source.fields, [](const RowField& actual, const RowField& known) {
+          return actual.name == known.name && actual.type.oid == known.type.oid;
+        })) {
+      row.fields = source.fields;
+    }
+    AssignRecord(target.slot, row);
   } else if (variable.type.oid == oid::kRecord && !source.value.IsNull()) {
     ThrowError(sqlstate::kDatatypeMismatch, "cannot assign a non-composite value to record variable \"{}\"",
                variable.name);
@@ -115,6 +132,7 @@ void Frame::AssignRow(std::span<const Target> targets, const Row& row) {
   if (targets.size() == 1 && targets[0].field.empty() &&
       program_.variables[targets[0].slot].type.oid == oid::kRecord)
     return AssignRecord(targets[0].slot, row);
+  CheckFieldCount(targets.size(), row);
   for (size_t index = 0; index < targets.size(); ++index) {
     Assign(targets[index], index < row.fields.size() ? TypedValue{row.values[index], row.fields[index].type}
                                                      : TypedValue{Value::Null(), oid::kText});
@@ -133,7 +151,7 @@ TypedValue Frame::Evaluate(const Fragment& expression) {
       functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version &&
       functions_.GetSearchPathSetting() == program_.search_path_setting) {
     EvaluationState state{functions_, &scratch_, nullptr, GatherValues(expression).data()};
-    return {expression.compiled->Evaluate(state), expression.compiled_type};
+    return {expression.compiled->Evaluate(state), expression.compiled_type, expression.compiled_fields};
   }
   FirstRowSink sink(scratch_, 2);
   Execute({&expression}, sink);
@@ -141,7 +159,7 @@ TypedValue Frame::Evaluate(const Fragment& expression) {
   if (row.fields.size() != 1)
     ThrowError(sqlstate::kSyntaxError, "query returned {} columns", row.fields.size());
   if (sink.GetRowCount() > 1) ThrowError(sqlstate::kCardinalityViolation, "query returned more than one row");
-  return {row.values[0], row.fields[0].type};
+  return {row.values[0], row.fields[0].type, row.fields[0].GetNestedFields()};
 }
 
 std::optional<std::string> Frame::EvaluateAsText(const Fragment& expression) {

@@ -43,6 +43,7 @@ class Frame {
   StatementResult ExecuteDynamic(const Query& query, RowSink& sink);
   std::span<const Value> GatherValues(const Fragment& fragment);
   void Store(Slot slot, Value value);
+  void CheckFieldCount(size_t target_count, const Row& row);
   void AssignRecord(Slot slot, const Row& row);
   Value ConvertForTarget(const Target& target, TypedValue current, TypedValue source);
   RowShape InternShape(RowShape fields);

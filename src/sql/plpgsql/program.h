@@ -24,6 +24,7 @@ struct Fragment {
   // Set for an expression that needs no plan. Its parameters are `variables`.
   const CompiledExpression* compiled = nullptr;
   Type compiled_type;
+  RowShape compiled_fields;  // If the type is record and they are known.
 };
 
 using FragmentList = std::span<const Fragment* const>;
@@ -36,6 +37,7 @@ struct Variable {
   bool is_constant = false;
   bool is_not_null = false;
   bool is_cursor = false;
+  bool has_ascii_collation = false;
   const Fragment* initializer = nullptr;
   const Fragment* cursor_query = nullptr;  // Of a bound cursor.
   std::span<const Slot> cursor_parameters;
@@ -138,6 +140,7 @@ struct Program {
 
   Type result_type = oid::kVoid;  // Record for a trigger.
   bool returns_set = false;
+  bool has_ascii_collation = false;  // Of the call's arguments, and so the default for variables.
   bool is_strict = false;
   bool is_volatile = true;
   bool is_security_definer = false;

@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/catalog/routine.h"
 #include "sql/parser/parser.h"
+#include "sql/plpgsql/extra_checks.h"
 #include "sql/plpgsql/token_stream.h"
 
 namespace tusker::sql::plpgsql {
@@ -51,6 +52,10 @@ const ProgramBuilder::Scope* ProgramBuilder::FindEnclosingScope(std::string_view
   return nullptr;
 }
 
+void ProgramBuilder::EnableExtraChecks() {
+  refuses_shadowing_ = IsExtraCheckEnabled(context_.functions, kExtraErrorsSetting, "shadowed_variables");
+}
+
 Slot ProgramBuilder::AddVariable(Variable variable) {
   if (variables_.size() == kMaxVariableCount)
     ThrowError(sqlstate::kProgramLimitExceeded, "a routine can have at most {} variables", kMaxVariableCount);
@@ -63,6 +68,10 @@ void ProgramBuilder::AddName(std::string_view name, Slot slot) {
   auto& names = scopes_.back().names;
   if (std::any_of(names.begin(), names.end(), [&](const auto& entry) { return entry.first == name; }))
     ThrowError(sqlstate::kSyntaxError, "duplicate declaration at or near \"{}\"", name);
+  // The variables of loops, exception handlers and the like are not declared by the user.
+  if (refuses_shadowing_ && !scopes_.back().is_loop && name != "sqlstate" && name != "sqlerrm" &&
+      FindVariable("", name) != kNoSlot)
+    ThrowError(sqlstate::kDuplicateAlias, "variable \"{}\" shadows a previously defined variable", name);
   if (names.size() == kMaxVariableCount)
     ThrowError(sqlstate::kProgramLimitExceeded, "a block can declare at most {} names", kMaxVariableCount);
   names.emplace_back(arena_.Copy(name), slot);
@@ -85,7 +94,11 @@ Slot ProgramBuilder::FindVariable(std::string_view label, std::string_view name)
 }
 
 Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Table* table) const {
-  if (table == nullptr) return {.name = name, .type = type, .is_dynamic = type.oid == oid::kRecord};
+  if (table == nullptr)
+    return {.name = name,
+            .type = type,
+            .is_dynamic = type.oid == oid::kRecord,
+            .has_ascii_collation = program_.has_ascii_collation};
   return {.name = name, .type = oid::kRecord, .fields = CopyRowShape(GetRowFields(*table), arena_)};
 }
 
@@ -102,8 +115,8 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
         })) {
       return;
     }
-    variables.push_back(
-        {arena_.Copy(label), arena_.Copy(name), variables_[slot].type, variables_[slot].fields});
+    variables.push_back({arena_.Copy(label), arena_.Copy(name), variables_[slot].type,
+                         variables_[slot].fields, variables_[slot].has_ascii_collation});
     if (const auto earlier = std::ranges::find(slots, slot); earlier != slots.end())
       variables.back().alias_of_index = static_cast<int>(earlier - slots.begin());
     slots.push_back(slot);
@@ -168,6 +181,7 @@ void ProgramBuilder::CompileIfSimple(const ast::Query& query, Fragment& fragment
   if (expressions_.has_session_constants || ContainsExpression(*bound, is_routine_call)) return;
   fragment.compiled = CompileExpression(*bound, arena_);
   fragment.compiled_type = bound->type;
+  fragment.compiled_fields = expressions_.result_fields;
 }
 
 }  // namespace tusker::sql::plpgsql

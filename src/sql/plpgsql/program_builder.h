@@ -29,6 +29,9 @@ class ProgramBuilder {
   memory::Arena& GetSyntaxArena() { return syntax_arena_; }
   const Program& Finish(const Statement* block);
 
+  // Makes declarations obey shadowed_variables of plpgsql.extra_errors.
+  void EnableExtraChecks();
+
   void OpenScope(std::string_view label, bool is_loop = false) { scopes_.push_back({label, is_loop}); }
   void CloseScope() { scopes_.pop_back(); }
   // Without a label, the innermost loop. Null if there is none. Never the outermost scope.
@@ -68,6 +71,7 @@ class ProgramBuilder {
   BoundStatement& expressions_;  // Owns the bound trees of Fragment::compiled.
   std::vector<Variable> variables_;
   std::vector<Scope> scopes_;
+  bool refuses_shadowing_ = false;
 };
 
 }  // namespace tusker::sql::plpgsql

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/plpgsql/extra_checks.h"
+
 namespace tusker::sql::plpgsql {
 
 void QueryRunner::RunCommand(const Statement& statement) {
@@ -58,7 +60,7 @@ std::unique_ptr<StoredResult> QueryRunner::StoreRows(const Statement& statement)
 }
 
 void QueryRunner::AddRows(const Query& query, ResultSet& result_set) {
-  result_set.BeginQuery();
+  result_set.BeginQuery(/*allows_casts=*/program_.is_sql);
   SetOutcome(static_cast<int64_t>(ExecuteForRows(query, result_set).row_count));
 }
 
@@ -72,10 +74,14 @@ bool QueryRunner::ReadFirstRow(const Query& query, Row& row) {
 void QueryRunner::RunQuery(const Statement& statement) {
   const bool has_into = !statement.targets.empty();
   const bool is_static = !statement.query.is_dynamic;
-  FirstRowSink sink(frame_.GetScratchArena(), !has_into             ? UINT64_MAX
-                                              : statement.is_strict ? 2
-                                              : is_static           ? 1
-                                                                    : UINT64_MAX);
+  const auto counts_rows = [&] {
+    return statement.is_strict ||
+           IsExtraCheckEnabled(frame_.GetFunctions(), kExtraErrorsSetting, "too_many_rows") ||
+           IsExtraCheckEnabled(frame_.GetFunctions(), kExtraWarningsSetting, "too_many_rows");
+  };
+  FirstRowSink sink(frame_.GetScratchArena(), !has_into || (!is_static && !statement.is_strict) ? UINT64_MAX
+                                              : counts_rows()                                   ? 2
+                                                                                                : 1);
   const StatementResult result = frame_.Execute(statement.query, sink);
   row_count_ = static_cast<int64_t>(result.row_count);
   if (is_static && result.is_query) frame_.SetFound(row_count_ > 0);
@@ -90,6 +96,8 @@ void QueryRunner::RunQuery(const Statement& statement) {
     ThrowError(sqlstate::kNoDataFound, "query returned no rows");
   if (sink.GetRowCount() > 1 && (statement.is_strict || (is_static && result.is_modification)))
     ThrowError(sqlstate::kTooManyRows, "query returned more than one row");
+  if (sink.GetRowCount() > 1 && is_static)
+    ReportExtraCheck(host_, "too_many_rows", sqlstate::kTooManyRows, "query returned more than one row");
   frame_.AssignRow(statement.targets, sink.GetRow());
 }
 

@@ -59,6 +59,16 @@ Value ConvertValue(TypedValue source, Type target, FunctionContext& context, mem
   return ParseText(target, arena.Copy(text), context, arena);
 }
 
+Value ConvertField(TypedValue source, const RowField& target, FunctionContext& context,
+                   memory::Arena& arena) {
+  const Value value = ConvertValue(source, target.type, context, arena);
+  if (target.nested_count == 0 || value.IsNull()) return value;
+  const Row row = UnpackRecord(value, arena);
+  const RowShape fields = target.GetNestedFields();
+  return PackRecord(fields, ConvertResultRow(row.fields, row.values.data(), fields, context, arena).data(),
+                    arena);
+}
+
 std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape expected,
                                   FunctionContext& context, memory::Arena& arena) {
   const std::span<Value> row = arena.NewArray<Value>(expected.size());
@@ -83,7 +93,7 @@ std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape
       ThrowResultMismatch(fmt::format("Column {} has type {}, but type {} is expected.", index + 1,
                                       FormatTypeName(source, &context), FormatTypeName(target, &context)));
     }
-    row[index] = ConvertValue({values[index], source}, target, context, arena);
+    row[index] = ConvertField({values[index], source}, expected[index], context, arena);
   }
   return row;
 }
@@ -133,9 +143,18 @@ void ResultSet::AddResult(RowShape fields, const Value* values) {
 
 void ResultSet::Start(RowShape columns) {
   query_columns_ = columns;
+  for (size_t index = 0; !allows_casts_ && index < columns.size() && columns.size() == fields_.size();
+       ++index) {
+    const Type source = columns[index].type;
+    const Type target = fields_[index].type;
+    if (source.oid == target.oid || IsSingleRecord(fields_)) continue;
+    ThrowResultMismatch(fmt::format("Column {} has type {}, but type {} is expected.", index + 1,
+                                    FormatTypeName(source, &functions_),
+                                    FormatTypeName(target, &functions_)));
+  }
   if (query_start_index_ == store_.GetRecordCount()) return;
   discarded_ranges_.emplace_back(query_start_index_, store_.GetRecordCount());
-  BeginQuery();
+  BeginQuery(allows_casts_);
 }
 
 bool ResultSet::AddRow(const Value* row) {

@@ -12,6 +12,7 @@ namespace tusker::sql::plpgsql {
 struct TypedValue {
   Value value;
   Type type;
+  RowShape fields;  // Of a record, if they are known. They say more than the value does: see RowField.
 };
 
 struct Row {
@@ -25,6 +26,9 @@ Value PackRecord(RowShape fields, const Value* values, memory::Arena& arena);
 
 // Applies the assignment cast, or converts through text if there is none.
 Value ConvertValue(TypedValue source, Type target, FunctionContext& context, memory::Arena& arena);
+
+// The same, for a field. A record also gets the fields that `target` has for it.
+Value ConvertField(TypedValue source, const RowField& target, FunctionContext& context, memory::Arena& arena);
 
 // Converts a row of a routine's result to the `expected` fields. A single record stands for its fields.
 // Throws 42804 if the counts differ or a type has no assignment cast.
@@ -88,7 +92,11 @@ class ResultSet final : public RowSink, public RowGenerator {
   // For RETURN NEXT.
   void AddResult(RowShape fields, const Value* values);
   // Call it before the set is the sink of a statement.
-  void BeginQuery() { query_start_index_ = store_.GetRecordCount(); }
+  // Without `allows_casts`, its columns must have the result's types.
+  void BeginQuery(bool allows_casts) {
+    query_start_index_ = store_.GetRecordCount();
+    allows_casts_ = allows_casts;
+  }
 
   void Start(RowShape columns) override;
   bool AddRow(const Value* row) override;
@@ -104,6 +112,7 @@ class ResultSet final : public RowSink, public RowGenerator {
   std::string record_;
   RowShape query_columns_;
   uint64_t query_start_index_ = 0;
+  bool allows_casts_ = true;
   // The store cannot remove the rows of an attempt that was rerun, so readers skip these ranges.
   std::vector<std::pair<uint64_t, uint64_t>> discarded_ranges_;
   size_t next_range_index_ = 0;

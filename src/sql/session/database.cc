@@ -5,6 +5,7 @@
 #include "sql/session/check_function.h"
 #include "sql/session/monitoring/monitoring_tables.h"
 #include "sql/session/notifications/pending_notifications.h"
+#include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/session_tables.h"
 #include "sql/session/temporary_schema_reaper.h"
 
@@ -38,6 +39,7 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
+  outdated_index_rebuilder_ = std::make_unique<OutdatedIndexRebuilder>(*this, timer_loop);
 }
 
 Database::~Database() { GetAccountant().RemoveReclaimer(&plan_cache_); }

@@ -22,6 +22,7 @@
 namespace tusker::sql {
 
 class NotificationHub;
+class OutdatedIndexRebuilder;
 class TemporarySchemaReaper;
 struct ActiveSessionSlot;
 struct SessionData;
@@ -95,6 +96,7 @@ class Database {
   const std::unique_ptr<NotificationHub> notification_hub_;
   TimeoutService timeout_service_;
   const std::unique_ptr<TemporarySchemaReaper> temporary_schema_reaper_;
+  std::unique_ptr<OutdatedIndexRebuilder> outdated_index_rebuilder_;
 };
 
 }  // namespace tusker::sql

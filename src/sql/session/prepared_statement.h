@@ -74,7 +74,8 @@ class PreparedStatement {
   std::vector<Oid> parameter_types;
   std::vector<ResultColumn> columns;  // kQuery.
   memory::Arena arena;
-  const ast::Statement* syntax = nullptr;  // kUtility. In `arena`.
+  std::span<const SessionConstant> session_constants;  // kQuery: as they were at its preparation. In `arena`.
+  const ast::Statement* syntax = nullptr;              // kUtility. In `arena`.
   // Set for a statement of a routine, which has no description: its columns are those of its current plan.
   const StatementVariables* variables = nullptr;
   const plpgsql::Program* program =

@@ -103,6 +103,11 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
   prepared.syntax = nullptr;
   std::destroy_at(&prepared.arena);  // Reset would keep a block.
   std::construct_at(&prepared.arena, accountant, memory::Consumer::kPlans);
+  if (bound->session_constants.empty()) return;
+  const auto constants = prepared.arena.NewArray<SessionConstant>(bound->session_constants.size());
+  std::ranges::copy(bound->session_constants, constants.begin());
+  for (SessionConstant& constant : constants) constant.value = constant.value.CopyTo(prepared.arena);
+  prepared.session_constants = constants;
 }
 
 void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement) {
@@ -348,7 +353,8 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
       ParseAndBuildPlan(session, statement.text,
                         {.allows_parameters = statement.variables == nullptr,
                          .parameter_types = statement.parameter_types,
-                         .variables = statement.variables},
+                         .variables = statement.variables,
+                         .session_constants = statement.session_constants},
                         {.parameters = parameters, .observed_cost = selector.GetObservedCost()});
   if (statement.variables == nullptr) RequireSameColumns(statement, *plan);
   if (!plan->is_for_one_snapshot &&

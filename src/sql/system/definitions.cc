@@ -78,14 +78,14 @@ Oid GetCollationOid(Oid type, Oid declared_collation_oid) {
   return IsCollatable(type) ? kDefaultCollationOid : 0;
 }
 
-std::string DefinitionFormatter::FormatDefault(const Column& column) const {
+std::string DefinitionFormatter::FormatDefault(const Column& column, const Table* table) const {
   if (column.default_oid == 0) return "";
   if (column.default_sequence_oid != 0) {
     return fmt::format("nextval({}::regclass)",
                        QuoteLiteral(FormatRelationName(catalog_, column.default_sequence_oid, search_path_)));
   }
-  return FormatExpression(column.generation_expression.empty() ? column.default_expression
-                                                               : column.generation_expression);
+  return FormatExpression(
+      column.generation_expression.empty() ? column.default_expression : column.generation_expression, table);
 }
 
 std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Index& index, size_t position,
@@ -93,7 +93,7 @@ std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Ind
   const int column = position < index.keys.size() ? index.keys[position].column_index
                                                   : index.included_columns[position - index.keys.size()];
   if (column >= 0) return QuoteIdentifier(table.columns[column].name);
-  const std::string text = FormatExpression(index.keys[position].expression);
+  const std::string text = FormatExpression(index.keys[position].expression, &table);
   memory::Arena arena;
   const bool is_call =
       ParseExpression(text, arena)->kind == ast::ExpressionKind::kCall && !text.starts_with('(');
@@ -125,7 +125,7 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
   }
   if (!options.empty()) text += fmt::format(" WITH ({})", fmt::join(options, ", "));
   if (index.predicate.empty()) return text;
-  const std::string predicate = FormatExpression(index.predicate);
+  const std::string predicate = FormatExpression(index.predicate, &table);
   return fmt::format("{} WHERE {}", text, is_pretty ? StripOuterParentheses(predicate) : predicate);
 }
 
@@ -146,7 +146,7 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
   if (constraint.kind == ConstraintKind::kForeignKey) {
     text = FormatForeignKey(table, constraint);
   } else if (constraint.kind == ConstraintKind::kCheck) {
-    const std::string condition = FormatExpression(constraint.check_expression);
+    const std::string condition = FormatExpression(constraint.check_expression, &table);
     text = fmt::format("CHECK ({})", is_pretty ? StripOuterParentheses(condition) : condition);
   } else {
     const Index& index = *table.FindIndex(constraint.index_oid);
@@ -180,7 +180,18 @@ void DefinitionFormatter::ShortenName(ast::Expression& node) const {
     name.schema = {};
 }
 
-std::string DefinitionFormatter::FormatExpression(std::string_view stored_text) const {
+std::string DefinitionFormatter::FormatExpression(std::string_view stored_text, const Table* table) const {
+  // Earlier releases did not qualify the operators of pg_trgm.
+  std::optional<CanonicalText> rewritten;
+  if (table != nullptr &&
+      (stored_text.find('%') != std::string_view::npos ||
+       stored_text.find("<->") != std::string_view::npos) &&
+      FindInstalledExtension(catalog_, kTrigramExtensionName)) {
+    const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
+    const std::string text(stored_text);
+    rewritten = TryRewrite({StoredDefinition::Kind::kConstraint, &text, table}, context, *context.catalog);
+    if (rewritten.has_value()) stored_text = rewritten->text;
+  }
   if ((catalog_.GetEnums().empty() && catalog_.GetRoutines().empty()) ||
       stored_text.find('.') == std::string_view::npos)
     return std::string(stored_text);

@@ -22,9 +22,10 @@ class DefinitionFormatter {
   const CatalogSnapshot& GetCatalog() const { return catalog_; }
   SearchPath GetSearchPath() const { return search_path_; }
 
-  std::string FormatExpression(std::string_view stored_text) const;
+  // `table` is the one whose columns the text reads, if any.
+  std::string FormatExpression(std::string_view stored_text, const Table* table = nullptr) const;
   // The default or the generation expression. Empty if the column has neither.
-  std::string FormatDefault(const Column& column) const;
+  std::string FormatDefault(const Column& column, const Table* table = nullptr) const;
   // `position` counts the keys and then the included columns.
   std::string FormatIndexColumn(const Table& table, const Index& index, size_t position,
                                 bool is_pretty) const;

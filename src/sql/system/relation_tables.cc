@@ -140,7 +140,7 @@ void ProduceDefaults(SystemScan& scan) {
       scan.AddRow({{"oid", column.default_oid},
                    {"adrelid", table.oid},
                    {"adnum", index + 1},
-                   {"adbin", scan.formatter.FormatDefault(column)}});
+                   {"adbin", scan.formatter.FormatDefault(column, &table)}});
     }
   });
 }

@@ -82,7 +82,30 @@ void AddProcedureRow(SystemScan& scan, const Routine& routine) {
                {"proconfig", scan.MakeTextArray(settings)}});
 }
 
+// Of the built-in functions and casts, only lower(text) and the casts to its parameter are listed. Rails
+// looks them up to decide whether it can compare a column without case.
+void ProduceCasts(SystemScan& scan) {
+  constexpr Oid kFirstCastOid = 10000;
+  for (const Oid source : {oid::kBpchar, oid::kVarchar}) {
+    scan.AddRow({{"oid", kFirstCastOid + source},
+                 {"castsource", source},
+                 {"casttarget", oid::kText},
+                 {"castcontext", 'i'},
+                 {"castmethod", source == oid::kVarchar ? 'b' : 'f'}});
+  }
+}
+
 void ProduceProcedures(SystemScan& scan) {
+  constexpr Oid kLowerFunctionOid = 870;
+  AddProcedureRow(scan, {.oid = kLowerFunctionOid,
+                         .schema_oid = kPgCatalogSchemaOid,
+                         .name = "lower",
+                         .language = RoutineLanguage::kNative,
+                         .parameters = {{.type = {oid::kText}}},
+                         .result_type = {oid::kText},
+                         .body = "lower",
+                         .volatility = Volatility::kImmutable,
+                         .is_strict = true});
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) AddProcedureRow(scan, *routine);
 }
 
@@ -155,7 +178,8 @@ void ProduceStandardTriggers(SystemScan& scan) {
   });
 }
 
-constexpr SystemProducer kProducers[] = {{"pg_language", ProduceLanguages},
+constexpr SystemProducer kProducers[] = {{"pg_cast", ProduceCasts},
+                                         {"pg_language", ProduceLanguages},
                                          {"pg_proc", ProduceProcedures},
                                          {"pg_trigger", ProduceTriggers},
                                          {"routines", ProduceStandardRoutines},

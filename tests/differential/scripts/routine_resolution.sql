@@ -36,3 +36,6 @@ SELECT describe(v), describe(w) FROM list_venues() v, get_venue() w;
 
 CREATE FUNCTION get_bucket(width int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT n / $1 FROM generate_series(10, 11) n GROUP BY n / width); END$$;
 SELECT get_bucket(5);
+
+-- Rails asks whether lower() accepts a column's type.
+SELECT type::text, EXISTS (SELECT FROM pg_proc WHERE proname = 'lower' AND proargtypes = ARRAY[type]::oidvector) OR EXISTS (SELECT FROM pg_proc JOIN pg_cast ON ARRAY[casttarget]::oidvector = proargtypes WHERE proname = 'lower' AND castsource = type) FROM unnest('{text,varchar,bpchar,int,uuid}'::regtype[]) type;

@@ -65,3 +65,10 @@ ALTER TABLE discount ALTER code TYPE int USING code::int;
 ALTER TABLE discount ALTER label TYPE int USING label::int;
 INSERT INTO discount VALUES ('0.1', '11', '11') RETURNING *;
 INSERT INTO discount VALUES ('0.1', '11', '9');
+
+-- One literal that is compared as several types.
+CREATE TABLE season (first_day date, closes_at timestamp, CHECK ('2027-03-01 10:00' BETWEEN first_day AND closes_at));
+INSERT INTO season VALUES ('2027-03-01', '2027-03-01 09:00');
+INSERT INTO season VALUES ('2027-03-01', '2027-03-01 10:00');
+CREATE VIEW season_state AS SELECT '2027-03-01 11:00' BETWEEN first_day AND closes_at AS a, '2027-03-01 11:00' NOT BETWEEN SYMMETRIC closes_at AND first_day AS b, '2027-03-01 10:00' IN (first_day + 1, closes_at) AS c, ('2027-03-01 10:00', 1) NOT IN ((first_day + 1, 1), (closes_at, 1)) FROM season;
+SELECT * FROM season_state;

@@ -66,6 +66,10 @@ ALTER TYPE state RENAME TO seat_state;
 SELECT * FROM best_seat;
 SELECT * FROM named;
 DROP TYPE seat_state;
+CREATE FUNCTION get_width(size int, OUT width int) LANGUAGE sql AS 'SELECT size';
+CREATE VIEW width AS SELECT * FROM get_width(3);
+CREATE OR REPLACE FUNCTION get_width(INOUT size int) LANGUAGE sql AS 'SELECT size + 1';
+SELECT * FROM width, get_width(1);
 
 -- A renamed column does not change what the keys of ORDER BY mean, or make the view read-only.
 CREATE VIEW seat_list (score, id) AS SELECT id, score FROM seat ORDER BY score DESC;

@@ -348,7 +348,10 @@ class Parser {
         if (last < first) ThrowInvalidPattern("invalid character range");
         AddRange(*first, *last, set);
       }
-      if (consume_range_dash()) ThrowInvalidPattern("invalid character range");
+      // Release 0.1.0 took a dash after a class or a range for itself, and its databases can have constraints
+      // such as [\w-.].
+      if (GetCharacterLocale() != CharacterLocale::kAscii && consume_range_dash())
+        ThrowInvalidPattern("invalid character range");
     } while (!Consume("]"));
     return AddSet(std::move(set));
   }

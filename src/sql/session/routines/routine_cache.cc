@@ -2,7 +2,6 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/parser/parser.h"
-#include "sql/plpgsql/compiler.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_call.h"
@@ -59,14 +58,14 @@ const StatementVariables* CopyVariables(const StatementVariables& source, memory
 }  // namespace
 
 std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
-                                                  std::span<const Type> argument_types,
-                                                  const Table* trigger_table, std::string& key_buffer,
-                                                  bool are_settings_applied) {
+                                                  const plpgsql::CallProperties& call,
+                                                  std::string& key_buffer, bool are_settings_applied) {
   key_buffer.clear();
   Append<Oid>(key_buffer, routine_oid);
-  Append<Oid>(key_buffer, trigger_table != nullptr ? trigger_table->oid : 0);
+  Append<Oid>(key_buffer, call.trigger_table != nullptr ? call.trigger_table->oid : 0);
   AppendLengthPrefixed(key_buffer, session.data.settings->search_path);
-  for (const Type type : argument_types) Append<Oid>(key_buffer, type.oid);
+  for (const Type type : call.argument_types) Append<Oid>(key_buffer, type.oid);
+  key_buffer.push_back(static_cast<char>(call.has_ascii_collation));
   key_buffer.push_back(static_cast<char>(are_settings_applied));
   key_buffer.push_back(kProgramKeySuffix);
   PlanCache& cache = session.data.database.GetPlanCache();
@@ -78,19 +77,19 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
   const Routine* routine = bind.context.catalog->FindRoutine(routine_oid);
   if (routine == nullptr)
     ThrowError(sqlstate::kUndefinedFunction, "function with OID {} has been dropped", routine_oid);
-  if (trigger_table == nullptr && !are_settings_applied)
+  if (call.trigger_table == nullptr && !are_settings_applied)
     PrivilegeChecker(*bind.context.catalog, session.context).RequireExecution(*routine);
   entry = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), routine->name, "");
   const bool includes_body =
       are_settings_applied || (routine->settings.empty() && !routine->is_security_definer);
-  entry->program = &plpgsql::CompileRoutine(*routine, argument_types, trigger_table, bind.context,
-                                            entry->arena, includes_body);
+  entry->program = &plpgsql::CompileRoutine(*routine, call, bind.context, entry->arena, includes_body);
   cache.Insert(key_buffer, entry);
   return entry;
 }
 
 const plpgsql::Program& RoutineCall::LoadBody(const plpgsql::Program& program) {
-  body_entry_ = AcquireProgram(session_, program.routine_oid, program.argument_types, trigger_table_,
+  body_entry_ = AcquireProgram(session_, program.routine_oid,
+                               {program.argument_types, program.has_ascii_collation, trigger_table_},
                                workspace_->scanned.key, /*are_settings_applied=*/true);
   return *body_entry_->program;
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/plpgsql/compiler.h"
 #include "sql/plpgsql/host.h"
 #include "sql/session/active_session.h"
 
@@ -17,9 +18,8 @@ namespace tusker::sql {
 // dropped. The program of a routine with settings or SECURITY DEFINER has a body only if
 // `are_settings_applied`.
 std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
-                                                  std::span<const Type> argument_types,
-                                                  const Table* trigger_table, std::string& key_buffer,
-                                                  bool are_settings_applied = false);
+                                                  const plpgsql::CallProperties& call,
+                                                  std::string& key_buffer, bool are_settings_applied = false);
 
 // One entry for each statement of request.text. A CALL has kind kUtility, and a plan that computes its
 // arguments.

@@ -65,9 +65,10 @@ RoutineCall::~RoutineCall() {
   ReleaseWorkspace(session_.data.database.GetWorkspacePool(), workspace_);
 }
 
-const plpgsql::Program& RoutineCall::LoadProgram(Oid routine_oid, std::span<const Type> argument_types) {
-  program_entry_ =
-      AcquireProgram(session_, routine_oid, argument_types, trigger_table_, workspace_->scanned.key);
+const plpgsql::Program& RoutineCall::LoadProgram(Oid routine_oid, std::span<const Type> argument_types,
+                                                 bool has_ascii_collation) {
+  program_entry_ = AcquireProgram(
+      session_, routine_oid, {argument_types, has_ascii_collation, trigger_table_}, workspace_->scanned.key);
   return *program_entry_->program;
 }
 
@@ -189,8 +190,7 @@ StatementResult RoutineCall::RunQuery(PreparedStatement& statement, std::span<co
     RequirePlanAllowed(session_, *plan_);
     result.returns_rows = plan_->plan.ReturnsRows();
     result.is_modification = bound.query->modification != nullptr;
-    const ColumnList columns = GetRowFields(plan_->columns);
-    if (result.returns_rows) sink.Start(columns);
+    if (result.returns_rows) sink.Start(bound.result_fields);
     Execution& execution = workspace_->execution.emplace(plan_->plan, GetContext(), values);
     const absl::Cleanup end_execution = [this] { workspace_->execution.reset(); };
     while (const Value* row = execution.Next()) {
@@ -214,8 +214,8 @@ StatementResult RoutineCall::RunProcedure(PreparedStatement& statement, std::spa
 
   const RoutineSignature& signature = *procedure->routine;
   RoutineCall call(session_, allows_transaction_control_);
-  const Value outputs =
-      call.Run(call.LoadProgram(signature.oid, types), {arguments.values.data(), signature.result_fields});
+  const Value outputs = call.Run(call.LoadProgram(signature.oid, types, signature.has_ascii_collation),
+                                 {arguments.values.data(), signature.result_fields});
   if (signature.result_fields.empty()) return {};
   sink.SetOutputArguments(signature.output_argument_indexes);
   sink.Start(signature.result_fields);

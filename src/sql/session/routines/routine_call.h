@@ -19,7 +19,8 @@ class RoutineCall final : public plpgsql::Host {
   ~RoutineCall();
 
   // The result is valid for as long as this object.
-  const plpgsql::Program& LoadProgram(Oid routine_oid, std::span<const Type> argument_types);
+  const plpgsql::Program& LoadProgram(Oid routine_oid, std::span<const Type> argument_types,
+                                      bool has_ascii_collation);
   // Applies the program's settings and STRICT. The result is valid for as long as this object.
   Value Run(const plpgsql::Program& program, const plpgsql::Invocation& invocation);
   // How many triggers are running, including this call.

@@ -1,0 +1,20 @@
+-- The release after 0.1.0 (commit ce991b7) ran this.
+CREATE EXTENSION pg_trgm;
+CREATE TYPE state AS ENUM ('free', 'sold');
+CREATE TABLE customer (id int, name text);
+CREATE TABLE sale (id int, net int, gross int);
+INSERT INTO customer VALUES (1, 'hello');
+INSERT INTO sale VALUES (1, 100, 120);
+CREATE FUNCTION fee(numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 4';
+CREATE FUNCTION get_total(price numeric, extra numeric DEFAULT fee(10)) RETURNS numeric LANGUAGE sql AS 'SELECT price + extra';
+CREATE FUNCTION list_sales() RETURNS SETOF sale LANGUAGE sql AS 'SELECT * FROM public.sale';
+CREATE FUNCTION double_value(n int) RETURNS int RETURN n * 2;
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE VIEW report AS SELECT * FROM (customer JOIN sale USING (id)) j;
+CREATE VIEW row_report AS SELECT ROW(c.*)::text AS fields, (s.copy).name FROM customer c, (SELECT c AS copy FROM customer c) s;
+CREATE VIEW net_sale AS SELECT net, fee(net), 'sold'::state FROM list_sales() ORDER BY fee;
+CREATE VIEW similar_customer AS SELECT id FROM customer WHERE name % 'hallo';
+CREATE TABLE invoice (id int CHECK (fee(id) * 4 = id), amount numeric DEFAULT fee(10), name text CHECK (name % 'hallo'));
+CREATE TRIGGER skip_row BEFORE INSERT ON invoice FOR EACH ROW WHEN ((NEW).id > 9) EXECUTE FUNCTION skip_row();
+ALTER TABLE customer RENAME name TO full_name;
+ALTER TABLE customer ADD card_number text DEFAULT 'hidden';

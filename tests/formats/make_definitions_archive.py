@@ -1,0 +1,35 @@
+"""Writes a cluster directory with the stored definitions of two earlier releases.
+
+From tests/: python3 -m formats.make_definitions_archive BIN_DIRECTORY_OF_CFBB598 BIN_DIRECTORY_OF_CE991B7
+"""
+
+import sys
+import tempfile
+from pathlib import Path
+
+from formats.make_archive import DATABASE_NAME, DIRECTORY, pack_cluster, reserve_ports
+from support.clients import run_psql
+from support.cluster import Cluster
+
+ARCHIVE = DIRECTORY / "definitions.tar.xz"
+
+
+def make_archive(bin_directories: list[Path]) -> None:
+    """Each release opens what its predecessor wrote, and runs its own script."""
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        previous = None
+        for number, bin_directory in enumerate(bin_directories, start=1):
+            with Cluster("--gateways", "1", ports=reserve_ports(), archive=previous,
+                         bin_directory=bin_directory) as cluster:
+                if previous is None:
+                    cluster.run("db", "create", DATABASE_NAME)
+                url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
+                run_psql(url, (DIRECTORY / f"definitions_{number}.sql").read_text())
+                cluster.run("down")
+                is_last = number == len(bin_directories)
+                previous = ARCHIVE if is_last else Path(temporary_directory) / f"{number}.tar.xz"
+                pack_cluster(cluster, previous)
+
+
+if __name__ == "__main__":
+    make_archive([Path(argument) for argument in sys.argv[1:]])
