@@ -80,11 +80,23 @@ pgwire::SessionId LinkGrants::ChooseIdBlockLocked(pgwire::SessionId preferred_id
   return first_id;
 }
 
+// A role that collects tickets loses its own, oldest first, and so cannot keep another's gateway from getting
+// one.
+void LinkGrants::EvictUnusedGrantLocked() {
+  absl::flat_hash_map<uint32_t, int> unused_counts;
+  for (const auto& grant : grants_) unused_counts[grant->role_oid] += grant.use_count() == 1;
+  const auto evicted = std::ranges::max_element(grants_, {}, [&](const auto& grant) {
+    return grant.use_count() == 1 ? unused_counts[grant->role_oid] : 0;
+  });
+  if (evicted != grants_.end() && evicted->use_count() == 1) grants_.erase(evicted);
+}
+
 pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
                                            const pgwire::OpenSession& session) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<LinkGrant> grant = FindGrantLocked(request.renewed_ticket_id);
-  if (grant == nullptr || grant->user_name != session.user_name) {
+  if (grant == nullptr || grant->user_name != session.user_name || grant->role_oid != session.role_oid) {
+    if (grants_.size() + reserved_blocks_.size() >= pgwire::kMaxTicketCount) EvictUnusedGrantLocked();
     if (grants_.size() >= pgwire::kMaxTicketCount) ThrowTooManyGateways();
     const pgwire::SessionId first_id =
         ChooseIdBlockLocked(request.preferred_first_session_id, session.user_name);
@@ -93,6 +105,7 @@ pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
     grant->ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
                      compute_address_, database_id_, first_id};
     grant->user_name = session.user_name;
+    grant->role_oid = session.role_oid;
     grant->owner_name = session.owner_name;
   }
   grant->expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs;
@@ -128,6 +141,9 @@ bool LinkGrants::IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRec
 void LinkGrants::AdmitSession(const LinkGrant* grant, pgwire::OpenSession& session, std::string& output) {
   if (grant != nullptr && grant->expiry_ns < io::GetMonotonicNs())
     ThrowError(sqlstate::kCannotConnectNow, "the login of the application gateway has expired");
+  if (grant != nullptr && grant->role_oid != session.role_oid)
+    ThrowError(sqlstate::kInvalidAuthorizationSpecification,
+               "the role of the application gateway has been dropped or renamed");
   if (grant != nullptr) session.owner_name = grant->owner_name;
   const auto option =
       std::find_if(session.parameters.begin(), session.parameters.end(), [](const auto& parameter) {

@@ -20,6 +20,7 @@ namespace tusker::compute {
 struct LinkGrant {
   pgwire::LinkTicket ticket;
   std::string user_name;
+  uint32_t role_oid = 0;              // As in OpenSession. Another role may take the name.
   std::string owner_name;             // As in OpenSession. The link itself may not set it.
   bool is_redeemed = false;           // Guarded by the mutex of LinkGrants.
   std::atomic<int64_t> expiry_ns{0};  // After this, the link opens no further session.
@@ -53,6 +54,7 @@ class LinkGrants {
 
  private:
   pgwire::LinkTicket IssueTicket(const pgwire::LinkRequest& request, const pgwire::OpenSession& session);
+  void EvictUnusedGrantLocked();
   std::shared_ptr<LinkGrant> FindGrantLocked(std::string_view ticket_id);
   pgwire::SessionId ChooseIdBlockLocked(pgwire::SessionId preferred_id, const std::string& user_name);
 

@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "io/fiber.h"
 #include "memory/account.h"
+#include "sql/session/database.h"
 #include "sql/session/session_roles.h"
 
 namespace tusker::compute {
@@ -56,15 +57,20 @@ std::optional<Error> CatchError(const Step& step) {
 
 }  // namespace
 
-ProtocolSession::Result ProtocolSession::Open(const pgwire::OpenSession& request, std::string& output,
+ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std::string& output,
                                               const std::function<void()>& admit) {
   output_ = &output;
   if (request.is_login_query) {
-    output += sql::FindLoginVerifier(session_.GetDatabase(), request.user_name);
+    output += request.user_name.empty() ? Encode(sql::ListLoginVerifiers(session_.GetDatabase()))
+                                        : sql::FindLoginVerifier(session_.GetDatabase(), request.user_name);
     Close();
     return MakeResult(0);
   }
   const auto error = CatchError([&] {
+    const auto catalog = session_.GetDatabase().GetCatalog().GetDurableSnapshot();
+    if (const sql::Role* role = catalog->FindRole(request.user_name)) request.role_oid = role->oid;
+    // `admit` may issue a link ticket.
+    if (!request.owner_name.empty()) sql::AdmitRole(*catalog, request.user_name);
     if (admit) admit();
     session_.Open(request.user_name, request.parameters, request.owner_name);
   });

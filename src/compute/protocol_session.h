@@ -36,8 +36,7 @@ class ProtocolSession : public ResultEncoder {
   ProtocolSession(sql::Database& database, pgwire::SessionId id) : session_(database, *this, id) {}
 
   // `admit` runs first, and may refuse the session by throwing.
-  Result Open(const pgwire::OpenSession& request, std::string& output,
-              const std::function<void()>& admit = {});
+  Result Open(pgwire::OpenSession& request, std::string& output, const std::function<void()>& admit = {});
   // In place of Open, for a session that an earlier compute has saved. Returns the error if that fails.
   std::optional<Error> Load(const sql::SessionImage& image, sql::SessionReader& reader);
   // Likewise, for a session of a compute of protocol version 2 or lower. `admit_lock_holder` runs once its

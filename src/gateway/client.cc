@@ -42,6 +42,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
 }
 
 Client::~Client() {
+  if (shared_login_ != nullptr) gateway_.GetLoop().CancelTimer(shared_login_->timer);
   gateway_.GetLoop().CancelTimer(timer_);
   gateway_.AddQueuedBytes(-std::ssize(queued_output_));
   gateway_.AddBufferedBytes(-static_cast<int64_t>(buffered_bytes_));
@@ -80,10 +81,16 @@ size_t Client::ContinueHandshake(std::string_view input) {
     stream_->SetReading(false);
     gateway_.CancelAndClose(handshake_->GetCancelRequest(), id_);
   } else if (step == Handshake::Step::kNeedsVerifier) {
-    slot_.ChargeLoginQuery(handshake_->GetDatabaseId(), gateway_.GetLoop().GetClock().GetMonotonicNs());
     needs_verifier_ = true;
     stream_->SetReading(false);
-    gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
+    const int64_t now_ns = gateway_.GetLoop().GetClock().GetMonotonicNs();
+    if (auto verifiers = slot_.ChargeLoginQuery(handshake_->GetDatabaseId(), now_ns)) {
+      shared_login_ = std::make_unique<SharedLogin>(SharedLogin{std::move(verifiers), now_ns});
+      shared_login_->timer =
+          gateway_.GetLoop().RunAfter(SharedVerifiers::kQueryIntervalNs, [this] { PollSharedVerifiers(); });
+    } else {
+      gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
+    }
   } else if (step == Handshake::Step::kAuthenticated) {
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
@@ -93,17 +100,53 @@ size_t Client::ContinueHandshake(std::string_view input) {
   return input_bytes - input.size();
 }
 
+void Client::PollSharedVerifiers() {
+  SharedLogin& login = *shared_login_;
+  login.timer = {};
+  if (is_closing_) return;
+  if (login.verifiers->HasReplyAfter(login.arrival_ns)) return OfferMechanisms();
+  login.query_ns = gateway_.GetLoop().GetClock().GetMonotonicNs();
+  if (!login.verifiers->TryBeginQuery(login.query_ns)) {
+    login.timer =
+        gateway_.GetLoop().RunAfter(SharedVerifiers::kQueryIntervalNs, [this] { PollSharedVerifiers(); });
+    return;
+  }
+  try {
+    gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
+  } catch (const Error& error) {
+    Fail(error);
+  }
+}
+
 void Client::SendLoginQuery() {
   if (!link_->AcceptsLoginQuery()) return HandleLoginReply({pgwire::RecordKind::kClose});
-  link_->Send(
-      {pgwire::RecordKind::kOpen, id_, 0,
-       Encode(pgwire::OpenSession{.user_name = handshake_->GetSession().user_name, .is_login_query = true})});
+  ++gateway_.GetCounters().login_query_count;
+  if (shared_login_ != nullptr) shared_login_->reply.clear();
+  const std::string user_name = shared_login_ != nullptr ? "" : handshake_->GetSession().user_name;
+  link_->Send({pgwire::RecordKind::kOpen, id_, 0,
+               Encode(pgwire::OpenSession{.user_name = user_name, .is_login_query = true})});
 }
 
 void Client::HandleLoginReply(const pgwire::LinkRecord& record) {
-  if (record.kind == pgwire::RecordKind::kData) handshake_->SetVerifier(record.payload);
+  const bool is_data =
+      record.kind == pgwire::RecordKind::kData || record.kind == pgwire::RecordKind::kPartialData;
+  if (is_data && shared_login_ != nullptr) shared_login_->reply.append(record.payload);
+  if (is_data && shared_login_ == nullptr) handshake_->SetVerifier(record.payload);
   if (record.kind != pgwire::RecordKind::kClose) return;
   std::exchange(link_, nullptr)->RemoveClient(*this);
+  if (shared_login_ != nullptr) {
+    const auto verifiers = Decode<pgwire::RoleVerifiers>(shared_login_->reply);
+    // The compute of an older release does not know that query.
+    if (!verifiers)
+      return Fail(Error(sqlstate::kTooManyConnections, "too many failed logins of this database's roles"));
+    shared_login_->verifiers->StoreReply(shared_login_->query_ns, *verifiers);
+  }
+  OfferMechanisms();
+}
+
+void Client::OfferMechanisms() {
+  if (const std::unique_ptr<SharedLogin> login = std::move(shared_login_))
+    handshake_->SetVerifier(login->verifiers->FindVerifier(handshake_->GetSession().user_name));
   needs_verifier_ = false;
   std::string output;
   handshake_->OfferMechanisms(output);

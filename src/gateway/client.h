@@ -67,11 +67,23 @@ class Client final : private io::StreamHandler {
   // Returns false unless `input` exceeds the credit, and may be sent without it.
   bool ForwardWithoutCredit(std::string_view input);
   void QueueOutput(std::string_view output);
+  void PollSharedVerifiers();
+  void OfferMechanisms();
   void ContinueOnNextCompute();
   void UpdateReading();
   void UpdateOutputCredit();
   void CloseSession();
   void CloseWhenSent();
+
+  // A login that waits for SharedVerifiers.
+  struct SharedLogin {
+    std::shared_ptr<SharedVerifiers> verifiers;
+    int64_t arrival_ns = 0;
+    io::TimerId timer;
+    // Only if this client sends the query.
+    int64_t query_ns = 0;
+    std::string reply;
+  };
 
   Gateway& gateway_;
   std::unique_ptr<io::Stream> stream_;
@@ -79,6 +91,7 @@ class Client final : private io::StreamHandler {
   std::string handover_;                  // The session, while it is between two computes.
   std::string queued_output_;             // Waits for the session's turn in the SendQueue.
   std::string returned_input_;            // Stored for the compute, which had no memory for it.
+  std::unique_ptr<SharedLogin> shared_login_;
   SessionTracker tracker_;
   ConnectionSlots::Slot slot_;
   Link* link_ = nullptr;

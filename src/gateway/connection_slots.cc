@@ -23,18 +23,21 @@ ConnectionSlots::Slot::~Slot() {
   if (--slots_.session_counts_[*database_id_] == 0) slots_.session_counts_.erase(*database_id_);
 }
 
-void ConnectionSlots::Slot::ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns) {
+std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control::DatabaseId database_id,
+                                                                         int64_t now_ns) {
   // The burst covers every handshake that can be open at once, so valid logins alone never reach the limit.
   const auto burst_count = static_cast<int64_t>(slots_.max_session_count_ + kExtraHandshakeCount);
   const int64_t burst_ns = burst_count * kSecond / kFailedLoginQueriesPerSecond;
   TokenBucket& bucket = slots_.login_query_buckets_.try_emplace(database_id, burst_ns).first->second;
   if (bucket.GetReadyTimeNs() > now_ns) {
-    ThrowError(sqlstate::kTooManyConnections,
-               "too many failed logins of this database's roles: the limit is {} a second",
-               kFailedLoginQueriesPerSecond);
+    std::weak_ptr<SharedVerifiers>& entry = slots_.shared_verifiers_[database_id];
+    std::shared_ptr<SharedVerifiers> verifiers = entry.lock();
+    if (verifiers == nullptr) entry = verifiers = std::make_shared<SharedVerifiers>(now_ns);
+    return verifiers;
   }
   bucket.Consume(1, kFailedLoginQueriesPerSecond, now_ns);
   has_login_query_ = true;
+  return nullptr;
 }
 
 void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id) {

@@ -5,10 +5,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <memory>
 #include <optional>
 
 #include "common/token_bucket.h"
 #include "control/assignment.h"
+#include "gateway/shared_verifiers.h"
 #include "pgwire/link.h"
 
 namespace tusker::gateway {
@@ -25,8 +27,9 @@ class ConnectionSlots {
     ~Slot();
 
     // Before the compute is asked for a role's verifier, which any client can cause without a password.
-    // Throws 53300 if too many of the database's recent queries have not led to a login.
-    void ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns);
+    // Returns null if the login may have a query of its own: not too many recent ones of the database have
+    // failed.
+    std::shared_ptr<SharedVerifiers> ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns);
     // Throws 53300 if the database has used its share.
     void AssignToDatabase(control::DatabaseId database_id);
 
@@ -49,6 +52,7 @@ class ConnectionSlots {
   std::list<pgwire::SessionId> handshakes_;  // The oldest first.
   absl::flat_hash_map<control::DatabaseId, size_t> session_counts_;
   absl::flat_hash_map<control::DatabaseId, TokenBucket> login_query_buckets_;
+  absl::flat_hash_map<control::DatabaseId, std::weak_ptr<SharedVerifiers>> shared_verifiers_;
 };
 
 }  // namespace tusker::gateway

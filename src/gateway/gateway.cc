@@ -140,6 +140,7 @@ std::vector<service::Sample> Gateway::CollectMetrics() const {
           {"tusker_gateway_buffered_bytes", static_cast<double>(buffered_bytes_)},
           {"tusker_gateway_accepted_total", static_cast<double>(counters_.accepted_count)},
           {"tusker_gateway_refused_total", static_cast<double>(counters_.refused_count)},
+          {"tusker_gateway_role_lookups_total", static_cast<double>(counters_.login_query_count)},
           {"tusker_gateway_answered_begins_total", static_cast<double>(counters_.answered_begin_count)},
           {"tusker_gateway_authentication_failures_total",
            static_cast<double>(counters_.authentication_failure_count)}};

@@ -43,6 +43,7 @@ class Gateway {
   struct Counters {
     uint64_t accepted_count = 0;
     uint64_t refused_count = 0;
+    uint64_t login_query_count = 0;
     uint64_t authentication_failure_count = 0;
     uint64_t answered_begin_count = 0;
   };

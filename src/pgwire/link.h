@@ -75,11 +75,15 @@ struct OpenSession {
   std::string handover_signature;  // Of those two, for a gateway without the cluster key.
   std::string owner_name;          // Of the database. Empty if `user_name` is the owner.
   // Instead of opening a session, the compute sends the encoded ScramVerifier of `user_name`, if that role
-  // has a valid password, and closes.
+  // has a valid password, and closes. For an empty name, it sends those of all roles as RoleVerifiers.
   bool is_login_query = false;
+  uint32_t role_oid = 0;  // Not sent: the compute looks it up. 0 for the owner.
   TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature,
                 owner_name, is_login_query)
 };
+
+// Role names with their encoded ScramVerifiers.
+using RoleVerifiers = std::vector<std::pair<std::string, std::string>>;
 
 enum class RecordKind : uint8_t {
   kOpen,         // To the compute. The payload is an OpenSession.

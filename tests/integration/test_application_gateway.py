@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import hmac
 import os
 import signal
@@ -70,6 +71,30 @@ def test_sessions_have_the_role_of_the_url(cluster, database_url, connection, tm
         assert "password authentication failed" in get_connection_error(url, user=connection.info.user)
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             app.execute("TABLE private")
+
+
+@pytest.mark.parametrize("attribute", ["LOGIN", "NOLOGIN"])
+def test_role_cannot_take_all_tickets(cluster, database_url, connection, tmp_path, attribute):
+    salt = b"salt"
+    key = hashlib.pbkdf2_hmac("sha256", b"secret", salt, 1)
+    fields = salt, hashlib.sha256(hmac.digest(key, b"Client Key", "sha256")).digest()
+    fields += (hmac.digest(key, b"Server Key", "sha256"),)
+    secret = "SCRAM-SHA-256$1:{}${}:{}".format(*(base64.b64encode(field).decode() for field in fields))
+    connection.execute(f"CREATE ROLE app {attribute} PASSWORD '{secret}'")
+    parameters = dict(user="app", password="secret", sslmode="disable", options="--tusker-link=AAAAAA==")
+    with ThreadPoolExecutor(4) as executor:
+        errors = set(executor.map(lambda _: get_connection_error(database_url, **parameters), range(1100)))
+    assert errors == {""} if attribute == "LOGIN" else all("not permitted" in error for error in errors)
+    with ApplicationGateway(cluster, tmp_path / "urls").serve(database_url) as url:
+        assert get_connection_error(url) == ""
+
+
+def test_ticket_does_not_pass_to_the_next_role_of_its_name(cluster, database_url, connection, tmp_path):
+    connection.execute("CREATE USER app PASSWORD 'leaked'")
+    role_url = "postgresql://app:leaked@" + database_url.split("@")[1]
+    with ApplicationGateway(cluster, tmp_path / "urls").serve(role_url) as url:
+        connection.execute("DROP ROLE app; CREATE USER app PASSWORD 'fresh'")
+        assert get_connection_error(url) != ""
 
 
 def test_bad_url_file_is_refused_without_quoting_it(cluster, tmp_path):

@@ -1,15 +1,20 @@
 """Logging in as roles other than the owner, and dumping routines, triggers and privileges."""
 
+import itertools
 import re
 import socket
 import struct
+import threading
 import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import psycopg.conninfo
 import pytest
 
 from support.clients import run_client, run_psql
+from support.cluster import wait_until
 
 SCHEMA = """
 CREATE SCHEMA audit;
@@ -145,22 +150,38 @@ def test_unauthenticated_logins_cause_a_bounded_number_of_lookups(start_cluster)
     for each_url in (url, other_url):
         with psycopg.connect(each_url) as connection:
             connection.execute("CREATE USER app PASSWORD 'one'")
-    parameters = b"user\0unknown\0database\0flooded\0\0"
-    replies = []
-    start_time = time.monotonic()
-    for _ in range(20):
-        clients = [socket.create_connection(("127.0.0.1", cluster.port), timeout=30) for _ in range(100)]
-        for client in clients:
-            client.sendall(struct.pack("!ii", 8 + len(parameters), 3 << 16) + parameters)
-        for client in clients:
-            with client:
-                replies.append(client.recv(1000))
-    lookup_count = sum(b"SCRAM-SHA-256" in reply for reply in replies)
-    assert 300 <= lookup_count <= 301 + 200 * (time.monotonic() - start_time)
-    assert sum(b"53300" in reply for reply in replies) == len(replies) - lookup_count
+    owner = psycopg.connect(url, autocommit=True)
+    secret = owner.pgconn.encrypt_password(b"filler", b"app", b"scram-sha-256").decode()
+    owner.execute("".join(f"CREATE USER r{index:060} PASSWORD '{secret}';" for index in range(990)))
 
-    psycopg.connect(url).close()
-    connect_as(other_url, "app", "one").close()
-    time.sleep(0.01)  # Two tokens. A login that succeeds returns its own.
-    for _ in range(10):
-        connect_as(url, "app", "one").close()
+    def send_startup_packets():
+        for batch in itertools.takewhile(lambda _: not is_stopping.is_set(), range(2000)):
+            clients = [socket.create_connection(("127.0.0.1", cluster.port), timeout=30) for _ in range(100)]
+            for index, client in enumerate(clients):
+                parameters = f"user\0unknown_{batch}_{index}\0database\0flooded\0\0".encode()
+                client.sendall(struct.pack("!ii", 8 + len(parameters), 3 << 16) + parameters)
+            for client in clients:
+                with client:
+                    replies.append(client.recv(1000))
+
+    replies, is_stopping, start_time = [], threading.Event(), time.monotonic()
+    with owner, ThreadPoolExecutor() as executor:
+        flood = executor.submit(send_startup_packets)
+        try:
+            wait_until(lambda: len(replies) >= 2000 or flood.done(), 120)
+            for index in range(5):
+                owner.execute(f"ALTER ROLE app PASSWORD 'new {index}'")
+                connect_as(url, "app", f"new {index}").close()
+                with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                    connect_as(url, "app", f"new {index - 1}")
+            connect_as(url, f"r{989:060}", "filler").close()
+            connect_as(other_url, "app", "one").close()
+        finally:
+            is_stopping.set()
+        flood.result()
+    assert all(b"SCRAM-SHA-256" in reply for reply in replies)
+    address = cluster.get_nodes("gateway")[0]["metrics_address"]
+    metrics = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
+    lookup_count = float(re.search(r"^tusker_gateway_role_lookups_total\S* (\S+)", metrics, re.MULTILINE)[1])
+    successful_count = 7
+    assert 300 <= lookup_count <= 301 + successful_count + (200 + 20) * (time.monotonic() - start_time)

@@ -86,7 +86,8 @@ std::string SummarizeMessages(std::string_view output) {
 
 DirectSession::DirectSession(sql::Database& database)
     : ProtocolSession(database, database.AllocateProcessId()) {
-  Open({.user_name = "tusker"}, turn_output_);
+  pgwire::OpenSession request{.user_name = "tusker"};
+  Open(request, turn_output_);
 }
 
 const std::string& DirectSession::Exchange(std::string_view input) {

@@ -44,6 +44,9 @@ class StatementBinder : BindState, BinderPart {
   ModificationBinder modifications{*this, state_};
   RoutineBinder routines{*this, state_};
 
+  // Whether the text is that of a stored expression or view.
+  bool IsBindingDefinition() const { return is_stored_ || !views.empty(); }
+
  private:
   void CheckImmutable(BoundExpression& expression, std::string_view construct) const;
 

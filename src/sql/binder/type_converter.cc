@@ -125,6 +125,8 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
     return result;
   }
   const std::string_view text = expression.value.GetBytes();
+  const ScopedAssignment exemption(context_.functions.is_acting_for_definition,
+                                   binder_.IsBindingDefinition() || context_.bindings != nullptr);
   result->value = RunAtLocation(expression.location,
                                 [&] { return ParseText(result->type, text, context_.functions, arena_); });
   RecordConversion(expression, target.oid, result->value);

@@ -85,6 +85,9 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
   const CatalogSnapshot& catalog = GetCatalogSnapshot();
   if (alias_type == oid::kRegclass) {
     const Oid relation_oid = catalog.FindRelationOid(schema_name, object_name, GetSearchPathOids());
+    if (relation_oid != 0 && !IsOwnerCurrent() && !is_acting_for_definition)
+      PrivilegeChecker(catalog, *this)
+          .RequireSchemaUsage(FindRelationName(catalog, relation_oid)->schema_oid);
     if (relation_oid != 0) return relation_oid;
   } else if (alias_type == oid::kRegtype) {
     if (const EnumType* type = catalog.FindEnum(schema_name, object_name, GetSearchPathOids())) {

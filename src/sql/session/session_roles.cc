@@ -8,12 +8,28 @@
 #include "sql/session/database.h"
 
 namespace tusker::sql {
+namespace {
+
+bool HasValidPassword(const Role& role) {
+  const int64_t now = UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
+  return !role.password_verifier.empty() && role.password_expiry.value_or(INT64_MAX) > now;
+}
+
+}  // namespace
 
 std::string FindLoginVerifier(Database& database, std::string_view role_name) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database.GetCatalog().GetDurableSnapshot();
   const Role* role = catalog->FindRole(role_name);
-  const int64_t now = UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
-  return role != nullptr && role->password_expiry.value_or(INT64_MAX) > now ? role->password_verifier : "";
+  return role != nullptr && HasValidPassword(*role) ? role->password_verifier : "";
+}
+
+std::vector<std::pair<std::string, std::string>> ListLoginVerifiers(Database& database) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = database.GetCatalog().GetDurableSnapshot();
+  std::vector<std::pair<std::string, std::string>> verifiers;
+  for (const auto& [oid, role] : catalog->GetRoles()) {
+    if (HasValidPassword(*role)) verifiers.emplace_back(role->name, role->password_verifier);
+  }
+  return verifiers;
 }
 
 const Role& AdmitRole(const CatalogSnapshot& catalog, std::string_view role_name) {

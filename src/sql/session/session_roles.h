@@ -12,6 +12,9 @@ namespace tusker::sql {
 // The encoded verifier with which `role_name` can log in now. Empty if it cannot.
 std::string FindLoginVerifier(Database& database, std::string_view role_name);
 
+// The same for every role that has one, by name.
+std::vector<std::pair<std::string, std::string>> ListLoginVerifiers(Database& database);
+
 // For an authenticated role other than the owner. Throws 28000 without LOGIN, and 42501 without CONNECT.
 const Role& AdmitRole(const CatalogSnapshot& catalog, std::string_view role_name);
 
