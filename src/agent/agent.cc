@@ -157,6 +157,7 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
     SendStorageShare(*compute);
   }
   if (!report.address.empty()) compute->start_attempt_count = 0;
+  compute->has_served |= !report.address.empty();
   if (report.lacks_quorum && !compute->report.lacks_quorum) controller_->SendHeartbeatSoon();
   // A report shows activity, so the next check does not wait for the interval of an idle compute.
   if (compute->next_check_ns != io::kNoDeadline) compute->next_check_ns = 0;

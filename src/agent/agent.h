@@ -55,6 +55,7 @@ class Agent {
     int64_t earliest_start_ns = 0;
     int64_t shrink_request_ns = 0;
 
+    bool has_served = false;
     int start_attempt_count = 0;  // Since it last served.
     std::string start_error;      // Of the last attempt, if it failed before the process was spawned.
     int64_t start_time_ns = 0;

@@ -183,6 +183,8 @@ absl::Status Agent::ConfigureStart(Compute& compute) {
   const control::Assignment& assignment = compute.config.assignment;
   const control::DatabaseId id = assignment.database_id;
   control::ComputeConfig start_config = compute.config;
+  // It has been stored, and a client may have reset it before the controller has cleared it.
+  if (compute.has_served) start_config.assignment.initial_isolation.clear();
   TUSKER_ASSIGN_OR_RETURN(start_config.listen_address, ChooseListenAddress());
   const HostBudget::Share& share = budget_.GetShare(id);
   const HostBudget::Request request{

@@ -7,6 +7,7 @@ import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -64,6 +65,7 @@ def test_a_drop_fences_a_compute_whose_agent_is_down(start_cluster, tmp_path, re
                 cluster.run("db", "drop", "shop", *flags)
                 with pytest.raises(psycopg.OperationalError):
                     connection.execute("INSERT INTO t VALUES (3)")
+                assert connection.closed
         finally:
             gateway.kill()
     if not flags:
@@ -152,7 +154,7 @@ def test_a_restored_backup_does_not_repeat_a_finished_rebuild(start_cluster):
 def test_a_rebuild_whose_new_nodes_fail_can_use_the_nodes_that_return(start_cluster):
     cluster = start_cluster("--gateways", "1", "--node-flag", "storage:--repair-mib-per-second=1")
     url = create_with_row(cluster, "shop")
-    run_psql(url, "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 3000) n")
+    run_psql(url, "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 15000) n")
     cluster.run("up", "--storage-nodes", 9)
     lost_names = STORAGE_NAMES[::2]
     stop_nodes(cluster, *lost_names)
@@ -165,7 +167,7 @@ def test_a_rebuild_whose_new_nodes_fail_can_use_the_nodes_that_return(start_clus
     wait_until(lambda: all(cluster.get_node(name).get("stored_bytes") is not None for name in lost_names))
     cluster.run("db", "rebuild", "shop", "--nodes-are-destroyed")
     assert sorted(cluster.get_database_status("shop")["storage_nodes"]) == list(STORAGE_NAMES)
-    assert query_value(url, "INSERT INTO t VALUES (2) RETURNING (SELECT count(*) FROM filler)") == 3000
+    assert query_value(url, "INSERT INTO t VALUES (2) RETURNING (SELECT count(*) FROM filler)") == 15000
 
 
 def test_gateways_keep_their_indexes_when_etcd_is_lost(start_cluster):
@@ -242,3 +244,16 @@ def test_another_spelling_of_a_zone_is_the_same_zone(start_cluster):
     cluster.run("node", "remove", "storage-7")
     cluster.run("node", "add", "storage-7", "--address", address, "--zone", " A\r")
     cluster.run("up")  # It registers the node in zone a, which fails if the node has another.
+
+
+def test_a_restart_does_not_undo_a_reset_of_the_initial_isolation_level(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    controller_pid = cluster.get_node("controller-1")["pid"]
+    url = cluster.run("db", "create", "shop", "--isolation", "read-committed").stdout.strip()
+    compute_pid = cluster.get_database_status("shop")["pid"]
+    signal_all([controller_pid], signal.SIGSTOP)  # It would clear the setting within a second.
+    run_psql(url, "ALTER DATABASE shop RESET default_transaction_isolation")
+    signal_all([compute_pid])
+    wait_until(lambda: not Path(f"/proc/{compute_pid}").exists())
+    with wait_until(lambda: try_connect(url)) as connection:
+        assert connection.execute("SHOW transaction_isolation").fetchone() == ("repeatable read",)
