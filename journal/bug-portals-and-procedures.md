@@ -12,6 +12,9 @@
 | `SET TRANSACTION` failed after a procedure's `COMMIT`. | The next snapshot was taken at once. | The first statement that needs it takes it. |
 | JDBC's `CallableStatement` failed with 42883. | It binds `void` for each `OUT` parameter. | A function call drops these, and `CALL` infers their types. |
 
+Opening at Bind first caused a regression, which the independent test of this fix found: a second bound portal made the first one
+unable to rerun, and barred every advance. A portal that has not started now does neither.
+
 **Cost.** The Bind of a named query waits for table locks with a stack.
 
 **Tests.** `tests/integration/test_portals.py`, `tests/differential/scripts/rolled_back_state.sql`.

@@ -167,7 +167,7 @@ TransactionStatus Engine::GetTransactionStatus(TransactionId id) { return core_-
 std::deque<LockDescription> Engine::ListLocks() {
   std::deque<LockDescription> descriptions;
   core_->table_locks.ListFastLocks(descriptions);
-  core_->locks.ListLocks(descriptions);
+  core_->locks.ListLocks(descriptions, [](const LockRequest&) { return true; });
   return descriptions;
 }
 

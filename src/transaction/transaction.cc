@@ -50,7 +50,9 @@ Statement& Transaction::GetStatement() const {
   return *statement_;
 }
 
-void Transaction::AssignId() {
+void Transaction::UseId() {
+  if (id_command_ == 0) id_command_ = std::max(command_, uint32_t{1});
+  if (id_ != 0) return;
   TUSKER_CHECK(!is_finished_);
   const StatusLog::Assignment assignment = core_.status_log.AllocateId();
   id_ = assignment.id;
@@ -59,7 +61,7 @@ void Transaction::AssignId() {
 }
 
 TransactionId Transaction::GetOrAssignId() {
-  if (id_ == 0) AssignId();
+  UseId();
   GetSession().RaiseDependencyLsn(core_.status_log.GetReservationLsn());
   return id_;
 }
@@ -183,12 +185,21 @@ bool Transaction::CanRerunFirstNested() const {
                                                     first.enclosing_write_count_);
 }
 
+// A portal that has read nothing yet can start at a newer snapshot.
+bool Transaction::HasSuspendedReader() const {
+  for (const Statement* statement = open_statements_; statement != nullptr;
+       statement = statement->next_open_) {
+    if (statement != statement_ && statement->attempt_.has_read) return true;
+  }
+  return false;
+}
+
 // Moves the snapshot to the commit point or to `min_lsn`, unless that would change what earlier statements
 // have read. With `checks_statement`, also finds out whether it changes what the current one has read.
 Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_statement) {
   RegisteredSnapshot& snapshot = *GetStatement().snapshot_;
   const bool is_shared = &snapshot == &snapshot_;
-  if (is_shared && open_statements_->next_open_ != nullptr) return MoveResult::kRefused;
+  if (is_shared && HasSuspendedReader()) return MoveResult::kRefused;
   if (is_shared && nested_ != nullptr && nested_->has_enclosing_scan_) return MoveResult::kRefused;
   min_lsn = std::max(min_lsn, GetSession().GetDependencyLsn());
   MoveResult result = MoveResult::kMoved;
@@ -239,9 +250,8 @@ void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
   if (result == MoveResult::kRefused) {
     if (nested_ != nullptr) nested_->TryRerunEnclosing(min_lsn);
     ThrowSerializationFailure(
-        open_statements_->next_open_ != nullptr
-            ? "An open cursor keeps the transaction at its snapshot."
-            : "Rows that the transaction has read may have changed since its snapshot.");
+        HasSuspendedReader() ? "An open cursor keeps the transaction at its snapshot."
+                             : "Rows that the transaction has read may have changed since its snapshot.");
   }
   if (may_need_rerun && result != MoveResult::kMovedWithSameReads) throw RerunStatement{};
 }
@@ -304,6 +314,7 @@ void Transaction::UndoAttempt() {
   for (const AdvisoryLock& lock : statement.attempt_.session_locks) locks_.UncountSessionLock(lock);
   locks_.UnclaimTableLocksFrom(nested_ != nullptr ? nested_->first_lock_sequence_
                                                   : statement.start_.first_lock_sequence);
+  if (id_command_ >= statement.start_.first_command) id_command_ = 0;
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};
   read_set_.DiscardStatement();

@@ -23,6 +23,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <deque>
 #include <forward_list>
 #include <memory>
 #include <span>
@@ -44,6 +45,7 @@ class NestedStatement;
 class PendingIncrements;
 struct VersionTrail;
 struct Visibility;
+struct LockDescription;
 struct WriteOrigin;
 struct WriteRequest;
 struct WriteResult;
@@ -141,6 +143,8 @@ class Transaction {
   bool IsPlainReader() const { return id_ == 0 && !has_write_lock_; }
   // Zero until the first write.
   TransactionId GetIdIfAssigned() const { return id_; }
+  // False also if only an undone attempt of a statement has needed the id.
+  bool HasUsedId() const { return id_command_ != 0; }
   // For pg_current_xact_id() and for storing in the catalog. Raises the dependency LSN to the id's
   // reservation.
   TransactionId GetOrAssignId();
@@ -148,10 +152,14 @@ class Transaction {
   // Statements.
 
   // Makes `statement` the current one, and takes a snapshot if the level calls for it. Never parks. Another
-  // statement that is still open counts as a suspended portal: it cannot be rerun, and prevents an advance.
+  // statement that is still open counts as a suspended portal: it cannot be rerun, and prevents an advance
+  // once it has read.
   void BeginStatement(Statement& statement, const StatementOptions& options = {});
   // Makes a suspended portal's statement current again.
   void ResumeStatement(Statement& statement);
+  // For a resumed statement that has not yet done anything: undoes the effect that its suspension had on
+  // reruns.
+  void AllowRerun() { GetStatement().options_.is_rerunnable = true; }
   // Requires that its cursors are destroyed. Never parks or throws. Commit and Abort end all open statements.
   void EndStatement(Statement& statement);
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
@@ -308,6 +316,8 @@ class Transaction {
   }
   // Releases one hold of a session-level lock. Returns false if the session has none.
   bool UnlockAdvisory(const AdvisoryLock& lock) { return locks_.UnlockAdvisory(lock); }
+  // Engine::ListLocks, without the locks that this transaction keeps only from an undone attempt.
+  std::deque<LockDescription> ListLocks();
 
  private:
   friend class Cursor;
@@ -326,12 +336,13 @@ class Transaction {
 
   // transaction.cc
   Statement& GetStatement() const;
-  void AssignId();
+  void UseId();
   void StartCommand();
   void LeaveStatement();
   bool CanRerun() const;
   bool CanRerunOutermost() const;
   bool CanRerunFirstNested() const;
+  bool HasSuspendedReader() const;
   void UndoAttempt();
   void NoteSessionLockRelease(const AdvisoryLock& lock);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
@@ -365,7 +376,8 @@ class Transaction {
   uint32_t status_page_ = 0;
   TransactionId id_ = 0;
   uint64_t last_undo_record_ = 0;
-  uint32_t command_ = 0;                       // Of new writes.
+  uint32_t command_ = 0;     // Of new writes.
+  uint32_t id_command_ = 0;  // The first that needed id_, and has not been undone by a rerun. Zero: none.
   uint32_t failed_undo_command_ = UINT32_MAX;  // The target of a rollback that did not complete.
 
   LockOwner locks_;

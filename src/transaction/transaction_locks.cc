@@ -54,6 +54,22 @@ void Transaction::RequireTableWritersVisible(uint32_t table_id, TreeId tree) {
   if (has_changed) HonorStamp(stamp, /*is_required=*/true);
 }
 
+std::deque<LockDescription> Transaction::ListLocks() {
+  std::deque<LockDescription> descriptions;
+  core_.table_locks.ListFastLocks(descriptions);
+  core_.locks.ListLocks(descriptions, [this](const LockRequest& request) {
+    const LockKind kind = request.head->name.kind;
+    if (request.session != &GetSession() || kind == LockKind::kTable) return true;
+    return kind == LockKind::kTransaction ? HasUsedId() : !locks_.IsUnclaimed(request);
+  });
+  std::erase_if(descriptions, [this](const LockDescription& lock) {
+    if (lock.kind != LockKind::kTable || lock.session_id != GetSession().GetSessionId()) return false;
+    const TableLockSet::Hold* hold = locks_.FindTableLock(lock.key, static_cast<TableLockMode>(lock.mode));
+    return hold != nullptr && !hold->is_claimed;
+  });
+  return descriptions;
+}
+
 void Transaction::WaitForTableLockHolders(uint32_t table_id, TableLockMode mode) {
   ForbidRerun();  // A rerun would wait for the holders of its own time, and so on.
   while (!core_.volume.WaitForCommitPoint(GetSession().GetDependencyLsn(),

@@ -160,7 +160,7 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
 
 WriteOrigin Transaction::GetWriteOrigin() {
   AddSaturating(GetStatement().attempt_.write_count, 1);
-  if (id_ == 0) AssignId();
+  UseId();
   return {id_, command_, last_undo_record_};
 }
 
@@ -315,7 +315,7 @@ void Transaction::DropTree(TreeId tree) {
 }
 
 void Transaction::RetireTree(TreeId tree) {
-  if (id_ == 0) AssignId();
+  UseId();
   core_.retired_trees.Add(tree, id_);
 }
 

@@ -95,3 +95,17 @@ def test_pipelined_concurrent_index_build_is_not_rolled_back(database_url):
                         + make_extended_query("SELECT missing") + SYNC)
         query = make_query("SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass")
         assert "D(t)" in client.exchange(query)
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_second_bound_portal_does_not_forbid_a_rerun(database_url, level):
+    with contextlib.closing(WireClient(database_url)) as client, psycopg.connect(database_url) as writer:
+        client.exchange(make_query(SETUP))
+        writer.execute("UPDATE t SET v = v + 1")
+        client.exchange(make_query(f"BEGIN ISOLATION LEVEL {level}"))
+        client.exchange(
+            make_parse("", "SELECT t.v FROM t LEFT JOIN t u ON u.id = t.v ORDER BY 1 FOR UPDATE OF t")
+            + make_bind("p", "") + make_parse("", "SELECT count(*) FROM t") + make_bind("q", "") + SYNC)
+        writer.commit()
+        assert (client.exchange(make_execute("p") + make_execute("q") + SYNC)
+                == "D(11) D(21) C(SELECT 2) D(2) C(SELECT 1) Z(T)")

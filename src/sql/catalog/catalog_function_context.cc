@@ -165,11 +165,9 @@ int64_t CatalogFunctionContext::AdvanceSequence(Oid sequence) {
 void CatalogFunctionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_called) {
   CatalogTransaction& catalog = GetCatalogTransaction();
   const Table& table = LockSequence(sequence, privilege::kUpdate);
-  const int64_t previous_value = catalog.GetSequencePosition(table).last_value;
   catalog.SetSequencePosition(table, {value, is_called});
-  // A rerun may skip values, but must not see the sequence set back by the undone run.
-  if (table.sequence->increment > 0 ? value < previous_value : value > previous_value)
-    catalog.GetTransaction().ForbidRerun();
+  // A rerun would take values from the new position, and then set the sequence back to it.
+  catalog.GetTransaction().ForbidRerun();
 }
 
 // ALTER SEQUENCE gives the sequence a new counter, so the old one must not move while that is uncommitted.

@@ -136,7 +136,10 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
     portal.transaction->ResumeStatement(portal.statement);
     // A query that Bind has opened can still be rerun, which must keep what other statements have changed
     // since.
-    if (portal.produced_count == 0) portal.change_mark = session.block.MarkStatementStart();
+    if (portal.source == Portal::Source::kRows && !portal.is_declared && portal.produced_count == 0) {
+      portal.transaction->AllowRerun();
+      portal.change_mark = session.block.MarkStatementStart();
+    }
   }
   if (is_paused && session.data.client.ShouldSpillResult()) {
     SpillResult(session, portal);

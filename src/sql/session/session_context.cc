@@ -173,7 +173,7 @@ void SessionContext::ReleaseAllAdvisoryLocks() {
 
 std::optional<uint64_t> SessionContext::GetTransactionId(bool should_assign) {
   transaction::Transaction& transaction = session_.block.GetScope().transaction;
-  const uint64_t id = should_assign || transaction.GetIdIfAssigned() != 0 ? transaction.GetOrAssignId() : 0;
+  const uint64_t id = should_assign || transaction.HasUsedId() ? transaction.GetOrAssignId() : 0;
   return id != 0 ? std::optional(id) : std::nullopt;
 }
 

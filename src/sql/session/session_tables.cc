@@ -123,7 +123,7 @@ void ProduceLockRows(ExecutionContext& context, VirtualRowSink& sink) {
       "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
   constexpr std::string_view kRowModeNames[] = {"AccessShareLock", "RowShareLock", "ExclusiveLock",
                                                 "AccessExclusiveLock", "RowExclusiveLock"};
-  for (const transaction::LockDescription& lock : context.transaction.GetEngine().ListLocks()) {
+  for (const transaction::LockDescription& lock : context.transaction.ListLocks()) {
     const auto get_if = [](bool condition, uint64_t value) {
       return condition ? MakeInteger(static_cast<uint32_t>(value)) : Value::Null();
     };

@@ -438,11 +438,13 @@ void LockTable::ForEachAwaitedHead(absl::FunctionRef<void(const LockHead&)> visi
   VisitAwaitedHeads([&](LockHead& head, BucketGuard& /*guard*/) { visit(head); });
 }
 
-void LockTable::ListLocks(std::deque<LockDescription>& descriptions) {
+void LockTable::ListLocks(std::deque<LockDescription>& descriptions,
+                          absl::FunctionRef<bool(const LockRequest&)> is_listed) {
   ForEachHead([&](const LockHead& head) {
     const LockKind kind = head.name.kind;
     for (const LockRequest* first : {head.holders.first, head.waiters.first, head.barriers.first}) {
       for (const LockRequest* request = first; request != nullptr; request = request->next) {
+        if (!is_listed(*request)) continue;
         uint8_t mode = request->mode;
         if (kind != LockKind::kTable && kind != LockKind::kRow) {
           const bool is_shared = static_cast<RowLockMode>(mode) == RowLockMode::kShare;

@@ -73,7 +73,8 @@ class LockTable {
   // Fails the session's wait, if it has one.
   void InterruptWait(SessionState& session);
 
-  void ListLocks(std::deque<LockDescription>& descriptions);
+  void ListLocks(std::deque<LockDescription>& descriptions,
+                 absl::FunctionRef<bool(const LockRequest&)> is_listed);
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
 
   // The rest is for LockMonitor.
