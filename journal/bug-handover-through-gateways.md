@@ -24,6 +24,7 @@ gateway's connection to the controller, so that a pause that is bound to fail do
 
 **Attempts that failed.** The first fix kept the images, named their handover, and let the old compute become its own successor when a gateway was silent. That removed the wrong
 answer of the second move, but a late gateway still lost its locks, and the sizes were unchanged. Any design that sends the state through gateways leaves that window.
+The first check of etcd stored the unchanged record, and passed with a full etcd, since a refused write of the stored value counts as applied. It now writes a new value to a key of its own.
 
 **Cost.** The protocol between nodes is version 3, so a database does not move to an older host. Page 4 of a volume is the root of the saved sessions, which pass through the log and
 the archive. A move takes two more durable writes and one more write to etcd, and a resumed session one more round trip; the pause was not measured. The sessions of a gateway that

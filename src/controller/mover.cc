@@ -49,7 +49,7 @@ absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover
   const control::DatabaseId id = record.assignment.database_id;
   if (!store_.IsAudited(id)) return MakeUnauditedError();
   // A handover whose record etcd refuses would stall the sessions until their agent gives up waiting for it.
-  TUSKER_RETURN_IF_ERROR(store_.PutDatabase(record, {}));
+  TUSKER_RETURN_IF_ERROR(store_.CheckWritable());
   control::HandOverSessions request{id};
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role == control::NodeRole::kGateway && !nodes_.IsUp(name))

@@ -12,6 +12,7 @@ constexpr char kDatabasePrefix[] = "/tusker/databases/";
 constexpr char kTombstonePrefix[] = "/tusker/tombstones/";
 constexpr char kNodePrefix[] = "/tusker/nodes/";
 constexpr char kReceiptPrefix[] = "/tusker/receipts/";
+constexpr char kWriteProbeKey[] = "/tusker/write-probe";
 constexpr int kReceiptRetentionSeconds = 3600;
 
 std::string GetDatabaseKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kDatabasePrefix, id); }
@@ -167,6 +168,13 @@ absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
   TUSKER_RETURN_IF_ERROR(status);
   CacheDatabase(std::move(record));
   return absl::OkStatus();
+}
+
+absl::Status StateStore::CheckWritable() {
+  if (!IsLeader()) return MakeNotLeaderError();
+  // The value is new each time, because EtcdClient counts a refused write of the stored value as applied.
+  const std::string value = fmt::format("{} {}", GetTerm(), ++write_probe_count_);
+  return etcd_.ApplyIfUnchanged({election_.GetGuard()}, {{kWriteProbeKey, value}}).status();
 }
 
 absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {

@@ -42,6 +42,8 @@ class StateStore {
 
   // Fails if the record starts to use a node that is removed, or is being removed.
   absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});
+  // Fails if etcd would refuse a change now. Changes no record.
+  absl::Status CheckWritable();
   // Replaces the record with a tombstone.
   absl::Status DeleteDatabase(control::DatabaseId id);
   absl::Status DeleteTombstone(control::DatabaseId id);
@@ -58,6 +60,7 @@ class StateStore {
 
   EtcdClient& etcd_;
   Election& election_;
+  uint64_t write_probe_count_ = 0;
   int64_t receipt_lease_id_ = 0;
   int64_t receipt_lease_time_ns_ = 0;
   std::map<control::DatabaseId, DatabaseRecord> databases_;

@@ -251,7 +251,7 @@ def test_a_drained_host_has_reported_its_usage(two_hosts):
 
 
 def test_a_full_etcd_is_named_and_its_space_is_reclaimed(start_cluster, monkeypatch):
-    cluster = start_cluster("--gateways", "1")
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
     url = create_with_row(cluster, "a")
     command = ["etcdctl", "--endpoints", f"https://{cluster.get_node('etcd-1')['address']}"]
     command += ["--cacert=etcd.crt", "--cert=etcd.crt", "--key=etcd.key"]
@@ -266,6 +266,13 @@ def test_a_full_etcd_is_named_and_its_space_is_reclaimed(start_cluster, monkeypa
     result = cluster.run("db", "create", "b", check=False)
     assert result.returncode == 1 and "etcd is out of space" in result.stderr
     assert query_value(url, "TABLE t") == 1
+
+    # A move that cannot be stored does not interrupt the compute.
+    compute_pid = cluster.get_database_status("a")["pid"]
+    result = cluster.run("db", "move", "a", "--host", get_other_host(cluster, "a"), check=False)
+    assert result.returncode == 1 and "etcd is out of space" in result.stderr
+    assert query_value(url, "TABLE t") == 1
+    assert cluster.get_database_status("a")["pid"] == compute_pid
 
     stop_nodes(cluster, "controller-1")
     assert run_etcdctl("del", "--prefix", "filler")
