@@ -7,9 +7,8 @@ Found by the independent test of SQL results; the collations and the casts of re
 | `upper()` of a `COLLATE "C"` parameter, variable or record field used Unicode. | Variables had only a type. | A variable and a field carry their collation, and a program is compiled for the collation of its call. |
 | `(item.ticket).price` failed with 42703. | A record's fields were known for one level. | `RowField` has the fields of a nested record, up to 8 levels. A value that is stored in such a field is converted to them. |
 | `$0` did not exist. | Not declared. | Declared for a polymorphic result. |
-| `ROW_COUNT` was 0 after `CREATE TABLE AS`. | The count of a utility statement was dropped. | Passed on. |
 | `RETURN QUERY SELECT 1.6` returned 2 as an integer. | It used the assignment casts of SQL functions. | 42804, as in PostgreSQL. |
-| `plpgsql.extra_errors` was accepted and ignored. | Never read. | Its three checks apply. `plpgsql.extra_warnings` has the two that run with a statement. |
+| `plpgsql.extra_errors` was accepted and ignored. | Never read. | Its three checks apply, shadowing when a routine is created. `plpgsql.extra_warnings` has the two that run with a statement. |
 | A prepared statement read its `timestamptz` literals in the time zone of a later execution. | Each plan binds the text again. | The statement keeps those values from its preparation. |
 
 Cost: each `SELECT INTO` without `STRICT` looks up two settings. Not measured.

@@ -143,8 +143,7 @@ BoundExpression* BindColumnDefault(const Column& column, const BindContext& cont
 }
 
 std::vector<bool> ListUpdatableColumns(const Table& view, BindContext context) {
-  NameBindings bindings;
-  context.bindings = &bindings;
+  context.defined_view = &view;  // No privilege is checked inside a view.
   ast::FromItem item{
       .table = {.schema = context.catalog->FindSchema(view.schema_oid)->name, .name = view.name}};
   ast::Expression star{.kind = ast::ExpressionKind::kStar};

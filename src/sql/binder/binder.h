@@ -23,8 +23,8 @@ struct BindContext {
   SearchPath search_path;
   FunctionContext& functions;                // Converts string literals, and names types in errors.
   memory::Accountant* accountant = nullptr;  // Charged for the result, as Consumer::kPlans, unless null.
-  // Receives what the syntax tree's nodes mean, unless null. The statement is then not for execution, so no
-  // privilege is checked.
+  // Receives what the syntax tree's nodes mean, unless null. The statement is then not for execution, so it
+  // needs no privileges, and need not be able to modify or lock its targets.
   NameBindings* bindings = nullptr;
   const Table* defined_view = nullptr;  // The view whose own query is being bound, if any.
 };

@@ -88,6 +88,7 @@ BoundExpression* ModificationBinder::BindDefault(const Column& column) {
     if (known_column == &column) return value;
   }
   BoundExpression* value = MakeConstant(arena_, column.GetType(), Value::Null());
+  if (context_.bindings != nullptr) return value;
   if (column.default_sequence_oid != 0) {
     value = binder_.calls.MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
     if (column.identity != IdentityKind::kNone) value->function = &kAdvanceIdentity;
@@ -106,6 +107,7 @@ BoundExpression* ModificationBinder::ConvertInsertedValue(const ast::Query& synt
                                                           BoundExpression* value) {
   if (value == nullptr) return BindDefault(column);
   value = binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
+  if (context_.bindings != nullptr) return value;
   if (column.identity != IdentityKind::kNone && syntax.overriding == ast::Overriding::kUserValue)
     return BindDefault(column);
   if (!column.generation_expression.empty() ||
@@ -263,7 +265,7 @@ std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const a
     const uint32_t index = TargetBinder::GetTargetColumn(target, assignment.column, assignment.location);
     const Column& column = target.item->table->columns[index];
     BoundExpression* value = values[position];
-    if (value != nullptr &&
+    if (value != nullptr && context_.bindings == nullptr &&
         (column.identity == IdentityKind::kAlways || !column.generation_expression.empty())) {
       ThrowError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT", column.name);
     }

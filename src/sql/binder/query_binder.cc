@@ -171,7 +171,7 @@ void QueryBinder::CheckLockable(const BoundQuery& query, const ast::LockingClaus
 // Locks the tables under `item`, which is in the FROM of `query`.
 void QueryBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::LockingClause& clause,
                            bool is_nullable) {
-  if (item == nullptr) return;
+  if (item == nullptr || context_.bindings != nullptr) return;
   io::CheckStackDepth();
   if (item->kind == FromKind::kJoin) {
     const JoinKind kind = item->join_kind;

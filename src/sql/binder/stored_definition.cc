@@ -179,6 +179,16 @@ std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, Bind
   }
 }
 
+std::vector<Oid> ListLockOids(const CatalogSnapshot& catalog, std::span<const ViewDependency> dependencies) {
+  std::vector<Oid> oids;
+  for (const ViewDependency& dependency : dependencies) {
+    const Table* indexed_table = catalog.FindIndex(dependency.table_oid).table;
+    const Oid oid = indexed_table != nullptr ? indexed_table->oid : dependency.table_oid;
+    if (oid >= kFirstUserObjectOid && std::ranges::count(oids, oid) == 0) oids.push_back(oid);
+  }
+  return oids;
+}
+
 std::vector<ViewDependency> FindDependencies(const StoredDefinition& definition, const BindContext& context) {
   std::vector<ViewDependency> dependencies = GetRecordedDependencies(definition);
   if (definition.kind == DefinitionKind::kBody) return dependencies;

@@ -63,6 +63,9 @@ CanonicalText RewriteQueries(std::string_view text, const Routine* routine, Bind
 std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, BindContext context,
                                         const CatalogSnapshot& target, const RewriteOptions& options = {});
 
+// The objects to lock so that no DDL renames, changes or drops one of `dependencies`.
+std::vector<Oid> ListLockOids(const CatalogSnapshot& catalog, std::span<const ViewDependency> dependencies);
+
 // Those that the catalog records for it, and those that binding it shows.
 std::vector<ViewDependency> FindDependencies(const StoredDefinition& definition, const BindContext& context);
 

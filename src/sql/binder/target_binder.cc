@@ -51,7 +51,6 @@ void TargetBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& 
   if (!IsSingleTableSelect(definition)) ThrowNotUpdatable(view);
   if (syntax.on_conflict != nullptr) ThrowNotSupported("ON CONFLICT on a view");
   const ScopedAssignment search_path(context_.search_path, SearchPath());
-  const ScopedAssignment bindings(context_.bindings, nullptr);
   const ScopedAssignment parent(scope_->parent, nullptr);
   const ScopedAssignment ctes(scope_->ctes, {});
   const ast::FromItem& source = *definition.from[0];
@@ -106,16 +105,14 @@ void TargetBinder::RequireModificationPrivileges(const ModificationTarget& targe
 TargetBinder::ModificationTarget TargetBinder::BindModificationTarget(const ast::Query& syntax) {
   ModificationTarget target{.named_table = &binder_.from_items.GetTable(syntax.target->table)};
   AddRelation(*target.named_table, kRowExclusiveLock);
-  if (target.named_table->kind == TableKind::kView) {
+  if (target.named_table->kind == TableKind::kView && context_.bindings == nullptr) {
     BindTargetView(syntax, target);
   } else {
-    CheckModifiable(*target.named_table);
+    if (context_.bindings == nullptr) CheckModifiable(*target.named_table);
     target.item = binder_.from_items.MakeTableItem(*target.named_table, syntax.target->alias);
     target.relation = binder_.from_items.MakeVisible(*target.item);
   }
-  if (context_.bindings != nullptr)
-    binder_.from_items.RecordItem(*syntax.target, target.relation,
-                                  {{target.named_table, target.relation.columns.size()}});
+  binder_.from_items.RecordItem(*syntax.target, target.relation);
   return target;
 }
 

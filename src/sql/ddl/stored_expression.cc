@@ -25,11 +25,8 @@ Oid FindDefaultSequence(const SchemaChange& change, std::string_view text) {
 }
 
 void LockDependencies(const SchemaChange& change, std::span<const ViewDependency> dependencies) {
-  for (const ViewDependency& dependency : dependencies) {
-    const Table* indexed_table = change.GetCatalog()->FindIndex(dependency.table_oid).table;
-    const Oid oid = indexed_table != nullptr ? indexed_table->oid : dependency.table_oid;
-    if (oid >= kFirstUserObjectOid) change.Lock(oid, TableLockMode::kAccessShare);
-  }
+  for (const Oid oid : ListLockOids(*change.GetCatalog(), dependencies))
+    change.Lock(oid, TableLockMode::kAccessShare);
 }
 
 StoredExpression NormalizeExpression(const SchemaChange& change, const ast::Expression& expression,
@@ -107,6 +104,8 @@ void UpdateDefinitions(const SchemaChange& change, const CatalogChange& pending,
         routines.push_back(std::move(*edited));
       }
     }
+    // Literals are read with the newest catalog, so a concurrent change may have made a text look invalid.
+    if (change.GetCatalog()->GetVersion() != context.catalog->GetVersion()) continue;
     for (const Table& table : tables) {
       if (locked_oids.insert(table.oid).second) LockOwner(change, table.oid, /*is_routine=*/false);
     }

@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_error.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/stored_definition.h"
 #include "sql/functions/cast.h"
 #include "sql/functions/resolve.h"
 #include "sql/parser/parser.h"
@@ -141,6 +142,7 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
                                 : "PL/pgSQL function " +
                                       FormatRoutineSignature(*context.catalog, routine, context.search_path));
   program.is_standard_body = routine.body_form != RoutineBodyForm::kString;
+  program.dependency_oids = builder.CopyArray(ListLockOids(*context.catalog, routine.body_dependencies));
   if (program.is_sql) program.conflict = VariableConflict::kUseColumn;
   program.returns_set = routine.returns_set;
   program.is_strict = routine.is_strict;

@@ -146,6 +146,7 @@ struct Program {
   bool is_security_definer = false;
   std::span<const std::pair<std::string_view, std::string_view>> settings;
 
+  std::span<const Oid> dependency_oids;  // Of a standard body: the objects that a call locks first.
   Oid routine_oid = 0;
   std::span<const Type> argument_types;
   // Types and Fragment::compiled were resolved against these two.

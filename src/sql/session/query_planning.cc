@@ -4,6 +4,7 @@
 
 #include "common/encoding.h"
 #include "common/units.h"
+#include "sql/binder/bind_error.h"
 #include "sql/parser/ast_ddl.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_node.h"
@@ -223,7 +224,15 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
   memory::Arena arena(database.GetAccountant(), memory::Consumer::kPlans);
   for (bool has_refreshed = false;;) {
     const SessionBindContext bind(session);
-    std::unique_ptr<BoundStatement> bound = BindQuery(query, bind.context, bind_options);
+    std::unique_ptr<BoundStatement> bound;
+    try {
+      bound = BindQuery(query, bind.context, bind_options);
+    } catch (const Error& error) {
+      // The literals of a view are read with the newest catalog, which may have renamed what they name.
+      if (IsDefinitionError(error) && bind.context.catalog->GetVersion() != scope.catalog.GetVersion())
+        continue;
+      throw;
+    }
     LockRelations(scope.transaction, *bound);
     if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
     if (!bind_options.literals.empty())

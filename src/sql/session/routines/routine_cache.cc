@@ -55,11 +55,9 @@ const StatementVariables* CopyVariables(const StatementVariables& source, memory
   return arena.New<StatementVariables>(StatementVariables{copies, source.conflict, source.is_standard_body});
 }
 
-}  // namespace
-
-std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
-                                                  const plpgsql::CallProperties& call,
-                                                  std::string& key_buffer, bool are_settings_applied) {
+std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, Oid routine_oid,
+                                                        const plpgsql::CallProperties& call,
+                                                        std::string& key_buffer, bool are_settings_applied) {
   key_buffer.clear();
   Append<Oid>(key_buffer, routine_oid);
   Append<Oid>(key_buffer, call.trigger_table != nullptr ? call.trigger_table->oid : 0);
@@ -85,6 +83,24 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
   entry->program = &plpgsql::CompileRoutine(*routine, call, bind.context, entry->arena, includes_body);
   cache.Insert(key_buffer, entry);
   return entry;
+}
+
+}  // namespace
+
+// The text of a standard body is right only while the objects that it names keep their names and columns.
+std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid routine_oid,
+                                                  const plpgsql::CallProperties& call,
+                                                  std::string& key_buffer, bool are_settings_applied) {
+  TransactionScope& scope = session.block.GetScope();
+  while (true) {
+    std::shared_ptr<PreparedStatement> entry =
+        FindOrCompileProgram(session, routine_oid, call, key_buffer, are_settings_applied);
+    const plpgsql::Program& program = *entry->program;
+    for (const Oid oid : program.dependency_oids)
+      scope.transaction.LockTable(oid, transaction::TableLockMode::kAccessShare);
+    if (program.dependency_oids.empty() || program.catalog_version == scope.catalog.GetVersion())
+      return entry;
+  }
 }
 
 const plpgsql::Program& RoutineCall::LoadBody(const plpgsql::Program& program) {
