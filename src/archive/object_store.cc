@@ -75,6 +75,8 @@ absl::Status ObjectStore::WriteObject(const std::string& name, std::string_view 
   const std::string bytes = EncodeObject(GetKey(name), contents);
   if (absl::Status status = io::ReplaceFile(disk_, GetPath(name), bytes); !absl::IsNotFound(status))
     return status;
+  // If the archive was unmounted during the write, the directory would be created on another file system.
+  TUSKER_RETURN_IF_ERROR(disk_.GetSpace(archive_directory_ + "/" + kCatalogPrefix).status());
   TUSKER_RETURN_IF_ERROR(disk_.CreateDirectories(archive_directory_ + "/" + prefix_));
   TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(archive_directory_));
   return io::ReplaceFile(disk_, GetPath(name), bytes);

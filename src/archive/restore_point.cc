@@ -54,7 +54,8 @@ absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t 
     }
   }
   for (auto image = index.GetImages().rbegin(); image != index.GetImages().rend(); ++image) {
-    if (image->time_us > time_us) continue;
+    // An image has the time of a storage node, whose clock may be behind the writer's.
+    if (std::max(image->time_us, index.FindCommitTimeUsBefore(image->start)) > time_us) continue;
     const std::vector<LogObject> logs = index.ListLogFrom(image->start);
     const auto later =
         std::ranges::find_if(logs, [&](const LogObject& log) { return log.max_commit_time_us > time_us; });

@@ -124,6 +124,15 @@ TEST_F(RestorePointTest, APurgeMarkerShowsThatNoCommitFollowed) {
   EXPECT_EQ(DescribePoint(45 * kMinuteUs), "0-3");
 }
 
+TEST_F(RestorePointTest, SkipsAnImageThatFollowsALaterCommit) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20});
+  WriteImage(MakePosition(2), 2, 12);  // Its node's clock is slow.
+  WriteLog(MakePosition(2), {30});
+  EXPECT_EQ(DescribePoint(15 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs), "2-2");
+}
+
 TEST_F(RestorePointTest, RefusesATimeThatTheClockPassedTwice) {
   WriteImage(MakePosition(0), 0, 0);
   WriteLog(MakePosition(0), {10, 500});

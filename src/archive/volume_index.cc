@@ -13,6 +13,7 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
   for (const std::string& name : names_) {
     if (const auto log = LogObject::ParseName(name)) {
       logs.push_back(*log);
+      if (log->max_commit_time_us != 0) commit_times_us_[log->end] = log->max_commit_time_us;
       end_ = std::max(end_, log->end);
     } else if (const auto image = ImageObject::ParseName(name)) {
       images_.push_back(*image);
@@ -88,6 +89,11 @@ std::vector<LogObject> VolumeIndex::ListLogFrom(Position start) const {
 Position VolumeIndex::FindLogEnd(Position start) const {
   const auto run = runs_.find(start);
   return run != runs_.end() ? run->second.end : start;
+}
+
+int64_t VolumeIndex::FindCommitTimeUsBefore(Position position) const {
+  const auto later = commit_times_us_.upper_bound(position);
+  return later != commit_times_us_.begin() ? std::prev(later)->second : 0;
 }
 
 std::vector<VolumeIndex::TimeRange> VolumeIndex::ListTimeRanges() const {

@@ -40,6 +40,8 @@ class VolumeIndex {
   // The consecutive objects from `start` on that reach furthest.
   std::vector<LogObject> ListLogFrom(Position start) const;
   Position FindLogEnd(Position start) const;
+  // Of the last log object with a commit that ends by `position`, or zero.
+  int64_t FindCommitTimeUsBefore(Position position) const;
   // The times that can be restored. There are gaps between them.
   std::vector<TimeRange> ListTimeRanges() const;
   // Removes the objects that no restore to `time_us` or later needs. Parks.
@@ -59,7 +61,8 @@ class VolumeIndex {
   std::vector<EndMarker> end_markers_;
   std::optional<Position> last_gap_start_;
   std::optional<PurgeMarker> last_purge_marker_;
-  std::map<Position, LogRun> runs_;  // By start.
+  std::map<Position, LogRun> runs_;              // By start.
+  std::map<Position, int64_t> commit_times_us_;  // By the end of their log objects.
   Position end_;
 };
 

@@ -116,6 +116,13 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
   for (const storage::Member& member : assignment.members) copies.push_back({member, io::GetMonotonicNs()});
   for (std::string failures;; io::SleepFor(kPollIntervalNs)) {
     if (IsInterrupted(id, term)) return MakeInterruptedError();
+    // That may replace log and pages that the copies have already read.
+    if (const DatabaseRecord* source = store_.FindDatabase(plan.origin.volume_id);
+        !plan.origin.members.empty() && source != nullptr &&
+        source->assignment.opening_max_rollback_nodes.has_value() &&
+        !plan.settings.opening_max_rollback_nodes.has_value()) {
+      return absl::FailedPreconditionError("\"db recover\" was run on the source; repeat the clone");
+    }
     if (copies.size() < storage::kWriteQuorum) {
       return absl::FailedPreconditionError(
           fmt::format("fewer than {} storage nodes can build the volume{}", storage::kWriteQuorum, failures));

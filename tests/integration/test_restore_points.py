@@ -9,7 +9,14 @@ import shutil
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, list_databases, query_value, start_nodes, stop_nodes
+from control_plane_support import (
+    call_api,
+    create_with_row,
+    list_databases,
+    query_value,
+    start_nodes,
+    stop_nodes,
+)
 from test_archive import IDS_SQL, get_restore_error, get_time, insert_and_archive, list_ranges, read_restored
 
 from support.clients import run_psql
@@ -22,6 +29,10 @@ FILLER_SQL = "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_seri
 
 def get_volume_directory(cluster, archive_directory):
     return archive_directory / cluster.get_database_status("source")["id"]
+
+
+def list_copy_states(cluster):
+    return [copy["state"] for copy in cluster.get_database_status("source")["copies"]]
 
 
 def test_a_restore_has_the_sequence_changes_before_its_time_only(start_cluster, tmp_path):
@@ -160,20 +171,60 @@ def test_an_emptied_archive_is_filled_again_while_the_database_is_idle(start_clu
 
 
 def test_a_rebuilt_archiving_node_reads_the_log_from_its_peers(start_cluster, tmp_path):
-    cluster = start_cluster("--archive-dir", tmp_path, "--node-flag=storage:--redo-memory-mib=16")
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--archive-dir", directory, "--node-flag=storage:--retained-log-seconds=600")
     create_with_row(cluster, "template")
     # No copy of a clone has the log from LSN 0, so an empty one is rebuilt from pages.
     url = cluster.run("db", "clone", "template", "source").stdout.strip()
     insert_and_archive(cluster, url, 2)
-    node_name = cluster.get_database_status("source")["archive_node"]
-    stop_nodes(cluster, node_name, "controller-1")
+    directory.rename(tmp_path / "unmounted")
     run_psql(url, "INSERT INTO t VALUES (3)")
     unarchived_moment = get_time()
-    run_psql(url, FILLER_SQL)
-    shutil.rmtree(cluster.data_directory / "nodes" / node_name / "data")
-    start_nodes(cluster, node_name)
-    wait_until(lambda: list((cluster.data_directory / "nodes" / node_name).glob("data/pages/*.pages")))
-    start_nodes(cluster, "controller-1")
+    replaced_names = set()
+    # The controller chooses another node if it notices the restart.
+    while len(replaced_names) < 4:
+        node_name = cluster.get_database_status("source")["archive_node"]
+        if node_name in replaced_names:
+            break
+        replaced_names.add(node_name)
+        cluster.run("node", "replace", node_name)
+        wait_until(lambda: list_copy_states(cluster) == ["current"] * 6)
+    (tmp_path / "unmounted").rename(directory)
     insert_and_archive(cluster, url, 4)
     assert len(list_ranges(cluster)) == 1
     assert read_restored(cluster, unarchived_moment) == [1, 2, 3]
+
+
+def test_a_forced_recovery_of_its_source_ends_a_clone(start_cluster):
+    cluster = start_cluster("--node-flag=storage:--repair-mib-per-second=1")
+    run_psql(create_with_row(cluster, "source"), FILLER_SQL)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        clone = executor.submit(cluster.run, "db", "clone", "source", "copy", check=False)
+        wait_until(lambda: list_databases(cluster, "creating"))
+        stop_nodes(cluster, "agent-1")
+        call_api(cluster, "POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
+        assert "db recover" in clone.result().stderr
+
+
+def test_a_clone_reads_no_copy_of_an_abandoned_history(start_cluster):
+    cluster = start_cluster()
+    url = create_with_row(cluster, "source")
+    old_directories = [cluster.data_directory / f"nodes/storage-{number}/data" for number in (3, 4)]
+    wait_until(lambda: list_copy_states(cluster) == ["current"] * 6)
+    stop_nodes(cluster, "storage-3", "storage-4")
+    for directory in old_directories:
+        shutil.copytree(directory, directory.with_name("old"))
+    start_nodes(cluster, "storage-3", "storage-4")
+    wait_until(lambda: list_copy_states(cluster) == ["current"] * 6)
+    stop_nodes(cluster, "storage-5", "storage-6")
+    run_psql(url, "UPDATE t SET id = 2; CREATE TABLE lost AS SELECT generate_series(1, 100000)")
+    run_psql(url, "DELETE FROM t")  # Tells the nodes that the previous transaction has committed.
+    stop_nodes(cluster, "agent-1", "storage-1", "storage-2", "storage-3", "storage-4")
+    for directory in old_directories:
+        shutil.rmtree(directory)
+        directory.with_name("old").rename(directory)
+    start_nodes(cluster, "storage-3", "storage-4", "storage-5", "storage-6", "agent-1")
+    cluster.run("db", "recover", "source", "--max-rollback-nodes", 1, "--accept-data-loss")
+    run_psql(url, "UPDATE t SET id = 3")
+    start_nodes(cluster, "storage-1", "storage-2")
+    assert query_value(cluster.run("db", "clone", "source", "copy").stdout.strip(), IDS_SQL) == [3]
