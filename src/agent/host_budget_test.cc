@@ -45,6 +45,39 @@ TEST_F(HostBudgetTest, SharesScarceUnitsEqually) {
   EXPECT_EQ(budget.PlanShrinks(), Sizes());
 }
 
+TEST_F(HostBudgetTest, ReservesOneRequirementAtATime) {
+  HostBudget budget({8, kAmpleBytes});
+  const auto require_units = [&](DatabaseId id, int held_units, int required_units) {
+    budget.SetRequest(id, {held_units, 7, kWholeCap, false, required_units}, now_ns_ += kMillisecond);
+  };
+  require_units(1, 5, 7);
+  require_units(2, 5, 7);
+  budget.ReserveRequirement(now_ns_);
+  EXPECT_EQ(budget.PlanShrinks(), Sizes({{2, 3}}));
+
+  // The second cannot give up its units, so the first must. If that cannot either, the choice stays.
+  for (int second = 0; second < 5; ++second) budget.ReserveRequirement(now_ns_ += kSecond);
+  EXPECT_EQ(budget.PlanShrinks(), Sizes({{1, 3}}));
+  for (int second = 0; second < 10; ++second) {
+    budget.ReserveRequirement(now_ns_ += kSecond);
+    EXPECT_EQ(budget.PlanShrinks(), Sizes({{1, 3}}));
+  }
+  require_units(1, 3, 7);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 3);
+  EXPECT_EQ(budget.GetShare(2).held_units, 7);
+}
+
+TEST_F(HostBudgetTest, DoesNotReserveARequirementThatCannotBeMet) {
+  HostBudget budget({8, kAmpleBytes});
+  Reserve(budget, 2, 4);
+  RequestUnits(budget, 2, 6, 6);
+  budget.SetRequest(1, {4, 8, kWholeCap, false, /*required_units=*/8}, now_ns_);
+  budget.ReserveRequirement(now_ns_);
+  EXPECT_EQ(budget.GetShare(1).GetReservedUnits(), 1);
+  EXPECT_EQ(budget.GetMaxCapBytes(1), UnitScale().GetMemoryCapBytes(9));
+}
+
 TEST_F(HostBudgetTest, KeepsReservedUnitsForTheirDatabase) {
   HostBudget budget({20, kAmpleBytes});
   Reserve(budget, 1, 16);

@@ -1,5 +1,7 @@
 #include "buffer/buffer_pool.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -75,8 +77,21 @@ bool BufferPool::Prefetch(page::PageId page_id, AccessHint hint) {
 }
 
 void BufferPool::AdmitWrite() {
+  WriterQueue& queue = state_->writer_queue;
+  memory::AccountScope::BeginWrite(queue.IsParkingFull() ? &queue : nullptr);
+  const auto max_page_count = static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount());
+  const bool may_park = !state_->volume.HasLogSpace() || !state_->uncommitted_pages.HasRoom(max_page_count);
+  if (may_park) queue.AddParkedCount(1);
+  const absl::Cleanup stop_parking = [&] {
+    if (may_park) queue.AddParkedCount(-1);
+  };
   state_->volume.WaitForLogSpace();
-  state_->uncommitted_pages.WaitForRoom(static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount()));
+  state_->uncommitted_pages.WaitForRoom(max_page_count);
+}
+
+void BufferPool::AdmitCommit() {
+  if (!state_->writer_queue.IsParkingFull() || state_->volume.GetQuorumState() >= volume::QuorumState::kLost)
+    AdmitWrite();
 }
 
 void BufferPool::SetLimit(int64_t limit_bytes) {

@@ -123,7 +123,11 @@ class BufferPool {
 
   // Parks until there is log space, and until few enough frames are above the commit point. Throws like
   // Volume::WaitForLogSpace. Hold no latch. MiniTransaction calls it unless told otherwise.
+  // If many writers wait, a statement that has not written yet is undone, and waits without a stack.
   void AdmitWrite();
+  // For a commit record, which cannot wait without a stack. If many writers wait, it is admitted at once. So
+  // the log passes its limit by at most one such record for each open transaction.
+  void AdmitCommit();
 
   // ---- For src/resizing ----
 

@@ -14,6 +14,7 @@
 #include "buffer/page_table.h"
 #include "buffer/space_limit.h"
 #include "buffer/uncommitted_pages.h"
+#include "buffer/writer_queue.h"
 #include "common/check.h"
 
 namespace tusker::buffer {
@@ -65,6 +66,7 @@ struct PoolState {
   EvictionQueues queues;
   AccessTracker accesses;
   UncommittedPages uncommitted_pages;
+  WriterQueue writer_queue{accountant};
   FrameAllocator allocator;
   PageLoader loader;
   std::atomic<int64_t> moved_page_count{0};

@@ -26,6 +26,7 @@ class UncommittedPages {
   // At most twice the true number, once the generations are current.
   int64_t GetUpperBound();
 
+  bool HasRoom(int64_t max_page_count) const { return GetCount() <= max_page_count; }
   // Parks while more than `max_page_count` pages are counted. Throws like Volume::WaitForLogSpace.
   void WaitForRoom(int64_t max_page_count);
 

@@ -303,7 +303,9 @@ void Connection::Run() {
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
     case Work::kProcess:
+      if (buffers.should_spill) account_scope->NoteSpill();
       result = ProcessInput();
+      if (buffers.should_spill) account_scope->NoteSpill();
       break;
   }
   // The link releases this once it is sent. Left in the statement's count, it would add up over all rows.
@@ -531,6 +533,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   }
   if (std::exchange(buffers_->should_spill, false)) {
     buffers_->large_pause_start_ns = 0;
+    link_->GetServer().GetSpillStartNs() = 0;
     link_->SpillPausedStatementLocked();
   }
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);

@@ -101,6 +101,7 @@ class Connection final : public ProtocolSession, public Job {
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
   void Run() override;
+  uint32_t GetSessionId() override { return GetId(); }
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void DiscardOutput(size_t mark) override;
   bool IsAwaited() override;

@@ -96,4 +96,9 @@ bool FiberBudget::CanOverdraw() {
   return has_room && accountant_.GetFreeBytes() >= -kMiB;
 }
 
+bool FiberBudget::CanStartAwaitedJob() const {
+  return parked_count_ < max_stack_count_ + kMaxOverdrawnStackCount + kHolderReserveCount &&
+         accountant_.GetHeadroomBytes() >= 2 * (kStackChargeBytes + memory::AccountScope::kMaxSmallBytes);
+}
+
 }  // namespace tusker::compute

@@ -48,6 +48,8 @@ class FiberBudget {
   void Extend();
   // Whether one more job of a lock holder may start beyond the limit. Tells the accountant if not.
   bool CanOverdraw();
+  // Likewise for a job that holds a lock for which others wait. It may use most of the last headroom.
+  bool CanStartAwaitedJob() const;
 
  private:
   // For whom more stacks than the minimum would still leave memory to the statements that run on them.

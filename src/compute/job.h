@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <utility>
 
 #include "io/event_loop.h"
@@ -13,6 +14,8 @@ namespace tusker::compute {
 class Job {
  public:
   virtual void Run() = 0;
+  // Zero if the job has no session. Thread-safe while the job is queued.
+  virtual uint32_t GetSessionId() { return 0; }
 
  protected:
   ~Job() = default;

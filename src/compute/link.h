@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <atomic>
@@ -38,6 +39,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Has the link look at its held output, if some of it waits only for `commit_point`.
   void NotifyCommitPoint(page::Lsn commit_point);
   void ReleaseIdleMemory();
+  // Recalls the input of these sessions at once. Ignores the ids of other links.
+  void RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& ids);
   // Closes the channel and ends the sessions.
   void RequestClose();
 

@@ -20,7 +20,10 @@ constexpr int64_t kGateRetryIntervalNs = 2 * kMillisecond;
 constexpr int64_t kInterruptionCheckIntervalNs = 100 * kMillisecond;
 // A request whose BEGIN the gateway has answered opens a transaction even if it fails. Those leave this much.
 constexpr int64_t kKeptHeadroomBytes = 5 * kMiB / 4;
-constexpr int64_t kFailedTransactionBytes = 2 * kKiB;
+constexpr int64_t kFailedTransactionBytes = 5 * kKiB / 2;
+// A spill needs as much memory as sending a row did, which may be left for only one statement. So they spill
+// one after another, unless a result takes longer than this.
+constexpr int64_t kExclusiveSpillNs = 5 * kSecond;
 
 }  // namespace
 
@@ -71,6 +74,19 @@ void Link::RecallInputLocked() {
             server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false))) {
       recall_first(queue);
     }
+  }
+}
+
+void Link::RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& ids) {
+  const std::lock_guard lock(lock_);
+  for (const bool has_long_message : {false, true}) {
+    RecallQueue& queue = GetRecallQueueLocked(/*is_lock_holder=*/true, has_long_message);
+    JobQueue jobs = queue.connections.ExtractIf([&](Job& job) { return ids.contains(job.GetSessionId()); });
+    // A shared lock may have thousands of holders.
+    for (; !jobs.IsEmpty() && queue.recalled_count < 2 * kMaxRecalledCount; ++queue.recalled_count)
+      static_cast<Connection&>(jobs.Pop()).RecallInputLocked();
+    jobs.Append(queue.connections);
+    queue.connections.Append(jobs);
   }
 }
 
@@ -125,9 +141,15 @@ void Link::ReleaseInterruptedRequestsLocked() {
 void Link::SpillPausedStatementLocked() {
   if (!server_.GetAccountant().IsShort()) return;
   const int64_t now_ns = io::GetMonotonicNs();
+  std::atomic<int64_t>& spill_start_ns = server_.GetSpillStartNs();
+  int64_t start_ns = spill_start_ns;
+  if ((start_ns != 0 && now_ns - start_ns < kExclusiveSpillNs) ||
+      !spill_start_ns.compare_exchange_strong(start_ns, now_ns))
+    return;
   for (const auto& [id, connection] : connections_) {
     if (connection->TryScheduleSpillLocked(now_ns)) return;
   }
+  spill_start_ns = 0;
 }
 
 }  // namespace tusker::compute

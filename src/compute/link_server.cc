@@ -1,6 +1,9 @@
 #include "compute/link_server.h"
 
+#include <deque>
+
 #include "compute/link.h"
+#include "transaction/engine.h"
 
 namespace tusker::compute {
 namespace {
@@ -14,6 +17,7 @@ LinkServer::LinkServer(Scheduler& scheduler, sql::Database& database, buffer::Bu
     : scheduler_(scheduler), database_(database), pool_(pool), volume_(volume), options_(std::move(options)) {
   detached_sessions_.emplace(database_, grants_, scheduler_.GetFirstLoop());
   volume_.AddListener(this);
+  scheduler_.SetAwaitedSessionFinder([this] { return RecallAwaitedSessions(); });
 }
 
 LinkServer::~LinkServer() {
@@ -23,6 +27,7 @@ LinkServer::~LinkServer() {
     for (const auto& link : links_) link->RequestClose();
     link_removed_.Wait(lock, [this] { return links_.empty(); });
   }
+  scheduler_.SetAwaitedSessionFinder(nullptr);
   detached_sessions_.reset();
   volume_.RemoveListener(this);
   io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { *is_serving_ = false; });
@@ -62,6 +67,30 @@ void LinkServer::AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<Lin
 void LinkServer::ReleaseIdleMemory() {
   const std::lock_guard lock(mutex_);
   for (const auto& link : links_) link->ReleaseIdleMemory();
+}
+
+std::vector<pgwire::SessionId> LinkServer::ListAwaitedLockHolders(bool includes_transaction_locks) {
+  const std::deque<transaction::LockDescription> locks = database_.GetEngine().ListLocks();
+  absl::flat_hash_set<std::pair<transaction::LockKind, uint64_t>> awaited_keys;
+  for (const transaction::LockDescription& lock : locks) {
+    if (!lock.is_granted) awaited_keys.emplace(lock.kind, lock.key);
+  }
+  std::vector<pgwire::SessionId> holder_ids;
+  for (const transaction::LockDescription& lock : locks) {
+    if (lock.is_granted && (lock.is_session_level || includes_transaction_locks) &&
+        awaited_keys.contains({lock.kind, lock.key}))
+      holder_ids.push_back(lock.session_id);
+  }
+  return holder_ids;
+}
+
+absl::flat_hash_set<pgwire::SessionId> LinkServer::RecallAwaitedSessions() {
+  const std::vector<pgwire::SessionId> holder_ids =
+      ListAwaitedLockHolders(/*includes_transaction_locks=*/true);
+  absl::flat_hash_set<pgwire::SessionId> ids(holder_ids.begin(), holder_ids.end());
+  const std::lock_guard lock(mutex_);
+  for (const auto& link : links_) link->RecallAwaitedSessions(ids);
+  return ids;
 }
 
 size_t LinkServer::ExchangeExtraWindow(size_t held_bytes, size_t requested_bytes) {

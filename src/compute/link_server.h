@@ -1,6 +1,7 @@
 // Accepts gateway links, and tells them when held output can be released.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/status/statusor.h>
 
 #include <atomic>
@@ -67,6 +68,8 @@ class LinkServer final : private volume::VolumeListener {
   sql::Database& GetDatabase() const { return database_; }
   memory::Accountant& GetAccountant() const { return database_.GetAccountant(); }
   TransactionGate& GetTransactionGate() { return transaction_gate_; }
+  // When the paused statement that now spills began to, or zero.
+  std::atomic<int64_t>& GetSpillStartNs() { return spill_start_ns_; }
   volume::Volume& GetVolume() const { return volume_; }
   uint64_t GetDatabaseId() const { return options_.database_id; }
   const std::string& GetClusterKey() const { return options_.cluster_key; }
@@ -81,6 +84,10 @@ class LinkServer final : private volume::VolumeListener {
   void RemoveLink(Link& link);
 
  private:
+  // The sessions that hold a lock for which another one waits.
+  std::vector<pgwire::SessionId> ListAwaitedLockHolders(bool includes_transaction_locks);
+  // Returns all of those, and recalls their input from the gateways.
+  absl::flat_hash_set<pgwire::SessionId> RecallAwaitedSessions();
   // A step in which the gateways or the storage nodes make no progress for this long calls a handover off.
   static constexpr int64_t kProgressTimeoutNs = 1 * kSecond;
 
@@ -109,6 +116,7 @@ class LinkServer final : private volume::VolumeListener {
   LinkGrants grants_{options_.database_id, options_.cluster_key};
   TransactionGate transaction_gate_{database_.GetAccountant()};
   std::atomic<int64_t> extra_window_bytes_{0};
+  std::atomic<int64_t> spill_start_ns_{0};
   std::optional<DetachedSessions> detached_sessions_;
 
   // Used only on the first worker.

@@ -1,7 +1,6 @@
 // LinkServer's part in moving a database to another compute (see pgwire/link.h). Every step can be called off
 // until the saved sessions are durable, and none is left afterwards.
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <mutex>
@@ -42,21 +41,6 @@ absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& li
           fmt::format("the session with pid {} has a transaction or a cursor open", *id));
   }
   return absl::OkStatus();
-}
-
-// The sessions that hold a session-level advisory lock for which a statement waits.
-std::vector<pgwire::SessionId> ListAwaitedLockHolders(transaction::Engine& engine) {
-  const std::deque<transaction::LockDescription> locks = engine.ListLocks();
-  absl::flat_hash_set<std::pair<transaction::LockKind, uint64_t>> awaited_keys;
-  for (const transaction::LockDescription& lock : locks) {
-    if (!lock.is_granted) awaited_keys.emplace(lock.kind, lock.key);
-  }
-  std::vector<pgwire::SessionId> holder_ids;
-  for (const transaction::LockDescription& lock : locks) {
-    if (lock.is_granted && lock.is_session_level && awaited_keys.contains({lock.kind, lock.key}))
-      holder_ids.push_back(lock.session_id);
-  }
-  return holder_ids;
 }
 
 }  // namespace
@@ -134,7 +118,8 @@ absl::Status LinkServer::WaitForIdleSessions(std::unique_lock<std::mutex>& lock)
     if (now_ns > deadline_ns) break;
     if (now_ns >= lock_check_ns) {
       lock.unlock();
-      std::vector<pgwire::SessionId> holder_ids = ListAwaitedLockHolders(database_.GetEngine());
+      std::vector<pgwire::SessionId> holder_ids =
+          ListAwaitedLockHolders(/*includes_transaction_locks=*/false);
       lock.lock();
       set_exempt_ids(std::move(holder_ids));
       lock_check_ns = now_ns + 4 * (io::GetMonotonicNs() - now_ns);  // A quarter of the time at most.

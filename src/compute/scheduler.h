@@ -1,6 +1,8 @@
 // The worker threads of a compute, their CPU limit, and the placement of links on them.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -32,6 +34,11 @@ class Scheduler {
   // See CpuLimiter::SetPressureHandler. Call it before the first job and before ThrottleLoop, not on a
   // worker.
   void SetPressureHandler(std::function<void()> handler);
+  // `finder` runs on a worker that has no stack for a lock holder, and returns the sessions that hold a lock
+  // for which others wait. Set it before the first job, and to null after the last.
+  void SetAwaitedSessionFinder(std::function<absl::flat_hash_set<uint32_t>()> finder) {
+    awaited_session_finder_ = std::move(finder);
+  }
   void SetCpuCores(double cpu_cores);
   // Subjects a loop that is not a worker's to the CPU limit.
   void ThrottleLoop(io::SystemLoop& loop);
@@ -76,6 +83,7 @@ class Scheduler {
 
   CpuLimiter cpu_limiter_;
   FiberBudget fiber_budget_;
+  std::function<absl::flat_hash_set<uint32_t>()> awaited_session_finder_;
   const int hardware_thread_count_;
   std::atomic<int> max_worker_count_{1};
   std::atomic<int> resident_worker_count_{1};  // Residents are spread over the first this many workers.

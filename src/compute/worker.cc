@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "common/units.h"
 #include "compute/scheduler.h"
 #include "io/fiber.h"
@@ -17,6 +19,9 @@ constexpr int64_t kLongJobNs = 180 * kMicrosecond;
 // A migration costs a wake-up and the contents of a core's cache, so a job must have run for much longer.
 constexpr int64_t kMigrationIntervalNs = 4 * kMillisecond;
 constexpr int64_t kAdmissionRetryNs = kMillisecond;
+// The search for awaited lock holders lists every lock, so it takes only a small part of the time.
+constexpr int64_t kAwaitedSearchPauseFactor = 20;
+constexpr int64_t kMaxAwaitedSearchPauseNs = 200 * kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
 
@@ -168,6 +173,20 @@ void Worker::MigrateLongJob() {
   --target->incoming_count_;
 }
 
+// Any other holder might only join the waiters, and keep the last stack.
+void Worker::StartAwaitedJobs() {
+  const int64_t start_ns = io::GetMonotonicNs();
+  if (start_ns < next_awaited_search_ns_ || !scheduler_.awaited_session_finder_) return;
+  const absl::flat_hash_set<uint32_t> session_ids = scheduler_.awaited_session_finder_();
+  JobQueue jobs = holder_jobs_.ExtractIf([&](Job& job) { return session_ids.contains(job.GetSessionId()); });
+  const int64_t end_ns = io::GetMonotonicNs();
+  const int64_t pause_ns = (end_ns - start_ns) * kAwaitedSearchPauseFactor;
+  next_awaited_search_ns_ = end_ns + std::min(pause_ns, kMaxAwaitedSearchPauseNs);
+  while (!jobs.IsEmpty() && scheduler_.fiber_budget_.CanStartAwaitedJob()) StartJob(jobs.Pop());
+  jobs.Append(holder_jobs_);
+  holder_jobs_.Append(jobs);
+}
+
 void Worker::WaitForAdmission() {
   if (std::exchange(is_admission_timer_set_, true)) return;
   FiberBudget& budget = scheduler_.fiber_budget_;
@@ -175,7 +194,13 @@ void Worker::WaitForAdmission() {
     is_admission_timer_set_ = false;
     if (budget.GetProgressCount() == progress_count && GetQueuedCount() > 0) {
       // The parked jobs may all be waiting for a lock whose holder is queued here.
-      if (!holder_jobs_.IsEmpty() && budget.CanOverdraw()) StartJob(holder_jobs_.Pop());
+      if (!holder_jobs_.IsEmpty()) {
+        if (budget.CanOverdraw()) {
+          StartJob(holder_jobs_.Pop());
+        } else {
+          StartAwaitedJobs();
+        }
+      }
       GetLoop().StartFiber([&budget] { budget.Extend(); });
     }
     ScheduleDrain();

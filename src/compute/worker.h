@@ -44,6 +44,7 @@ class Worker {
   // On the fiber of a long statement, which it moves if another worker would run it sooner.
   static void MigrateLongJob();
   void WaitForAdmission();
+  void StartAwaitedJobs();
   bool IsComputing(int64_t now_ns) const;
   size_t GetQueuedCount() const { return holder_jobs_.GetSize() + other_jobs_.GetSize(); }
 
@@ -58,6 +59,7 @@ class Worker {
   int64_t computing_since_ns_ = 0;
   int64_t backlog_since_ns_ = 0;
   int64_t last_migration_check_ns_ = 0;
+  int64_t next_awaited_search_ns_ = 0;
   std::vector<Placement> residents_;
 
   // Read by other threads.

@@ -93,6 +93,15 @@ void AccountScope::NotePendingReply() {
   if (AccountScope* scope = io::GetAccountScope()) scope->has_pending_reply_ = true;
 }
 
+void AccountScope::BeginWrite(RestartQueue* queue) {
+  const AccountScope* scope = io::GetAccountScope();
+  if (scope == nullptr || scope->restart_scope_ == nullptr) return;
+  RestartScope& region = *scope->restart_scope_;
+  if (std::exchange(region.has_written_, true) || queue == nullptr || !scope->CanRestart()) return;
+  region.queue_ = queue;
+  region.ThrowRestart();
+}
+
 bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks) {
   Claim& claim = GetClaim();
   claim.ThrowIfFailed();
@@ -110,6 +119,8 @@ void AccountScope::NoteLockWait() {
   is_awaiting_lock_ = true;
   ReturnUnusedBudget();
 }
+
+void AccountScope::NoteSpill() { accountant_.GetArbiter().NoteSpill(); }
 
 void AccountScope::ReturnUnusedBudget() {
   if (!HasClaim()) return;
@@ -223,6 +234,7 @@ RestartScope::~RestartScope() {
 }
 
 void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
+  if (queue_ != nullptr) return queue_->Enqueue(std::move(callbacks));
   scope_->last_allocation_.Shrink(scope_->last_allocation_.GetBytes());
   scope_->is_preempted_ = true;
   Claim& claim = scope_->GetClaim();

@@ -38,6 +38,15 @@ struct WaitCallbacks {
   std::function<void()> wake;            // Called exactly once, possibly before the wait has been returned.
 };
 
+// Holds statements that have been undone to wait, without a stack, for something other than memory.
+class RestartQueue {
+ public:
+  virtual void Enqueue(WaitCallbacks callbacks) = 0;
+
+ protected:
+  ~RestartQueue() = default;
+};
+
 // While it exists, what the calling fiber reserves with Grow or TryGrowOrReclaim counts toward `account`.
 class AccountScope {
  public:
@@ -64,6 +73,10 @@ class AccountScope {
   // may be waiting for that reply, so ShouldReleaseForLockWait is true from now on.
   static void NotePendingReply();
 
+  // Call it before each write. With a `queue`, undoes the statement so that it waits there, if it can be
+  // undone and has not written since it began.
+  static void BeginWrite(RestartQueue* queue);
+
   // Admits a statement that is still in the gateway: promises `desired_bytes` to it, or less at a small size,
   // but at least `required_bytes`. Returns false if `callbacks` now wait; call it again afterwards. Throws
   // like Reservation::Grow.
@@ -73,6 +86,8 @@ class AccountScope {
   // the unused budget.
   void NoteLockWait();
 
+  // A paused statement begins or ends to free its memory, so statements that do not fit yet go on waiting.
+  void NoteSpill();
   // The statement waits for its client, and has released what it can.
   void ReturnUnusedBudget();
   // True if it has reserved, or has allocated in this scope, more than a paused statement should keep.
@@ -134,7 +149,7 @@ class RestartScope {
   RestartScope& operator=(const RestartScope&) = delete;
 
   // True after ThrowRestart.
-  bool IsPreempted() const { return required_bytes_ > 0; }
+  bool IsPreempted() const { return required_bytes_ > 0 || queue_ != nullptr; }
   // Call it once a preempted region has released its memory, and run the region again after the wait.
   void WaitForMemory(WaitCallbacks callbacks);
 
@@ -152,6 +167,8 @@ class RestartScope {
   RestartScope* outer_ = nullptr;
   int64_t initial_bytes_ = 0;
   int64_t required_bytes_ = 0;
+  RestartQueue* queue_ = nullptr;
+  bool has_written_ = false;
 };
 
 // Tells the arbiter that the calling fiber waits for another transaction, and so will free no memory by

@@ -38,7 +38,7 @@ constexpr int64_t kUngrantedShareBytes = kBonusBytes / 2;
 // it was small.
 constexpr int64_t kParkedStatementBytes = 2 * AccountScope::kMaxSmallBytes;
 // A few short messages, whose clients may have stopped sending, do not keep the bonus from another statement.
-constexpr int64_t kMaxBytesBesideBonus = 3 * AccountScope::kMaxSmallBytes;
+constexpr int64_t kMaxBytesBesideBonus = 7 * AccountScope::kMaxSmallBytes;
 // A plan and its operators' buffers take this much, and are no reason to buffer a whole result.
 constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
@@ -161,6 +161,8 @@ void Arbiter::Trim(Claim& claim, int64_t budget_bytes) {
   Dispatch(kMaxWaitersPerEvent);
 }
 
+void Arbiter::NoteSpill() { last_spill_ns_ = io::GetMonotonicNs(); }
+
 void Arbiter::Review() {
   const Lock lock(*this);
   Dispatch(kAllWaiters);
@@ -243,8 +245,9 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   const int64_t limit_bytes =
       std::min(pass.admission_limit_bytes, max_cap_bytes - Accountant::kFixedReserveBytes);
   const int64_t capacity_bytes = limit_bytes - pass.fixed_bytes;
-  const int64_t target_bytes = std::max({claim.request.required_bytes, claim.budget_bytes.load(),
-                                         std::min(claim.request.desired_bytes, capacity_bytes)});
+  const int64_t target_bytes = std::max(
+      {claim.request.required_bytes, claim.budget_bytes.load(),
+       std::min(claim.request.desired_bytes, std::max(capacity_bytes, AccountScope::kMaxSmallBytes))});
   const int64_t added_bytes = target_bytes - claim.budget_bytes;
   const bool fits = !claim.too_large_since_ns && Fits(claim, target_bytes, capacity_bytes);
   // The head can get the memory of a claim that cannot restart only by letting that claim finish.
@@ -320,8 +323,11 @@ bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
     // Short statements and open transactions may still end. Even the permanent memory includes the
     // allocator's free pages, and what running statements have allocated without a reservation.
     if (!claim.too_large_since_ns) claim.too_large_since_ns = pass.now_ns;
-    const bool is_certain = exceeds_maximum && SummarizeHolders().running_count == 0;
-    if (pass.now_ns - *claim.too_large_since_ns < (is_certain ? kPurgeTimeoutNs : kDeadlockTimeoutNs))
+    // So do the statements that have paused, until they have spilled.
+    const HolderSummary holders = exceeds_maximum ? SummarizeHolders() : HolderSummary();
+    const bool is_certain = exceeds_maximum && holders.running_count == 0 && holders.client_paced_bytes == 0;
+    if (pass.now_ns - std::max(*claim.too_large_since_ns, last_spill_ns_.load()) <
+        (is_certain ? kPurgeTimeoutNs : kDeadlockTimeoutNs))
       return false;
   }
   claim.failure =
@@ -340,7 +346,7 @@ bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
 bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
                               std::optional<int64_t> stalled_since_ns) const {
   if (claim.CanRestart() || &claim == exempt_claim_ ||
-      budget_bytes_ - claim.budget_bytes <= capacity_bytes / 2)
+      budget_bytes_ - claim.budget_bytes <= std::max(capacity_bytes / 2, kMaxBytesBesideBonus))
     return true;
   int64_t other_bytes = 0;
   int64_t largest_other_bytes = 0;

@@ -95,6 +95,7 @@ class Arbiter {
   // `callbacks`, if that is granted at once.
   bool Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks);
   void Trim(Claim& claim, int64_t budget_bytes);
+  void NoteSpill();
   // Call it when a limit has changed.
   void Review();
 
@@ -164,6 +165,7 @@ class Arbiter {
   Accountant& accountant_;
   const std::shared_ptr<PollerLink> poller_link_{new PollerLink{{}, this}};
   std::atomic<int64_t> held_bytes_{0};
+  std::atomic<int64_t> last_spill_ns_{0};
 
   // Written under mutex_.
   std::atomic<int64_t> budget_bytes_{0};

@@ -126,7 +126,8 @@ void StatusLog::AppendTimestamp() {
 
 Lsn StatusLog::Commit(const Assignment& assignment) {
   const TransactionId id = assignment.id;
-  buffer::MiniTransaction mini_transaction(pool_);
+  pool_.AdmitCommit();
+  buffer::MiniTransaction mini_transaction(pool_, buffer::Admission::kAdmitted);
   WriteCommitRecord(mini_transaction, assignment.status_page, GetByteOffset(id), GetBit(id));
   // A snapshot at or past the commit LSN may be taken as soon as the record is appended. It then waits for
   // the outcome instead of reading "active".

@@ -1,0 +1,15 @@
+# Requests that waited for admission ignored cancel and statement_timeout
+
+Found by the independent test of resizing, and by reading the code.
+
+**Cause.** A session counts as active only once it runs a message. At the transaction gate, and while a long message waits for its budget, it was idle, so it had
+no deadline and a cancel request was dropped.
+
+**Fix.** The connection notes the cancel request, and the link checks its queues every 100 ms. The request then leaves its queue, and its first message fails with 57014
+without running. A `BEGIN` that the gateway has answered must still run, so such requests leave only while 1.25 MiB of headroom remain.
+
+Marking the session as active instead would need its 2 KB of state, which is what the gate withholds.
+
+**Cost.** The timeout counts separately for each of the waits and for the statement. Speed was not measured.
+
+**Tests.** `test_request_that_waits_at_the_transaction_gate_is_interrupted`, `test_long_message_that_waits_for_admission_is_interrupted`.

@@ -1,0 +1,21 @@
+# Clients that stopped reading blocked other sessions
+
+Found by the independent test of resizing.
+
+**Symptom.** At 2 units, 30 clients that did not read a result of 2 MB rows, or 50 that did not read a sort, made other statements wait for ever.
+
+**Cause.** A paused statement kept its row buffers and its sort. Nothing could take them, and a waiter for such memory has no timeout.
+
+**Fix.** While work waits and the size cannot grow, a statement that has been paused for 0.5 s and holds more than 128 KiB runs to its end into a temporary file,
+and frees its operators. It stays paused, so a cancel request or `statement_timeout` still fails it. COPY TO does the same.
+
+| Option | Verdict |
+| --- | --- |
+| Free the row buffers at each pause | An outer row of a join still points into them, and it does nothing for sorts. |
+| Spool the encoded output in the connection | It covers every kind of result, but the statement would end, and a timeout could no longer free the transaction's locks. |
+| Start a spill every 200 ms | Tried. Seven ran at once, each got half of its buffers, and they failed with 53200. They now take turns. |
+
+**Cost.** The result takes space on the host's disk, and fails with 53400 if it does not fit. A portal with a row limit and a `FETCH` are not spilled, since
+their clients may never ask for the rest. Speed was not measured.
+
+**Tests.** `test_stalled_readers_free_their_memory`, `test_memory_mix.py`.
