@@ -161,6 +161,8 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
       cast->typmod_coercion == nullptr) {
     BoundExpression* constant = CopyNode(*expression);
     constant->type = target;
+    if (expression->type.oid == oid::kName && constant->collate_clause == CollationKind::kDefault)
+      constant->collate_clause = CollationKind::kImplicitAscii;
     return constant;
   }
   BoundExpression* result = MakeNode(Kind::kCast, target, {expression});

@@ -88,3 +88,7 @@ CREATE VIEW seat_mixed AS SELECT id, id * 2 AS doubled FROM seat;
 SELECT table_name, is_updatable::text, is_insertable_into::text FROM information_schema.views WHERE table_schema = current_schema AND table_name LIKE 'seat%';
 SELECT table_name, is_insertable_into::text FROM information_schema.tables WHERE table_schema = current_schema AND table_name LIKE 'seat%';
 SELECT table_name, column_name, is_updatable::text FROM information_schema.columns WHERE table_schema = current_schema AND table_name LIKE 'seat%';
+
+-- A constant of type name keeps its collation.
+CREATE VIEW upper_name AS SELECT upper('é'::name);
+TABLE upper_name;
