@@ -1,4 +1,4 @@
-"""40001 where READ COMMITTED promises a recheck. README.md lists the known issues."""
+"""Open bugs of statement execution. README.md lists the known issues."""
 import psycopg
 import pytest
 
@@ -18,3 +18,12 @@ def test_cursor_locks_the_newest_version_of_a_changed_row(database_url, change, 
         reader.execute(f"DECLARE seats CURSOR FOR {query}")
         writer.execute(f"UPDATE seat SET {change}")
         assert reader.execute("FETCH ALL FROM seats").fetchall() == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a custom setting ends with its last value")
+@pytest.mark.parametrize("statement", ["BEGIN; SET LOCAL app.tenant = 'a'; COMMIT",
+                                       "SET app.tenant = 'a'; RESET ALL"], ids=["set_local", "reset_all"])
+def test_custom_setting_stays_defined(database_url, statement):
+    with psycopg.connect(database_url, autocommit=True) as connection:
+        connection.execute(statement)
+        assert connection.execute("SELECT current_setting('app.tenant', true)").fetchall() == [("",)]
