@@ -13,6 +13,7 @@
 #include "storage/replica/peer_pool.h"
 #include "storage/scheduling/checkpoint_queue.h"
 #include "storage/scheduling/rate_limiter.h"
+#include "storage/scheduling/disk_reserve.h"
 
 namespace tusker::storage {
 
@@ -46,6 +47,7 @@ struct NodeContext {
   WorkerPool page_workers{environment.loop, options.page_thread_count, "pages"};
   WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
   SpaceReclaimer reclaimer{environment.disk, fibers, options};
+  DiskReserve reserve{environment.disk, options};
   RetentionResources retention{environment.disk, background_workers, reclaimer, options.retention,
                                GetLogDirectory(options.data_directory)};
   BlockCache cache{options.page_cache_bytes};

@@ -160,7 +160,8 @@ struct FetchLogReply {
   LogSummary committed;
   std::string frame;  // Starts at the requested LSN. Empty if that is outside the range.
   uint32_t checksum = 0;
-  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum)
+  std::optional<uint64_t> stored_bytes;  // Of the peer's pages.
+  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum, stored_bytes)
 };
 
 struct FetchLogRequest {

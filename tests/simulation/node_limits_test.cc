@@ -226,6 +226,26 @@ TEST(NodeLimitsTest, ACopyOnAFullDiskIsLagging) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.retention.max_bytes = seed % 2 == 0 ? 16 * kKiB : 16 * kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    node.disk.SetCapacity(3 * kMiB + static_cast<int64_t>(seed) * 20 * kKiB);
+    for (page::PageId page_id = 1; page_id < 600; page_id += 20) CommitPages(cluster, writer, page_id, 20, 'a', 2000);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+    CommitPages(cluster, writer, 1, 600, '\0', 1);
+    cluster.RequireCatchUp(writer, node);
+    cluster.RequireProgress("the space returns", [&] { return node.disk.MeasureUsedBytes("/pages/") < kMiB; });
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(8, body), "");
+}
+
 TEST(NodeLimitsTest, ANodeThatStartsOnAFullDiskWaitsForSpace) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

@@ -95,7 +95,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 
   absl::Status Allocate(uint64_t offset, uint64_t byte_count) override {
     disk_.WaitForChange();
-    if (disk_.is_full_) return disk_.RefuseWrite();
+    if (disk_.IsFull()) return disk_.RefuseWrite();
     Content& content = inode_->written;
     SetSize(content, std::max(content.size_bytes, offset + byte_count));
     for (size_t index = offset / kBlockBytes; index < CountBlocks(offset + byte_count); ++index) {
@@ -143,7 +143,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
     while (!bytes.empty()) {
       const size_t index = offset / kBlockBytes;
       const std::string_view part = bytes.substr(0, kBlockBytes - offset % kBlockBytes);
-      if (disk_.is_full_ && GetBlock(content, index) == nullptr) return disk_.RefuseWrite();
+      if (GetBlock(content, index) == nullptr && disk_.IsFull()) return disk_.RefuseWrite();
       SetSize(content, std::max(content.size_bytes, offset + part.size()));
       content.blocks[index] = OverwriteBlock(content.blocks[index], offset % kBlockBytes, part);
       inode_->dirty_blocks.insert(index);
@@ -205,7 +205,7 @@ absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::Open(const std::string&
   WaitForDevice();
   if (!names_.contains(path)) {
     if (!options.create) return absl::NotFoundError(path);
-    if (is_full_) return RefuseWrite();
+    if (IsFull()) return RefuseWrite();
     names_[path] = std::make_shared<Inode>();
   }
   return std::make_unique<SimulatedFile>(*this, names_[path], options.direct);
@@ -253,7 +253,9 @@ absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
 
 absl::StatusOr<io::DiskSpace> SimulatedDisk::GetSpace(const std::string& /*path*/) {
   constexpr uint64_t kTotalBytes = uint64_t{1} << 40;
-  return io::DiskSpace{kTotalBytes, is_full_ ? 0 : kTotalBytes};
+  if (capacity_bytes_.has_value() && !IsFull())
+    return io::DiskSpace{static_cast<uint64_t>(*capacity_bytes_), static_cast<uint64_t>(*capacity_bytes_ - MeasureUsedBytes())};
+  return io::DiskSpace{kTotalBytes, IsFull() ? 0 : kTotalBytes};
 }
 
 Block SimulatedDisk::TearBlock(const Block& old_block, const Block& new_block) {

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <vector>
+#include <optional>
 
 #include "common/units.h"
 #include "io/disk.h"
@@ -55,6 +56,8 @@ class SimulatedDisk final : public io::Disk {
   void SetUnreadablePaths(std::string_view path_part);
   // While the disk is full, new files and new blocks are refused. Overwrites succeed.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // The disk is also full while its files take this much.
+  void SetCapacity(int64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // The next sync or durable write fails. Its blocks may be lost, and no later sync writes them.
   void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
   int64_t GetFailedSyncCount() const { return failed_sync_count_; }
@@ -76,6 +79,7 @@ class SimulatedDisk final : public io::Disk {
 
   void WaitForDevice();
   void WaitForChange();
+  bool IsFull() const { return is_full_ || (capacity_bytes_.has_value() && MeasureUsedBytes() >= *capacity_bytes_); }
   absl::Status RefuseWrite();
   Block TearBlock(const Block& old_block, const Block& new_block);
 
@@ -86,6 +90,7 @@ class SimulatedDisk final : public io::Disk {
   int64_t step_count_ = 0;
   int64_t failed_sync_count_ = 0;
   bool is_full_ = false;
+  std::optional<int64_t> capacity_bytes_;
   bool fails_next_sync_ = false;
   bool has_read_errors_ = false;
 };

@@ -32,11 +32,6 @@ struct MergedPage {
   Lsn GetEndLsn() const { return records.empty() ? entry.GetLsn() : records.back().lsn; }
 };
 
-// A freed page has been formatted, and has only an LSN.
-bool IsBlank(const Block& image) {
-  return image.GetView().substr(page::kTypeOffset) == GetZeroBlock()->GetView().substr(page::kTypeOffset);
-}
-
 class LeafMerge {
  public:
   LeafMerge(const MergeTarget& target, uint32_t leaf_index, MapLeaves leaves)
@@ -312,6 +307,10 @@ class LeafMerge {
 };
 
 }  // namespace
+
+bool IsBlank(const Block& image) {
+  return image.GetView().substr(page::kTypeOffset) == GetZeroBlock()->GetView().substr(page::kTypeOffset);
+}
 
 absl::StatusOr<std::vector<PageId>> MergeLeaf(const MergeTarget& target,
                                               std::span<const PageUpdate> updates) {

@@ -27,6 +27,9 @@ struct PageUpdate {
   }
 };
 
+// A freed page has been formatted, and has only an LSN. It takes no slot.
+bool IsBlank(const Block& image);
+
 // Follows each write, with the fraction of the merge that was done since the last call. May park, to pace it.
 using WriteCallback = absl::FunctionRef<void(int64_t byte_count, double added_progress)>;
 

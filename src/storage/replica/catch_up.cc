@@ -6,6 +6,7 @@
 #include "io/parallel.h"
 #include "storage/pages/page_verification.h"
 #include "storage/replica/replica.h"
+#include "common/status.h"
 
 namespace tusker::storage {
 namespace {
@@ -243,6 +244,8 @@ bool CopyPages(Replica& replica, std::vector<Source> sources) {
   replica.NoteActivity();
   replica.GetContext().request_maintenance();
   replica.Advance();
+  if (absl::IsResourceExhausted(status)) replica.HandleFullDisk();
+  if (status.ok()) replica.HandlePublication();
   return status.ok();
 }
 
@@ -265,7 +268,38 @@ bool FillGap(Replica& replica) {
     if (source.HasLogAt(end_lsn))
       return ExtendLog(replica, [&](Lsn lsn) { return FetchLog(replica, source.peer, lsn); });
   }
+  // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their space.
+  if (replica.IsOutOfSpace() && !replica.GetContext().reserve.HasFreeSpace(1)) {
+    replica.HandleFullDisk();
+    return false;
+  }
   return !sources.empty() && CopyPages(replica, std::move(sources));
+}
+
+// Needs the store's writer role.
+absl::Status StoreFreedPages(Replica& replica, const Source& source) {
+  StoredVolume& stored = replica.GetStored();
+  NodeContext& context = replica.GetContext();
+  FetchPagesRequest request{.min_lsn = source.range.committed.end_lsn, .changed_after_lsn = stored.GetRecord().checkpoint.end_lsn};
+  // Each leaf of the map takes up to two new slots until the next publication.
+  const int64_t leaves_per_publication = std::max<int64_t>(1, context.options.reserve_bytes / (8 * page::kPageBytes));
+  int64_t leaf_count = 0;
+  for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
+    std::vector<PageImage> freed_pages;
+    for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
+      request.credentials = replica.MakePeerCredentials();
+      request.first_page_id = page_id;
+      const auto images = FetchPages(replica, source.peer, request, page_id);
+      if (!images.has_value() || replica.IsShuttingDown()) return absl::CancelledError("the peer does not supply the pages");
+      std::ranges::copy_if(*images, std::back_inserter(freed_pages), [](const PageImage& image) { return IsBlank(*image.block); });
+      context.repair_rate.Pace(images->size() * page::kPageBytes);
+    }
+    if (freed_pages.empty()) continue;
+    if (leaf_count == 0) context.reserve.Release();
+    TUSKER_RETURN_IF_ERROR(context.background_workers.Call([&] { return stored.GetPages().StorePeerImages(freed_pages, request.min_lsn); }));
+    if (++leaf_count % leaves_per_publication == 0) TUSKER_RETURN_IF_ERROR(stored.PublishPages());
+  }
+  return leaf_count == 0 ? absl::OkStatus() : stored.PublishPages();
 }
 
 // Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
@@ -336,6 +370,24 @@ void SpoolLog(Replica& replica) {
     }
     return std::string();
   });
+}
+
+void FetchFreedPages(Replica& replica) {
+  StoredVolume& stored = replica.GetStored();
+  NodeContext& context = replica.GetContext();
+  const std::vector<Source> sources = FindSources(replica, stored.GetRecord().checkpoint.end_lsn);
+  const auto smaller = std::ranges::find_if(sources, [&](const Source& source) {
+    return source.range.stored_bytes.has_value() && *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
+  });
+  if (smaller != sources.end() && replica.IsAttached() && !replica.IsShuttingDown()) {
+    CountRarePath("freed_pages_fetched");
+    std::unique_lock store_lock(stored.GetStoreMutex());
+    const absl::Status status = StoreFreedPages(replica, *smaller);
+    store_lock.unlock();
+    if (!status.ok() && !IsRecoverableStoreError(status)) return context.fail(status);
+    if (status.ok()) stored.PunchHoles();
+  }
+  context.fibers.Sleep(context.options.peer_timeout_ns);
 }
 
 void FetchCommitPoint(Replica& replica) {

@@ -21,6 +21,10 @@ void RepairDamagedPages(Replica& replica);
 // memory.
 void FetchCommitPoint(Replica& replica);
 
+// For a copy whose disk is full, and which therefore cannot reach the log that frees its pages. Once a peer's
+// copy is the smaller one, it takes only the freed pages from there.
+void FetchFreedPages(Replica& replica);
+
 // Returns nothing if the reply is malformed, or a page fails its checksum. Never parks.
 std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& request,
                                                    const FetchPagesReply& reply, uint64_t lineage_id);

@@ -67,7 +67,7 @@ absl::StatusOr<std::string> TakeCommittedLog(Lsn start_lsn, FetchLogReply& reply
 
 absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& stored,
                                             const FetchLogRequest& request) {
-  FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn()};
+  FetchLogReply reply{.first_lsn = stored.FindFirstReadableLsn(), .stored_bytes = stored.GetStoredBytes()};
   // Nothing parks between this check and the read of log that is not committed.
   TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   reply.end_lsn = MatchLog(stored, request.credentials);

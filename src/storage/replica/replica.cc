@@ -70,7 +70,7 @@ VolumeStatus Replica::GetStatus() const {
           .promised_epoch = GetPromisedEpoch(),
           .flushed_lsn = stored_.GetLog().GetFlushedLsn(),
           .commit_point = stored_.GetCommitPoint(),
-          .stored_bytes = stored_.GetRecord().root.block_count * page::kPageBytes,
+          .stored_bytes = stored_.GetStoredBytes(),
           .is_catching_up = is_catching_up_,
           .members = log.configuration.GetAllMembers(),
           .is_membership_committed =
@@ -418,6 +418,17 @@ void Replica::StartCheckpoint() {
   StartBackgroundTask(is_checkpointing_, [](Replica& replica) { replica.RunCheckpoint(); });
 }
 
+void Replica::HandlePublication() {
+  is_out_of_space_ = false;
+  if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes)) context_.reserve.Allocate();
+}
+
+void Replica::HandleFullDisk() {
+  is_out_of_space_ = true;
+  if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes))
+    StartBackgroundTask(is_fetching_freed_pages_, FetchFreedPages);
+}
+
 void Replica::RunCheckpoint() {
   absl::Status status;
   {
@@ -435,7 +446,8 @@ void Replica::RunCheckpoint() {
     slots.Release();
   }
   if (IsShuttingDown()) return;
-  is_out_of_space_ = absl::IsResourceExhausted(status);
+  if (absl::IsResourceExhausted(status)) HandleFullDisk();
+  if (status.ok()) HandlePublication();
   if (!status.ok()) {
     if (!IsRecoverableStoreError(status)) return context_.fail(status);
     CountRarePath("checkpoint_postponed");
@@ -458,7 +470,7 @@ void Replica::ChooseCheckpointThreshold() {
 
 void Replica::StartPunchingHoles(int64_t kept_bytes) {
   if (lacks_page_file_) return;
-  const uint64_t stored_bytes = stored_.GetRecord().root.block_count * page::kPageBytes;
+  const uint64_t stored_bytes = stored_.GetStoredBytes();
   const uint64_t margin_bytes = stored_bytes / kKeptFreeSpaceDivisor;
   // A drop can span checkpoints, and its last part can be less than `kept_bytes`.
   const bool is_still_shrinking =

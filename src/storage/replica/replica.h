@@ -31,6 +31,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool IsLagging() const;
   // True if appends wait for a checkpoint that the full disk refuses.
   bool IsWaitingForDiskSpace() const { return is_out_of_space_ && !HasRoomForFrames(); }
+  bool IsOutOfSpace() const { return is_out_of_space_; }
+  // One of these follows each checkpoint or page copy that has succeeded, or that the disk has refused. The first parks.
+  void HandlePublication();
+  void HandleFullDisk();
   bool IsShuttingDown() const { return stored_.IsDeleted() || context_.fibers.IsStopping(); }
   // The channel of the writer that holds the current promise, or null.
   std::shared_ptr<rpc::Channel> GetWriterChannel() const;
@@ -150,7 +154,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   int64_t checkpoint_threshold_bytes_ = 0;
   uint64_t punched_stored_bytes_ = 0;  // The size of the stored pages when holes were last punched.
   bool was_active_ = false;
-  bool is_out_of_space_ = false;  // The disk refused the latest checkpoint.
+  bool is_out_of_space_ = false;  // The disk refused the latest checkpoint or page copy.
   bool is_copying_pages_ = false;
   bool is_catching_up_ = false;
   bool is_spooling_ = false;
@@ -158,6 +162,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_punching_holes_ = false;
   bool is_repairing_ = false;
   bool is_fetching_commit_point_ = false;
+  bool is_fetching_freed_pages_ = false;
   bool is_scrubbing_ = false;
 };
 

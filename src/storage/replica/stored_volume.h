@@ -29,6 +29,7 @@ class StoredVolume {
   bool HasDivergedFrom(const History& history) const {
     return HasDiverged(log_.GetHistory(), GetCommitPoint(), history);
   }
+  uint64_t GetStoredBytes() const { return record_.root.block_count * page::kPageBytes; }
   bool IsDeleted() const { return is_deleted_; }
 
   // The reader's view of the log, on the disk and in memory. Both park. The log through GetCommitPoint never
@@ -79,6 +80,8 @@ class StoredVolume {
   Semaphore& GetStoreMutex() { return store_mutex_; }
   // Writes the committed log to the retained log and the page store, and publishes the new root.
   absl::Status Checkpoint();
+  // Publishes the pages as they are, ahead of the checkpoint, which frees the slots that they have superseded.
+  absl::Status PublishPages() { return Publish(record_.checkpoint); }
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);
 
