@@ -8,6 +8,7 @@
 
 #include "buffer/mini_transaction.h"
 #include "buffer/overflow.h"
+#include "buffer/space_limit.h"
 #include "buffer/testing/test_pool.h"
 #include "common/error.h"
 #include "io/fiber.h"
@@ -224,6 +225,38 @@ TEST_F(BufferPoolTest, OverflowValueInterruptedByCrashIsReclaimed) {
     test_pool_.Crash(std::min(surviving_count, test_pool_.GetVolume().GetTailCount()));
   }
   EXPECT_LE(GetAllocatedPageCount(GetPool()), 62U);
+}
+
+TEST_F(BufferPoolTest, AbandonedOverflowValuesDoNotCountTowardTheQuota) {
+  const std::string value(1'000'000, 'v');
+  {
+    const PendingOverflow first(GetPool(), value);
+    const PendingOverflow second(GetPool(), value);
+    GetSpaceLimit(GetPool()).SetQuota(500'000);
+    EXPECT_THROW(GetSpaceLimit(GetPool()).RequireSpace(GetPool()), Error);
+  }
+  EXPECT_NO_THROW(GetSpaceLimit(GetPool()).RequireSpace(GetPool()));
+}
+
+TEST_F(BufferPoolTest, TheQuotaHoldsAfterACrashWhileTheFreeListLasts) {
+  const auto write_value = [&](size_t byte_count) {
+    PendingOverflow pending(GetPool(), std::string(byte_count, 'v'));
+    MiniTransaction mini_transaction(GetPool());
+    return pending.Attach(mini_transaction);
+  };
+  for (const OverflowReference& reference :
+       {write_value(1'000'000), write_value(1'000'000), write_value(100'000)}) {
+    MiniTransaction mini_transaction(GetPool());
+    FreeOverflow(mini_transaction, reference);
+  }
+  test_pool_.Crash(test_pool_.GetVolume().GetTailCount());
+  SpaceLimit& limit = GetSpaceLimit(GetPool());
+  limit.SetQuota(10 * page::kPageBytes);
+  for (int page_count = 0; page_count <= 10; ++page_count) {
+    EXPECT_NO_THROW(limit.RequireSpace(GetPool()));
+    write_value(5000);
+  }
+  EXPECT_THROW(limit.RequireSpace(GetPool()), Error);
 }
 
 // Transfers between pages keep their sum, whatever is evicted, moved or released meanwhile.

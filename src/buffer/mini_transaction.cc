@@ -93,6 +93,7 @@ LatchedPage MiniTransaction::AllocatePage(page::PageType type, size_t level, Acc
     WriteValue<uint32_t>(list, kListCountOffset, listed_count - 1);
   } else {
     WriteValue<PageId>(allocator, kFreeListHeadOffset, Load<PageId>(list.data + kNextListOffset));
+    GetSpaceLimit(pool_).RecordListRemoval();
   }
   return LatchAndFormat(page_id, type, level, hint);
 }

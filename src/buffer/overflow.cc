@@ -1,7 +1,10 @@
 #include "buffer/overflow.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "buffer/allocator_page.h"
@@ -18,6 +21,9 @@ using page::PageId;
 constexpr size_t kDataPageBytes = page::kPageBytes - page::kPageHeaderBytes;
 constexpr size_t kDataPagesPerMiniTransaction = 4;
 constexpr size_t kReadAheadPageCount = 32;
+// A value with at most this many data pages is freed page by page, which also returns its directory's disk
+// space.
+constexpr size_t kMaxSeparatelyFreedPageCount = 64;
 // Larger values go through the scan ring.
 constexpr size_t kMaxCachedValueBytes = 256 * kKiB;
 
@@ -49,23 +55,54 @@ AccessHint GetHint(size_t value_bytes) {
 
 size_t GetSlotOffset(size_t slot) { return kPendingOverflowOffset + slot * sizeof(OverflowReference); }
 
+// Takes the first free slot from `first_slot` on.
+std::optional<size_t> TryAcquireSlot(PoolState& state, size_t first_slot = 0) {
+  const std::lock_guard lock(state.overflow_slot_lock);
+  for (size_t slot = first_slot; slot < kPendingOverflowSlotCount; ++slot) {
+    if (state.used_overflow_slots[slot]) continue;
+    state.used_overflow_slots[slot] = true;
+    return slot;
+  }
+  return std::nullopt;
+}
+
 size_t AcquireSlot(PoolState& state) {
   while (true) {
-    {
-      const std::lock_guard lock(state.overflow_slot_lock);
-      for (size_t slot = 0; slot < kPendingOverflowSlotCount; ++slot) {
-        if (state.used_overflow_slots[slot]) continue;
-        state.used_overflow_slots[slot] = true;
-        return slot;
-      }
-    }
+    if (const std::optional<size_t> slot = TryAcquireSlot(state)) return *slot;
     io::SleepFor(kMillisecond);
   }
 }
 
-void ReleaseSlot(PoolState& state, size_t slot) {
-  const std::lock_guard lock(state.overflow_slot_lock);
-  state.used_overflow_slots[slot] = false;
+// The caller must overwrite the slot in the same mini-transaction.
+void FreeAbandonedValue(MiniTransaction& mini_transaction, size_t slot) {
+  const auto abandoned =
+      Load<OverflowReference>(mini_transaction.Latch(kAllocatorPage).data + GetSlotOffset(slot));
+  if (abandoned.IsEmpty()) return;
+  CountRarePath("buffer_free_abandoned_overflow");
+  FreeOverflow(mini_transaction, abandoned);
+  GetSpaceLimit(mini_transaction.GetPool()).ForgetUsedPages();  // The value may have been incomplete.
+}
+
+void ReleaseSlot(PoolState& state, size_t slot, bool may_hold_value) {
+  {
+    const std::lock_guard lock(state.overflow_slot_lock);
+    state.used_overflow_slots[slot] = false;
+  }
+  if (may_hold_value) state.space_limit.RecordAbandonedValue();
+}
+
+// The caller holds the slot, and no latch.
+void FreeValueInSlot(BufferPool& pool, size_t slot, bool is_complete) {
+  char bytes[sizeof(OverflowReference)];
+  pool.ReadBytes(kAllocatorPage, GetSlotOffset(slot), bytes);
+  const auto reference = Load<OverflowReference>(bytes);
+  if (reference.IsEmpty()) return;
+  ZeroOverflow(pool, reference);
+  MiniTransaction mini_transaction(pool);
+  mini_transaction.Latch(reference.last_directory_page, AccessHint::kScan);
+  is_complete ? FreeOverflow(mini_transaction, reference) : FreeAbandonedValue(mini_transaction, slot);
+  mini_transaction.WriteValue<OverflowReference>(mini_transaction.Latch(kAllocatorPage), GetSlotOffset(slot),
+                                                 {});
 }
 
 // Fills `data_pages` with the first entries of a directory, and returns the next directory.
@@ -95,12 +132,12 @@ PendingOverflow::PendingOverflow(BufferPool& pool, std::string_view bytes)
   try {
     WritePages(bytes);
   } catch (...) {
-    ReleaseSlot(pool_.GetState(), slot_);
+    ReleaseSlot(pool_.GetState(), slot_, true);
     throw;
   }
 }
 
-PendingOverflow::~PendingOverflow() { ReleaseSlot(pool_.GetState(), slot_); }
+PendingOverflow::~PendingOverflow() { ReleaseSlot(pool_.GetState(), slot_, !is_attached_); }
 
 void PendingOverflow::WritePages(std::string_view bytes) {
   const AccessHint hint = GetHint(bytes.size());
@@ -113,11 +150,7 @@ void PendingOverflow::WritePages(std::string_view bytes) {
     LatchedPage directory;
     if (!reference_.IsEmpty()) directory = mini_transaction.Latch(reference_.last_directory_page);
     const LatchedPage allocator = mini_transaction.Latch(kAllocatorPage);
-    const auto abandoned = Load<OverflowReference>(allocator.data + GetSlotOffset(slot_));
-    if (reference_.IsEmpty() && !abandoned.IsEmpty()) {
-      CountRarePath("buffer_free_abandoned_overflow");
-      FreeOverflow(mini_transaction, abandoned);
-    }
+    if (reference_.IsEmpty()) FreeAbandonedValue(mini_transaction, slot_);
 
     if (listed_count == data_page_count) {
       const DirectoryLayout layout(bytes.size());
@@ -146,6 +179,7 @@ void PendingOverflow::WritePages(std::string_view bytes) {
 OverflowReference PendingOverflow::Attach(MiniTransaction& mini_transaction) {
   mini_transaction.WriteValue<OverflowReference>(mini_transaction.Latch(kAllocatorPage), GetSlotOffset(slot_),
                                                  {});
+  is_attached_ = true;
   return reference_;
 }
 
@@ -179,18 +213,21 @@ void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::spa
   }
 }
 
+// It follows the directories, because an abandoned value may be shorter than its reference says.
 void ZeroOverflow(BufferPool& pool, const OverflowReference& reference) {
-  PageId directory_page = reference.first_page;
-  for (size_t position = 0; position < reference.byte_count;) {
-    const DirectoryLayout layout(reference.byte_count - position);
-    position += layout.inline_bytes + layout.data_page_count * kDataPageBytes;
-    std::vector<PageId> data_pages(layout.data_page_count);
-    if (data_pages.empty()) return;
-    directory_page = ReadDirectory(pool, directory_page, data_pages, AccessHint::kScan);
+  for (PageId directory_page = reference.first_page;;) {
+    char count_bytes[sizeof(uint32_t)];
+    pool.ReadBytes(directory_page, kListCountOffset, count_bytes, AccessHint::kScan);
+    std::vector<PageId> data_pages(Load<uint32_t>(count_bytes));
+    TUSKER_CHECK(data_pages.size() <= kMaxListCount);
+    const PageId next_page = data_pages.empty()
+                                 ? page::kNoPage
+                                 : ReadDirectory(pool, directory_page, data_pages, AccessHint::kScan);
     for (const PageId page_id : data_pages) {
       io::YieldIfNeeded();
       MiniTransaction(pool).ZeroPage(page_id);
     }
+    if (std::exchange(directory_page, next_page) == reference.last_directory_page) return;
   }
 }
 
@@ -198,6 +235,13 @@ void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& re
   const LatchedPage directory = mini_transaction.Latch(reference.last_directory_page);
   TUSKER_CHECK(page::GetPageType(directory.data) == page::PageType::kPageList);
   const LatchedPage allocator = mini_transaction.Latch(kAllocatorPage);
+  const auto listed_count = Load<uint32_t>(directory.data + kListCountOffset);
+  if (reference.first_page == directory.page_id && listed_count <= kMaxSeparatelyFreedPageCount) {
+    for (size_t index = 0; index < listed_count; ++index)
+      mini_transaction.FreePage(Load<PageId>(directory.data + GetListEntryOffset(index)));
+    mini_transaction.ZeroPage(directory.page_id);
+    return mini_transaction.FreePage(directory.page_id);
+  }
   mini_transaction.WriteValue<PageId>(directory, kNextListOffset,
                                       Load<PageId>(allocator.data + kFreeListHeadOffset));
   mini_transaction.WriteValue<PageId>(allocator, kFreeListHeadOffset, reference.first_page);
@@ -207,6 +251,38 @@ void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& re
     remaining_bytes -=
         std::min(remaining_bytes, layout.inline_bytes + layout.data_page_count * kDataPageBytes);
   }
+}
+
+void FreeAbandonedOverflow(BufferPool& pool) {
+  PoolState& state = pool.GetState();
+  if (!state.space_limit.TakeAbandonedValueFlag()) return;
+  for (std::optional<size_t> slot = TryAcquireSlot(state); slot.has_value();
+       slot = TryAcquireSlot(state, *slot + 1)) {
+    bool is_empty = false;
+    const absl::Cleanup release = [&] { ReleaseSlot(state, *slot, !is_empty); };
+    FreeValueInSlot(pool, *slot, /*is_complete=*/false);
+    is_empty = true;
+  }
+}
+
+OverflowDisposal::~OverflowDisposal() {
+  if (slot_.has_value()) ReleaseSlot(pool_.GetState(), *slot_, true);
+}
+
+void OverflowDisposal::Detach(MiniTransaction& mini_transaction, const OverflowReference& reference) {
+  TUSKER_CHECK(!slot_.has_value());
+  // Waiting for a slot could deadlock: its holder may need a page that the caller has latched.
+  if (DirectoryLayout(reference.byte_count).data_page_count > 0) slot_ = TryAcquireSlot(pool_.GetState());
+  if (!slot_.has_value()) return FreeOverflow(mini_transaction, reference);
+  FreeAbandonedValue(mini_transaction, *slot_);
+  mini_transaction.WriteValue<OverflowReference>(mini_transaction.Latch(kAllocatorPage),
+                                                 GetSlotOffset(*slot_), reference);
+}
+
+void OverflowDisposal::FreePages() {
+  if (!slot_.has_value()) return;
+  FreeValueInSlot(pool_, *slot_, /*is_complete=*/true);
+  ReleaseSlot(pool_.GetState(), *std::exchange(slot_, std::nullopt), false);
 }
 
 }  // namespace tusker::buffer

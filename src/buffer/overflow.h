@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "buffer/mini_transaction.h"
@@ -18,8 +19,8 @@ struct OverflowReference {
   uint32_t byte_count = 0;
 };
 
-// A value that is written but has no owner yet. Its pages are reclaimed by a later write if it never gets
-// one, also after a crash.
+// A value that is written but has no owner yet. If it never gets one, also because of a crash,
+// FreeAbandonedOverflow or a later write frees its pages.
 class PendingOverflow {
  public:
   // Writes `bytes` (not empty) in as many mini-transactions as it takes. May park and throw. Hold no latch.
@@ -37,6 +38,7 @@ class PendingOverflow {
   BufferPool& pool_;
   size_t slot_;
   OverflowReference reference_;
+  bool is_attached_ = false;
 };
 
 // Copies the first `destination.size()` bytes, at most reference.byte_count. Takes no latch: the caller makes
@@ -48,7 +50,31 @@ void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::spa
 // idempotent, and frees no page. May park and throw. Hold no latch.
 void ZeroOverflow(BufferPool& pool, const OverflowReference& reference);
 
-// Frees all of the value's pages by changing two. Latches the allocator.
+// Frees all of the value's pages by changing a few. Latches the allocator.
 void FreeOverflow(MiniTransaction& mini_transaction, const OverflowReference& reference);
+
+// Frees the values that never got an owner. It is cheap if there are none. May park and throw. Hold no latch.
+void FreeAbandonedOverflow(BufferPool& pool);
+
+// Frees one value, and also returns its disk space. Zeroing its pages takes mini-transactions of their own,
+// so the value passes through the state of a PendingOverflow, in which neither its owner nor the allocator
+// has it.
+class OverflowDisposal {
+ public:
+  explicit OverflowDisposal(BufferPool& pool) : pool_(pool) {}
+  OverflowDisposal(const OverflowDisposal&) = delete;
+  OverflowDisposal& operator=(const OverflowDisposal&) = delete;
+  ~OverflowDisposal();
+
+  // Call it at most once, in the mini-transaction that removes `reference` from its owner. Latches the
+  // allocator.
+  void Detach(MiniTransaction& mini_transaction, const OverflowReference& reference);
+  // Call it once. Does nothing without Detach. May park and throw. Hold no latch.
+  void FreePages();
+
+ private:
+  BufferPool& pool_;
+  std::optional<size_t> slot_;
+};
 
 }  // namespace tusker::buffer

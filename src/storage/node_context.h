@@ -12,8 +12,8 @@
 #include "storage/pages/page_store.h"
 #include "storage/replica/peer_pool.h"
 #include "storage/scheduling/checkpoint_queue.h"
-#include "storage/scheduling/rate_limiter.h"
 #include "storage/scheduling/disk_reserve.h"
+#include "storage/scheduling/rate_limiter.h"
 
 namespace tusker::storage {
 

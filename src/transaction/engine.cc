@@ -79,7 +79,7 @@ Engine::~Engine() {
 
 TreeId Engine::GetCatalogTree() const { return kCatalogTree; }
 
-void Engine::RequireSpace() const { buffer::GetSpaceLimit(core_->pool).RequireSpace(); }
+void Engine::RequireSpace() const { buffer::GetSpaceLimit(core_->pool).RequireSpace(core_->pool); }
 
 Lsn Engine::GetNewestCommitLsn() const { return core_->GetNewestCommitLsn(); }
 

@@ -36,22 +36,6 @@ uint32_t ReadUint32(buffer::BufferPool& pool, page::PageId page_id, size_t offse
   return Load<uint32_t>(bytes);
 }
 
-// An overflow value that a crash left without an owner is freed by the next write that uses its slot.
-void FreeAbandonedOverflow(buffer::BufferPool& pool) {
-  constexpr size_t kSlotCount = 16;  // More than there are clients.
-  std::deque<buffer::PendingOverflow> values;
-  for (size_t slot = 0; slot < kSlotCount; ++slot) values.emplace_back(pool, "value");
-  for (buffer::PendingOverflow& value : values) {
-    buffer::OverflowReference reference;
-    {
-      buffer::MiniTransaction mini_transaction(pool);
-      reference = value.Attach(mini_transaction);
-    }
-    buffer::MiniTransaction mini_transaction(pool);
-    buffer::FreeOverflow(mini_transaction, reference);
-  }
-}
-
 size_t CountFreePages(buffer::BufferPool& pool) {
   std::set<page::PageId> page_ids;
   const auto add_page = [&](page::PageId page_id) {
@@ -271,7 +255,6 @@ void Database::VerifyNoPageLeaks() {
   });
   transaction.Commit();
   engine->WaitForPurge();
-  FreeAbandonedOverflow(pool);
   const int64_t used_count = buffer::GetAllocatedPageCount(pool) - CountFreePages(pool);
   // The estimate is exact for a tree of one page.
   const int64_t expected_count =

@@ -235,12 +235,14 @@ TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
     Node& node = cluster.GetNode('A');
     node.disk.SetCapacity(3 * kMiB + static_cast<int64_t>(seed) * 20 * kKiB);
-    for (page::PageId page_id = 1; page_id < 600; page_id += 20) CommitPages(cluster, writer, page_id, 20, 'a', 2000);
+    for (page::PageId page_id = 1; page_id < 600; page_id += 20)
+      CommitPages(cluster, writer, page_id, 20, 'a', 2000);
     cluster.GetScheduler().RunFor(kSecond);
     if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
     CommitPages(cluster, writer, 1, 600, '\0', 1);
     cluster.RequireCatchUp(writer, node);
-    cluster.RequireProgress("the space returns", [&] { return node.disk.MeasureUsedBytes("/pages/") < kMiB; });
+    cluster.RequireProgress("the space returns",
+                            [&] { return node.disk.MeasureUsedBytes("/pages/") < kMiB; });
     cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
   };
   EXPECT_EQ(FindFailure(8, body), "");

@@ -254,7 +254,8 @@ absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
 absl::StatusOr<io::DiskSpace> SimulatedDisk::GetSpace(const std::string& /*path*/) {
   constexpr uint64_t kTotalBytes = uint64_t{1} << 40;
   if (capacity_bytes_.has_value() && !IsFull())
-    return io::DiskSpace{static_cast<uint64_t>(*capacity_bytes_), static_cast<uint64_t>(*capacity_bytes_ - MeasureUsedBytes())};
+    return io::DiskSpace{static_cast<uint64_t>(*capacity_bytes_),
+                         static_cast<uint64_t>(*capacity_bytes_ - MeasureUsedBytes())};
   return io::DiskSpace{kTotalBytes, IsFull() ? 0 : kTotalBytes};
 }
 

@@ -4,10 +4,10 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
-#include <optional>
 
 #include "common/units.h"
 #include "io/disk.h"
@@ -79,7 +79,9 @@ class SimulatedDisk final : public io::Disk {
 
   void WaitForDevice();
   void WaitForChange();
-  bool IsFull() const { return is_full_ || (capacity_bytes_.has_value() && MeasureUsedBytes() >= *capacity_bytes_); }
+  bool IsFull() const {
+    return is_full_ || (capacity_bytes_.has_value() && MeasureUsedBytes() >= *capacity_bytes_);
+  }
   absl::Status RefuseWrite();
   Block TearBlock(const Block& old_block, const Block& new_block);
 

@@ -3,10 +3,10 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "common/status.h"
 #include "io/parallel.h"
 #include "storage/pages/page_verification.h"
 #include "storage/replica/replica.h"
-#include "common/status.h"
 
 namespace tusker::storage {
 namespace {
@@ -268,7 +268,8 @@ bool FillGap(Replica& replica) {
     if (source.HasLogAt(end_lsn))
       return ExtendLog(replica, [&](Lsn lsn) { return FetchLog(replica, source.peer, lsn); });
   }
-  // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their space.
+  // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their
+  // space.
   if (replica.IsOutOfSpace() && !replica.GetContext().reserve.HasFreeSpace(1)) {
     replica.HandleFullDisk();
     return false;
@@ -280,9 +281,11 @@ bool FillGap(Replica& replica) {
 absl::Status StoreFreedPages(Replica& replica, const Source& source) {
   StoredVolume& stored = replica.GetStored();
   NodeContext& context = replica.GetContext();
-  FetchPagesRequest request{.min_lsn = source.range.committed.end_lsn, .changed_after_lsn = stored.GetRecord().checkpoint.end_lsn};
+  FetchPagesRequest request{.min_lsn = source.range.committed.end_lsn,
+                            .changed_after_lsn = stored.GetRecord().checkpoint.end_lsn};
   // Each leaf of the map takes up to two new slots until the next publication.
-  const int64_t leaves_per_publication = std::max<int64_t>(1, context.options.reserve_bytes / (8 * page::kPageBytes));
+  const int64_t leaves_per_publication =
+      std::max<int64_t>(1, context.options.reserve_bytes / (8 * page::kPageBytes));
   int64_t leaf_count = 0;
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     std::vector<PageImage> freed_pages;
@@ -290,13 +293,16 @@ absl::Status StoreFreedPages(Replica& replica, const Source& source) {
       request.credentials = replica.MakePeerCredentials();
       request.first_page_id = page_id;
       const auto images = FetchPages(replica, source.peer, request, page_id);
-      if (!images.has_value() || replica.IsShuttingDown()) return absl::CancelledError("the peer does not supply the pages");
-      std::ranges::copy_if(*images, std::back_inserter(freed_pages), [](const PageImage& image) { return IsBlank(*image.block); });
+      if (!images.has_value() || replica.IsShuttingDown())
+        return absl::CancelledError("the peer does not supply the pages");
+      std::ranges::copy_if(*images, std::back_inserter(freed_pages),
+                           [](const PageImage& image) { return IsBlank(*image.block); });
       context.repair_rate.Pace(images->size() * page::kPageBytes);
     }
     if (freed_pages.empty()) continue;
     if (leaf_count == 0) context.reserve.Release();
-    TUSKER_RETURN_IF_ERROR(context.background_workers.Call([&] { return stored.GetPages().StorePeerImages(freed_pages, request.min_lsn); }));
+    TUSKER_RETURN_IF_ERROR(context.background_workers.Call(
+        [&] { return stored.GetPages().StorePeerImages(freed_pages, request.min_lsn); }));
     if (++leaf_count % leaves_per_publication == 0) TUSKER_RETURN_IF_ERROR(stored.PublishPages());
   }
   return leaf_count == 0 ? absl::OkStatus() : stored.PublishPages();
@@ -377,7 +383,8 @@ void FetchFreedPages(Replica& replica) {
   NodeContext& context = replica.GetContext();
   const std::vector<Source> sources = FindSources(replica, stored.GetRecord().checkpoint.end_lsn);
   const auto smaller = std::ranges::find_if(sources, [&](const Source& source) {
-    return source.range.stored_bytes.has_value() && *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
+    return source.range.stored_bytes.has_value() &&
+           *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
   });
   if (smaller != sources.end() && replica.IsAttached() && !replica.IsShuttingDown()) {
     CountRarePath("freed_pages_fetched");

@@ -420,7 +420,8 @@ void Replica::StartCheckpoint() {
 
 void Replica::HandlePublication() {
   is_out_of_space_ = false;
-  if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes)) context_.reserve.Allocate();
+  if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes))
+    context_.reserve.Allocate();
 }
 
 void Replica::HandleFullDisk() {

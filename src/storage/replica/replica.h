@@ -32,7 +32,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // True if appends wait for a checkpoint that the full disk refuses.
   bool IsWaitingForDiskSpace() const { return is_out_of_space_ && !HasRoomForFrames(); }
   bool IsOutOfSpace() const { return is_out_of_space_; }
-  // One of these follows each checkpoint or page copy that has succeeded, or that the disk has refused. The first parks.
+  // One of these follows each checkpoint or page copy that has succeeded, or that the disk has refused. The
+  // first parks.
   void HandlePublication();
   void HandleFullDisk();
   bool IsShuttingDown() const { return stored_.IsDeleted() || context_.fibers.IsStopping(); }

@@ -80,7 +80,8 @@ class StoredVolume {
   Semaphore& GetStoreMutex() { return store_mutex_; }
   // Writes the committed log to the retained log and the page store, and publishes the new root.
   absl::Status Checkpoint();
-  // Publishes the pages as they are, ahead of the checkpoint, which frees the slots that they have superseded.
+  // Publishes the pages as they are, ahead of the checkpoint, which frees the slots that they have
+  // superseded.
   absl::Status PublishPages() { return Publish(record_.checkpoint); }
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);

@@ -100,6 +100,7 @@ std::vector<Snapshot> PurgeWorker::SummarizeSnapshots() {
 
 // Returns true only if more can be done at once.
 bool PurgeWorker::RunPass() {
+  buffer::FreeAbandonedOverflow(core_.pool);
   const std::vector<Snapshot> snapshots = SummarizeSnapshots();
   if (snapshots.front().lsn != horizon_.lsn) core_.retired_trees.Prune(snapshots.front());
   horizon_ = snapshots.front();
@@ -168,10 +169,12 @@ void PurgeWorker::ScanPage(LogScan& scan, DeletedKeys& deleted_keys) {
     if (record.tree == kGarbageTree) should_find_garbage_ = true;
     if (record.Has(UndoRecord::kDeletes)) deleted_keys.Add(record.tree, record.key);
     if (record.Has(UndoRecord::kOwnsOverflow)) {
+      buffer::OverflowDisposal disposal(core_.pool);
       buffer::MiniTransaction mini_transaction(core_.pool);
-      if (UndoLogs::TakeOverflow(mini_transaction, pointer)) {
-        buffer::FreeOverflow(mini_transaction, record.previous_overflow);
-      }
+      if (UndoLogs::TakeOverflow(mini_transaction, pointer))
+        disposal.Detach(mini_transaction, record.previous_overflow);
+      mini_transaction.Commit();
+      disposal.FreePages();
     }
     return true;
   };

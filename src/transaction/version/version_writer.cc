@@ -285,19 +285,23 @@ void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> 
     if (prefetched_count < index) prefetched_count = index + kReadAheadCount;
     for (; prefetched_count < std::min(index + kReadAheadCount, keys.size()); ++prefetched_count)
       btree::Tree(pool_, tree).PrefetchLeaf(keys[prefetched_count]);
+    buffer::OverflowDisposal disposal(pool_);
     btree::EntryEditor editor(btree::Tree(pool_, tree), keys[index]);
     for (bool is_same_leaf = true; is_same_leaf;) {
       bool has_freed_overflow = false;
       if (editor.Exists()) {
         const VersionHeader header = GetHeader(editor.GetEntry());
         if (header.Has(VersionHeader::kDeleted) && transactions_.IsSettled(header.writer, horizon)) {
-          has_freed_overflow = !editor.GetEntry().overflow.IsEmpty();
-          EraseEntry(editor);
+          const buffer::OverflowReference overflow = editor.GetEntry().overflow;
+          editor.Erase();
+          has_freed_overflow = !overflow.IsEmpty();
+          if (has_freed_overflow) disposal.Detach(editor.GetMiniTransaction(), overflow);
         }
       }
       is_same_leaf = ++index < keys.size() && !has_freed_overflow && editor.TryMoveTo(keys[index]);
     }
     editor.Commit();
+    disposal.FreePages();
   }
 }
 

@@ -1,0 +1,31 @@
+"""Removed data returns its disk space."""
+
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.cluster import wait_until
+
+
+@pytest.mark.parametrize("value_bytes, statement", [
+    (8000, "drop table filler"),
+    (16000, "delete from filler"),
+    (1000000, "update filler set value = ''")])
+def test_removed_large_values_give_their_disk_space_back(start_cluster, value_bytes, statement):
+    flags = ["--redo-memory-mib=8", "--retained-log-mib=0"]
+    cluster = start_cluster("--gateways", "1", *(f"--node-flag=storage:{flag}" for flag in flags))
+    directory = Path(cluster.get_node("storage-1")["data_dir"], "pages")
+
+    def measure_mib():
+        return sum(path.stat().st_blocks for path in directory.iterdir()) / 2048
+
+    with psycopg.connect(cluster.create_database("shop"), autocommit=True) as connection:
+        connection.execute(f"create table filler as select repeat('x', {value_bytes}) as value "
+                           f"from generate_series(1, {56_000_000 // value_bytes})")
+        wait_until(lambda: measure_mib() > 45, 120)
+        connection.execute(statement)
+        # Further writes bring on the next checkpoint, which an idle volume would wait half a minute for.
+        connection.execute("create table busy as select repeat('x', 100000) as value")
+        rewrite = "update busy set value = repeat(md5(value), 3000)"
+        wait_until(lambda: connection.execute(rewrite) and measure_mib() < 15, 120)
