@@ -7,4 +7,7 @@ invalid storage hints all reported success.
 
 **Fix.** Such clauses are validated as in PostgreSQL, in `parser/convert_maintenance.cc` and `ddl/storage_options.cc`.
 
+`ON CONFLICT` likewise ignored a key's collation and operator class. They must now match the index, whose descriptor has a new field for
+the collation, which dumps keep too. An index from an earlier release matches any collation.
+
 **Cost.** A script with such a mistake now fails. **Test.** `tests/differential/scripts/invalid_options.sql`.

@@ -9,6 +9,7 @@
 #include "io/environment.h"
 #include "io/fiber.h"
 #include "resizing/allocation_guard.h"
+#include "sql/catalog/reserved_counters.h"
 #include "sql/session/local_session.h"
 #include "sql/system/system_catalog.h"
 
@@ -180,12 +181,17 @@ void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
 void ComputeNode::StoreInitialIsolation() {
   constexpr char kName[] = "default_transaction_isolation";
   const control::Assignment& assignment = config_.assignment;
+  // The controller clears the assignment's level only later, and a session may have reset the setting since.
+  transaction::SessionState session;
   if (assignment.initial_isolation.empty() ||
-      catalog_->GetDurableSnapshot()->GetDatabaseSettings().contains(kName))
+      engine_->GetSequenceState(session, sql::kInitializationCounter).has_value())
     return;
-  sql::LocalSession(*database_, assignment.owner_name)
-      .Run(fmt::format("ALTER DATABASE \"{}\" SET {} = '{}'", assignment.database_name, kName,
-                       assignment.initial_isolation));
+  if (!catalog_->GetDurableSnapshot()->GetDatabaseSettings().contains(kName)) {
+    sql::LocalSession(*database_, assignment.owner_name)
+        .Run(fmt::format("ALTER DATABASE \"{}\" SET {} = '{}'", assignment.database_name, kName,
+                         assignment.initial_isolation));
+  }
+  engine_->SetSequenceState(session, sql::kInitializationCounter, {.last_value = 1, .is_called = true});
   volume_->WaitForCommitPoint(volume_->GetAppendedLsn(), io::kNoDeadline);
 }
 

@@ -1,5 +1,6 @@
 #include "sql/binder/modification_binder.h"
 
+#include "sql/binder/conflict_key.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/array.h"
 
@@ -313,6 +314,7 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
       ThrowAt(syntax.location, sqlstate::kInvalidColumnReference,
               "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause");
     }
+    ValidateConflictKey(element);
     BoundExpression* key = element.expression != nullptr
                                ? binder_.expressions.BindIn(Clause::kIndexKey, *element.expression)
                                : binder_.names.FindColumnInScope(*scope_, element.column, syntax.location);
@@ -330,7 +332,15 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
       index_keys.push_back(key.column_index >= 0 ? MakeReference(target.first_column + key.column_index)
                                                  : bind_stored(key.expression, ExpressionUsage::kIndexKey));
     }
-    return index.is_valid && ContainsAll(keys, index_keys) && ContainsAll(index_keys, keys);
+    for (size_t position = 0; position < keys.size(); ++position) {
+      bool is_found = false;
+      for (size_t index_position = 0; index_position < index_keys.size(); ++index_position) {
+        is_found |= IsSameExpression(*keys[position], *index_keys[index_position]) &&
+                    HasConflictKeyOptions(table, index.keys[index_position], syntax.index_elements[position]);
+      }
+      if (!is_found) return false;
+    }
+    return index.is_valid && ContainsAll(keys, index_keys);
   };
   std::vector<const Index*> arbiters;
   for (const Index& index : table.indexes) {

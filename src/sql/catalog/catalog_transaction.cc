@@ -5,17 +5,11 @@
 
 #include "common/error.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/reserved_counters.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/stored_catalog.h"
 
 namespace tusker::sql {
-namespace {
-
-// The counters of SQL sequences have ids from kFirstUserObjectOid on.
-constexpr transaction::SequenceId kOidCounter = 1;
-constexpr transaction::SequenceId kRowIdCounter = 2;
-
-}  // namespace
 
 // A reader of a table that the skipped versions have changed gets the stamp of their lock, which raises its
 // dependency LSN. A writer may be affected by changes whose locks do not conflict with its own.

@@ -65,9 +65,10 @@ struct Column {
   Oid default_oid = 0;  // Identifies the default in pg_attrdef.
   std::string comment;
   bool is_counter = false;  // Concurrent increments do not wait for each other. See transaction/increment.h.
+  int dimension_count = 0;  // Of an array, if its declaration gave it. Only pg_attribute shows it.
   TUSKER_FIELDS(name, type_oid, typmod, collation_oid, is_not_null, is_dropped, default_sequence_oid,
                 default_expression, identity, generation_expression, missing_value, default_oid, comment,
-                is_counter)
+                is_counter, dimension_count)
 
   Type GetType() const { return Type{type_oid, typmod}; }
 };
@@ -79,7 +80,10 @@ struct IndexKey {
   bool is_descending = false;
   bool is_nulls_first = false;
   std::string operator_class;  // As written, such as varchar_pattern_ops. It never changes the order.
-  TUSKER_FIELDS(column_index, expression, type_oid, is_descending, is_nulls_first, operator_class)
+  // As written, or 0 without COLLATE. It never changes the order. Older releases did not record it.
+  std::optional<Oid> collation_oid;
+  TUSKER_FIELDS(column_index, expression, type_oid, is_descending, is_nulls_first, operator_class,
+                collation_oid)
 };
 
 // As declared. An index is either built as a B-tree or not built at all.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "sql/catalog/identifiers.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/types/format.h"
@@ -120,6 +121,11 @@ std::vector<std::string> FormatGrants(const CatalogSnapshot& catalog, const Gran
   if (owner_privileges != 0) add_item({kOwnerRoleOid, owner_privileges});
   std::ranges::for_each(grants, add_item);
   return items;
+}
+
+bool AreViewsRestricted(std::string_view setting) {
+  const std::vector<std::string> kinds = SplitIdentifiers(setting, ',').value_or(std::vector<std::string>());
+  return std::ranges::any_of(kinds, [](const std::string& kind) { return EqualsIgnoringCase(kind, "view"); });
 }
 
 // A session whose role has been dropped keeps only the privileges of PUBLIC.

@@ -104,6 +104,9 @@ std::vector<Oid> ListMemberships(const CatalogSnapshot& catalog, Oid role_oid, b
 std::vector<std::string> FormatGrants(const CatalogSnapshot& catalog, const GrantList& grants,
                                       PrivilegeMask owner_privileges, FunctionContext& session);
 
+// For a value of restrict_nonsystem_relation_kind.
+bool AreViewsRestricted(std::string_view setting);
+
 // What one role may do. The Require methods throw 42501.
 class PrivilegeChecker {
  public:

@@ -158,6 +158,7 @@ void ColumnRetyper::Apply() {
     column.type_oid = type.oid;
     ValidateCounterType(column);
     column.typmod = type.typmod;
+    column.dimension_count = action->column->type.dimension_count;
     column.collation_oid = ResolveCollation(change_, action->column->collation, type.oid);
     if (column.identity != IdentityKind::kNone)
       ChangeSequence(change_, column.default_sequence_oid, {}, type.oid);

@@ -64,6 +64,7 @@ void AppendColumn(const SchemaChange& change, Table& table, const ast::ColumnDef
                        .is_not_null = definition.is_not_null || serial_type != 0 || is_identity});
   const int column_index = static_cast<int>(table.columns.size()) - 1;
   Column& column = table.columns.back();
+  column.dimension_count = definition.type.dimension_count;
   SetColumnDefault(change, column, definition.default_value);
   if (is_identity)
     MakeIdentity(change, table, column_index, definition.identity, definition.sequence_options);

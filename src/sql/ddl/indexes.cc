@@ -27,7 +27,9 @@ IndexKey MakeKey(const SchemaChange& change, const Table& table, const ast::Inde
               ? MakeColumnKey(change, table, stored.columns[0])
               : IndexKey{.expression = std::move(stored.text), .type_oid = stored.type.oid};
   }
-  ResolveCollation(change, element.collation, key.type_oid);
+  key.collation_oid = element.collation == "default" ? kDefaultCollationOid : 0;
+  if (const Oid oid = ResolveCollation(change, element.collation, key.type_oid); oid != 0)
+    key.collation_oid = oid;
   key.operator_class = element.operator_class;
   key.is_descending = element.is_descending;
   key.is_nulls_first = element.nulls_first;
@@ -131,7 +133,7 @@ void RequireComparable(const SchemaChange& change, Oid type) {
 IndexKey MakeColumnKey(const SchemaChange& change, const Table& table, int column_index) {
   const Oid type = table.columns[column_index].type_oid;
   RequireComparable(change, type);
-  return {.column_index = column_index, .type_oid = type};
+  return {.column_index = column_index, .type_oid = type, .collation_oid = 0};
 }
 
 std::vector<int> ResolveIndexColumns(const Table& table, std::span<const std::string_view> names) {

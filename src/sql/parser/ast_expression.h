@@ -29,6 +29,7 @@ struct TypeName {
   QualifiedName name;
   std::span<int32_t> modifiers;  // As PostgreSQL's typmodin functions take them.
   bool is_array = false;
+  int dimension_count = 0;  // As written. It is not a part of the type.
 };
 
 struct SortKey {

@@ -64,6 +64,7 @@ ast::TypeName Converter::ConvertTypeName(const TypeName& raw) {
   ast::TypeName type;
   type.name = ConvertQualifiedName(ConvertNames(raw.names), raw.location);
   type.is_array = raw.arrayBounds != nullptr;
+  type.dimension_count = type.is_array ? raw.arrayBounds->length : 0;
   type.modifiers = ConvertList<Node>(raw.typmods, [&](const Node* node) -> int32_t {
     if (IsA(node, A_Const) && !CastNode<A_Const>(node).isnull) {
       const auto& value = CastNode<A_Const>(node).val;

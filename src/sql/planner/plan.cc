@@ -3,6 +3,7 @@
 #include "common/units.h"
 #include "io/fiber.h"
 #include "sql/catalog/estimates.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/table_access.h"
 #include "sql/planner/plan_compiler.h"
 
@@ -76,6 +77,13 @@ Plan::Plan(std::unique_ptr<BoundStatement> statement, const BindContext& context
       accountant_(catalog.GetAccountant()),
       observed_cost_(options.observed_cost),
       observation_ns_(io::GetMonotonicNs()) {
+  for (const BoundRelation& relation : statement_->relations) {
+    if (relation.table->kind == TableKind::kView && relation.table->oid >= kFirstUserObjectOid &&
+        AreViewsRestricted(context.functions.FindSetting("restrict_nonsystem_relation_kind").value_or(""))) {
+      ThrowError(sqlstate::kObjectNotInPrerequisiteState, "access to non-system view \"{}\" is restricted",
+                 relation.table->name);
+    }
+  }
   memory::Arena scratch(accountant_, memory::Consumer::kPlans);
   EvaluationState sample{context.functions, &scratch, nullptr, options.parameters.data()};
   PlanningContext planning{*statement_, statement_->arena, context, catalog, options, sample};

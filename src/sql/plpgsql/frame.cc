@@ -202,7 +202,9 @@ StatementResult Frame::ExecuteDynamic(const Query& query, RowSink& sink) {
     if (argument.type.oid == oid::kRecord && !argument.value.IsNull())
       variables[index].fields = UnpackRecord(argument.value, scratch_).fields;
   }
-  return host_.Execute({text.GetBytes(), {variables}, values, /*is_dynamic=*/true}, sink);
+  return host_.Execute(
+      {text.GetBytes(), {variables}, values, /*is_dynamic=*/true, /*allows_transaction_control=*/false},
+      sink);
 }
 
 }  // namespace tusker::sql::plpgsql

@@ -32,6 +32,7 @@ struct StatementRequest {
   StatementVariables variables;
   std::span<const Value> values;  // Parallel to the variables.
   bool is_dynamic = false;        // `text` may have any number of statements, and may never occur again.
+  bool allows_transaction_control = true;  // False for EXECUTE.
 };
 
 struct StatementResult {
@@ -62,6 +63,9 @@ class Host {
   virtual void EndTransaction(bool is_commit, bool is_chained) = 0;
   // `severity` is DEBUG, LOG, INFO, NOTICE or WARNING.
   virtual void SendNotice(std::string_view severity, const Error& notice) = 0;
+
+  // Set in the body of a FOR loop over the rows of a write, which a rollback would undo under the loop.
+  bool is_in_modifying_loop = false;
 
  protected:
   ~Host() = default;

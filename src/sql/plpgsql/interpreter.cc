@@ -240,6 +240,10 @@ class Interpreter {
 
   Flow RunQueryLoop(const Statement& loop) {
     const std::unique_ptr<StoredResult> rows = queries_.StoreRows(loop);
+    const absl::Cleanup end_loop = [this, was_set = host_.is_in_modifying_loop] {
+      host_.is_in_modifying_loop = was_set;
+    };
+    host_.is_in_modifying_loop |= rows->is_from_modification;
     return RunLoop(loop, [&] {
       // Without any row, the targets become NULL.
       if (rows->position < std::max<int64_t>(rows->GetRowCount(), 1))

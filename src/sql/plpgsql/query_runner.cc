@@ -55,7 +55,7 @@ std::unique_ptr<StoredResult> QueryRunner::StoreRows(const Statement& statement)
     frame_.Assign({program_.variables[statement.slot].cursor_parameters[index]},
                   frame_.Evaluate(*query.arguments[index]));
   auto rows = std::make_unique<StoredResult>(host_.GetContext());
-  ExecuteForRows(query, *rows);
+  rows->is_from_modification = ExecuteForRows(query, *rows).is_modification;
   return rows;
 }
 

@@ -73,6 +73,7 @@ class StoredResult final : public RowSink {
   // Valid until the next call. Its values are NULL if there is no row with this index.
   const Row& ReadRow(int64_t index);
 
+  bool is_from_modification = false;
   int64_t position = 0;  // Of a cursor: the number of the last row that it has fetched, from 1.
 
  private:

@@ -23,6 +23,12 @@ void OpenCursor(ActiveSession& session, Portal& cursor, std::shared_ptr<const Ca
   }
 }
 
+void StoreRemainingRows(Portal& cursor) {
+  const uint64_t position = cursor.position;
+  SeekPortal(cursor, kPastLastRow);
+  cursor.position = position;
+}
+
 // Arranges that the next step forward returns row `target`, or nothing if that is before the first row.
 void PositionBefore(Portal& fetch, Portal& cursor, int64_t target) {
   const uint64_t position = target <= 0 ? 0 : target - 1;
@@ -76,9 +82,20 @@ void DeclareCursor(ActiveSession& session, Portal& portal) {
   for (const Value parameter : portal.parameters) cursor.parameters.push_back(parameter.CopyTo(cursor.arena));
   BeginEngineStatement(session, cursor, {.is_rerunnable = false});
   OpenCursor(session, cursor, std::move(plan));
-  if (cursor.is_holdable) {
-    SeekPortal(cursor, kPastLastRow);
-    cursor.position = 0;
+  // An open statement keeps the snapshot from advancing, so only one whose effects depend on when it runs
+  // waits.
+  if (cursor.is_holdable &&
+      !(session.block.IsExplicit() && IsVolatile(*cursor.plan->plan.GetStatement().query)))
+    StoreRemainingRows(cursor);
+}
+
+void FinishHoldableCursors(ActiveSession& session) {
+  for (size_t index = 0; index < session.named_portals.size(); ++index) {
+    Portal& cursor = *session.named_portals[index];
+    if (!cursor.is_holdable || cursor.state == Portal::State::kClosed || !cursor.statement.IsOpen()) continue;
+    cursor.transaction->ResumeStatement(cursor.statement);
+    cursor.transaction->ForbidRerun();
+    StoreRemainingRows(cursor);
   }
 }
 

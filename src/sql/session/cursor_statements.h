@@ -13,6 +13,8 @@ void StartFetch(ActiveSession& session, Portal& portal);
 // An empty name closes all of them.
 void CloseCursor(ActiveSession& session, std::string_view name);
 
+// Before the commit of a block: runs the rest of the queries of its WITH HOLD cursors.
+void FinishHoldableCursors(ActiveSession& session);
 // Throws 34000 if there is no such cursor.
 Portal& GetCursor(ActiveSession& session, std::string_view name);
 // Returns the cursor that a FETCH reads, ready to produce rows.

@@ -140,7 +140,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"quote_all_identifiers", kBool, "off", "Generated SQL quotes every identifier.", kOnlyDefault},
     {"random_page_cost", kReal, "4", kNoEffect},
     {"recursive_worktable_factor", kReal, "10", kNoEffect},
-    {"restrict_nonsystem_relation_kind", kString, "", kNoEffect},
+    {"restrict_nonsystem_relation_kind", kString, "", "With view in the list, queries cannot use a view."},
     {"role", kString, "none", "The current role.", kOnlyDefault},
     {"row_security", kBool, "on", kNoEffect},
     {"search_path", kString, "\"$user\", public", "The schemas in which unqualified names are looked up."},
@@ -303,6 +303,8 @@ const SettingDefinition* FindSettingDefinition(std::string_view name) {
 }
 
 std::string CanonicalizeSettingValue(const SettingDefinition& definition, std::string_view value) {
+  if (definition.name == "session_authorization")
+    ThrowNotSupported("SET SESSION AUTHORIZATION (use SET ROLE)");
   if (definition.access == kReadOnly) {
     ThrowError(sqlstate::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed", definition.name);
   }

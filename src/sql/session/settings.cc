@@ -101,8 +101,9 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
 
 void Settings::ExtendSearchPath() {
   constexpr std::string_view kRolePrefix = "pg_role_";
+  const bool restricts_views = AreViewsRestricted(*Find("restrict_nonsystem_relation_kind"));
   // The last condition keeps a setting from imitating the extended path of another session.
-  if (role_oid == kOwnerRoleOid && temporary_schema.empty() &&
+  if (role_oid == kOwnerRoleOid && temporary_schema.empty() && !restricts_views &&
       search_path.find(kRolePrefix) == std::string_view::npos)
     return;
   std::vector<std::string> names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
@@ -111,7 +112,8 @@ void Settings::ExtendSearchPath() {
     names.emplace(alias != names.end() ? alias : names.begin(), temporary_schema);
   }
   for (const std::string& name : names) extended_search_path_ += QuoteIdentifier(name) + ",";
-  extended_search_path_ += fmt::format("{}{}_{}", kRolePrefix, temporary_schema, role_oid);
+  extended_search_path_ +=
+      fmt::format("{}{}_{}_{}", kRolePrefix, temporary_schema, role_oid, restricts_views);
   search_path = extended_search_path_;
 }
 

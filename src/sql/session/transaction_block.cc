@@ -5,6 +5,7 @@
 #include "memory/account.h"
 #include "sql/ddl/temporary_tables.h"
 #include "sql/session/active_session.h"
+#include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/notifications/pending_notifications.h"
 #include "sql/session/session_undo.h"
@@ -237,10 +238,17 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
     session_.SendWarning(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");
   }
   const ast::IsolationLevel isolation_level = isolation_level_;
-  const bool is_read_only = is_read_only_;
-  const bool is_deferrable = is_deferrable_;
   const bool is_commit = statement.action == Action::kCommit && state_ != State::kFailed;
+  const bool is_read_only =
+      is_commit || savepoints_.empty() ? is_read_only_ : savepoints_.front().settings.is_read_only;
+  const bool is_deferrable = is_deferrable_;
   if (is_commit) {
+    if (scope_) {
+      // As in Commit, an error ends the block.
+      state_ = State::kImplicit;
+      savepoints_.clear();
+      FinishHoldableCursors(session_);
+    }
     Commit();
   } else {
     Rollback();

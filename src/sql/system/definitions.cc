@@ -26,6 +26,17 @@ std::string FormatIncludeClause(const Table& table, const Index& index) {
   return index.included_columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, index.included_columns);
 }
 
+// Empty for the collation that the key has anyway, and otherwise starts with a space.
+std::string FormatKeyCollation(const Table& table, const IndexKey& key) {
+  const Oid column_oid = key.column_index >= 0 ? table.columns[key.column_index].collation_oid : 0;
+  for (const Collation& collation : kCollations) {
+    if (key.collation_oid == collation.oid && IsCollatable(key.type_oid) &&
+        collation.oid != (column_oid != 0 ? column_oid : kDefaultCollationOid))
+      return " COLLATE " + QuoteIdentifier(collation.name);
+  }
+  return "";
+}
+
 // Empty for a default class, and otherwise starts with a space.
 std::string FormatOperatorClass(const CatalogSnapshot& catalog, SearchPath search_path,
                                 const OperatorClass* operator_class) {
@@ -104,6 +115,7 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     std::string text = FormatIndexColumn(table, index, keys.size(), is_pretty);
+    text += FormatKeyCollation(table, key);
     text += FormatOperatorClass(catalog_, search_path_, FindOperatorClass(index.method, key));
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";

@@ -83,7 +83,7 @@ void AddAttribute(SystemScan& scan, Oid relation_oid, size_t number, const Colum
                {"attstattarget", -1},
                {"attlen", length},
                {"attnum", number},
-               {"attndims", IsArrayType(column.type_oid) ? 1 : 0},
+               {"attndims", IsArrayType(column.type_oid) ? std::max(column.dimension_count, 1) : 0},
                {"attcacheoff", -1},
                {"atttypmod", column.typmod},
                {"attbyval", length > 0 && length <= 8},

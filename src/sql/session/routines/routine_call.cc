@@ -159,6 +159,10 @@ void RoutineCall::RequireVolatile(std::string_view command) const {
 }
 
 StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, plpgsql::RowSink& sink) {
+  const absl::Cleanup end_request = [this, was_allowed = allows_transaction_control_] {
+    allows_transaction_control_ = was_allowed;
+  };
+  allows_transaction_control_ &= request.allows_transaction_control;
   StatementResult result;
   for (const auto& statement : PrepareRoutineStatements(session_, request, workspace_->scanned.key)) {
     if (statement->syntax == nullptr) {
@@ -313,6 +317,11 @@ void RoutineCall::EndTransaction(bool is_commit, bool is_chained) {
         .WithHint(
             "Only a procedure or DO block outside a transaction block and outside a block with EXCEPTION can "
             "end the transaction.");
+  }
+  for (const RoutineCall* call = this; call != nullptr; call = call->caller_) {
+    if (!call->is_in_modifying_loop) continue;
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState,
+               "cannot perform transaction commands inside a cursor loop that is not read-only");
   }
   TransactionBlock& block = session_.block;
   const ast::TransactionModes modes{block.GetIsolationLevel(),
