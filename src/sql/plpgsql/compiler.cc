@@ -9,6 +9,7 @@
 #include "sql/functions/resolve.h"
 #include "sql/parser/parser.h"
 #include "sql/plpgsql/block_parser.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql::plpgsql {
 namespace {
@@ -129,6 +130,12 @@ void ValidateSqlBody(const Routine& routine, const Program& program, const BindC
 
 }  // namespace
 
+VariableConflict GetDefaultVariableConflict(FunctionContext& functions) {
+  const std::string value = functions.FindSetting("plpgsql.variable_conflict").value_or("");
+  if (EqualsIgnoringCase(value, "use_variable")) return VariableConflict::kUseVariable;
+  return EqualsIgnoringCase(value, "use_column") ? VariableConflict::kUseColumn : VariableConflict::kError;
+}
+
 const Program& CompileRoutine(const Routine& routine, const CallProperties& call, const BindContext& context,
                               memory::Arena& arena, bool includes_body) {
   ProgramBuilder builder(routine.name, context, arena);
@@ -143,7 +150,8 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
                                       FormatRoutineSignature(*context.catalog, routine, context.search_path));
   program.is_standard_body = routine.body_form != RoutineBodyForm::kString;
   program.dependency_oids = builder.CopyArray(ListLockOids(*context.catalog, routine.body_dependencies));
-  if (program.is_sql) program.conflict = VariableConflict::kUseColumn;
+  program.conflict =
+      program.is_sql ? VariableConflict::kUseColumn : GetDefaultVariableConflict(context.functions);
   program.returns_set = routine.returns_set;
   program.is_strict = routine.is_strict;
   program.is_volatile = routine.volatility == Volatility::kVolatile;
@@ -168,6 +176,7 @@ const Program& CompileAnonymousBlock(std::string_view body, const BindContext& c
                                      memory::Arena& arena) {
   ProgramBuilder builder("inline_code_block", context, arena);
   builder.GetProgram().description = "PL/pgSQL function inline_code_block";
+  builder.GetProgram().conflict = GetDefaultVariableConflict(context.functions);
   return builder.Finish(&RunWithoutOffset([&]() -> const Statement& { return ParseBody(body, builder); }));
 }
 

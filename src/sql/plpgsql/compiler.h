@@ -23,6 +23,9 @@ struct CallProperties {
   bool is_validation = false;            // There is no call: the routine is being created.
 };
 
+// From the setting plpgsql.variable_conflict.
+VariableConflict GetDefaultVariableConflict(FunctionContext& functions);
+
 // Without `includes_body`, Program::block is null.
 const Program& CompileRoutine(const Routine& routine, const CallProperties& call, const BindContext& context,
                               memory::Arena& arena, bool includes_body = true);

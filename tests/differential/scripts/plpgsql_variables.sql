@@ -49,6 +49,12 @@ DO $$DECLARE n int; BEGIN DECLARE n int; BEGIN END; END$$;
 CREATE FUNCTION shadow_parameter(n int) RETURNS int LANGUAGE plpgsql AS 'DECLARE n int; BEGIN RETURN n; END';
 DO $$DECLARE n int; BEGIN FOR n IN 1..2 LOOP END LOOP; CASE 1 WHEN 1 THEN SELECT 1 INTO n; END CASE; END$$;
 RESET plpgsql.extra_errors;
+SET plpgsql.variable_conflict = use_variable;
+CREATE FUNCTION get_price(price int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT price FROM ticket); END';
+SELECT get_price(7);
+SET plpgsql.variable_conflict = use_column;
+DO $$DECLARE price int := 7; BEGIN ASSERT (SELECT price FROM ticket) = 25; END$$;
+RESET plpgsql.variable_conflict;
 
 SET TIME ZONE 'UTC';
 PREPARE is_on_sale(timestamptz) AS SELECT $1 >= '2027-03-01 10:00';

@@ -65,6 +65,7 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
   for (const Type type : call.argument_types) Append<Oid>(key_buffer, type.oid);
   key_buffer.push_back(static_cast<char>(call.has_ascii_collation));
   key_buffer.push_back(static_cast<char>(are_settings_applied));
+  key_buffer.push_back(static_cast<char>(plpgsql::GetDefaultVariableConflict(session.context)));
   key_buffer.push_back(kProgramKeySuffix);
   PlanCache& cache = session.data.database.GetPlanCache();
   std::shared_ptr<PreparedStatement> entry = cache.Find(key_buffer);

@@ -1,0 +1,23 @@
+-- Routines among settings, overloads, generated columns and read-only transactions.
+CREATE FUNCTION choose_zone(is_local bool) RETURNS text LANGUAGE sql SET timezone = 'Asia/Tokyo' AS $$ SELECT set_config('timezone', 'Europe/Oslo', is_local) $$;
+SELECT choose_zone(true), current_setting('timezone');
+SELECT choose_zone(false), current_setting('timezone');
+SHOW timezone;
+CREATE FUNCTION count_groups(size int) RETURNS SETOF int LANGUAGE sql AS $$ SELECT n / $1 FROM generate_series(1, 9) n GROUP BY n / size $$;
+SELECT count_groups(4);
+CREATE FUNCTION describe(VARIADIC int[]) RETURNS text LANGUAGE sql AS $$ SELECT 'many' $$;
+CREATE FUNCTION describe(int) RETURNS text LANGUAGE sql AS $$ SELECT 'one' $$;
+SELECT describe(1), describe(1, 2);
+CREATE FUNCTION double_it(a int, OUT b int) LANGUAGE sql AS $$ SELECT 2 * a $$;
+CREATE OR REPLACE FUNCTION double_it(INOUT a int) LANGUAGE sql AS $$ SELECT 2 * a $$;
+SELECT * FROM double_it(2);
+CREATE TABLE line (dropped int, price int, total int GENERATED ALWAYS AS (2 * price) STORED);
+ALTER TABLE line DROP dropped;
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$;
+CREATE TRIGGER a BEFORE UPDATE ON line FOR EACH ROW WHEN (NEW.total > 0) EXECUTE FUNCTION keep_row();
+CREATE TRIGGER b BEFORE UPDATE ON line FOR EACH ROW WHEN (NEW IS DISTINCT FROM OLD) EXECUTE FUNCTION keep_row();
+CREATE TRIGGER c BEFORE UPDATE ON line FOR EACH ROW WHEN (NEW.price > OLD.total) EXECUTE FUNCTION keep_row();
+CREATE TRIGGER d AFTER UPDATE ON line FOR EACH ROW WHEN (NEW.total > 0) EXECUTE FUNCTION keep_row();
+SELECT '10:00 Europe/Oslo'::timetz;
+SELECT '2020-07-01 10:00 Europe/Oslo'::timetz, '10:00 UTC'::timetz, '10:00 Etc/GMT+3'::timetz, '10:00 CET'::timetz, '10:00 MSK'::timetz;
+SELECT make_timestamptz(2020, 7, 1, 10, 0, 0, 'Europe/Oslo'), '2020-07-01 10:00'::timestamp AT TIME ZONE 'America/Lima';
