@@ -12,4 +12,5 @@ That alone left 44 of the 72 loads failing: they took 19 s together, and a commi
 
 **Cost.** Three flags at the end of an acknowledgement. An older writer ignores them, and resends on its timer.
 
-**Tests.** `NodeLimitsTest.ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum` and `UncommittedLogOfManyVolumesStaysWithinTheRedoMemory`.
+**Tests.** `NodeLimitsTest.ACommitWaitsBeyondItsTimeoutWhileTheLogAdvances` and `UncommittedLogOfManyVolumesStaysWithinTheRedoMemory`.
+`ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum` runs the resending, but passed before the fix too.

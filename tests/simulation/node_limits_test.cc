@@ -1,6 +1,7 @@
 // A node at the limits of its memory, its journal and its disk.
 #include <gtest/gtest.h>
 
+#include "compute/output_gate.h"
 #include "page/redo.h"
 #include "storage/format/data_directory.h"
 #include "tests/simulation/report.h"
@@ -76,6 +77,30 @@ TEST(NodeLimitsTest, ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum) {
     if (GetRarePathCount("quorum_lost") != 0) FailRun("a writer lost its quorum");
   };
   EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(NodeLimitsTest, ACommitWaitsBeyondItsTimeoutWhileTheLogAdvances) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.shared_log_bytes_per_second = 128 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 2);
+    Writer& writer = *writers[0];
+    compute::OutputGate gate;
+    const int64_t start_ns = cluster.GetScheduler().GetNowNs();
+    gate.AddRequirements(AppendPages(writer, 1, 400, 'a'), /*needs_read_lease=*/false, /*has_commit=*/true);
+    auto decision = compute::OutputGate::Decision::kHold;
+    cluster.RequireProgress("the output leaves", [&] {
+      CommitPages(cluster, *writers[1], 1, 1, 'b', 10);  // So the nodes limit the first volume's rate.
+      cluster.GetScheduler().RunOnFiber(
+          writer.process, [&] { decision = gate.Decide(*writer.volume, options.writer.commit_timeout_ns); });
+      return decision != compute::OutputGate::Decision::kHold;
+    });
+    if (decision != compute::OutputGate::Decision::kRelease) FailRun("the commit timed out");
+    if (cluster.GetScheduler().GetNowNs() - start_ns < 3 * options.writer.commit_timeout_ns)
+      FailRun("the commit did not wait");
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
 }
 
 TEST(NodeLimitsTest, TheTailOfACopyWithoutAWriterLeavesMemory) {
