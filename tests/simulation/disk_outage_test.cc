@@ -104,7 +104,7 @@ class OutageScript {
   void AttemptStarts() {
     for (Node& node : cluster_.GetNodes()) cluster_.StartNode(node);
     cluster_.GetScheduler().RunFor(2 * kSecond);
-    CrashNodes(cluster_, kAllNames);
+    CrashNodes(cluster_, kAllNames, CrashKind::kProcess);  // A power loss could undo a removal.
   }
 
   void ReadPage(page::PageId page_id) {

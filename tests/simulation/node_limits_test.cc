@@ -183,19 +183,19 @@ TEST(NodeLimitsTest, ABusyVolumeReturnsTheSpaceOfADropThatSpansCheckpoints) {
     options.node.idle_free_space_bytes = 64 * kKiB;
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    const auto rewrite_until = [&](int64_t max_bytes) {
-      cluster.RequireProgress("the space returns", [&] {
-        CommitPages(cluster, writer, 5000, 4, 'b', 4000);
-        return cluster.GetNode('A').disk.MeasureUsedBytes("/pages/") < max_bytes;
-      });
+    const auto require_size_after_checkpoints = [&](int64_t max_bytes) {
+      for (int count = 0; count < 30; ++count) CommitPages(cluster, writer, 5000, 4, 'b', 4000);
+      cluster.GetScheduler().RunFor(kSecond);
+      const int64_t used_bytes = cluster.GetNode('A').disk.MeasureUsedBytes("/pages/");
+      if (used_bytes > max_bytes) FailRun("the page file takes {} bytes, above {}", used_bytes, max_bytes);
     };
     CommitPages(cluster, writer, 1, 600, 'a', 1000);
     CommitPages(cluster, writer, 5000, 60, 'b', 4000);
     // A busy volume keeps four times the redo memory, which is 256 pages.
     CommitPages(cluster, writer, 1, 400, '\0', 1);
-    rewrite_until(3 * kMiB);
+    require_size_after_checkpoints(3 * kMiB);
     CommitPages(cluster, writer, 401, 200, '\0', 1);
-    rewrite_until(kMiB);
+    require_size_after_checkpoints(kMiB);
   };
   EXPECT_EQ(FindFailure(1, body), "");
 }
