@@ -10,3 +10,9 @@
 The first guess was that the replay was slower than the limit on the writer's rate. Lowering that limit would have hidden the lost spool.
 
 **Cost.** The spool keeps one checkpoint's worth of log longer.
+
+## A third kind of miss, which is open
+
+A rare run acknowledges no commit in the 10 s after its last fault, although its log commits throughout. In the one that was traced, the table had never been loaded. Each transaction
+therefore began with a load of about 700 KB, which took over a second at the simulated rate limits. All of them then ended by a deadlock, a timeout, a duplicate key or the client's own
+rollback, so no client asked for a commit. The limit and the workload are unchanged.
