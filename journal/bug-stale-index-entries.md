@@ -16,7 +16,9 @@ Having scans check the row instead was rejected: an updated row would still have
 **Cost.** Not measured: one more lookup for each erased entry of such an index, and at least one scan of it for a statement that meets a
 changed result.
 
-**Left.** A partial index keeps an entry if its predicate's result has changed to false and a key is an expression, or longer than 1,014
-bytes: such a key may fail to compute outside the predicate, and a scan for every row outside it would be too slow.
+If a routine in the predicate says that the row has no entry, the writer still computes the key, ignoring a data error, and checks it.
+
+**Left.** An entry stays if both the key and the predicate give other results, and the predicate now excludes the row. Finding it would
+take a scan for every row outside the predicate. `tests/known_issues/test_indexes.py` shows it.
 
 **Test.** `tests/differential/scripts/changed_index_functions.sql`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "btree/tree.h"
 #include "common/check.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
@@ -155,13 +156,17 @@ bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view ke
   const bool has_entry = program_->EncodeEntry(index, state, key, old_entry_);
   if (!index.calls_routines || !index.index->is_valid) return has_entry;
   if (!has_entry) {
-    // The predicate may have held when the row was written. An expression could fail outside it.
-    if (std::ranges::any_of(index.index->keys, [](const IndexKey& part) { return part.column_index < 0; }))
+    if (!index.does_predicate_call_routines) return false;
+    // The predicate may have held when the row was written, unless the row's key cannot be computed.
+    try {
+      program_->EncodeUnfilteredEntry(index, state, key, old_entry_);
+    } catch (const Error& error) {
+      const std::string_view error_class = error.sqlstate.GetCode().substr(0, 2);
+      if (error_class != "22" && error_class != "P0" && error.sqlstate != sqlstate::kProgramLimitExceeded)
+        throw;
       return false;
-    size_t value_bytes = 0;
-    for (const IndexKey& part : index.index->keys) value_bytes += row[part.column_index].GetExternalSize();
-    if (value_bytes > kMaxKeyBytes / 4) return false;
-    program_->EncodeUnfilteredEntry(index, state, key, old_entry_);
+    }
+    if (old_entry_.key.size() > btree::kMaxKeyBytes) return false;
   }
   const transaction::TreeId tree = index.index->tree_id;
   if (HasIndexEntry(context_->transaction, tree, old_entry_.key, key)) return true;

@@ -125,12 +125,14 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& c
     }
     program.keys.push_back({expression, GetRepresentation(key.type_oid), GetKeyOrder(key)});
   }
+  const size_t call_count_after_keys = statement_->routine_calls.size();
   if (!index.predicate.empty()) {
     program.predicate =
         Compile(index.predicate, {ExpressionUsage::kIndexPredicate}, context, &program.predicate_columns);
     program.input_columns.insert(program.input_columns.end(), program.predicate_columns.begin(),
                                  program.predicate_columns.end());
   }
+  program.does_predicate_call_routines = statement_->routine_calls.size() > call_count_after_keys;
   program.calls_routines = statement_->routine_calls.size() > earlier_call_count;
   return program;
 }

@@ -22,3 +22,15 @@ SET TIME ZONE 'UTC';
 SELECT count(*) FROM sale WHERE get_day(sold_at) = '2027-01-01';
 SELECT count(*) FROM sale WHERE get_day(sold_at) > '2027-01-01';
 SELECT count(*) FROM sale WHERE get_day(sold_at) = '2027-01-01' AND sold_at = '2027-01-01 20:00+00';
+-- The same if only the predicate has changed. A key need not be computable outside the predicate.
+CREATE FUNCTION is_open(id int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN id < 2; END';
+CREATE FUNCTION parse_code(code text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN ASSERT length(code) < 5; RETURN code::int; END';
+CREATE TABLE seat (id int PRIMARY KEY, code text);
+CREATE UNIQUE INDEX ON seat (parse_code(code)) WHERE is_open(id);
+CREATE INDEX ON seat (code) WHERE is_open(id);
+INSERT INTO seat VALUES (1, '1'), (2, 'x'), (3, repeat('x', 5000)), (4, '1');
+DELETE FROM seat WHERE id > 1;
+INSERT INTO seat VALUES (0, '1');
+CREATE OR REPLACE FUNCTION is_open(id int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN id < 1; END';
+DELETE FROM seat;
+INSERT INTO seat VALUES (0, '1');
