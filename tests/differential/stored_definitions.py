@@ -78,7 +78,7 @@ class DefinitionGenerator:
         return self.random.choice([
             Source(text, left.references + right.references + ["id"], left.stars + right.stars),
             Source(f"{text} {alias}", [f"{alias}.a", f"{alias}.d", "id"], stars),
-            Source(f"{text} {alias} (w, x, y, z)", [f"{alias}.y", "z"]),
+            Source(f"{text} {alias} (w, x, y, z)", [f"{alias}.y", "z"] if stars else ["w", "x"]),
         ])
 
     def draw_scalar(self, references: list[str]) -> str:
