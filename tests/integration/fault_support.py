@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import re
 import socket
 import subprocess
 import threading
@@ -11,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+
+LINK_PAUSE_RECORD = b"\x06" + bytes(12)  # See src/pgwire/link.h.
 
 
 @contextlib.contextmanager
@@ -110,3 +113,13 @@ class Proxy:
                 destination.sendall(data)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
+
+
+@contextlib.contextmanager
+def proxy_compute_links(cluster, database_name, shim):
+    """Restarts gateway-1, whose links to the database's present compute then pass through the proxy."""
+    log = cluster.run("db", "logs", database_name).stdout
+    with Proxy(re.findall(r"serving database \S+ at (\S+)", log)[-1]) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        shim.restart_node(cluster, "gateway-1")
+        yield proxy

@@ -22,6 +22,7 @@ from control_plane_support import (
     start_nodes,
     stop_nodes,
 )
+from fault_support import LINK_PAUSE_RECORD, FaultShim, proxy_compute_links
 
 from support.cluster import wait_until
 
@@ -89,16 +90,26 @@ def test_interrupted_creation_is_purged_and_frees_its_name(start_cluster):
     assert query_value(url, "SELECT count(*) FROM t") == 1
 
 
-def test_sessions_survive_a_controller_that_dies_during_a_move(start_cluster):
+def test_sessions_survive_a_controller_that_dies_during_a_move(start_cluster, tmp_path):
     cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
-    with psycopg.connect(create_with_row(cluster, "a"), autocommit=True) as connection:
+    url = create_with_row(cluster, "a")
+    with (
+        proxy_compute_links(cluster, "a", FaultShim(tmp_path)) as proxy,
+        psycopg.connect(url, autocommit=True) as connection,
+    ):
         connection.execute("SET application_name = 'kept'; SELECT pg_advisory_lock(7)")
         status = cluster.get_database_status("a")
         move_command = cluster.make_command("db", "move", "a", "--host", get_other_host(cluster, "a"))
         log_path = cluster.data_directory / "nodes/controller-1/log"
         # Without etcd, the controller stops between the handover and storing the new host.
         etcd_pids = [node["pid"] for node in cluster.get_nodes("etcd")]
-        signal_all(etcd_pids)
+
+        def kill_etcd_at_pause(data):
+            if LINK_PAUSE_RECORD in data:
+                proxy.on_reply = None
+                signal_all(etcd_pids)
+
+        proxy.on_reply = kill_etcd_at_pause
         with subprocess.Popen(move_command) as move:
             wait_until(lambda: "moves from" in log_path.read_text())
             stop_nodes(cluster, "controller-1")

@@ -1,7 +1,6 @@
 """A handover carries every session, whatever its size and whichever gateway is late, or is called off."""
 
 import contextlib
-import re
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -15,13 +14,12 @@ from control_plane_support import (
     start_nodes,
     stop_nodes,
 )
-from fault_support import FaultShim, Proxy
+from fault_support import LINK_PAUSE_RECORD, FaultShim, Proxy, proxy_compute_links
 from test_application_gateway import ApplicationGateway
 from wire_client import FLUSH, SYNC, WireClient, make_bind, make_execute, make_parse
 
 from support.cluster import wait_until
 
-LINK_PAUSE_RECORD = b"\x06" + bytes(12)  # See src/pgwire/link.h.
 TOKEN_PREFIX = b"\xff" * 4  # See src/compute/detached_sessions.cc.
 
 
@@ -78,12 +76,9 @@ def test_a_gateway_that_stops_during_a_handover_calls_it_off(
 ):
     cluster, shim = start_cluster("--gateways", "2", "--compute-hosts", "2"), FaultShim(tmp_path)
     url = create_with_row(cluster, "a")
-    address = re.findall(r"serving database \S+ at (\S+)", cluster.run("db", "logs", "a").stdout)[-1]
     old_host = cluster.get_database_status("a")["host"]
-    with Proxy(address) as proxy:
-        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
-        stop_nodes(cluster, "gateway-2")
-        shim.restart_node(cluster, "gateway-1")
+    stop_nodes(cluster, "gateway-2")
+    with proxy_compute_links(cluster, "a", shim) as proxy:
         stalled = connect(url)
         stalled.execute("CREATE TEMP TABLE own AS SELECT 5 AS id; SELECT pg_advisory_lock(1)")
         start_nodes(cluster, "gateway-2")
@@ -96,7 +91,8 @@ def test_a_gateway_that_stops_during_a_handover_calls_it_off(
         proxy.on_reply = lambda data: first_held_bytes in data and proxy.is_open.clear()
         with start_move(cluster, "a") as move:
             try:
-                wait_until(lambda: not proxy.is_open.is_set())
+                wait_until(lambda: not proxy.is_open.is_set() or move.poll() is not None)
+                assert move.poll() is None, move.stderr.read() + cluster.run("db", "logs", "a").stdout
                 assert get_value(other, "SELECT pg_try_advisory_xact_lock(1)") is False
                 assert cluster.get_database_status("a")["host"] == old_host
             finally:

@@ -58,6 +58,6 @@ def test_a_sort_of_wide_rows_spills(cluster, database_name, connection):
     cluster.resize_database(database_name, 1, 1)
     # OFFSET 0 makes the rows wide before the sort.
     documents = "SELECT n, repeat(md5(n::text), 62500) AS body FROM generate_series(1, 60) n OFFSET 0"
-    rows = connection.execute(
-        f"SELECT n, length(body) FROM (SELECT * FROM ({documents}) document ORDER BY -n OFFSET 0) sorted").fetchall()
+    sorted_documents = f"SELECT * FROM ({documents}) document ORDER BY -n OFFSET 0"
+    rows = connection.execute(f"SELECT n, length(body) FROM ({sorted_documents}) sorted").fetchall()
     assert rows == [(n, 2_000_000) for n in range(60, 0, -1)]
