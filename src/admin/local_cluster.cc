@@ -1,5 +1,6 @@
 #include "admin/local_cluster.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <netinet/in.h>
@@ -236,7 +237,8 @@ void LocalCluster::WaitUntilListening(const LocalNode& node) const {
 
 void LocalCluster::StartNode(const LocalNode& node) {
   SpawnNodeIfStopped(node);
-  fs::remove(node.directory + "/stopped");
+  // Without the file, a gateway's agent would start a second process beside this one.
+  const absl::Cleanup resume_supervision = [&] { unlink((node.directory + "/stopped").c_str()); };
   WaitUntilListening(node);
 }
 

@@ -1,5 +1,7 @@
 #include "compute/detached_sessions.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/crypto.h"
 #include "common/log.h"
 #include "compute/connection.h"
@@ -15,6 +17,9 @@ constexpr std::string_view kTokenPrefix = "\xff\xff\xff\xff";
 constexpr size_t kTokenRandomBytes = 11;  // The token then needs no allocation.
 constexpr int64_t kEntryBytes = 160;
 constexpr int64_t kSweepIntervalNs = 100 * kMillisecond;
+// How long the load waits for memory at the maximum size, before and after a session has failed to load.
+constexpr int64_t kFirstLoadStallNs = 2 * kSecond;
+constexpr int64_t kLaterLoadStallNs = kMillisecond;
 
 // Followed by a record with the unprocessed input, and by the records of sql::SessionWriter.
 struct StoredConnection {
@@ -112,6 +117,10 @@ void DetachedSessions::Save(buffer::RecordFileWriter& file) {
 }
 
 void DetachedSessions::Load(buffer::RecordFileReader& file) {
+  // The database does not serve yet, so only caches can give way, and each wait prolongs the outage.
+  memory::Accountant& accountant = database_.GetAccountant();
+  accountant.SetMaxStallNs(kFirstLoadStallNs);
+  const absl::Cleanup restore_waits = [&] { accountant.SetMaxStallNs(memory::Accountant::kUnlimited); };
   // The timeout starts once all of them can be resumed.
   std::vector<Entry> entries;
   sql::SessionReader reader(file, database_.GetNotificationHub());
@@ -125,6 +134,7 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
     if (error) {
       LogError("cannot restore the session with pid {}: {}", stored.id, error->message);
       connection->DeleteDetached();
+      accountant.SetMaxStallNs(kLaterLoadStallNs);
       continue;
     }
     entries.push_back({connection, std::move(stored.token),

@@ -316,7 +316,8 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
   waiting_bytes_ += bytes;
   const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= bytes; };
   const int64_t timeout_ns =
-      held_bytes > 0 || consumer == Consumer::kOperators ? kHolderTimeoutNs : kNewWorkTimeoutNs;
+      std::min(held_bytes > 0 || consumer == Consumer::kOperators ? kHolderTimeoutNs : kNewWorkTimeoutNs,
+               max_stall_ns_.load());
   const bool has_budget = scope != nullptr && scope->HasClaim();
   int64_t now_ns = io::GetMonotonicNs();
   const int64_t start_ns = scope != nullptr ? scope->GetStartNs() : now_ns;

@@ -101,6 +101,9 @@ class Accountant {
   // `max_cap_bytes` is the cap at the maximum size. A lower one applies to transactions that begin
   // afterwards.
   void SetCap(int64_t cap_bytes, int64_t max_cap_bytes);
+  // Shortens the wait of Grow at the maximum size, for a time in which no other work can release memory.
+  // kUnlimited restores it.
+  void SetMaxStallNs(int64_t timeout_ns) { max_stall_ns_ = timeout_ns; }
   // The host can never grant a cap above `cap_bytes`, so no work waits for one.
   void SetHostCap(int64_t cap_bytes) { host_cap_bytes_ = cap_bytes; }
   int64_t GetCapBytes() const { return cap_bytes_.load(std::memory_order_relaxed); }
@@ -246,6 +249,7 @@ class Accountant {
   std::atomic<int64_t> cap_bytes_;
   std::atomic<int64_t> max_cap_bytes_;
   std::atomic<int64_t> host_cap_bytes_{kUnlimited};
+  std::atomic<int64_t> max_stall_ns_{kUnlimited};
   std::atomic<int64_t> waiting_bytes_{0};
   std::atomic<int64_t> target_cap_bytes_{kUnlimited};
   std::atomic<int64_t> admission_cap_bytes_{kUnlimited};

@@ -137,6 +137,22 @@ def test_shared_statements_and_notifications_stay_shared(two_hosts, connect):
         assert listener.pgconn.exec_prepared(b"s99", []).get_value(0, 0) == b"99"
 
 
+def test_statements_stay_shared_after_their_columns_have_changed(two_hosts, connect):
+    url = create_with_row(two_hosts, "a")
+    owner, sessions = connect(url), [connect(url) for _ in range(50)]
+    for session in sessions:
+        for index in range(40):
+            session.pgconn.prepare(b"s%d" % index, b"SELECT *, %d FROM t -- %s" % (index, b"x" * 4000))
+    owner.execute("ALTER TABLE t ADD COLUMN extra int")
+    move_database(two_hosts, "a")
+    query = "SELECT sum(used_bytes) FROM tusker_memory WHERE consumer IN ('sessions', 'plans')"
+    assert get_value(owner, query) < 4 << 20
+    assert b"must not change result type" in sessions[0].pgconn.exec_prepared(b"s0", []).error_message
+    owner.execute("ALTER TABLE t DROP COLUMN extra")
+    for session in sessions:
+        assert session.pgconn.exec_prepared(b"s39", []).get_value(0, 1) == b"39"
+
+
 def test_a_move_keeps_the_size_of_a_delayed_shrink(two_hosts, connect):
     session = connect(two_hosts.create_database("a", min_units=8, max_units=8))
     for index in range(50):

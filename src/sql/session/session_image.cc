@@ -50,9 +50,9 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   } catch (const Error&) {
     // The schema has changed since the statement was prepared. Running it reports that.
   }
+  // Not private, so that the sessions that shared it go on sharing it.
   auto statement = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text,
                                                        session.data.settings->search_path);
-  statement->is_private = true;
   statement->parameter_types = image.parameter_types;
   statement->returns_rows = image.returns_rows;
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
