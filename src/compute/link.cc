@@ -89,7 +89,12 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     return true;
   }
   const auto position = connections_.find(record.session_id);
-  if (position == connections_.end()) return true;
+  if (position == connections_.end()) {
+    // The client left while its token was on the way, so nobody will resume the detached session.
+    if (is_handing_over_ && record.kind == pgwire::RecordKind::kClose)
+      sessions_to_terminate_.push_back(record.session_id);
+    return true;
+  }
   Connection& connection = *position->second;
   // With thousands of sessions, none of a connection is cached. These misses overlap instead of adding up.
   for (size_t offset = 0; offset < sizeof connection; offset += 64) {

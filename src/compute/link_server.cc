@@ -69,24 +69,9 @@ void LinkServer::ReleaseIdleMemory() {
   for (const auto& link : links_) link->ReleaseIdleMemory();
 }
 
-std::vector<pgwire::SessionId> LinkServer::ListAwaitedLockHolders(bool includes_transaction_locks) {
-  const std::deque<transaction::LockDescription> locks = database_.GetEngine().ListLocks();
-  absl::flat_hash_set<std::pair<transaction::LockKind, uint64_t>> awaited_keys;
-  for (const transaction::LockDescription& lock : locks) {
-    if (!lock.is_granted) awaited_keys.emplace(lock.kind, lock.key);
-  }
-  std::vector<pgwire::SessionId> holder_ids;
-  for (const transaction::LockDescription& lock : locks) {
-    if (lock.is_granted && (lock.is_session_level || includes_transaction_locks) &&
-        awaited_keys.contains({lock.kind, lock.key}))
-      holder_ids.push_back(lock.session_id);
-  }
-  return holder_ids;
-}
-
 absl::flat_hash_set<pgwire::SessionId> LinkServer::RecallAwaitedSessions() {
   const std::vector<pgwire::SessionId> holder_ids =
-      ListAwaitedLockHolders(/*includes_transaction_locks=*/true);
+      database_.GetEngine().ListAwaitedLockHolders(/*includes_transaction_locks=*/true);
   absl::flat_hash_set<pgwire::SessionId> ids(holder_ids.begin(), holder_ids.end());
   const std::lock_guard lock(mutex_);
   for (const auto& link : links_) link->RecallAwaitedSessions(ids);

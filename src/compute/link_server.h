@@ -84,9 +84,8 @@ class LinkServer final : private volume::VolumeListener {
   void RemoveLink(Link& link);
 
  private:
-  // The sessions that hold a lock for which another one waits.
-  std::vector<pgwire::SessionId> ListAwaitedLockHolders(bool includes_transaction_locks);
-  // Returns all of those, and recalls their input from the gateways.
+  // Returns the sessions that hold a lock for which another one waits, and recalls their input from the
+  // gateways.
   absl::flat_hash_set<pgwire::SessionId> RecallAwaitedSessions();
   // A step in which the gateways or the storage nodes make no progress for this long calls a handover off.
   static constexpr int64_t kProgressTimeoutNs = 1 * kSecond;

@@ -119,7 +119,7 @@ absl::Status LinkServer::WaitForIdleSessions(std::unique_lock<std::mutex>& lock)
     if (now_ns >= lock_check_ns) {
       lock.unlock();
       std::vector<pgwire::SessionId> holder_ids =
-          ListAwaitedLockHolders(/*includes_transaction_locks=*/false);
+          database_.GetEngine().ListAwaitedLockHolders(/*includes_transaction_locks=*/false);
       lock.lock();
       set_exempt_ids(std::move(holder_ids));
       lock_check_ns = now_ns + 4 * (io::GetMonotonicNs() - now_ns);  // A quarter of the time at most.

@@ -171,6 +171,10 @@ std::deque<LockDescription> Engine::ListLocks() {
   return descriptions;
 }
 
+std::vector<uint32_t> Engine::ListAwaitedLockHolders(bool includes_transaction_locks) {
+  return core_->locks.ListAwaitedHolders(includes_transaction_locks);
+}
+
 std::vector<uint32_t> Engine::GetBlockingSessionIds(uint32_t session_id) {
   return core_->locks.GetBlockingSessionIds(session_id);
 }

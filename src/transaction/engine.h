@@ -155,6 +155,8 @@ class Engine {
 
   // Row locks are listed only while they are in memory.
   std::deque<LockDescription> ListLocks();
+  // The ids of the sessions that hold a lock for which another one waits. Allocates only its result.
+  std::vector<uint32_t> ListAwaitedLockHolders(bool includes_transaction_locks);
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
   EngineStatistics GetStatistics();
 

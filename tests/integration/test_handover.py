@@ -1,8 +1,11 @@
 """A handover carries every session, whatever its size and whichever gateway is late, or is called off."""
 
 import contextlib
+import socket
+import struct
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -100,6 +103,25 @@ def test_a_gateway_that_stops_during_a_handover_calls_it_off(
                 proxy.is_open.set()
         assert move.returncode == 0 and cluster.get_database_status("a")["host"] != old_host
         assert stalled.execute("SELECT id, pg_advisory_unlock(1) FROM own").fetchone() == (5, True)
+
+
+def test_a_client_that_is_reset_before_its_token_arrives_releases_its_lock(two_hosts, connect, tmp_path):
+    url = create_with_row(two_hosts, "a")
+    with proxy_compute_links(two_hosts, "a", FaultShim(tmp_path)) as proxy:
+        observer, holder = connect(url), WireClient(url)
+        holder.query("SELECT pg_advisory_lock(1)")
+
+        def reset_holder_at_token(data):
+            if TOKEN_PREFIX in data:
+                proxy.on_reply = None
+                holder.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                holder.close()
+                time.sleep(0.2)  # The gateway sees the reset first.
+
+        proxy.on_reply = reset_holder_at_token
+        move_database(two_hosts, "a")
+        assert proxy.on_reply is None
+        wait_until(lambda: get_value(observer, "SELECT pg_try_advisory_lock(1)"), timeout_seconds=20)
 
 
 def test_state_beyond_a_links_message_size_is_carried(two_hosts, connect):

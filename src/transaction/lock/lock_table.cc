@@ -438,6 +438,17 @@ void LockTable::ForEachAwaitedHead(absl::FunctionRef<void(const LockHead&)> visi
   VisitAwaitedHeads([&](LockHead& head, BucketGuard& /*guard*/) { visit(head); });
 }
 
+std::vector<uint32_t> LockTable::ListAwaitedHolders(bool includes_transaction_locks) {
+  std::vector<uint32_t> session_ids;
+  ForEachAwaitedHead([&](const LockHead& head) {
+    for (const LockRequest* holder = head.holders.first; holder != nullptr; holder = holder->next) {
+      if (holder->is_session_level || includes_transaction_locks)
+        session_ids.push_back(holder->session->GetSessionId());
+    }
+  });
+  return session_ids;
+}
+
 void LockTable::ListLocks(std::deque<LockDescription>& descriptions,
                           absl::FunctionRef<bool(const LockRequest&)> is_listed) {
   ForEachHead([&](const LockHead& head) {

@@ -73,6 +73,7 @@ class LockTable {
   // Fails the session's wait, if it has one.
   void InterruptWait(SessionState& session);
 
+  std::vector<uint32_t> ListAwaitedHolders(bool includes_transaction_locks);
   void ListLocks(std::deque<LockDescription>& descriptions,
                  absl::FunctionRef<bool(const LockRequest&)> is_listed);
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
