@@ -101,7 +101,7 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
           return absl::UnauthenticatedError(
               "its password or name has changed, and this gateway has not been told yet");
         if (compute != nullptr && !compute->report.address.empty())
-          return control::ComputeLocation{compute->report.address};
+          return control::ComputeLocation{compute->report.address, compute->config.assignment.generation};
         start_limiter_.Prioritize(request.database_id);
         return absl::FailedPreconditionError(DescribeWait(request.database_id));
       });

@@ -1,6 +1,7 @@
 """A handover carries every session, whatever its size and whichever gateway is late, or is called off."""
 
 import contextlib
+import os
 import socket
 import struct
 import subprocess
@@ -45,6 +46,14 @@ def collect_payloads(connection):
     payloads = []
     connection.add_notify_handler(lambda notification: payloads.append(notification.payload))
     return payloads
+
+
+def reset_connection(connection):
+    """Closes its socket with a reset, and without a Terminate message."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as duplicate, open(os.devnull, "w") as null_file:
+        duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        os.dup2(null_file.fileno(), connection.fileno())
+    connection.close()
 
 
 def start_move(cluster, name):
@@ -108,14 +117,13 @@ def test_a_gateway_that_stops_during_a_handover_calls_it_off(
 def test_a_client_that_is_reset_before_its_token_arrives_releases_its_lock(two_hosts, connect, tmp_path):
     url = create_with_row(two_hosts, "a")
     with proxy_compute_links(two_hosts, "a", FaultShim(tmp_path)) as proxy:
-        observer, holder = connect(url), WireClient(url)
-        holder.query("SELECT pg_advisory_lock(1)")
+        observer, holder = connect(url), connect(url)
+        holder.execute("SELECT pg_advisory_lock(1)")
 
         def reset_holder_at_token(data):
             if TOKEN_PREFIX in data:
                 proxy.on_reply = None
-                holder.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                holder.close()
+                reset_connection(holder)
                 time.sleep(0.2)  # The gateway sees the reset first.
 
         proxy.on_reply = reset_holder_at_token
