@@ -1,0 +1,16 @@
+# A move after a schema change took the database down
+
+**Who found it.** The independent test of the handover, in the new design.
+
+**How it showed.** At 1 unit, 800 sessions shared 60 prepared `SELECT *` statements. After `ADD COLUMN` and a move, the new compute did not listen. It ended one session every 60 s, and a
+restart began the same load again.
+
+**Cause.** A statement whose columns had changed was restored once for each session, so the sessions no longer fitted. The load precedes the first request, and each allocation waited 60 s
+for other work to release memory, although none could run.
+
+**Fix.** Sessions that shared an outdated statement share its restored copy. During the load, a wait at the maximum size lasts 2 s, and a few milliseconds once a session has failed to load.
+Waits for growth and for the host are unchanged.
+
+**Cost.** None measured. One session whose own state nearly fills the cap at `max_units` is still closed, because its load needs more than the state itself.
+
+**Test.** `test_statements_stay_shared_after_their_columns_have_changed` in `tests/integration/test_handover.py`. The shorter waits have no test of their own.
