@@ -125,8 +125,10 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
     return result;
   }
   const std::string_view text = expression.value.GetBytes();
-  const ScopedAssignment exemption(context_.functions.is_acting_for_definition,
-                                   binder_.IsBindingDefinition() || context_.bindings != nullptr);
+  const ScopedAssignment exemption(
+      context_.functions.is_acting_for_definition,
+      binder_.IsBindingDefinition() || context_.bindings != nullptr ||
+          (options_.variables != nullptr && options_.variables->is_standard_body));
   result->value = RunAtLocation(expression.location,
                                 [&] { return ParseText(result->type, text, context_.functions, arena_); });
   RecordConversion(expression, target.oid, result->value);

@@ -84,10 +84,18 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
   const std::string schema_name = parts->size() > 1 ? (*parts)[parts->size() - 2] : "";
   const CatalogSnapshot& catalog = GetCatalogSnapshot();
   if (alias_type == oid::kRegclass) {
-    const Oid relation_oid = catalog.FindRelationOid(schema_name, object_name, GetSearchPathOids());
-    if (relation_oid != 0 && !IsOwnerCurrent() && !is_acting_for_definition)
-      PrivilegeChecker(catalog, *this)
-          .RequireSchemaUsage(FindRelationName(catalog, relation_oid)->schema_oid);
+    std::vector<Oid> search_path = GetSearchPathOids();
+    std::optional<PrivilegeChecker> checker;
+    if (!IsOwnerCurrent() && !is_acting_for_definition) {
+      checker.emplace(catalog, *this);
+      // As in PostgreSQL, an unqualified name is not looked up in a schema that the role cannot use.
+      std::erase_if(search_path, [&](Oid schema_oid) {
+        return (checker->GetPrivileges(SecuredKind::kSchema, schema_oid) & privilege::kUsage) == 0;
+      });
+    }
+    const Oid relation_oid = catalog.FindRelationOid(schema_name, object_name, search_path);
+    if (relation_oid != 0 && checker.has_value())
+      checker->RequireSchemaUsage(FindRelationName(catalog, relation_oid)->schema_oid);
     if (relation_oid != 0) return relation_oid;
   } else if (alias_type == oid::kRegtype) {
     if (const EnumType* type = catalog.FindEnum(schema_name, object_name, GetSearchPathOids())) {

@@ -106,6 +106,23 @@ void Frame::Assign(const Target& target, TypedValue source) {
                                         ? scratch_.NewArray<Value>(state.fields.size())
                                         : UnpackRecord(state.value.Get(), scratch_).values;
     Value& value = values[field - state.fields.begin()];
+    // Only a table's row type is fixed. An anonymous record takes the fields of the row that is assigned.
+    const bool replaces_shape = field->nested_count != 0 && field->nested_fields[0].table_oid == 0 &&
+                                source.type.oid == oid::kRecord && !source.value.IsNull() &&
+                                target.subscripts.empty();
+    if (replaces_shape) {
+      const RowShape nested = UnpackRecord(source.value, scratch_).fields;
+      const std::span<RowField> fields = scratch_.NewArray<RowField>(state.fields.size());
+      std::ranges::copy(state.fields, fields.begin());
+      RowField& replaced = fields[field - state.fields.begin()];
+      replaced.nested_fields = nested.data();
+      replaced.nested_count = nested.size();
+      value = source.value;
+      const RowShape shape = InternShape(fields);
+      Store(target.slot, PackRecord(shape, values.data(), scratch_));
+      state.fields = shape;
+      return;
+    }
     value = target.subscripts.empty() ? ConvertField(source, *field, functions_, scratch_)
                                       : ConvertForTarget(target, {value, field->type}, source);
     Store(target.slot, PackRecord(state.fields, values.data(), scratch_));

@@ -21,6 +21,14 @@ using TriggerOrder = TriggerRunner::Order;
 // The buffers for rows up to this size are not charged, and are kept between statements.
 constexpr size_t kMaxUnchargedBytes = 16 * kKiB;
 
+// Whether an error comes from a conflict, a shortage, an interruption or a fault, and not from the arguments
+// of the function that was running.
+bool IsCausedByEnvironment(SqlState state) {
+  constexpr std::string_view kClasses[] = {"08", "40", "53", "57", "58", "XX"};
+  return state == sqlstate::kLockNotAvailable ||
+         std::ranges::count(kClasses, state.GetCode().substr(0, 2)) > 0;
+}
+
 // Whether two values have the same stored form.
 bool IsIdentical(Value left, Value right) {
   if (left.IsNull() || right.IsNull()) return left.IsNull() == right.IsNull();
@@ -161,9 +169,7 @@ bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view ke
     try {
       program_->EncodeUnfilteredEntry(index, state, key, old_entry_);
     } catch (const Error& error) {
-      const std::string_view error_class = error.sqlstate.GetCode().substr(0, 2);
-      if (error_class != "22" && error_class != "P0" && error.sqlstate != sqlstate::kProgramLimitExceeded)
-        throw;
+      if (IsCausedByEnvironment(error.sqlstate)) throw;
       return false;
     }
     if (old_entry_.key.size() > btree::kMaxKeyBytes) return false;

@@ -34,3 +34,16 @@ INSERT INTO seat VALUES (0, '1');
 CREATE OR REPLACE FUNCTION is_open(id int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN id < 1; END';
 DELETE FROM seat;
 INSERT INTO seat VALUES (0, '1');
+
+-- The key of a row outside a partial index may fail with any error.
+CREATE FUNCTION is_ranked(k text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT k IN ('a', 'b')$$;
+CREATE FUNCTION get_rank(k text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+BEGIN
+  CASE k WHEN 'a' THEN RETURN 1; WHEN 'x' THEN NULL; WHEN 'y' THEN RAISE SQLSTATE 'AB123'; END CASE;
+END $$;
+CREATE TABLE ranked (id int PRIMARY KEY, k text);
+CREATE INDEX ON ranked (get_rank(k)) WHERE is_ranked(k);
+INSERT INTO ranked VALUES (1, 'a'), (2, 'x'), (3, 'y'), (4, 'z'), (5, 'z');
+UPDATE ranked SET k = 'a' WHERE id = 5;
+DELETE FROM ranked WHERE k <> 'a';
+SELECT * FROM ranked ORDER BY id;

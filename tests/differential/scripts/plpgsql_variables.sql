@@ -62,3 +62,18 @@ SET TIME ZONE 'Asia/Tokyo';
 EXECUTE is_on_sale('2027-03-01 05:00+00');
 CREATE TABLE unrelated (id int);
 EXECUTE is_on_sale('2027-03-01 05:00+00');
+
+-- A field that is an anonymous record takes the shape of the row that is assigned.
+CREATE FUNCTION replace_nested_rows() RETURNS SETOF text LANGUAGE plpgsql AS $$
+DECLARE r record;
+BEGIN
+  SELECT 7 AS id, ROW(1, 2) AS x INTO r;
+  r.x := ROW(1.6, 2.4);
+  RETURN NEXT r::text;
+  r.x := ROW('a'::text, 'b'::text, 'c'::text);
+  r.id := 8;
+  RETURN NEXT r::text;
+  r.x := NULL;
+  RETURN NEXT r::text;
+END $$;
+SELECT replace_nested_rows();

@@ -28,7 +28,14 @@ CREATE TABLE invoice (code text DEFAULT 'I' || nextval('billing.invoice_number')
 CREATE VIEW next_invoice AS SELECT nextval('billing.invoice_number');
 GRANT USAGE ON billing.invoice_number TO sequence_clerk;
 GRANT ALL ON invoice, next_invoice TO sequence_clerk;
+CREATE FUNCTION get_invoice_number() RETURNS bigint RETURN nextval('billing.invoice_number');
 SET ROLE sequence_clerk;
+SELECT get_invoice_number();
+CREATE TEMP TABLE scratch ();
+SET search_path = billing, office;
+SELECT to_regclass('invoice_number'), to_regclass('invoice'), to_regclass('scratch'), to_regclass('pg_class');
+SET search_path = office;
+DROP TABLE scratch;
 SELECT nextval('billing.invoice_number');
 SELECT nextval('billing.' || 'invoice_number');
 SELECT nextval($1) /* bind: billing.invoice_number */;
