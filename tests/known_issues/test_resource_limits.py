@@ -1,0 +1,31 @@
+"""Open bugs of quotas and schedules."""
+
+import psycopg
+import pytest
+
+from support.cluster import wait_until
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="catalog writes skip the quota check")
+def test_views_do_not_pass_the_storage_quota(cluster):
+    name = cluster.make_database_name()
+    url = cluster.run("db", "create", name, "--storage-quota-mib", 4).stdout.strip()
+    try:
+        with psycopg.connect(url, autocommit=True) as connection, pytest.raises(psycopg.errors.DiskFull):
+            for index in range(50):
+                connection.execute(f"CREATE VIEW view_{index} AS SELECT '{'x' * 200_000}'::text")
+    finally:
+        cluster.drop_database(name)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="db unschedule does not end prewarm statements")
+def test_cancelled_schedule_releases_the_locks_of_its_prewarm(cluster, database_name, connection, tmp_path):
+    connection.execute("CREATE TABLE seat AS SELECT 1 AS id")
+    lock_query = "SELECT FROM pg_locks WHERE relation = 'seat'::regclass"
+    prewarm_path = tmp_path / "prewarm.sql"
+    prewarm_path.write_text("SELECT pg_sleep(600) FROM seat")
+    flags = ("--at=now", "--units=2", "--for=1h", "--prewarm-file", prewarm_path)
+    schedule = cluster.run_json("db", "schedule", database_name, *flags)
+    wait_until(lambda: connection.execute(lock_query).rowcount > 0)
+    cluster.run("db", "unschedule", database_name, schedule["id"])
+    wait_until(lambda: connection.execute(lock_query).rowcount == 0, timeout_seconds=5)
