@@ -11,6 +11,9 @@ for other work to release memory, although none could run.
 **Fix.** Sessions that shared an outdated statement share its restored copy. During the load, a wait at the maximum size lasts 2 s, and a few milliseconds once a session has failed to load.
 Waits for growth and for the host are unchanged.
 
-**Cost.** None measured. One session whose own state nearly fills the cap at `max_units` is still closed, because its load needs more than the state itself.
+A second script moved 45 MiB of prepared statements to a host whose units were reserved, where the load waited for a grant. A move now counts the compute's memory outside its cache as a
+minimum size, when it chooses and checks the destination.
 
-**Test.** `test_statements_stay_shared_after_their_columns_have_changed` in `tests/integration/test_handover.py`. The shorter waits have no test of their own.
+**Cost.** A move asks the compute for its status once more. State that grows between that check and the pause is not counted. One session whose own state nearly fills the cap at `max_units` is still closed, because its load needs more than the state itself.
+
+**Test.** `test_statements_stay_shared_after_their_columns_have_changed` and `test_a_move_to_a_host_without_room_for_the_sessions_is_refused` in `tests/integration/test_handover.py`. The shorter waits have no test of their own.

@@ -25,7 +25,8 @@ class Mover {
  private:
   // Ends the record's compute, and gives the record the generation of its successor.
   absl::Status HandOver(DatabaseRecord& record, control::Handover& handover);
-  absl::Status CheckDestination(const DatabaseRecord& record, const std::string& host);
+  absl::Status CheckDestination(const DatabaseRecord& record, const control::Assignment& demand,
+                                const std::string& host);
 
   StateStore& store_;
   NodeRegistry& nodes_;

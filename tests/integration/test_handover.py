@@ -195,6 +195,20 @@ def test_a_move_keeps_the_size_of_a_delayed_shrink(two_hosts, connect):
     wait_until(lambda: two_hosts.get_database_status("a")["units"] == 1)
 
 
+def test_a_move_to_a_host_without_room_for_the_sessions_is_refused(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2", "--host-units", "6")
+    session = connect(cluster.create_database("a"))
+    host = get_other_host(cluster, "a")
+    cluster.create_database("b")
+    cluster.run("db", "move", "b", "--host", host)
+    cluster.resize_database("b", 5, 5)
+    for index in range(45):
+        session.pgconn.prepare(b"s%d" % index, b"SELECT %d -- %s" % (index, b"x" * (1 << 20)))
+    result = cluster.run("db", "move", "a", "--host", host, check=False)
+    assert result.returncode == 1 and "its budget is 6" in result.stderr
+    assert session.pgconn.exec_prepared(b"s44", []).get_value(0, 0) == b"44"
+
+
 def test_a_handover_without_a_quorum_waits_and_notifies_only_of_saved_commits(two_hosts, connect):
     url = create_with_row(two_hosts, "a")
     listener, sender = connect(url), connect(url)
