@@ -15,10 +15,12 @@ too, and nothing listed the state that a statement can change.
 `RestoreSettings`, and reruns add the sequence values. The state is copied at a statement's first change, once for all enclosing
 statements. Copying it at every start would put two atomic updates of shared settings on each statement, and a log of changes would
 grow with a loop's iterations. Deferred checks are numbered, and a rollback records the range that it has undone. A kept lock gets a
-new sequence number when it is claimed again. What cannot be undone forbids the rerun: `pg_advisory_unlock_all`, and `setval`. `DISCARD ALL` and concurrent index builds commit at once.
+new sequence number when it is claimed again. What cannot be undone forbids the rerun: `pg_advisory_unlock_all`, and `setval` on a sequence that
+the transaction has read. `DISCARD ALL` and concurrent index builds commit at once.
 
 The first version let a `setval` that moves forward pass. The independent test of this fix showed that the rerun then takes a value behind
-it, sets the sequence back, and so issues that value twice. It also found guards on `pg_locks` and `txid_current_if_assigned` that saw
+it, sets the sequence back, and so issues that value twice. Forbidding it after every `setval` then gave needless 40001 errors.
+ It also found guards on `pg_locks` and `txid_current_if_assigned` that saw
 the undone run's locks and id. Both are now hidden from the session until it needs them again. Releasing those locks instead would lose
 the place in the queue for which the statement was undone.
 

@@ -174,8 +174,8 @@ void CatalogFunctionContext::SetSequenceValue(Oid sequence, int64_t value, bool 
   CatalogTransaction& catalog = GetCatalogTransaction();
   const Table& table = LockSequence(sequence, privilege::kUpdate);
   catalog.SetSequencePosition(table, {value, is_called});
-  // A rerun would take values from the new position, and then set the sequence back to it.
-  catalog.GetTransaction().ForbidRerun();
+  // A rerun would repeat an earlier read at the new position, and then set the sequence back to it.
+  if (catalog.MayHaveReadSequence(table)) catalog.GetTransaction().ForbidRerun();
 }
 
 // ALTER SEQUENCE gives the sequence a new counter, so the old one must not move while that is uncommitted.

@@ -10,6 +10,11 @@
 #include "sql/catalog/stored_catalog.h"
 
 namespace tusker::sql {
+namespace {
+
+uint64_t GetSequenceBit(const Table& sequence) { return uint64_t{1} << (sequence.oid / 2 % 64); }
+
+}  // namespace
 
 // A reader of a table that the skipped versions have changed gets the stamp of their lock, which raises its
 // dependency LSN. A writer may be affected by changes whose locks do not conflict with its own.
@@ -94,6 +99,7 @@ int64_t CatalogTransaction::AllocateRowIdPrefix() {
 }
 
 int64_t CatalogTransaction::AdvanceSequence(const Table& sequence) {
+  read_sequence_bits_ |= GetSequenceBit(sequence);
   const SequenceOptions& options = *sequence.sequence;
   const std::optional<int64_t> value = transaction_.GetEngine().GetNextSequenceValue(
       transaction_.GetSession(), options.counter_id,
@@ -116,7 +122,12 @@ void CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosi
                                             {position.last_value, position.is_called});
 }
 
+bool CatalogTransaction::MayHaveReadSequence(const Table& sequence) const {
+  return (read_sequence_bits_ & GetSequenceBit(sequence)) != 0;
+}
+
 SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) {
+  read_sequence_bits_ |= GetSequenceBit(sequence);
   const std::optional<transaction::SequenceState> state =
       transaction_.GetEngine().GetSequenceState(transaction_.GetSession(), sequence.sequence->counter_id);
   if (!state.has_value()) return {sequence.sequence->restart_value, false};

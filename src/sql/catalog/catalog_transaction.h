@@ -90,6 +90,8 @@ class CatalogTransaction {
   // Throws 22003 if the value is out of bounds.
   void SetSequencePosition(const Table& sequence, SequencePosition position);
   SequencePosition GetSequencePosition(const Table& sequence);
+  // False only if this transaction has called neither AdvanceSequence nor GetSequencePosition for it.
+  bool MayHaveReadSequence(const Table& sequence) const;
 
   // For sql/ddl. The caller holds a lock that excludes other changes of the same object.
   void PutTable(Table table);
@@ -117,6 +119,7 @@ class CatalogTransaction {
   std::shared_ptr<const CatalogSnapshot> snapshot_;
   std::shared_ptr<const CatalogSnapshot> pinned_;
   uint64_t pinned_snapshot_lsn_ = 0;
+  uint64_t read_sequence_bits_ = 0;  // By a hash of the OID.
   uint64_t base_version_ = 0;        // The committed version under snapshot_.
   mutable size_t marked_count_ = 0;  // No rollback stops between later changes, so they can be merged.
   size_t applied_count_ = 0;         // How many of changes_ snapshot_ includes.

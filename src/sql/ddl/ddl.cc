@@ -134,6 +134,8 @@ void RequireNoOpenCursor(const SchemaChange& change, const CatalogSnapshot& befo
     if (table == nullptr || table->kind != TableKind::kTable ||
         !change.GetSession().IsReadByCursor(table->oid))
       continue;
+    // A cascade may take a foreign key or a default from a table that stays.
+    if (statement.kind == Kind::kDrop && change.FindTable(table->oid) != nullptr) continue;
     ThrowError(sqlstate::kObjectInUse,
                "cannot {} because table \"{}\" is being used by an open cursor of this session",
                statement.command_tag, table->name);

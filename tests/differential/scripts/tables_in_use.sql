@@ -55,3 +55,13 @@ ALTER TABLE permission ALTER mask TYPE bigint;
 CREATE FUNCTION copy_rows() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
   CREATE TABLE copied AS SELECT generate_series(1, 3); GET DIAGNOSTICS n = ROW_COUNT; RETURN n; END $$;
 SELECT copy_rows();
+
+-- A cursor on a child does not keep its parent from being dropped.
+CREATE TABLE dropped_parent (id int PRIMARY KEY);
+CREATE TABLE kept_child (id int REFERENCES dropped_parent);
+INSERT INTO kept_child VALUES (NULL);
+BEGIN;
+DECLARE children CURSOR FOR SELECT id FROM kept_child;
+DROP TABLE dropped_parent CASCADE;
+FETCH ALL FROM children;
+COMMIT;
