@@ -14,6 +14,7 @@ and frees its operators. It stays paused, so a cancel request or `statement_time
 | Free the row buffers at each pause | An outer row of a join still points into them, and it does nothing for sorts. |
 | Spool the encoded output in the connection | It covers every kind of result, but the statement would end, and a timeout could no longer free the transaction's locks. |
 | Start a spill every 200 ms | Tried. Seven ran at once, each got half of its buffers, and they failed with 53200. They now take turns. |
+| Copy each row into the store | Tried. It took twice the row's size, which the last reader had not always left. Long rows now go to the file in pieces of 30 KiB. |
 
 **Cost.** The result takes space on the host's disk, and fails with 53400 if it does not fit. A portal with a row limit and a `FETCH` are not spilled, since
 their clients may never ask for the rest. Speed was not measured.

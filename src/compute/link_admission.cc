@@ -21,8 +21,8 @@ constexpr int64_t kInterruptionCheckIntervalNs = 100 * kMillisecond;
 // A request whose BEGIN the gateway has answered opens a transaction even if it fails. Those leave this much.
 constexpr int64_t kKeptHeadroomBytes = 5 * kMiB / 4;
 constexpr int64_t kFailedTransactionBytes = 5 * kKiB / 2;
-// A spill needs as much memory as sending a row did, which may be left for only one statement. So they spill
-// one after another, unless a result takes longer than this.
+// A spill may need memory for its next row, and a few may free enough. So statements spill one after another,
+// unless a result takes longer than this.
 constexpr int64_t kExclusiveSpillNs = 5 * kSecond;
 
 }  // namespace

@@ -61,6 +61,11 @@ void Arbiter::RevokeUnusedBudgets(const Pass& pass) {
     const bool is_revocable = holder->IsWaiting() || (holder->activity == Claim::Activity::kAwaitingClient &&
                                                       pass.now_ns - last_progress_ns_ >= kRunningStallNs);
     if (is_revocable && holder->promised_bytes.exchange(0) > 0) SetBudget(*holder, holder->held_bytes);
+    // The last step of a paused statement's budget. Many of those would keep the bonus from the others.
+    if (!holder->IsWaiting() && holder->activity == Claim::Activity::kAwaitingClient &&
+        holder->promised_bytes == 0 && holder->budget_bytes == AccountScope::kMaxSmallBytes) {
+      SetBudget(*holder, std::max<int64_t>(holder->held_bytes, 1));
+    }
   }
 }
 

@@ -182,9 +182,9 @@ void ExecutionState::BufferRemainingRows(bool should_spill) {
   auto* rows = arena_.New<BufferedRows>(context_);
   if (should_spill) rows->store.Spill();
   std::string record;
-  while (Next() != nullptr) {
-    EncodeColumns(tree_.outputs, slots_, record);
-    rows->store.Append(record);
+  for (std::vector<std::string_view> parts; Next() != nullptr;) {
+    ListEncodedParts(tree_.outputs, slots_, record, parts);
+    rows->store.AppendParts(parts);
   }
   buffered_rows_ = rows;
 }

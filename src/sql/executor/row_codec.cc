@@ -1,6 +1,7 @@
 #include "sql/executor/row_codec.h"
 
 #include <cstring>
+#include <utility>
 
 #include "common/encoding.h"
 
@@ -12,7 +13,8 @@ enum Tag : char { kNull, kInt32, kInline, kExternal };
 // The tag, the scale, and the word or the length.
 constexpr size_t kMaxHeaderBytes = 11;
 
-char* WriteValue(Value value, char* output) {
+// All but the external bytes.
+[[gnu::always_inline]] inline char* WriteHeader(Value value, char* output) {
   if (value.IsNull()) {
     *output = kNull;
     return output + 1;
@@ -30,8 +32,14 @@ char* WriteValue(Value value, char* output) {
     return output + 11;
   }
   Store<uint32_t>(output + 3, size);
-  std::memcpy(output + 7, value.GetBytes().data(), size);
-  return output + 7 + size;
+  return output + 7;
+}
+
+char* WriteValue(Value value, char* output) {
+  output = WriteHeader(value, output);
+  const uint32_t size = value.GetExternalSize();
+  if (size > 0) std::memcpy(output, value.GetBytes().data(), size);
+  return output + size;
 }
 
 }  // namespace
@@ -68,6 +76,18 @@ void EncodeColumns(std::span<const ColumnId> columns, const Value* slots, std::s
   char* position = output.data();
   for (const ColumnId column : columns) position = WriteValue(slots[column], position);
   output.resize(position - output.data());
+}
+
+void ListEncodedParts(std::span<const ColumnId> columns, const Value* slots, std::string& headers,
+                      std::vector<std::string_view>& parts) {
+  headers.resize(columns.size() * kMaxHeaderBytes);
+  parts.clear();
+  char* position = headers.data();
+  for (const ColumnId column : columns) {
+    const char* const header = std::exchange(position, WriteHeader(slots[column], position));
+    parts.emplace_back(header, position - header);
+    if (slots[column].GetExternalSize() > 0) parts.push_back(slots[column].GetBytes());
+  }
 }
 
 void DecodeColumns(std::span<const ColumnId> columns, const char* input, Value* slots) {

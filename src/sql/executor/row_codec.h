@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/binder/bound_expression.h"
 #include "sql/types/value.h"
@@ -16,6 +17,9 @@ const char* ReadValue(const char* input, Value& value);
 
 // Replaces `output` with the values of `columns`.
 void EncodeColumns(std::span<const ColumnId> columns, const Value* slots, std::string& output);
+// Replaces `parts` with pieces of the same encoding, which point into `headers` and into the values.
+void ListEncodedParts(std::span<const ColumnId> columns, const Value* slots, std::string& headers,
+                      std::vector<std::string_view>& parts);
 void DecodeColumns(std::span<const ColumnId> columns, const char* input, Value* slots);
 
 }  // namespace tusker::sql

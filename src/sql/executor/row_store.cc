@@ -11,6 +11,10 @@ namespace {
 
 constexpr int64_t kMinChunkBytes = 1 * kKiB;
 constexpr int64_t kMaxChunkBytes = 128 * kKiB;
+// Fits a block of a spill file, with its header.
+constexpr int64_t kPieceBytes = 30 * kKiB;
+// After Spill, chunks grow beyond that only to keep their list short.
+constexpr int64_t kSpilledChunkDivisor = 1024;
 // Small stores are common, and are not worth the accountant's shared counters.
 constexpr int64_t kUnchargedBytes = 4 * kKiB;
 
@@ -50,25 +54,32 @@ std::string_view RowStore::Reader::Read(uint64_t index) {
   return {chunk_->bytes.get() + begin, chunk_->GetBegin(position + 1) - begin};
 }
 
-void RowStore::Append(std::string_view record) {
-  if (is_spilling_ && std::ssize(record) >= kMaxChunkBytes) return AppendToFile(record);
+void RowStore::AppendParts(std::span<const std::string_view> parts) {
+  size_t record_bytes = 0;
+  for (const std::string_view part : parts) record_bytes += part.size();
+  if (is_spilling_ && record_bytes > kPieceBytes) return AppendToFile(parts, record_bytes);
   // The last chunk has been spilled if an exception has ended AddChunk.
-  if (spilled_count_ == chunks_.size() || !chunks_.back().chunk->HasRoomFor(record.size()))
-    AddChunk(record.size());
+  if (spilled_count_ == chunks_.size() || !chunks_.back().chunk->HasRoomFor(record_bytes))
+    AddChunk(record_bytes);
   Chunk& chunk = *chunks_.back().chunk;
   const size_t begin = chunk.GetBegin(chunk.record_count);
-  std::copy(record.begin(), record.end(), chunk.bytes.get() + begin);
-  Store<uint32_t>(chunk.GetOffsetAddress(chunk.record_count++), begin + record.size());
+  char* position = chunk.bytes.get() + begin;
+  for (const std::string_view part : parts) position = std::copy(part.begin(), part.end(), position);
+  Store<uint32_t>(chunk.GetOffsetAddress(chunk.record_count++), begin + record_bytes);
   ++record_count_;
 }
 
-// As a chunk of its own, without the copy in memory.
-void RowStore::AppendToFile(std::string_view record) {
+// As a chunk of its own, in pieces that each fit a block of the file.
+void RowStore::AppendToFile(std::span<const std::string_view> parts, size_t record_bytes) {
   SpillChunks();
   char end_offset[4];
-  Store<uint32_t>(end_offset, record.size());
+  Store<uint32_t>(end_offset, record_bytes);
   const uint64_t begin_offset = file_->Flush();
-  file_->Append({end_offset, sizeof end_offset}, record);
+  file_->Append({end_offset, sizeof end_offset}, {});
+  for (const std::string_view part : parts) {
+    for (size_t offset = 0; offset < part.size(); offset += kPieceBytes)
+      file_->Append({}, part.substr(offset, kPieceBytes));
+  }
   chunks_.push_back({record_count_, nullptr, {begin_offset, file_->Flush()}});
   ++spilled_count_;
   ++record_count_;
@@ -90,8 +101,10 @@ void RowStore::Clear() {
 }
 
 void RowStore::AddChunk(size_t record_bytes) {
-  const int64_t size_bytes = std::max(static_cast<int64_t>(record_bytes) + 4,
-                                      std::clamp(total_bytes_ / 2, kMinChunkBytes, kMaxChunkBytes));
+  const int64_t size_bytes =
+      std::max(static_cast<int64_t>(record_bytes) + 4,
+               is_spilling_ ? std::clamp(total_bytes_ / kSpilledChunkDivisor, kPieceBytes, kMaxChunkBytes)
+                            : std::clamp(total_bytes_ / 2, kMinChunkBytes, kMaxChunkBytes));
   auto chunk = std::make_shared<Chunk>(accountant_);
   if (total_bytes_ + size_bytes > kUnchargedBytes &&
       (is_spilling_ || resident_bytes_ + size_bytes > GetOperatorLimitBytes(accountant_, resident_bytes_) ||
@@ -129,13 +142,16 @@ std::shared_ptr<const RowStore::Chunk> RowStore::LoadChunk(uint64_t index) {
   SpillReader reader(*file_, location.extent);
   reader.Next();
   const std::string_view offsets = reader.GetKey();
-  const std::string_view records = reader.GetPayload();
+  // The offset of the last record comes first.
+  const size_t records_bytes = Load<uint32_t>(offsets.data());
   auto chunk = std::make_shared<Chunk>(accountant_);
-  chunk->reservation.Grow(static_cast<int64_t>(records.size() + offsets.size()));
-  chunk->Allocate(records.size() + offsets.size());
-  std::copy(offsets.begin(), offsets.end(), std::copy(records.begin(), records.end(), chunk->bytes.get()));
+  chunk->reservation.Grow(static_cast<int64_t>(records_bytes + offsets.size()));
+  chunk->Allocate(records_bytes + offsets.size());
+  std::copy(offsets.begin(), offsets.end(), chunk->bytes.get() + records_bytes);
   chunk->first_index = location.first_index;
   chunk->record_count = offsets.size() / 4;
+  char* position = std::ranges::copy(reader.GetPayload(), chunk->bytes.get()).out;
+  while (reader.Next()) position = std::ranges::copy(reader.GetPayload(), position).out;
   return chunk;
 }
 

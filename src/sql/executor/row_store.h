@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,10 +38,12 @@ class RowStore {
 
   RowStore(SpillSpace& space, memory::Accountant& accountant) : space_(space), accountant_(accountant) {}
 
-  void Append(std::string_view record);
+  void Append(std::string_view record) { AppendParts({&record, 1}); }
+  // Appends one record.
+  void AppendParts(std::span<const std::string_view> parts);
   uint64_t GetRecordCount() const { return record_count_; }
   void Clear();
-  // Moves the records to the file. From now on, at most one small chunk of later ones stays in memory.
+  // Moves the records to the file. From now on, an append needs little memory, however long its record.
   void Spill();
 
  private:
@@ -54,7 +57,7 @@ class RowStore {
 
   void AddChunk(size_t record_bytes);
   void SpillChunks();
-  void AppendToFile(std::string_view record);
+  void AppendToFile(std::span<const std::string_view> parts, size_t record_bytes);
   std::shared_ptr<const Chunk> LoadChunk(uint64_t index);
 
   SpillSpace& space_;
