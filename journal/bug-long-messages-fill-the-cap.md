@@ -10,6 +10,12 @@ message only asks for a budget, and keeps the first KiB, so 6,800 of them came b
 **Fix.** Long messages have recall queues of their own, which stop while 16 wait for a budget and the capacity is exhausted. Short requests, such as `COMMIT`, pass them.
 With only that, the messages ran one at a time, each after a round trip to the gateway: 45 s on a busy machine. Now eight may use the headroom at once.
 
+Polling 3,400 waiters every 10 ms then took over half of the CPU of 1 unit. With a pause that follows the poll's duration, the 12,000 transactions took 15 s instead of 44.
+
+**Still open.** 4,500 transactions of about 16 KB (each with a cursor) at 1 unit take 6 MB beyond the capacity, and about 100 of their next statements fail with 53200.
+Counting 32 KiB for each admitted transaction that had not run yet changed nothing. The likely cause is that the gate counts a smaller minimum for the pool while the host's
+grant is partial. With the whole minimum counted, `test_20000_sessions` did not get all of its waiters in time, in one run on a very busy machine. Both changes were taken out.
+
 **Cost.** Not measured. The queues are used only while memory is short.
 
 **Test.** `test_open_transactions_that_fill_the_memory_send_long_messages`, which also requires that transactions that were not admitted at first finish later.

@@ -24,6 +24,14 @@ int64_t GetMaxStackCount() {
   return std::max(max_map_count * 7 / 8 / 2 - kMaxOverdrawnStackCount, kMaxOverdrawnStackCount);
 }
 
+// A pool below its minimum leaves free memory that the arbiter does not grant, so statements could not use
+// it.
+int64_t GetUsableHeadroomBytes(const memory::Accountant& accountant) {
+  const int64_t pool_bytes = accountant.GetUsedBytes(memory::Consumer::kBufferPool);
+  const int64_t missing_bytes = pool_bytes > 0 ? memory::Accountant::kMinBufferPoolBytes / 2 - pool_bytes : 0;
+  return accountant.GetHeadroomBytes() - std::max<int64_t>(missing_bytes, 0);
+}
+
 }  // namespace
 
 FiberBudget::FiberBudget(memory::Accountant& accountant)
@@ -53,7 +61,7 @@ void FiberBudget::RemoveParkedJob() {
 void FiberBudget::UpdateHeadroom() {
   if (IsMutationEnabled("admit_without_room_for_stacks")) return;
   const int64_t kept_bytes = std::min(kMiB, accountant_.GetCapBytes() / kStackShareDivisor);
-  const int64_t bytes = accountant_.GetHeadroomBytes();
+  const int64_t bytes = GetUsableHeadroomBytes(accountant_);
   headroom_ = bytes < kept_bytes           ? Headroom::kForNone
               : bytes < kept_bytes * 3 / 2 ? Headroom::kForHolders
                                            : Headroom::kForAll;
@@ -98,7 +106,8 @@ bool FiberBudget::CanOverdraw() {
 
 bool FiberBudget::CanStartAwaitedJob() const {
   return parked_count_ < max_stack_count_ + kMaxOverdrawnStackCount + kHolderReserveCount &&
-         accountant_.GetHeadroomBytes() >= 2 * (kStackChargeBytes + memory::AccountScope::kMaxSmallBytes);
+         GetUsableHeadroomBytes(accountant_) >=
+             2 * (kStackChargeBytes + memory::AccountScope::kMaxSmallBytes);
 }
 
 }  // namespace tusker::compute

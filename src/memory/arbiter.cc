@@ -18,6 +18,10 @@ using Outcome = Claim::Outcome;
 
 // Capacity also changes without an event of the arbiter, as when small statements end.
 constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
+// A poll of thousands of waiters must leave the smallest size's CPU to the statements, and still repeat its
+// reports before they expire.
+constexpr int64_t kPollPauseFactor = 100;
+constexpr int64_t kMaxPollIntervalNs = 80 * kMillisecond;
 // Thousands of computes may wait for their host at once, and its answer triggers a review anyway.
 constexpr int64_t kGrantPollIntervalNs = 250 * kMillisecond;
 constexpr int64_t kInterruptionCheckIntervalNs = 50 * kMillisecond;
@@ -189,8 +193,12 @@ void Arbiter::StartPoller() {
     for (int64_t interval_ns = kPollIntervalNs;;) {
       io::SleepFor(interval_ns);
       const std::lock_guard lock(link->mutex);
+      const int64_t start_ns = io::GetMonotonicNs();
       if (link->arbiter == nullptr || !link->arbiter->Poll()) return;
-      interval_ns = link->arbiter->accountant_.IsAwaitingGrant() ? kGrantPollIntervalNs : kPollIntervalNs;
+      interval_ns = link->arbiter->accountant_.IsAwaitingGrant()
+                        ? kGrantPollIntervalNs
+                        : std::clamp((io::GetMonotonicNs() - start_ns) * kPollPauseFactor, kPollIntervalNs,
+                                     kMaxPollIntervalNs);
     }
   });
 }
