@@ -13,8 +13,9 @@ With only that, the messages ran one at a time, each after a round trip to the g
 Polling 3,400 waiters every 10 ms then took over half of the CPU of 1 unit. With a pause that follows the poll's duration, the 12,000 transactions took 15 s instead of 44.
 
 **Still open.** 4,500 transactions of about 16 KB (each with a cursor) at 1 unit take 6 MB beyond the capacity, and about 100 of their next statements fail with 53200.
-Counting 32 KiB for each admitted transaction that had not run yet changed nothing. The likely cause is that the gate counts a smaller minimum for the pool while the host's
-grant is partial. With the whole minimum counted, `test_20000_sessions` did not get all of its waiters in time, in one run on a very busy machine. Both changes were taken out.
+Two guesses were wrong, and their changes were taken out: that the gate admits a burst before its state is charged, and that it counts too small a minimum for the pool
+under a partial grant. A third was not tested: each open transaction keeps its last parameter, for which the gate has given up its allowance, and statements that wait for that
+memory take the last eight stacks from the commits.
 
 **Cost.** Not measured. The queues are used only while memory is short.
 
