@@ -36,6 +36,28 @@ bool HasNameAt(const std::vector<NameInterval>& history, const std::string& name
   return interval != nullptr && (time_us < interval->end_time_us || interval->end_time_us == INT64_MAX);
 }
 
+bool HasAnyNameAt(const std::vector<NameInterval>& history, int64_t time_us) {
+  return std::ranges::any_of(
+      history, [&](const NameInterval& each) { return HasNameAt(history, each.name, time_us); });
+}
+
+// A record from an etcd snapshot lacks the later renames and drops of a database that has been purged. So a
+// closed interval of `archived` that `recorded` should have, and does not, replaces `recorded` up to its end.
+std::vector<NameInterval> MergeNameHistories(std::vector<NameInterval> recorded,
+                                             std::vector<NameInterval> archived) {
+  const auto is_missing = [&](const NameInterval& interval) {
+    return interval.end_time_us != INT64_MAX && interval.start_time_us >= recorded[0].start_time_us &&
+           std::ranges::count(recorded, interval.end_time_us, &NameInterval::end_time_us) == 0;
+  };
+  if (recorded.empty()) return recorded;
+  while (!archived.empty() && !is_missing(archived.back())) archived.pop_back();
+  if (archived.empty()) return recorded;
+  const int64_t end_time_us = archived.back().end_time_us;
+  std::ranges::copy_if(recorded, std::back_inserter(archived),
+                       [&](const NameInterval& interval) { return interval.start_time_us >= end_time_us; });
+  return archived;
+}
+
 }  // namespace
 
 std::string ArchiveCatalog::Entry::FormatName() const {
@@ -110,8 +132,8 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   const std::optional<Entry> entry = record != nullptr ? MakeNewEntry(*record) : std::nullopt;
   if (!entry) return absl::OkStatus();
   const std::string assignment = Encode(record->assignment);
-  TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(
-      FormatId(id), Encode(NameHistory{entry->version, GetNameHistory(*record)})));
+  const NameHistory history{entry->version, ReadNameHistory(*entry)};
+  TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(FormatId(id), Encode(history)));
   TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));
   const Entry previous = std::exchange(entries_[id], *entry);
   if (previous.id != 0) return objects_.RemoveObject(previous.FormatName());
@@ -185,10 +207,12 @@ absl::Status ArchiveCatalog::CheckEveryVolumeIsListed(
 }
 
 std::vector<NameInterval> ArchiveCatalog::ReadNameHistory(const Entry& entry) const {
-  if (const DatabaseRecord* record = store_.FindDatabaseOrTombstone(entry.id)) return GetNameHistory(*record);
-  if (auto history = name_histories_.ReadStruct<NameHistory>(FormatId(entry.id));
-      history.ok() && history->version >= entry.version)
-    return std::move(history->intervals);
+  const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(entry.id);
+  // The record can change or be deleted while the read is parked.
+  const auto recorded = record != nullptr ? std::optional(GetNameHistory(*record)) : std::nullopt;
+  auto history = name_histories_.ReadStruct<NameHistory>(FormatId(entry.id));
+  if (recorded) return history.ok() ? MergeNameHistories(*recorded, history->intervals) : *recorded;
+  if (history.ok() && history->version >= entry.version) return std::move(history->intervals);
   return GetNameHistory({.assignment = {.database_name = entry.database_name},
                          .state = entry.expiry_time_us == 0 ? DatabaseState::kReady : DatabaseState::kPurging,
                          .create_time_us = entry.create_time_us,
@@ -198,9 +222,12 @@ std::vector<NameInterval> ArchiveCatalog::ReadNameHistory(const Entry& entry) co
 std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
     const std::map<control::DatabaseId, Entry>& entries, const std::string& name, int64_t time_us) const {
   std::vector<Entry> holders;
+  std::vector<Entry> own_holders;
   int64_t holder_start_time_us = INT64_MAX;
-  // Each with the time until which it may have had the name.
+  // Each with the time until which it may have had the name, or zero if it did not have it by `time_us`.
   std::vector<std::pair<Entry, int64_t>> namesakes;
+  // The other entries whose history starts after `time_us`.
+  std::vector<Entry> unknown_name_entries;
   for (const auto& [id, entry] : entries) {
     const bool is_namesake = entry.database_name == name;
     // A rename raises the version to the wall-clock time.
@@ -208,21 +235,28 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
     if (entry.create_time_us > time_us || (!is_namesake && change_time_us < time_us)) continue;
     const std::vector<NameInterval> history = ReadNameHistory(entry);
     const NameInterval* const interval = FindInterval(history, name, time_us);
+    const int64_t known_time_us = history.empty() ? change_time_us : history[0].start_time_us;
+    const bool is_name_unknown = history.empty() || time_us < known_time_us;
     if (HasNameAt(history, name, time_us)) {
-      if (store_.FindDatabaseOrTombstone(id) != nullptr) return {entry};
-      holders.push_back(entry);
+      (store_.FindDatabaseOrTombstone(id) != nullptr ? own_holders : holders).push_back(entry);
       holder_start_time_us = std::min(holder_start_time_us, interval->start_time_us);
-    } else if (is_namesake) {
-      const int64_t known_time_us = history.empty() ? change_time_us : history[0].start_time_us;
-      const int64_t unknown_end_time_us = history.empty() || time_us < known_time_us ? known_time_us : 0;
-      namesakes.emplace_back(entry, interval != nullptr ? interval->end_time_us : unknown_end_time_us);
+    } else if (is_name_unknown && (is_namesake || (!history.empty() && history[0].name == name))) {
+      namesakes.emplace_back(entry, known_time_us);
+    } else if (is_namesake || (interval != nullptr && !HasAnyNameAt(history, time_us))) {
+      namesakes.emplace_back(entry, interval != nullptr ? interval->end_time_us : 0);
+    } else if (is_name_unknown) {
+      unknown_name_entries.push_back(entry);
     }
   }
+  if (!own_holders.empty()) return own_holders;
   // Intervals overlap if clusters share the archive, as one that rehearses a recovery does.
   const bool has_holder = !holders.empty();
   for (const auto& [entry, end_time_us] : namesakes) {
     if (!has_holder || end_time_us > holder_start_time_us) holders.push_back(entry);
   }
+  // A database that took the name after `time_us` may have taken it from one whose rename is not recorded.
+  if (!has_holder && namesakes.size() == 1 && namesakes[0].second == 0)
+    std::ranges::copy(unknown_name_entries, std::back_inserter(holders));
   return holders;
 }
 
@@ -243,18 +277,21 @@ absl::StatusOr<control::Assignment> ArchiveCatalog::FindDatabase(const DatabaseR
   // SaveChanges may not have run yet.
   if (term_ == 0)
     environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix).IgnoreError();
-  for (const auto* record : {store_.FindLiveDatabase(reference.name),
-                             reference.id ? store_.FindDatabase(*reference.id) : nullptr}) {
-    if (record != nullptr && reference.Matches(*record) &&
-        (reference.id || HasNameAt(GetNameHistory(*record), reference.name, time_us)))
-      return record->assignment;
+  if (const DatabaseRecord* record = reference.id ? store_.FindDatabase(*reference.id) : nullptr;
+      record != nullptr && reference.Matches(*record))
+    return record->assignment;
+  if (const DatabaseRecord* record = store_.FindLiveDatabase(reference.name);
+      record != nullptr && !reference.id && time_us == archive::kLatestTimeUs) {
+    control::Assignment assignment = record->assignment;
+    if (HasNameAt(ReadNameHistory(MakeEntry(*record)), reference.name, time_us)) return assignment;
   }
   TUSKER_ASSIGN_OR_RETURN(auto entries, ListEntries());
-  // The records may be ahead of their entries.
+  // The records may be ahead of their entries or, after a restore of etcd, behind them.
   for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
     for (const auto& [id, record] : *records) {
-      if (entries.contains(id) || MakeNewEntry(record) || record.state == DatabaseState::kReady)
-        entries[id] = MakeEntry(record);
+      if (!entries.contains(id) && !MakeNewEntry(record) && record.state != DatabaseState::kReady) continue;
+      const uint64_t archived_version = std::exchange(entries[id], MakeEntry(record)).version;
+      entries[id].version = std::max(record.version, archived_version);
     }
   }
   const int64_t now_us = environment_.GetClock().GetWallTimeUs();

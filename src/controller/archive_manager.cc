@@ -96,7 +96,10 @@ absl::StatusOr<control::Assignment> ArchiveManager::FindDatabase(const std::stri
 }
 
 absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name) {
-  TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(name, archive::kLatestTimeUs));
+  const DatabaseRecord* const live_record = store_.FindLiveDatabase(name);
+  const std::string reference =
+      live_record != nullptr ? FormatQualifiedName(name, live_record->assignment.database_id) : name;
+  TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(reference, archive::kLatestTimeUs));
   const control::DatabaseId id = source.database_id;
   const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id));
   storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();

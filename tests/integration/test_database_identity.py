@@ -13,6 +13,7 @@ from control_plane_support import (
     stop_nodes,
 )
 from test_archive import IDS_SQL, get_restore_error, get_time, insert_and_archive, list_ranges, read_restored
+from test_fleet_restore import replace_etcd, save_snapshot
 
 from support.clients import run_psql
 from support.cluster import wait_until
@@ -118,6 +119,24 @@ def test_restore_follows_the_name_through_time(start_cluster, tmp_path):
     assert read_restored(empty_cluster, "latest") == [1, 2, 4]
     assert read_restored(empty_cluster, copy_time) == [1]
     assert read_restored(empty_cluster, original_time) == [1, 2]
+
+
+def test_restore_ignores_a_purged_database_that_an_etcd_snapshot_lists(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    purged_time = insert_and_archive(cluster, create_with_row(cluster, "source"), 2)
+    purged_id = cluster.get_database_status("source")["id"]
+    save_snapshot(cluster)
+    cluster.drop_database("source")
+    wait_until(lambda: list(tmp_path.glob(f"databases/source.{purged_id}.*.*.[1-9]*")))
+    restore_time = insert_and_archive(cluster, create_with_row(cluster, "source", 3), 4)
+    cluster.run("db", "drop", "source")
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: "source" in list_databases(cluster, "dropped"))
+    assert read_restored(cluster, restore_time) == [3]
+    assert purged_id in get_restore_error(cluster, "latest")
+    cluster.drop_database(f"source.{purged_id}")
+    assert read_restored(cluster, restore_time) == [3]
+    assert read_restored(cluster, purged_time) == [1]
 
 
 def test_a_rehearsal_does_not_hide_the_real_database(start_cluster, tmp_path):
