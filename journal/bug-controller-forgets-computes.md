@@ -17,6 +17,11 @@ Storing each compute's address in etcd was rejected: it takes a write for every 
 A gateway's report counts only while another host answers it, while the agent's heartbeats are punctual, and from more than half of the gateways.
 Otherwise a gateway's own partition, or a paused agent, would close sessions for nothing. So a host that at most half of the gateways cannot reach stays.
 
+The independent test of these fixes found a regression. A report has a duration, which the controller dates back from its arrival. A gateway that was paused
+while an agent returned reported the agent's earlier absence, and the healthy host failed over. Now a gateway whose ping round is more than 500 ms late reports
+nothing and starts its counts again, so a gateway that stalls that often cannot cause a failover
+(`test_a_resumed_gateway_does_not_report_an_earlier_pause_of_an_agent`).
+
 **Cost.** Each gateway pings each agent four times a second, if there are several. Not measured.
 
 **Tests.** `tests/integration/test_host_failures.py`, which also covers the restart of a compute with a stuck worker; the scenarios `host_without_gateways` and

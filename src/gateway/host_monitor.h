@@ -28,11 +28,15 @@ class HostMonitor {
   };
 
   void PingHosts();
+  // The controller dates a silence back from the arrival of its report, so the rounds before a pause of this
+  // gateway must not count after it.
+  bool IsRoundOverdue() const;
 
   const io::Environment environment_;
   const std::string cluster_key_;
   std::map<std::string, Host> hosts_;  // By address.
   bool is_pinging_ = false;
+  int64_t last_round_time_ns_ = 0;
 };
 
 }  // namespace tusker::gateway

@@ -1,7 +1,9 @@
 """Hosts whose agent, worker or links fail while the rest of them runs."""
 
 import contextlib
+import os
 import re
+import signal
 import time
 from pathlib import Path
 
@@ -63,6 +65,21 @@ def test_a_new_leader_keeps_a_compute_whose_agent_is_down(two_hosts):
         find_leader(two_hosts)
         time.sleep(FAILOVER_DELAY_SECONDS)
         assert connection.execute("SELECT id FROM t").fetchone() == (1,)
+
+
+def test_a_resumed_gateway_does_not_report_an_earlier_pause_of_an_agent(two_hosts):
+    with psycopg.connect(create_on_second_host(two_hosts), autocommit=True) as connection:
+        agent_pid, gateway_pid = (two_hosts.get_node(name)["pid"] for name in ("agent-2", "gateway-1"))
+        connection.execute("BEGIN; INSERT INTO t VALUES (2)")
+        for _ in range(2):
+            os.kill(agent_pid, signal.SIGSTOP)
+            time.sleep(3)
+            os.kill(gateway_pid, signal.SIGSTOP)
+            os.kill(agent_pid, signal.SIGCONT)
+            time.sleep(2.5)
+            os.kill(gateway_pid, signal.SIGCONT)
+            time.sleep(2)
+        assert "is unreachable" not in two_hosts.data_directory.joinpath("nodes/controller-1/log").read_text()
 
 
 def test_a_returning_host_does_not_hide_a_running_compute(two_hosts):
