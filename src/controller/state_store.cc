@@ -206,7 +206,8 @@ absl::Status StateStore::PutNode(NodeRecord record, const Receipt& receipt) {
 
 absl::Status StateStore::DeleteNode(const std::string& name, const Receipt& receipt) {
   const auto check_is_unused = [&](const DatabaseRecord& record) {
-    if (!record.ListUsedNodeNames().contains(name)) return absl::OkStatus();
+    if (record.purge_request_time_us != 0 || !record.ListUsedNodeNames().contains(name))
+      return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format(
         "node \"{}\" still holds database \"{}\"; drain it first", name, record.assignment.database_name));
   };

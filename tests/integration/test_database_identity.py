@@ -175,6 +175,20 @@ def test_a_purge_decides_when_its_archive_expires(start_cluster, tmp_path):
     wait_until(lambda: not list(tmp_path.glob("databases/tenant_*")))
 
 
+def test_a_pending_purge_blocks_only_the_removal_of_a_running_node(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    create_with_row(cluster, "shop")
+    node_names = [f"storage-{number}" for number in range(1, 5)]
+    stop_nodes(cluster, *node_names)
+    cluster.drop_database("shop")
+    for name in node_names:
+        wait_until(lambda: cluster.run("node", "remove", name, check=False).returncode == 0)
+    assert 'purge of database "shop"' in get_error(cluster, "node", "remove", "storage-5")
+    stop_nodes(cluster, "controller-1")
+    start_nodes(cluster, "controller-1")
+    assert cluster.run_json("db", "list")["databases"] == []
+
+
 def test_replaced_nodes_do_not_bring_a_purged_database_back(start_cluster):
     cluster = start_cluster("--gateways", "1", "--storage-nodes", "9")
     create_with_row(cluster, "shop")
