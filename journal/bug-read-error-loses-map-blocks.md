@@ -13,3 +13,17 @@ page to store, which shows that a peer could read its own block. While part of t
 **Cost.** After a bad sector under the map, one more checkpoint precedes the repair.
 
 **Tests.** `DiskOutageTest.FailedReadsOfThePageMapLoseNoPage`. `SimulationTest.ReadErrorsBreakNoPromise` covers the bad sectors.
+
+## With writes during the fault, the blocks were still lost
+
+**Found by** the independent test of the storage fixes: reads failed on all six nodes for 15 s while a client inserted rows, and an untouched table became unreadable.
+
+**Cause.** A supplied page did not show that the peer could read its block: a newly formatted page is built from redo in memory. The nodes supplied such pages to each other, and each discarded its leaf.
+
+**Fix.** A node supplies pages only from a leaf that has no lost entry, and only after it has read that leaf and its directories from the disk, past the cache.
+
+**Rejected.** Keeping a block until peers have supplied all its pages would hold up to 2 GiB in memory for a directory.
+
+**Cost.** Up to four more block reads for each leaf in a reply; not measured. A leaf with a lost entry on all peers supplies none of its pages. A node of the previous release does not make the check.
+
+**Test.** `DiskOutageTest.PagesFormattedDuringFailedReadsDiscardNoMapBlock`.

@@ -45,6 +45,27 @@ class OutageScript {
     script_.Finish();
   }
 
+  // Peers build newly formatted pages from redo in memory, without their map.
+  void FormatPagesWhileReadsFail(bool is_map_loaded) {
+    CrashNodes(cluster_, kAllNames);
+    StartNodes(cluster_, kAllNames);
+    cluster_.GetScheduler().RunFor(100 * kMillisecond);
+    if (is_map_loaded) ReadPage(3001);
+    SetUnreadablePaths("/pages/");
+    for (int round = 0; round < 8; ++round) {
+      CommitPages(cluster_, writer_, 2, 24, 'x');
+      cluster_.GetScheduler().RunFor(500 * kMillisecond);
+    }
+    if (GetRarePathCount("simulator.read_failed") == 0) FailRun("no read failed");
+    if (GetRarePathCount("map_leaf_damaged") + GetRarePathCount("map_directory_damaged") > 0)
+      FailRun("a map block was discarded while no node could read its own");
+    SetUnreadablePaths("");
+    cluster_.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster_, kAllNames);
+    StartNodes(cluster_, kAllNames);
+    script_.Finish();
+  }
+
   void StartWithUnreadableJournals() {
     CrashNodes(cluster_, kAllNames);
     SetUnreadablePaths("/journal/");
@@ -55,12 +76,16 @@ class OutageScript {
   }
 
   // As if the directory were not mounted yet.
-  void StartWithoutDirectory(std::string_view directory) {
-    cluster_.CrashWriter(writer_);
+  void StartWithoutDirectory(std::string_view directory, bool keeps_writer = false) {
+    if (!keeps_writer) cluster_.CrashWriter(writer_);
     CrashNodes(cluster_, kAllNames);
     std::map<std::string, SimulatedDisk::Snapshot> hidden_files;
     for (Node& node : cluster_.GetNodes()) hidden_files[node.member.name] = TakeFiles(node, directory);
-    script_.StartWriter(kAllNames);
+    if (keeps_writer) {
+      workload_.Append(writer_);  // An idle writer would not notice the power loss.
+    } else {
+      script_.StartWriter(kAllNames);
+    }
     AttemptStarts();
     for (Node& node : cluster_.GetNodes()) {
       TakeFiles(node, directory);
@@ -121,6 +146,16 @@ class OutageScript {
 
 TEST(DiskOutageTest, FailedReadsOfThePageMapLoseNoPage) {
   EXPECT_EQ(FindFailure(4, [](uint64_t seed) { OutageScript(seed).FailPageReads(seed % 2 == 0); }), "");
+}
+
+TEST(DiskOutageTest, PagesFormattedDuringFailedReadsDiscardNoMapBlock) {
+  const auto body = [](uint64_t seed) { OutageScript(seed).FormatPagesWhileReadsFail(seed % 2 == 0); };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
+TEST(DiskOutageTest, ARunningWriterDeletesNoCopyWhileAllPageFilesAreMissing) {
+  const auto body = [](uint64_t seed) { OutageScript(seed).StartWithoutDirectory("/pages/", true); };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 TEST(DiskOutageTest, AStartWithAnUnreadableJournalChangesNothing) {

@@ -158,6 +158,28 @@ absl::StatusOr<BlockPointer> PageMap::ReadLeaf(MapLayer layer, uint32_t leaf_ind
   return nullptr;
 }
 
+bool PageMap::IsLeafIntact(uint32_t leaf_index) {
+  // A checksum mismatch is no failure here: a checkpoint may have reused the slot.
+  const auto is_readable = [&](BlockKind kind, uint32_t index, Location location) {
+    return file_.ReadVerifiedBlock(kind, index, location).ok();
+  };
+  const MapLeaves leaves = ReadLeaves(leaf_index);
+  if (leaves.has_read_error) return false;
+  const uint32_t directory_index = leaf_index / kMapFanout;
+  for (const MapLayer layer : kLayers) {
+    std::unique_lock lock(mutex_);
+    if (directory_index >= directories_[layer].size()) return true;
+    const Location directory_location = directories_[layer][directory_index].location;
+    lock.unlock();
+    if (FindMaxLsn(*leaves.blocks[layer]) == kLostLsn ||
+        !is_readable(kDirectoryKinds[layer], directory_index, directory_location) ||
+        !is_readable(kLeafKinds[layer], leaf_index, leaves.locations[layer])) {
+      return false;
+    }
+  }
+  return true;
+}
+
 absl::Status PageMap::WriteLeaves(uint32_t leaf_index, const std::array<BlockPointer, 2>& blocks) {
   std::array<Location, 2> locations;
   std::vector<BlockPointer> stored_blocks;

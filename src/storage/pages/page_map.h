@@ -63,6 +63,8 @@ class PageMap {
   uint32_t GetLeafLimit() const { return (page_id_limit_ + kMapFanout - 1) / kMapFanout; }
   std::array<Location, 2> GetLeafLocations(uint32_t leaf_index);
   MapLeaves ReadLeaves(uint32_t leaf_index, ReadErrorPolicy policy = ReadErrorPolicy::kKeepBlock);
+  // True if no entry of the leaf is lost, and the disk reads its blocks and their directories now.
+  bool IsLeafIntact(uint32_t leaf_index);
   bool HasUnflushedChanges();
 
   // Writes the blocks that are not null, and makes them current together. One fiber at a time for each leaf,

@@ -78,6 +78,13 @@ absl::StatusOr<std::vector<page::PageId>> PageStore::ListPagesAfter(Lsn lsn, uin
   return page_ids;
 }
 
+absl::Status PageStore::CheckLeafIntact(uint32_t leaf_index) {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> open, OpenForReading(0));
+  if (open == nullptr || open->map.IsLeafIntact(leaf_index)) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("map leaf {} of volume {} is unreadable or has lost entries", leaf_index, volume_id_));
+}
+
 absl::StatusOr<std::vector<page::PageId>> PageStore::Update(std::span<const PageUpdate> updates,
                                                             CachePolicy policy, WriteCallback on_written) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> open, OpenForWriting());

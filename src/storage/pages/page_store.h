@@ -26,6 +26,8 @@ class PageStore {
   absl::StatusOr<std::vector<page::PageId>> ListLostPages(uint64_t first_page_id, size_t max_count) {
     return ListPagesAfter(kLostLsn - 1, first_page_id, max_count);
   }
+  // Fails with kDataLoss unless PageMap::IsLeafIntact.
+  absl::Status CheckLeafIntact(uint32_t leaf_index);
 
   // These park, and need the writer's role. Update makes changes current, and Flush makes them durable. Once
   // the journal holds its result, FreeSupersededSlots lets the old versions be overwritten. After

@@ -27,6 +27,20 @@ Lsn MatchLog(StoredVolume& stored, const PeerCredentials& credentials) {
   return matching_end;
 }
 
+// A requester that cannot read its own map leaf discards it once a peer has supplied one of its pages. A page
+// that is built from redo in memory does not show that this node has the others.
+absl::Status CheckLeavesIntact(PageStore& store, page::PageId first_page_id,
+                               std::span<const page::PageId> page_ids) {
+  uint32_t leaf_index = first_page_id / kMapFanout;
+  TUSKER_RETURN_IF_ERROR(store.CheckLeafIntact(leaf_index));
+  for (const page::PageId page_id : page_ids) {
+    if (page_id / kMapFanout == leaf_index) continue;
+    leaf_index = page_id / kMapFanout;
+    TUSKER_RETURN_IF_ERROR(store.CheckLeafIntact(leaf_index));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request,
@@ -89,8 +103,12 @@ absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolu
   MatchLog(stored, request.credentials);
   PageService& pages = stored.GetPages();
   if (pages.GetEndLsn() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
-  auto reply = context.background_workers.Call(
-      [&] { return CollectPages(pages, request, context.options.pages_per_transfer); });
+  auto reply = context.background_workers.Call([&]() -> absl::StatusOr<FetchPagesReply> {
+    TUSKER_ASSIGN_OR_RETURN(FetchPagesReply collected,
+                            CollectPages(pages, request, context.options.pages_per_transfer));
+    TUSKER_RETURN_IF_ERROR(CheckLeavesIntact(pages.GetStore(), request.first_page_id, collected.page_ids));
+    return collected;
+  });
   TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   return reply;
 }

@@ -6,6 +6,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "io/parallel.h"
 #include "storage/pages/page_verification.h"
 #include "storage/replica/peer_service.h"
 #include "storage_protocol/quorum.h"
@@ -15,6 +16,27 @@ namespace {
 
 // Idle writers hear of a restart in groups, so that the busy ones, which reconnect unprompted, come first.
 constexpr int kWritersPerNotice = 100;
+
+// Every write quorum includes one of any three copies.
+constexpr int kMinRebuildSourceCount = 3;
+
+// A page file may be missing only because its directory is not mounted yet, on every node. Parks.
+bool CanPeersRebuildCopy(NodeContext& context, const AttachRequest& request) {
+  if (request.history.empty()) return false;
+  const Lsn required_lsn = std::max(request.commit_point, request.history.back().start_lsn);
+  int source_count = 0;
+  bool has_complete_source = false;
+  io::ForEachConcurrently(request.peers.size(), kMemberCount, [&](size_t index) {
+    const Member& peer = request.peers[index];
+    const auto state = context.peers.Call(peer.address, InspectRequest{request.fence.volume_id});
+    if (!state.ok() || state->node_name != peer.name || state->trust == Trust::kEmpty) return;
+    ++source_count;
+    if (FindCommonPrefix(state->log.history, state->log.end_lsn, request.history) >= required_lsn)
+      has_complete_source = true;
+  });
+  // An opening has counted the copies itself, and a forced one accepts fewer.
+  return has_complete_source && (source_count >= kMinRebuildSourceCount || request.commit_point == 0);
+}
 
 }  // namespace
 
@@ -165,6 +187,11 @@ absl::StatusOr<ReplicaState> RequestHandler::Serve(const FenceRequest& request, 
 absl::StatusOr<ReplicaState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
   const auto replica = FindReplicaToFence(request.fence);
   if (!replica.ok()) return replica.status();
+  if ((*replica)->LacksPageFile() && request.fence.epoch >= (*replica)->GetPromisedEpoch() &&
+      !CanPeersRebuildCopy(context_, request)) {
+    return absl::UnavailableError(
+        "the page file is missing, and too few peers have the volume to rebuild it");
+  }
   const bool lacks_page_file =
       (*replica)->LacksPageFile() && request.fence.epoch >= (*replica)->GetPromisedEpoch();
   if ((lacks_page_file || (*replica)->HoldsAbandonedCommits(request)) && !(*replica)->IsShuttingDown()) {
