@@ -12,6 +12,9 @@ showed 4.4 MiB for the others. The leader, which needs 37.6 MiB of about 39, sto
 **Fix.** Each such statement counts with 128 KiB more, and 2 MiB of the share is never granted. In 24 runs, the leader's last request had at least 2.5 MiB to spare.
 The victim of a deadlock that remains is the youngest holder whose memory lets the largest one go on.
 
+That was not enough: about one run in twenty on a busy machine still had two statements at 18.8 MiB, although the leader usually had 4 MiB to spare. A holder was exempted as soon
+as the leader did not fit, which can be just the free pages of the previous statement; that trigger was inferred, not traced. An exemption now waits until the leader has waited for 3 s.
+
 No rule can cover every case: statements that have sent rows while they were small hold their stacks without asking, so enough of them take what the leader needs.
 Running such a query again and skipping the rows that it has sent would remove that case. It fails for volatile queries, and was not built.
 

@@ -13,6 +13,9 @@ using Outcome = Claim::Outcome;
 // How long the front of the queue may stand still before one waiter is served out of order.
 constexpr int64_t kRunningStallNs = 2 * kSecond;
 constexpr int64_t kIdleStallNs = 500 * kMillisecond;
+// The leader may lack only the allocator's free pages, which the size controller returns well within this. A
+// holder that is exempted meanwhile may grow as large, and then neither can finish.
+constexpr int64_t kExemptionDelayNs = 3 * kSecond;
 
 // The youngest holder whose end lets the largest one go on, or else the largest. So one error ends a
 // deadlock.
@@ -92,9 +95,11 @@ bool Arbiter::TryBypass(const Pass& pass, const HolderSummary& holders, Claim& c
 
 bool Arbiter::UnblockHolder(const Pass& pass) {
   const Claim* best = nullptr;
+  const Claim* leader = nullptr;
   bool is_undo_pending = false;
   for (const Claim* claim : pass.blocked_claims) {
     if (claim->budget_bytes == 0) continue;
+    if (leader == nullptr || claim->pinned_bytes > leader->pinned_bytes) leader = claim;
     is_undo_pending |= claim->IsParked() && claim->budget_bytes > claim->GetRetainedBytes();
     const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim->start_ns);
     const int64_t max_capacity_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - pass.fixed_bytes;
@@ -107,7 +112,7 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
       return true;
     if (best == nullptr || GetRank(*claim) > GetRank(*best)) best = claim;
   }
-  if (best != nullptr && !is_undo_pending) {
+  if (best != nullptr && !is_undo_pending && pass.now_ns - leader->wait_start_ns >= kExemptionDelayNs) {
     CountRarePath("memory.holder_exempted");
     exempt_claim_ = best;
   }
