@@ -344,7 +344,10 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id,
   if (stored->state == DatabaseState::kDropped && !is_requested && GetWallTimeUs() < due_time_us)
     return absl::OkStatus();
   const DatabaseRecord record = *stored;
-  if (record.state == DatabaseState::kDropped && GetWallTimeUs() < due_time_us + kMaxPurgeDelayUs &&
+  // The time before this leader's term does not count, because the cluster may have been down.
+  const int64_t wait_time_us = std::min(
+      GetWallTimeUs() - due_time_us, (io::GetMonotonicNs() - nodes_.GetLeadershipStartNs()) / kMicrosecond);
+  if (record.state == DatabaseState::kDropped && wait_time_us < kMaxPurgeDelayUs &&
       (record.needs_fencing || (IsArchived(record) && !has_whole_log(record))))
     return absl::OkStatus();
   stored = store_.FindDatabase(id);

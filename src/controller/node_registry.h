@@ -30,6 +30,7 @@ class NodeRegistry {
   // Drops all connections, so that the nodes register with the new leader.
   void HandleLeadershipChange();
 
+  int64_t GetLeadershipStartNs() const { return leadership_start_ns_; }
   // The time since the node last answered, or since this controller began to lead.
   int64_t GetSilenceNs(const std::string& name) const;
   bool IsUp(const std::string& name) const;

@@ -4,8 +4,12 @@ import concurrent.futures
 import contextlib
 import datetime
 import itertools
+import os
 import re
 import shutil
+import subprocess
+import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -14,6 +18,7 @@ from control_plane_support import (
     create_with_row,
     list_databases,
     query_value,
+    read_metric,
     start_nodes,
     stop_nodes,
 )
@@ -74,6 +79,30 @@ def test_a_drop_under_load_archives_every_commit(start_cluster, tmp_path, drop_f
             cluster.run("db", "drop", "source", *drop_flags)
     for moment in ("latest", "now"):
         assert acknowledged_ids - set(read_restored(cluster, moment)) == set()
+
+
+def test_the_timeout_of_a_purge_excludes_downtime(start_cluster, tmp_path):
+    shim_path, source_path = tmp_path / "clock_shim.so", Path(__file__).with_name("clock_shim.c")
+    compiler_flags = ["-shared", "-fPIC", "-DOFFSET_SECONDS=700"]
+    subprocess.run(["cc", *compiler_flags, "-o", shim_path, source_path], check=True)
+    (tmp_path / "archive").mkdir()
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path / "archive")
+    run_psql(create_with_row(cluster, "source"), "INSERT INTO t VALUES (2)")
+    node = cluster.get_node("storage-6")
+    wait_until(lambda: read_metric(node, "tusker_storage_volumes") == 1)
+    node_names = [f"storage-{number}" for number in range(1, 5)]
+    stop_nodes(cluster, *node_names)
+    cluster.drop_database("source")
+    stop_nodes(cluster, "controller-1")
+    asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    environment = os.environ | {"LD_PRELOAD": str(shim_path), "ASAN_OPTIONS": asan_options}
+    subprocess.run(cluster.make_command("node", "start", "controller-1"), env=environment, check=True)
+    wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+    time.sleep(3)  # Several rounds of purges.
+    assert read_metric(node, "tusker_storage_volumes") == 1
+    start_nodes(cluster, *node_names)
+    wait_until(lambda: read_metric(node, "tusker_storage_volumes") == 0, 90)
+    assert read_restored(cluster, "latest") == [1, 2]
 
 
 def test_a_clone_can_be_restored_to_its_first_moments(start_cluster, tmp_path):
