@@ -190,6 +190,7 @@ def test_an_agent_under_debians_own_host_name_is_reachable(start_cluster, shim, 
     # Other machines resolve the name to another address than the host itself does.
     shim.set_fault("host-host.test", "0 127.0.0.1")
     shim.restart_node(cluster, "controller-1")
+    shim.restart_node(cluster, "gateway-1")
     (tmp_path / "host").mkdir()
     host_shim = FaultShim(tmp_path / "host")
 
