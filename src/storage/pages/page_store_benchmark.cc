@@ -23,7 +23,7 @@ StoreRoot WriteSparseVolume(StoreResources& resources, uint32_t page_count) {
   BlockFile file(resources, std::move(handle), kLineageId, root);
   SlotAllocator slots;
   for (uint32_t slot = 1; slot <= page_count; ++slot) slots.MarkReferenced(slot);
-  file.RebuildFreeSpace(std::move(slots));
+  TUSKER_CHECK(file.RebuildFreeSpace(std::move(slots), /*is_complete=*/true).ok());
   PageMap map(file, kVolumeId, resources.cache.AllocateNamespaceId(), root);
   map.RaisePageIdLimit(page_count);
   for (uint32_t leaf_index = 0, slot = 0; leaf_index < map.GetLeafLimit(); ++leaf_index) {
