@@ -1,5 +1,7 @@
 #include "compute/connection.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -38,9 +40,8 @@ bool EndsInLongMessage(std::string_view input) {
   return size_bytes > kBaseWindowBytes;
 }
 
-// The size of the request for BEGIN at the start of `input`, if the gateway has answered one.
-size_t GetAnsweredBeginBytes(std::string_view input) {
-  if (!input.starts_with(pgwire::kAnsweredBeginType)) return 0;
+// Up to the first Query or Sync message, or all of `input` if that has not arrived.
+size_t GetFirstRequestBytes(std::string_view input) {
   size_t offset = 0;
   for (char type = 0; type != 'Q' && type != 'S';) {
     const size_t size_bytes = PeekMessageSize(input.substr(offset));
@@ -48,6 +49,20 @@ size_t GetAnsweredBeginBytes(std::string_view input) {
     type = input[std::exchange(offset, offset + size_bytes)];
   }
   return offset;
+}
+
+// The size of the request at the start of `input`, if the client relies on a BEGIN that it may hold: the
+// gateway has answered it, or another request follows it. Refusing it would let later statements autocommit.
+size_t GetReliedOnBeginBytes(std::string_view input) {
+  const std::string_view request = input.substr(0, GetFirstRequestBytes(input));
+  if (request.starts_with(pgwire::kAnsweredBeginType)) return request.size();
+  const auto contains_word = [&](std::string_view word) {
+    return !std::ranges::search(request, word, {}, absl::ascii_tolower).empty();
+  };
+  // Only Query and Parse have the statement's text.
+  const bool has_text = request.starts_with('Q') || request.starts_with('P');
+  const bool may_begin = !has_text || contains_word("begin") || contains_word("start");
+  return may_begin && request.size() < input.size() ? request.size() : 0;
 }
 
 }  // namespace
@@ -72,7 +87,7 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
     if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
     if (has_answered_begin_) has_timed_out_ = false;  // The statement may be arriving only now.
-    if (!is_scheduled_ && buffers_ == nullptr) has_answered_begin_ = input[0] == pgwire::kAnsweredBeginType;
+    if (!is_scheduled_ && buffers_ == nullptr) has_answered_begin_ = GetReliedOnBeginBytes(input) > 0;
     if (ShouldReturnInputLocked()) {
       if (returned_input_bytes_ == 0) has_long_message_ = EndsInLongMessage(input);
       returned_input_bytes_ += input.size();
@@ -415,12 +430,15 @@ Connection::Result Connection::ProcessInput() {
 
 Connection::Result Connection::FailInterruptedRequest(transaction::Interruption interruption) {
   ConnectionBuffers& buffers = *buffers_;
-  Result result = Process(std::string_view(buffers.input).substr(0, GetAnsweredBeginBytes(buffers.input)),
-                          buffers.output);
+  const bool may_skip = IsBetweenTransactions() || buffers.input.starts_with(pgwire::kAnsweredBeginType);
+  const size_t begin_bytes = may_skip ? GetReliedOnBeginBytes(buffers.input) : 0;
+  Result result = Process(std::string_view(buffers.input).substr(0, begin_bytes), buffers.output);
   buffers.input.erase(0, result.consumed_bytes);
   if (result.status != Status::kNeedsInput) return result;
   bool should_flush = result.should_flush;
-  if (!IsDiscardingMessage() && PeekMessageSize(buffers.input) > 0 &&
+  // A request that has ended its transaction has outrun the interruption.
+  const bool has_finished = begin_bytes > 0 && IsBetweenTransactions();
+  if (!has_finished && !IsDiscardingMessage() && PeekMessageSize(buffers.input) > 0 &&
       std::string_view("QPBDEFd").find(buffers.input[0]) != std::string_view::npos) {
     Error error = GetSession().MakeInterruptionError(interruption);
     should_flush |= RefuseFirstMessage(error).should_flush;

@@ -176,7 +176,7 @@ class Connection final : public ProtocolSession, public Job {
   bool is_recalled_ : 1 = false;  // From RecallInputLocked until its turn begins.
   // These describe the request that waits for its first turn.
   bool has_long_message_ : 1 = false;
-  bool has_answered_begin_ : 1 = false;  // See pgwire::kAnsweredBeginType.
+  bool has_answered_begin_ : 1 = false;  // Or another BEGIN that must run. See GetReliedOnBeginBytes.
   bool is_queued_ : 1 = false;           // See MarkQueuedLocked.
   bool is_canceled_ : 1 = false;
   bool has_timed_out_ : 1 = false;
