@@ -5,16 +5,32 @@
 
 #include "common/error.h"
 #include "sql/binder/testing/sample_catalog.h"
+#include "sql/catalog/catalog_function_context.h"
 #include "sql/plpgsql/compiler.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
 
+// The compiler asks a session's context for its search path. Nothing runs, and there is no stored catalog.
+class CompilerContext final : public CatalogFunctionContext {
+ public:
+  std::string_view GetSearchPathSetting() override { return "public"; }
+  CatalogTransaction& GetCatalogTransaction() override { ThrowNoSession(); }
+  Value CallRoutine(const FunctionCall&, const Value*) override { ThrowNoSession(); }
+  RowGenerator* OpenRoutine(const FunctionCall&, const Value*) override { ThrowNoSession(); }
+  Value CallTrigger(const TriggerCall&, memory::Arena&) override { ThrowNoSession(); }
+
+ private:
+  [[noreturn]] static void ThrowNoSession() {
+    ThrowError(sqlstate::kFeatureNotSupported, "the fuzzer has no session");
+  }
+};
+
 void CompileBody(std::string_view body, Oid result_type, bool returns_set) {
   static const std::shared_ptr<const CatalogSnapshot> catalog = MakeSampleCatalog();
   static constexpr Oid kSearchPath[] = {kPublicSchemaOid};
-  FunctionContext functions;
+  CompilerContext functions;
   try {
     ValidateUtf8(body);
     plpgsql::ValidateRoutine({.schema_oid = kPublicSchemaOid,
