@@ -13,6 +13,8 @@ hold a `BEGIN`, and that another one follows, now runs, and the next one fails i
 
 Marking the session as active instead would need its 2 KB of state, which is what the gate withholds.
 
+**Open.** On a fast machine, the first test's 2,500 transactions fill the whole cap, and the interrupted request still waits: 5 of 6 runs hung. The test is an expected failure.
+
 **Cost.** The timeout counts separately for each of the waits and for the statement. Speed was not measured.
 
 **Tests.** `test_request_that_waits_at_the_transaction_gate_is_interrupted`, `test_long_message_that_waits_for_admission_is_interrupted`. The pipelined `BEGIN` has no
