@@ -1,5 +1,6 @@
 #include "io/disk_ring.h"
 
+#include <atomic>
 #include <cstdlib>
 
 #include "common/check.h"
@@ -10,6 +11,10 @@ namespace tusker::io {
 namespace {
 
 constexpr unsigned kEntryCount = 512;
+
+// liburing maps rings with raw system calls, so ThreadSanitizer does not see that a new ring at the address
+// of a destroyed one is other memory. This counter orders the old ring's accesses before the new one's.
+std::atomic<int> ring_count{0};
 
 struct Operation {
   Fiber* fiber;
@@ -27,11 +32,13 @@ std::unique_ptr<DiskRing> DiskRing::Create(SystemLoop& loop) {
 }
 
 DiskRing::DiskRing(SystemLoop& loop, const io_uring& ring) : loop_(loop), ring_(ring) {
+  ++ring_count;
   loop_.Watch(ring_.ring_fd, EPOLLIN, this);
 }
 
 DiskRing::~DiskRing() {
   loop_.Unwatch(ring_.ring_fd);
+  --ring_count;
   io_uring_queue_exit(&ring_);
 }
 

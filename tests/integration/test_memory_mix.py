@@ -4,7 +4,6 @@ Every request fits the smallest maximum by itself, so none may fail and no conne
 TUSKER_MIX_SEEDS selects other seeds, such as 100-120.
 """
 
-import contextlib
 import hashlib
 import os
 import random
@@ -14,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.cap_monitor import CapMonitor
+from support.cap_monitor import CapMonitor, expect_occasional_excess
 from support.cluster import BIN_DIRECTORY
 
 pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
@@ -95,20 +94,6 @@ def hold_lock(session, generator):
 
 # Each returns the number of bytes that it has stored.
 REQUESTS = [read_rows, read_rows, aggregate_rows, send_parameter, send_literal, copy_rows, hold_lock]
-
-
-@contextlib.contextmanager
-def expect_occasional_excess(monitor):
-    """A sample above the cap is an open bug, and so an expected failure. Every other check still fails."""
-    has_completed = False
-    try:
-        with monitor:
-            yield
-            has_completed = True
-    except AssertionError:
-        if not has_completed:
-            raise
-        pytest.xfail(f"the compute briefly passed its cap: {monitor.violations[:3]}")
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
