@@ -118,6 +118,7 @@ void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& mess
   rpc::AnswerCall<control::DescribeCompute>(channel, message, std::bind_front(&Agent::DescribeCompute, this));
   rpc::AnswerCall<control::HandOverSessions>(channel, message,
                                              std::bind_front(&Agent::HandOverSessions, this));
+  rpc::AnswerCall<control::CommitHandover>(channel, message, std::bind_front(&Agent::CommitHandover, this));
   rpc::AnswerCall<control::CheckPrewarmSql>(channel, message, [this](const auto& request) -> Acknowledged {
     const Compute* const compute = FindCompute(request.database_id);
     if (compute == nullptr || compute->channel == nullptr)
@@ -158,7 +159,8 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
   }
   if (!report.address.empty()) compute->start_attempt_count = 0;
   compute->has_served |= !report.address.empty();
-  if (report.lacks_quorum && !compute->report.lacks_quorum) controller_->SendHeartbeatSoon();
+  if ((report.lacks_quorum && !compute->report.lacks_quorum) || report.address != compute->report.address)
+    controller_->SendHeartbeatSoon();
   // A report shows activity, so the next check does not wait for the interval of an idle compute.
   if (compute->next_check_ns != io::kNoDeadline) compute->next_check_ns = 0;
   const uint64_t old_sequence = std::exchange(compute->report, report).request_sequence;
@@ -213,6 +215,7 @@ absl::StatusOr<control::Handover> Agent::HandOverSessions(const control::HandOve
   // If the controller does not finish the move, the sessions continue on a new compute here.
   compute->earliest_start_ns = io::GetMonotonicNs() + kHandoverTimeoutNs;
   compute->config.handover = *handover;
+  compute->handover_id = handover->id = environment_.random.GenerateUint64() | 1;
   compute->report = {};
   compute->process->Restart();
   return handover;

@@ -53,6 +53,7 @@ class Agent {
     std::shared_ptr<rpc::Channel> channel;
     control::ComputeReport report;
     int64_t earliest_start_ns = 0;
+    uint64_t handover_id = 0;  // Not zero while the controller can still commit the last handover.
     int64_t shrink_request_ns = 0;
 
     bool has_served = false;
@@ -83,6 +84,7 @@ class Agent {
   absl::Status PrepareCompute(const control::Assignment& assignment);
   [[noreturn]] void RetryFailedUpdatesPeriodically();
   absl::Status ApplyUpdate(const control::HostUpdate& update);
+  absl::StatusOr<control::HandoverDecision> CommitHandover(const control::CommitHandover& request);
   absl::Status ApplyPendingUpdates(const std::vector<control::DatabaseId>& ids);
   absl::Status ApplyPendingUpdate(control::DatabaseId id);
   absl::Status ApplyAssignment(const control::Assignment& assignment, PendingUpdate& pending);

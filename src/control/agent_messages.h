@@ -68,7 +68,7 @@ struct ComputeDescription {
   std::string waiting_for;  // Not empty if the compute does not serve.
   ComputeStatus status;
   std::vector<ResizeEvent> history;
-  int64_t worker_stall_ns = 0;  // For how long its first worker is known not to have run a task.
+  int64_t worker_stall_ns = 0;  // For how long one of its workers is known not to have run a task.
   bool is_outdated = false;  // Set by the agent: the process does not run the program that is installed now.
   TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated)
 };
@@ -119,6 +119,23 @@ struct HandOverSessions {
   // They would not learn the new route, so a session on one of them calls the handover off.
   std::vector<uint32_t> disconnected_gateway_indexes;
   TUSKER_FIELDS(database_id, disconnected_gateway_indexes)
+};
+
+struct HandoverDecision {
+  bool is_committed = false;  // The agent does not have that generation, and will not start it by itself.
+  TUSKER_FIELDS(is_committed)
+};
+
+// Controller to agent, after HandOverSessions. The agent removes the database, unless it has resumed the
+// sessions on a compute of the same generation. A repeated call gets the same answer.
+struct CommitHandover {
+  static constexpr uint16_t kType = 163;
+  using Reply = HandoverDecision;
+
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  uint64_t handover_id = 0;
+  TUSKER_FIELDS(database_id, generation, handover_id)
 };
 
 // A compute holds a CPU slot for at most this long, and then queues again.

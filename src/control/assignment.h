@@ -78,7 +78,9 @@ struct Handover {
   // Sessions with advisory locks. No statement runs until they are back.
   int lock_holder_count = 0;
   uint64_t exited_generation = 0;  // Zero unless no compute of it can run again.
-  TUSKER_FIELDS(database_id, units, lock_holder_count, exited_generation)
+  // For CommitHandover. Random, and zero from an agent that does not know that call.
+  uint64_t id = 0;
+  TUSKER_FIELDS(database_id, units, lock_holder_count, exited_generation, id)
 };
 
 // A memory grant that covers the cap of whatever size is granted.

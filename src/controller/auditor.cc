@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "control/state_file.h"
+#include "controller/handover_commit.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 #include "storage_protocol/quorum.h"
@@ -54,6 +55,7 @@ std::set<uint64_t> Auditor::ListBootIds() const {
 
 void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<storage::Member> extra_nodes) {
   const int64_t term = store_.GetTerm();
+  if (term != 0) ResolveInterruptedHandovers(store_, nodes_);
   const std::set<uint64_t> boot_ids = ListBootIds();
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role == control::NodeRole::kStorage && (term != inventory_term_ || nodes_.IsUp(name)))

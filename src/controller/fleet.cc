@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/copy_health.h"
+#include "controller/handover_commit.h"
 #include "io/blocking.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
@@ -25,6 +26,7 @@ constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 // For how long a purge waits for the fencing and the archive.
 constexpr int64_t kMaxPurgeDelayUs = 600 * kSecond / kMicrosecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
+constexpr int64_t kLoginVersionTimeoutNs = 1 * kSecond;
 
 absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) {
   record.archive_retention_seconds =
@@ -601,12 +603,24 @@ absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& 
         storage_loads_.AddPendingCopies(member.name, count);
     }
   };
+  const bool has_new_login = stored != nullptr &&
+                             stored->assignment.generation == record.assignment.generation &&
+                             stored->assignment.login_version != record.assignment.login_version;
+  const bool needs_commit = update.handover.id != 0;
+  // An agent that refuses goes on trying, and reports the fault in its heartbeats.
+  absl::Status refusal;
   add_pending_loads(1);
-  absl::Status status = store_.PutDatabase(record, update.receipt);
+  absl::Status status = needs_commit
+                            ? CommitHandover(store_, nodes_, record, update.receipt, update.handover, refusal)
+                            : store_.PutDatabase(record, update.receipt);
   add_pending_loads(-1);
   if (!status.ok() || record.state == DatabaseState::kCreating) return status;
-  // An agent that refuses goes on trying, and reports the fault in its heartbeats.
-  const absl::Status refusal = nodes_.PublishDatabase(id, previous_host, update.handover);
+  if (!needs_commit) refusal = nodes_.PublishDatabase(id, previous_host, update.handover);
+  // The probe tells the compute to refuse the old password, even if its agent and a gateway have missed the
+  // change.
+  if (const control::ComputeSummary compute = nodes_.GetComputeSummary(id);
+      has_new_login && !compute.address.empty())
+    nodes_.ProbeCompute(compute, kLoginVersionTimeoutNs);
   if (update.agent_refusal != nullptr) *update.agent_refusal = refusal;
   nodes_.SaveCatalogEntry(record);
   return absl::OkStatus();

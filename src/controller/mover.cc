@@ -97,7 +97,7 @@ absl::Status Mover::MoveDatabase(const std::string& name, const std::string& hos
   LogWarning("database {} returns to {}: {}", name, current.host, GetStatusMessage(refusal));
   hosts_.AvoidHost(new_host);
   update.agent_refusal = nullptr;
-  update.handover.exited_generation = 0;
+  update.handover.exited_generation = update.handover.id = 0;
   TUSKER_RETURN_IF_ERROR(fleet_.UpdateLocked(id, update, [&](DatabaseRecord& record) {
     record.host = current.host;
     record.assignment.generation = fleet_.MakeGeneration(record);

@@ -48,9 +48,11 @@ struct DatabaseRecord {
   bool needs_fencing = false;
   // If not zero, it is dropped for good, and is purged as soon as it is fenced and archived.
   int64_t purge_request_time_us = 0;
+  // An encoded TentativeChange, or nothing. It is set only in etcd, never in StateStore's copy.
+  std::string tentative_change;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
-                name_history, purge_time_us, needs_fencing, purge_request_time_us)
+                name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.
@@ -88,6 +90,14 @@ struct Receipt {
   control::DatabaseId database_id = 0;  // Of the changed database.
   std::optional<RestoredMoment> restored_moment;
   TUSKER_FIELDS(key_hash, request_hash, salt, schedule_id, database_id, restored_moment)
+};
+
+// A change of a database's compute that takes effect only if the old one's agent commits the handover.
+struct TentativeChange {
+  DatabaseRecord record;
+  Receipt receipt;
+  uint64_t handover_id = 0;
+  TUSKER_FIELDS(record, receipt, handover_id)
 };
 
 struct NodeRecord {

@@ -44,6 +44,7 @@ absl::Status StateStore::LoadRecords() {
   TUSKER_ASSIGN_OR_RETURN(const auto tombstone_entries, etcd_.ReadPrefix(kTombstonePrefix));
   databases_.clear();
   tombstones_.clear();
+  tentative_changes_.clear();
   live_database_ids_.clear();
   audited_ids_.clear();
   nodes_.clear();
@@ -54,6 +55,11 @@ absl::Status StateStore::LoadRecords() {
   }
   for (const EtcdClient::Entry& entry : database_entries) {
     TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, DecodeEntry<DatabaseRecord>(entry));
+    if (!record.tentative_change.empty()) {
+      TUSKER_ASSIGN_OR_RETURN(
+          tentative_changes_.emplace_back(),
+          DecodeEntry<TentativeChange>({entry.key, std::exchange(record.tentative_change, {})}));
+    }
     CacheDatabase(std::move(record));
   }
   for (const EtcdClient::Entry& entry : tombstone_entries) {
@@ -152,21 +158,43 @@ void StateStore::CacheDatabase(DatabaseRecord record) {
   databases_[id] = std::move(record);
 }
 
-absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
-  const control::DatabaseId id = receipt.database_id = record.assignment.database_id;
-  receipt.schedule_id = record.last_schedule_id;
-  const DatabaseRecord* const stored = FindDatabase(id);
+absl::Status StateStore::CheckNodesExist(const DatabaseRecord& record) const {
+  const DatabaseRecord* const stored = FindDatabase(record.assignment.database_id);
   for (const std::string& name : record.ListUsedNodeNames()) {
     if ((!nodes_.contains(name) || removing_node_names_.contains(name)) &&
         (stored == nullptr || !stored->ListUsedNodeNames().contains(name))) {
       return absl::FailedPreconditionError(fmt::format("node \"{}\" was removed", name));
     }
   }
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
+  const control::DatabaseId id = receipt.database_id = record.assignment.database_id;
+  receipt.schedule_id = record.last_schedule_id;
+  TUSKER_RETURN_IF_ERROR(CheckNodesExist(record));
   const auto position = pending_records_.insert(&record);
   const absl::Status status = Write({{GetDatabaseKey(id), control::EncodeState(record)}}, receipt);
   pending_records_.erase(position);
   TUSKER_RETURN_IF_ERROR(status);
   CacheDatabase(std::move(record));
+  return absl::OkStatus();
+}
+
+absl::Status StateStore::PutTentativeDatabase(const TentativeChange& change,
+                                              absl::FunctionRef<bool()> is_committed) {
+  const control::DatabaseId id = change.record.assignment.database_id;
+  TUSKER_RETURN_IF_ERROR(CheckNodesExist(change.record));
+  DatabaseRecord current = databases_.at(id);
+  current.tentative_change = control::EncodeState(change);
+  const int64_t term = GetTerm();
+  const auto position = pending_records_.insert(&change.record);
+  const absl::Status status = Write({{GetDatabaseKey(id), control::EncodeState(current)}});
+  const bool takes_effect = status.ok() && is_committed();
+  pending_records_.erase(position);
+  TUSKER_RETURN_IF_ERROR(status);
+  if (term != GetTerm()) return MakeNotLeaderError();
+  if (takes_effect) ApplyTentativeChange(change);
   return absl::OkStatus();
 }
 

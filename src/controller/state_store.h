@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 #include <string>
@@ -42,6 +44,12 @@ class StateStore {
 
   // Fails if the record starts to use a node that is removed, or is being removed.
   absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});
+  // Stores `change` beside the current record, and then applies it to the copy if `is_committed`, which may
+  // park, returns true. The database's next PutDatabase removes it from etcd.
+  absl::Status PutTentativeDatabase(const TentativeChange& change, absl::FunctionRef<bool()> is_committed);
+  // Returns those that LoadRecords has found, once.
+  std::vector<TentativeChange> TakeTentativeChanges() { return std::exchange(tentative_changes_, {}); }
+  void ApplyTentativeChange(const TentativeChange& change) { CacheDatabase(change.record); }
   // Fails if etcd would refuse a change now. Changes no record.
   absl::Status CheckWritable();
   // Replaces the record with a tombstone.
@@ -56,6 +64,7 @@ class StateStore {
  private:
   absl::Status Write(const std::vector<EtcdClient::Change>& record_changes, const Receipt& receipt = {});
   absl::StatusOr<int64_t> GetReceiptLease();
+  absl::Status CheckNodesExist(const DatabaseRecord& record) const;
   void CacheDatabase(DatabaseRecord record);
 
   EtcdClient& etcd_;
@@ -65,6 +74,7 @@ class StateStore {
   int64_t receipt_lease_time_ns_ = 0;
   std::map<control::DatabaseId, DatabaseRecord> databases_;
   std::map<control::DatabaseId, DatabaseRecord> tombstones_;
+  std::vector<TentativeChange> tentative_changes_;
   // The writes that etcd has not answered yet.
   std::multiset<const DatabaseRecord*> pending_records_;
   std::multiset<std::string> removing_node_names_;
