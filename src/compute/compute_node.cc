@@ -73,6 +73,7 @@ absl::Status ComputeNode::Start() {
       scheduler_, *database_, *pool_, *volume_,
       LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
                         config_.assignment.commit_timeout_ns, [this] { resizer_->NotifyActivity(); }});
+  link_server_->GetGrants().SetAssignedLoginVersion(config_.assignment.login_version);
   link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
   resizer_->Start();
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {
@@ -176,6 +177,7 @@ void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
   }
   buffer::GetSpaceLimit(*pool_).SetQuota(assignment.storage_quota_bytes);
   ready_resizer_->SetAssignment(assignment);
+  link_server_->GetGrants().SetAssignedLoginVersion(assignment.login_version);
 }
 
 void ComputeNode::StoreInitialIsolation() {
@@ -197,12 +199,12 @@ void ComputeNode::StoreInitialIsolation() {
 
 int64_t ComputeNode::ProbeWorker() {
   const int64_t now_ns = io::GetMonotonicNs();
-  if (!is_worker_probe_queued_ && now_ns - worker_probe_time_ns_ < kWorkerProbeIntervalNs) return 0;
+  const bool is_answered = worker_probe_.expired();
+  if (is_answered && now_ns - worker_probe_time_ns_ < kWorkerProbeIntervalNs) return 0;
   const int64_t interval_ns = now_ns - std::exchange(worker_probe_time_ns_, now_ns);
   // A longer interval means that the whole process was paused, or that the agent was away.
-  if (is_worker_probe_queued_.exchange(true))
-    return worker_stall_ns_ += std::min(interval_ns, kMaxProbeIntervalNs);
-  scheduler_.GetFirstLoop().Post([this] { is_worker_probe_queued_ = false; });
+  if (!is_answered) return worker_stall_ns_ += std::min(interval_ns, kMaxProbeIntervalNs);
+  worker_probe_ = scheduler_.ProbeWorkers();
   return worker_stall_ns_ = 0;
 }
 

@@ -70,8 +70,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   std::optional<int> pending_grant_units_;
   int64_t worker_probe_time_ns_ = 0;
   int64_t worker_stall_ns_ = 0;
-
-  std::atomic<bool> is_worker_probe_queued_{false};
+  std::weak_ptr<void> worker_probe_;
 
   std::optional<control::AgentClient> agent_;
   std::unique_ptr<volume::QuorumVolume> volume_;

@@ -265,7 +265,8 @@ void Connection::WakeForTermination() {
 void Connection::WakeForInterruption() {
   Wake([this] {
     is_interrupted_ = true;
-    is_canceled_ |= is_queued_;
+    // A request may wait for its first turn during the whole pause of a handover.
+    is_canceled_ |= is_queued_ || (IsBetweenRequestsLocked() && HasInputLocked());
     if (buffers_ != nullptr && buffers_->is_awaiting_admission)
       buffers_->interruption = transaction::Interruption::kCancel;
   });
@@ -351,6 +352,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   const std::lock_guard lock(link_->GetLock());
   begins_transaction = is_between_transactions_ || is_opening_;
   ConnectionBuffers& buffers = GetBuffersLocked();
+  is_running_ = true;
   has_lock_wait_ended_ = false;
   is_interrupted_ = false;
   if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
@@ -388,19 +390,18 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
 
 Connection::Result Connection::OpenOrRestore(Connection*& detached) {
   ConnectionBuffers& buffers = *buffers_;
-  auto request = Decode<pgwire::OpenSession>(std::exchange(buffers.input, {}));
+  auto request = Decode<pgwire::TrustedOpenSession>(std::exchange(buffers.input, {}));
   if (!request) return Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
+  if (request->claim) return AnswerClaim(*request->claim);
   if (request->session_image.empty()) {
     return Open(*request, buffers.output, [&] {
       link_->GetServer().GetGrants().AdmitSession(link_->GetGrant(), *request, buffers.output);
     });
   }
-  if (DetachedSessions::IsToken(request->session_image)) {
+  if (request->session_image.starts_with(pgwire::kSessionTokenPrefix)) {
     detached = link_->GetServer().GetDetachedSessions().Take(GetId(), request->session_image);
     if (detached != nullptr) return {};
-    return Terminate(
-        {sqlstate::kCrashShutdown, "terminating connection because the session ended during a move"},
-        buffers.output);
+    return Terminate(DetachedSessions::MakeEndedSessionError(), buffers.output);
   }
   Result result = Restore(
       request->session_image, [this] { return link_->GetServer().AdmitLockHolder(); }, buffers.output);
@@ -536,7 +537,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   const bool is_between_transactions =
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_->GetLock());
-  is_scheduled_ = false;
+  is_scheduled_ = is_running_ = false;
   is_lock_holder_ = is_lock_holder;
   is_between_transactions_ = is_between_transactions;
   if (is_between_transactions) is_transaction_marked_ = false;

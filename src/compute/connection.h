@@ -57,6 +57,13 @@ class Connection final : public ProtocolSession, public Job {
   std::string_view GetDetachedInput() const {
     return buffers_ != nullptr ? buffers_->input : std::string_view();
   }
+  // Whether a cancel request has arrived for the request at the start of GetDetachedInput.
+  bool IsDetachedRequestCanceled() const {
+    return buffers_ != nullptr && buffers_->interruption == transaction::Interruption::kCancel;
+  }
+  void CancelDetachedRequest() {
+    if (buffers_ != nullptr) buffers_->interruption = transaction::Interruption::kCancel;
+  }
   void DeleteDetached();
 
   pgwire::SessionId GetId() { return GetSession().GetProcessId(); }
@@ -92,6 +99,10 @@ class Connection final : public ProtocolSession, public Job {
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
   // Between transactions, with all output sent.
   bool IsIdleLocked() const { return is_between_transactions_ && !is_scheduled_ && !is_held_; }
+  // Between transactions, with every request answered. Its job may be queued for a notification.
+  bool IsAwaitingRequestLocked() const {
+    return IsIdleLocked() || (IsBetweenRequestsLocked() && !HasInputLocked());
+  }
   // Lets the session run one more turn although its link is paused, or takes that permission back.
   void SetPauseExemptionLocked(bool is_exempt);
   // The mark stays until the open transaction ends.
@@ -118,6 +129,12 @@ class Connection final : public ProtocolSession, public Job {
 
   ConnectionBuffers& GetBuffersLocked();
   bool IsRunnableLocked() const;
+  bool IsBetweenRequestsLocked() const { return is_between_transactions_ && !is_running_ && !is_held_; }
+  // Not while the job runs.
+  bool HasInputLocked() const {
+    return returned_input_bytes_ > 0 ||
+           (buffers_ != nullptr && (!buffers_->arrived.empty() || !buffers_->input.empty()));
+  }
   bool ShouldReturnInputLocked() const;
   // So that the session can end without its gateway.
   void DropReturnedInputLocked();
@@ -125,6 +142,8 @@ class Connection final : public ProtocolSession, public Job {
   Work BeginTurn(bool& begins_transaction);
   // Sets `detached`, and does nothing else, if the gateway resumes a detached session.
   Result OpenOrRestore(Connection*& detached);
+  // Sends an application gateway the ticket with which it can resume the claimed session.
+  Result AnswerClaim(const pgwire::ResumptionClaim& claim);
   // Leaves the link, and gives the gateway the token with which it resumes the session.
   void Detach();
   // Gives this connection's link, credit and input to `detached`, and deletes this one.
@@ -157,6 +176,7 @@ class Connection final : public ProtocolSession, public Job {
   // All guarded by the link's lock, except that the job may use buffers_ without it.
   Status status_ = Status::kNeedsInput;
   bool is_scheduled_ : 1 = false;  // The job is queued or running.
+  bool is_running_ : 1 = false;    // From BeginTurn to EndTurn, or to the end of a detachment.
   bool is_opening_ : 1 = false;
   bool is_held_ : 1 = false;  // In the link's list of held output.
   bool has_hold_expired_ : 1 = false;

@@ -48,14 +48,16 @@ void Connection::Detach() {
   server.ExchangeExtraWindow(extra_window_bytes_, 0);
   extra_window_bytes_ = 0;
   bool is_abandoned = false;
+  std::unique_ptr<ConnectionBuffers> empty_buffers;
   {
     const std::scoped_lock lock(link_change_lock_, link.GetLock());
     buffers_->input.append(std::exchange(buffers_->arrived, {}));
     link.RemoveDetachedConnectionLocked(id, *buffers_);
     link_ = nullptr;
     is_abandoned = is_peer_closed_;
+    if (buffers_->input.empty()) empty_buffers = std::move(buffers_);
   }
-  if (buffers_->input.empty()) buffers_.reset();
+  empty_buffers.reset();
   if (is_abandoned) {
     DeleteDetached();
     return link.FinishDetachment({pgwire::RecordKind::kClose, id});
@@ -66,13 +68,22 @@ void Connection::Detach() {
   link.FinishDetachment({pgwire::RecordKind::kHandOver, id, 0, Encode(request)});
 }
 
+Connection::Result Connection::AnswerClaim(const pgwire::ResumptionClaim& claim) {
+  LinkServer& server = link_->GetServer();
+  return AnswerAndClose(buffers_->output, [&] {
+    const auto block = server.GetDetachedSessions().FindIdBlock(claim.session_id, claim.token);
+    if (block == nullptr) throw DetachedSessions::MakeEndedSessionError();
+    server.GetGrants().IssueResumptionTicket(claim.session_id, block->user_name, buffers_->output);
+  });
+}
+
 void Connection::ReplaceWith(Connection& detached) {
   Link& link = *link_;
   const bool is_lock_holder = detached.GetSession().IsLockHolder();
   {
     const std::scoped_lock lock(link_change_lock_, link.GetLock());
     detached.link_ = &link;
-    detached.is_scheduled_ = detached.is_transaction_marked_ = false;
+    detached.is_scheduled_ = detached.is_running_ = detached.is_transaction_marked_ = false;
     detached.is_peer_closed_ = is_peer_closed_;
     detached.has_used_all_credit_ = has_used_all_credit_;
     detached.has_uncredited_input_ = has_uncredited_input_;

@@ -12,8 +12,6 @@
 namespace tusker::compute {
 namespace {
 
-// As the length of an encoded struct, it exceeds every input.
-constexpr std::string_view kTokenPrefix = "\xff\xff\xff\xff";
 constexpr size_t kTokenRandomBytes = 11;  // The token then needs no allocation.
 constexpr int64_t kEntryBytes = 160;
 constexpr int64_t kSweepIntervalNs = 100 * kMillisecond;
@@ -27,7 +25,8 @@ struct StoredConnection {
   std::string token;
   std::string gateway_user_name;  // Empty unless the session is on an application gateway.
   uint64_t input_bytes = 0;
-  TUSKER_FIELDS(id, token, gateway_user_name, input_bytes)
+  bool is_request_canceled = false;
+  TUSKER_FIELDS(id, token, gateway_user_name, input_bytes, is_request_canceled)
 };
 
 }  // namespace
@@ -41,12 +40,13 @@ DetachedSessions::~DetachedSessions() {
   sweeper_.Join();
 }
 
-bool DetachedSessions::IsToken(std::string_view session_image) {
-  return session_image.starts_with(kTokenPrefix);
+Error DetachedSessions::MakeEndedSessionError() {
+  return {sqlstate::kCrashShutdown, "terminating connection because the session ended during a move"};
 }
 
 std::string DetachedSessions::Add(Connection& connection, const LinkGrant* grant) {
-  std::string token = std::string(kTokenPrefix) + io::GetSystemRandom().GenerateBytes(kTokenRandomBytes);
+  std::string token =
+      std::string(pgwire::kSessionTokenPrefix) + io::GetSystemRandom().GenerateBytes(kTokenRandomBytes);
   Insert({&connection, token,
           grant != nullptr ? grants_.ReserveIdBlock(connection.GetId(), grant->user_name) : nullptr});
   return token;
@@ -68,6 +68,26 @@ Connection* DetachedSessions::Take(pgwire::SessionId id, std::string_view token)
   if (entry == entries_.end() || !AreSecretsEqual(entry->second.token, token)) return nullptr;
   reservation_.Shrink(kEntryBytes);
   return entries_.extract(entry).mapped().connection;
+}
+
+std::shared_ptr<const ReservedIdBlock> DetachedSessions::FindIdBlock(pgwire::SessionId id,
+                                                                     std::string_view token) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && AreSecretsEqual(entry->second.token, token) ? entry->second.id_block
+                                                                                : nullptr;
+}
+
+bool DetachedSessions::RemoveLoadedFile() {
+  const std::lock_guard lock(file_mutex_);
+  try {
+    if (has_loaded_file_) buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
+  } catch (const Error& error) {
+    LogError("cannot remove the saved sessions: {}", error.message);
+    return false;
+  }
+  has_loaded_file_ = false;
+  return true;
 }
 
 size_t DetachedSessions::GetCount() {
@@ -96,6 +116,7 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       is_sweeping = is_sweeping_ = !entries_.empty();
       if (!is_sweeping) entries_.rehash(0);
     }
+    while (!expired_connections.empty() && !RemoveLoadedFile()) io::SleepFor(kSweepIntervalNs);
     for (Connection* connection : expired_connections) connection->DeleteDetached();
   }
 }
@@ -108,8 +129,9 @@ void DetachedSessions::Save(buffer::RecordFileWriter& file) {
     const sql::Session& session = entry.connection->GetSession();
     if (session.GetTerminationError()) continue;
     const std::string_view input = entry.connection->GetDetachedInput();
-    file.Append(Encode(StoredConnection{
-        id, entry.token, entry.id_block != nullptr ? entry.id_block->user_name : "", input.size()}));
+    file.Append(
+        Encode(StoredConnection{id, entry.token, entry.id_block != nullptr ? entry.id_block->user_name : "",
+                                input.size(), entry.connection->IsDetachedRequestCanceled()}));
     file.Append(input);
     session.Save(writer);
     io::YieldIfNeeded();
@@ -123,6 +145,7 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
   const absl::Cleanup restore_waits = [&] { accountant.SetMaxStallNs(memory::Accountant::kUnlimited); };
   // The timeout starts once all of them can be resumed.
   std::vector<Entry> entries;
+  bool has_failed = false;
   sql::SessionReader reader(file, database_.GetNotificationHub());
   while (!file.IsAtEnd()) {
     auto stored = sql::ReadRecord<StoredConnection>(file);
@@ -135,14 +158,18 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
       LogError("cannot restore the session with pid {}: {}", stored.id, error->message);
       connection->DeleteDetached();
       accountant.SetMaxStallNs(kLaterLoadStallNs);
+      has_failed = true;
       continue;
     }
+    if (stored.is_request_canceled) connection->CancelDetachedRequest();
     entries.push_back({connection, std::move(stored.token),
                        stored.gateway_user_name.empty()
                            ? nullptr
                            : grants_.ReserveIdBlock(stored.id, stored.gateway_user_name)});
     io::YieldIfNeeded();
   }
+  has_loaded_file_ = !entries.empty() && !has_failed;
+  if (!has_loaded_file_) buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
   for (Entry& entry : entries) Insert(std::move(entry));
 }
 

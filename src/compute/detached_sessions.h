@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -25,23 +26,30 @@ class DetachedSessions {
   // A gateway that has not returned after this long counts as crashed.
   static constexpr int64_t kTimeoutNs = 60 * kSecond;
 
-  DetachedSessions(sql::Database& database, LinkGrants& grants, io::EventLoop& loop)
-      : database_(database), grants_(grants), loop_(loop) {}
+  DetachedSessions(sql::Database& database, buffer::BufferPool& pool, LinkGrants& grants, io::EventLoop& loop)
+      : database_(database), pool_(pool), grants_(grants), loop_(loop) {}
   // Ends the sessions, and parks until then.
   ~DetachedSessions();
 
-  // A token has the place of OpenSession::session_image. A compute that knows no tokens finds it malformed.
-  static bool IsToken(std::string_view session_image);
+  static Error MakeEndedSessionError();
 
   // Takes ownership, and returns the session's token. `grant` is that of its link, or null.
   std::string Add(Connection& connection, const LinkGrant* grant);
   // Gives up ownership. Returns null if the session has ended, or `token` is not its latest one.
   Connection* Take(pgwire::SessionId id, std::string_view token);
+  // Null unless Take would succeed, and the session is of an application gateway.
+  std::shared_ptr<const ReservedIdBlock> FindIdBlock(pgwire::SessionId id, std::string_view token);
   size_t GetCount();
 
   // Both park and may throw. No link may exist meanwhile.
   void Save(buffer::RecordFileWriter& file);
   void Load(buffer::RecordFileReader& file);
+
+  // The loaded file stays valid until a link or a timeout can change a session, so that the sessions also
+  // survive a failover from a compute that no gateway has found.
+  bool HasLoadedFile() const { return has_loaded_file_; }
+  // Parks, and precedes every later commit in the log. Returns false if it has failed.
+  bool RemoveLoadedFile();
 
  private:
   struct Entry {
@@ -55,9 +63,12 @@ class DetachedSessions {
   void EndExpiredSessionsPeriodically();
 
   sql::Database& database_;
+  buffer::BufferPool& pool_;
   LinkGrants& grants_;
   io::EventLoop& loop_;
   io::FiberMutex removal_mutex_;  // Held while sessions are ended or saved.
+  io::FiberMutex file_mutex_;
+  std::atomic<bool> has_loaded_file_{false};
 
   std::mutex mutex_;  // Guards the members from here to is_stopping_.
   io::ConditionVariable stopping_;

@@ -51,6 +51,7 @@ void Link::HandleMessage(const rpc::Message& message) {
     has_hello_ =
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
     can_return_input_ = has_hello_ && hello->stores_returned_input;
+    if (has_hello_ && grant_ == nullptr) server_.GetGrants().RaiseLoginVersion(hello->login_version);
     if (!has_hello_) Close();
     return;
   }
@@ -101,7 +102,7 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     __builtin_prefetch(reinterpret_cast<const char*>(&connection) + offset, /*is_write=*/1);
   }
   // A cancel request that precedes a request in its batch was meant for an earlier one.
-  if (!sessions_to_cancel_.empty() && connection.IsIdleLocked())
+  if (!sessions_to_cancel_.empty() && connection.IsAwaitingRequestLocked())
     std::erase(sessions_to_cancel_, record.session_id);
   if (record.kind == pgwire::RecordKind::kReturnedData)
     return connection.ReceiveRecalledLocked(record.payload);
@@ -148,10 +149,11 @@ void Link::Close() {
   if (is_unused) server_.RemoveLink(*this);
 }
 
-void Link::RequestClose() {
+bool Link::RequestClose() {
   const std::lock_guard lock(lock_);
-  is_close_requested_ = true;
+  const bool was_requested = std::exchange(is_close_requested_, true);
   ScheduleServiceLocked();
+  return !was_requested;
 }
 
 void Link::SetPaused(bool is_paused) {

@@ -41,8 +41,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void ReleaseIdleMemory();
   // Recalls the input of these sessions at once. Ignores the ids of other links.
   void RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& ids);
-  // Closes the channel and ends the sessions.
-  void RequestClose();
+  // Closes the channel and ends the sessions. Returns false if that has been requested before.
+  bool RequestClose();
 
   // While paused, no session starts a transaction.
   void SetPaused(bool is_paused);
@@ -66,6 +66,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // For Connection.
   LinkServer& GetServer() const { return server_; }
   const LinkGrant* GetGrant() const { return grant_.get(); }
+  std::shared_ptr<LinkGrant> ShareGrant() const { return grant_; }
   SpinLock& GetLock() { return lock_; }
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }

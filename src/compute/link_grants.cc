@@ -14,6 +14,7 @@ using pgwire::kFirstTicketSessionId;
 using pgwire::kTicketSessionIdCount;
 
 constexpr int64_t kPreambleTimeoutNs = 10 * kSecond;
+constexpr int64_t kEvictionTimeoutNs = 2 * kSecond;
 // A startup packet has at most 10,000 bytes.
 constexpr size_t kMaxNewSessionBytes = 16 * kKiB;
 
@@ -22,10 +23,27 @@ constexpr size_t kMaxNewSessionBytes = 16 * kKiB;
              pgwire::kMaxTicketCount);
 }
 
+void AppendTicket(std::string& output, const pgwire::LinkTicket& ticket) {
+  const std::string text = EncodeBase64(Encode(ticket));
+  pgwire::MessageWriter(output, 'S').AddString(pgwire::kLinkTicketParameter).AddString(text);
+}
+
 }  // namespace
 
-LinkGrants::LinkGrants(uint64_t database_id, const std::string& cluster_key)
-    : database_id_(database_id), cluster_key_(cluster_key) {}
+LinkGrants::LinkGrants(uint64_t database_id, const std::string& cluster_key, LinkCloser close_link)
+    : database_id_(database_id), cluster_key_(cluster_key), close_link_(std::move(close_link)) {}
+
+void LinkGrants::SetAssignedLoginVersion(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  // It falls only with the record, which a controller of an older release stores without it.
+  const bool has_fallen = version < std::exchange(assigned_login_version_, version);
+  login_version_ = has_fallen ? version : std::max(login_version_, version);
+}
+
+void LinkGrants::RaiseLoginVersion(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  login_version_ = std::max(login_version_, version);
+}
 
 void LinkGrants::SetComputeAddress(std::string address) {
   const std::lock_guard lock(mutex_);
@@ -80,43 +98,67 @@ pgwire::SessionId LinkGrants::ChooseIdBlockLocked(pgwire::SessionId preferred_id
   return first_id;
 }
 
-// A role that collects tickets loses its own, oldest first, and so cannot keep another's gateway from getting
-// one.
-void LinkGrants::EvictUnusedGrantLocked() {
-  absl::flat_hash_map<uint32_t, int> unused_counts;
-  for (const auto& grant : grants_) unused_counts[grant->role_oid] += grant.use_count() == 1;
-  const auto evicted = std::ranges::max_element(grants_, {}, [&](const auto& grant) {
-    return grant.use_count() == 1 ? unused_counts[grant->role_oid] : 0;
-  });
-  if (evicted != grants_.end() && evicted->use_count() == 1) grants_.erase(evicted);
+// A user loses a grant only to one that has no more than itself, so no role can lock out another's gateway.
+void LinkGrants::EvictGrant(std::unique_lock<std::mutex>& lock, const std::string& user_name) {
+  absl::flat_hash_map<std::string, int> counts;
+  for (const auto& grant : grants_) ++counts[grant->user_name];
+  const int own_count = counts[user_name];
+  const auto unused = std::ranges::max_element(
+      grants_, {}, [&](const auto& grant) { return grant.use_count() == 1 ? counts[grant->user_name] : 0; });
+  if (unused != grants_.end() && unused->use_count() == 1 && counts[(*unused)->user_name] >= own_count) {
+    grants_.erase(unused);
+    return;
+  }
+  const auto largest = std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  if (grants_.size() < pgwire::kMaxTicketCount || largest->second <= own_count + 1) return;
+  lock.unlock();
+  // This reference keeps the grant's ids from every other login, until the link's sessions have ended.
+  const std::shared_ptr<LinkGrant> evicted = close_link_(largest->first);
+  const int64_t deadline_ns = io::GetMonotonicNs() + kEvictionTimeoutNs;
+  while (evicted.use_count() > 2 && io::GetMonotonicNs() < deadline_ns) io::SleepFor(kMillisecond);
+  lock.lock();
+  if (evicted.use_count() == 2) std::erase(grants_, evicted);
+}
+
+LinkGrant& LinkGrants::AddGrant(std::unique_lock<std::mutex>& lock, pgwire::SessionId preferred_id,
+                                const std::string& user_name) {
+  if (grants_.size() + reserved_blocks_.size() >= pgwire::kMaxTicketCount) EvictGrant(lock, user_name);
+  if (grants_.size() >= pgwire::kMaxTicketCount) ThrowTooManyGateways();
+  const pgwire::SessionId first_id = ChooseIdBlockLocked(preferred_id, user_name);
+  io::Random& random = io::GetSystemRandom();
+  return *grants_.emplace_back(std::make_shared<LinkGrant>(
+      LinkGrant{.ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
+                           compute_address_, database_id_, first_id},
+                .user_name = user_name,
+                .expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs}));
 }
 
 pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
                                            const pgwire::OpenSession& session) {
-  const std::lock_guard lock(mutex_);
-  std::shared_ptr<LinkGrant> grant = FindGrantLocked(request.renewed_ticket_id);
-  if (grant == nullptr || grant->user_name != session.user_name || grant->role_oid != session.role_oid) {
-    if (grants_.size() + reserved_blocks_.size() >= pgwire::kMaxTicketCount) EvictUnusedGrantLocked();
-    if (grants_.size() >= pgwire::kMaxTicketCount) ThrowTooManyGateways();
-    const pgwire::SessionId first_id =
-        ChooseIdBlockLocked(request.preferred_first_session_id, session.user_name);
-    io::Random& random = io::GetSystemRandom();
-    grant = grants_.emplace_back(std::make_shared<LinkGrant>());
-    grant->ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
-                     compute_address_, database_id_, first_id};
-    grant->user_name = session.user_name;
-    grant->role_oid = session.role_oid;
-    grant->owner_name = session.owner_name;
-  }
+  std::unique_lock lock(mutex_);
+  const uint64_t login_version = login_version_;
+  LinkGrant* grant = FindGrantLocked(request.renewed_ticket_id).get();
+  if (grant == nullptr || grant->user_name != session.user_name ||
+      (grant->has_login && grant->role_oid != session.role_oid))
+    grant = &AddGrant(lock, request.preferred_first_session_id, session.user_name);
+  grant->has_login = true;
+  grant->role_oid = session.role_oid;
+  grant->owner_name = session.owner_name;
+  grant->login_version = login_version;
   grant->expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs;
   return grant->ticket;
 }
 
+void LinkGrants::IssueResumptionTicket(pgwire::SessionId id, const std::string& user_name,
+                                       std::string& output) {
+  std::unique_lock lock(mutex_);
+  const pgwire::LinkTicket ticket = AddGrant(lock, id, user_name).ticket;
+  lock.unlock();
+  AppendTicket(output, ticket);
+}
+
 std::string LinkGrants::SignHandover(pgwire::SessionId id, const pgwire::OpenSession& session) const {
-  // The block of ids may change in the move.
-  const std::string key = ComputeHmacSha256(
-      cluster_key_, fmt::format("handover {} {}", database_id_, id % kTicketSessionIdCount));
-  return ComputeHmacSha256(key, ComputeSha256(session.session_image) + session.pending_input);
+  return pgwire::SignHandover(cluster_key_, database_id_, id, session);
 }
 
 bool LinkGrants::IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRecord& record) const {
@@ -138,13 +180,27 @@ bool LinkGrants::IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRec
              Encode(pgwire::OpenSession{grant.user_name, session->parameters, session->is_encrypted});
 }
 
-void LinkGrants::AdmitSession(const LinkGrant* grant, pgwire::OpenSession& session, std::string& output) {
-  if (grant != nullptr && grant->expiry_ns < io::GetMonotonicNs())
+void LinkGrants::CheckLogin(const LinkGrant* grant, pgwire::TrustedOpenSession& session) {
+  const std::lock_guard lock(mutex_);
+  if (grant != nullptr && (!grant->has_login || grant->expiry_ns < io::GetMonotonicNs()))
     ThrowError(sqlstate::kCannotConnectNow, "the login of the application gateway has expired");
   if (grant != nullptr && grant->role_oid != session.role_oid)
     ThrowError(sqlstate::kInvalidAuthorizationSpecification,
                "the role of the application gateway has been dropped or renamed");
   if (grant != nullptr) session.owner_name = grant->owner_name;
+  const uint64_t version =
+      grant != nullptr ? grant->login_version : session.login_version.value_or(login_version_);
+  // The passwords of other roles are not in a route.
+  if (version < login_version_ && session.owner_name.empty()) {
+    ThrowError(sqlstate::kCannotConnectNow,
+               "the database's password has changed, and this gateway has not been told yet");
+  }
+  login_version_ = std::max(login_version_, version);
+}
+
+void LinkGrants::AdmitSession(const LinkGrant* grant, pgwire::TrustedOpenSession& session,
+                              std::string& output) {
+  CheckLogin(grant, session);
   const auto option =
       std::find_if(session.parameters.begin(), session.parameters.end(), [](const auto& parameter) {
         return parameter.first == "options" && parameter.second.starts_with(pgwire::kLinkRequestOption);
@@ -158,8 +214,7 @@ void LinkGrants::AdmitSession(const LinkGrant* grant, pgwire::OpenSession& sessi
       DecodeBase64(option->second.substr(pgwire::kLinkRequestOption.size())).value_or(""));
   if (!request) ThrowError(sqlstate::kProtocolViolation, "malformed link request");
   session.parameters.erase(option);
-  const std::string ticket = EncodeBase64(Encode(IssueTicket(*request, session)));
-  pgwire::MessageWriter(output, 'S').AddString(pgwire::kLinkTicketParameter).AddString(ticket);
+  AppendTicket(output, IssueTicket(*request, session));
 }
 
 class PreambleReader::PendingStream final : private io::StreamHandler {

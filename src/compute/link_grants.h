@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -20,10 +19,14 @@ namespace tusker::compute {
 struct LinkGrant {
   pgwire::LinkTicket ticket;
   std::string user_name;
-  uint32_t role_oid = 0;              // As in OpenSession. Another role may take the name.
-  std::string owner_name;             // As in OpenSession. The link itself may not set it.
-  bool is_redeemed = false;           // Guarded by the mutex of LinkGrants.
-  std::atomic<int64_t> expiry_ns{0};  // After this, the link opens no further session.
+
+  // Guarded by the mutex of LinkGrants.
+  bool has_login = false;  // Until a login with the user's password, the link only resumes sessions.
+  uint32_t role_oid = 0;   // As in OpenSession. Another role may take the name.
+  std::string owner_name;  // As in OpenSession. The link itself may not set it.
+  uint64_t login_version = 0;
+  bool is_redeemed = false;
+  int64_t expiry_ns = 0;  // After this, the link opens no further session.
 };
 
 // Keeps the session ids of an application gateway for it while some of its sessions are detached.
@@ -34,7 +37,14 @@ struct ReservedIdBlock {
 // Thread-safe. A null `grant` stands for a link that has the cluster key.
 class LinkGrants {
  public:
-  LinkGrants(uint64_t database_id, const std::string& cluster_key);
+  // Starts to close a link of the user, and returns its grant. Returns null if there is none left.
+  using LinkCloser = std::function<std::shared_ptr<LinkGrant>(const std::string& user_name)>;
+
+  LinkGrants(uint64_t database_id, const std::string& cluster_key, LinkCloser close_link);
+
+  // See control::Assignment::login_version. The owner's logins under a lower one are refused.
+  void SetAssignedLoginVersion(uint64_t version);
+  void RaiseLoginVersion(uint64_t version);
 
   void SetComputeAddress(std::string address);
   // Null if the ticket is unknown, or already has had its link.
@@ -47,20 +57,28 @@ class LinkGrants {
   // False if the link has no right to send `record`.
   bool IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRecord& record) const;
   // Call it before a new session opens. Throws if the link may not open it. If the session asks for a ticket,
-  // removes that request, and appends the ticket to `output`.
-  void AdmitSession(const LinkGrant* grant, pgwire::OpenSession& session, std::string& output);
-  // The next compute restores a session's image without checks, so it must not change on its way there.
+  // removes that request, and appends the ticket to `output`. May park.
+  void AdmitSession(const LinkGrant* grant, pgwire::TrustedOpenSession& session, std::string& output);
+  // Appends a ticket for the block of `id`, a detached session of `user_name`. May park and throw.
+  void IssueResumptionTicket(pgwire::SessionId id, const std::string& user_name, std::string& output);
   std::string SignHandover(pgwire::SessionId id, const pgwire::OpenSession& session) const;
 
  private:
   pgwire::LinkTicket IssueTicket(const pgwire::LinkRequest& request, const pgwire::OpenSession& session);
-  void EvictUnusedGrantLocked();
+  void CheckLogin(const LinkGrant* grant, pgwire::TrustedOpenSession& session);
+  // These two may release `lock` and park.
+  LinkGrant& AddGrant(std::unique_lock<std::mutex>& lock, pgwire::SessionId preferred_id,
+                      const std::string& user_name);
+  void EvictGrant(std::unique_lock<std::mutex>& lock, const std::string& user_name);
   std::shared_ptr<LinkGrant> FindGrantLocked(std::string_view ticket_id);
   pgwire::SessionId ChooseIdBlockLocked(pgwire::SessionId preferred_id, const std::string& user_name);
 
   const uint64_t database_id_;
   const std::string& cluster_key_;
+  const LinkCloser close_link_;
   std::mutex mutex_;  // Guards the rest.
+  uint64_t assigned_login_version_ = 0;
+  uint64_t login_version_ = 0;
   std::string compute_address_;
   std::vector<std::shared_ptr<LinkGrant>> grants_;
   absl::flat_hash_map<pgwire::SessionId, std::weak_ptr<const ReservedIdBlock>>

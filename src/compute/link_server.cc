@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/log.h"
 #include "compute/link.h"
 #include "transaction/engine.h"
 
@@ -15,13 +16,14 @@ constexpr int64_t kExtraWindowBudgetBytes = 4 * kMiB;
 LinkServer::LinkServer(Scheduler& scheduler, sql::Database& database, buffer::BufferPool& pool,
                        volume::Volume& volume, LinkServerOptions options)
     : scheduler_(scheduler), database_(database), pool_(pool), volume_(volume), options_(std::move(options)) {
-  detached_sessions_.emplace(database_, grants_, scheduler_.GetFirstLoop());
+  detached_sessions_.emplace(database_, pool_, grants_, scheduler_.GetFirstLoop());
   volume_.AddListener(this);
   scheduler_.SetAwaitedSessionFinder([this] { return RecallAwaitedSessions(); });
 }
 
 LinkServer::~LinkServer() {
   io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { listener_.reset(); });
+  delayed_links_.Join();
   {
     std::unique_lock lock(mutex_);
     for (const auto& link : links_) link->RequestClose();
@@ -54,6 +56,13 @@ absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {
 }
 
 void LinkServer::AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant) {
+  if (detached_sessions_->HasLoadedFile()) {
+    stream->SetHandler(nullptr);
+    const auto delayed_stream = std::make_shared<std::unique_ptr<io::Stream>>(std::move(stream));
+    return delayed_links_.Spawn(scheduler_.GetFirstLoop(), [this, delayed_stream, grant] {
+      if (detached_sessions_->RemoveLoadedFile()) AddLink(std::move(*delayed_stream), grant);
+    });
+  }
   const auto link = std::make_shared<Link>(*this, std::move(grant));
   {
     const std::lock_guard lock(mutex_);
@@ -62,6 +71,22 @@ void LinkServer::AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<Lin
     links_.push_back(link);
   }
   link->Start(std::move(stream));
+}
+
+std::shared_ptr<LinkGrant> LinkServer::CloseLinkOfUser(const std::string& user_name) {
+  const std::lock_guard lock(mutex_);
+  for (const bool may_have_sessions : {false, true}) {
+    for (auto link = links_.rbegin(); link != links_.rend(); ++link) {
+      std::shared_ptr<LinkGrant> grant = (*link)->ShareGrant();
+      if (grant != nullptr && grant->user_name == user_name &&
+          (may_have_sessions || !(*link)->HasSessions()) && (*link)->RequestClose()) {
+        LogWarning("closing a link of user {}, who has most of the database's application gateways",
+                   user_name);
+        return grant;
+      }
+    }
+  }
+  return nullptr;
 }
 
 void LinkServer::ReleaseIdleMemory() {

@@ -95,6 +95,8 @@ class LinkServer final : private volume::VolumeListener {
   void OnReadLease() override { OnCommitPoint(kEveryLsn); }
 
   void AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant);
+  // See LinkGrants::LinkCloser. It prefers a link without sessions, and then the newest.
+  std::shared_ptr<LinkGrant> CloseLinkOfUser(const std::string& user_name);
   // These park, and release `lock` meanwhile.
   absl::Status ProbeGateways(std::unique_lock<std::mutex>& lock);
   absl::Status WaitForIdleSessions(std::unique_lock<std::mutex>& lock);
@@ -112,7 +114,8 @@ class LinkServer final : private volume::VolumeListener {
   buffer::BufferPool& pool_;
   volume::Volume& volume_;
   const LinkServerOptions options_;
-  LinkGrants grants_{options_.database_id, options_.cluster_key};
+  LinkGrants grants_{options_.database_id, options_.cluster_key,
+                     std::bind_front(&LinkServer::CloseLinkOfUser, this)};
   TransactionGate transaction_gate_{database_.GetAccountant()};
   std::atomic<int64_t> extra_window_bytes_{0};
   std::atomic<int64_t> spill_start_ns_{0};
@@ -120,6 +123,7 @@ class LinkServer final : private volume::VolumeListener {
 
   // Used only on the first worker.
   std::unique_ptr<io::Listener> listener_;  // Its handler owns the PreambleReader.
+  io::FiberGroup delayed_links_;
   const std::shared_ptr<bool> is_serving_ = std::make_shared<bool>(true);
 
   std::mutex mutex_;

@@ -47,6 +47,7 @@ absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& li
 
 absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable,
                                           absl::FunctionRef<int()> get_units) {
+  if (!detached_sessions_->RemoveLoadedFile()) return absl::AbortedError("the sessions cannot be saved");
   std::unique_lock lock(mutex_);
   if (is_paused_ || std::exchange(is_handing_over_, true))
     return absl::AbortedError("the previous move has not finished");
@@ -175,8 +176,6 @@ void LinkServer::LoadSessions(absl::FunctionRef<void(int units)> reserve_units) 
   detached_sessions_->Load(file);
   if (const size_t session_count = detached_sessions_->GetCount(); session_count > 0)
     LogInfo("loaded {} sessions of the previous compute", session_count);
-  // Precedes every commit of this compute in the log.
-  buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
 }
 
 void LinkServer::AwaitLockHolders(int session_count) {

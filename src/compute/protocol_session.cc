@@ -79,6 +79,15 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
   return MakeResult(0);
 }
 
+ProtocolSession::Result ProtocolSession::AnswerAndClose(std::string& output,
+                                                        const std::function<void()>& answer) {
+  output_ = &output;
+  if (const auto error = CatchError(answer)) return Terminate(*error, output);
+  MessageWriter(output, 'Z').AddByte('I');
+  Close();
+  return MakeResult(0);
+}
+
 std::optional<Error> ProtocolSession::Load(const sql::SessionImage& image, sql::SessionReader& reader) {
   std::string discarded_output;
   output_ = &discarded_output;

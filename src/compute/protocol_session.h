@@ -37,6 +37,8 @@ class ProtocolSession : public ResultEncoder {
 
   // `admit` runs first, and may refuse the session by throwing.
   Result Open(pgwire::OpenSession& request, std::string& output, const std::function<void()>& admit = {});
+  // In place of Open, for a login that runs no statement. `answer` appends to `output`, or throws.
+  Result AnswerAndClose(std::string& output, const std::function<void()>& answer);
   // In place of Open, for a session that an earlier compute has saved. Returns the error if that fails.
   std::optional<Error> Load(const sql::SessionImage& image, sql::SessionReader& reader);
   // Likewise, for a session of a compute of protocol version 2 or lower. `admit_lock_holder` runs once its

@@ -124,6 +124,15 @@ void Scheduler::ReleaseCachedStacks() {
   }
 }
 
+std::weak_ptr<void> Scheduler::ProbeWorkers() {
+  const std::shared_ptr<void> probe = std::make_shared<char>();
+  const std::lock_guard lock(mutex_);
+  for (const auto& worker : workers_) {
+    if (worker != nullptr) worker->GetLoop().Post([reference = probe]() mutable { reference.reset(); });
+  }
+  return probe;
+}
+
 Worker* Scheduler::AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load, int first_index) {
   const int max_worker_count = max_worker_count_.load(std::memory_order_relaxed);
   if (max_worker_count == 1 && requester.GetIndex() == 0) return nullptr;

@@ -64,6 +64,8 @@ class Scheduler {
   }
   // Asks every worker to return its cached fiber stacks to the operating system.
   void ReleaseCachedStacks();
+  // The result expires once every worker has run a task or has stopped.
+  std::weak_ptr<void> ProbeWorkers();
 
  private:
   friend class Worker;

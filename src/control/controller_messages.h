@@ -90,7 +90,8 @@ struct Heartbeat {
   bool has_unreported_usage = false;
   std::vector<int64_t> movable_bytes;    // The memory grant of each of `movable_ids`.
   std::vector<SilentHost> silent_hosts;  // From a gateway.
-  // In a gateway's first heartbeat: the computes that it has links to. Their agents may be down.
+  // From a gateway: the computes that it has linked to since its last heartbeat on this connection, or all of
+  // them in the first. Their agents may be down.
   std::vector<ComputeSummary> linked_computes;
   TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes,
                 faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes)

@@ -210,7 +210,7 @@ void NodeRegistry::RecordHeartbeat(const rpc::Channel& channel, const control::H
   for (const control::ComputeSummary& summary : heartbeat.linked_computes) {
     const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
     if (record == nullptr || record->assignment.generation != summary.generation ||
-        !GetComputeSummary(summary.database_id).address.empty())
+        GetComputeSummary(summary.database_id).address == summary.address)
       continue;
     control::ComputeSummary& known = computes_[summary.database_id];
     known = {summary.database_id, summary.address, known.granted_units, summary.generation};
@@ -467,7 +467,9 @@ bool NodeRegistry::ProbeCompute(const control::ComputeSummary& compute, int64_t 
   finished.WaitUntil(deadline_ns);
   if (!channel->IsReady()) return false;
   // The compute of another database closes the channel before it reads the ping.
-  channel->Send(pgwire::LinkHello{compute.database_id});
+  const DatabaseRecord* const record = store_.FindDatabase(compute.database_id);
+  channel->Send(pgwire::LinkHello{.database_id = compute.database_id,
+                                  .login_version = record != nullptr ? record->assignment.login_version : 0});
   channel->SendPing();
   while (channel->IsReady() && channel->HasUnansweredPing() && io::GetMonotonicNs() < deadline_ns)
     io::SleepFor(kProbePollIntervalNs);

@@ -50,10 +50,18 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
+  if (IsMoving()) {
+    has_unread_request_ = tracker_.IsIdle();
+    stream_->SetReading(false);
+    return 0;
+  }
   if ((needs_verifier_ || IsOpening()) && !is_closing_) return 0;
-  if (link_ != nullptr) return ForwardInput(input);
+  if (link_ != nullptr) {
+    const size_t forwarded_bytes = ForwardInput(input);
+    if (std::exchange(has_unread_request_, false)) SendPendingCancel();
+    return forwarded_bytes;
+  }
   if (is_closing_) return input.size();
-  if (handshake_ == nullptr) return 0;  // The session is between two computes.
   try {
     return ContinueHandshake(input);
   } catch (const Error& error) {
@@ -154,13 +162,30 @@ void Client::OfferMechanisms() {
   stream_->SetReading(true);
 }
 
-void Client::AttachToLink(Link& link) {
+bool Client::IsMoving() const {
+  return handshake_ == nullptr && !is_closing_ && (link_ == nullptr || is_resuming_ || link_->IsPaused());
+}
+
+std::optional<IdBlock> Client::GetTokenBlock() const {
+  const auto session = Decode<pgwire::OpenSession>(handover_);
+  if (!session || !session->session_image.starts_with(pgwire::kSessionTokenPrefix)) return std::nullopt;
+  return last_id_block_;
+}
+
+void Client::AttachToLink(Link& link, uint64_t login_version) {
+  if (handshake_ != nullptr && !needs_verifier_ && !link.AcceptsUser(handshake_->GetSession().user_name))
+    return Fail(Error(sqlstate::kCannotConnectNow, "the user in the gateway's URL has changed"));
   link_ = &link;
   database_id_ = link.GetDatabaseId();
   link_->AddClient(*this);
   if (needs_verifier_) return SendLoginQuery();
-  if (handshake_ != nullptr)
-    return link_->Send({pgwire::RecordKind::kOpen, id_, 0, Encode(handshake_->GetSession())});
+  if (handshake_ != nullptr) {
+    pgwire::TrustedOpenSession session = handshake_->GetSession();
+    session.login_version = login_version;
+    return link_->Send(
+        {pgwire::RecordKind::kOpen, id_, 0,
+         gateway_.IsOnApplicationHost() ? Encode<pgwire::OpenSession>(session) : Encode(session)});
+  }
   link_->Send({pgwire::RecordKind::kOpen, id_, 0, handover_});
   is_resuming_ = true;
   if (!link_->AnswersResumption()) FinishOpening();
@@ -174,6 +199,11 @@ void Client::FinishOpening() {
   due_output_credit_bytes_ = 0;
   input_credit_bytes_ = link_->IsPaused() ? 0 : pgwire::kInitialInputCreditBytes;
   UpdateReading();
+  if (!has_unread_request_ && !link_->IsPaused()) SendPendingCancel();
+}
+
+void Client::SendPendingCancel() {
+  if (std::exchange(has_pending_cancel_, false)) link_->Send({pgwire::RecordKind::kCancel, id_});
 }
 
 void Client::SendKeyData() {
@@ -254,6 +284,7 @@ void Client::PauseInput() {
 
 void Client::ContinueOnNextCompute() {
   SendQueuedOutput();
+  last_id_block_ = link_->GetIdBlock();
   std::exchange(link_, nullptr)->RemoveClient(*this);
   try {
     // Only a compute of protocol version 2 or lower sends whole images. No message of the link could hold it.
@@ -274,7 +305,8 @@ void Client::ContinueOnNextCompute() {
 
 void Client::UpdateReading() {
   stream_->LimitReadSize(std::max(input_credit_bytes_, kMinReadBytes));
-  stream_->SetReading(input_credit_bytes_ > 0);
+  // A cancel request during a move counts only if a request has preceded it.
+  stream_->SetReading(input_credit_bytes_ > 0 || (IsMoving() && tracker_.IsIdle() && !has_unread_request_));
 }
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
@@ -344,8 +376,9 @@ void Client::OnDrain() {
 void Client::OnClose(const absl::Status& /*reason*/) { gateway_.RemoveClient(id_); }
 
 void Client::Cancel(uint32_t secret) {
-  if (link_ != nullptr && handshake_ == nullptr && secret == cancel_secret_)
-    link_->Send({pgwire::RecordKind::kCancel, id_});
+  if (handshake_ != nullptr || is_closing_ || secret != cancel_secret_) return;
+  if (!IsMoving() && !has_unread_request_) return link_->Send({pgwire::RecordKind::kCancel, id_});
+  has_pending_cancel_ |= has_unread_request_ || !tracker_.IsIdle();
 }
 
 void Client::Fail(const Error& error) {

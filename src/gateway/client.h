@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "control/assignment.h"
 #include "gateway/connection_slots.h"
@@ -18,6 +19,14 @@ namespace tusker::gateway {
 class Gateway;
 class Link;
 
+// The session ids of a link, under which a compute knows its detached sessions.
+struct IdBlock {
+  control::DatabaseId database_id = 0;  // As the cluster knows it.
+  pgwire::SessionId first_session_id = 0;
+
+  bool operator==(const IdBlock&) const = default;
+};
+
 // One client connection. The gateway owns it; the methods that end it also destroy it.
 class Client final : private io::StreamHandler {
  public:
@@ -32,9 +41,12 @@ class Client final : private io::StreamHandler {
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   // The payload of the kOpen that resumes the session after a move. Empty for a new session.
   std::string_view GetHandover() const { return handover_; }
+  // That of the session's last link, if the handover is a token.
+  std::optional<IdBlock> GetTokenBlock() const;
 
-  // Opens the session of an authenticated client, or continues it after a move.
-  void AttachToLink(Link& link);
+  // Opens the session of an authenticated client, or continues it after a move. `login_version` is that of
+  // the route. May end the client.
+  void AttachToLink(Link& link, uint64_t login_version);
   // The link has ended, and has already forgotten this client. A session that was opening waits for the
   // next compute, and any other ends with `error`.
   void HandleLinkLoss(const Error& error);
@@ -58,7 +70,10 @@ class Client final : private io::StreamHandler {
   void SendLoginQuery();
   // The compute has not answered kOpen, and has been sent nothing else.
   bool IsOpening() const { return link_ != nullptr && (handshake_ != nullptr || is_resuming_); }
+  // The session is open, and no compute takes its input.
+  bool IsMoving() const;
   void FinishOpening();
+  void SendPendingCancel();
   void SendKeyData();
   void HandleLoginReply(const pgwire::LinkRecord& record);
   size_t ForwardInput(std::string_view input);
@@ -97,6 +112,7 @@ class Client final : private io::StreamHandler {
   Link* link_ = nullptr;
   io::TimerId timer_;
   control::DatabaseId database_id_ = 0;
+  IdBlock last_id_block_;
   int64_t backlog_start_ns_ = 0;
   const pgwire::SessionId id_;
   uint32_t cancel_secret_ = 0;
@@ -108,7 +124,9 @@ class Client final : private io::StreamHandler {
   bool is_closing_ = false;
   bool needs_verifier_ = false;
   bool is_resuming_ = false;
-  uint8_t lost_link_count_ = 0;  // While the session was opening.
+  bool has_unread_request_ = false;  // It has arrived during a move, while the session was idle.
+  bool has_pending_cancel_ = false;  // For a request that waits for the end of a move.
+  uint8_t lost_link_count_ = 0;      // While the session was opening.
 };
 
 }  // namespace tusker::gateway

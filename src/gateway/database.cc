@@ -35,6 +35,10 @@ std::optional<control::ComputeSummary> Database::FindLinkedCompute() const {
       .database_id = route_.database_id, .address = compute_address_, .generation = route_.generation};
 }
 
+bool Database::HasClients() const {
+  return !waiting_clients_.empty() || std::ranges::any_of(links_, &Link::GetClientCount);
+}
+
 void Database::MarkDropped() {
   is_dropped_ = true;
   CloseLinks(Error(sqlstate::kDatabaseDropped, "terminating connection because the database was dropped"));
@@ -47,9 +51,13 @@ void Database::CloseLinks(const Error& error, std::optional<uint64_t> kept_gener
   for (const auto& link : closed_links) link->Close(error);
 }
 
-Link* Database::FindLeastLoadedLink() {
+void Database::RemoveUnusedLinks() {
   // A paused link stays until its sessions have been handed over.
   std::erase_if(links_, [](const auto& link) { return !link->IsOpen() && link->GetClientCount() == 0; });
+}
+
+Link* Database::FindLeastLoadedLink() {
+  RemoveUnusedLinks();
   Link* best = nullptr;
   for (const auto& link : links_) {
     if (link->IsOpen() && (best == nullptr || link->GetClientCount() < best->GetClientCount()))
@@ -82,15 +90,22 @@ void Database::RefuseClient(Client& client, const absl::Status& reason) const {
       fmt::format("database \"{}\" is not available: {}", route_.database_name, GetStatusMessage(reason))));
 }
 
+void Database::RefuseWaitingClient(pgwire::SessionId id, const absl::Status& reason) {
+  std::erase_if(waiting_clients_, [&](const WaitingClient& waiting) { return waiting.id == id; });
+  if (Client* client = gateway_.FindClient(id)) RefuseClient(*client, reason);
+}
+
 void Database::AttachOrEnqueue(Client& client) {
-  Link* const link = FindLeastLoadedLink();
-  if (link == nullptr || !MayOpenSessions()) {
-    waiting_clients_.push_back(
-        {client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs,
-         std::string(client.GetHandover().size() <= kMaxTokenBytes ? client.GetHandover() : "")});
+  const bool is_short = client.GetHandover().size() <= kMaxTokenBytes;
+  WaitingClient waiting{client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs,
+                        std::string(is_short ? client.GetHandover() : ""),
+                        is_short ? client.GetTokenBlock() : std::nullopt};
+  Link* const link = FindLink(waiting);
+  if (link == nullptr) {
+    waiting_clients_.push_back(std::move(waiting));
     return StartConnecting();
   }
-  client.AttachToLink(*link);
+  client.AttachToLink(*link, route_.login_version);
   if (link->GetClientCount() >= kClientsPerNewLink &&
       links_.size() < gateway_.GetOptions().links_per_database) {
     StartConnecting();
@@ -138,10 +153,12 @@ absl::Status Database::OpenLink() {
     return absl::UnavailableError("its compute process does not answer");
   }
   compute_address_ = address;
+  gateway_.ReportLinkedCompute(route_.database_id);
   return absl::OkStatus();
 }
 
 bool Database::AddLink(std::shared_ptr<Link> link) {
+  RemoveUnusedLinks();
   if (!is_dropped_) links_.push_back(std::move(link));
   return !is_dropped_;
 }
@@ -149,8 +166,8 @@ bool Database::AddLink(std::shared_ptr<Link> link) {
 void Database::ServeWaitingClients(const absl::Status& last_attempt) {
   for (const WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
     Client* const client = gateway_.FindClient(waiting.id);
-    Link* const link = MayOpenSessions() ? FindLeastLoadedLink() : nullptr;
-    const bool is_refused = is_dropped_ || absl::IsPermissionDenied(last_attempt);
+    Link* const link = FindLink(waiting);
+    const bool is_refused = is_dropped_ || (absl::IsPermissionDenied(last_attempt) && !waiting.token_block);
     const bool has_expired = io::GetMonotonicNs() >= waiting.deadline_ns;
     if (client == nullptr) {
       if (waiting.handover.empty()) continue;
@@ -161,7 +178,7 @@ void Database::ServeWaitingClients(const absl::Status& last_attempt) {
       link->Send({pgwire::RecordKind::kOpen, waiting.id, 0, waiting.handover});
       link->Send({pgwire::RecordKind::kClose, waiting.id});
     } else if (link != nullptr) {
-      client->AttachToLink(*link);
+      client->AttachToLink(*link, route_.login_version);
     } else if (is_refused ||
                ((has_expired || absl::IsUnauthenticated(last_attempt)) && client->GetHandover().empty())) {
       RefuseClient(*client, last_attempt);

@@ -20,6 +20,7 @@ class Database : public std::enable_shared_from_this<Database> {
   // A new generation ends the sessions on the old compute, which is being fenced.
   void SetRoute(control::Route route);
   std::optional<control::ComputeSummary> FindLinkedCompute() const;
+  bool HasClients() const;
   // Ends every session.
   void MarkDropped();
 
@@ -27,9 +28,17 @@ class Database : public std::enable_shared_from_this<Database> {
   void AddClient(Client& client);
 
  protected:
-  // While it is false, new sessions wait for OpenLink, even if a link is open.
-  virtual bool MayOpenSessions() const { return true; }
-  // Returns the reason if it fails. kPermissionDenied ends the wait of the clients.
+  struct WaitingClient {
+    pgwire::SessionId id;
+    int64_t deadline_ns;
+    // Of a session that follows a move. If its client leaves, the next compute still has to be told.
+    std::string handover;
+    std::optional<IdBlock> token_block;  // See Client::GetTokenBlock.
+  };
+
+  // Returns null if the client has to wait for OpenLink.
+  virtual Link* FindLink(const WaitingClient& /*waiting*/) { return FindLeastLoadedLink(); }
+  // Returns the reason if it fails. kPermissionDenied ends the wait of the clients that have no token.
   virtual absl::Status OpenLink();
 
   // The open link with the fewest sessions, or null.
@@ -37,17 +46,13 @@ class Database : public std::enable_shared_from_this<Database> {
   // Returns false if the database was dropped.
   bool AddLink(std::shared_ptr<Link> link);
   void StartConnecting();
+  const std::vector<WaitingClient>& GetWaitingClients() const { return waiting_clients_; }
+  void RefuseWaitingClient(pgwire::SessionId id, const absl::Status& reason);
 
   Gateway& gateway_;
 
  private:
-  struct WaitingClient {
-    pgwire::SessionId id;
-    int64_t deadline_ns;
-    // Of a session that follows a move. If its client leaves, the next compute still has to be told.
-    std::string handover;
-  };
-
+  void RemoveUnusedLinks();
   void AttachOrEnqueue(Client& client);
   void RefuseClient(Client& client, const absl::Status& reason) const;
   void ServeWaitingClients(const absl::Status& last_attempt);

@@ -67,16 +67,22 @@ absl::Status Gateway::JoinCluster() {
   return absl::OkStatus();
 }
 
-control::Heartbeat Gateway::MakeHeartbeat(bool is_first) const {
+control::Heartbeat Gateway::MakeHeartbeat(bool is_first) {
   control::Heartbeat heartbeat{.silent_hosts = host_monitor_.ListSilentHosts()};
-  if (!is_first) return heartbeat;
-  for (const auto& [id, database] : databases_) {
-    if (auto compute = database->FindLinkedCompute())
+  if (is_first) {
+    for (const auto& [id, database] : databases_) newly_linked_ids_.insert(id);
+  }
+  for (const control::DatabaseId id : std::exchange(newly_linked_ids_, {})) {
+    const auto entry = databases_.find(id);
+    if (auto compute = entry != databases_.end() ? entry->second->FindLinkedCompute() : std::nullopt)
       heartbeat.linked_computes.push_back(*std::move(compute));
   }
-  // The order of the map differs between runs, which the simulator must be able to replay.
-  std::ranges::sort(heartbeat.linked_computes, {}, &control::ComputeSummary::database_id);
   return heartbeat;
+}
+
+void Gateway::ReportLinkedCompute(control::DatabaseId database_id) {
+  newly_linked_ids_.insert(database_id);
+  if (controller_ != nullptr) controller_->SendHeartbeatSoon();
 }
 
 absl::Status Gateway::LoadDatabaseUrls() {
@@ -95,9 +101,14 @@ absl::Status Gateway::LoadDatabaseUrls() {
     std::shared_ptr<Database>& database = databases_[id];
     if (database == nullptr) database = std::make_shared<TicketDatabase>(*this, route);
     database->SetRoute(route);
-    static_cast<TicketDatabase&>(*database).SetUrl(login.url);
+    static_cast<TicketDatabase&>(*database).SetLogin(login);
   }
-  for (const auto& [name, id] : removed_ids) RemoveDatabase(id);
+  // The sessions of a removed URL stay, because the database may only have been renamed.
+  for (const auto& [name, id] : removed_ids) database_ids_.erase(name);
+  absl::erase_if(databases_, [&](const auto& entry) {
+    const auto named = database_ids_.find(entry.second->GetRoute().database_name);
+    return (named == database_ids_.end() || named->second != entry.first) && !entry.second->HasClients();
+  });
   return absl::OkStatus();
 }
 
@@ -152,7 +163,8 @@ Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
           .find_route = [this](const std::string& name) -> const control::Route* {
             const auto entry = database_ids_.find(name);
             return entry == database_ids_.end() ? nullptr : &databases_.at(entry->second)->GetRoute();
-          }};
+          },
+          .cluster_key = options_.cluster_key};
 }
 
 std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream, bool is_direct) {

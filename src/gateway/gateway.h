@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -78,6 +79,8 @@ class Gateway {
   void RemoveClient(pgwire::SessionId id);
   // Throws if the database was dropped.
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
+  // The compute's agent may stop before it has told the controller the address.
+  void ReportLinkedCompute(control::DatabaseId database_id);
   // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
   void CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id);
   // Output that clients have not read.
@@ -90,7 +93,7 @@ class Gateway {
   absl::Status JoinCluster();
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
-  control::Heartbeat MakeHeartbeat(bool is_first) const;
+  control::Heartbeat MakeHeartbeat(bool is_first);
   void ApplyRoutes(const control::RouteUpdate& update);
   void ForgetName(const control::Route& route);
   void RemoveDatabase(control::DatabaseId database_id);
@@ -115,6 +118,7 @@ class Gateway {
   uint32_t own_index_ = 0;
   absl::flat_hash_map<control::DatabaseId, std::shared_ptr<Database>> databases_;
   absl::flat_hash_map<std::string, control::DatabaseId> database_ids_;
+  std::set<control::DatabaseId> newly_linked_ids_;  // Since the last heartbeat.
   bool are_routes_unsaved_ = false;
   bool is_saving_routes_ = false;
 

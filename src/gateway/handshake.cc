@@ -1,6 +1,7 @@
 #include "gateway/handshake.h"
 
 #include "common/crypto.h"
+#include "pgwire/link_ticket.h"
 #include "pgwire/message.h"
 
 namespace tusker::gateway {
@@ -107,6 +108,7 @@ void Handshake::StartAuthentication(uint32_t version, std::string_view parameter
   if (policy_.requires_tls && !session_.is_encrypted) {
     ThrowError(sqlstate::kInvalidAuthorizationSpecification, "connections from other machines must use TLS");
   }
+  if (StartResumptionLogin()) return;
   if (database_name.empty()) database_name = session_.user_name;
   const control::Route* route = policy_.find_route(database_name);
   if (route == nullptr)
@@ -119,6 +121,25 @@ void Handshake::StartAuthentication(uint32_t version, std::string_view parameter
   verifier_.salt =
       ComputeHmacSha256(verifier_.server_key, "salt " + session_.user_name).substr(0, verifier_.salt.size());
   verifier_.stored_key = random_.GenerateBytes(verifier_.stored_key.size());
+}
+
+bool Handshake::StartResumptionLogin() {
+  const auto option = std::ranges::find_if(session_.parameters, [](const auto& parameter) {
+    return parameter.first == "options" && parameter.second.starts_with(pgwire::kResumptionOption);
+  });
+  if (option == session_.parameters.end() || policy_.cluster_key.empty()) return false;
+  session_.claim = Decode<pgwire::ResumptionClaim>(
+      DecodeBase64(option->second.substr(pgwire::kResumptionOption.size())).value_or(""));
+  if (!session_.claim) ThrowError(sqlstate::kProtocolViolation, "malformed resumption request");
+  const pgwire::ResumptionClaim& claim = *session_.claim;
+  session_.session_image = pgwire::kSessionTokenPrefix;
+  database_id_ = claim.database_id;
+  const std::string signature = pgwire::SignHandover(policy_.cluster_key, claim.database_id, claim.session_id,
+                                                     {.session_image = claim.token});
+  // The password has 256 random bits, so more iterations would only give strangers a way to use the CPU.
+  verifier_ = pgwire::MakeScramVerifier(EncodeBase64(signature), random_.GenerateBytes(kNonceBytes),
+                                        /*iteration_count=*/1);
+  return true;
 }
 
 void Handshake::SetVerifier(std::string_view encoded_verifier) {

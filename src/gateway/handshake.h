@@ -30,6 +30,7 @@ class Handshake {
     bool requires_tls = false;
     // Returns null for an unknown database.
     std::function<const control::Route*(const std::string& database_name)> find_route;
+    std::string_view cluster_key;  // Empty on an application's host.
   };
 
   Handshake(Policy policy, io::Random& random) : policy_(std::move(policy)), random_(random) {}
@@ -48,11 +49,13 @@ class Handshake {
   void OfferMechanisms(std::string& output);
   // After kNeedsVerifier or kAuthenticated.
   control::DatabaseId GetDatabaseId() const { return database_id_; }
-  const pgwire::OpenSession& GetSession() const { return session_; }
+  const pgwire::TrustedOpenSession& GetSession() const { return session_; }
 
  private:
   Step HandleStartupPacket(std::string_view body, bool has_more_input, std::string& output);
   void StartAuthentication(uint32_t version, std::string_view parameters, std::string& output);
+  // Returns false unless the startup packet has pgwire::kResumptionOption.
+  bool StartResumptionLogin();
   Step HandleSaslMessage(std::string_view body, std::string& output);
 
   const Policy policy_;
@@ -64,7 +67,7 @@ class Handshake {
   int negotiation_count_ = 0;
   control::ForwardCancel cancel_request_;
   control::DatabaseId database_id_ = 0;
-  pgwire::OpenSession session_;
+  pgwire::TrustedOpenSession session_;
 };
 
 }  // namespace tusker::gateway

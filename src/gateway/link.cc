@@ -23,6 +23,7 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
   auto link = std::make_shared<Link>(environment.loop);
   Link* const self = link.get();
   link->database_id_ = database_id;
+  link->cluster_database_id_ = ticket.database_id;
   link->session_id_offset_ = ticket.first_session_id;
   std::unique_ptr<io::Stream> stream =
       environment.network.ConnectPreferringLocal(environment.loop, ticket.compute_address);

@@ -35,7 +35,11 @@ class Link final : public std::enable_shared_from_this<Link> {
   void SetGeneration(uint64_t generation) { generation_ = generation; }
   // An older compute has no other roles, and a ticket is for one role.
   bool AcceptsLoginQuery() const { return HasVersion2() && session_id_offset_ == 0; }
+  // A compute closes a ticket's link at the first session of another user.
+  bool AcceptsUser(const std::string& name) const { return session_id_offset_ == 0 || name == user_name_; }
+  void SetUserName(std::string name) { user_name_ = std::move(name); }
   control::DatabaseId GetDatabaseId() const { return database_id_; }
+  IdBlock GetIdBlock() const { return {cluster_database_id_, session_id_offset_}; }
   size_t GetClientCount() const { return clients_.size(); }
   // The id under which the compute knows a session of this gateway.
   pgwire::SessionId GetProcessId(pgwire::SessionId id) const { return session_id_offset_ + id; }
@@ -67,6 +71,8 @@ class Link final : public std::enable_shared_from_this<Link> {
   io::TimerId idle_timer_;
   io::TimerId lazy_timer_;  // Set while the batch has only lazy records.
   control::DatabaseId database_id_ = 0;
+  control::DatabaseId cluster_database_id_ = 0;
+  std::string user_name_;
   uint64_t generation_ = 0;
   pgwire::SessionId session_id_offset_ = 0;
   int uncredited_count_ = 0;

@@ -30,13 +30,15 @@ DatabaseLogin ParseUrl(const std::string& url) {
   return login;
 }
 
-absl::StatusOr<pgwire::LinkTicket> LogIn(const std::string& url, const pgwire::LinkRequest& request) {
-  const std::string option = std::string(pgwire::kLinkRequestOption) + EncodeBase64(Encode(request));
+absl::StatusOr<pgwire::LinkTicket> LogIn(const std::string& url, const std::string& option,
+                                         const std::string& password) {
   // The URL overrides the settings before it. The ticket is a secret, and channel binding authenticates the
-  // server even without a certificate authority.
-  const char* const keywords[] = {"channel_binding", "gssencmode", "connect_timeout",
-                                  "dbname",          "options",    nullptr};
-  const char* const values[] = {"require", "disable", "3", url.c_str(), option.c_str(), nullptr};
+  // server even without a certificate authority. libpq ignores an empty password, and checks no attribute
+  // that needs a query.
+  const char* const keywords[] = {"channel_binding", "gssencmode", "connect_timeout",      "dbname",
+                                  "options",         "password",   "target_session_attrs", nullptr};
+  const char* const values[] = {"require",      "disable",        "3",   url.c_str(),
+                                option.c_str(), password.c_str(), "any", nullptr};
   const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
       PQconnectdbParams(keywords, values, /*expand_dbname=*/1), PQfinish);
   if (PQstatus(connection.get()) != CONNECTION_OK) {
@@ -44,13 +46,24 @@ absl::StatusOr<pgwire::LinkTicket> LogIn(const std::string& url, const pgwire::L
     absl::StripAsciiWhitespace(&message);
     // libpq reports no SQLSTATE for a failed connection.
     const bool is_final = absl::StrContains(message, "password authentication failed") ||
-                          absl::StrContains(message, "does not exist");
+                          absl::StrContains(message, "does not exist") ||
+                          absl::StrContains(message, "was dropped") ||
+                          absl::StrContains(message, "session ended during a move") ||
+                          absl::StrContains(message, "malformed session image");
     return is_final ? absl::PermissionDeniedError(message) : absl::UnavailableError(message);
   }
   const char* const text = PQparameterStatus(connection.get(), pgwire::kLinkTicketParameter);
   auto ticket = Decode<pgwire::LinkTicket>(DecodeBase64(text != nullptr ? text : "").value_or(""));
   if (!ticket) return absl::PermissionDeniedError("the server does not support application gateways");
   return *std::move(ticket);
+}
+
+// The URL is copied, because a reload may replace it while the call runs.
+absl::StatusOr<pgwire::LinkTicket> LogInOnThread(const std::string& url, const std::string& option,
+                                                 const std::string& password) {
+  absl::StatusOr<pgwire::LinkTicket> ticket;
+  io::RunBlocking([&, url] { ticket = LogIn(url, option, password); });
+  return ticket;
 }
 
 }  // namespace
@@ -80,10 +93,14 @@ absl::StatusOr<std::vector<DatabaseLogin>> ReadDatabaseLogins(const std::string&
 }
 
 absl::StatusOr<pgwire::LinkTicket> FetchTicket(const std::string& url, const pgwire::LinkRequest& request) {
-  absl::StatusOr<pgwire::LinkTicket> ticket;
-  // The URL is copied, because a reload may replace it while the call runs.
-  io::RunBlocking([&, url] { ticket = LogIn(url, request); });
-  return ticket;
+  return LogInOnThread(url, std::string(pgwire::kLinkRequestOption) + EncodeBase64(Encode(request)), "");
+}
+
+absl::StatusOr<pgwire::LinkTicket> FetchResumptionTicket(const std::string& url,
+                                                         const pgwire::ResumptionClaim& claim,
+                                                         std::string_view handover_signature) {
+  return LogInOnThread(url, std::string(pgwire::kResumptionOption) + EncodeBase64(Encode(claim)),
+                       EncodeBase64(handover_signature));
 }
 
 }  // namespace tusker::gateway

@@ -23,4 +23,9 @@ absl::StatusOr<std::vector<DatabaseLogin>> ReadDatabaseLogins(const std::string&
 // Parks the calling fiber. Fails with kPermissionDenied if trying again cannot help.
 absl::StatusOr<pgwire::LinkTicket> FetchTicket(const std::string& url, const pgwire::LinkRequest& request);
 
+// Likewise, for a link that only resumes sessions. It uses neither the URL's password nor its database name.
+absl::StatusOr<pgwire::LinkTicket> FetchResumptionTicket(const std::string& url,
+                                                         const pgwire::ResumptionClaim& claim,
+                                                         std::string_view handover_signature);
+
 }  // namespace tusker::gateway

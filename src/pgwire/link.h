@@ -52,13 +52,18 @@ using SessionId = uint32_t;
 // The bits above these are the index of the session's gateway, if that belongs to the cluster.
 inline constexpr int kSessionNumberBits = 22;
 
+// Starts an OpenSession::session_image that is a token. As the length of an encoded struct, it exceeds every
+// input, so a compute that knows no tokens finds it malformed.
+inline constexpr std::string_view kSessionTokenPrefix = "\xff\xff\xff\xff";
+
 // The compute closes the link if it serves another database.
 struct LinkHello {
   static constexpr uint16_t kType = 100;
 
   uint64_t database_id = 0;
   bool stores_returned_input = false;  // The gateway knows kReturnedData and kRecall.
-  TUSKER_FIELDS(database_id, stores_returned_input)
+  uint64_t login_version = 0;  // From the controller, whose assignments do not pass an agent that is down.
+  TUSKER_FIELDS(database_id, stores_returned_input, login_version)
 };
 
 // The gateway has sent the client AuthenticationOk, and adds BackendKeyData before the compute's answer. That
@@ -80,6 +85,26 @@ struct OpenSession {
   uint32_t role_oid = 0;  // Not sent: the compute looks it up. 0 for the owner.
   TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature,
                 owner_name, is_login_query)
+};
+
+// Names a session that is between two computes.
+struct ResumptionClaim {
+  uint64_t database_id = 0;
+  SessionId session_id = 0;
+  std::string token;
+  TUSKER_FIELDS(database_id, session_id, token)
+};
+
+// What a gateway with the cluster key sends. OpenSession itself must not grow, because a compute compares the
+// whole encoding that an application gateway of any release has sent.
+struct TrustedOpenSession : OpenSession {
+  // Of the route whose password the gateway has checked. See control::Assignment.
+  std::optional<uint64_t> login_version;
+  // Instead of opening a session, the compute sends a ticket for that session's link, and closes.
+  // `session_image` is then kSessionTokenPrefix, which a compute that does not know this field refuses.
+  std::optional<ResumptionClaim> claim;
+  TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature,
+                owner_name, is_login_query, login_version, claim)
 };
 
 // Role names with their encoded ScramVerifiers.

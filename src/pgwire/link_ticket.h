@@ -4,6 +4,10 @@
 // compute answers with a LinkTicket in a ParameterStatus. The gateway then connects to the compute, sends
 // kTicketPreamble and the ticket's id, and starts an rpc::Channel with the ticket's key. That link may open
 // sessions only as the same user, and only for a while after the last such login.
+//
+// After a move, its password or its database's name may be outdated. So it logs in with kResumptionOption,
+// and with the signature of a handed-over session as the password. That gives a ticket only while the session
+// is detached, and the link opens no new session until a login with the real password has renewed the ticket.
 #pragma once
 
 #include "common/units.h"
@@ -13,6 +17,7 @@ namespace tusker::pgwire {
 
 // Each is followed by an encoded struct in base64.
 inline constexpr std::string_view kLinkRequestOption = "--tusker-link=";
+inline constexpr std::string_view kResumptionOption = "--tusker-resume=";  // With a ResumptionClaim.
 inline constexpr char kLinkTicketParameter[] = "tusker_link_ticket";
 // Neither a channel's hello nor a TLS record starts with this byte.
 inline constexpr char kTicketPreamble = 'A';
@@ -40,5 +45,10 @@ struct LinkTicket {
   SessionId first_session_id = 0;
   TUSKER_FIELDS(id, key, compute_address, database_id, first_session_id)
 };
+
+// Returns OpenSession::handover_signature. A compute restores a session's image without checks, so it must
+// not change on its way there.
+std::string SignHandover(std::string_view cluster_key, uint64_t database_id, SessionId id,
+                         const OpenSession& session);
 
 }  // namespace tusker::pgwire

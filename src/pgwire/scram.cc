@@ -11,9 +11,6 @@
 namespace tusker::pgwire {
 namespace {
 
-// The least that some drivers accept.
-constexpr uint32_t kIterationCount = 4096;
-
 [[noreturn]] void ThrowMalformed(std::string_view reason) {
   ThrowError(sqlstate::kProtocolViolation, "malformed SCRAM message: {}", reason);
 }
@@ -51,13 +48,14 @@ std::optional<ScramVerifier> ParseScramSecret(std::string_view text) {
   return is_valid ? std::optional(verifier) : std::nullopt;
 }
 
-ScramVerifier MakeScramVerifier(std::string_view password, std::string salt) {
+ScramVerifier MakeScramVerifier(std::string_view password, std::string salt, uint32_t iteration_count) {
   std::string salted_password(kSha256Bytes, '\0');
   TUSKER_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
                                  reinterpret_cast<const unsigned char*>(salt.data()),
-                                 static_cast<int>(salt.size()), kIterationCount, EVP_sha256(), kSha256Bytes,
+                                 static_cast<int>(salt.size()), static_cast<int>(iteration_count),
+                                 EVP_sha256(), kSha256Bytes,
                                  reinterpret_cast<unsigned char*>(salted_password.data())) == 1);
-  return {std::move(salt), kIterationCount, ComputeSha256(ComputeHmacSha256(salted_password, "Client Key")),
+  return {std::move(salt), iteration_count, ComputeSha256(ComputeHmacSha256(salted_password, "Client Key")),
           ComputeHmacSha256(salted_password, "Server Key")};
 }
 

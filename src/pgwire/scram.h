@@ -23,8 +23,12 @@ struct ScramVerifier {
   bool operator==(const ScramVerifier&) const = default;
 };
 
+// The least that some drivers accept.
+inline constexpr uint32_t kScramIterationCount = 4096;
+
 // `password` must be ASCII, which SASLprep leaves unchanged.
-ScramVerifier MakeScramVerifier(std::string_view password, std::string salt);
+ScramVerifier MakeScramVerifier(std::string_view password, std::string salt,
+                                uint32_t iteration_count = kScramIterationCount);
 // Parses PostgreSQL's form, SCRAM-SHA-256$iterations:salt$stored_key:server_key.
 std::optional<ScramVerifier> ParseScramSecret(std::string_view text);
 

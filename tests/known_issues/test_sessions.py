@@ -1,11 +1,9 @@
-"""Open bugs of sessions and of application gateways."""
+"""Open bugs of sessions."""
 
 import contextlib
-import signal
 
 import psycopg
 import pytest
-from test_application_gateway import ApplicationGateway, get_connection_error
 from wire_client import SYNC, WireClient, make_extended_query
 
 from support.cluster import wait_until
@@ -21,21 +19,6 @@ def test_disconnect_behind_unread_input_ends_the_running_statement(connection, d
         client.socket.settimeout(5)
         client.socket.sendall((make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * 100)
     wait_until(lambda: connection.execute(lock_query).rowcount == 0, timeout_seconds=5)
-
-
-# Not strict, because the query can precede the closing of the old link.
-@pytest.mark.xfail(reason="a new user in the URL file closes the link of the open sessions")
-def test_application_gateway_keeps_its_sessions_when_its_user_changes(
-    cluster, connection, database_url, tmp_path
-):
-    connection.execute("CREATE USER app PASSWORD 'secret'")
-    role_url = "postgresql://app:secret@" + database_url.split("@")[1]
-    gateway = ApplicationGateway(cluster, tmp_path / "urls")
-    with gateway.serve(database_url) as url, psycopg.connect(url, autocommit=True) as session:
-        gateway.urls_path.write_text(role_url)
-        gateway.process.send_signal(signal.SIGHUP)
-        wait_until(lambda: not get_connection_error(gateway.make_local_url(role_url)))
-        assert session.execute("SELECT 1").fetchone() == (1,)
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.ReadOnlySqlTransaction,

@@ -1,0 +1,14 @@
+# An agent that stopped just after starting a compute cost the database its sessions
+
+**Found by** the review of the fixes for an agent that is down.
+
+**How it showed.** The database failed over although its compute served. After a move, the sessions ended even if no gateway had found that compute yet.
+
+**Cause.** The controller learned a compute's address only from the agent's next heartbeat. And a compute removed the saved sessions as soon as it had loaded them.
+
+**Fix.** A gateway reports each compute that it links to, so the controller can probe every compute that has a session. The saved sessions stay valid until the first link, or until
+one of them ends. A compute that nobody has found is still replaced, but its successor loads the same sessions.
+
+**Cost.** One more heartbeat for a new link or compute. The first link waits for the removal, which used to precede the listening.
+
+**Tests.** The fleet simulator's `agent_stops_after_start`, and `test_saved_sessions_survive_a_compute_that_no_gateway_has_found`.

@@ -1,0 +1,120 @@
+"""Open sessions outlive the password, name or user of their login, which then opens no further session."""
+
+import base64
+import contextlib
+import fcntl
+import hmac
+import signal
+import socket
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from control_plane_support import create_with_row, move_database, query_value
+from fault_support import FaultShim, Proxy
+from test_application_gateway import LINK_REQUEST, ApplicationGateway, get_connection_error
+
+from support.cluster import wait_until
+
+
+@pytest.fixture
+def two_hosts(start_cluster):
+    return start_cluster("--gateways", "1", "--compute-hosts", "2")
+
+
+def reload_url(gateway, url):
+    gateway.urls_path.write_text(url)
+    gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: not get_connection_error(gateway.make_local_url(url)))
+    return gateway.make_local_url(url)
+
+
+def get_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+@pytest.mark.parametrize("change", [["password", "a"], ["rename", "a", "b"]], ids=["password", "rename"])
+def test_an_application_gateway_with_an_outdated_url_keeps_its_sessions(two_hosts, tmp_path, change):
+    url = two_hosts.create_database("a")
+    gateway = ApplicationGateway(two_hosts, tmp_path / "urls")
+    with gateway.serve(url) as local_url, psycopg.connect(local_url, autocommit=True) as session:
+        session.execute("SELECT pg_advisory_lock(1)")
+        output = two_hosts.run("db", *change).stdout.strip()
+        assert get_connection_error(local_url)
+        for _ in range(2):
+            move_database(two_hosts, change[-1])
+            assert get_value(session, "SELECT pg_backend_pid()") == session.info.backend_pid
+            assert "the gateway cannot log in" in get_connection_error(local_url)
+        new_url = reload_url(gateway, output if change[0] == "password" else url.replace("/a", "/b"))
+        assert query_value(new_url, "SELECT pg_try_advisory_lock(1)") is False
+        move_database(two_hosts, change[-1])
+        assert get_value(session, "SELECT pg_advisory_unlock(1)") is True
+
+
+def test_sessions_keep_their_user_and_database_when_the_url_changes(two_hosts, tmp_path):
+    url = create_with_row(two_hosts, "a")
+    gateway = ApplicationGateway(two_hosts, tmp_path / "urls")
+    with gateway.serve(url) as local_url, contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(psycopg.connect(local_url, autocommit=True))]
+        sessions[0].execute("CREATE USER app PASSWORD 'secret'")
+        role_url = reload_url(gateway, "postgresql://app:secret@" + url.split("@")[1])
+        sessions.append(stack.enter_context(psycopg.connect(role_url, autocommit=True)))
+        two_hosts.run("db", "rename", "a", "b")
+        namesake_url = reload_url(gateway, two_hosts.create_database("a"))
+        sessions.append(stack.enter_context(psycopg.connect(namesake_url, autocommit=True)))
+        for name in "ab":
+            move_database(two_hosts, name)
+        identities = [get_value(session, "SELECT current_user || current_database()") for session in sessions]
+        assert identities == ["tuskerb", "appb", "tuskera"]
+        assert query_value(namesake_url, "SELECT current_database()") == "a"
+
+
+def test_a_resumption_login_needs_the_signature_of_a_session(database_url):
+    claim = "--tusker-resume=" + base64.b64encode(bytes(4)).decode()
+    assert "password authentication failed" in get_connection_error(database_url, options=claim)
+    assert "malformed" in get_connection_error(database_url, options="--tusker-resume=x")
+
+
+def test_a_gateway_without_controller_and_agent_refuses_a_replaced_password(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    old_url = create_with_row(cluster, "shop")
+    config_path = cluster.data_directory / "nodes/gateway-1/config.toml"
+    [address] = tomllib.loads(config_path.read_text())["controller"]
+    shim = FaultShim(tmp_path)
+    with Proxy(address) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        shim.restart_node(cluster, "gateway-1")
+        with psycopg.connect(old_url) as session:
+            proxy.is_open.clear()
+            cluster.signal_node("agent-1")
+            cluster.run("db", "password", "shop")
+            assert "password has changed" in get_connection_error(old_url)
+            assert get_value(session, "SELECT id FROM t") == 1
+
+
+def redeem_ticket(url):
+    """Returns a socket that the compute takes for the link of an application gateway."""
+    with psycopg.connect(url, options=LINK_REQUEST, sslmode="disable") as login:
+        ticket = base64.b64decode(login.info.parameter_status("tusker_link_ticket"))
+    link = socket.create_connection(ticket[55:55 + ticket[54]].decode().split(":"), timeout=60)
+    hello = b"TSKR\1\0\2\0" + bytes(16)
+    link.sendall(b"A" + ticket[5:21] + hello)
+    server_hello = link.recv(len(hello), socket.MSG_WAITALL)
+    link.sendall(hmac.digest(ticket[22:54], b"client" + hello + server_hello, "sha256"))
+    assert len(link.recv(32, socket.MSG_WAITALL)) == 32
+    with link:  # psycopg needs a descriptor below 1,024.
+        return socket.socket(fileno=fcntl.fcntl(link, fcntl.F_DUPFD_CLOEXEC, 1024))
+
+
+def test_a_role_that_holds_every_link_locks_out_no_other(cluster, database_url, connection, tmp_path):
+    connection.execute("CREATE USER app PASSWORD 'secret'")
+    role_url = "postgresql://app:secret@" + database_url.split("@")[1]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
+        for link in executor.map(redeem_ticket, [role_url] * 1024):
+            stack.enter_context(link)
+        assert "1024 application gateways" in get_connection_error(role_url, options=LINK_REQUEST)
+        stack.enter_context(redeem_ticket(database_url))
+        assert "1024 application gateways" in get_connection_error(role_url, options=LINK_REQUEST)
+        with ApplicationGateway(cluster, tmp_path / "urls").serve(database_url) as url:
+            assert query_value(url, "SELECT 1") == 1
