@@ -93,7 +93,8 @@ paths:
     delete:
       summary: Drop the database. The name may be NAME.ID. The reply has its `id`.
       parameters:
-        - {name: purge, in: query, description: Delete the data now., schema: {type: boolean}}
+        - {name: purge, in: query, description: Delete the data as soon as it is archived., schema: {type: boolean}}
+        - {name: accept_data_loss, in: query, description: With purge and a dropped NAME.ID. Do not wait for the archive., schema: {type: boolean}}
       responses: *responses
   /v1/databases/{name}/undrop:
     parameters: *name
@@ -137,7 +138,7 @@ paths:
     parameters: *name
     post:
       summary: Start restoring the database from the archive, under a new name. The name may be NAME.ID. Otherwise it is like a clone.
-      description: The reply also has the `restored_time`, and `lacks_later_commits` if `latest` is known to end before the source did.
+      description: The reply also has the `restored_time`, and `lacks_later_commits` if `latest` is known to end before the source did, or nothing proves that it has the last commit of a dropped source.
       requestBody:
         content:
           application/json:

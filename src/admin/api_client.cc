@@ -114,7 +114,8 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
   if (reply.contains("restored_time")) {
     fmt::print(stderr, "restoring the database as of {}\n", reply.value("restored_time", ""));
     if (reply.value("lacks_later_commits", false))
-      fmt::print(stderr, "warning: the source went on after that time, but its archive lags or has a gap\n");
+      fmt::print(stderr,
+                 "warning: the source may have later commits, because its archive lags or has a gap\n");
   }
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
     const json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
@@ -143,10 +144,11 @@ std::string ApiClient::GetDroppedUrlPath(const std::string& name, const json& re
   return GetUrlPath(name, fmt::format(".{}.dropped", reply.value("id", "")));
 }
 
-void ApiClient::DropDatabase(const std::string& reference, bool purges) {
+void ApiClient::DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss) {
   const std::string name = GetUnqualifiedName(reference);
-  const std::string dropped_path =
-      GetDroppedUrlPath(name, Call("DELETE", GetDatabasePath(reference) + (purges ? "?purge=true" : "")));
+  const std::string path = fmt::format("{}{}{}", GetDatabasePath(reference), purges ? "?purge=true" : "",
+                                       purges && accepts_data_loss ? "&accept_data_loss=true" : "");
+  const std::string dropped_path = GetDroppedUrlPath(name, Call("DELETE", path));
   std::error_code ignored;  // The URL may have been saved on another machine.
   // With an id, the URL that is saved under the name may be that of another database.
   if (std::filesystem::remove(dropped_path, ignored) || name != reference) return;

@@ -38,7 +38,7 @@ class ApiClient {
   std::string SeedDatabase(const std::string& path, const nlohmann::json& settings);
   std::string GetSavedUrl(const std::string& name) const;
   // `reference` is NAME or NAME.ID. The second returns the name.
-  void DropDatabase(const std::string& reference, bool purges);
+  void DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss = false);
   std::string UndropDatabase(const std::string& reference);
   // Both wait for open transactions, and print on standard error what they wait for.
   void MoveDatabase(const std::string& name, const std::string& host);

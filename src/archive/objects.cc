@@ -39,6 +39,16 @@ Position GetPosition(const storage::History& history, Lsn lsn) {
   return {epoch.generation, epoch.counter, lsn};
 }
 
+bool IsAbandoned(const Position& position, storage::History history) {
+  // A position has no writer id.
+  for (storage::EpochStart& start : history) {
+    start.epoch.writer_id = 0;
+    for (storage::ForcedOpening& forced : start.forced_openings)
+      forced.epoch.writer_id = forced.previous_epoch.writer_id = 0;
+  }
+  return storage::HasDiverged({{{position.generation, position.counter}}}, position.lsn, history);
+}
+
 std::string LogObject::FormatName() const {
   return fmt::format("log-{}-{}-{}-{}", FormatPosition(start), FormatPosition(end), max_commit_time_us,
                      nonce);
@@ -92,6 +102,15 @@ std::string GapMarker::FormatName() const {
 std::optional<GapMarker> GapMarker::ParseName(const std::string& name) {
   const Numbers numbers = ParseNumbers(name);
   return CheckName(name, GapMarker{{numbers[0], numbers[1], numbers[2]}, numbers[3]});
+}
+
+std::string AbandonmentMarker::FormatName() const {
+  return fmt::format("abandoned-{}-{}-marker", FormatPosition(end), nonce);
+}
+
+std::optional<AbandonmentMarker> AbandonmentMarker::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  return CheckName(name, AbandonmentMarker{{numbers[0], numbers[1], numbers[2]}, numbers[3]});
 }
 
 std::string PurgeMarker::FormatName() const {

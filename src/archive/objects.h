@@ -19,6 +19,8 @@ struct Position {
 };
 
 Position GetPosition(const storage::History& history, Lsn lsn);
+// True if the log of `history` does not continue the committed log that ends at `position`.
+bool IsAbandoned(const Position& position, storage::History history);
 
 // Contains whole, committed log entries.
 struct LogObject {
@@ -70,6 +72,16 @@ struct GapMarker {
 
   std::string FormatName() const;
   static std::optional<GapMarker> ParseName(const std::string& name);
+};
+
+// Is empty. It shows that a forced recovery cut the volume's log before `end`, so that an archive without a
+// later image ends in commits that the volume does not have.
+struct AbandonmentMarker {
+  Position end;
+  uint64_t nonce = 0;
+
+  std::string FormatName() const;
+  static std::optional<AbandonmentMarker> ParseName(const std::string& name);
 };
 
 // Is empty. The controller writes it before a purge: no commit through `time_us` lies beyond `end`.

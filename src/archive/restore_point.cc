@@ -60,8 +60,11 @@ absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t 
     const auto later =
         std::ranges::find_if(logs, [&](const LogObject& log) { return log.max_commit_time_us > time_us; });
     const Position end = index.FindLogEnd(image->start);
-    RestorePoint point{*image, end.lsn, time_us, gap_start.has_value()};
+    RestorePoint point{*image, end.lsn, time_us, gap_start.has_value(), end};
     if (time_us == kLatestTimeUs) {
+      point.is_abandoned = end.lsn > 0 && end <= index.GetAbandonedEnd();
+      const std::optional<Position> purge_end = index.FindPurgeEnd(0);
+      point.reaches_purge_end = purge_end.has_value() && end >= *purge_end;
       point.time_us = image->time_us;
       for (const LogObject& log : logs) point.time_us = std::max(point.time_us, log.max_commit_time_us);
     }

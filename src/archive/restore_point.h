@@ -13,6 +13,10 @@ struct RestorePoint {
   Lsn end_lsn = 0;
   int64_t time_us = 0;        // The requested one, or for kLatestTimeUs that of the last commit or image.
   bool precedes_gap = false;  // For kLatestTimeUs: the archive has later log, which no image reaches.
+  // These are for kLatestTimeUs too.
+  Position end;
+  bool is_abandoned = false;       // A marker shows that a forced recovery discarded the log before `end`.
+  bool reaches_purge_end = false;  // A marker shows that the volume ended here.
 };
 
 // Finds the longest prefix of the log without a commit after `time_us`. `volume_end`, if it is known, covers

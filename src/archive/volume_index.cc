@@ -22,6 +22,8 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
       end_markers_.push_back(*marker);
     } else if (const auto gap = GapMarker::ParseName(name)) {
       last_gap_start_ = std::max(last_gap_start_.value_or(Position()), gap->start);
+    } else if (const auto abandonment = AbandonmentMarker::ParseName(name)) {
+      abandoned_end_ = std::max(abandoned_end_, abandonment->end);
     } else if (const auto purge = PurgeMarker::ParseName(name)) {
       if (!last_purge_marker_.has_value() || last_purge_marker_->time_us < purge->time_us)
         last_purge_marker_ = purge;
@@ -129,7 +131,9 @@ absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t 
     const auto log = LogObject::ParseName(stem);
     const auto pages = PagesObject::ParseName(stem);
     const auto gap = GapMarker::ParseName(stem);
-    if ((log.has_value() && log->end <= first_needed) || (gap.has_value() && HasImageAfter(gap->start)) ||
+    const auto abandonment = AbandonmentMarker::ParseName(stem);
+    if ((abandonment.has_value() && abandonment->end < first_needed) ||
+        (log.has_value() && log->end <= first_needed) || (gap.has_value() && HasImageAfter(gap->start)) ||
         (pages.has_value() && pages->start < first_needed && !used_names.contains(name))) {
       TUSKER_RETURN_IF_ERROR(store.RemoveObject(name));
     }

@@ -27,6 +27,8 @@ class VolumeIndex {
   Position GetKnownEnd() const;
   // Where the restorable log ends, if a gap follows it and no image has ended that gap.
   std::optional<Position> FindOpenGap() const;
+  // The highest position that an abandonment marker names, or zero.
+  Position GetAbandonedEnd() const { return abandoned_end_; }
   // Covers every commit through `time_us`, if a purge marker shows that.
   std::optional<Position> FindPurgeEnd(int64_t time_us) const;
   // The newest from which the log reaches GetEnd.
@@ -64,6 +66,7 @@ class VolumeIndex {
   std::map<Position, LogRun> runs_;              // By start.
   std::map<Position, int64_t> commit_times_us_;  // By the end of their log objects.
   Position end_;
+  Position abandoned_end_;
 };
 
 }  // namespace tusker::archive

@@ -103,8 +103,13 @@ class DatabaseCommands {
     add_command("list", "List the databases", &DatabaseCommands::List);
     add_command("status", "Show the size and why it is what it is", &DatabaseCommands::PrintStatus);
     add_command("history", "Show the recent changes of size", &DatabaseCommands::PrintHistory);
-    add_command("drop", "Stop a database, and delete its data after a day", &DatabaseCommands::Drop)
-        ->add_flag("--purge", self->purges_, "Delete the data now");
+    CLI::App* const drop =
+        add_command("drop", "Stop a database, and delete its data after a day", &DatabaseCommands::Drop);
+    CLI::Option* const purge =
+        drop->add_flag("--purge", self->purges_, "Delete the data as soon as it is archived");
+    drop->add_flag("--accept-data-loss", self->accepts_data_loss_,
+                   "Purge a dropped NAME.ID without waiting for the archive")
+        ->needs(purge);
     add_command("verify", "Compare the page hashes of a database's six copies", &DatabaseCommands::Verify);
     add_command("undrop", "Bring a dropped database back", &DatabaseCommands::Undrop);
     add_command("move", "Move a database to another host; its sessions stay open", &DatabaseCommands::Move)
@@ -199,7 +204,7 @@ class DatabaseCommands {
   }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
-  void Drop() { GetApi().DropDatabase(name_, purges_); }
+  void Drop() { GetApi().DropDatabase(name_, purges_, accepts_data_loss_); }
   void Undrop() {
     name_ = GetApi().UndropDatabase(name_);
     WaitUntilServing();
@@ -247,8 +252,13 @@ class DatabaseCommands {
   }
 
   void List() {
-    context_.PrintRows(GetApi().Call("GET", "/v1/databases?status=true"), "databases",
+    const json listing = GetApi().Call("GET", "/v1/databases?status=true");
+    context_.PrintRows(listing, "databases",
                        {"name", "state", "host", "units", "min_units", "max_units", "session_count"});
+    for (const json& database : listing.at("databases")) {
+      if (!context_.PrintsJson() && database.contains("drop_time") && database.contains("waiting_for"))
+        fmt::print(stderr, "{}: {}\n", database.value("name", ""), database.value("waiting_for", ""));
+    }
   }
   void PrintStatus() {
     json status = GetApi().Call("GET", GetPath());

@@ -390,6 +390,9 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
   for (const storage::Member& member : assignment.members)
     description["storage_nodes"].push_back(member.name);
   if (record.state == DatabaseState::kDropped) description["drop_time"] = FormatTime(record.drop_time_us);
+  if (const std::string delay = fleet_.DescribePurgeDelay(record); !delay.empty())
+    description.update(
+        {{"state", record.purge_request_time_us != 0 ? "purging" : "dropped"}, {"waiting_for", delay}});
   if (!includes_status || record.state != DatabaseState::kReady) return description;
   const control::ComputeDescription compute = fleet_.DescribeCompute(record, false);
   description["pid"] = compute.pid != 0 ? json(compute.pid) : json();
@@ -410,7 +413,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
 Api::Result Api::ListDatabases(const Call& call) {
   std::vector<DatabaseRecord> records;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kPurging && record.purge_request_time_us == 0)
+    if (record.state != DatabaseState::kPurging &&
+        (record.purge_request_time_us == 0 || !fleet_.DescribePurgeDelay(record).empty()))
       records.push_back(record);
   }
   std::sort(records.begin(), records.end(), [](const auto& left, const auto& right) {
@@ -458,8 +462,11 @@ Api::Result Api::ResizeDatabase(const Call& call) {
 
 Api::Result Api::DropDatabase(const Call& call) {
   if (call.is_applied) return MakeIdReply(call.receipt.database_id);
-  const auto id = fleet_.DropDatabase(DatabaseReference::Parse(call.arguments[0]),
-                                      call.query.value("purge", "") == "true", call.receipt);
+  const DatabaseReference reference = DatabaseReference::Parse(call.arguments[0]);
+  const bool purges = call.query.value("purge", "") == "true";
+  if (purges && call.query.value("accept_data_loss", "") == "true")
+    return MakeIdReply(fleet_.ForcePurge(reference, call.receipt));
+  const auto id = fleet_.DropDatabase(reference, purges, call.receipt);
   if (id.ok()) fleet_.WaitUntilFenced(*id);
   return MakeIdReply(id);
 }

@@ -12,14 +12,16 @@ namespace {
 constexpr int64_t kProbeIntervalNs = 10 * kSecond;
 // For how long after a purge an archiver may still be writing.
 constexpr int64_t kLastWriteDelayUs = 5 * kSecond / kMicrosecond;
+constexpr size_t kMaxDescribedCandidateCount = 20;
 
 std::string FormatId(control::DatabaseId id) { return fmt::format("{:016x}", id); }
 
 ArchiveCatalog::Entry MakeEntry(const DatabaseRecord& record) {
   const int64_t retention_us = record.archive_retention_seconds * (kSecond / kMicrosecond);
-  return {record.assignment.database_id, record.version, record.create_time_us,
-          record.purge_time_us != 0 ? record.purge_time_us + retention_us : 0,
-          record.assignment.database_name};
+  return {
+      record.assignment.database_id,   record.version,
+      record.create_time_us,           record.purge_time_us != 0 ? record.purge_time_us + retention_us : 0,
+      record.assignment.database_name, true};
 }
 
 // The last interval of `name` that starts by `time_us`, or null.
@@ -132,7 +134,7 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   const std::optional<Entry> entry = record != nullptr ? MakeNewEntry(*record) : std::nullopt;
   if (!entry) return absl::OkStatus();
   const std::string assignment = Encode(record->assignment);
-  const NameHistory history{entry->version, ReadNameHistory(*entry)};
+  const NameHistory history{entry->version, ReadNameHistory(*entry).value_or(std::vector<NameInterval>())};
   TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(FormatId(id), Encode(history)));
   TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));
   const Entry previous = std::exchange(entries_[id], *entry);
@@ -206,17 +208,24 @@ absl::Status ArchiveCatalog::CheckEveryVolumeIsListed(
   return absl::OkStatus();
 }
 
-std::vector<NameInterval> ArchiveCatalog::ReadNameHistory(const Entry& entry) const {
+std::optional<std::vector<NameInterval>> ArchiveCatalog::ReadNameHistory(const Entry& entry) const {
   const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(entry.id);
   // The record can change or be deleted while the read is parked.
   const auto recorded = record != nullptr ? std::optional(GetNameHistory(*record)) : std::nullopt;
   auto history = name_histories_.ReadStruct<NameHistory>(FormatId(entry.id));
-  if (recorded) return history.ok() ? MergeNameHistories(*recorded, history->intervals) : *recorded;
+  if (recorded && entry.is_from_record)
+    return history.ok() ? MergeNameHistories(*recorded, history->intervals) : *recorded;
   if (history.ok() && history->version >= entry.version) return std::move(history->intervals);
-  return GetNameHistory({.assignment = {.database_name = entry.database_name},
-                         .state = entry.expiry_time_us == 0 ? DatabaseState::kReady : DatabaseState::kPurging,
-                         .create_time_us = entry.create_time_us,
-                         .version = entry.version});
+  return std::nullopt;
+}
+
+NameInterval ArchiveCatalog::EstimateNameInterval(const Entry& entry) const {
+  const auto change_time_us = std::max(entry.create_time_us, static_cast<int64_t>(entry.version));
+  const auto assignment = objects_.ReadStruct<control::Assignment>(entry.FormatName());
+  const int64_t start_time_us =
+      assignment.ok() ? GetNameStartTimeUs(*assignment, entry.create_time_us) : change_time_us;
+  // The time of the purge is not recorded, so the interval ends at the last change before it.
+  return {entry.database_name, start_time_us, entry.expiry_time_us != 0 ? change_time_us : INT64_MAX};
 }
 
 std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
@@ -224,6 +233,7 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
   std::vector<Entry> holders;
   std::vector<Entry> own_holders;
   int64_t holder_start_time_us = INT64_MAX;
+  bool has_certain_holder = false;
   // Each with the time until which it may have had the name, or zero if it did not have it by `time_us`.
   std::vector<std::pair<Entry, int64_t>> namesakes;
   // The other entries whose history starts after `time_us`.
@@ -233,12 +243,16 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
     // A rename raises the version to the wall-clock time.
     const auto change_time_us = static_cast<int64_t>(entry.version);
     if (entry.create_time_us > time_us || (!is_namesake && change_time_us < time_us)) continue;
-    const std::vector<NameInterval> history = ReadNameHistory(entry);
+    const std::optional<std::vector<NameInterval>> exact_history = ReadNameHistory(entry);
+    const std::vector<NameInterval> history =
+        exact_history ? *exact_history : std::vector{EstimateNameInterval(entry)};
     const NameInterval* const interval = FindInterval(history, name, time_us);
     const int64_t known_time_us = history.empty() ? change_time_us : history[0].start_time_us;
     const bool is_name_unknown = history.empty() || time_us < known_time_us;
     if (HasNameAt(history, name, time_us)) {
-      (store_.FindDatabaseOrTombstone(id) != nullptr ? own_holders : holders).push_back(entry);
+      const bool is_own = exact_history && store_.FindDatabaseOrTombstone(id) != nullptr;
+      (is_own ? own_holders : holders).push_back(entry);
+      has_certain_holder |= exact_history.has_value();
       holder_start_time_us = std::min(holder_start_time_us, interval->start_time_us);
     } else if (is_name_unknown && (is_namesake || (!history.empty() && history[0].name == name))) {
       namesakes.emplace_back(entry, known_time_us);
@@ -254,8 +268,8 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
   for (const auto& [entry, end_time_us] : namesakes) {
     if (!has_holder || end_time_us > holder_start_time_us) holders.push_back(entry);
   }
-  // A database that took the name after `time_us` may have taken it from one whose rename is not recorded.
-  if (!has_holder && namesakes.size() == 1 && namesakes[0].second == 0)
+  // Any database whose name at `time_us` is not recorded may have had this one.
+  if (!has_certain_holder && !holders.empty())
     std::ranges::copy(unknown_name_entries, std::back_inserter(holders));
   return holders;
 }
@@ -272,28 +286,46 @@ std::string ArchiveCatalog::DescribeCandidate(const Entry& entry) const {
                      entry.expiry_time_us != 0 ? ", purged" : "");
 }
 
-absl::StatusOr<control::Assignment> ArchiveCatalog::FindDatabase(const DatabaseReference& reference,
-                                                                 int64_t time_us) const {
+absl::Status ArchiveCatalog::DescribeAmbiguity(std::vector<Entry> candidates, const std::string& name) const {
+  std::ranges::sort(candidates, {}, [&](const Entry& entry) {
+    return std::pair(entry.database_name != name, entry.create_time_us);
+  });
+  std::vector<std::string> descriptions;
+  for (const Entry& entry : candidates) {
+    // A description lists the database's objects, which is too slow for a whole fleet.
+    descriptions.push_back(descriptions.size() < kMaxDescribedCandidateCount
+                               ? DescribeCandidate(entry)
+                               : FormatQualifiedName(entry.database_name, entry.id));
+  }
+  return MakeAmbiguousNameError(name, descriptions);
+}
+
+absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const DatabaseReference& reference,
+                                                                    int64_t time_us) const {
   // SaveChanges may not have run yet.
   if (term_ == 0)
     environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix).IgnoreError();
   if (const DatabaseRecord* record = reference.id ? store_.FindDatabase(*reference.id) : nullptr;
       record != nullptr && reference.Matches(*record))
-    return record->assignment;
-  if (const DatabaseRecord* record = store_.FindLiveDatabase(reference.name);
-      record != nullptr && !reference.id && time_us == archive::kLatestTimeUs) {
-    control::Assignment assignment = record->assignment;
-    if (HasNameAt(ReadNameHistory(MakeEntry(*record)), reference.name, time_us)) return assignment;
-  }
+    return Source{record->assignment, record->state == DatabaseState::kPurging};
   TUSKER_ASSIGN_OR_RETURN(auto entries, ListEntries());
   // The records may be ahead of their entries or, after a restore of etcd, behind them.
   for (const auto* records : {&store_.GetDatabases(), &store_.GetTombstones()}) {
     for (const auto& [id, record] : *records) {
-      if (!entries.contains(id) && !MakeNewEntry(record) && record.state != DatabaseState::kReady) continue;
+      // A purge is final, whatever a restored record says. A database without an archive still had its name.
+      const bool uses_record = entries.contains(id)
+                                   ? entries.at(id).expiry_time_us == 0
+                                   : MakeNewEntry(record) || record.state == DatabaseState::kReady ||
+                                         HasNameAt(GetNameHistory(record), reference.name, time_us);
+      if (!uses_record) continue;
       const uint64_t archived_version = std::exchange(entries[id], MakeEntry(record)).version;
       entries[id].version = std::max(record.version, archived_version);
     }
   }
+  if (const DatabaseRecord* record = store_.FindLiveDatabase(reference.name);
+      record != nullptr && !reference.id && time_us == archive::kLatestTimeUs &&
+      entries.at(record->assignment.database_id).is_from_record)
+    return Source{record->assignment};
   const int64_t now_us = environment_.GetClock().GetWallTimeUs();
   std::vector<Entry> candidates;
   if (!reference.id) {
@@ -303,20 +335,19 @@ absl::StatusOr<control::Assignment> ArchiveCatalog::FindDatabase(const DatabaseR
   } else if (entries.contains(*reference.id)) {
     candidates = {entries.at(*reference.id)};
   }
-  if (candidates.size() > 1) {
-    std::ranges::sort(candidates, {}, &Entry::create_time_us);
-    std::vector<std::string> descriptions;
-    std::ranges::transform(candidates, std::back_inserter(descriptions),
-                           std::bind_front(&ArchiveCatalog::DescribeCandidate, this));
-    return MakeAmbiguousNameError(reference.name, descriptions);
-  }
+  if (candidates.size() > 1) return DescribeAmbiguity(std::move(candidates), reference.name);
   if (candidates.empty() || (candidates[0].expiry_time_us != 0 && candidates[0].expiry_time_us <= now_us)) {
     return absl::NotFoundError(
         fmt::format("the archive has no database \"{}\" that existed at that time", reference.name));
   }
-  if (const DatabaseRecord* record = store_.FindDatabaseOrTombstone(candidates[0].id))
-    return record->assignment;
-  return objects_.ReadStruct<control::Assignment>(candidates[0].FormatName());
+  Source source{.is_purged = candidates[0].expiry_time_us != 0};
+  if (const DatabaseRecord* record = store_.FindDatabaseOrTombstone(candidates[0].id)) {
+    source.assignment = record->assignment;
+  } else {
+    TUSKER_ASSIGN_OR_RETURN(source.assignment,
+                            objects_.ReadStruct<control::Assignment>(candidates[0].FormatName()));
+  }
+  return source;
 }
 
 }  // namespace tusker::controller

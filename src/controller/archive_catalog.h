@@ -17,9 +17,15 @@ class ArchiveCatalog {
     int64_t create_time_us = 0;
     int64_t expiry_time_us = 0;  // Zero until the database is purged.
     std::string database_name;
+    bool is_from_record = false;  // Otherwise it was parsed from the name of an object.
 
     std::string FormatName() const;
     static std::optional<Entry> ParseName(const std::string& name);
+  };
+
+  struct Source {
+    control::Assignment assignment;
+    bool is_purged = false;
   };
 
   ArchiveCatalog(const io::Environment& environment, StateStore& store, const std::string& directory)
@@ -38,7 +44,7 @@ class ArchiveCatalog {
   absl::Status SaveChanges();
   // The database that had the name at `time_us` or, if none is known to, the only one whose last name it is.
   // Fails, and lists the candidates, rather than guess.
-  absl::StatusOr<control::Assignment> FindDatabase(const DatabaseReference& reference, int64_t time_us) const;
+  absl::StatusOr<Source> FindDatabase(const DatabaseReference& reference, int64_t time_us) const;
 
  private:
   // Written before the entry of the same version. An entry of an older release has none.
@@ -48,7 +54,11 @@ class ArchiveCatalog {
     TUSKER_FIELDS(version, intervals)
   };
 
-  std::vector<NameInterval> ReadNameHistory(const Entry& entry) const;
+  // Absent if an older release wrote `entry`, and no current record stands in for it.
+  std::optional<std::vector<NameInterval>> ReadNameHistory(const Entry& entry) const;
+  // For such an entry: the database had no other name in this interval, but may have been dropped in it.
+  NameInterval EstimateNameInterval(const Entry& entry) const;
+  absl::Status DescribeAmbiguity(std::vector<Entry> candidates, const std::string& name) const;
   std::vector<Entry> ListCandidates(const std::map<control::DatabaseId, Entry>& entries,
                                     const std::string& name, int64_t time_us) const;
   std::string DescribeCandidate(const Entry& entry) const;

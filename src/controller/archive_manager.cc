@@ -1,6 +1,5 @@
 #include "controller/archive_manager.h"
 
-#include "archive/restore_point.h"
 #include "common/checksum.h"
 #include "common/log.h"
 #include "controller/clone_plan.h"
@@ -89,8 +88,8 @@ void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
   samples.push_back({"tusker_controller_archive_gaps_total", static_cast<double>(gap_count_)});
 }
 
-absl::StatusOr<control::Assignment> ArchiveManager::FindDatabase(const std::string& name,
-                                                                 int64_t time_us) const {
+absl::StatusOr<ArchiveCatalog::Source> ArchiveManager::FindDatabase(const std::string& name,
+                                                                    int64_t time_us) const {
   if (!IsEnabled()) return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir");
   return catalog_.FindDatabase(DatabaseReference::Parse(name), time_us);
 }
@@ -99,8 +98,9 @@ absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string
   const DatabaseRecord* const live_record = store_.FindLiveDatabase(name);
   const std::string reference =
       live_record != nullptr ? FormatQualifiedName(name, live_record->assignment.database_id) : name;
-  TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(reference, archive::kLatestTimeUs));
-  const control::DatabaseId id = source.database_id;
+  TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source source,
+                          FindDatabase(reference, archive::kLatestTimeUs));
+  const control::DatabaseId id = source.assignment.database_id;
   const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id));
   storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
   if (lag.error.empty()) lag.error = GetStatusMessage(index.ok() ? catalog_status_ : index.status());
@@ -136,19 +136,31 @@ bool ArchiveManager::CheckObjects(control::DatabaseId id, const archive::VolumeI
   return is_whole;
 }
 
-bool ArchiveManager::PreparePurge(const DatabaseRecord& record) {
+absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   const control::DatabaseId id = record.assignment.database_id;
+  // As after a restore of etcd that lists a purged database again.
+  if (HasNoCopy(store_, nodes_, record)) return absl::OkStatus();
+  if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
   // Until a purge is requested, an undrop can still lead to more commits.
   const int64_t time_us =
       record.purge_request_time_us != 0 ? archive::kLatestTimeUs : environment_.GetClock().GetWallTimeUs();
-  const auto volume_end = FindVolumeEnd(nodes_, record);
-  if (!volume_end.ok()) return false;
   const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
   const auto index = archive::VolumeIndex::Load(objects);
-  if (!index.ok() || !CheckObjects(id, *index) || index->GetEnd() < *volume_end) return false;
+  if (!index.ok()) return absl::UnavailableError(index.status().message());
+  TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, FindVolumeEnd(nodes_, record));
+  if (!CheckObjects(id, *index) || index->GetEnd() < volume_end) {
+    if (lags_.contains(id) && !lags_.at(id).error.empty()) return absl::UnavailableError(lags_.at(id).error);
+    return absl::FailedPreconditionError("the archive is behind");
+  }
   // A purge may be meant to free a full disk, so it does not depend on the marker.
-  objects.WriteObject(archive::PurgeMarker{*volume_end, time_us}.FormatName(), "").IgnoreError();
-  return true;
+  objects.WriteObject(archive::PurgeMarker{volume_end, time_us}.FormatName(), "").IgnoreError();
+  return absl::OkStatus();
+}
+
+bool ArchiveManager::IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  return latest_point.is_abandoned ||
+         (record != nullptr && IsAbandonedByVolume(nodes_, DatabaseRecord(*record), latest_point.end));
 }
 
 std::optional<archive::Position> ArchiveManager::WaitForArchive(control::DatabaseId id) const {
@@ -180,36 +192,54 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
   const bool is_latest = time_us == archive::kLatestTimeUs;
   if (!is_latest && time_us > environment_.GetClock().GetWallTimeUs())
     return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
-  TUSKER_ASSIGN_OR_RETURN(const control::Assignment source, FindDatabase(name, time_us));
+  TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source found, FindDatabase(name, time_us));
+  const control::Assignment& source = found.assignment;
   const archive::ObjectStore objects =
       archive::OpenVolumeStore(environment_.disk, directory_, source.database_id);
   const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
   const bool has_record = record != nullptr;
   const bool is_dropped = has_record && record->state == DatabaseState::kDropped;
   auto point = archive::FindRestorePoint(objects, time_us, std::nullopt);
+  const auto is_abandoned = [&] {
+    return is_latest && point.ok() && IsAbandoned(source.database_id, *point);
+  };
+  bool ends_in_abandoned_log = is_abandoned();
   std::optional<archive::Position> volume_end;
   // If no archived commit follows the time, the volume must show that the archive lacks none.
-  if ((has_record && absl::IsOutOfRange(point.status())) || (is_latest && is_dropped)) {
+  if ((has_record && (ends_in_abandoned_log || absl::IsOutOfRange(point.status()))) ||
+      (is_latest && is_dropped)) {
+    const std::optional<archive::Position> abandoned_end =
+        ends_in_abandoned_log ? std::optional(point->end) : std::nullopt;
     volume_end = WaitForArchive(source.database_id);
     point = archive::FindRestorePoint(objects, time_us, is_latest ? std::nullopt : volume_end);
+    ends_in_abandoned_log = (point.ok() && point->end == abandoned_end) || is_abandoned();
   }
   if (!point.ok()) return absl::FailedPreconditionError(point.status().message());
+  if (ends_in_abandoned_log) {
+    return absl::FailedPreconditionError(
+        fmt::format("the archive ends in commits that \"db recover\" abandoned, and has no image of the "
+                    "recovered database yet; "
+                    "retry later, or restore the abandoned commits with --at {}",
+                    archive::FormatTime(point->time_us)));
+  }
+  // A restore of a dropped database is expected to have its last commit, so that needs a proof.
+  const bool may_lack_commits = volume_end.has_value()
+                                    ? point->end < *volume_end
+                                    : (is_dropped || found.is_purged) && !point->reaches_purge_end;
   const std::string image_name = point->image.FormatName();
   const auto manifest = objects.ReadStruct<archive::Manifest>(image_name);
   if (!manifest.ok()) return absl::FailedPreconditionError(manifest.status().message());
-  return SeedPlan{
-      source,
-      {source.database_id,
-       manifest->lineage_id,
-       manifest->redo_version,
-       point->image.start.lsn,
-       {},
-       directory_,
-       image_name,
-       point->end_lsn},
-      manifest->stored_bytes,
-      RestoredMoment{point->time_us, point->precedes_gap || (is_latest && volume_end.has_value() &&
-                                                             point->end_lsn < volume_end->lsn)}};
+  return SeedPlan{source,
+                  {source.database_id,
+                   manifest->lineage_id,
+                   manifest->redo_version,
+                   point->image.start.lsn,
+                   {},
+                   directory_,
+                   image_name,
+                   point->end_lsn},
+                  manifest->stored_bytes,
+                  RestoredMoment{point->time_us, point->precedes_gap || (is_latest && may_lack_commits)}};
 }
 
 }  // namespace tusker::controller

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "archive/volume_index.h"
+#include "archive/restore_point.h"
 #include "controller/archive_catalog.h"
 #include "controller/seeder.h"
 #include "service/metrics.h"
@@ -29,9 +29,8 @@ class ArchiveManager {
   void AssignTasks();
   void SaveCatalog();
   absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name);
-  // For a dropped and fenced volume. Returns true, and marks the archive, if that can restore its last
-  // commit.
-  bool PreparePurge(const DatabaseRecord& record);
+  // For a dropped volume; see Fleet::ArchiveCheck. Marks the archive if that can restore the last commit.
+  absl::Status PreparePurge(const DatabaseRecord& record);
   // `time_us` may be archive::kLatestTimeUs.
   absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, int64_t time_us) const;
 
@@ -48,8 +47,9 @@ class ArchiveManager {
   // Waits, for a limited time, until the archive has what the volume has committed. Returns the end of that,
   // if the volume's nodes can tell.
   std::optional<archive::Position> WaitForArchive(control::DatabaseId id) const;
+  bool IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
-  absl::StatusOr<control::Assignment> FindDatabase(const std::string& name, int64_t time_us) const;
+  absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, int64_t time_us) const;
 
   const io::Environment environment_;
   StateStore& store_;

@@ -83,6 +83,23 @@ absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const Datab
   return archive::GetPosition(state.log.history, state.commit_point);
 }
 
+bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
+                         const archive::Position& position) {
+  return std::ranges::any_of(
+      InspectCopies(nodes, source.ListAllMembers(), source.assignment.database_id),
+      [&](const ReplicaState& state) { return archive::IsAbandoned(position, state.log.history); });
+}
+
+bool HasNoCopy(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source) {
+  const storage::InspectRequest request{source.assignment.database_id};
+  return std::ranges::all_of(source.ListAllMembers(), [&](const storage::Member& member) {
+    if (store.FindNode(member.name) == nullptr) return true;
+    if (!nodes.IsUp(member.name)) return false;
+    const auto state = nodes.GetChannels().Call(member.address, request, kCallTimeoutNs);
+    return state.ok() && state->node_name == member.name && state->trust == storage::Trust::kEmpty;
+  });
+}
+
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
   TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
   storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,

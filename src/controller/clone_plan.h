@@ -9,4 +9,10 @@ namespace tusker::controller {
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source);
 
+// These park too. True if a copy's history shows that a forced recovery cut the log before `position`.
+bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
+                         const archive::Position& position);
+// True if each storage node of `source` has been removed, or answers that it has no copy.
+bool HasNoCopy(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source);
+
 }  // namespace tusker::controller

@@ -32,10 +32,17 @@ absl::Status MakeAmbiguousNameError(const std::string& name, const std::vector<s
                   absl::StrJoin(descriptions, "\n  ")));
 }
 
+int64_t GetNameStartTimeUs(const control::Assignment& assignment, int64_t create_time_us) {
+  // A rename or an undrop raises the generation to the wall-clock time in milliseconds.
+  return std::max(create_time_us, static_cast<int64_t>(assignment.generation * 1000));
+}
+
 std::vector<NameInterval> GetNameHistory(const DatabaseRecord& record) {
-  if (!record.name_history.empty() || record.state != DatabaseState::kReady) return record.name_history;
-  // A rename raises the version to the wall-clock time.
-  return {{record.assignment.database_name, std::max<int64_t>(record.create_time_us, record.version)}};
+  const bool is_dropped = record.state == DatabaseState::kDropped;
+  if (!record.name_history.empty() || (record.state != DatabaseState::kReady && !is_dropped))
+    return record.name_history;
+  return {{record.assignment.database_name, GetNameStartTimeUs(record.assignment, record.create_time_us),
+           is_dropped ? record.drop_time_us : INT64_MAX}};
 }
 
 void UpdateNameHistory(const DatabaseRecord& previous, DatabaseRecord& record, int64_t time_us) {

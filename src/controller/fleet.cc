@@ -23,8 +23,11 @@ constexpr size_t kSaltBytes = 16;
 constexpr int64_t kStorageCallTimeoutNs = 10 * kSecond;
 constexpr int64_t kFencingTimeoutNs = 10 * kSecond;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
-// For how long a purge waits for the fencing and the archive.
+// For how long the purge of a database without an archive waits for the fencing.
 constexpr int64_t kMaxPurgeDelayUs = 600 * kSecond / kMicrosecond;
+// A purge that waits for longer is reported.
+constexpr int64_t kExpectedPurgeDelayUs = 15 * kSecond / kMicrosecond;
+constexpr int64_t kPurgeOpeningIntervalNs = 60 * kSecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 constexpr int64_t kLoginVersionTimeoutNs = 1 * kSecond;
 
@@ -284,6 +287,21 @@ absl::Status Fleet::DropLocked(control::DatabaseId id, bool purges, const Receip
   });
 }
 
+absl::StatusOr<control::DatabaseId> Fleet::ForcePurge(const DatabaseReference& reference,
+                                                      const Receipt& receipt) {
+  const auto lock = LockName(reference.name);
+  const DatabaseRecord* const record = reference.id ? store_.FindDatabase(*reference.id) : nullptr;
+  if (record == nullptr || !reference.Matches(*record) || record->state != DatabaseState::kDropped) {
+    return absl::FailedPreconditionError(
+        "--accept-data-loss needs the NAME.ID of a dropped database; \"tusker db list\" prints it for a "
+        "purge that waits");
+  }
+  LogWarning("purging database {} without its unarchived commits",
+             FormatQualifiedName(reference.name, *reference.id));
+  TUSKER_RETURN_IF_ERROR(PurgeLocked(*reference.id, receipt));
+  return *reference.id;
+}
+
 void Fleet::WaitUntilFenced(control::DatabaseId id) const {
   for (const int64_t deadline_ns = io::GetMonotonicNs() + kFencingTimeoutNs;
        io::GetMonotonicNs() < deadline_ns; io::SleepFor(kPollIntervalNs)) {
@@ -332,26 +350,61 @@ absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt) 
   });
 }
 
-absl::Status Fleet::PurgeIfDue(control::DatabaseId id,
-                               absl::FunctionRef<bool(const DatabaseRecord&)> has_whole_log) {
+int64_t Fleet::GetPurgeWaitTimeUs(const DatabaseRecord& record) const {
+  const int64_t wait_time_us =
+      record.purge_request_time_us != 0
+          ? std::max<int64_t>(GetWallTimeUs() - record.purge_request_time_us, 0)
+          : GetWallTimeUs() - record.drop_time_us - options_.drop_grace_period_ns / kMicrosecond;
+  // The time before this leader's term does not count, because the cluster may have been down.
+  return std::min(wait_time_us, (io::GetMonotonicNs() - nodes_.GetLeadershipStartNs()) / kMicrosecond);
+}
+
+std::string Fleet::DescribePurgeDelay(const DatabaseRecord& record) const {
+  if (record.state != DatabaseState::kDropped || !IsArchived(record) ||
+      GetPurgeWaitTimeUs(record) < kExpectedPurgeDelayUs)
+    return "";
+  const auto delay = purge_delays_.find(record.assignment.database_id);
+  return fmt::format(
+      "its purge waits until the last commits are archived: {}; \"tusker db drop {} --purge "
+      "--accept-data-loss\" discards them",
+      delay != purge_delays_.end() ? delay->second.reason : "the archive or the storage nodes do not answer",
+      FormatQualifiedName(record.assignment.database_name, record.assignment.database_id));
+}
+
+void Fleet::RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& reason) {
+  PurgeDelay& delay = purge_delays_[record.assignment.database_id];
+  delay.reason = GetStatusMessage(reason);
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (GetPurgeWaitTimeUs(record) < kExpectedPurgeDelayUs || now_ns < delay.next_opening_ns) return;
+  delay.next_opening_ns = now_ns + kPurgeOpeningIntervalNs;
+  LogWarning("database {}: {}", record.assignment.database_name, DescribePurgeDelay(record));
+  if (!absl::IsFailedPrecondition(reason)) return;
+  UpdateDatabase(record.assignment.database_id, [&](DatabaseRecord& dropped) {
+    dropped.needs_fencing = true;
+    return dropped.version == record.version ? absl::OkStatus()
+                                             : absl::AbortedError("the record has changed");
+  }).IgnoreError();  // A later round tries again.
+}
+
+absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archive) {
   const DatabaseRecord* stored = store_.FindDatabase(id);
   if (stored == nullptr || stored->state == DatabaseState::kReady || IsSeeding(stored->assignment))
     return absl::OkStatus();
   const bool is_requested = stored->state == DatabaseState::kPurging || stored->purge_request_time_us != 0;
   // The record may predate the end of the creation, or an undrop.
   if (!is_requested && !store_.IsAudited(id)) return absl::OkStatus();
-  const int64_t due_time_us = is_requested
-                                  ? stored->purge_request_time_us
-                                  : stored->drop_time_us + options_.drop_grace_period_ns / kMicrosecond;
-  if (stored->state == DatabaseState::kDropped && !is_requested && GetWallTimeUs() < due_time_us)
-    return absl::OkStatus();
+  const bool is_dropped = stored->state == DatabaseState::kDropped;
+  if (is_dropped && GetPurgeWaitTimeUs(*stored) < 0) return absl::OkStatus();
   const DatabaseRecord record = *stored;
-  // The time before this leader's term does not count, because the cluster may have been down.
-  const int64_t wait_time_us = std::min(
-      GetWallTimeUs() - due_time_us, (io::GetMonotonicNs() - nodes_.GetLeadershipStartNs()) / kMicrosecond);
-  if (record.state == DatabaseState::kDropped && wait_time_us < kMaxPurgeDelayUs &&
-      (record.needs_fencing || (IsArchived(record) && !has_whole_log(record))))
+  if (is_dropped && IsArchived(record)) {
+    // The copies hold the only instance of the unarchived commits, so this wait has no timeout.
+    if (const absl::Status status = check_archive(record); !status.ok()) {
+      RecordPurgeDelay(record, status);
+      return absl::OkStatus();
+    }
+  } else if (is_dropped && record.needs_fencing && GetPurgeWaitTimeUs(record) < kMaxPurgeDelayUs) {
     return absl::OkStatus();
+  }
   stored = store_.FindDatabase(id);
   if (stored == nullptr || stored->version != record.version ||
       name_mutex_.IsLocked(record.assignment.database_name))
@@ -363,6 +416,7 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id,
 absl::Status Fleet::PurgeLocked(control::DatabaseId id, const Receipt& receipt) {
   DatabaseRecord record = *store_.FindDatabase(id);
   if (record.purge_time_us == 0) TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt));
+  purge_delays_.erase(id);
   const std::vector<storage::Member> members = record.ListAllMembers();
   bool is_deleted = true;
   io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {

@@ -42,6 +42,9 @@ class Fleet {
     control::Handover handover;
     absl::Status* agent_refusal = nullptr;  // Receives the result of NodeRegistry::PublishDatabase.
   };
+  // Succeeds if the archive has every commit of a dropped database. Fails with kFailedPrecondition if opening
+  // its volume again may help, because that tells the storage nodes the last commit.
+  using ArchiveCheck = absl::FunctionRef<absl::Status(const DatabaseRecord&)>;
   struct Creation {
     control::DatabaseId id = 0;
     std::string name;
@@ -73,6 +76,8 @@ class Fleet {
                                                    const Receipt& receipt);
   absl::StatusOr<control::DatabaseId> UndropDatabase(const DatabaseReference& reference,
                                                      const Receipt& receipt);
+  // Purges a dropped database without waiting for the archive. `reference` must have the id.
+  absl::StatusOr<control::DatabaseId> ForcePurge(const DatabaseReference& reference, const Receipt& receipt);
   // Parks, for a limited time, while a compute of the dropped database may still commit.
   void WaitUntilFenced(control::DatabaseId id) const;
   absl::Status ChangeSettings(const std::string& name, const DatabaseSettings& settings,
@@ -108,13 +113,21 @@ class Fleet {
   // was assigned after a backup of etcd, even if no writer used it, is not assigned again after a restore.
   uint64_t MakeGeneration(const DatabaseRecord& record) const;
   // Purges the database if its creation was interrupted, its grace period is over, or a purge is unfinished.
-  // `has_whole_log` tells whether the archive has every commit of a dropped one.
-  absl::Status PurgeIfDue(control::DatabaseId id,
-                          absl::FunctionRef<bool(const DatabaseRecord&)> has_whole_log);
+  absl::Status PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archive);
+  // Returns why the purge of a dropped database is overdue, or an empty text.
+  std::string DescribePurgeDelay(const DatabaseRecord& record) const;
   // Whether the compute serves, but commits wait for storage nodes. Returns the reason, or an empty text.
   std::string DescribeStall(const DatabaseRecord& record) const;
 
  private:
+  struct PurgeDelay {
+    std::string reason;
+    int64_t next_opening_ns = 0;
+  };
+
+  // For how long the purge of a dropped database has been due under this leader. Negative before that.
+  int64_t GetPurgeWaitTimeUs(const DatabaseRecord& record) const;
+  void RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& reason);
   // These two need the lock of the database's name.
   absl::StatusOr<control::Assignment> StoreNewRecord(const Creation& creation,
                                                      const control::Assignment& defaults,
@@ -148,6 +161,7 @@ class Fleet {
   const FleetOptions options_;
   KeyedMutex name_mutex_;
   std::map<std::string, control::DatabaseId> seeding_ids_;  // By name.
+  std::map<control::DatabaseId, PurgeDelay> purge_delays_;
   io::FiberMutex schedule_mutex_;  // Makes checking and storing a reservation atomic.
 };
 

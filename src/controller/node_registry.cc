@@ -319,11 +319,10 @@ absl::Status NodeRegistry::RemoveNode(const std::string& name, const Receipt& re
   // A pending purge can archive the last commits only from the nodes that are up.
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.purge_request_time_us != 0 && IsUp(name) && record.ListUsedNodeNames().contains(name)) {
-      return absl::FailedPreconditionError(
-          fmt::format("node \"{}\" is needed by the purge of database \"{}\", which waits up to 10 minutes "
-                      "to archive the "
-                      "last commits; retry later, or stop the node first",
-                      name, record.assignment.database_name));
+      return absl::FailedPreconditionError(fmt::format(
+          "node \"{}\" is needed by the purge of database \"{}\", which waits until the last commits "
+          "are archived; retry later, or see \"tusker db list\"",
+          name, record.assignment.database_name));
     }
   }
   TUSKER_RETURN_IF_ERROR(store_.DeleteNode(name, receipt));

@@ -4,6 +4,8 @@ import datetime
 
 import psycopg
 import pytest
+from test_archive import insert_and_archive
+from test_fleet_restore import replace_etcd, save_snapshot
 
 from support.clients import run_psql
 from support.cluster import BIN_DIRECTORY, wait_until
@@ -46,3 +48,62 @@ def test_restore_does_not_select_a_clone_that_took_the_name_later(tmp_path, is_r
             result = cluster.run("db", "restore", f"original.{database_id}", *flags)
         with psycopg.connect(result.stdout.strip()) as connection:
             assert connection.execute("SELECT id FROM seat ORDER BY id").fetchall() == [(1,), (2,)]
+
+
+def restore_ids(cluster, reference, restore_time, expected_reference):
+    """Follows the error's advice if the name is ambiguous."""
+    flags = ("--at", restore_time, "--to", "restored")
+    result = cluster.run("db", "restore", reference, *flags, check=False)
+    if result.returncode != 0:
+        assert "NAME.ID" in result.stderr and expected_reference in result.stderr
+        result = cluster.run("db", "restore", expected_reference, *flags)
+    with psycopg.connect(result.stdout.strip()) as connection:
+        ids = connection.execute("SELECT array_agg(id ORDER BY id) FROM seat").fetchone()[0]
+    cluster.drop_database("restored")
+    return ids
+
+
+def test_restore_does_not_guess_after_a_swap_of_names_by_the_previous_release(tmp_path):
+    if is_first_release():
+        pytest.skip("the previous release has no archive")
+    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path) as cluster:
+        reference = f"original.{cluster.get_database_status(DATABASE_NAME)['id']}"
+        run_psql(cluster.url, "CREATE TABLE seat AS SELECT 1 AS id")
+        cluster.run("db", "clone", DATABASE_NAME, "copy")
+        copy_id = cluster.get_database_status("copy")["id"]
+        for name in (DATABASE_NAME, "copy"):
+            wait_until(lambda: cluster.get_database_status(name)["restorable"])
+        run_psql(cluster.url, "INSERT INTO seat VALUES (2)")
+        restore_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
+        cluster.run("db", "rename", DATABASE_NAME, "original")
+        cluster.run("db", "rename", "copy", DATABASE_NAME)
+        wait_until(lambda: list(tmp_path.glob(f"databases/{DATABASE_NAME}.{copy_id}.*")))
+        swapped_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
+        for name in (DATABASE_NAME, "original"):
+            cluster.run("db", "resize", name, "--max-units", "8")
+        cluster.run("down")
+        cluster.bin_directory = BIN_DIRECTORY
+        cluster.run("up")
+        assert restore_ids(cluster, DATABASE_NAME, restore_time, reference) == [1, 2]
+        # A later change that is no rename leaves the name certain.
+        assert restore_ids(cluster, DATABASE_NAME, swapped_time, "no error") == [1]
+
+
+def test_restore_ignores_a_restored_record_of_a_database_that_the_previous_release_purged(tmp_path):
+    if is_first_release():
+        pytest.skip("the previous release has no archive")
+    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path) as cluster:
+        for row_id in (1, 2):
+            url = cluster.create_database("source")
+            run_psql(url, f"CREATE TABLE seat AS SELECT {row_id} AS id; CREATE TABLE t (id int)")
+            restore_time = insert_and_archive(cluster, url, 1)
+            reference = f"source.{cluster.get_database_status('source')['id']}"
+            if row_id == 1:
+                save_snapshot(cluster)
+            cluster.drop_database("source")
+            wait_until(lambda: list(tmp_path.glob(f"databases/{reference}.*.*.[1-9]*")))
+        cluster.bin_directory = BIN_DIRECTORY
+        replace_etcd(cluster, restores_snapshot=True)
+        wait_until(lambda: "source" in cluster.run("db", "list", check=False).stdout)
+        for moment in (restore_time, "latest"):
+            assert restore_ids(cluster, "source", moment, reference) == [2]

@@ -146,6 +146,7 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
     if (end_->lsn != 0)
       ReportGap(fmt::format("no copy has the log from LSN {} to {}", end_->lsn, committed.lsn));
     if (last_image_.has_value()) unmarked_gap_start_ = end_;
+    if (archive::IsAbandoned(*end_, stored.GetLog().GetHistory())) unmarked_abandoned_end_ = end_;
     end_ = committed;
     last_image_.reset();
     image_ = nullptr;
@@ -155,6 +156,7 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
     unrestorable_since_ns_ = unarchived_since_ns_;
   if (image_ == nullptr && !is_cancelled_ && IsImageDue(stored)) StartImage(replica);
   TUSKER_RETURN_IF_ERROR(listing_status);
+  TUSKER_RETURN_IF_ERROR(WriteAbandonmentMarker());
   TUSKER_RETURN_IF_ERROR(WriteGapMarker());
   while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(*replica, committed.lsn));
   TUSKER_RETURN_IF_ERROR(WriteEndMarker());
@@ -188,6 +190,15 @@ absl::Status VolumeArchiver::WriteLogObject(Replica& replica, Lsn max_end_lsn) {
   end_ = object.end;
   last_object_name_ = object.FormatName();
   replica.RecordArchiveProgress(lsn);
+  return absl::OkStatus();
+}
+
+absl::Status VolumeArchiver::WriteAbandonmentMarker() {
+  if (!unmarked_abandoned_end_.has_value()) return absl::OkStatus();
+  const archive::AbandonmentMarker marker{*unmarked_abandoned_end_,
+                                          context_.environment.random.GenerateUint64()};
+  TUSKER_RETURN_IF_ERROR(CallWorker([&] { return store_.WriteObject(marker.FormatName(), ""); }));
+  unmarked_abandoned_end_.reset();
   return absl::OkStatus();
 }
 

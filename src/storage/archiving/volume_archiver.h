@@ -57,6 +57,7 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::StatusOr<bool> HasWholeImage(const archive::VolumeIndex& index, const archive::ImageObject& image);
   void ReportGap(const std::string& description);
   absl::Status WriteLogObject(Replica& replica, Lsn max_end_lsn);
+  absl::Status WriteAbandonmentMarker();
   absl::Status WriteGapMarker();
   absl::Status WriteEndMarker();
   bool IsImageDue(const StoredVolume& stored) const;
@@ -76,6 +77,7 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   std::string last_object_name_;  // Of the log object that this archiver wrote through `end_`, if any.
   std::vector<archive::EndMarker> end_markers_;
   std::optional<archive::Position> unmarked_gap_start_;
+  std::optional<archive::Position> unmarked_abandoned_end_;
   std::weak_ptr<Replica> replica_;  // The copy that `image_` was read from.
   bool needs_listing_ = true;
   int64_t next_listing_ns_ = 0;

@@ -1,0 +1,21 @@
+# A purge deleted unarchived commits after 10 minutes
+
+**Found by** the review of the purge's wait for the archive.
+
+**Symptom.** If the archive or the storage quorum was unavailable for 10 minutes, a purge deleted the only copies of the last commits. `db restore --at latest` then
+gave an earlier state without a warning.
+
+**Cause.** The wait had a timeout, so that a purge always ended.
+
+**Fix.** The wait has none. After 15 s `db list` shows the database again, with the reason and with the command that discards the commits, `db drop NAME.ID --purge
+--accept-data-loss`. The timeout had also ended two waits that nothing else would:
+
+- A restored etcd lists a database whose volume is gone. The purge now goes on when every storage node is removed or answers that it has no copy.
+- The storage nodes do not know the last commit, as after a drop by an earlier release. The controller now opens the volume again, once a minute.
+
+A restore to `latest` of a dropped or purged database warns unless the volume or a purge marker proves that it has the last commit. The absence of that marker is the
+mark of a forced purge, because an archive that is down cannot take one.
+
+**Cost.** A purge frees no disk space while the archive is down or full, unless it is forced. Not measured.
+
+**Test.** `test_a_purge_waits_for_the_archive_unless_the_loss_is_accepted`. It does not wait for 10 minutes; it checks the state that replaces the timeout.
