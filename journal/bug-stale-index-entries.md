@@ -16,9 +16,9 @@ Having scans check the row instead was rejected: an updated row would still have
 **Cost.** Not measured: one more lookup for each erased entry of such an index, and at least one scan of it for a statement that meets a
 changed result.
 
-If a routine in the predicate says that the row has no entry, the writer still computes the key, ignoring a data error, and checks it.
-
-**Left.** An entry stays if both the key and the predicate give other results, and the predicate now excludes the row. Finding it would
-take a scan for every row outside the predicate. `tests/known_issues/test_indexes.py` shows it.
+**Partial indexes.** That left the entry if both the key and the predicate gave other results: nothing showed that a row outside the predicate had one.
+A scan for each such row would make deletes quadratic. So an index whose predicate calls a routine has a reverse tree from the row's key to the entry's,
+and its writers compute nothing to erase an entry. That about doubles such an index's size and writes (not measured), and adds a field to its descriptor.
+One that an earlier release built has no reverse tree until `REINDEX`. Its writers compute the key outside the predicate too, ignoring a data error.
 
 **Test.** `tests/differential/scripts/changed_index_functions.sql`.

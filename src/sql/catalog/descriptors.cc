@@ -28,6 +28,11 @@ size_t Table::EstimateMemoryBytes() const {
   return bytes + (view.has_value() ? view->query.size() : 0);
 }
 
+std::vector<uint32_t> Index::ListOwnTrees() const {
+  if (is_primary) return {};
+  return reverse_tree_id == 0 ? std::vector{tree_id} : std::vector{tree_id, reverse_tree_id};
+}
+
 int Table::FindColumn(std::string_view column_name) const {
   for (size_t index = 0; index < columns.size(); ++index) {
     if (!columns[index].is_dropped && columns[index].name == column_name) return static_cast<int>(index);

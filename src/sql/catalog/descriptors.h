@@ -110,9 +110,15 @@ struct Index {
   IndexMethod method = IndexMethod::kBtree;
   bool is_unbuilt = false;  // Only a definition. Its tree stays empty, and it is neither valid nor ready.
   bool has_current_functions = false;  // False if an earlier release built it. See outdated_indexes.h.
+  // Maps the key of each row that has an entry to the entry's key. 0 unless the predicate calls a routine,
+  // or if an earlier release built the index. See table/stale_entry_finder.h.
+  uint32_t reverse_tree_id = 0;
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
                 is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity,
-                method, is_unbuilt, has_current_functions)
+                method, is_unbuilt, has_current_functions, reverse_tree_id)
+
+  // Empty if is_primary.
+  std::vector<uint32_t> ListOwnTrees() const;
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;

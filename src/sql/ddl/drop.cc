@@ -70,19 +70,21 @@ void DropIndexConcurrently(SchemaChange& change, Oid table_oid, Oid index_oid) {
     if (!index.is_ready) change.GetTransaction().RetireTree(index.tree_id);
   });
   wait_for_users();
-  transaction::TreeId tree = 0;
+  std::vector<transaction::TreeId> trees;
   run_step([&](Table& table) {
     if (table.FindIndex(index_oid) == nullptr) return;
     if (table.FindIndex(index_oid)->is_valid) {
       ThrowError(sqlstate::kObjectInUse, "the index was rebuilt while it was being dropped");
     }
-    tree = table.FindIndex(index_oid)->tree_id;
-    table.retired_tree_ids.push_back(tree);
+    trees = table.FindIndex(index_oid)->ListOwnTrees();
+    table.retired_tree_ids.insert(table.retired_tree_ids.end(), trees.begin(), trees.end());
     std::erase_if(table.indexes, [&](const Index& index) { return index.oid == index_oid; });
   });
   wait_for_users();
   run_step([&](Table& table) {
-    if (std::erase(table.retired_tree_ids, tree) > 0) change.GetTransaction().DropTree(tree);
+    for (const transaction::TreeId tree : trees) {
+      if (std::erase(table.retired_tree_ids, tree) > 0) change.GetTransaction().DropTree(tree);
+    }
   });
 }
 
@@ -234,7 +236,7 @@ void ObjectDropper::DropIndex(Oid table_oid, Oid index_oid) {
   if (index.is_primary) {
     RewriteTable(change_, *table, std::move(definition));
   } else {
-    change_.GetTransaction().DropTree(index.tree_id);
+    DropTrees(change_, index);
     change_.PutTable(std::move(definition));
   }
 }

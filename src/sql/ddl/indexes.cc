@@ -75,7 +75,7 @@ std::string JoinKeyNames(const Table& table, const Index& index) {
 void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
   const TablePointer table = change.EditTable(table_oid, [&](Table& edited) {
     Index& index = GetByOid(edited.indexes, index_oid);
-    change.GetTransaction().DropTree(index.tree_id);
+    DropTrees(change, index);
     CreateIndexTree(change, index);
     index.is_valid = index.is_ready = true;
   });

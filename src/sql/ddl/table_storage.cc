@@ -1,10 +1,22 @@
 #include "sql/ddl/table_storage.h"
 
+#include <algorithm>
+
+#include "sql/catalog/expression_references.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/compiled_expression.h"
 
 namespace tusker::sql {
 namespace {
+
+void CreateOwnTrees(const SchemaChange& change, Index& index) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  const bool calls_routines =
+      std::ranges::any_of(FindReferences(*catalog, index.predicate).object_oids,
+                          [&](Oid oid) { return catalog->FindRoutine(oid) != nullptr; });
+  index.tree_id = change.GetTransaction().CreateTree();
+  index.reverse_tree_id = calls_routines ? change.GetTransaction().CreateTree() : 0;
+}
 
 TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   transaction::Transaction& transaction = change.GetTransaction();
@@ -12,7 +24,11 @@ TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   definition.tree_id = transaction.CreateTree();
   definition.rewriter_transaction_id = transaction.GetOrAssignId();
   for (Index& index : definition.indexes) {
-    index.tree_id = index.is_primary ? definition.tree_id : transaction.CreateTree();
+    if (index.is_primary) {
+      index.tree_id = definition.tree_id;
+    } else {
+      CreateOwnTrees(change, index);
+    }
     index.has_current_functions = true;
     index.builder_transaction_id = 0;
     index.is_ahead_of_builder = false;
@@ -43,7 +59,7 @@ TablePointer MoveRows(const SchemaChange& change, const Table& table, Table defi
 void CreateIndexTree(const SchemaChange& change, Index& index) {
   transaction::Transaction& transaction = change.GetTransaction();
   index.is_ahead_of_builder = !transaction.TryAdvanceSnapshot();
-  index.tree_id = transaction.CreateTree();
+  CreateOwnTrees(change, index);
   index.has_current_functions = true;
   index.builder_transaction_id = transaction.GetOrAssignId();
   index.builder_command = transaction.GetCommand();
@@ -63,9 +79,11 @@ void DropTrees(const SchemaChange& change, const Table& table) {
   change.GetTransaction().RequireTableWritersVisible(table.oid, table.tree_id);
   change.GetTransaction().DropTree(table.tree_id);
   for (const transaction::TreeId tree : table.retired_tree_ids) change.GetTransaction().DropTree(tree);
-  for (const Index& index : table.indexes) {
-    if (!index.is_primary) change.GetTransaction().DropTree(index.tree_id);
-  }
+  for (const Index& index : table.indexes) DropTrees(change, index);
+}
+
+void DropTrees(const SchemaChange& change, const Index& index) {
+  for (const transaction::TreeId tree : index.ListOwnTrees()) change.GetTransaction().DropTree(tree);
 }
 
 TablePointer EmptyTable(const SchemaChange& change, const Table& table) {

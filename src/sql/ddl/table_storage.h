@@ -14,6 +14,7 @@ void CreateIndexTree(const SchemaChange& change, Index& index);
 void ExcludeOlderSnapshots(const SchemaChange& change, Table& table);
 
 void DropTrees(const SchemaChange& change, const Table& table);
+void DropTrees(const SchemaChange& change, const Index& index);
 
 struct ComputedColumn {
   int column_index;

@@ -32,7 +32,7 @@ void DeleteAllRows(ExecutionContext& context, const CatalogSnapshot& catalog, co
   }
   EraseAllEntries(context.transaction, table.tree_id);
   for (const Index& index : table.indexes) {
-    if (!index.is_primary) EraseAllEntries(context.transaction, index.tree_id);
+    for (const transaction::TreeId tree : index.ListOwnTrees()) EraseAllEntries(context.transaction, tree);
   }
 }
 

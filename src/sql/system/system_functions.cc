@@ -192,8 +192,9 @@ int64_t MeasureBytes(const FunctionCall& call, Oid table_oid, Oid relation_oid, 
   for (const Index& index : table->indexes) {
     const bool is_counted =
         is_table ? part != SizePart::kRelation : index.oid == relation_oid && part != SizePart::kIndexes;
-    if (is_counted && !index.is_primary)
-      page_count += transaction.GetEngine().EstimateTree(index.tree_id).page_count;
+    if (!is_counted) continue;
+    for (const transaction::TreeId tree : index.ListOwnTrees())
+      page_count += transaction.GetEngine().EstimateTree(tree).page_count;
   }
   return page_count * kPageBytes;
 }

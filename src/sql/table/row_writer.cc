@@ -137,11 +137,27 @@ const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
   return nullptr;
 }
 
+// `entry` is that of the row under key_.
 bool RowWriter::InsertEntry(const IndexProgram& index, const IndexEntry& entry) {
   if (!index.index->is_ready) return true;
-  if (entry.must_be_unique) return context_->transaction.Insert(index.index->tree_id, entry.key, entry.row);
-  context_->transaction.Put(index.index->tree_id, entry.key, entry.row);
+  transaction::Transaction& transaction = context_->transaction;
+  if (!entry.must_be_unique) {
+    transaction.Put(index.index->tree_id, entry.key, entry.row);
+  } else if (!transaction.Insert(index.index->tree_id, entry.key, entry.row)) {
+    return false;
+  }
+  if (index.index->reverse_tree_id != 0)
+    transaction.Put(index.index->reverse_tree_id, key_, EncodeReverseEntry(entry.key, old_entry_.builder));
   return true;
+}
+
+// For an index with a reverse tree. Erases the entry of a locked row, if it has one.
+void RowWriter::EraseRecordedEntry(const Index& index, std::string_view key) {
+  transaction::Transaction& transaction = context_->transaction;
+  const std::optional<std::string> entry_key = ReadReverseEntry(transaction, index.reverse_tree_id, key);
+  if (!entry_key) return;
+  transaction.Erase(index.tree_id, *entry_key);
+  transaction.Erase(index.reverse_tree_id, key);
 }
 
 void RowWriter::EraseEntry(const IndexProgram& index, const IndexEntry& entry) {
@@ -165,7 +181,8 @@ bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view ke
   if (!index.calls_routines || !index.index->is_valid) return has_entry;
   if (!has_entry) {
     if (!index.does_predicate_call_routines) return false;
-    // The predicate may have held when the row was written, unless the row's key cannot be computed.
+    // An earlier release built this index. The predicate may have held when the row was written, unless the
+    // row's key cannot be computed.
     try {
       program_->EncodeUnfilteredEntry(index, state, key, old_entry_);
     } catch (const Error& error) {
@@ -186,7 +203,11 @@ bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view ke
 void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_view key,
                              std::span<const Value> row) {
   for (const IndexProgram& index : indexes) {
-    if (EncodeStoredEntry(index, key, row)) EraseEntry(index, old_entry_);
+    if (index.index->reverse_tree_id != 0) {
+      EraseRecordedEntry(*index.index, key);
+    } else if (EncodeStoredEntry(index, key, row)) {
+      EraseEntry(index, old_entry_);
+    }
   }
 }
 
@@ -453,7 +474,9 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
 void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
                             std::span<const Value> new_row) {
   EvaluationState new_state = MakeState(new_row);
-  const bool had_entry = EncodeStoredEntry(index, old_key, old_values_);
+  const bool has_reverse_tree = index.index->reverse_tree_id != 0;
+  if (has_reverse_tree) EraseRecordedEntry(*index.index, old_key);
+  const bool had_entry = !has_reverse_tree && EncodeStoredEntry(index, old_key, old_values_);
   const bool has_entry = program_->EncodeEntry(index, new_state, key_, entry_);
   if (had_entry && has_entry && old_entry_.key == entry_.key &&
       old_entry_.row.GetBytes() == entry_.row.GetBytes()) {

@@ -58,6 +58,7 @@ class RowWriter {
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   const IndexProgram* InsertEntries(std::span<const Value> row);
   bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
+  void EraseRecordedEntry(const Index& index, std::string_view key);
   void EraseEntry(const IndexProgram& index, const IndexEntry& entry);
   bool EncodeStoredEntry(const IndexProgram& index, std::string_view key, std::span<const Value> row);
   bool ResolveStaleConflict(bool is_row_found);

@@ -29,6 +29,19 @@ bool HasIndexEntry(transaction::Transaction& transaction, transaction::TreeId in
          GetTableKey(entry_key, entry.GetRow().GetColumn(kLocatorField)) == table_key;
 }
 
+transaction::RowView EncodeReverseEntry(std::string_view entry_key, transaction::RowBuilder& builder) {
+  builder.Reset();
+  builder.AddColumn(entry_key);
+  return builder.Finish();
+}
+
+std::optional<std::string> ReadReverseEntry(transaction::Transaction& transaction,
+                                            transaction::TreeId reverse_tree, std::string_view table_key) {
+  transaction::RowBuffer entry;
+  if (!transaction.Get(reverse_tree, table_key, entry, kUnrecordedRead)) return std::nullopt;
+  return std::string(entry.GetRow().GetColumn(0));
+}
+
 std::optional<std::string> StaleEntryFinder::FindEntryKey(std::string_view table_key) {
   auto entry = entry_keys_.find(table_key);
   // Another transaction may have changed the row between the last scan and the caller's lock.

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "sql/expression/execution_context.h"
+#include "sql/table/stale_entry_finder.h"
 #include "sql/table/tree_loader.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_program.h"
@@ -112,7 +113,7 @@ void BuildIndex(ExecutionContext& context, const Table& table, const Index& inde
   if (index.is_unbuilt) return;
   EntryEncoder encoder(context, table, index);
   TreeLoader loader(
-      context, {index.tree_id}, TreeLoader::Tagging::kNone, [&](const TreeLoader::Duplicate& duplicate) {
+      context, index.ListOwnTrees(), TreeLoader::Tagging::kNone, [&](const TreeLoader::Duplicate& duplicate) {
         transaction::RowBuffer row;
         context.transaction.Get(
             table.tree_id, GetTableKey(duplicate.entry.key, duplicate.entry.row.GetColumn(kLocatorField)),
@@ -121,8 +122,12 @@ void BuildIndex(ExecutionContext& context, const Table& table, const Index& inde
       });
   transaction::Cursor cursor;
   cursor.Open(context.transaction, table.tree_id, {}, kBulkRead);
+  transaction::RowBuilder builder;
   while (cursor.Next()) {
-    if (encoder.Encode(cursor.GetKey(), cursor.GetRow())) loader.Add(0, encoder.entry.key, encoder.entry.row);
+    if (!encoder.Encode(cursor.GetKey(), cursor.GetRow())) continue;
+    loader.Add(0, encoder.entry.key, encoder.entry.row);
+    if (index.reverse_tree_id != 0)
+      loader.Add(1, cursor.GetKey(), EncodeReverseEntry(encoder.entry.key, builder));
   }
   loader.Finish();
 }
@@ -168,6 +173,7 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
   const IndexEntry& entry = encoder.entry;
   transaction::RowBuffer row;
   transaction::RowBuffer duplicate;
+  transaction::RowBuilder builder;
   transaction::Cursor cursor;
   cursor.Open(transaction, table.tree_id, {.lower = next_key}, kBulkRead);
   for (int row_count = 0; cursor.Next(); ++row_count) {
@@ -184,6 +190,10 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
         &row);
     if (status == transaction::RowStatus::kBusy) return true;
     if (status == transaction::RowStatus::kNotFound || !encoder.Encode(next_key, row.GetRow())) continue;
+    if (index.reverse_tree_id != 0) {
+      if (ReadReverseEntry(transaction, index.reverse_tree_id, next_key)) continue;  // A writer has added it.
+      transaction.Put(index.reverse_tree_id, next_key, EncodeReverseEntry(entry.key, builder));
+    }
     if (!entry.must_be_unique) {
       transaction.Put(index.tree_id, entry.key, entry.row);
     } else if (!transaction.Insert(index.tree_id, entry.key, entry.row, &duplicate) &&
