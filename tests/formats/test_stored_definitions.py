@@ -31,6 +31,26 @@ INDEXED_CONDITIONS = {
     "account_local_time": "opened_at AT TIME ZONE 'MSK' = '2012-01-02 04:00'",
 }
 
+# Patterns that only the library of 0.1.0 accepted, each with a text that matches and one that does not.
+RE2_PATTERNS = [
+    (r"^[\x{41}-\x{5A}]\x{e9}$", "Aé", "aé"),
+    ("^(?P<digits>[0-9]+)$", "12", "a"),
+    ("^a(?i:b)c(?i)d", "aBcD", "aBCD"),
+    ("^(a(?i)b)c", "aBc", "aBC"),
+    ("^[[:^alpha:]]+$", "1-", "1a"),
+    ("^.{1,1000}$", "a" * 1000, "a" * 1001),
+    ("^a{1$", "a{1", "a"),
+    ("^*a$?", "bab", "b"),
+]
+
+
+def check_re2_patterns(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as connection:
+        for pattern, matching_text, other_text in RE2_PATTERNS:
+            query = "SELECT %s ~ pattern, %s ~ pattern FROM (SELECT %s::text AS pattern) given"
+            row = connection.execute(query, [matching_text, other_text, pattern]).fetchone()
+            assert row == (True, False), pattern
+
 
 def check_indexes(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as connection:
@@ -67,6 +87,7 @@ def test_earlier_definitions_keep_their_meaning(postgresql) -> None:
     with Cluster(ports=reserve_ports(), archive=ARCHIVE) as cluster:
         url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
         check_indexes(url)
+        check_re2_patterns(url)
         assert run_psql(url, READS) == expected
         assert run_psql(restore_dump(), READS) == expected
         with psycopg.connect(url, autocommit=True) as connection:

@@ -4,6 +4,7 @@
 #include <bit>
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "common/error.h"
 #include "sql/types/character_locale.h"
@@ -18,6 +19,7 @@ using Text = std::string_view;
 using enum Node::Kind;
 
 constexpr size_t kMaxPatternBytes = 32 << 10;
+constexpr int kMaxCount = 255;
 constexpr uint32_t kMaxEscapedCodePoint = 0x7ffffffe;
 // Later planes of Unicode have no letters with case.
 constexpr uint32_t kMaxCasedCodePoint = 0x1ffff;
@@ -147,16 +149,44 @@ class Parser {
     do {
       Node sequence{kSequence};
       for (SkipComments(); !rest_.empty() && rest_[0] != '|' && rest_[0] != ')'; SkipComments()) {
-        const Node* constraint = ParseConstraint();
-        sequence.children.push_back(constraint != nullptr ? constraint : ParseQuantifier(ParseAtom()));
+        if (const Node* constraint = ParseConstraint()) {
+          sequence.children.push_back(accepts_re2_syntax_ ? ParseQuantifier(constraint) : constraint);
+        } else if (!ParseRe2Flags(")")) {
+          sequence.children.push_back(ParseQuantifier(ParseAtom()));
+        }
       }
       alternation.children.push_back(AddNode(std::move(sequence)));
     } while (Consume("|"));
     return alternation.children.size() == 1 ? alternation.children[0] : AddNode(std::move(alternation));
   }
 
-  const Node* ParseGroupBody() {
+  // (?flags-flags) or (?flags-flags: by `terminator`. They apply until the end of their group.
+  bool ParseRe2Flags(Text terminator) {
+    if (!accepts_re2_syntax_ || !rest_.starts_with("(?")) return false;
+    const Text flags = rest_.substr(2, rest_.find_first_not_of("imsU-", 2) - 2);
+    if (flags.empty() || !rest_.substr(2 + flags.size()).starts_with(terminator)) return false;
+    rest_.remove_prefix(2 + flags.size() + terminator.size());
+    bool is_set = true;
+    for (const char flag : flags) {
+      if (flag == '-') is_set = false;
+      if (flag == 'i') pattern_.ignores_case = is_set;
+      if (flag == 'm') is_multiline_ = is_set;
+      if (flag == 's') dot_matches_newline_ = is_set;
+      if (flag == 'U') swaps_greediness_ = is_set;
+    }
+    return true;
+  }
+
+  auto TieGroupFlags() {
+    return std::tie(pattern_.ignores_case, is_multiline_, dot_matches_newline_, swaps_greediness_);
+  }
+
+  // With `has_flags`, the rest of the pattern starts with the group's opening parenthesis.
+  const Node* ParseGroupBody(bool has_flags = false) {
+    const std::tuple<bool, bool, bool, bool> outer_flags = TieGroupFlags();
+    if (has_flags && !ParseRe2Flags(":")) return nullptr;
     const Node* body = ParseAlternation();
+    TieGroupFlags() = outer_flags;
     if (!Consume(")")) ThrowInvalidPattern(kUnbalancedParentheses);
     return body;
   }
@@ -189,8 +219,10 @@ class Parser {
   }
 
   const Node* ParseAtom() {
+    if (const Node* body = ParseGroupBody(/*has_flags=*/true)) return body;
     if (Consume("(")) {
       if (Consume("?:") || lookaround_depth_ > 0) return ParseGroupBody();
+      if (accepts_re2_syntax_ && Consume("?P<")) ConsumeThrough(">");
       pattern_.groups.push_back(nullptr);
       const auto number = static_cast<uint32_t>(pattern_.groups.size());
       const Node* body = ParseGroupBody();
@@ -214,7 +246,12 @@ class Parser {
   // A brace without a digit after it is an ordinary character.
   bool ConsumeBoundOpening() {
     const Text start = rest_;
-    if (Consume("{") && IsAtDigit()) return true;
+    // RE2 also takes one for that if it opens no complete bound.
+    const auto is_closed = [this] {
+      const size_t end = rest_.find_first_not_of(is_expanded_ ? "0123456789, \t\r\n" : "0123456789,");
+      return end != Text::npos && rest_[end] == '}';
+    };
+    if (Consume("{") && IsAtDigit() && (!accepts_re2_syntax_ || is_closed())) return true;
     rest_ = start;
     return false;
   }
@@ -228,7 +265,8 @@ class Parser {
     int count = 0;
     for (; IsAtDigit(); rest_.remove_prefix(1)) {
       count = count * 10 + rest_[0] - '0';
-      if (count >= kUnbounded) ThrowInvalidPattern("invalid repetition count(s)");
+      if (count > (accepts_re2_syntax_ ? kUnbounded - 1 : kMaxCount))
+        ThrowInvalidPattern("invalid repetition count(s)");
     }
     return count;
   }
@@ -250,7 +288,7 @@ class Parser {
     } else if (!Consume("*")) {
       return atom;
     }
-    const bool is_lazy = Consume("?");
+    const bool is_lazy = Consume("?") != swaps_greediness_;
     if (has_preference) repetition.preference = is_lazy ? Preference::kShortest : Preference::kLongest;
     return AddNode(std::move(repetition));
   }
@@ -286,6 +324,11 @@ class Parser {
     if (!IsLetter(rest_[0])) return ConsumeCodePoint(rest_);
     if (Consume("u")) return ParseDigits(16, 4, 4);
     if (Consume("U")) return ParseDigits(16, 8, 8);
+    if (accepts_re2_syntax_ && Consume("x{")) {
+      const uint32_t code_point = ParseDigits(16, 1, 255);
+      if (!Consume("}")) ThrowInvalidPattern(kInvalidEscape);
+      return code_point;
+    }
     if (Consume("x")) return ParseDigits(16, 1, 255);
     if (rest_.size() > 1 && Consume("c")) return ConsumeCodePoint(rest_) & 0x1f;
     const size_t index = Text("abBefnrtv").find(rest_[0]);
@@ -326,11 +369,12 @@ class Parser {
       const uint32_t code_point = ParseCollatingElement("=]");
       AddRange(code_point, code_point, set);
     } else if (Consume("[:")) {
+      const bool is_complemented = accepts_re2_syntax_ && Consume("^");
       Text name = ConsumeThrough(":]");
       if (pattern_.ignores_case && (name == "lower" || name == "upper")) name = "alpha";
       const Text* entry = std::ranges::find(kCharacterClassNames, name);
       if (entry == std::end(kCharacterClassNames)) ThrowInvalidPattern("invalid character class");
-      set.classes |= 1 << (entry - kCharacterClassNames);
+      (is_complemented ? set.complemented_classes : set.classes) |= 1 << (entry - kCharacterClassNames);
     } else if (!ParseClassEscape(set)) {
       if (!Consume("\\")) return ConsumeCodePoint(rest_);
       if (ParseGroupNumber() != 0) ThrowInvalidPattern(kInvalidEscape);
@@ -348,10 +392,8 @@ class Parser {
         if (last < first) ThrowInvalidPattern("invalid character range");
         AddRange(*first, *last, set);
       }
-      // Release 0.1.0 took a dash after a class or a range for itself, and its databases can have constraints
-      // such as [\w-.].
-      if (GetCharacterLocale() != CharacterLocale::kAscii && consume_range_dash())
-        ThrowInvalidPattern("invalid character range");
+      // RE2 takes a dash after a class or a range for itself, as in [\w-.].
+      if (!accepts_re2_syntax_ && consume_range_dash()) ThrowInvalidPattern("invalid character range");
     } while (!Consume("]"));
     return AddSet(std::move(set));
   }
@@ -366,6 +408,10 @@ class Parser {
   bool dot_matches_newline_ = true;
   bool is_literal_ = false;
   bool is_expanded_ = false;
+  bool swaps_greediness_ = false;
+  // Release 0.1.0 used RE2, so the stored definitions of its databases, which alone have this locale, can
+  // have syntax that PostgreSQL refuses.
+  const bool accepts_re2_syntax_ = GetCharacterLocale() == CharacterLocale::kAscii;
 };
 
 }  // namespace

@@ -35,7 +35,7 @@ enum class Anchor : uint8_t {
 
 enum class Preference : uint8_t { kNone, kLongest, kShortest };
 
-inline constexpr int kUnbounded = 256;
+inline constexpr int kUnbounded = 1001;  // Above every count.
 
 struct Node {
   enum class Kind : uint8_t {
