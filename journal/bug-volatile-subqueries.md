@@ -13,6 +13,8 @@ an input has a version, which the nested loop or subquery that supplies the colu
 equal. That alone repeated the calls when a `LATERAL` subquery was merged into the outer join and reordered, so a volatile one is no longer
 merged. A volatile call that is a whole select item is always a call of its own.
 
+A volatile subquery in the `FROM` of a recursive term still ran once, because it has no outer column. It now also tracks the iteration's number.
+
 **Cost.** Not measured. A plan without volatile calls has no versions.
 
 **Test.** `tests/differential/scripts/volatile_subqueries.sql`.

@@ -86,7 +86,9 @@ class PlanCompiler {
     needed.Add(outputs);
     const bool was_reopened = std::exchange(is_reopened_, is_reopened);
     const bool was_inner_side = std::exchange(is_inner_side_, false);
+    const ColumnId outer_iteration_column = std::exchange(iteration_column_, kNoColumn);
     const Footprint footprint = Visit(root, needed);
+    iteration_column_ = outer_iteration_column;
     is_inner_side_ = was_inner_side;
     is_reopened_ = was_reopened;
     needed.Remove(footprint.written);
@@ -217,7 +219,7 @@ class PlanCompiler {
       case PlanKind::kProject:
         return VisitProject(node.As<ProjectNode>(), needed, used);
       case PlanKind::kMaterialize:
-        return VisitBuffered(node.inputs[0], needed, {}, node.As<MaterializeNode>().input);
+        return VisitMaterialize(node.As<MaterializeNode>(), needed, used);
       case PlanKind::kNestedLoop:
         return VisitNestedLoop(node.As<NestedLoopNode>(), needed);
       case PlanKind::kHashJoin:
@@ -322,6 +324,22 @@ class PlanCompiler {
     return footprint;
   }
 
+  // Each iteration of a recursive term runs the volatile subqueries of its FROM again, but not a function
+  // there.
+  Footprint VisitMaterialize(MaterializeNode& node, const ColumnSet& needed, ColumnSet& used) {
+    const int earlier_volatile_count = volatile_count_;
+    Footprint footprint = VisitBuffered(node.inputs[0], needed, {}, node.input);
+    const bool is_function = node.inputs[0]->kind == PlanKind::kSetCall && node.inputs[0]->inputs.empty();
+    if (iteration_column_ != kNoColumn && volatile_count_ > earlier_volatile_count && !is_function) {
+      ColumnSet tracked_columns;
+      tracked_columns.Add(node.input.tracked_columns);
+      tracked_columns.Add(iteration_column_);
+      node.input.tracked_columns = ToList(tracked_columns);
+      used.Add(iteration_column_);
+    }
+    return footprint;
+  }
+
   Footprint VisitNestedLoop(NestedLoopNode& node, const ColumnSet& needed) {
     Footprint footprint = VisitReopened(node.inputs[1], needed);
     node.inner_columns = Intersect(needed, footprint.written);
@@ -389,7 +407,9 @@ class PlanCompiler {
 
   Footprint VisitRecursiveUnion(RecursiveUnionNode& node, const ColumnSet& needed) {
     Footprint footprint = Visit(node.inputs[0], needed);
+    const ColumnId outer_iteration_column = std::exchange(iteration_column_, node.cte->iteration_column);
     footprint.Add(VisitReopened(node.inputs[1], needed));
+    iteration_column_ = outer_iteration_column;
     footprint.written.Add(node.cte->iteration_column);
     return footprint;
   }
@@ -480,8 +500,9 @@ class PlanCompiler {
   ExpressionCompiler expressions_;
   std::vector<const ScanNode*> scans_;
   uint32_t node_count_ = 0;
-  bool is_inner_side_ = false;                       // Something in the same root reopens the node.
-  int volatile_count_ = 0;                           // Of the volatile calls compiled so far.
+  bool is_inner_side_ = false;             // Something in the same root reopens the node.
+  ColumnId iteration_column_ = kNoColumn;  // Of the recursive term that contains the node, in the same root.
+  int volatile_count_ = 0;                 // Of the volatile calls compiled so far.
   std::map<ColumnId, ColumnId> version_columns_;     // By the outer column of a volatile input.
   std::vector<SubqueryPlan*> unversioned_subplans_;  // Those of the nodes that are being visited.
   int shared_correlated_scan_count_ = 0;             // Of CTEs with outer columns and several readers.

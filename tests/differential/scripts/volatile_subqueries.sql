@@ -30,3 +30,15 @@ SELECT setval('number', 1);
 SELECT count(*) FROM (SELECT issue(2) AS a, issue(2) AS b) s WHERE a = b;
 SELECT issue(2) ORDER BY issue(2) DESC;
 SELECT unnest(ARRAY[nextval('number')]), unnest(ARRAY[nextval('number')]);
+
+-- Each iteration of a recursive term runs a subquery of its FROM, but no function or uncorrelated expression.
+CREATE SEQUENCE step;
+WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, x.v FROM r, (SELECT nextval('step') AS v) x WHERE n < 4) SELECT * FROM r;
+ALTER SEQUENCE step RESTART;
+WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, x.v FROM (VALUES (nextval('step'))) x(v) JOIN r ON n < 4) SELECT * FROM r;
+ALTER SEQUENCE step RESTART;
+WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, x.v FROM r, (SELECT nextval('step') AS v) x WHERE n < 4 AND x.v >= n) SELECT * FROM r;
+ALTER SEQUENCE step RESTART;
+WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, v + x FROM r, nextval('step') x WHERE n < 4) SELECT * FROM r;
+ALTER SEQUENCE step RESTART;
+WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, (SELECT v FROM (SELECT nextval('step') AS v) x) FROM r WHERE n < 4) SELECT * FROM r;
