@@ -7,6 +7,7 @@
 
 #include "pgwire/message.h"
 #include "sql/types/format.h"
+#include "sql/types/text.h"
 
 namespace tusker::compute {
 namespace {
@@ -35,9 +36,11 @@ char* TryWriteValue(char* position, sql::Oid type, bool is_binary, sql::Value va
     case sql::oid::kBool:
       *position = is_binary ? static_cast<char>(value.GetBool()) : value.GetBool() ? 't' : 'f';
       return position + 1;
+    case sql::oid::kBpchar:
+      value = sql::Value::FromBytes(sql::GetBpcharText(value.GetBytes()));
+      [[fallthrough]];
     case sql::oid::kText:
     case sql::oid::kVarchar:
-    case sql::oid::kBpchar:
       if (value.GetExternalSize() > kMaxInlineValueBytes) return nullptr;
       return std::copy_n(value.GetBytes().data(), value.GetExternalSize(), position);
     default:

@@ -80,9 +80,13 @@ bool RecordReader::ReadRecord() {
     phase_ = Phase::kEnded;
     return false;
   }
+  // PostgreSQL would silently discard the rest of the data.
+  if (follows_end_marker_)
+    ThrowError(sqlstate::kBadCopyFileFormat, "received copy data after end-of-copy marker");
   is_ascii_ = IsAsciiWithoutNul(record_);
   scratch_.clear();
   if (options_.format == CopyFormat::kText) {
+    TrimTextRecord();
     SplitText();
   } else {
     SplitCsv();
@@ -198,6 +202,16 @@ void RecordReader::ReserveScratch() {
   const size_t capacity = std::max(record_.size(), 2 * scratch_.capacity());
   reservation_.Grow(capacity - scratch_.capacity());
   scratch_.reserve(capacity);
+}
+
+// Removes an end marker that follows the last field, or a backslash that is the last byte of the data.
+void RecordReader::TrimTextRecord() {
+  const bool ends_with_period = record_.ends_with('.');
+  const std::string_view rest = record_.substr(0, record_.size() - (ends_with_period ? 1 : 0));
+  const size_t backslash_count = rest.size() - (rest.find_last_not_of('\\') + 1);
+  if (backslash_count % 2 == 0) return;
+  record_ = rest.substr(0, rest.size() - 1);
+  follows_end_marker_ = ends_with_period;
 }
 
 void RecordReader::SplitText() {

@@ -54,6 +54,7 @@ class RecordReader {
   bool SkipByteOrderMark();
   bool ReadLine();
   size_t FindLineEnd();
+  void TrimTextRecord();
   void SplitText();
   void SplitCsv();
   const char* UnescapeTextField(const char* position, const char* end);
@@ -74,6 +75,7 @@ class RecordReader {
   std::string buffer_;  // The start of a record whose end has not arrived.
 
   bool has_record_ = false;
+  bool follows_end_marker_ = false;  // The previous record had the marker after its last field.
   std::string_view record_;
   std::vector<CopyField> fields_;
   std::string scratch_;  // The fields that had escapes or quotes. Never reallocates within a record.

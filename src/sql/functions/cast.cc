@@ -71,7 +71,7 @@ Value ParseString(const FunctionCall& call, std::string_view text) {
 
 Value ParseStringWithoutTypmod(const FunctionCall& call, std::string_view text) {
   if (call.argument_types[0].oid == kBpchar && GetTypeCategory(call.result_type.oid) == 'S')
-    text = TrimPadding(text);
+    text = TrimPadding(GetBpcharText(text));
   return ParseText(call.result_type.oid, text, call.context, call.arena);
 }
 
@@ -91,6 +91,11 @@ int8_t ConvertCharToInteger(int64_t value) { return static_cast<int8_t>(value); 
 uint8_t ConvertIntegerToChar(int64_t value) {
   if (value != static_cast<int8_t>(value)) ThrowIntegerOverflow(kChar);
   return static_cast<uint8_t>(value);
+}
+
+Value ConvertCharToBpchar(const FunctionCall& call, Value value) {
+  static constexpr char kNul = 0;
+  return value.GetInteger() == 0 ? Value::FromBytes({&kNul, 1}) : ConvertThroughText(call, value);
 }
 
 std::string ConvertInetToText(Value value) {
@@ -193,6 +198,7 @@ constexpr PairConversion kPairConversions[] = {
     {kBool, kInt4, {nullptr, kExplicit}},
     {kChar, kInt4, {&kConversion<ConvertCharToInteger>, kExplicit}},
     {kInt4, kChar, {&kConversion<ConvertIntegerToChar>, kExplicit}},
+    {kChar, kBpchar, {&kConversion<ConvertCharToBpchar>, kAssignment}},
     {kChar, kText, {&kConversion<ConvertThroughText>, kImplicit}},
     {kXid8, kXid, {&kConversion<ConvertXid8ToXid>, kExplicit}},
     {kPgNodeTree, kText, {nullptr, kImplicit}},

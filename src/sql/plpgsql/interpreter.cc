@@ -68,6 +68,15 @@ class Interpreter {
             {arena.New<Value>(ConvertValue(result, program_.result_type, frame_.GetFunctions(), arena)), 1}};
   }
 
+  // `result` is from EvaluateResult. The fields of a record get no cast.
+  void CheckResultFields(const Row& result) {
+    if (program_.result_type.oid != oid::kRecord || invocation_.result_fields.empty() ||
+        result.values[0].IsNull())
+      return;
+    RequireSameTypes(UnpackRecord(result.values[0], frame_.GetScratchArena()).fields,
+                     invocation_.result_fields, frame_.GetFunctions());
+  }
+
   Value MakeResult(Flow flow) {
     if (program_.returns_set) return Value::Null();
     if (program_.result_type.oid == oid::kVoid) return program_.is_sql ? Value::Null() : Value::FromBytes("");
@@ -77,6 +86,8 @@ class Interpreter {
       if (program_.is_sql) return Value::Null();
       ThrowError(sqlstate::kFunctionExecutedNoReturnStatement,
                  "control reached end of function without RETURN");
+    } else if (!program_.is_sql && !result_.values.empty()) {
+      CheckResultFields(result_);
     }
     const RowShape fields = invocation_.result_fields;
     if (result_.fields.size() == 1 && result_.fields[0].type == program_.result_type &&
@@ -137,6 +148,7 @@ class Interpreter {
       case Kind::kReturnNext: {
         const Row row =
             statement.expressions.empty() ? GetOutputParameters() : EvaluateResult(*statement.expressions[0]);
+        if (!statement.expressions.empty()) CheckResultFields(row);
         invocation_.result_set->AddResult(row.fields, row.values.data());
         break;
       }

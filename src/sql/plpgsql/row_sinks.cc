@@ -98,6 +98,17 @@ std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape
   return row;
 }
 
+void RequireSameTypes(RowShape fields, RowShape expected, FunctionContext& context) {
+  if (fields.size() != expected.size() || IsSingleRecord(expected)) return;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const Type source = fields[index].type;
+    const Type target = expected[index].type;
+    if (source.oid == target.oid) continue;
+    ThrowResultMismatch(fmt::format("Column {} has type {}, but type {} is expected.", index + 1,
+                                    FormatTypeName(source, &context), FormatTypeName(target, &context)));
+  }
+}
+
 void FirstRowSink::Start(RowShape columns) {
   row_ = {CopyRowShape(columns, arena_), arena_.NewArray<Value>(columns.size())};
   row_count_ = 0;
@@ -143,15 +154,7 @@ void ResultSet::AddResult(RowShape fields, const Value* values) {
 
 void ResultSet::Start(RowShape columns) {
   query_columns_ = columns;
-  for (size_t index = 0; !allows_casts_ && index < columns.size() && columns.size() == fields_.size();
-       ++index) {
-    const Type source = columns[index].type;
-    const Type target = fields_[index].type;
-    if (source.oid == target.oid || IsSingleRecord(fields_)) continue;
-    ThrowResultMismatch(fmt::format("Column {} has type {}, but type {} is expected.", index + 1,
-                                    FormatTypeName(source, &functions_),
-                                    FormatTypeName(target, &functions_)));
-  }
+  if (!allows_casts_) RequireSameTypes(columns, fields_, functions_);
   if (query_start_index_ == store_.GetRecordCount()) return;
   discarded_ranges_.emplace_back(query_start_index_, store_.GetRecordCount());
   BeginQuery(allows_casts_);

@@ -35,6 +35,9 @@ Value ConvertField(TypedValue source, const RowField& target, FunctionContext& c
 std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape expected,
                                   FunctionContext& context, memory::Arena& arena);
 
+// Throws 42804 if a field's type differs from the expected one. Does not compare the counts.
+void RequireSameTypes(RowShape fields, RowShape expected, FunctionContext& context);
+
 // Keeps the first row in an arena, and counts the rows up to a limit.
 class FirstRowSink final : public RowSink {
  public:

@@ -8,6 +8,7 @@
 #include "sql/table/foreign_key.h"
 #include "sql/table/violations.h"
 #include "sql/types/format.h"
+#include "sql/types/text.h"
 #include "transaction/cursor.h"
 
 namespace tusker::sql {
@@ -15,9 +16,9 @@ namespace {
 
 using transaction::RowView;
 
-bool IsValidText(std::string_view text) {
+bool IsValidText(std::string_view text, Oid type = oid::kText) {
   try {
-    ValidateUtf8(text);
+    ValidateUtf8(type == oid::kBpchar ? GetBpcharText(text) : text);
   } catch (const Error&) {
     return false;
   }
@@ -82,7 +83,7 @@ class TableChecker {
       const Column& column = table_.columns[index];
       if (row_[index].IsNull()) {
         if (column.is_not_null) ReportProblem(column.name, "null value in a not-null column", key);
-      } else if (IsTextType(column.type_oid) && !IsValidText(row_[index].GetBytes())) {
+      } else if (IsTextType(column.type_oid) && !IsValidText(row_[index].GetBytes(), column.type_oid)) {
         ReportProblem(column.name, "invalid UTF-8", key);
       }
     }

@@ -242,6 +242,9 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
         output += static_cast<char>(value.GetInteger());
       }
       return;
+    case oid::kBpchar:
+      output += GetBpcharText(value.GetBytes());
+      return;
     case oid::kVoid:
       return;
     case oid::kBytea:
@@ -281,6 +284,8 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
 
 void FormatBinary(Oid type, Value value, TypeContext& context, std::string& output) {
   switch (type) {
+    case oid::kBpchar:
+      return FormatText(type, value, context, output);
     case oid::kFloat4:
       return AppendBigEndian<uint32_t>(output, std::bit_cast<uint32_t>(static_cast<float>(value.GetFloat())));
     case oid::kFloat8:

@@ -39,6 +39,12 @@ constexpr std::string_view TrimPadding(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
+// An empty "char" converts to a bpchar that starts with a NUL byte, as in PostgreSQL. That byte counts in
+// lengths and comparisons, but ends the value's text. No other string has one.
+constexpr std::string_view GetBpcharText(std::string_view bytes) {
+  return bytes.starts_with('\0') ? bytes.substr(0, 0) : bytes;
+}
+
 bool EqualsIgnoringCase(std::string_view left, std::string_view right);
 std::string ToLowerCase(std::string_view text);
 std::string ToUpperCase(std::string_view text);
