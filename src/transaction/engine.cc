@@ -152,8 +152,9 @@ std::optional<int64_t> Engine::GetNextSequenceValue(SessionState& session, Seque
   return core_->sequences.GetNextValue(session, sequence, options);
 }
 
-void Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state) {
-  core_->sequences.SetState(session, sequence, state);
+bool Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
+                              std::optional<SequenceState> expected_state) {
+  return core_->sequences.SetState(session, sequence, state, expected_state);
 }
 
 std::optional<SequenceState> Engine::GetSequenceState(SessionState& session, SequenceId sequence) {

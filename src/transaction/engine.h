@@ -56,6 +56,8 @@ struct SequenceOptions {
 };
 
 struct SequenceState {
+  bool operator==(const SequenceState&) const = default;
+
   int64_t last_value = 0;
   bool is_called = false;  // False: the next value is last_value itself.
 };
@@ -142,8 +144,10 @@ class Engine {
   // Returns nothing when a sequence that is not cyclic is exhausted.
   std::optional<int64_t> GetNextSequenceValue(SessionState& session, SequenceId sequence,
                                               const SequenceOptions& options = {});
-  // Also call it, with the current state, when the options of a sequence change.
-  void SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state);
+  // Also call it, with the current state, when the options of a sequence change. Does nothing and returns
+  // false if the sequence is not at `expected_state`.
+  bool SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
+                        std::optional<SequenceState> expected_state = {});
   // Returns nothing for a sequence that has never been used or set.
   std::optional<SequenceState> GetSequenceState(SessionState& session, SequenceId sequence);
 

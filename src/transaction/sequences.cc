@@ -110,13 +110,16 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
   return value;
 }
 
-void Sequences::SetState(SessionState& session, SequenceId id, SequenceState state) {
+bool Sequences::SetState(SessionState& session, SequenceId id, SequenceState state,
+                         std::optional<SequenceState> expected_state) {
   const std::lock_guard lock(GetPartition(id).write_mutex);
   Counter counter = LoadCounter(id, /*ends_reservation=*/true);
+  if (expected_state && counter.state != expected_state) return false;
   counter.state = state;
   status_log_.AppendTimestamp();
   StoreCounter(id, counter, state);
   session.RaiseDependencyLsn(counter.reservation_lsn);
+  return true;
 }
 
 std::optional<SequenceState> Sequences::GetState(SessionState& session, SequenceId id) {

@@ -24,7 +24,8 @@ class Sequences {
       : pool_(pool), status_log_(status_log), memory_(memory) {}
 
   std::optional<int64_t> GetNextValue(SessionState& session, SequenceId id, const SequenceOptions& options);
-  void SetState(SessionState& session, SequenceId id, SequenceState state);
+  bool SetState(SessionState& session, SequenceId id, SequenceState state,
+                std::optional<SequenceState> expected_state);
   std::optional<SequenceState> GetState(SessionState& session, SequenceId id);
   void Remove(SequenceId id);
   void ReturnUnusedValues();

@@ -19,11 +19,3 @@ def test_disconnect_behind_unread_input_ends_the_running_statement(connection, d
         client.socket.settimeout(5)
         client.socket.sendall((make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * 100)
     wait_until(lambda: connection.execute(lock_query).rowcount == 0, timeout_seconds=5)
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.ReadOnlySqlTransaction,
-                   reason="a read-only transaction cannot write temporary tables")
-def test_read_only_transaction_writes_a_temporary_table(connection):
-    connection.execute("CREATE TEMP TABLE report (id int)")
-    connection.execute("SET default_transaction_read_only = on")
-    assert connection.execute("INSERT INTO report VALUES (1)").rowcount == 1

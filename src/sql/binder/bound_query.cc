@@ -93,11 +93,13 @@ void VisitNestedQueries(BoundQuery& query, absl::FunctionRef<void(BoundQuery&)> 
   });
 }
 
-bool IsVolatile(BoundQuery& query) {
-  bool is_volatile = false;
+namespace {
+
+bool CallsFunction(BoundQuery& query, bool (*is_match)(const Function&)) {
+  bool is_found = false;
   const auto check_function = [&](const Function* function) {
-    is_volatile |= function != nullptr && function->volatility == Volatility::kVolatile;
-    return is_volatile;
+    is_found |= function != nullptr && is_match(*function);
+    return is_found;
   };
   VisitQueryExpressions(query, [&](BoundExpression*& root) {
     ContainsExpression(*root, [&](const BoundExpression& node) { return check_function(node.function); });
@@ -106,8 +108,26 @@ bool IsVolatile(BoundQuery& query) {
   VisitFromItems(query.from, [&](BoundFrom& item) {
     for (const BoundSetCall& call : item.calls) check_function(call.function);
   });
-  VisitNestedQueries(query, [&](BoundQuery& nested) { is_volatile = is_volatile || IsVolatile(nested); });
-  return is_volatile;
+  VisitNestedQueries(query,
+                     [&](BoundQuery& nested) { is_found = is_found || CallsFunction(nested, is_match); });
+  return is_found;
+}
+
+}  // namespace
+
+bool IsVolatile(BoundQuery& query) {
+  return CallsFunction(query,
+                       [](const Function& function) { return function.volatility == Volatility::kVolatile; });
+}
+
+bool HasSideEffects(BoundQuery& query) {
+  return CallsFunction(query, [](const Function& function) {
+    constexpr std::string_view kReaders[] = {"clock_timestamp",    "gen_random_bytes", "gen_random_uuid",
+                                             "gen_salt",           "random",           "uuid_generate_v1",
+                                             "uuid_generate_v1mc", "uuid_generate_v4"};
+    return function.volatility == Volatility::kVolatile &&
+           (function.routine != nullptr || std::ranges::count(kReaders, function.name) == 0);
+  });
 }
 
 }  // namespace tusker::sql

@@ -248,5 +248,7 @@ void VisitNestedQueries(BoundQuery& query, absl::FunctionRef<void(BoundQuery&)> 
 
 // Whether `query`, or a query nested in it, calls a volatile function.
 bool IsVolatile(BoundQuery& query);
+// The same, without the functions that only read the clock or a source of random bytes.
+bool HasSideEffects(BoundQuery& query);
 
 }  // namespace tusker::sql

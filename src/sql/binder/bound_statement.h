@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "common/codec.h"
 #include "memory/arena.h"
 #include "sql/binder/bound_query.h"
 #include "sql/binder/literal_template.h"
@@ -37,9 +39,12 @@ struct BoundRoutineCall {
 
 // The value of a literal that depends on the session or the clock.
 struct SessionConstant {
+  bool operator==(const SessionConstant&) const = default;
+
   int location = -1;
   Oid type = 0;
-  Value value;
+  std::string stored_value;  // See EncodeStored.
+  TUSKER_FIELDS(location, type, stored_value)
 };
 
 // Owns a bound tree, and points to nothing of the syntax tree or the text. The planner may change it and

@@ -5,6 +5,7 @@
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/format.h"
+#include "sql/types/stored.h"
 
 namespace tusker::sql {
 namespace {
@@ -136,13 +137,16 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
   if (!DependsOnSession(target.oid, text)) return result;
   statement_.has_session_constants = true;
   if (expression.location < 0 || !options_.allows_parameters) return result;
+  const Representation representation = GetRepresentation(target.oid);
   const size_t index = statement_.session_constants.size();
   if (index < options_.session_constants.size()) {
     const SessionConstant& earlier = options_.session_constants[index];
     if (earlier.location == expression.location && earlier.type == target.oid)
-      result->value = earlier.value.CopyTo(arena_);
+      result->value = DecodeStored(representation, earlier.stored_value).CopyTo(arena_);
   }
-  statement_.session_constants.push_back({expression.location, target.oid, result->value});
+  StoredBuffer buffer;
+  statement_.session_constants.push_back(
+      {expression.location, target.oid, std::string(EncodeStored(representation, result->value, buffer))});
   return result;
 }
 

@@ -171,11 +171,7 @@ int64_t CatalogFunctionContext::AdvanceSequence(Oid sequence) {
 }
 
 void CatalogFunctionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_called) {
-  CatalogTransaction& catalog = GetCatalogTransaction();
-  const Table& table = LockSequence(sequence, privilege::kUpdate);
-  catalog.SetSequencePosition(table, {value, is_called});
-  // A rerun would repeat an earlier read at the new position, and then set the sequence back to it.
-  if (catalog.MayHaveReadSequence(table)) catalog.GetTransaction().ForbidRerun();
+  GetCatalogTransaction().SetSequencePosition(LockSequence(sequence, privilege::kUpdate), {value, is_called});
 }
 
 // ALTER SEQUENCE gives the sequence a new counter, so the old one must not move while that is uncommitted.

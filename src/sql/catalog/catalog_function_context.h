@@ -49,17 +49,17 @@ class CatalogFunctionContext : public FunctionContext {
   std::optional<std::string> FindObjectName(Oid alias_type, Oid object) override;
   std::vector<std::string> GetSearchPath(bool include_implicit) override;
 
-  // The session overrides these two to refuse read-only transactions and to remember currval(), and calls
-  // them from its overrides.
+  // The session overrides these two to refuse read-only transactions, to remember currval() and for reruns.
   int64_t AdvanceSequence(Oid sequence) override;
   void SetSequenceValue(Oid sequence, int64_t value, bool is_called) override;
 
  protected:
   // Throws 42501 unless the current role has one of the privileges.
   const Table& GetSequence(Oid sequence, uint16_t sufficient_privileges);
+  // The same, for nextval and setval.
+  const Table& LockSequence(Oid sequence, uint16_t sufficient_privileges);
 
  private:
-  const Table& LockSequence(Oid sequence, uint16_t sufficient_privileges);
   std::optional<Oid> FindRoutineBySignature(std::string_view text);
 
   std::vector<std::shared_ptr<const CatalogSnapshot>> snapshots_;  // The last one is the newest.

@@ -111,15 +111,18 @@ int64_t CatalogTransaction::AdvanceSequence(const Table& sequence) {
              is_ascending ? options.max_value : options.min_value);
 }
 
-void CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosition position) {
+bool CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosition position,
+                                             std::optional<SequencePosition> expected) {
   const SequenceOptions& options = *sequence.sequence;
   if (position.last_value < options.min_value || position.last_value > options.max_value) {
     ThrowError(sqlstate::kNumericValueOutOfRange,
                "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", position.last_value,
                sequence.name, options.min_value, options.max_value);
   }
-  transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), options.counter_id,
-                                            {position.last_value, position.is_called});
+  std::optional<transaction::SequenceState> expected_state;
+  if (expected) expected_state = {expected->last_value, expected->is_called};
+  return transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), options.counter_id,
+                                                   {position.last_value, position.is_called}, expected_state);
 }
 
 bool CatalogTransaction::MayHaveReadSequence(const Table& sequence) const {

@@ -18,6 +18,8 @@ class Transaction;
 namespace tusker::sql {
 
 struct SequencePosition {
+  bool operator==(const SequencePosition&) const = default;
+
   int64_t last_value = 0;
   bool is_called = false;
 };
@@ -87,8 +89,10 @@ class CatalogTransaction {
   int64_t AllocateRowIdPrefix();
   // `sequence` has kind kSequence. Throws 2200H at the end of a sequence that does not cycle.
   int64_t AdvanceSequence(const Table& sequence);
-  // Throws 22003 if the value is out of bounds.
-  void SetSequencePosition(const Table& sequence, SequencePosition position);
+  // Throws 22003 if the value is out of bounds. Does nothing and returns false if the sequence is not at
+  // `expected`.
+  bool SetSequencePosition(const Table& sequence, SequencePosition position,
+                           std::optional<SequencePosition> expected = {});
   SequencePosition GetSequencePosition(const Table& sequence);
   // False only if this transaction has called neither AdvanceSequence nor GetSequencePosition for it.
   bool MayHaveReadSequence(const Table& sequence) const;

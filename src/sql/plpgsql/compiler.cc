@@ -1,12 +1,16 @@
 #include "sql/plpgsql/compiler.h"
 
 #include <algorithm>
+#include <set>
 
 #include "sql/binder/bind_error.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/stored_definition.h"
+#include "sql/catalog/expression_references.h"
+#include "sql/catalog/syntax_walker.h"
 #include "sql/functions/cast.h"
 #include "sql/functions/resolve.h"
+#include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/plpgsql/block_parser.h"
 #include "sql/types/text.h"
@@ -65,20 +69,68 @@ void DeclareTriggerInputs(const Table* table, ProgramBuilder& builder) {
   builder.GetProgram().result_type = oid::kRecord;
 }
 
-const Statement& CompileSqlBody(std::string_view body, ProgramBuilder& builder) {
-  const Program& program = builder.GetProgram();
-  memory::Arena syntax_arena = MakeSyntaxArena(builder.GetContext());
-  const std::span<ast::Statement*> parsed =
-      ParseStatements(body, syntax_arena, builder.GetContext().accountant);
+// Replaces the names in the regclass literals of a standard body by OIDs, which need no lock to stay right.
+class RelationLiteralResolver {
+ public:
+  RelationLiteralResolver(const BindContext& context, memory::Arena& arena)
+      : context_(context), arena_(arena) {}
+
+  // Returns the text to run.
+  std::string_view ResolveLiterals(const ast::Statement& statement) {
+    if (statement.kind != ast::StatementKind::kQuery) return statement.text;
+    ast::Query& query = *statement.As<ast::QueryStatement>().query;
+    const size_t earlier_count = resolved_oids_.size();
+    SyntaxWalker walker;
+    walker.visit_item = [&](ast::FromItem& item) { used_names_.insert(item.table.name); };
+    walker.visit_expression = [&](ast::Expression& node) { VisitNode(node); };
+    walker.Walk(query);
+    return resolved_oids_.size() == earlier_count ? statement.text : arena_.Copy(DeparseQuery(query));
+  }
+
+  // Whether the statements so far name the dependency only in such literals.
+  bool IsResolved(const ViewDependency& dependency) const {
+    const Table* table = context_.catalog->FindTable(dependency.table_oid);
+    return std::ranges::count(resolved_oids_, dependency.table_oid) > 0 && dependency.used_columns.empty() &&
+           (table == nullptr || !used_names_.contains(table->name));
+  }
+
+ private:
+  void VisitNode(ast::Expression& node) {
+    if (node.kind != ast::ExpressionKind::kCast) return;
+    used_names_.insert(node.type->name.name);
+    ast::Expression* literal = FindRelationLiteral(node);
+    const Oid oid = literal != nullptr ? FindNamedObject(*context_.catalog, context_.search_path, node) : 0;
+    if (oid == 0) return;
+    literal->text = arena_.Copy(std::to_string(oid));
+    resolved_oids_.push_back(oid);
+  }
+
+  const BindContext& context_;
+  memory::Arena& arena_;
+  std::vector<Oid> resolved_oids_;
+  std::set<std::string_view> used_names_;  // Of tables and types, without their schemas.
+};
+
+const Statement& CompileSqlBody(const Routine& routine, ProgramBuilder& builder) {
+  Program& program = builder.GetProgram();
+  const BindContext& context = builder.GetContext();
+  memory::Arena syntax_arena = MakeSyntaxArena(context);
+  const std::span<ast::Statement*> parsed = ParseStatements(routine.body, syntax_arena, context.accountant);
+  RelationLiteralResolver resolver(context, syntax_arena);
   std::vector<const Statement*> statements;
   for (const ast::Statement* syntax : parsed) {
+    const std::string_view text =
+        routine.body_dependencies.empty() ? syntax->text : resolver.ResolveLiterals(*syntax);
     const bool gives_result = syntax == parsed.back() && program.result_type.oid != oid::kVoid;
     const StatementKind kind = !gives_result         ? StatementKind::kPerform
                                : program.returns_set ? StatementKind::kReturnQuery
                                                      : StatementKind::kReturnFirstRow;
-    statements.push_back(builder.GetArena().New<Statement>(
-        Statement{.kind = kind, .query = {builder.MakeStatement(syntax->text)}}));
+    statements.push_back(
+        builder.GetArena().New<Statement>(Statement{.kind = kind, .query = {builder.MakeStatement(text)}}));
   }
+  std::vector<ViewDependency> dependencies = routine.body_dependencies;
+  std::erase_if(dependencies, [&](const ViewDependency& each) { return resolver.IsResolved(each); });
+  program.dependency_oids = builder.CopyArray(ListLockOids(*context.catalog, dependencies));
   return *builder.GetArena().New<Statement>(Statement{.body = builder.CopyArray(statements)});
 }
 
@@ -149,7 +201,6 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
                                 : "PL/pgSQL function " +
                                       FormatRoutineSignature(*context.catalog, routine, context.search_path));
   program.is_standard_body = routine.body_form != RoutineBodyForm::kString;
-  program.dependency_oids = builder.CopyArray(ListLockOids(*context.catalog, routine.body_dependencies));
   program.conflict =
       program.is_sql ? VariableConflict::kUseColumn : GetDefaultVariableConflict(context.functions);
   program.returns_set = routine.returns_set;
@@ -168,7 +219,7 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
   if (call.is_validation) builder.EnableExtraChecks();
   if (!includes_body) return builder.Finish(nullptr);
   return builder.Finish(&RunWithoutOffset([&]() -> const Statement& {
-    return program.is_sql ? CompileSqlBody(routine.body, builder) : ParseBody(routine.body, builder);
+    return program.is_sql ? CompileSqlBody(routine, builder) : ParseBody(routine.body, builder);
   }));
 }
 

@@ -85,7 +85,7 @@ void DeclareCursor(ActiveSession& session, Portal& portal) {
   // An open statement keeps the snapshot from advancing, so only one whose effects depend on when it runs
   // waits.
   if (cursor.is_holdable &&
-      !(session.block.IsExplicit() && IsVolatile(*cursor.plan->plan.GetStatement().query)))
+      !(session.block.IsExplicit() && HasSideEffects(*cursor.plan->plan.GetStatement().query)))
     StoreRemainingRows(cursor);
 }
 

@@ -1,6 +1,7 @@
 #include "sql/session/portal_runner.h"
 
 #include "io/fiber.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_node.h"
 #include "sql/session/cursor_statements.h"
@@ -226,9 +227,14 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
 
 void RequirePlanAllowed(ActiveSession& session, const CachedPlan& plan) {
   const BoundStatement& statement = plan.plan.GetStatement();
+  if (!(statement.has_modification || statement.has_row_locks) || !session.block.IsReadOnly()) return;
+  const auto is_permanent_target = [&](const BoundRelation& relation) {
+    return relation.lock_mode > 1 && !IsTemporarySchema(*statement.catalog, relation.table->schema_oid);
+  };
+  if (std::ranges::none_of(statement.relations, is_permanent_target)) return;
   if (statement.has_modification) {
     session.block.RequireWritable(plan.command_tag.substr(0, plan.command_tag.find(' ')));
-  } else if (statement.has_row_locks) {
+  } else {
     session.block.RequireWritable("SELECT FOR UPDATE");
   }
 }

@@ -78,6 +78,19 @@ void PreparedStatement::StorePlan(std::shared_ptr<const CachedPlan> plan) {
   plans.swap(plans_);
 }
 
+void PreparedStatement::SetConstants(PreparedConstants new_constants) {
+  const auto measure = [](const PreparedConstants& each) {
+    size_t size_bytes = 0;
+    for (const SessionConstant& constant : each.values)
+      size_bytes += sizeof constant + constant.stored_value.size();
+    return static_cast<int64_t>(size_bytes);
+  };
+  reservation.Grow(measure(new_constants));
+  reservation.Shrink(measure(constants));
+  constants = std::move(new_constants);
+  is_private |= !constants.values.empty();
+}
+
 void PreparedStatement::DropPlans() {
   std::vector<std::shared_ptr<const CachedPlan>> dropped_plans;
   const std::lock_guard lock(lock_);

@@ -40,6 +40,14 @@ struct CachedPlan {
   const std::string_view command_tag;
 };
 
+// The values that a prepared query's literals keep until the definitions that it uses or its search path
+// change.
+struct PreparedConstants {
+  std::vector<SessionConstant> values;
+  uint64_t definition_hash = 0;  // Equal on every compute of the database.
+  TUSKER_FIELDS(values, definition_hash)
+};
+
 // The text of a statement, what Describe says about it, and its plans. The public fields are immutable once
 // the statement is shared. The methods are thread-safe.
 class PreparedStatement {
@@ -62,6 +70,8 @@ class PreparedStatement {
   // many.
   void StorePlan(std::shared_ptr<const CachedPlan> plan);
   void DropPlans();
+  // Makes the statement private if there are any. May park for memory.
+  void SetConstants(PreparedConstants new_constants);
 
   Kind kind = Kind::kEmpty;
   const uint32_t id;  // Unique in the process, and not zero.
@@ -74,8 +84,8 @@ class PreparedStatement {
   std::vector<Oid> parameter_types;
   std::vector<ResultColumn> columns;  // kQuery.
   memory::Arena arena;
-  std::span<const SessionConstant> session_constants;  // kQuery: as they were at its preparation. In `arena`.
-  const ast::Statement* syntax = nullptr;              // kUtility. In `arena`.
+  PreparedConstants constants;             // kQuery. Empty unless is_private.
+  const ast::Statement* syntax = nullptr;  // kUtility. In `arena`.
   // Set for a statement of a routine, which has no description: its columns are those of its current plan.
   const StatementVariables* variables = nullptr;
   const plpgsql::Program* program =

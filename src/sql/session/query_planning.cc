@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "common/encoding.h"
 #include "common/units.h"
 #include "sql/binder/bind_error.h"
@@ -71,6 +72,20 @@ const ast::Query* FindInnerQuery(const ast::Statement& statement) {
   }
 }
 
+// Covers the changes after which PostgreSQL analyzes a prepared statement again.
+uint64_t HashDefinitions(ActiveSession& session, const BoundStatement& statement) {
+  const CatalogSnapshot& catalog = *statement.catalog;
+  uint64_t hash = HashBytes(
+      Encode(catalog.ResolveSearchPath(session.data.settings->search_path, session.context.GetUserName())));
+  for (const BoundRelation& relation : statement.relations) {
+    if (relation.table->kind == TableKind::kVirtual) continue;
+    hash = HashBytes(Encode(*relation.table), hash);
+    if (const TableStatistics* statistics = catalog.FindStatistics(relation.table->oid))
+      hash = HashBytes(Encode(*statistics), hash);
+  }
+  return hash;
+}
+
 void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<const Oid> declared_types) {
   memory::Accountant& accountant = session.data.database.GetAccountant();
   const auto statements = ParseStatements(prepared.text, prepared.arena, &accountant);
@@ -104,11 +119,8 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
   prepared.syntax = nullptr;
   std::destroy_at(&prepared.arena);  // Reset would keep a block.
   std::construct_at(&prepared.arena, accountant, memory::Consumer::kPlans);
-  if (bound->session_constants.empty()) return;
-  const auto constants = prepared.arena.NewArray<SessionConstant>(bound->session_constants.size());
-  std::ranges::copy(bound->session_constants, constants.begin());
-  for (SessionConstant& constant : constants) constant.value = constant.value.CopyTo(prepared.arena);
-  prepared.session_constants = constants;
+  if (!bound->session_constants.empty())
+    prepared.SetConstants({bound->session_constants, HashDefinitions(session, *bound)});
 }
 
 void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement) {
@@ -129,8 +141,8 @@ bool LockAndValidate(ActiveSession& session, const CachedPlan& plan) {
 // Chooses among the cached plans of a statement, for one execution.
 class PlanSelector {
  public:
-  PlanSelector(ActiveSession& session, std::span<const Value> parameters)
-      : session_(session), parameters_(parameters) {}
+  PlanSelector(ActiveSession& session, std::span<const Value> parameters, const PreparedConstants& constants)
+      : session_(session), parameters_(parameters), constants_(&constants) {}
   // For a template, each of whose plans makes its own parameters from the literals, in `arena`.
   PlanSelector(ActiveSession& session, std::span<const Literal> literals, memory::Arena& arena)
       : session_(session), literals_(literals), arena_(&arena) {}
@@ -178,8 +190,11 @@ class PlanSelector {
   }
 
   bool IsSuitable(const CachedPlan& cached, bool checks_estimates) {
-    if (!LockAndValidate(session_, cached)) return false;
     const Plan& plan = cached.plan;
+    if (constants_ != nullptr && !constants_->values.empty() &&
+        plan.GetStatement().session_constants != constants_->values)
+      return false;
+    if (!LockAndValidate(session_, cached)) return false;
     if (arena_ != nullptr)
       parameters_ = plan.GetStatement().literal_template.MakeParameters(literals_, session_.context, *arena_);
     if (!plan.AcceptsParameters(parameters_, session_.context) ||
@@ -194,6 +209,7 @@ class PlanSelector {
   std::span<const Literal> literals_;
   memory::Arena* arena_ = nullptr;
   std::span<const Value> parameters_;
+  const PreparedConstants* constants_ = nullptr;
   double observed_cost_ = 0;
   bool checks_estimates_ = false;
 };
@@ -348,7 +364,10 @@ std::shared_ptr<PreparedStatement> FindUtilityStatement(ActiveSession& session, 
 
 std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement,
                                                       std::span<const Value> parameters) {
-  if (statement.variables == nullptr && statement.search_path != session.data.settings->search_path) {
+  const bool has_constants = !statement.constants.values.empty();
+  const bool has_other_path =
+      statement.variables == nullptr && statement.search_path != session.data.settings->search_path;
+  if (has_other_path && !has_constants) {
     const auto sibling = PrepareStatement(session, statement.text, statement.parameter_types);
     std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *sibling, parameters);
     RequireSameColumns(statement, *plan);
@@ -356,17 +375,25 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
   }
   PlanCache& cache = session.data.database.GetPlanCache();
   cache.MarkUsed(statement);
-  PlanSelector selector(session, parameters);
-  if (auto cached = selector.FindPlan(statement)) return cached;
-  std::shared_ptr<CachedPlan> plan =
-      ParseAndBuildPlan(session, statement.text,
-                        {.allows_parameters = statement.variables == nullptr,
-                         .parameter_types = statement.parameter_types,
-                         .variables = statement.variables,
-                         .session_constants = statement.session_constants},
-                        {.parameters = parameters, .observed_cost = selector.GetObservedCost()});
+  PlanSelector selector(session, parameters, statement.constants);
+  if (auto cached = has_other_path ? nullptr : selector.FindPlan(statement)) return cached;
+  const auto build_plan = [&](std::span<const SessionConstant> constants) {
+    return ParseAndBuildPlan(session, statement.text,
+                             {.allows_parameters = statement.variables == nullptr,
+                              .parameter_types = statement.parameter_types,
+                              .variables = statement.variables,
+                              .session_constants = constants},
+                             {.parameters = parameters, .observed_cost = selector.GetObservedCost()});
+  };
+  std::shared_ptr<CachedPlan> plan = build_plan(statement.constants.values);
+  if (has_constants &&
+      HashDefinitions(session, plan->plan.GetStatement()) != statement.constants.definition_hash) {
+    plan = build_plan({});
+    const BoundStatement& bound = plan->plan.GetStatement();
+    statement.SetConstants({bound.session_constants, HashDefinitions(session, bound)});
+  }
   if (statement.variables == nullptr) RequireSameColumns(statement, *plan);
-  if (!plan->is_for_one_snapshot &&
+  if (!plan->is_for_one_snapshot && !has_other_path &&
       (statement.is_private || !plan->plan.GetStatement().has_session_constants)) {
     selector.StorePlan(statement, plan);
   }

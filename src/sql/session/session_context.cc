@@ -6,6 +6,7 @@
 #include "io/clock.h"
 #include "io/fiber.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/session_roles.h"
@@ -14,6 +15,17 @@
 #include "sql/types/text.h"
 
 namespace tusker::sql {
+namespace {
+
+void RequireWritableSequence(ActiveSession& session, Oid sequence_oid, std::string_view command) {
+  if (!session.block.IsReadOnly()) return;
+  const CatalogSnapshot& catalog = *session.block.GetScope().catalog.GetSnapshot();
+  const Table* sequence = catalog.FindTable(sequence_oid);
+  if (sequence == nullptr || !IsTemporarySchema(catalog, sequence->schema_oid))
+    session.block.RequireWritable(command);
+}
+
+}  // namespace
 namespace {
 
 // How long a cancel of pg_sleep() can take.
@@ -108,15 +120,21 @@ void SessionContext::SetSetting(std::string_view name, std::optional<std::string
 }
 
 int64_t SessionContext::AdvanceSequence(Oid sequence) {
-  session_.block.RequireWritable("nextval()");
-  const int64_t value = CatalogFunctionContext::AdvanceSequence(sequence);
+  RequireWritableSequence(session_, sequence, "nextval()");
+  const Table& table = LockSequence(sequence, privilege::kUsage | privilege::kUpdate);
+  const int64_t value = GetCatalogTransaction().AdvanceSequence(table);
+  session_.block.EditSetvalLog().RecordValue(table, value);
   RememberSequenceValue(sequence, value);
   return value;
 }
 
 void SessionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_called) {
-  session_.block.RequireWritable("setval()");
-  CatalogFunctionContext::SetSequenceValue(sequence, value, is_called);
+  RequireWritableSequence(session_, sequence, "setval()");
+  CatalogTransaction& catalog = GetCatalogTransaction();
+  const Table& table = LockSequence(sequence, privilege::kUpdate);
+  session_.block.EditSetvalLog().SetPosition(catalog, table, {value, is_called});
+  // A rerun would repeat an earlier read at the new position, and then set the sequence back to it.
+  if (catalog.MayHaveReadSequence(table)) catalog.GetTransaction().ForbidRerun();
   if (is_called) RememberSequenceValue(sequence, value);
 }
 

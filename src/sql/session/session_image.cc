@@ -30,6 +30,7 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement) {
                                 /*is_from_sql=*/false,
                                 statement.kind == PreparedStatement::Kind::kQuery,
                                 statement.returns_rows};
+  image.constants = statement.constants;
   for (const ResultColumn& column : statement.columns) {
     image.columns.push_back({column.name, column.type.oid, column.type.typmod});
   }
@@ -45,16 +46,20 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
     std::shared_ptr<PreparedStatement> shared = PrepareStatement(session, image.text, image.parameter_types);
     if (std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
                    is_same)) {
+      // One with constants is never shared.
+      if (!shared->constants.values.empty() && !image.constants.values.empty())
+        shared->SetConstants(image.constants);
       return shared;
     }
   } catch (const Error&) {
     // The schema has changed since the statement was prepared. Running it reports that.
   }
-  // Not private, so that the sessions that shared it go on sharing it.
+  // Private only with constants, so that the sessions that shared it go on sharing it.
   auto statement = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text,
                                                        session.data.settings->search_path);
   statement->parameter_types = image.parameter_types;
   statement->returns_rows = image.returns_rows;
+  statement->SetConstants(image.constants);
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
   if (!image.is_query) statement->syntax = ParseStatements(statement->text, statement->arena)[0];
   for (const SessionImage::Column& column : image.columns) {

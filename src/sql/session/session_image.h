@@ -7,6 +7,7 @@
 
 #include "common/codec.h"
 #include "sql/session/notifications/notification_hub.h"
+#include "sql/session/prepared_statement.h"
 #include "sql/session/session_data.h"
 
 namespace tusker::sql {
@@ -26,7 +27,8 @@ struct SessionImage {
     bool is_query = false;
     bool returns_rows = false;
     std::vector<Column> columns;  // As the client knows them, whatever has happened to the schema since.
-    TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns)
+    PreparedConstants constants;
+    TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants)
   };
   struct AdvisoryLock {
     uint64_t key = 0;

@@ -192,6 +192,22 @@ std::optional<std::string_view> Settings::FindResetValue(std::string_view name) 
   return std::nullopt;
 }
 
+SettingsPointer KeepCustomNames(SettingsPointer settings, const Settings& previous) {
+  if (settings.get() == &previous) return settings;
+  SettingValues added;
+  size_t size_bytes = MeasureValues(settings->GetValues());
+  for (const auto& [name, value] : previous.GetValues()) {
+    if (FindValue(settings->GetValues(), name) || settings->FindResetValue(name)) continue;
+    size_bytes += sizeof(SettingValues::value_type) + name.size();
+    if (size_bytes > kMaxTotalBytes / 2) break;
+    added.emplace_back(name, "");
+  }
+  if (added.empty()) return settings;
+  SettingValues values;
+  std::ranges::merge(settings->GetValues(), added, std::back_inserter(values));
+  return std::make_shared<Settings>(settings->GetResetValues(), std::move(values));
+}
+
 ast::IsolationLevel ParseIsolationLevel(std::string_view canonical_value) {
   if (canonical_value == "read committed") return ast::IsolationLevel::kReadCommitted;
   if (canonical_value == "read uncommitted") return ast::IsolationLevel::kReadUncommitted;

@@ -89,6 +89,10 @@ class Settings {
   std::string extended_search_path_;
 };
 
+// A custom setting stays defined until its session ends. Returns `settings`, with an empty value for each one
+// that only `previous` has. Stops adding names at half of the size limit of a session's settings.
+SettingsPointer KeepCustomNames(SettingsPointer settings, const Settings& previous);
+
 ast::IsolationLevel ParseIsolationLevel(std::string_view canonical_value);
 std::string_view GetIsolationLevelName(ast::IsolationLevel level);
 

@@ -114,7 +114,7 @@ void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Se
                                       bool is_local) {
   BeginIfNeeded();
   const SettingsPointer current = session_.data.settings;
-  SettingsPointer changed = change(*current);
+  SettingsPointer changed = KeepCustomNames(change(*current), *current);
   SessionChanges& changes = PrepareSessionChange();
   SettingsPointer& after_commit = changes.settings_after_commit;
   if (changes.settings_at_start == nullptr) changes.settings_at_start = after_commit = current;
@@ -163,7 +163,8 @@ TransactionBlock::SessionChanges& TransactionBlock::PrepareSessionChange() {
   if (changes_ == nullptr) changes_ = std::make_unique<SessionChanges>();
   std::vector<StatementState>& states = changes_->statement_states;
   if (scope_ && (states.empty() || states.back().depth < statement_depth_))
-    states.push_back({statement_depth_, CaptureSettings(), session_.data.sequence_values});
+    states.push_back(
+        {statement_depth_, CaptureSettings(), session_.data.sequence_values, changes_->setval_log.GetMark()});
   return *changes_;
 }
 
@@ -177,6 +178,7 @@ void TransactionBlock::DropStatementState() {
 
 ChangeMark TransactionBlock::MarkStatementStart() {
   DropStatementState();
+  if (changes_ != nullptr) changes_->setval_log.Clear();
   return GetScope().GetMark();
 }
 
@@ -188,6 +190,7 @@ void TransactionBlock::RestoreStatementStart(ChangeMark mark) {
   if (states.empty() || states.back().depth < statement_depth_) return;
   RestoreSettings(states.back().settings);
   session_.data.sequence_values = states.back().sequence_values;
+  changes_->setval_log.MarkUndone(states.back().setval_mark);
   DropStatementState();
 }
 
@@ -322,11 +325,12 @@ void TransactionBlock::End(bool is_committed) {
   const std::unique_ptr<SessionChanges> changes = std::move(changes_);
   if (changes == nullptr || changes->settings_at_start == nullptr) return;
   SettingsPointer settings = changes->settings_at_start;
-  if (const SettingsPointer& committed = changes->settings_after_commit;
-      is_committed && committed != settings) {
+  const SettingsPointer remaining =
+      KeepCustomNames(is_committed ? changes->settings_after_commit : settings, *session_.data.settings);
+  if (remaining != settings) {
     SessionUndo::SaveSettings(session_.data, settings);
-    settings = session_.data.database.GetSettingsInterner().Intern(committed->GetResetValues(),
-                                                                   committed->GetValues());
+    settings = session_.data.database.GetSettingsInterner().Intern(remaining->GetResetValues(),
+                                                                   remaining->GetValues());
   }
   session_.ReplaceSettings(std::move(settings));
 }
@@ -381,7 +385,9 @@ size_t TransactionBlock::FindSavepoint(std::string_view name) const {
 
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
   session_.EndPortals(savepoint.serial, /*is_committed=*/false);
-  RestoreSettings(savepoint.settings);
+  SettingsState settings = savepoint.settings;
+  settings.current = KeepCustomNames(std::move(settings.current), *session_.data.settings);
+  RestoreSettings(settings);
   scope_->RollbackTo(savepoint.change_mark);
   scope_->transaction.RollbackToSavepoint(savepoint.engine_savepoint);
 }

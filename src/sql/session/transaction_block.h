@@ -16,6 +16,7 @@
 #include "sql/parser/ast_statement.h"
 #include "sql/session/session_data.h"
 #include "sql/session/settings.h"
+#include "sql/session/setval_log.h"
 #include "transaction/transaction.h"
 
 namespace tusker::sql {
@@ -78,6 +79,7 @@ class TransactionBlock {
   void ChangeSettings(absl::FunctionRef<SettingsPointer(const Settings&)> change, bool is_local);
   // Call it before changing the result.
   std::vector<SequenceValue>& EditSequenceValues();
+  SetvalLog& EditSetvalLog() { return PrepareSessionChange().setval_log; }
 
   // The lower-case names in the SET clauses of the running routines, outermost first. Each is restored when
   // its routine returns, unless a SET without LOCAL has overridden it since, which leaves its element empty.
@@ -139,6 +141,7 @@ class TransactionBlock {
     int depth;
     SettingsState settings;
     std::vector<SequenceValue> sequence_values;
+    uint64_t setval_mark;
   };
   // Allocated at the first change, because most transactions make none.
   struct SessionChanges {
@@ -147,6 +150,7 @@ class TransactionBlock {
     SettingsPointer settings_after_commit;
     std::vector<std::string> routine_setting_names;
     std::vector<StatementState> statement_states;
+    SetvalLog setval_log;
   };
   struct Savepoint {
     std::string name;

@@ -1,5 +1,7 @@
 #include "sql/session/utility_statements.h"
 
+#include "sql/catalog/temporary_schemas.h"
+#include "sql/copy/copy_target.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/temporary_tables.h"
 #include "sql/executor/explain.h"
@@ -279,7 +281,6 @@ void StartExplain(ActiveSession& session, Portal& portal) {
 
 void StartCopy(ActiveSession& session, Portal& portal) {
   const auto& statement = portal.syntax->As<ast::CopyStatement>();
-  if (statement.is_from) session.block.RequireWritable("COPY FROM");
   if (statement.query != nullptr && session.block.IsReadOnly()) {
     BeginEngineStatement(session, portal);
     RequirePlanAllowed(session, *BuildPlan(session, *statement.query, {}));
@@ -287,6 +288,11 @@ void StartCopy(ActiveSession& session, Portal& portal) {
   BeginEngineStatement(session, portal);
   ExecutionContext& context = session.block.GetScope().context;
   if (statement.is_from) {
+    if (session.block.IsReadOnly()) {
+      const CopyTarget target = OpenCopyTarget(context, statement);
+      if (!IsTemporarySchema(*target.catalog, target.table->schema_oid))
+        session.block.RequireWritable("COPY FROM");
+    }
     portal.copy_in = std::make_unique<CopyIn>(context, statement);
     context.transaction.ForbidRerun();
     portal.source = Portal::Source::kCopyIn;
