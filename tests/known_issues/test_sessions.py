@@ -2,7 +2,6 @@
 
 import contextlib
 
-import psycopg
 import pytest
 from wire_client import SYNC, WireClient, make_extended_query
 
