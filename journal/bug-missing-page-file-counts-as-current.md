@@ -22,3 +22,16 @@ Until then nothing is stored, because a directory that is not mounted yet looks 
 **Cost.** With four or more page files missing, a running writer no longer rebuilds them. The volume waits for the files, or for `db recover`.
 
 **Test.** `DiskOutageTest.ARunningWriterDeletesNoCopyWhileAllPageFilesAreMissing`.
+
+## An opening never saw the files return
+
+**Found by** the independent test of that second fix. A compute that started while all six files were missing stayed `starting` after the nodes had restarted with them.
+
+**Cause.** All six empty copies promised the epoch. With no log to choose, no read round began, and the opener asked again only nodes that had not promised. So it never noticed the
+closed connections.
+
+**Fix.** It inspects every node whose last reply is older than `node_timeout`, promised or not.
+
+**Cost.** One more request to each node in every `node_timeout` of a waiting opening.
+
+**Test.** `DiskOutageTest.AStartWithoutTheJournalOrThePagesLosesNothing` now requires the waiting writer to open. It used to check only a new one.

@@ -165,8 +165,8 @@ class Opener {
   void StartNextCall(Contact& contact) {
     if (contact.is_calling || GetNowNs() < contact.retry_time_ns) return;
     const storage::InspectRequest inspect{options_.volume_id};
-    const bool is_stale =
-        !contact.promise.has_value() && GetNowNs() - contact.reply_time_ns > options_.node_timeout_ns;
+    // Also after a promise: without a read round, no other call would notice that the node has restarted.
+    const bool is_stale = GetNowNs() - contact.reply_time_ns > options_.node_timeout_ns;
     if (!contact.state.has_value() || is_stale) return StartCall(contact, inspect, [] {});
     if (!epoch_.has_value()) return;
     if (!contact.promise.has_value()) return StartFence(contact);

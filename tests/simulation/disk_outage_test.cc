@@ -81,11 +81,8 @@ class OutageScript {
     CrashNodes(cluster_, kAllNames);
     std::map<std::string, SimulatedDisk::Snapshot> hidden_files;
     for (Node& node : cluster_.GetNodes()) hidden_files[node.member.name] = TakeFiles(node, directory);
-    if (keeps_writer) {
-      workload_.Append(writer_);  // An idle writer would not notice the power loss.
-    } else {
-      script_.StartWriter(kAllNames);
-    }
+    Writer& writer = keeps_writer ? writer_ : script_.StartWriter(kAllNames);
+    if (keeps_writer) workload_.Append(writer_);  // An idle writer would not notice the power loss.
     AttemptStarts();
     for (Node& node : cluster_.GetNodes()) {
       TakeFiles(node, directory);
@@ -94,6 +91,8 @@ class OutageScript {
       node.disk.Restore(files);
     }
     StartNodes(cluster_, kAllNames);
+    cluster_.RequireProgress("the writer that has waited opens",
+                             [&] { return workload_.GetHistory().HasOpened(writer); });
     script_.Finish();
   }
 
