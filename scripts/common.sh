@@ -19,10 +19,11 @@ install_packages() {
   "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
 }
 
-# One compiler for each CPU, as long as each has 1 GiB of memory.
+# One compiler for each CPU, as long as each has 1 GiB of memory. TUSKER_BUILD_COUNT builds share the memory.
 get_job_count() {
   local memory_gib
-  memory_gib=$(awk '/^MemTotal/ { print int($2 / 1048576) + 1 }' /proc/meminfo)
+  memory_gib=$(awk -v build_count="${TUSKER_BUILD_COUNT:-1}" \
+    '/^MemTotal/ { print int($2 / 1048576 / build_count) + 1 }' /proc/meminfo)
   echo $(($(nproc) < memory_gib ? $(nproc) : memory_gib))
 }
 
@@ -31,5 +32,5 @@ build_variant() {
   local directory=build/$1 target=$2
   shift 2
   cmake -S . -B "$directory" -G Ninja --log-level=WARNING "$@" >&2
-  cmake --build "$directory" --target "$target" -j "$(get_job_count)" -- --quiet >&2
+  nice -n 19 cmake --build "$directory" --target "$target" -j "$(get_job_count)" -- --quiet >&2
 }

@@ -4,6 +4,7 @@
 #   scripts/test.sh [STAGE...]
 #
 # Stages: release (every test), lint, asan (with UBSan), tsan, fuzz. The default is all of them.
+# The release stage runs first, and then the others side by side.
 source "$(dirname "$0")/common.sh"
 
 # Debian's Python, which has the packages of packages.txt.
@@ -62,7 +63,7 @@ run_lint() {
   MYPYPATH=tests "$python" -m mypy --explicit-package-bases --exclude '/test_' tests/support tests/history tests/formats
   "$python" scripts/check_layers.py
   "$python" -m mypy scripts
-  list_files '*.cc' | xargs -P "$(get_job_count)" -n 1 clang-tidy-16 -p build/release --quiet \
+  list_files '*.cc' | xargs -P "$(get_job_count)" -n 1 nice -n 19 clang-tidy-16 -p build/release --quiet \
     --extra-arg=-Wno-unknown-warning-option --extra-arg=-Wno-error 2> >(grep -v ' generated\.$' >&2)
 }
 
@@ -95,12 +96,34 @@ run_fuzz() {
     echo "FUZZER: $(tail -n 1 FUZZER.log)"'
 }
 
+# A sanitizer's longest tests use few CPUs, which the other stages' compilers and linters then fill. Each stage's
+# output is printed in one piece when it ends.
+run_stages_concurrently() {
+  mkdir -p build
+  printf '%s\n' "$@" | TUSKER_BUILD_COUNT=$# xargs -P $# -I STAGE bash -c '
+    scripts/test.sh STAGE >build/STAGE.log 2>&1
+    status=$?
+    echo "== STAGE ended with status $status" | flock build cat build/STAGE.log -
+    ((status == 0))'
+}
+
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
-install_packages build package test
+other_stages=()
 for stage in "${stages[@]}"; do
-  declare -F "run_$stage" >/dev/null || { echo "unknown stage: $stage" >&2; exit 2; }
-  echo "== $stage, at $SECONDS s"
-  "run_$stage"
+  [[ $stage =~ ^(release|lint|asan|tsan|fuzz)$ ]] || { echo "unknown stage: $stage" >&2; exit 2; }
+  [[ $stage == release ]] || other_stages+=("$stage")
 done
+install_packages build package test
+# The release stage's tests bound time, so it has the machine to itself.
+if ((${#other_stages[@]} < ${#stages[@]})); then
+  echo "== release, at $SECONDS s"
+  run_release
+fi
+((${#other_stages[@]} == 0)) || echo "== ${other_stages[*]}, at $SECONDS s"
+case ${#other_stages[@]} in
+  0) ;;
+  1) "run_${other_stages[0]}" ;;
+  *) run_stages_concurrently "${other_stages[@]}" ;;
+esac
 echo "== passed in $SECONDS s"
