@@ -14,6 +14,6 @@ Waits for growth and for the host are unchanged.
 A second script moved 45 MiB of prepared statements to a host whose units were reserved, where the load waited for a grant. A move now counts the compute's memory outside its cache as a
 minimum size, when it chooses and checks the destination.
 
-**Cost.** A move asks the compute for its status once more. State that grows between that check and the pause is not counted. One session whose own state nearly fills the cap at `max_units` is still closed, because its load needs more than the state itself.
+**Cost.** A move asks the compute for its status once more. [A later fix](bug-move-without-room-for-sessions.md) covers state that does not fit after all.
 
 **Test.** `test_statements_stay_shared_after_their_columns_have_changed` and `test_a_move_to_a_host_without_room_for_the_sessions_is_refused` in `tests/integration/test_handover.py`. The shorter waits have no test of their own.

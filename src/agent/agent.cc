@@ -110,9 +110,8 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
 void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& message) {
   rpc::AnswerCall<control::HostUpdate>(
       channel, message, [this](const auto& update) { return MakeAcknowledgement(ApplyUpdate(update)); });
-  rpc::AnswerCall<control::PrepareCompute>(channel, message, [this](const auto& request) {
-    return MakeAcknowledgement(PrepareCompute(request.assignment));
-  });
+  rpc::AnswerCall<control::PrepareCompute>(
+      channel, message, [this](const auto& request) { return MakeAcknowledgement(PrepareCompute(request)); });
   rpc::AnswerCall<control::ProbeVolumes>(channel, message,
                                          std::bind_front(&StorageView::ProbeVolumes, &storage_));
   rpc::AnswerCall<control::DescribeCompute>(channel, message, std::bind_front(&Agent::DescribeCompute, this));
@@ -158,6 +157,7 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
     SendStorageShare(*compute);
   }
   if (!report.address.empty()) compute->start_attempt_count = 0;
+  if (!report.address.empty()) compute->stalled_load_id = 0;
   compute->has_served |= !report.address.empty();
   if ((report.lacks_quorum && !compute->report.lacks_quorum) || report.address != compute->report.address)
     controller_->SendHeartbeatSoon();
@@ -209,7 +209,7 @@ absl::StatusOr<control::Handover> Agent::HandOverSessions(const control::HandOve
       std::shared_ptr(compute->channel)->Call(request, kLongCallTimeoutNs);
   compute = FindCompute(request.database_id);
   // A compute that hangs is restarted, after which the move can go on.
-  if (!handover.ok() && !absl::IsAborted(handover.status()))
+  if (!handover.ok() && !absl::IsAborted(handover.status()) && !absl::IsFailedPrecondition(handover.status()))
     return absl::AbortedError("its compute does not answer");
   if (!handover.ok() || compute == nullptr) return handover;
   // If the controller does not finish the move, the sessions continue on a new compute here.

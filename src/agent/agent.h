@@ -53,7 +53,8 @@ class Agent {
     std::shared_ptr<rpc::Channel> channel;
     control::ComputeReport report;
     int64_t earliest_start_ns = 0;
-    uint64_t handover_id = 0;  // Not zero while the controller can still commit the last handover.
+    uint64_t handover_id = 0;      // Not zero while the controller can still commit the last handover.
+    uint64_t stalled_load_id = 0;  // Likewise, for a compute that has no room to load the sessions.
     int64_t shrink_request_ns = 0;
 
     bool has_served = false;
@@ -81,7 +82,7 @@ class Agent {
 
   // In agent_assignments.cc.
   absl::Status LoadAssignments();
-  absl::Status PrepareCompute(const control::Assignment& assignment);
+  absl::Status PrepareCompute(const control::PrepareCompute& request);
   [[noreturn]] void RetryFailedUpdatesPeriodically();
   absl::Status ApplyUpdate(const control::HostUpdate& update);
   absl::StatusOr<control::HandoverDecision> CommitHandover(const control::CommitHandover& request);
@@ -110,6 +111,7 @@ class Agent {
   Compute* FindRunningCompute(control::DatabaseId id, int pid);
   // Parks until the process answers or has been replaced. Returns true if the database is idle.
   bool CheckCompute(control::DatabaseId id, int pid);
+  void DetectStalledLoad(Compute& compute);
   void KillHungCompute(Compute& compute, std::string_view reason);
   void SendStorageShare(const Compute& compute) const;
   static std::optional<control::ComputeFault> FindFault(const Compute& compute);
@@ -126,6 +128,8 @@ class Agent {
   void ReviewBudgetPeriodically();
   void RequestShrinks(Resources shortage);
   void SurveyNeighbors();
+  // Parks. See control::PrepareCompute::required_units.
+  absl::Status CheckRoomForSessions(const control::Assignment& assignment, int required_units);
   void DescribeBudget(control::Heartbeat& heartbeat);
 
   io::EventLoop& loop_;

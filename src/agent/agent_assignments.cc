@@ -39,7 +39,9 @@ absl::Status Agent::LoadAssignments() {
   return absl::OkStatus();
 }
 
-absl::Status Agent::PrepareCompute(const control::Assignment& assignment) {
+absl::Status Agent::PrepareCompute(const control::PrepareCompute& request) {
+  const control::Assignment& assignment = request.assignment;
+  TUSKER_RETURN_IF_ERROR(CheckRoomForSessions(assignment, request.required_units));
   TUSKER_RETURN_IF_ERROR(CheckDirectoryIsWritable(environment_.disk, GetComputesDirectory(), assignment));
   TUSKER_RETURN_IF_ERROR(ChooseListenAddress().status());
   if (storage_.CanOpenVolume(assignment)) return absl::OkStatus();
@@ -78,6 +80,7 @@ absl::Status Agent::ApplyUpdate(const control::HostUpdate& update) {
     // The controller has called the handover off, and a CommitHandover that was delayed must not undo that.
     if (Compute* compute = FindCompute(id); compute != nullptr && assignment != nullptr) {
       if (std::exchange(compute->handover_id, 0) != 0) compute->earliest_start_ns = 0;
+      compute->stalled_load_id = 0;
     }
     if (update.handover.database_id == id) pending.handover = update.handover;
     ids.push_back(id);
@@ -94,7 +97,7 @@ absl::StatusOr<control::HandoverDecision> Agent::CommitHandover(const control::C
       return control::HandoverDecision{assignment->generation != request.generation};
   } else if (compute == nullptr || compute->config.assignment.generation != request.generation) {
     return control::HandoverDecision{true};
-  } else if (compute->handover_id != request.handover_id) {
+  } else if (compute->handover_id != request.handover_id && compute->stalled_load_id != request.handover_id) {
     return control::HandoverDecision{false};
   }
   TUSKER_RETURN_IF_ERROR(ApplyUpdate({.removed_database_ids = {id}}));
@@ -187,7 +190,7 @@ bool Agent::PrepareStart(Compute& compute) {
   // Clients are waiting after a crash, and for a database that was large on its last host.
   const bool is_urgent = compute.process->GetExitCount() > 0 || compute.config.handover.units > 1;
   if (!is_urgent && !start_limiter_.Acquire(id)) return false;
-  compute.handover_id = 0;
+  compute.handover_id = compute.stalled_load_id = 0;
   ++compute.start_attempt_count;
   compute.start_time_ns = io::GetMonotonicNs();
   compute.is_restart_blocked = false;

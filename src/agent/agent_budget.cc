@@ -168,6 +168,39 @@ void Agent::SurveyNeighbors() {
   is_surveying_ = false;
 }
 
+absl::Status Agent::CheckRoomForSessions(const control::Assignment& assignment, int required_units) {
+  const Resources required{required_units - 1,
+                           UnitScale{assignment.pool_bytes_per_unit}.GetMemoryCapBytes(required_units)};
+  const auto is_sufficient = [&](Resources available) {
+    return required.units <= available.units && required.bytes <= available.bytes;
+  };
+  if (required_units <= 1 || is_sufficient(budget_.GetUncommitted())) return absl::OkStatus();
+  const std::vector<std::pair<control::DatabaseId, HostBudget::Share>> neighbors(budget_.GetShares().begin(),
+                                                                                 budget_.GetShares().end());
+  Resources available = budget_.GetBudget();
+  io::ForEachConcurrently(neighbors.size(), kMaxSurveyedCount, [&](size_t index) {
+    const auto& [id, share] = neighbors[index];
+    if (id == assignment.database_id) return;
+    Resources kept{std::max(share.held_units, share.GetReservedUnits()) - 1, share.GetCommittedBytes()};
+    const control::ComputeStatus status =
+        kept.bytes > kInitialMemoryBytes ? DescribeCompute({id})->status : control::ComputeStatus();
+    if (const int units = control::EstimateRequiredUnits(status); units > 0) {
+      kept.units = std::max(units, share.GetReservedUnits()) - 1;
+      kept.bytes = units > share.min_units || share.scheduled_units > 0
+                       ? share.scale.GetMemoryCapBytes(kept.units + 1)
+                       : std::min(kept.bytes,
+                                  status.memory_used_bytes - status.buffer_pool_bytes + kInitialMemoryBytes);
+    }
+    available.units -= kept.units;
+    available.bytes -= kept.bytes;
+  });
+  if (is_sufficient(available)) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "the sessions need {} units and {} MiB, and the host's other databases leave {} units and {} MiB",
+      required_units, required.bytes / kMiB, std::max(available.units, 0) + 1,
+      std::max<int64_t>(available.bytes, 0) / kMiB));
+}
+
 void Agent::DescribeBudget(control::Heartbeat& heartbeat) {
   const Resources uncommitted = budget_.GetUncommitted();
   heartbeat.budget_bytes = budget_.GetBudget().bytes;

@@ -20,6 +20,8 @@ constexpr int64_t kWorkerHangTimeoutNs = 60 * kSecond;
 constexpr int64_t kExitTimeoutNs = 10 * kSecond;
 // Longer than the wait for a predecessor's read lease.
 constexpr int64_t kOpeningTimeoutNs = 1500 * kMillisecond;
+// The neighbors have this long to shrink for the sessions of a move.
+constexpr int64_t kLoadTimeoutNs = 3 * kSecond;
 constexpr int kMaxStartAttemptCount = 3;
 
 }  // namespace
@@ -29,6 +31,7 @@ void Agent::CheckComputesPeriodically() {
     io::SleepFor(kTickNs);
     const int64_t now_ns = io::GetMonotonicNs();
     for (auto& [id, compute] : computes_) {
+      DetectStalledLoad(compute);
       if (compute.next_check_ns > now_ns || compute.process->GetPid() == 0) continue;
       compute.next_check_ns = io::kNoDeadline;
       loop_.SpawnFiber([this, id = id, pid = compute.process->GetPid()] {
@@ -89,6 +92,15 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   return std::exchange(compute->page_access_count, access_count) == access_count && status.units == 1;
 }
 
+void Agent::DetectStalledLoad(Compute& compute) {
+  if (compute.stalled_load_id == 0 && compute.report.waiting_for == control::kLoadingSessions &&
+      io::GetMonotonicNs() - compute.start_time_ns > kLoadTimeoutNs &&
+      budget_.GetShare(compute.config.assignment.database_id).HasUnmetRequest()) {
+    compute.stalled_load_id = environment_.random.GenerateUint64() | 1;
+    controller_->SendHeartbeatSoon();
+  }
+}
+
 void Agent::KillHungCompute(Compute& compute, std::string_view reason) {
   if (compute.kill_time_ns || IsMutationEnabled("keep_hung_compute")) return;
   CountRarePath("agent.hung_compute_killed");
@@ -115,8 +127,15 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
   }
   if (compute.kill_time_ns && io::GetMonotonicNs() - *compute.kill_time_ns > kExitTimeoutNs)
     return make_fault(Kind::kCannotRun, "its compute hangs, and has not exited after SIGKILL");
-  const bool is_opening_stalled =
-      !compute.report.waiting_for.empty() && io::GetMonotonicNs() - compute.start_time_ns > kOpeningTimeoutNs;
+  if (compute.stalled_load_id != 0) {
+    control::ComputeFault fault = make_fault(Kind::kCannotRun, "its host has no room for its sessions");
+    fault.handover_id = compute.stalled_load_id;
+    fault.required_units = compute.report.requested_units;
+    return fault;
+  }
+  const bool is_opening_stalled = !compute.report.waiting_for.empty() &&
+                                  compute.report.waiting_for != control::kLoadingSessions &&
+                                  io::GetMonotonicNs() - compute.start_time_ns > kOpeningTimeoutNs;
   if (compute.report.lacks_quorum || compute.is_restart_blocked || is_opening_stalled)
     return make_fault(Kind::kNoQuorum, "its compute has no write quorum");
   return std::nullopt;

@@ -61,6 +61,7 @@ RecordFileWriter::RecordFileWriter(BufferPool& pool, page::PageId root_page)
 }
 
 void RecordFileWriter::Append(std::string_view record) {
+  max_record_bytes_ = std::max(max_record_bytes_, record.size());
   char length[sizeof(uint32_t)];
   Store<uint32_t>(length, record.size());
   AppendBytes({length, sizeof length});

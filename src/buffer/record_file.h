@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "buffer/overflow.h"
@@ -26,6 +27,8 @@ class RecordFileWriter {
   void Append(std::string_view record);
   // Only a reader with the same `owner_id`, which is not zero, sees the records.
   void Finish(uint64_t owner_id);
+  // The size of the longest record since the previous call.
+  size_t TakeMaxRecordBytes() { return std::exchange(max_record_bytes_, 0); }
 
  private:
   void AppendBytes(std::string_view bytes);
@@ -34,6 +37,7 @@ class RecordFileWriter {
   BufferPool& pool_;
   const page::PageId root_page_;
   std::string chunk_;
+  size_t max_record_bytes_ = 0;
 };
 
 class RecordFileReader {

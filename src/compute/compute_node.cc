@@ -82,7 +82,10 @@ absl::Status ComputeNode::Start() {
     if (pending_assignment_) ApplyAssignment(*std::exchange(pending_assignment_, std::nullopt));
     if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
   });
-  link_server_->LoadSessions([this](int units) { resizer_->SetLoadingUnits(units); });
+  link_server_->LoadSessions([this](int units) {
+    agent_->ReportWaiting(control::kLoadingSessions);
+    resizer_->SetLoadingUnits(units);
+  });
   resizer_->SetLoadingUnits(0);
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   agent_->ReportServing(address);

@@ -121,9 +121,10 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
   }
 }
 
-void DetachedSessions::Save(buffer::RecordFileWriter& file) {
+size_t DetachedSessions::Save(buffer::RecordFileWriter& file) {
   const std::lock_guard removal_lock(removal_mutex_);
   sql::SessionWriter writer(file);
+  size_t max_record_bytes = 0;
   // Without links, only the sweeper changes the entries.
   for (const auto& [id, entry] : entries_) {
     const sql::Session& session = entry.connection->GetSession();
@@ -133,9 +134,12 @@ void DetachedSessions::Save(buffer::RecordFileWriter& file) {
         Encode(StoredConnection{id, entry.token, entry.id_block != nullptr ? entry.id_block->user_name : "",
                                 input.size(), entry.connection->IsDetachedRequestCanceled()}));
     file.Append(input);
+    file.TakeMaxRecordBytes();  // The input is read into its own buffer.
     session.Save(writer);
+    max_record_bytes = std::max(max_record_bytes, file.TakeMaxRecordBytes());
     io::YieldIfNeeded();
   }
+  return max_record_bytes;
 }
 
 void DetachedSessions::Load(buffer::RecordFileReader& file) {

@@ -42,7 +42,8 @@ class DetachedSessions {
   size_t GetCount();
 
   // Both park and may throw. No link may exist meanwhile.
-  void Save(buffer::RecordFileWriter& file);
+  // Save returns the size of the longest record that the load holds beside the state that it restores.
+  size_t Save(buffer::RecordFileWriter& file);
   void Load(buffer::RecordFileReader& file);
 
   // The loaded file stays valid until a link or a timeout can change a session, so that the sessions also

@@ -47,8 +47,8 @@ class LinkServer final : private volume::VolumeListener {
 
   // Parks. Holds new transactions until the open ones have ended, refuses new links, detaches the sessions,
   // and saves them in the volume. Once that is durable, the process may end. Otherwise it fails with
-  // kAborted, and serves on with every session. It does not begin while `is_unroutable` holds for a session's
-  // id.
+  // kAborted or kFailedPrecondition, and serves on with every session. It does not begin while
+  // `is_unroutable` holds for a session's id.
   absl::Status HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable,
                                 absl::FunctionRef<int()> get_units);
   // Before Listen. Parks and may throw. Continues the sessions that an earlier compute has saved, and first
@@ -105,6 +105,8 @@ class LinkServer final : private volume::VolumeListener {
   // `timeout_ns`.
   absl::Status WriteDurably(std::unique_lock<std::mutex>& lock, absl::FunctionRef<void()> write,
                             int64_t timeout_ns = kProgressTimeoutNs);
+  // May park. Fails unless a successor has the memory to load the sessions.
+  absl::Status CheckSessionsFit(size_t max_record_bytes);
   void SetPausedLocked(bool is_paused);
 
   static constexpr page::Lsn kEveryLsn = UINT64_MAX;
@@ -129,11 +131,14 @@ class LinkServer final : private volume::VolumeListener {
   std::mutex mutex_;
   io::ConditionVariable link_removed_;
   std::vector<std::shared_ptr<Link>> links_;  // Guarded by mutex_.
-  int failed_pause_count_ = 0;                // Guarded by mutex_.
-  bool is_paused_ = false;                    // Guarded by mutex_.
-  bool refuses_links_ = false;                // Guarded by mutex_.
-  bool is_handing_over_ = false;              // Guarded by mutex_.
-  int awaited_lock_holder_count_ = 0;         // Guarded by mutex_.
+  // Of the last handover that CheckSessionsFit has refused. Used only by the one in progress.
+  int64_t refused_state_bytes_ = INT64_MAX;
+  size_t refused_record_bytes_ = 0;
+  int failed_pause_count_ = 0;         // Guarded by mutex_.
+  bool is_paused_ = false;             // Guarded by mutex_.
+  bool refuses_links_ = false;         // Guarded by mutex_.
+  bool is_handing_over_ = false;       // Guarded by mutex_.
+  int awaited_lock_holder_count_ = 0;  // Guarded by mutex_.
 };
 
 }  // namespace tusker::compute

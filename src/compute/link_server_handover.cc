@@ -24,11 +24,25 @@ constexpr int64_t kPollIntervalNs = kMillisecond;
 constexpr int64_t kLockCheckDelayNs = 3 * kMillisecond;
 constexpr int64_t kLockHolderTimeoutNs = 3 * kSecond;
 
+// Beside the sessions' state, a load needs the smallest pool, and its longest record, decoded and as an
+// argument.
+constexpr int64_t kLoadPoolBytes = memory::Accountant::kMinBufferPoolBytes / 2;
+constexpr int64_t kLoadBytesPerRecordByte = 4;
+
 // The first record of the saved sessions.
 struct FileHeader {
   int units = 0;
   TUSKER_FIELDS(units)
 };
+
+// The memory that a successor will need too.
+int64_t GetLastingBytes(const memory::Accountant& accountant) {
+  using enum memory::Consumer;
+  int64_t bytes = 0;
+  for (const memory::Consumer consumer : {kLocks, kSessions, kLinks, kPlans, kCatalog, kRuntime})
+    bytes += accountant.GetUsedBytes(consumer);
+  return bytes;
+}
 
 absl::Status MakeSilentGatewayError() {
   return absl::AbortedError("a gateway with sessions does not answer");
@@ -56,7 +70,13 @@ absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::Session
     if (const std::optional<pgwire::SessionId> id = link->FindSession(is_unroutable))
       return absl::AbortedError(fmt::format("the gateway of the session with pid {} has no controller", *id));
   }
-  // None of these three must cost the sessions a pause that is bound to fail.
+  // None of these must cost the sessions a pause that is bound to fail.
+  if (GetLastingBytes(GetAccountant()) >= refused_state_bytes_ - kMiB) {
+    lock.unlock();
+    const absl::Status status = CheckSessionsFit(refused_record_bytes_);
+    lock.lock();
+    TUSKER_RETURN_IF_ERROR(status);
+  }
   TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
   TUSKER_RETURN_IF_ERROR(ProbeGateways(lock));
   std::optional<buffer::RecordFileWriter> file;
@@ -67,11 +87,13 @@ absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::Session
   if (status.ok()) status = DetachSessions(lock);
   if (status.ok()) {
     // This also makes the commits durable whose notifications are queued.
+    absl::Status fit;
     status = WriteDurably(lock, [&] {
       file->Append(Encode(FileHeader{get_units()}));
-      detached_sessions_->Save(*file);
-      file->Finish(options_.database_id);
+      fit = CheckSessionsFit(detached_sessions_->Save(*file));
+      if (fit.ok()) file->Finish(options_.database_id);
     });
+    status.Update(fit);
     if (status.ok()) return status;
     // A successor after a crash would keep the locks of the saved sessions until their timeout.
     WriteDurably(
@@ -83,6 +105,25 @@ absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::Session
   refuses_links_ = false;
   SetPausedLocked(false);
   return status;
+}
+
+absl::Status LinkServer::CheckSessionsFit(size_t max_record_bytes) {
+  memory::Accountant& accountant = GetAccountant();
+  const int64_t load_bytes = memory::Accountant::kFixedReserveBytes + kLoadPoolBytes +
+                             kLoadBytesPerRecordByte * static_cast<int64_t>(max_record_bytes);
+  const auto get_excess_bytes = [&] {
+    return GetLastingBytes(accountant) + load_bytes - accountant.GetReachableCapBytes();
+  };
+  if (get_excess_bytes() > 0)
+    accountant.Reclaim(get_excess_bytes(), memory::Accountant::kBufferPoolReclaimOrder);
+  const int64_t excess_bytes = get_excess_bytes();
+  if (excess_bytes <= 0) return absl::OkStatus();
+  refused_state_bytes_ = GetLastingBytes(accountant);
+  refused_record_bytes_ = max_record_bytes;
+  return absl::FailedPreconditionError(
+      fmt::format("loading the sessions on another compute would exceed the memory at max_units by {} bytes; "
+                  "raise max_units",
+                  excess_bytes));
 }
 
 absl::Status LinkServer::ProbeGateways(std::unique_lock<std::mutex>& lock) {

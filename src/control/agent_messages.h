@@ -12,6 +12,7 @@ struct Acknowledgement {
 
 // The value of ComputeReport::waiting_for while a starting compute does no work.
 inline constexpr const char* kWaitingForLease = "waiting for the previous writer's read lease to expire";
+inline constexpr const char* kLoadingSessions = "loading the sessions of the previous compute";
 
 // Compute to agent, after connecting and whenever a field changes.
 struct ComputeReport {
@@ -111,6 +112,7 @@ struct LocateCompute {
 
 // Controller to agent, and agent to compute. The compute saves its sessions in the volume and exits. Fails
 // with kAborted, and keeps them all, if a transaction stays open or a gateway or the volume does not answer.
+// Likewise with kFailedPrecondition, if the sessions leave a successor no memory to load them.
 struct HandOverSessions {
   static constexpr uint16_t kType = 157;
   using Reply = Handover;
@@ -126,8 +128,9 @@ struct HandoverDecision {
   TUSKER_FIELDS(is_committed)
 };
 
-// Controller to agent, after HandOverSessions. The agent removes the database, unless it has resumed the
-// sessions on a compute of the same generation. A repeated call gets the same answer.
+// Controller to agent, after HandOverSessions or a ComputeFault with a `handover_id`. The agent removes the
+// database, unless it has resumed the sessions on a compute of the same generation. A repeated call gets the
+// same answer.
 struct CommitHandover {
   static constexpr uint16_t kType = 163;
   using Reply = HandoverDecision;

@@ -42,4 +42,12 @@ absl::Status LockAssignment(const std::string& directory) {
   return LockFile(GetAssignmentLockPath(directory));
 }
 
+int EstimateRequiredUnits(const ComputeStatus& status) {
+  constexpr int64_t kMinCacheAndReserveBytes = 10 * kMiB;
+  if (status.memory_cap_bytes == 0) return 0;
+  const int64_t bytes = status.memory_used_bytes - status.buffer_pool_bytes + kMinCacheAndReserveBytes;
+  const int64_t units = (bytes * status.units + status.memory_cap_bytes - 1) / status.memory_cap_bytes;
+  return static_cast<int>(std::min<int64_t>(units, status.units));
+}
+
 }  // namespace tusker::control

@@ -131,6 +131,10 @@ struct ComputeStatus {
                 session_count, page_hits, page_misses, unit_seconds)
 };
 
+// The size that holds the compute's memory without its cache. A cap grows less than in proportion to the
+// units, so the result is never too small.
+int EstimateRequiredUnits(const ComputeStatus& status);
+
 // A row of tusker_resize_history.
 struct ResizeEvent {
   int64_t time_us = 0;

@@ -61,7 +61,11 @@ struct ComputeFault {
   uint64_t generation = 0;
   Kind kind = Kind::kCannotRun;
   std::string message;
-  TUSKER_FIELDS(database_id, generation, kind, message)
+  // Set if the host has no room to load the sessions of a move. The failover then needs CommitHandover,
+  // because the load may still finish.
+  uint64_t handover_id = 0;
+  int required_units = 0;
+  TUSKER_FIELDS(database_id, generation, kind, message, handover_id, required_units)
 };
 
 // A host whose agent does not answer a gateway, although another host's does.
@@ -138,7 +142,8 @@ struct PrepareCompute {
   using Reply = Acknowledgement;
 
   Assignment assignment;
-  TUSKER_FIELDS(assignment)
+  int required_units = 0;  // For its sessions. They must fit beside what the other databases cannot give up.
+  TUSKER_FIELDS(assignment, required_units)
 };
 
 enum class VolumeAccess : uint8_t {

@@ -12,28 +12,20 @@ constexpr int64_t kPrepareTimeoutNs = 5 * kSecond;
 constexpr int64_t kHandoverTimeoutNs = 10 * kSecond;
 constexpr int64_t kServingTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
-constexpr int64_t kMinCacheAndReserveBytes = 10 * kMiB;
 
 absl::Status MakeDestinationError(const std::string& host, const absl::Status& cause) {
   return absl::FailedPreconditionError(
       fmt::format("host {} cannot run the database: {}", host, GetStatusMessage(cause)));
 }
 
-// The size that holds the compute's memory without its cache. A cap grows less than in proportion to the
-// units, so the result is never too small.
-int EstimateRequiredUnits(const control::ComputeStatus& status) {
-  if (status.memory_cap_bytes == 0) return 0;
-  const int64_t bytes = status.memory_used_bytes - status.buffer_pool_bytes + kMinCacheAndReserveBytes;
-  const int64_t units = (bytes * status.units + status.memory_cap_bytes - 1) / status.memory_cap_bytes;
-  return static_cast<int>(std::min<int64_t>(units, status.units));
-}
-
 }  // namespace
 
-absl::Status Mover::PrepareHost(const std::string& host, const control::Assignment& assignment) {
+absl::Status Mover::PrepareHost(const std::string& host, const control::Assignment& assignment,
+                                int required_units) {
   if (!nodes_.CanReconcile(host)) return absl::OkStatus();
   hosts_.AddPendingLoad(host, 1);
-  const auto reply = nodes_.CallAgent(host, control::PrepareCompute{assignment}, kPrepareTimeoutNs);
+  const auto reply =
+      nodes_.CallAgent(host, control::PrepareCompute{assignment, required_units}, kPrepareTimeoutNs);
   hosts_.AddPendingLoad(host, -1);
   if (reply.ok()) return absl::OkStatus();
   CountRarePath("controller.destination_refused");
@@ -42,7 +34,7 @@ absl::Status Mover::PrepareHost(const std::string& host, const control::Assignme
 }
 
 absl::Status Mover::CheckDestination(const DatabaseRecord& record, const control::Assignment& demand,
-                                     const std::string& host) {
+                                     int required_units, const std::string& host) {
   const NodeRecord* const destination = store_.FindNode(host);
   if (destination == nullptr || destination->role != control::NodeRole::kAgent)
     return absl::NotFoundError(fmt::format("host \"{}\" does not exist", host));
@@ -53,7 +45,7 @@ absl::Status Mover::CheckDestination(const DatabaseRecord& record, const control
   if (destination->protocol_version < hosts_.GetRequiredVersion(record.assignment.database_id))
     return MakeDestinationError(host, absl::UnavailableError("it runs an older release than " + record.host));
   TUSKER_RETURN_IF_ERROR(hosts_.CheckHostHasRoom(host, demand));
-  return PrepareHost(host, record.assignment);
+  return PrepareHost(host, record.assignment, required_units);
 }
 
 absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover) {
@@ -76,12 +68,15 @@ absl::Status Mover::MoveDatabase(const std::string& name, const std::string& hos
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
   // The new compute serves only once the sessions are loaded, so their memory counts like a minimum size.
   control::Assignment demand = current.assignment;
-  demand.min_units =
-      std::max(demand.min_units, EstimateRequiredUnits(fleet_.DescribeCompute(current, false).status));
+  const control::ComputeDescription compute = fleet_.DescribeCompute(current, false);
+  const int required_units = control::EstimateRequiredUnits(compute.status);
+  demand.min_units = std::max(demand.min_units, required_units);
   TUSKER_ASSIGN_OR_RETURN(const std::string new_host,
                           host.empty() ? hosts_.ChooseHost(demand) : absl::StatusOr<std::string>(host));
   if (new_host == current.host) return absl::OkStatus();
-  TUSKER_RETURN_IF_ERROR(CheckDestination(current, demand, new_host));
+  TUSKER_RETURN_IF_ERROR(CheckDestination(current, demand, required_units, new_host));
+  // The size of its sessions is unknown.
+  if (!compute.waiting_for.empty()) return absl::AbortedError(compute.waiting_for);
 
   const control::DatabaseId id = current.assignment.database_id;
   absl::Status refusal;

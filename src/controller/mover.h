@@ -19,14 +19,15 @@ class Mover {
   // Fails with kAborted if the compute is still starting after a few seconds, and with kFailedPrecondition if
   // the database has failed over to another host.
   absl::Status WaitUntilServing(const std::string& name, const std::string& host);
-  // Has `host` show that it could run the database.
-  absl::Status PrepareHost(const std::string& host, const control::Assignment& assignment);
+  // Has `host` show that it could run the database. See control::PrepareCompute for `required_units`.
+  absl::Status PrepareHost(const std::string& host, const control::Assignment& assignment,
+                           int required_units = 0);
 
  private:
   // Ends the record's compute, and gives the record the generation of its successor.
   absl::Status HandOver(DatabaseRecord& record, control::Handover& handover);
   absl::Status CheckDestination(const DatabaseRecord& record, const control::Assignment& demand,
-                                const std::string& host);
+                                int required_units, const std::string& host);
 
   StateStore& store_;
   NodeRegistry& nodes_;

@@ -126,7 +126,7 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
     return destinations.contains(name) && destinations.at(name).contains(id);
   };
   TUSKER_ASSIGN_OR_RETURN(const std::string new_host, hosts_.ChooseHost(assignment, can_open));
-  TUSKER_RETURN_IF_ERROR(mover_.PrepareHost(new_host, assignment));
+  TUSKER_RETURN_IF_ERROR(mover_.PrepareHost(new_host, assignment, fault.required_units));
 
   const auto change_host = [&](DatabaseRecord& record) {
     TUSKER_RETURN_IF_ERROR(check_fault_persists());
@@ -144,7 +144,11 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
     record.assignment.generation = fleet_.MakeGeneration(record);
     return absl::OkStatus();
   };
-  return fleet_.UpdateDatabase(id, change_host, {id, nodes_.GetComputeSummary(id).granted_units});
+  return fleet_.UpdateDatabase(
+      id, change_host,
+      {.database_id = id,
+       .units = std::max(nodes_.GetComputeSummary(id).granted_units, fault.required_units),
+       .id = fault.handover_id});
 }
 
 }  // namespace tusker::controller

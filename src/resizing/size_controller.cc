@@ -196,7 +196,8 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
 
 void SizeController::UpdateCeiling() {
   if (loading_units_ > 0) {
-    ceiling_units_ = std::max(assignment_.max_units, loading_units_);
+    // As below, a delayed shrink may have one more unit.
+    ceiling_units_ = loading_units_ > assignment_.max_units ? loading_units_ + 1 : assignment_.max_units;
     return;
   }
   const int state_units =
@@ -209,7 +210,12 @@ void SizeController::UpdateCeiling() {
 
 int SizeController::GetRequiredUnits() const {
   const int units = autoscaler::GetMemoryUnits(accountant_.GetRequiredCapBytes(), scale_);
-  return units > units_ ? units : 0;
+  if (units > units_) return units;
+  // The load of sessions is no statement, but waits like one.
+  return loading_units_ > 0 && units_ < ceiling_units_ && accountant_.GetWaitingBytes() > 0 &&
+                 sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes()) > units_
+             ? units_ + 1
+             : 0;
 }
 
 int SizeController::ChooseNextUnits() {

@@ -8,8 +8,9 @@ import time
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, signal_all
-from fault_support import LINK_PAUSE_RECORD, FaultShim, proxy_compute_links
+from control_plane_support import create_with_row, move_database, signal_all
+from fault_support import LINK_PAUSE_RECORD, FaultShim, Proxy, proxy_compute_links
+from test_application_gateway import ApplicationGateway
 from test_handover import TOKEN_PREFIX, start_move
 from wire_client import WireClient, make_query
 
@@ -51,6 +52,22 @@ def test_a_move_that_is_stored_late_keeps_the_sessions(two_hosts, tmp_path):
         two_hosts.run("up")
         two_hosts.run("db", "password", "a")  # Returns once the agents and the gateway have the record.
         session.commit()
+
+
+def test_saved_sessions_survive_a_compute_that_no_gateway_has_found(two_hosts, tmp_path):
+    url = two_hosts.create_database("a")
+    gateway = ApplicationGateway(two_hosts, tmp_path / "urls")
+    gateway.make_local_url = lambda _: url.replace(f":{two_hosts.port}/", f":{gateway.port}/")
+    with Proxy(f"127.0.0.1:{two_hosts.port}") as login_proxy:
+        with gateway.serve(url.replace(f":{two_hosts.port}/", f":{login_proxy.port}/")) as local_url:
+            with psycopg.connect(local_url, autocommit=True) as session:
+                session.execute("CREATE TEMP TABLE own AS SELECT 5 AS id; SELECT pg_advisory_lock(1)")
+                login_proxy.is_open.clear()
+                move_database(two_hosts, "a")
+                time.sleep(0.3)  # A removal of the saved sessions would now be durable.
+                two_hosts.signal_compute("a")
+                login_proxy.is_open.set()
+                assert session.execute("SELECT id, pg_advisory_unlock(1) FROM own").fetchone() == (5, True)
 
 
 @pytest.mark.parametrize("held_bytes", [LINK_PAUSE_RECORD, TOKEN_PREFIX], ids=["pause", "token"])

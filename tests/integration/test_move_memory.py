@@ -1,0 +1,77 @@
+"""A move whose sessions would not fit on the next compute keeps them."""
+
+import itertools
+
+import psycopg
+import pytest
+from control_plane_support import get_other_host, move_database
+from fault_support import LINK_PAUSE_RECORD, FaultShim, proxy_compute_links
+
+from support.cluster import wait_until
+
+
+def prepare_statements(session, count=45):
+    for index in range(count):
+        session.pgconn.prepare(b"s%d" % index, b"SELECT %d -- %s" % (index, b"x" * (1 << 20)))
+
+
+def try_move(cluster):
+    return cluster.run("db", "move", "a", "--host", get_other_host(cluster, "a"), check=False)
+
+
+@pytest.fixture
+def small_hosts(start_cluster):
+    return start_cluster("--gateways", "1", "--compute-hosts", "2", "--host-units", "6")
+
+
+def create_neighbors(cluster):
+    urls = [cluster.create_database(name) for name in "ab"]
+    cluster.run("db", "move", "b", "--host", get_other_host(cluster, "a"))
+    return urls
+
+
+def test_a_move_counts_the_sessions_of_the_destinations_databases(small_hosts):
+    urls = create_neighbors(small_hosts)
+    with psycopg.connect(urls[0], autocommit=True) as session, psycopg.connect(urls[1]) as neighbor:
+        prepare_statements(session)
+        prepare_statements(neighbor)
+        result = try_move(small_hosts)
+        assert result.returncode == 1 and "the host's other databases leave" in result.stderr
+        neighbor.close()
+        wait_until(lambda: try_move(small_hosts).returncode == 0)
+        assert session.pgconn.exec_prepared(b"s44", []).get_value(0, 0) == b"44"
+
+
+def test_sessions_return_from_a_destination_that_has_filled_up(small_hosts, tmp_path):
+    url, _ = create_neighbors(small_hosts)
+    host = small_hosts.get_database_status("a")["host"]
+    with proxy_compute_links(small_hosts, "a", FaultShim(tmp_path)) as proxy:
+        with psycopg.connect(url, autocommit=True) as session:
+            prepare_statements(session)
+
+            def reserve_destination(data):
+                if LINK_PAUSE_RECORD in data:
+                    proxy.on_reply = None
+                    small_hosts.resize_database("b", 6, 6, wait=False)
+
+            proxy.on_reply = reserve_destination
+            assert try_move(small_hosts).returncode == 1
+            assert session.pgconn.exec_prepared(b"s44", []).get_value(0, 0) == b"44"
+            assert small_hosts.get_database_status("a")["host"] == host
+
+
+def test_a_move_is_refused_while_advisory_locks_nearly_fill_the_cap(small_hosts):
+    with psycopg.connect(small_hosts.create_database("a", max_units=1), autocommit=True) as session:
+        # What the state leaves of the cap.
+        query = "SELECT memory_cap_bytes - memory_used_bytes + buffer_pool_bytes FROM tusker_status"
+        for first_key in itertools.count(step=2000):
+            keys = f"generate_series({first_key}, {first_key + 1999})"
+            session.execute(f"SELECT count(pg_advisory_lock(key)) FROM {keys} key")
+            if session.execute(query).fetchone()[0] < 7 << 20:
+                break
+        for _ in range(2):
+            result = try_move(small_hosts)
+            assert result.returncode == 1 and "raise max_units" in result.stderr
+        small_hosts.resize_database("a", 1, 6)
+        move_database(small_hosts, "a")
+        assert session.execute("SELECT pg_advisory_unlock(0)").fetchone() == (True,)
