@@ -114,7 +114,7 @@ std::vector<VolumeIndex::TimeRange> VolumeIndex::ListTimeRanges() const {
 absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const {
   Position first_needed;
   for (const ImageObject& image : images_) {
-    if (image.time_us > time_us) break;
+    if (std::max(image.time_us, FindCommitTimeUsBefore(image.start)) > time_us) break;
     if (FindLogEnd(image.start) >= FindLogEnd(first_needed)) first_needed = image.start;
   }
   std::set<std::string> used_names;

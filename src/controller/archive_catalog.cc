@@ -111,7 +111,7 @@ absl::Status ArchiveCatalog::SaveChanges() {
 }
 
 std::optional<ArchiveCatalog::Entry> ArchiveCatalog::MakeNewEntry(const DatabaseRecord& record) const {
-  if (record.state == DatabaseState::kCreating) return std::nullopt;
+  if (record.state == DatabaseState::kCreating || record.is_abandoned_creation) return std::nullopt;
   const bool is_purged = record.state == DatabaseState::kPurging;
   const auto saved = entries_.find(record.assignment.database_id);
   if (saved != entries_.end()) {
@@ -145,8 +145,15 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
 
 absl::Status ArchiveCatalog::RemoveExpiredArchive() {
   const int64_t now_us = environment_.GetClock().GetWallTimeUs();
+  const int64_t monotonic_us = environment_.GetClock().GetMonotonicNs() / kMicrosecond;
+  for (auto& [id, entry] : entries_) {
+    if (entry.expiry_time_us != 0 && !entry.monotonic_expiry_time_us)
+      entry.monotonic_expiry_time_us = monotonic_us + entry.expiry_time_us - now_us;
+  }
   const auto expired = std::ranges::find_if(entries_, [&](const auto& item) {
-    return item.second.expiry_time_us != 0 && item.second.expiry_time_us <= now_us;
+    const Entry& entry = item.second;
+    return entry.expiry_time_us != 0 && entry.expiry_time_us <= now_us &&
+           entry.monotonic_expiry_time_us <= monotonic_us;
   });
   if (expired == entries_.end()) return absl::OkStatus();
   TUSKER_RETURN_IF_ERROR(
@@ -317,7 +324,7 @@ absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const Databa
                                    ? entries.at(id).expiry_time_us == 0
                                    : MakeNewEntry(record) || record.state == DatabaseState::kReady ||
                                          HasNameAt(GetNameHistory(record), reference.name, time_us);
-      if (!uses_record) continue;
+      if (!uses_record || record.state == DatabaseState::kCreating || record.is_abandoned_creation) continue;
       const uint64_t archived_version = std::exchange(entries[id], MakeEntry(record)).version;
       entries[id].version = std::max(record.version, archived_version);
     }

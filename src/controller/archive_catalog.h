@@ -18,6 +18,8 @@ class ArchiveCatalog {
     int64_t expiry_time_us = 0;  // Zero until the database is purged.
     std::string database_name;
     bool is_from_record = false;  // Otherwise it was parsed from the name of an object.
+    // Fixed when the expiry is first seen, so that a later step of the wall clock deletes nothing early.
+    std::optional<int64_t> monotonic_expiry_time_us;
 
     std::string FormatName() const;
     static std::optional<Entry> ParseName(const std::string& name);

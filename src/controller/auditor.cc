@@ -122,7 +122,7 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
       if (!status.ok() || status->name != node.name) return;
       inventory.answering_names.insert(node.name);
       for (storage::VolumeStatus& volume : status->volumes) {
-        if (volume.catalog_entry.version > GetStoredVersion(volume.volume_id))
+        if (volume.catalog_entry.version > fleet_.GetStoredVersion(volume.volume_id))
           discovered_nodes.insert(discovered_nodes.end(), volume.members.begin(), volume.members.end());
         std::vector<Copy>& copies = inventory.volumes[volume.volume_id];
         copies.push_back({node, std::move(volume)});
@@ -131,12 +131,6 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
     nodes = std::move(discovered_nodes);
   }
   return inventory;
-}
-
-uint64_t Auditor::GetStoredVersion(control::DatabaseId id) const {
-  if (store_.GetTombstones().contains(id)) return UINT64_MAX;
-  const DatabaseRecord* const record = store_.FindDatabase(id);
-  return record != nullptr ? record->version : 0;
 }
 
 void Auditor::AdoptNewerRecords(const Inventory& inventory) {
@@ -149,7 +143,7 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
     // Fewer copies could not be opened. They are those of nodes that were replaced before a purge.
     const bool is_known_or_openable =
         store_.FindDatabase(id) != nullptr || copies.size() >= storage::kReadQuorum;
-    if (is_known_or_openable && newest.status.catalog_entry.version > GetStoredVersion(id))
+    if (is_known_or_openable && newest.status.catalog_entry.version > fleet_.GetStoredVersion(id))
       sources.push_back(&newest);
   }
 
@@ -257,7 +251,8 @@ bool Auditor::ReissueMembership(const DatabaseRecord& record, const std::vector<
 
 void Auditor::RepairCopies(control::DatabaseId id, const std::vector<Copy>& copies) {
   const DatabaseRecord* const record = store_.FindDatabase(id);
-  if (record->state == DatabaseState::kCreating || !store_.IsAudited(id)) return;
+  if (record->state == DatabaseState::kCreating || record->is_abandoned_creation || !store_.IsAudited(id))
+    return;
   if (ReissueMembership(*record, copies)) return;
   const std::vector<storage::Member>& members = record->assignment.members;
   size_t settled_count = 0;
@@ -302,6 +297,9 @@ void Auditor::StartDeletingCopy(control::DatabaseId id, const storage::Member& n
 void Auditor::DeletePurgedCopies(const Inventory& inventory) {
   for (const auto& [id, copies] : inventory.volumes) {
     if (!store_.IsLeader() || !store_.GetTombstones().contains(id)) continue;
+    if (store_.GetTombstones().at(id).is_abandoned_creation &&
+        std::ranges::any_of(copies, IsUsedCopy, &Copy::status))
+      continue;
     for (const Copy& copy : copies) {
       LogInfo("deleting the copy of purged database {:016x} on {}", id, copy.node.name);
       StartDeletingCopy(id, copy.node);

@@ -42,7 +42,6 @@ class Auditor {
   // `extra_nodes` are polled even if they are unknown or believed to be down.
   void Audit(const storage::NodeStatusRequest& request, std::vector<storage::Member> extra_nodes);
   Inventory TakeInventory(const storage::NodeStatusRequest& request, std::vector<storage::Member> nodes);
-  uint64_t GetStoredVersion(control::DatabaseId id) const;
   void AdoptNewerRecords(const Inventory& inventory);
   absl::Status RegisterNodesOf(const DatabaseRecord& record);
   absl::Status AuditDatabase(control::DatabaseId id, const std::vector<Copy>& copies,

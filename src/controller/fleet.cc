@@ -27,6 +27,9 @@ constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 constexpr int64_t kMaxPurgeDelayUs = 600 * kSecond / kMicrosecond;
 // A purge that waits for longer is reported.
 constexpr int64_t kExpectedPurgeDelayUs = 15 * kSecond / kMicrosecond;
+// A change of leader lengthens a grace period by at most one such part.
+constexpr int kGraceSaveCount = 24;
+constexpr int64_t kMinGraceSaveIntervalNs = 10 * kSecond;
 constexpr int64_t kPurgeOpeningIntervalNs = 60 * kSecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 constexpr int64_t kLoginVersionTimeoutNs = 1 * kSecond;
@@ -257,7 +260,7 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
     // The record may be that of a backup, which predates the end of the creation.
     if (!purges && !store_.IsAudited(id)) return MakeUnauditedError();
     if (IsSeeding(record->assignment)) seeding_ids_.erase(reference.name);
-    purges = true;
+    TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt, /*is_abandoned_creation=*/!std::exchange(purges, true)));
   }
   LogInfo("{} database {}", purges ? "purging" : "dropping", FormatQualifiedName(reference.name, id));
   TUSKER_RETURN_IF_ERROR(DropLocked(id, purges, receipt));
@@ -269,11 +272,14 @@ absl::Status Fleet::DropLocked(control::DatabaseId id, bool purges, const Receip
   const bool is_ready = current.state == DatabaseState::kReady;
   const bool needs_fencing =
       is_ready ? IsArchived(current) || !nodes_.IsUp(current.host) : current.needs_fencing;
-  if (purges && (current.state == DatabaseState::kCreating || (!needs_fencing && !IsArchived(current))))
+  if (purges && (current.state == DatabaseState::kPurging || (!needs_fencing && !IsArchived(current))))
     return PurgeLocked(id, receipt);
   TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [&](DatabaseRecord& dropped) {
     dropped.state = DatabaseState::kDropped;
-    if (is_ready) dropped.drop_time_us = GetWallTimeUs();
+    if (is_ready) {
+      dropped.drop_time_us = GetWallTimeUs();
+      dropped.elapsed_grace_ns = 0;
+    }
     if (purges) dropped.purge_request_time_us = GetWallTimeUs();
     dropped.needs_fencing = needs_fencing;
     dropped.assignment.opening_max_rollback_nodes.reset();
@@ -338,23 +344,48 @@ absl::Status Fleet::AbandonFailedCreations(const std::string& name) {
     std::erase_if(records,
                   [&](const auto* record) { return !store_.IsAudited(record->assignment.database_id); });
     if (records.empty()) return absl::OkStatus();
-    TUSKER_RETURN_IF_ERROR(MarkPurging(records[0]->assignment.database_id, {}));
+    TUSKER_RETURN_IF_ERROR(
+        MarkPurging(records[0]->assignment.database_id, {}, /*is_abandoned_creation=*/true));
   }
 }
 
-absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt) {
+absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt, bool is_abandoned_creation) {
   return UpdateLocked(id, {receipt}, [&](DatabaseRecord& purged) {
     purged.state = DatabaseState::kPurging;
     purged.purge_time_us = GetWallTimeUs();
+    purged.is_abandoned_creation = is_abandoned_creation;
     return absl::OkStatus();
   });
 }
 
+void Fleet::MeasureGracePeriod(const DatabaseRecord& record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (!pending_purges_.contains(id) || pending_purges_.at(id).drop_time_us != record.drop_time_us)
+    pending_purges_[id] = {record.drop_time_us, now_ns};
+  int64_t& start_ns = pending_purges_.at(id).grace_start_ns;
+  start_ns = std::min(start_ns, now_ns - record.elapsed_grace_ns);
+  const int64_t elapsed_ns = now_ns - start_ns;
+  if (record.purge_request_time_us != 0 || !store_.IsAudited(id) ||
+      record.elapsed_grace_ns >= options_.drop_grace_period_ns ||
+      elapsed_ns - record.elapsed_grace_ns <
+          std::max(options_.drop_grace_period_ns / kGraceSaveCount, kMinGraceSaveIntervalNs))
+    return;
+  UpdateDatabase(id, [&](DatabaseRecord& dropped) {
+    dropped.elapsed_grace_ns = elapsed_ns;
+    return dropped.version == record.version ? absl::OkStatus()
+                                             : absl::AbortedError("the record has changed");
+  }).IgnoreError();  // The next round tries again.
+}
+
 int64_t Fleet::GetPurgeWaitTimeUs(const DatabaseRecord& record) const {
+  const auto pending = pending_purges_.find(record.assignment.database_id);
+  if (pending == pending_purges_.end() || pending->second.drop_time_us != record.drop_time_us) return -1;
   const int64_t wait_time_us =
       record.purge_request_time_us != 0
           ? std::max<int64_t>(GetWallTimeUs() - record.purge_request_time_us, 0)
-          : GetWallTimeUs() - record.drop_time_us - options_.drop_grace_period_ns / kMicrosecond;
+          : (io::GetMonotonicNs() - pending->second.grace_start_ns - options_.drop_grace_period_ns) /
+                kMicrosecond;
   // The time before this leader's term does not count, because the cluster may have been down.
   return std::min(wait_time_us, (io::GetMonotonicNs() - nodes_.GetLeadershipStartNs()) / kMicrosecond);
 }
@@ -363,16 +394,17 @@ std::string Fleet::DescribePurgeDelay(const DatabaseRecord& record) const {
   if (record.state != DatabaseState::kDropped || !IsArchived(record) ||
       GetPurgeWaitTimeUs(record) < kExpectedPurgeDelayUs)
     return "";
-  const auto delay = purge_delays_.find(record.assignment.database_id);
+  const std::string& reason = pending_purges_.at(record.assignment.database_id).reason;
   return fmt::format(
       "its purge waits until the last commits are archived: {}; \"tusker db drop {} --purge "
       "--accept-data-loss\" discards them",
-      delay != purge_delays_.end() ? delay->second.reason : "the archive or the storage nodes do not answer",
+      !reason.empty() ? reason : "the archive or the storage nodes do not answer",
       FormatQualifiedName(record.assignment.database_name, record.assignment.database_id));
 }
 
 void Fleet::RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& reason) {
-  PurgeDelay& delay = purge_delays_[record.assignment.database_id];
+  if (!pending_purges_.contains(record.assignment.database_id)) return;
+  PendingPurge& delay = pending_purges_.at(record.assignment.database_id);
   delay.reason = GetStatusMessage(reason);
   const int64_t now_ns = io::GetMonotonicNs();
   if (GetPurgeWaitTimeUs(record) < kExpectedPurgeDelayUs || now_ns < delay.next_opening_ns) return;
@@ -388,6 +420,9 @@ void Fleet::RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& r
 
 absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archive) {
   const DatabaseRecord* stored = store_.FindDatabase(id);
+  if (stored != nullptr && stored->state == DatabaseState::kDropped)
+    MeasureGracePeriod(DatabaseRecord(*stored));
+  stored = store_.FindDatabase(id);
   if (stored == nullptr || stored->state == DatabaseState::kReady || IsSeeding(stored->assignment))
     return absl::OkStatus();
   const bool is_requested = stored->state == DatabaseState::kPurging || stored->purge_request_time_us != 0;
@@ -410,27 +445,40 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archiv
       name_mutex_.IsLocked(record.assignment.database_name))
     return absl::OkStatus();
   const auto lock = LockName(record.assignment.database_name);
+  if (record.state == DatabaseState::kCreating)
+    TUSKER_RETURN_IF_ERROR(MarkPurging(id, {}, /*is_abandoned_creation=*/true));
   return PurgeLocked(id, {});
+}
+
+bool Fleet::DeleteCopy(const DatabaseRecord& record, const storage::Member& member) {
+  const control::DatabaseId id = record.assignment.database_id;
+  if (!nodes_.IsUp(member.name)) return false;
+  if (record.is_abandoned_creation) {
+    const auto status = nodes_.GetChannels().Call(
+        member.address, storage::NodeStatusRequest{.volume_ids = {id}}, kStorageCallTimeoutNs);
+    if (!status.ok() || std::ranges::any_of(status->volumes, IsUsedCopy)) return false;
+  }
+  return nodes_.GetChannels()
+      .Call(member.address, storage::DeleteVolumeRequest{id}, kStorageCallTimeoutNs)
+      .ok();
 }
 
 absl::Status Fleet::PurgeLocked(control::DatabaseId id, const Receipt& receipt) {
   DatabaseRecord record = *store_.FindDatabase(id);
-  if (record.purge_time_us == 0) TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt));
-  purge_delays_.erase(id);
+  if (record.purge_time_us == 0)
+    TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt, /*is_abandoned_creation=*/false));
+  pending_purges_.erase(id);
   const std::vector<storage::Member> members = record.ListAllMembers();
   bool is_deleted = true;
   io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
-    const storage::Member& member = members[index];
-    if (store_.FindNode(member.name) == nullptr) return;
-    if (!nodes_.IsUp(member.name) ||
-        !nodes_.GetChannels()
-             .Call(member.address, storage::DeleteVolumeRequest{id}, kStorageCallTimeoutNs)
-             .ok()) {
+    if (store_.FindNode(members[index].name) != nullptr && !DeleteCopy(record, members[index]))
       is_deleted = false;
-    }
   });
   // Otherwise the record stays, and PurgeIfDue tries the remaining copies again.
-  return is_deleted ? store_.DeleteDatabase(id) : absl::OkStatus();
+  const DatabaseRecord* const stored = store_.FindDatabase(id);
+  return is_deleted && stored != nullptr && stored->state == DatabaseState::kPurging
+             ? store_.DeleteDatabase(id)
+             : absl::OkStatus();
 }
 
 absl::Status Fleet::ChangeSettings(const std::string& name, const DatabaseSettings& settings,
@@ -587,13 +635,21 @@ absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutat
   return absl::NotFoundError("the database was purged");
 }
 
+uint64_t Fleet::GetStoredVersion(control::DatabaseId id) const {
+  const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
+  if (record == nullptr || record->is_abandoned_creation) return 0;
+  return store_.GetTombstones().contains(id) ? UINT64_MAX : record->version;
+}
+
 absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
   const control::DatabaseId id = record.assignment.database_id;
   const std::string name = record.assignment.database_name;
   const auto lock = LockName(name);
-  if (const DatabaseRecord* stored = store_.FindDatabase(id); stored && stored->version >= record.version)
-    return absl::OkStatus();
-  if (store_.GetTombstones().contains(id)) return absl::OkStatus();
+  if (GetStoredVersion(id) >= record.version) return absl::OkStatus();
+  if (store_.GetTombstones().contains(id)) TUSKER_RETURN_IF_ERROR(store_.DeleteTombstone(id));
+  if (const DatabaseRecord* stored = store_.FindDatabase(id);
+      stored != nullptr && stored->is_abandoned_creation)
+    store_.ForgetAudit(id);
   const auto append_id_to_name = [&](DatabaseRecord& renamed) {
     const std::string suffix = fmt::format("-{:016x}", renamed.assignment.database_id);
     renamed.assignment.database_name = name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
@@ -668,7 +724,7 @@ absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& 
                             ? CommitHandover(store_, nodes_, record, update.receipt, update.handover, refusal)
                             : store_.PutDatabase(record, update.receipt);
   add_pending_loads(-1);
-  if (!status.ok() || record.state == DatabaseState::kCreating) return status;
+  if (!status.ok() || record.state == DatabaseState::kCreating || record.is_abandoned_creation) return status;
   if (!needs_commit) refusal = nodes_.PublishDatabase(id, previous_host, update.handover);
   // The probe tells the compute to refuse the old password, even if its agent and a gateway have missed the
   // change.

@@ -106,9 +106,11 @@ class Fleet {
   KeyedMutex::Lock LockName(std::string name) { return {name_mutex_, std::move(name)}; }
   // Does nothing if the record has changed since `planned` was read.
   void StartMembershipChange(const DatabaseRecord& planned, std::vector<storage::Member> next_members);
-  // Stores and publishes `record`, unless etcd has that version or a higher one. If two ready databases then
-  // have one name, the one with the lower version gets its id appended.
+  // Stores and publishes `record`, unless GetStoredVersion is at least its version. If two ready databases
+  // then have one name, the one with the lower version gets its id appended.
   absl::Status AdoptRecord(DatabaseRecord record);
+  // A copy's record must have a higher version to replace what etcd has.
+  uint64_t GetStoredVersion(control::DatabaseId id) const;
   // The next generation of the database. It is at least the wall-clock time in milliseconds, so one that
   // was assigned after a backup of etcd, even if no writer used it, is not assigned again after a restore.
   uint64_t MakeGeneration(const DatabaseRecord& record) const;
@@ -120,13 +122,17 @@ class Fleet {
   std::string DescribeStall(const DatabaseRecord& record) const;
 
  private:
-  struct PurgeDelay {
-    std::string reason;
+  // Of a dropped database.
+  struct PendingPurge {
+    int64_t drop_time_us = 0;    // Identifies the drop.
+    int64_t grace_start_ns = 0;  // The wall clock may jump, so it never ends a grace period.
+    std::string reason;          // Why the purge waits.
     int64_t next_opening_ns = 0;
   };
 
   // For how long the purge of a dropped database has been due under this leader. Negative before that.
   int64_t GetPurgeWaitTimeUs(const DatabaseRecord& record) const;
+  void MeasureGracePeriod(const DatabaseRecord& record);
   void RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& reason);
   // These two need the lock of the database's name.
   absl::StatusOr<control::Assignment> StoreNewRecord(const Creation& creation,
@@ -138,11 +144,12 @@ class Fleet {
   absl::Status CreateVolume(const control::Assignment& assignment);
   absl::Status CheckPrewarmSql(const std::string& name, const std::string& sql);
   absl::Status PurgeLocked(control::DatabaseId id, const Receipt& receipt);
+  bool DeleteCopy(const DatabaseRecord& record, const storage::Member& member);
   absl::Status DropLocked(control::DatabaseId id, bool purges, const Receipt& receipt);
   bool IsArchived(const DatabaseRecord& record) const {
     return options_.has_archive && record.archive_retention_seconds != 0;
   }
-  absl::Status MarkPurging(control::DatabaseId id, const Receipt& receipt);
+  absl::Status MarkPurging(control::DatabaseId id, const Receipt& receipt, bool is_abandoned_creation);
   // Before a database takes `name`, so that a command that names it cannot mean a failed creation instead.
   absl::Status AbandonFailedCreations(const std::string& name);
   absl::StatusOr<const DatabaseRecord*> FindDatabaseToDrop(const DatabaseReference& reference,
@@ -161,7 +168,7 @@ class Fleet {
   const FleetOptions options_;
   KeyedMutex name_mutex_;
   std::map<std::string, control::DatabaseId> seeding_ids_;  // By name.
-  std::map<control::DatabaseId, PurgeDelay> purge_delays_;
+  std::map<control::DatabaseId, PendingPurge> pending_purges_;
   io::FiberMutex schedule_mutex_;  // Makes checking and storing a reservation atomic.
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/controller_messages.h"
+#include "storage_protocol/admin.h"
 
 namespace tusker::controller {
 
@@ -50,9 +51,15 @@ struct DatabaseRecord {
   int64_t purge_request_time_us = 0;
   // An encoded TentativeChange, or nothing. It is set only in etcd, never in StateStore's copy.
   std::string tentative_change;
+  // It is purged only because its creation seemed unfinished. If the record came from a backup, the database
+  // may have become ready on other nodes, so this purge deletes and outranks no copy that has been used.
+  bool is_abandoned_creation = false;
+  // The part of the grace period that leaders have measured on their monotonic clocks and saved.
+  int64_t elapsed_grace_ns = 0;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
-                name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change)
+                name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
+                is_abandoned_creation, elapsed_grace_ns)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.
@@ -72,6 +79,11 @@ struct DatabaseRecord {
     return names;
   }
 };
+
+// True if the database of this copy has been ready.
+inline bool IsUsedCopy(const storage::VolumeStatus& copy) {
+  return copy.catalog_entry.version != 0 || copy.promised_epoch.generation != 0;
+}
 
 // What a restore holds.
 struct RestoredMoment {

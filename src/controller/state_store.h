@@ -41,6 +41,7 @@ class StateStore {
   // generation, and neither moves nor purges the database by itself.
   bool IsAudited(control::DatabaseId id) const { return audited_ids_.contains(id); }
   void MarkAudited(control::DatabaseId id) { audited_ids_.insert(id); }
+  void ForgetAudit(control::DatabaseId id) { audited_ids_.erase(id); }
 
   // Fails if the record starts to use a node that is removed, or is being removed.
   absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});

@@ -1,7 +1,11 @@
-"""A purge deletes no unarchived commit by itself, and a restore says what its source may lack."""
+"""A purge deletes only what the operator has given up, and a restore says what its source may lack."""
 
+import concurrent.futures
+import os
 import re
 import shutil
+import subprocess
+from pathlib import Path
 
 from control_plane_support import (
     create_with_row,
@@ -12,6 +16,7 @@ from control_plane_support import (
     stop_nodes,
 )
 from test_archive import IDS_SQL, get_restore_error, insert_and_archive, read_restored
+from test_fleet_restore import replace_etcd, save_snapshot
 from test_restore_points import list_copy_states
 
 from support.clients import run_psql
@@ -88,3 +93,50 @@ def test_latest_is_not_the_history_that_a_recovery_abandoned(start_cluster, tmp_
     empty_cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
     abandoned_time = re.search(r"with --at (\S+)", get_restore_error(empty_cluster, "latest"))[1]
     assert read_restored(empty_cluster, abandoned_time) == [1, 2]
+
+
+def test_a_step_of_the_wall_clock_does_not_end_a_grace_period(start_cluster, tmp_path):
+    shim_path, source_path = tmp_path / "clock_shim.so", Path(__file__).with_name("clock_shim.c")
+    compiler_flags = ["-shared", "-fPIC", f"-DOFFSET_SECONDS={25 * 3600}"]
+    subprocess.run(["cc", *compiler_flags, "-o", shim_path, source_path], check=True)
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    cluster.create_database("other")
+    cluster.run("db", "drop", "shop")
+    stop_nodes(cluster, "controller-1", "storage-6")
+    asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    environment = os.environ | {"LD_PRELOAD": str(shim_path), "ASAN_OPTIONS": asan_options}
+    subprocess.run(cluster.make_command("node", "start", "controller-1"), env=environment, check=True)
+    # Only a round of purges deletes the copy on a node that returns.
+    cluster.drop_database("other")
+    start_nodes(cluster, "storage-6")
+    wait_until(lambda: read_metric(cluster.get_node("storage-6"), "tusker_storage_volumes") < 2)
+    cluster.run("db", "undrop", "shop")
+    assert query_value(url, IDS_SQL) == [1]
+
+
+def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=2")
+    filler_sql = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 8000) n"
+    run_psql(create_with_row(cluster, "template"), filler_sql)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        clone = executor.submit(cluster.run, "db", "clone", "template", "shop")
+        wait_until(lambda: clone.done() or list_databases(cluster, "creating"))
+        save_snapshot(cluster)
+        url = clone.result().stdout.strip()
+    run_psql(url, "DROP TABLE filler")
+    cluster.drop_database("template")
+    cluster.run("up", "--storage-nodes", "12")
+    with concurrent.futures.ThreadPoolExecutor(6) as executor:
+        list(executor.map(lambda number: cluster.run("node", "drain", f"storage-{number}"), range(1, 7)))
+    old_nodes = [cluster.get_node(f"storage-{number}") for number in range(1, 7)]
+    wait_until(lambda: not any(read_metric(node, "tusker_storage_volumes") for node in old_nodes), 90)
+    cluster.run("db", "drop", "shop")
+
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+    wait_until(lambda: not list_databases(cluster, "creating"))
+    cluster.run("up")  # Registers the new storage nodes.
+    wait_until(lambda: "shop" in list_databases(cluster, "dropped"))
+    cluster.run("db", "undrop", "shop")
+    assert query_value(url, IDS_SQL) == [1]

@@ -317,12 +317,14 @@ absl::Status VolumeArchiver::PublishImage() {
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
   needs_listing_ = true;  // Its first pages may have been lost while the others were written.
-  const int64_t expiry_time_us = image->object.time_us - task_.retention_seconds * kMicrosecondsPerSecond;
-  context_.fibers.StartDeferred([this, self = shared_from_this(), expiry_time_us] {
+  context_.fibers.StartDeferred([this, self = shared_from_this(), image_time_us = image->object.time_us,
+                                 retention_us = task_.retention_seconds * kMicrosecondsPerSecond] {
     const std::lock_guard lock(resources_.image_slots);
     image_status_ = CallWorker([&]() -> absl::Status {
       TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
-      return index.RemoveObjectsBefore(store_, expiry_time_us);
+      // This node's clock and the writer's must agree that an object has expired, since either may jump.
+      const int64_t now_us = std::min(image_time_us, index.FindCommitTimeUsBefore(index.GetEnd()));
+      return index.RemoveObjectsBefore(store_, now_us - retention_us);
     });
   });
   return absl::OkStatus();
