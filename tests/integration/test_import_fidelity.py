@@ -1,5 +1,6 @@
 """db import gives an equal copy, or a failure that names the difference."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ from control_plane_support import list_databases, query_value
 
 from support.clients import run_psql
 from support.cluster import wait_until
+from support.postgresql import PostgreSql
 
 
 def get_database_name(url):
@@ -134,3 +136,42 @@ def test_the_operators_environment_does_not_replace_a_default(run_import, refere
         patch.setenv("PGOPTIONS", "-c timezone=UTC")
         result = run_import(reference_url)
     assert query_value(result.stdout.strip(), "SHOW timezone") == "Asia/Tokyo"
+
+
+def test_a_search_path_inside_a_string_is_not_rewritten(run_import, reference_url):
+    user = f"user_{get_database_name(reference_url)}"
+    lines = """\nSET search_path = "$user"\n    SET search_path TO '$user'\n"""
+    run_psql(reference_url, f"""
+        CREATE ROLE {user} LOGIN SUPERUSER;
+        CREATE SCHEMA {user};
+        CREATE FUNCTION public.get_script(suffix text DEFAULT $x${lines}$x$) RETURNS text LANGUAGE sql
+          SET search_path = "$user" AS $body$ SELECT $x${lines}$x$ || suffix || current_schema() $body$;
+        CREATE VIEW public.script AS SELECT $x${lines}$x$::text""")
+    url = reference_url.replace("//tusker", f"//{user}")
+    check_equal_copy(run_import, url, "SELECT get_script()", "TABLE script")
+
+
+def test_transaction_defaults_are_copied(run_import, reference_url):
+    names = ("default_transaction_deferrable", "default_transaction_read_only")
+    run_psql(reference_url, "CREATE TABLE seat AS SELECT 1 AS id; CREATE INDEX ON seat (id)")
+    for name in names:
+        run_psql(reference_url, f"ALTER DATABASE {get_database_name(reference_url)} SET {name} = on")
+    result = run_import(reference_url)
+    url = result.stdout.strip()
+    assert [query_value(url, f"SHOW {name}") for name in names] == ["on", "on"]
+    run_psql(url, result.stderr.partition("To change that, run: ")[2].splitlines()[0])
+    assert query_value(url, "INSERT INTO seat SELECT id + 1 FROM seat RETURNING id") == 2
+
+
+def test_custom_settings_of_the_server_are_copied_or_reported(run_import):
+    with contextlib.closing(PostgreSql()) as server:
+        url = server.create_database()
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("SET app.region = ''")
+            connection.execute("ALTER SYSTEM SET app.region = 'north'")
+            connection.execute("SELECT pg_reload_conf(); CREATE ROLE reader LOGIN")
+        wait_until(lambda: query_value(url, "SELECT current_setting('app.region', true)"))
+        reader_url = url.replace("//tusker", "//reader")
+        assert "server-wide custom setting" in run_import(reader_url, "--check").stderr
+        queries = (f"SELECT current_setting('app.{name}', true)" for name in ("region", "tenant"))
+        check_equal_copy(run_import, url + "?options=-c%20app.tenant%3Dseven", *queries)

@@ -116,7 +116,8 @@ def test_a_step_of_the_wall_clock_does_not_end_a_grace_period(start_cluster, tmp
 
 
 def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(start_cluster):
-    cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=2")
+    flags = ("--node-flag=storage:--repair-mib-per-second=2", "--node-flag=controller:--inventory-seconds=1")
+    cluster = start_cluster("--gateways", "1", *flags)
     filler_sql = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 8000) n"
     run_psql(create_with_row(cluster, "template"), filler_sql)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:

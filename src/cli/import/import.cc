@@ -115,6 +115,13 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     unchanged_session.Execute("SET NAMES 'UTF8'");
     ChooseIsolation(unchanged_session, settings, problems);
     defaults = ReadDefaults(unchanged_session, schema);
+    if (unchanged_session.Execute("SHOW default_transaction_read_only").GetText() == std::string("on")) {
+      fmt::print(stderr,
+                 "Note: the source is read-only by default, and so is the copy. To change that, run: BEGIN "
+                 "READ WRITE; "
+                 "ALTER DATABASE \"{}\" RESET default_transaction_read_only; COMMIT\n",
+                 name);
+    }
   }
   ExpandUserSchema(*source, defaults);
   ExpandUserSchema(*source, schema.before_data);
@@ -123,7 +130,9 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   do {
     const StagingDatabase trial(api, trial_settings);
     AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
-    AppendTo(problems, ListUnsupportedObjects(*OpenImportSession(trial.GetUrl()), schema));
+    const std::unique_ptr<Connection> target = OpenImportSession(trial.GetUrl());
+    target->Execute("SET default_transaction_read_only = off");
+    AppendTo(problems, ListUnsupportedObjects(*target, schema));
   } while (RemovePlaceholderViews(schema, problems));
   if (!problems.empty()) {
     fmt::print(stderr, "Not supported:\n  {}\n", absl::StrJoin(problems, "\n  "));

@@ -29,9 +29,51 @@ std::set<std::string> ListNamedSettings(const SchemaDump& schema) {
   return names;
 }
 
+// The custom settings in the server's files and command line, and in the URL's options.
+void AddServerSettings(bench::Connection& source, std::set<std::string>& names) {
+  const auto add_names = [&](const bench::QueryResult& rows) {
+    for (int row = 0; row < rows.GetRowCount(); ++row) names.emplace(rows.GetText(row, 0));
+  };
+  // Those in pg_settings belong to the server's modules.
+  const auto select_custom = [](std::string_view query) {
+    return fmt::format(
+        "SELECT lower(name) FROM ({}) names (name) WHERE name LIKE '%.%' EXCEPT SELECT lower(name) FROM "
+        "pg_settings",
+        query);
+  };
+  const auto select_options = [&](std::string_view text) {
+    return select_custom(
+        fmt::format(R"sql(SELECT (regexp_matches({}, '(?:-c|--)[ "]*([\w.$]+)=', 'g'))[1])sql", text));
+  };
+  const char* const options = PQoptions(source.GetHandle());
+  add_names(source.ExecuteUnnamed(select_options("$1::text"), {options != nullptr ? options : ""}));
+  try {
+    add_names(source.Execute(select_custom("SELECT name FROM pg_file_settings")));
+    add_names(source.Execute(select_options("pg_read_file('postmaster.opts')")));
+  } catch (const bench::SqlError&) {
+    if (!source.IsOpen()) throw;
+    fmt::print(
+        stderr,
+        "Note: the source's user cannot read the server's configuration, so a server-wide custom setting "
+        "is copied only if a schema object names it.\n");
+  }
+}
+
+// The first occurrence of `pattern` that starts outside quotes, and before a dollar-quoted body.
+size_t FindUnquoted(std::string_view sql, std::string_view pattern, size_t offset) {
+  for (; offset < sql.size() && sql[offset] != '$'; ++offset) {
+    if (sql.substr(offset).starts_with(pattern)) return offset;
+    if (sql[offset] == '\'' || sql[offset] == '"')
+      offset = std::min(sql.find(sql[offset], offset + 1), sql.size());
+  }
+  return std::string_view::npos;
+}
+
 }  // namespace
 
 std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDump& schema) {
+  std::set<std::string> custom_names = ListNamedSettings(schema);
+  AddServerSettings(source, custom_names);
   const bench::QueryResult rows = source.ExecuteUnnamed(R"(
       WITH custom AS (
         SELECT split_part(unnest(setconfig), '=', 1) AS name FROM pg_db_role_setting
@@ -42,17 +84,17 @@ std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDu
         CASE WHEN name = 'search_path' AND setting NOT IN ('', '""') THEN setting ELSE quote_literal(setting) END)
       FROM (
         SELECT name, setting FROM pg_settings
-        WHERE name NOT IN ('default_transaction_isolation', 'default_transaction_read_only', 'default_transaction_deferrable')
+        WHERE name <> 'default_transaction_isolation'
           AND (source IN ('global', 'database', 'user', 'database user') OR setting <> boot_val AND name IN (
             'TimeZone', 'DateStyle', 'IntervalStyle', 'bytea_output', 'extra_float_digits', 'timezone_abbreviations',
             'standard_conforming_strings', 'backslash_quote', 'array_nulls', 'transform_null_equals', 'quote_all_identifiers',
             'session_replication_role', 'statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout',
-            'idle_session_timeout') OR name = 'search_path')
+            'idle_session_timeout', 'default_transaction_read_only', 'default_transaction_deferrable') OR name = 'search_path')
         UNION SELECT name, reset_val FROM pg_settings JOIN custom USING (name) WHERE name = 'client_encoding'
         UNION SELECT lower(name), current_setting(name, true) FROM custom
         WHERE name LIKE '%.%' AND current_setting(name, true) IS NOT NULL) settings
       ORDER BY name)",
-                                                        {absl::StrJoin(ListNamedSettings(schema), ",")});
+                                                        {absl::StrJoin(custom_names, ",")});
   std::vector<SchemaObject> defaults(rows.GetRowCount());
   for (int row = 0; row < rows.GetRowCount(); ++row)
     defaults[row] = {fmt::format("SETTING {}", rows.GetText(row, 0)), rows.GetText(row, 1)};
@@ -65,13 +107,20 @@ void ExpandUserSchema(bench::Connection& source, std::vector<SchemaObject>& obje
       WHERE nspname IN (current_user, 'tusker') AND current_user <> 'tusker')");
   if (user.GetRowCount() == 0) return;
   for (SchemaObject& object : objects) {
-    std::vector<std::string> lines = absl::StrSplit(object.sql, '\n');
-    for (std::string& line : lines) {
-      // A default, or the clause of a routine as pg_dump prints it.
-      if (!line.starts_with("SET search_path = ") && !line.starts_with("    SET search_path TO ")) continue;
-      absl::StrReplaceAll({{"\"$user\"", user.GetText(0, 0)}, {"'$user'", user.GetText(0, 1)}}, &line);
+    if (object.description == "SETTING search_path")
+      absl::StrReplaceAll({{"\"$user\"", user.GetText(0, 0)}}, &object.sql);
+    if (!object.description.starts_with("FUNCTION ") && !object.description.starts_with("PROCEDURE "))
+      continue;
+    if (const size_t start = FindUnquoted(object.sql, "\n    SET search_path TO ", 0);
+        start != std::string::npos) {
+      const size_t length = FindUnquoted(object.sql, "\n", start + 1) - start;
+      object.sql.replace(
+          start, length,
+          absl::StrReplaceAll(object.sql.substr(start, length), {{"'$user'", user.GetText(0, 1)}}));
     }
-    object.sql = absl::StrJoin(lines, "\n");
+    if (object.sql.find("$user") != std::string::npos)
+      fmt::print(stderr, "Note: {} contains \"$user\", which is another user in the copy.\n",
+                 object.description);
   }
 }
 

@@ -6,7 +6,8 @@
 namespace tusker::cli {
 
 // `source` must have its initial settings. Returns a SET clause for each of ALTER DATABASE and ALTER ROLE,
-// for those of the server that change results or end statements, and for the custom ones that `schema` names.
+// for those of the server that change results or end statements, and for its custom ones. Without the
+// privilege to list those, only `schema` supplies their names.
 std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDump& schema);
 
 // The copy has another user, so "$user" in the search paths of `objects` is replaced if it matters.
