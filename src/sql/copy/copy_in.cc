@@ -179,6 +179,8 @@ class CopyIn::Implementation {
           .WithDetail(fmt::format("The line has more than {} fields.", types_.size()));
     }
     arena_.Reset();
+    // The writer and BEFORE triggers assign columns that the data lacks.
+    std::ranges::fill(row_, Value());
     step_ = Step::kConverting;
     const bool is_binary = IsBinary();
     for (position_ = 0; position_ < fields.size(); ++position_) {
