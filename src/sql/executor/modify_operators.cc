@@ -210,12 +210,22 @@ class InsertOperator final : public ModifyOperator {
         state_.CheckInterruption();
         continue;
       }
-      std::copy(row_.begin(), row_.end(), slots_ + on_conflict_->first_excluded_column);
+      FillExcludedRow();
       LoadFields(node_.conflict_loads, existing->row, slots_);
       if (!state_.Test(node_.conflict_condition, arena_)) return false;
       return Update(existing->key, existing->row, node_.conflict_assignments);
     }
     return true;
+  }
+
+  // The writer frees the values of generated columns before it reads the updated row.
+  void FillExcludedRow() {
+    const std::vector<Column>& columns = node_.modification->target->table->columns;
+    for (size_t index = 0; index < row_.size(); ++index) {
+      const bool is_generated = index < columns.size() && !columns[index].generation_expression.empty();
+      slots_[on_conflict_->first_excluded_column + index] =
+          is_generated ? row_[index].CopyTo(arena_) : row_[index];
+    }
   }
 
   Operator* const input_;

@@ -35,3 +35,7 @@ DELETE FROM fired RETURNING name;
 CREATE TRIGGER before_row BEFORE UPDATE OF total ON line FOR EACH ROW EXECUTE FUNCTION record_call();
 UPDATE line SET note = 'b';
 DELETE FROM fired RETURNING name;
+CREATE TABLE account (id int PRIMARY KEY, email text, pending_email text, email_key text GENERATED ALWAYS AS (lower(email)) STORED);
+INSERT INTO account VALUES (1, 'Old@Example.com');
+INSERT INTO account VALUES (1, 'New.Address@Example.org') ON CONFLICT (id) DO UPDATE SET pending_email = excluded.email_key RETURNING *;
+TABLE account;
