@@ -1,21 +1,8 @@
 """Open bugs of quotas and schedules."""
 
-import psycopg
 import pytest
 
 from support.cluster import wait_until
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="catalog writes skip the quota check")
-def test_views_do_not_pass_the_storage_quota(cluster):
-    name = cluster.make_database_name()
-    url = cluster.run("db", "create", name, "--storage-quota-mib", 4).stdout.strip()
-    try:
-        with psycopg.connect(url, autocommit=True) as connection, pytest.raises(psycopg.errors.DiskFull):
-            for index in range(50):
-                connection.execute(f"CREATE VIEW view_{index} AS SELECT '{'x' * 200_000}'::text")
-    finally:
-        cluster.drop_database(name)
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="db unschedule does not end prewarm statements")

@@ -142,6 +142,30 @@ void RequireNoOpenCursor(const SchemaChange& change, const CatalogSnapshot& befo
   }
 }
 
+// The others remain possible past the storage quota: they free space, withdraw access, or add only a few
+// bytes.
+bool AddsDefinitions(const ast::Statement& statement) {
+  using Kind = ast::StatementKind;
+  using ActionKind = ast::AlterTableAction::Kind;
+  switch (statement.kind) {
+    case Kind::kAlterTable:
+      return std::ranges::any_of(statement.As<ast::AlterTableStatement>().actions, [](const auto& action) {
+        return Contains(std::array{ActionKind::kAddColumn, ActionKind::kAddConstraint,
+                                   ActionKind::kAddIdentity, ActionKind::kSetDefault},
+                        action.kind);
+      });
+    case Kind::kComment:
+      return !statement.As<ast::CommentStatement>().comment.empty();
+    case Kind::kRole:
+      return statement.As<ast::RoleStatement>().action == ast::RoleStatement::Action::kCreate;
+    default:
+      return Contains(std::array{Kind::kCreateTable, Kind::kCreateTableAs, Kind::kCreateIndex,
+                                 Kind::kCreateView, Kind::kCreateSchema, Kind::kCreateEnum, Kind::kAlterEnum,
+                                 Kind::kCreateSequence, Kind::kCreateRoutine, Kind::kCreateTrigger},
+                      statement.kind);
+  }
+}
+
 // Calls `handler` if the statement has its type.
 template <typename T>
 bool RunIfMatching(void (*handler)(SchemaChange&, const T&), SchemaChange& change,
@@ -192,6 +216,8 @@ std::string ExecuteDdl(ExecutionContext& context, DdlSession& session, const ast
                        ChangeExtensions, SetConstraints)) {
     ThrowNotSupported(statement.command_tag);
   }
+  if (context.catalog.GetChanges().size() > first_change_index && AddsDefinitions(statement))
+    context.catalog.GetTransaction().GetEngine().RequireSpace();
   RequireNoOpenCursor(change, *before, statement, first_change_index);
   ApplyDefaultPrivileges(change, *before, first_change_index);
   return command_tag;
