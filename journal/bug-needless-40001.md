@@ -14,7 +14,7 @@
 | A small locking query behind a large result in a pipeline | The shared output buffer was full. | It has 64 KiB of its own. |
 
 **What remains.** A merged range also covers keys that were not read. A changed join column or primary key still needs a rerun, which
-a cursor cannot make. Evicted row stamps can still force an advance ([lock stamps](lock-stamps.md)).
+a cursor cannot make. [Evicted row stamps](bug-evicted-lock-stamps.md) were another cause.
 
 **Cost.** Up to 16 KiB for a transaction's read set, and 128 KiB of output for a pipeline with locking queries. Not measured.
 

@@ -24,7 +24,7 @@ EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::V
       garbage(pool, undo_logs, writer),
       retired_trees(transactions, transaction_memory),
       sequences(pool, status_log, transaction_memory),
-      locks(lock_memory),
+      locks(accountant, lock_memory),
       table_locks(locks),
       spilled_locks(pool, transactions, status_log.GetNewestCommitLsn()),
       escrow(lock_memory),

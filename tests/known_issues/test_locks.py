@@ -9,20 +9,6 @@ from support.cluster import wait_until
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
-                   reason="an evicted lock stamp applies to every row of its table")
-def test_old_transaction_locks_a_row_that_nobody_else_has_locked(connection, database_url):
-    connection.execute("""CREATE TABLE section (id int PRIMARY KEY);
-        CREATE TABLE ticket (section_id int REFERENCES section);
-        INSERT INTO section SELECT generate_series(0, 20000)""")
-    with psycopg.connect(database_url) as buyer:
-        buyer.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
-        buyer.execute("SELECT count(*) FROM ticket")
-        for first_id in range(1, 20000, 100):
-            connection.execute(f"INSERT INTO ticket SELECT generate_series({first_id}, {first_id + 99})")
-        assert buyer.execute("SELECT id FROM section WHERE id = 0 FOR UPDATE").fetchall() == [(0,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
                    reason="a statement that has called nextval and setval cannot be rerun")
 def test_single_function_call_survives_a_conflict_after_setval(connection, database_url):
     connection.execute("""CREATE SEQUENCE ticket_number; CREATE TABLE seat (id int PRIMARY KEY, price int);

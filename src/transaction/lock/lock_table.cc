@@ -15,6 +15,8 @@ namespace {
 
 constexpr int64_t kMaxShortHoldNs = 100 * kMicrosecond;
 constexpr auto kIncrementMode = static_cast<uint8_t>(RowLockMode::kIncrement);
+// After the plan cache, whose loss costs only time.
+constexpr int kReclaimOrder = 20;
 constexpr int64_t kHeadBytes = sizeof(LockHead) + LockHeadSet::kMaxBytesPerHead;
 
 bool IsExclusive(LockKind kind, uint8_t mode) {
@@ -114,13 +116,18 @@ class LockTable::BucketGuard {
   Callbacks callbacks;
 };
 
-LockTable::LockTable(ShardedReservation& memory)
-    : memory_(memory), buckets_(std::make_unique<Bucket[]>(kBucketCount)) {
+LockTable::LockTable(memory::Accountant& accountant, ShardedReservation& memory)
+    : accountant_(accountant),
+      memory_(memory),
+      buckets_(std::make_unique<Bucket[]>(kBucketCount)),
+      overflow_stamps_(accountant, kBucketCount) {
   static_assert(sizeof(Bucket) == 128);
-  memory_.Add(kBucketCount * sizeof(Bucket));
+  memory_.Add(kBucketCount * sizeof(Bucket) + OverflowStamps::GetFixedBytes(kBucketCount));
+  accountant_.AddReclaimer(this, kReclaimOrder);
 }
 
 LockTable::~LockTable() {
+  accountant_.RemoveReclaimer(this);
   // Sessions may outlive the engine with session-level locks held.
   for (size_t index = 0; index < kBucketCount; ++index) {
     buckets_[index].heads.ForEach([](LockHead& head) {
@@ -137,11 +144,15 @@ Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const
   if (name.kind == LockKind::kTable || name.kind == LockKind::kTransaction) return 0;
   const uint64_t name_hash = HashName(name);
   Lsn lsn = 0;
-  for (const Stamp& stamp : bucket.stamps) {
-    if (stamp.name_hash == name_hash && DoModesConflict(name.kind, mode, stamp.mode)) {
-      lsn = std::max<Lsn>(lsn, stamp.lsn);
+  const auto apply_stamps = [&](std::span<const Stamp> stamps) {
+    for (const Stamp& stamp : stamps) {
+      if (stamp.name_hash == name_hash && DoModesConflict(name.kind, mode, stamp.mode)) {
+        lsn = std::max<Lsn>(lsn, stamp.lsn);
+      }
     }
-  }
+  };
+  apply_stamps(bucket.stamps);
+  apply_stamps(overflow_stamps_.Find(GetBucketIndex(bucket), name_hash));
   for (size_t other_mode = 0; other_mode < bucket.evicted_stamps.size(); ++other_mode) {
     if (bucket.evicted_stamps[other_mode] <= lsn || !DoModesConflict(name.kind, mode, other_mode)) continue;
     const Lsn group_lsn =
@@ -161,12 +172,38 @@ void LockTable::SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn) {
     }
     if (stamp.lsn < oldest->lsn) oldest = &stamp;
   }
-  if (oldest->lsn > horizon_lsn_.load(std::memory_order_relaxed)) {
-    CountRarePath("transaction.stamp_evicted");
-    bucket.evicted_stamps[oldest->mode] = std::max<Lsn>(bucket.evicted_stamps[oldest->mode], oldest->lsn);
-    RaiseAtomic(evicted_group_stamps_[GetStampGroup(oldest->name_hash)][oldest->mode], oldest->lsn);
+  if (oldest->lsn > horizon_lsn_.load(std::memory_order_relaxed) &&
+      !overflow_stamps_.TryAdd(GetBucketIndex(bucket), *oldest)) {
+    EvictStamp(bucket, *oldest);
   }
   *oldest = {name_hash, lsn, mode};
+}
+
+void LockTable::EvictStamp(Bucket& bucket, const Stamp& stamp) {
+  CountRarePath("transaction.stamp_evicted");
+  bucket.evicted_stamps[stamp.mode] = std::max<Lsn>(bucket.evicted_stamps[stamp.mode], stamp.lsn);
+  RaiseAtomic(evicted_group_stamps_[GetStampGroup(stamp.name_hash)][stamp.mode], stamp.lsn);
+}
+
+void LockTable::SetHorizon(Lsn lsn) {
+  if (horizon_lsn_.exchange(lsn, std::memory_order_relaxed) == lsn) return;
+  for (size_t index = 0; index < kBucketCount && !overflow_stamps_.IsEmpty(); ++index) {
+    const BucketGuard guard(buckets_[index]);
+    overflow_stamps_.RemoveIf(index, [lsn](const Stamp& stamp) { return stamp.lsn <= lsn; });
+  }
+}
+
+int64_t LockTable::Reclaim(int64_t bytes) {
+  int64_t released_bytes = 0;
+  for (size_t index = 0; index < kBucketCount && released_bytes < bytes && !overflow_stamps_.IsEmpty();
+       ++index) {
+    const BucketGuard guard(buckets_[index]);
+    released_bytes += overflow_stamps_.RemoveIf(index, [&](const Stamp& stamp) {
+      EvictStamp(guard.bucket, stamp);
+      return true;
+    });
+  }
+  return released_bytes;
 }
 
 LockHead* LockTable::FindOrAddHead(size_t bucket_index, LockName name) {

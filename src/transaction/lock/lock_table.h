@@ -18,6 +18,7 @@
 #include "common/spin_lock.h"
 #include "transaction/lock/lock_head_set.h"
 #include "transaction/lock/lock_request.h"
+#include "transaction/lock/overflow_stamps.h"
 #include "transaction/sharded_reservation.h"
 #include "transaction/wake_signal.h"
 
@@ -40,11 +41,11 @@ struct LockGrant {
 
 // Thread-safe. Never parks. A session never conflicts with itself, and has at most one wait at a time. The
 // owner must pass every granted request to Release.
-class LockTable {
+class LockTable final : private memory::Reclaimer {
  public:
   static constexpr size_t kBucketCount = 1024;
 
-  explicit LockTable(ShardedReservation& memory);
+  LockTable(memory::Accountant& accountant, ShardedReservation& memory);
   ~LockTable();
 
   // If the lock is busy and `wait` is not null, queues a request for it. A row lock that the owner holds in a
@@ -61,7 +62,7 @@ class LockTable {
   void Release(LockRequest* request, Lsn stamp);
 
   // No snapshot is below `lsn`, so older stamps can be dropped.
-  void SetHorizon(Lsn lsn) { horizon_lsn_.store(lsn, std::memory_order_relaxed); }
+  void SetHorizon(Lsn lsn);
 
   // Runs `callback` once `wait` has a result, at once if it has one already.
   void SetCallback(LockWait& wait, absl::AnyInvocable<void()> callback);
@@ -97,22 +98,22 @@ class LockTable {
  private:
   using Callbacks = absl::InlinedVector<absl::AnyInvocable<void()>, 2>;
 
-  struct Stamp {
-    uint64_t name_hash = 0;
-    uint64_t lsn : 62 = 0;
-    uint64_t mode : 2 = 0;
-  };
+  using Stamp = LockStamp;
   struct alignas(64) Bucket {
     SpinLock lock;
     uint64_t last_serial : 56 = 0;
     LockHeadSet heads;
-    std::array<Lsn, 4> evicted_stamps{};  // For each mode, the maximum of the stamps that `stamps` has lost.
+    std::array<Lsn, 4> evicted_stamps{};  // For each mode, the maximum of the stamps that were not kept.
     std::array<Stamp, 5> stamps;
   };
   class BucketGuard;
 
   Lsn GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const;
   void SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn);
+  void EvictStamp(Bucket& bucket, const Stamp& stamp);
+  // Evicts overflow stamps.
+  int64_t Reclaim(int64_t bytes) override;
+  size_t GetBucketIndex(const Bucket& bucket) const { return &bucket - buckets_.get(); }
   void VisitAwaitedHeads(absl::FunctionRef<void(LockHead&, BucketGuard&)> visit);
   static LockRequest* FindWait(const Bucket& bucket, LockName name, uint64_t wait_id);
   static void Grant(Bucket& bucket, LockRequest* request);
@@ -129,8 +130,10 @@ class LockTable {
   void GrantWaiters(LockHead& head, BucketGuard& guard);
   void LowerNextDeadline(int64_t deadline_ns);
 
+  memory::Accountant& accountant_;
   ShardedReservation& memory_;
   const std::unique_ptr<Bucket[]> buckets_;
+  OverflowStamps overflow_stamps_;
   // Like Bucket::evicted_stamps, by the high bits of the name's hash. The lower of the two bounds applies.
   std::array<std::array<std::atomic<Lsn>, 4>, 1 << kStampGroupBits> evicted_group_stamps_{};
   // For each bucket, the number of its pending waits. Changed under the bucket's lock.

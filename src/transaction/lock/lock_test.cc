@@ -28,6 +28,13 @@ class LockTest : public EngineFixture, public testing::WithParamInterface<int> {
         [&](Transaction& transaction) { is_locked = transaction.LockTable(table_id, mode, policy, true); });
     return is_locked;
   }
+  // Leaves far more stamps than the buckets have slots.
+  static void LockAndReleaseAdvisoryKeys(TestSession& session, uint64_t first_key) {
+    for (uint64_t key = first_key; key < first_key + 20000; ++key) {
+      LockAdvisory(session, {.key = key});
+      session.Abort();
+    }
+  }
   void InsertNumberedRows(int row_count) {
     for (int index = 0; index < row_count; ++index) first_.Insert(tree_, MakeNumberKey(index), "0");
     first_.Commit();
@@ -151,12 +158,29 @@ TEST_P(LockTest, StampOutlivesAnAbortedHolder) {
   first_.Commit();
   LockAdvisory(second_, {.key = 1});
   second_.Abort();
-  for (uint64_t key = 2; key < 20000; ++key) {
-    LockAdvisory(second_, {.key = key});
-    second_.Abort();
-  }
+  LockAndReleaseAdvisoryKeys(second_, 2);
   LockAdvisory(third_, {.key = 1});
   EXPECT_EQ(third_.Get(tree_, "ticket"), "sold");
+}
+
+TEST_P(LockTest, StampsOfOtherLocksDoNotFailAnOldTransaction) {
+  third_.Get(tree_, "a");
+  CommitValue("a", "10");
+  LockAndReleaseAdvisoryKeys(first_, 100);
+  for (uint64_t key = 0; key < 100; ++key) LockAdvisory(third_, {.key = key});
+  EXPECT_EQ(GetSqlState([&] { LockAdvisory(third_, {.key = 100}); }), "40001");
+}
+
+TEST_P(LockTest, StampSurvivesTheReclaimOfItsMemory) {
+  third_.Run([](Transaction&) {});
+  CommitValue("a", "10");
+  LockAndReleaseAdvisoryKeys(first_, 1);
+  memory::Accountant& accountant = test_engine_.GetAccountant();
+  const int64_t lock_bytes = accountant.GetUsedBytes(memory::Consumer::kLocks);
+  EXPECT_GT(accountant.Reclaim(lock_bytes, memory::Accountant::kBufferPoolReclaimOrder), 0);
+  EXPECT_LT(accountant.GetUsedBytes(memory::Consumer::kLocks), lock_bytes);
+  LockAdvisory(third_, {.key = 1});
+  EXPECT_EQ(third_.Get(tree_, "a"), "10");
 }
 
 TEST_P(LockTest, StampsOfOtherTablesDoNotFailAnOldTransaction) {
