@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/error.h"
 #include "sql/binder/stored_definition.h"
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
@@ -12,6 +13,7 @@
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/types/format.h"
+#include "sql/types/text.h"
 
 namespace tusker::sql {
 namespace {
@@ -52,6 +54,38 @@ std::string FormatOperatorClass(const CatalogSnapshot& catalog, SearchPath searc
 std::string FormatAction(std::string_view event, ReferentialAction action) {
   if (action == ReferentialAction::kNoAction) return "";
   return fmt::format(" ON {} {}", event, GetActionName(action));
+}
+
+// Prints a default that is one literal as the reader's session prints its value. ORMs parse that form only.
+std::string NormalizeConstant(const std::string& stored_text, CatalogFunctionContext& context) {
+  if (stored_text.empty()) return stored_text;
+  memory::Arena arena;
+  ast::Expression& root = *ParseExpression(stored_text, arena);
+  std::string text;
+  if (root.kind == ast::ExpressionKind::kNumber) {
+    if (root.text.find_first_of(".eE") == std::string_view::npos) return stored_text;
+    FormatText(oid::kNumeric, ParseText(oid::kNumeric, root.text, context, arena), context, text);
+    return text.find('.') != std::string::npos ? text : QuoteLiteral(text) + "::numeric";
+  }
+  if (root.kind != ast::ExpressionKind::kCast || root.arguments[0]->kind != ast::ExpressionKind::kString)
+    return stored_text;
+  std::string_view& literal = root.arguments[0]->text;
+  try {
+    const Type type =
+        BindTypeName(*root.type, {context.GetCatalogTransaction().GetListedSnapshot(), {}, context});
+    const Oid element_type = IsArrayType(type.oid) ? GetElementType(type.oid) : type.oid;
+    // An earlier release may have stored a word such as 'now'.
+    const bool is_moment = type.oid == oid::kTimestamptz && !literal.empty() && IsDigit(literal[0]);
+    if (!IsInputImmutable(type.oid) && element_type != oid::kInterval && !is_moment) return stored_text;
+    FormatText(type.oid, ParseText(element_type == oid::kInterval ? type : type.oid, literal, context, arena),
+               context, text);
+  } catch (const Error& error) {
+    // The input rules of an earlier release may have been wider.
+    if (!error.sqlstate.GetCode().starts_with("22") && !error.sqlstate.GetCode().starts_with("42")) throw;
+    return stored_text;
+  }
+  literal = text;
+  return DeparseExpression(root);
 }
 
 }  // namespace
@@ -95,8 +129,8 @@ std::string DefinitionFormatter::FormatDefault(const Column& column, const Table
     return fmt::format("nextval({}::regclass)",
                        QuoteLiteral(FormatRelationName(catalog_, column.default_sequence_oid, search_path_)));
   }
-  return FormatExpression(
-      column.generation_expression.empty() ? column.default_expression : column.generation_expression, table);
+  if (!column.generation_expression.empty()) return FormatExpression(column.generation_expression, table);
+  return FormatExpression(NormalizeConstant(column.default_expression, context_), table);
 }
 
 std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Index& index, size_t position,

@@ -1,0 +1,13 @@
+-- A constant default is printed in the output form of its value, with the reader's settings.
+CREATE TABLE plan (
+  hold_time interval DEFAULT 'PT15M', steps interval minute DEFAULT '15', waits interval[] DEFAULT '{1 hour}',
+  rate float8 DEFAULT 1.0e-05, half numeric DEFAULT .5, thousand numeric DEFAULT 1e3, price numeric(5, 2) DEFAULT 1.50,
+  scopes text[] DEFAULT '{read, write}', token uuid DEFAULT 'A0EEBC999C0B4EF8BB6D6BB9BD380A11', options jsonb DEFAULT '{"b":1,"a":2}',
+  raw json DEFAULT '{"b":1}', note text DEFAULT ' it''s ', bytes bytea DEFAULT 'ab', opens timestamptz DEFAULT '2027-03-01 10:00');
+PREPARE list_defaults AS SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'plan'::regclass AND adnum <> 2;
+EXECUTE list_defaults;
+SET intervalstyle = iso_8601;
+SET TIME ZONE 'Asia/Tokyo';
+EXECUTE list_defaults;
+SELECT column_default FROM information_schema.columns WHERE table_name = 'plan' AND column_name <> 'steps';
+INSERT INTO plan DEFAULT VALUES RETURNING *;
