@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,6 +36,8 @@ class CatalogFunctionContext : public FunctionContext {
   virtual RowGenerator* OpenRoutine(const FunctionCall& call, const Value* arguments) = 0;
   // For a BEFORE ROW trigger, returns NULL or a record in `arena` with the types of the table's columns.
   virtual Value CallTrigger(const TriggerCall& call, memory::Arena& arena) = 0;
+  // Makes the database's owner the current role during `action`.
+  virtual void RunAsOwner(absl::FunctionRef<void()> action) = 0;
 
   // Valid until ReleaseSnapshots.
   const CatalogSnapshot& GetCatalogSnapshot();

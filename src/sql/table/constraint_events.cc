@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/expression/execution_context.h"
 #include "sql/functions/cast.h"
 #include "sql/table/deferrable_key.h"
@@ -188,7 +189,18 @@ class EventHandler {
                   });
   }
 
+  // The action runs as the child's owner, with its BEFORE triggers, defaults and checks. A temporary table
+  // that another role has created must not give that role's code the rights of the database's owner.
   void ChangeChildren(ReferentialAction action, ConstraintEventQueue& queue) {
+    const bool is_owned =
+        !IsTemporarySchema(*snapshot_, child_->schema_oid) || child_->creator_role_oid == kOwnerRoleOid;
+    const bool depends_on_role = !child_->triggers.empty() || !program_->checks.empty() ||
+                                 program_->CallsRoutines() || action == ReferentialAction::kSetDefault;
+    if (!is_owned || !depends_on_role) return WriteChildren(action, queue);
+    context_.functions.RunAsOwner([&] { WriteChildren(action, queue); });
+  }
+
+  void WriteChildren(ReferentialAction action, ConstraintEventQueue& queue) {
     const bool is_delete = event_.kind == Kind::kParentDeleted;
     RowWriter writer;
     writer.Open(context_, *child_, &queue);

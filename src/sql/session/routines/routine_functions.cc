@@ -1,6 +1,8 @@
 // The methods of SessionContext through which expressions and table writers call routines.
+#include "io/fiber.h"
 #include "sql/plpgsql/compiler.h"
 #include "sql/session/routines/routine_call.h"
+#include "sql/session/session_roles.h"
 #include "sql/types/array.h"
 
 namespace tusker::sql {
@@ -60,6 +62,23 @@ RowGenerator* SessionContext::OpenRoutine(const FunctionCall& call, const Value*
                                             : result.IsNull()
                                                 ? call.arena.NewArray<Value>(fields.size())
                                                 : plpgsql::UnpackRecord(result, call.arena).values);
+}
+
+void SessionContext::RunAsOwner(absl::FunctionRef<void()> action) {
+  if (IsOwnerCurrent()) return action();
+  const SettingsPointer initial = session_.data.settings;
+  const auto restore_role = [&] {
+    const io::InterruptionScope no_interruption;
+    SwitchRole(session_, *initial->Find("role"), initial->role_oid, /*is_local=*/true);
+  };
+  SwitchRole(session_, initial->owner_name, kOwnerRoleOid, /*is_local=*/true);
+  try {
+    action();
+  } catch (...) {
+    restore_role();
+    throw;
+  }
+  restore_role();
 }
 
 Value SessionContext::CallTrigger(const TriggerCall& call, memory::Arena& arena) {
