@@ -1,6 +1,7 @@
 """Writes a cluster directory with the stored definitions of two earlier releases.
 
 From tests/: python3 -m formats.make_definitions_archive BIN_DIRECTORY_OF_CFBB598 BIN_DIRECTORY_OF_CE991B7
+With only the second directory, it writes ROUTINE_INDEXES_ARCHIVE.
 """
 
 import sys
@@ -12,9 +13,10 @@ from support.clients import run_psql
 from support.cluster import Cluster
 
 ARCHIVE = DIRECTORY / "definitions.tar.xz"
+ROUTINE_INDEXES_ARCHIVE = DIRECTORY / "routine_indexes.tar.xz"
 
 
-def make_archive(bin_directories: list[Path]) -> None:
+def make_archive(bin_directories: list[Path], script_names: list[str], archive: Path) -> None:
     """Each release opens what its predecessor wrote, and runs its own script."""
     with tempfile.TemporaryDirectory() as temporary_directory:
         previous = None
@@ -24,12 +26,16 @@ def make_archive(bin_directories: list[Path]) -> None:
                 if previous is None:
                     cluster.run("db", "create", DATABASE_NAME)
                 url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
-                run_psql(url, (DIRECTORY / f"definitions_{number}.sql").read_text())
+                run_psql(url, (DIRECTORY / script_names[number - 1]).read_text())
                 cluster.run("down")
                 is_last = number == len(bin_directories)
-                previous = ARCHIVE if is_last else Path(temporary_directory) / f"{number}.tar.xz"
+                previous = archive if is_last else Path(temporary_directory) / f"{number}.tar.xz"
                 pack_cluster(cluster, previous)
 
 
 if __name__ == "__main__":
-    make_archive([Path(argument) for argument in sys.argv[1:]])
+    directories = [Path(argument) for argument in sys.argv[1:]]
+    if len(directories) == 1:
+        make_archive(directories, ["routine_indexes.sql"], ROUTINE_INDEXES_ARCHIVE)
+    else:
+        make_archive(directories, ["definitions_1.sql", "definitions_2.sql"], ARCHIVE)

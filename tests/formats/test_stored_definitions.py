@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from formats.make_archive import DATABASE_NAME, DIRECTORY, reserve_ports
-from formats.make_definitions_archive import ARCHIVE
+from formats.make_definitions_archive import ARCHIVE, ROUTINE_INDEXES_ARCHIVE
 from support.clients import run_client, run_psql
 from support.cluster import Cluster, wait_until
 
@@ -97,3 +97,27 @@ def test_earlier_definitions_keep_their_meaning(postgresql) -> None:
         run_psql(url, SCHEMA_CHANGES)
         assert run_psql(url, READS) == expected
         assert run_psql(restore_dump(), READS) == expected
+
+
+def test_earlier_indexes_on_routines_are_rebuilt() -> None:
+    expected_rows = {
+        "SELECT id FROM account WHERE normalize_login(login) = 'Émile'": [(1,)],
+        "SELECT count(*) FROM seat WHERE get_rank(id) > 0 AND get_rank(id) < 3": [(1,)],
+    }
+    with Cluster(ports=reserve_ports(), archive=ROUTINE_INDEXES_ARCHIVE) as cluster:
+        url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("SET enable_seqscan = off")
+            for index_name, (query, rows) in zip(("account_login", "seat_rank"), expected_rows.items()):
+
+                def is_index_used() -> bool:
+                    with pytest.raises(psycopg.errors.UniqueViolation):
+                        connection.execute("INSERT INTO account VALUES (0, 'Émile')")
+                    is_used = index_name in str(connection.execute("EXPLAIN " + query).fetchall())
+                    assert connection.execute(query).fetchall() == rows
+                    return is_used
+
+                wait_until(is_index_used)
+            connection.execute("INSERT INTO seat VALUES (1)")
+            for table in ("account", "seat"):
+                assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []

@@ -38,12 +38,14 @@ def test_regclass_literal_of_a_standard_body_takes_no_lock(connection, database_
 
 
 def test_holdable_cursor_without_side_effects_allows_an_increment(connection, database_url):
-    connection.execute("CREATE TABLE total AS SELECT 0 AS value")
+    connection.execute("""CREATE TABLE total (id int PRIMARY KEY, value int); INSERT INTO total VALUES (1, 0);
+                          CREATE TABLE seat AS SELECT generate_series(1, 3) AS id""")
     with psycopg.connect(database_url) as reader:
-        reader.execute("DECLARE draws CURSOR WITH HOLD FOR SELECT random() FROM generate_series(1, 3)")
+        reader.execute("DECLARE draws CURSOR WITH HOLD FOR SELECT random() FROM seat")
         reader.execute("FETCH 1 FROM draws")
         connection.execute("UPDATE total SET value = value + 1")
-        assert reader.execute("UPDATE total SET value = value + 1 RETURNING value").fetchone() == (2,)
+        increment = "UPDATE total SET value = value + 1 WHERE id = 1 RETURNING value"
+        assert reader.execute(increment).fetchone() == (2,)
         assert reader.execute("FETCH ALL FROM draws").rowcount == 2
 
 

@@ -27,6 +27,8 @@ struct BindContext {
   // needs no privileges, and need not be able to modify or lock its targets.
   NameBindings* bindings = nullptr;
   const Table* defined_view = nullptr;  // The view whose own query is being bound, if any.
+  // For an index that an earlier release built, whose routines did not take their arguments' collation.
+  bool ignores_argument_collations = false;
 };
 
 // For the syntax trees of text that the catalog stores.

@@ -1,12 +1,18 @@
 #pragma once
 
-#include "sql/catalog/descriptors.h"
+#include "sql/catalog/catalog_snapshot.h"
 
 namespace tusker::sql {
 
-// Whether release 0.1.0 may have computed the index's entries with a function whose results have changed
-// since: a regular expression, a time zone conversion or a power. No query reads such an index until it is
-// rebuilt.
-bool IsIndexOutdated(const Index& index);
+// Whether an earlier release has built the index, and its entries may not be the ones that this release
+// computes:
+// - 0.1.0 had other results for regular expressions, time zone conversions and powers;
+// - a routine did not take the collation of its arguments;
+// - with routines in both a key and the predicate, entries of deleted rows could stay.
+// No query reads such an index until it is rebuilt.
+bool IsIndexOutdated(const CatalogSnapshot& catalog, const Table& table, const Index& index);
+
+// `text` is a stored expression, or empty.
+bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text);
 
 }  // namespace tusker::sql

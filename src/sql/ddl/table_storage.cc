@@ -1,8 +1,6 @@
 #include "sql/ddl/table_storage.h"
 
-#include <algorithm>
-
-#include "sql/catalog/expression_references.h"
+#include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/compiled_expression.h"
 
@@ -10,10 +8,7 @@ namespace tusker::sql {
 namespace {
 
 void CreateOwnTrees(const SchemaChange& change, Index& index) {
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  const bool calls_routines =
-      std::ranges::any_of(FindReferences(*catalog, index.predicate).object_oids,
-                          [&](Oid oid) { return catalog->FindRoutine(oid) != nullptr; });
+  const bool calls_routines = CallsRoutine(*change.GetCatalog(), index.predicate);
   index.tree_id = change.GetTransaction().CreateTree();
   index.reverse_tree_id = calls_routines ? change.GetTransaction().CreateTree() : 0;
 }

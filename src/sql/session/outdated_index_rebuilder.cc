@@ -17,7 +17,7 @@ OutdatedIndexRebuilder::OutdatedIndexRebuilder(Database& database, io::EventLoop
   const std::shared_ptr<const CatalogSnapshot> catalog = database.GetCatalog().GetSnapshot();
   for (const auto& [oid, table] : catalog->GetTables()) {
     for (const Index& index : table->indexes) {
-      if (IsIndexOutdated(index)) index_oids.push_back(index.oid);
+      if (IsIndexOutdated(*catalog, *table, index)) index_oids.push_back(index.oid);
     }
   }
   if (!index_oids.empty()) fiber_.Spawn(loop, [this, index_oids] { RebuildIndexes(index_oids); });
@@ -46,7 +46,7 @@ void OutdatedIndexRebuilder::RebuildIndexes(std::vector<Oid> index_oids) {
 bool OutdatedIndexRebuilder::TryRebuildIndex(Oid index_oid) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
   const auto [table, index] = catalog->FindIndex(index_oid);
-  if (index == nullptr || !IsIndexOutdated(*index)) return true;
+  if (index == nullptr || !IsIndexOutdated(*catalog, *table, *index)) return true;
   const std::string name = FormatQualifiedName(*catalog, table->schema_oid, index->name);
   try {
     // The parameters override the database's defaults. Other statements queue behind the lock request.
@@ -67,7 +67,8 @@ bool OutdatedIndexRebuilder::TryRebuildIndex(Oid index_oid) {
     LogWarning("could not rebuild index {}, which no query reads until REINDEX succeeds: {}", name,
                error.message);
     // The rows themselves violate the index, or its expression fails on them.
-    return error.sqlstate.GetCode().starts_with("22") || error.sqlstate.GetCode().starts_with("23");
+    constexpr std::string_view kPermanentClasses[] = {"0A", "20", "21", "22", "23", "2F", "42", "P0"};
+    return std::ranges::count(kPermanentClasses, error.sqlstate.GetCode().substr(0, 2)) > 0;
   }
 }
 

@@ -107,7 +107,9 @@ const CompiledExpression* WriteProgram::Compile(std::string_view text, Expressio
   return CompileExpression(*bound, statement_->arena);
 }
 
-IndexProgram WriteProgram::CompileIndex(const Index& index, const BindContext& context) {
+IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context) {
+  // Until such an index is rebuilt, its entries and its uniqueness keep their meaning.
+  context.ignores_argument_collations = !index.has_current_functions;
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
                        .is_referenceable = index.is_unique && index.predicate.empty()};

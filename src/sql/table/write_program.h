@@ -110,7 +110,7 @@ class WriteProgram : public DerivedState::Base {
  private:
   const CompiledExpression* Compile(std::string_view text, ExpressionRequest request,
                                     const BindContext& context, std::vector<int>* input_columns = nullptr);
-  IndexProgram CompileIndex(const Index& index, const BindContext& context);
+  IndexProgram CompileIndex(const Index& index, BindContext context);
 
   // Whether binding the expressions against `catalog` would give the same result.
   bool IsCurrent(const CatalogSnapshot& catalog) const;

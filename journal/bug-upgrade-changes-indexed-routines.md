@@ -1,0 +1,12 @@
+# After an upgrade, an index on a routine of a `COLLATE "C"` column missed rows
+
+Found by the independent test of the operator's tools.
+
+- **Symptom.** With a unique index on `normalize_login(login)`, a lookup missed `'Émile'` after the upgrade from ce991b7, and a second one committed.
+- **Cause.** A routine now takes its arguments' collation, as in PostgreSQL, so `lower` inside it gave another result than the stored entry.
+- **Fix.** Such an index of an earlier release counts as outdated: no query reads it, and the compute rebuilds it after its start. Until then its writers compute
+  the old results, so it goes on refusing duplicates. A partial index with routines in both a key and its predicate is rebuilt too, which removes the entries that
+  deleted rows have left and gives it a reverse tree.
+- **Rejected.** Rebuilding every index that calls a routine would lock many tables for nothing.
+- **Cost.** Each such index locks its table once, while it is rebuilt. Not measured. Stored generated columns keep their values.
+- **Test.** `test_earlier_indexes_on_routines_are_rebuilt` in `tests/formats/test_stored_definitions.py`, on data that ce991b7 wrote.
