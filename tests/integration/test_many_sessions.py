@@ -10,7 +10,7 @@ import psycopg
 import pytest
 from psycopg import pq
 
-from support.cap_monitor import CapMonitor, expect_occasional_excess
+from support.cap_monitor import CapMonitor
 from support.cluster import read_memory_bytes, wait_until
 
 SESSION_COUNT = 20_000
@@ -155,7 +155,7 @@ def test_20000_sessions(cluster, database_name, database_url):
 
         cluster.resize_database(database_name, 2, 64)
         queue_all_sessions_for_one_row(connection, sessions)
-        with expect_occasional_excess(CapMonitor(cluster, database_name, database_url)):
+        with CapMonitor(cluster, database_name, database_url):
             cluster.resize_database(database_name, 2, 2, wait=False)
             status = wait_until(lambda: get_settled_status(cluster, database_name))
             assert status["units"] == 2 or re.search("sessions|links|locks|stacks", status["resize_reason"])

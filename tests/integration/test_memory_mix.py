@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.cap_monitor import CapMonitor, expect_occasional_excess
+from support.cap_monitor import CapMonitor
 from support.cluster import BIN_DIRECTORY
 
 pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
@@ -129,7 +129,7 @@ def test_random_mix(cluster, database_name, database_url, seed):
                 f"FROM generate_series(1, {TABLE_BYTES // size_bytes}) n")
         cluster.resize_database(database_name, 1, 2)
         monitor = CapMonitor(cluster, database_name, database_url)
-        with expect_occasional_excess(monitor), ThreadPoolExecutor(256) as executor:
+        with monitor, ThreadPoolExecutor(256) as executor:
             background = [executor.submit(stall_reader, *query) for query in stalled_queries]
             background.append(executor.submit(change_maximum))
             try:
