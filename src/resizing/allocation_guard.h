@@ -1,5 +1,5 @@
 // Keeps memory that is allocated without a reservation under the cap, so that no function has to remember
-// one. tusker-compute calls it from operator new (compute/main.cc).
+// one. tusker-compute calls it from operator new (compute/allocation_hooks.cc).
 #pragma once
 
 #include <cstddef>
