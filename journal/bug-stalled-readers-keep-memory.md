@@ -16,7 +16,6 @@ and frees its operators. It stays paused, so a cancel request or `statement_time
 | Start a spill every 200 ms | Tried. Seven ran at once, each got half of its buffers, and they failed with 53200. They now take turns. |
 | Copy each row into the store | Tried. It took twice the row's size, which the last reader had not always left. Long rows now go to the file in pieces of 30 KiB. |
 
-**Cost.** The result takes space on the host's disk, and fails with 53400 if it does not fit. A portal with a row limit and a `FETCH` are not spilled, since
-their clients may never ask for the rest. Speed was not measured.
+**Cost.** The result takes space on the host's disk (see bug-spill-fails-paused-reader.md). Speed was not measured.
 
 **Tests.** `test_stalled_readers_free_their_memory`, `test_memory_mix.py`.

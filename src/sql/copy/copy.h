@@ -47,7 +47,8 @@ class CopyOut {
 
   // Appends the payload of the next CopyData message to `output`. Returns false at the end.
   bool ReadMessage(std::string& output);
-  // Reads the remaining rows into a temporary file, from which ReadMessage continues. May be repeated.
+  // Reads the remaining rows into a temporary file, as far as the disk has room. ReadMessage continues from
+  // there. May be repeated.
   void SpillRemainingMessages();
   int64_t GetRowCount() const;
 

@@ -31,16 +31,31 @@ class CopyOut::Implementation {
   int64_t GetRowCount() const { return row_count_; }
 
   bool ReadMessage(std::string& output) {
-    if (spilled_index_ == spilled_messages_.GetRecordCount()) return ProduceMessage(output);
-    output.append(spilled_reader_.Read(spilled_index_++));
+    if (spilled_index_ < spilled_messages_.GetRecordCount()) {
+      output.append(spilled_reader_.Read(spilled_index_++));
+    } else if (has_unspilled_row_) {
+      has_unspilled_row_ = false;
+      AppendRow(output);
+    } else {
+      return ProduceMessage(output);
+    }
     return true;
   }
 
   void SpillRemainingMessages() {
     spilled_reader_.ReleaseMemory();
-    spilled_messages_.Spill();
-    for (std::string message; ProduceMessage(message); message.clear()) spilled_messages_.Append(message);
-    spilled_messages_.Spill();
+    if (spilled_index_ == spilled_messages_.GetRecordCount()) {
+      spilled_messages_.Clear();
+      spilled_index_ = 0;
+    }
+    for (std::string message; has_unspilled_row_ || ReadRow(); message.clear()) {
+      AppendRow(message);
+      const std::string_view record = message;
+      has_unspilled_row_ = !spilled_messages_.TryAppendSpilled({&record, 1});
+      if (has_unspilled_row_) break;
+    }
+    spilled_messages_.TrySpill();
+    if (has_unspilled_row_) return;
     execution_.reset();
     cursor_.reset();
   }
@@ -60,10 +75,11 @@ class CopyOut::Implementation {
       if (IsBinary()) AppendBigEndian<int16_t>(output, -1);
       return IsBinary();
     }
-    ++row_count_;
-    IsBinary() ? AppendBinaryRow(output) : AppendLine(output);
+    AppendRow(output);
     return true;
   }
+
+  void AppendRow(std::string& output) { IsBinary() ? AppendBinaryRow(output) : AppendLine(output); }
 
   void OpenTable(const ast::CopyStatement& statement) {
     target_ = OpenCopyTarget(context_, statement);
@@ -89,17 +105,20 @@ class CopyOut::Implementation {
   }
 
   bool ReadRow() {
-    if (execution_ != nullptr) {
-      row_ = execution_->Next();
-      return row_ != nullptr;
-    }
-    if (!cursor_->Next()) return false;
+    if (!is_exhausted_) row_ = execution_ != nullptr ? execution_->Next() : ReadTableRow();
+    is_exhausted_ = row_ == nullptr;
+    if (!is_exhausted_) ++row_count_;
+    return !is_exhausted_;
+  }
+
+  const Value* ReadTableRow() {
+    if (!cursor_->Next()) return nullptr;
     const transaction::RowView stored_row = cursor_->GetRow();
     for (size_t position = 0; position < table_row_.size(); ++position) {
       table_row_[position] = program_->DecodeColumn(stored_row, target_.columns[position]);
     }
-    row_ = table_row_.data();
-    return true;
+    static constexpr Value kRowWithoutColumns;
+    return table_row_.empty() ? &kRowWithoutColumns : table_row_.data();
   }
 
   void AppendHeaderLine(std::string& output) const {
@@ -154,7 +173,9 @@ class CopyOut::Implementation {
 
   const Value* row_ = nullptr;
   bool has_started_ = false;
+  bool is_exhausted_ = false;
   bool has_ended_ = false;
+  bool has_unspilled_row_ = false;  // `row_` follows the spilled messages.
   int64_t row_count_ = 0;
 };
 

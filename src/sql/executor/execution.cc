@@ -14,7 +14,9 @@ const Value* Execution::Next() { return state_->Next(); }
 
 void Execution::BufferRemainingRows() { state_->BufferRemainingRows(); }
 
-void Execution::SpillRemainingRows() { state_->SpillRemainingRows(); }
+bool Execution::SpillRemainingRows(uint64_t requested_count) {
+  return state_->SpillRemainingRows(requested_count);
+}
 
 uint64_t Execution::GetRowCount() const { return state_->GetRowCount(); }
 

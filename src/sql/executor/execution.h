@@ -34,8 +34,10 @@ class Execution {
   // execution no longer uses the transaction. For a portal that suspends a statement with modifications, and
   // for cursors WITH HOLD.
   void BufferRemainingRows();
-  // Likewise, but keeps no row in memory. Invalidates the last row. May be repeated.
-  void SpillRemainingRows();
+  // Moves the remaining rows to a temporary file, as far as the disk has room, and returns whether that has
+  // completed the statement. The client has asked for the next `requested_count`. It reads more only for a
+  // few seconds, and if nobody could tell. Invalidates the last row. May be repeated.
+  bool SpillRemainingRows(uint64_t requested_count);
 
   // For the command tag: the rows that the outermost modification has changed, or that a query has returned.
   uint64_t GetRowCount() const;

@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "common/check.h"
+#include "common/error.h"
 #include "sql/catalog/table_access.h"
 #include "sql/executor/cte_rows.h"
 #include "sql/executor/operator.h"
@@ -118,6 +120,9 @@ struct ExecutionState::BufferedRows {
   RowStore store;
   RowStore::Reader reader{store};
   uint64_t next_index = 0;
+  // What follows the stored rows.
+  bool has_row_in_slots = false;
+  std::optional<Error> error;
 };
 
 ExecutionState::ExecutionState(const Plan& plan, ExecutionContext& context, std::span<const Value> parameters,
@@ -148,22 +153,42 @@ void ExecutionState::Start() {
 }
 
 const Value* ExecutionState::Next() {
-  if (is_complete_) {
-    if (buffered_rows_ == nullptr || buffered_rows_->next_index == buffered_rows_->store.GetRecordCount())
-      return nullptr;
+  if (buffered_rows_ != nullptr && buffered_rows_->next_index < buffered_rows_->store.GetRecordCount()) {
     const char* input = buffered_rows_->reader.Read(buffered_rows_->next_index++).data();
     for (size_t index = 0; index < tree_.outputs.size(); ++index) input = ReadValue(input, row_[index]);
     return row_;
   }
+  if (!ProduceRow()) return nullptr;
+  for (size_t index = 0; index < tree_.outputs.size(); ++index) row_[index] = slots_[tree_.outputs[index]];
+  return row_;
+}
+
+bool ExecutionState::ProduceRow() {
+  if (buffered_rows_ != nullptr) {
+    if (buffered_rows_->error) throw Error(*buffered_rows_->error);
+    if (std::exchange(buffered_rows_->has_row_in_slots, false)) return true;
+  }
+  if (is_complete_) return false;
   if (root_ == nullptr) Start();
   while (root_->Next()) {
     if (!tree_.returns_rows) continue;
     if (!tree_.is_modification) ++row_count_;
-    for (size_t index = 0; index < tree_.outputs.size(); ++index) row_[index] = slots_[tree_.outputs[index]];
-    return row_;
+    return true;
   }
   Complete();
-  return nullptr;
+  return false;
+}
+
+bool ExecutionState::ProduceUnrequestedRow() {
+  try {
+    return ProduceRow();
+  } catch (Error& error) {
+    // A cancel request and a timeout are meant for the running statement.
+    if (error.sqlstate.GetCode().starts_with("57")) throw;
+    buffered_rows_->error = std::move(error);
+  }
+  DestroyObjects();
+  return false;
 }
 
 void ExecutionState::Complete() {
@@ -177,23 +202,45 @@ void ExecutionState::Complete() {
   is_complete_ = true;
 }
 
-void ExecutionState::BufferRemainingRows(bool should_spill) {
-  if (is_complete_) return;
-  auto* rows = arena_.New<BufferedRows>(context_);
-  if (should_spill) rows->store.Spill();
-  std::string record;
-  for (std::vector<std::string_view> parts; Next() != nullptr;) {
-    ListEncodedParts(tree_.outputs, slots_, record, parts);
-    rows->store.AppendParts(parts);
-  }
-  buffered_rows_ = rows;
+ExecutionState::BufferedRows& ExecutionState::GetBufferedRows() {
+  if (buffered_rows_ == nullptr) buffered_rows_ = arena_.New<BufferedRows>(context_);
+  return *buffered_rows_;
 }
 
-void ExecutionState::SpillRemainingRows() {
-  BufferRemainingRows(/*should_spill=*/true);
-  if (buffered_rows_ == nullptr) return;
-  buffered_rows_->reader.ReleaseMemory();
-  buffered_rows_->store.Spill();
+void ExecutionState::BufferRemainingRows() {
+  if (is_complete_) return;
+  RowStore& store = GetBufferedRows().store;
+  std::string record;
+  for (std::vector<std::string_view> parts; ProduceRow();) {
+    ListEncodedParts(tree_.outputs, slots_, record, parts);
+    store.AppendParts(parts);
+  }
+}
+
+bool ExecutionState::SpillRemainingRows(uint64_t requested_count) {
+  constexpr int64_t kMaxReadAheadNs = 2 * kSecond;
+  BufferedRows& rows = GetBufferedRows();
+  rows.reader.ReleaseMemory();
+  if (rows.next_index == rows.store.GetRecordCount()) {
+    rows.store.Clear();
+    rows.next_index = 0;
+  }
+  rows.store.TrySpill();
+  const BoundStatement& statement = plan_.GetStatement();
+  const bool may_read_ahead = !statement.has_modification && !statement.has_row_locks &&
+                              !tree_.calls_routines && !IsVolatile(*statement.query);
+  const int64_t deadline_ns = io::GetMonotonicNs() + kMaxReadAheadNs;
+  std::string record;
+  for (std::vector<std::string_view> parts; !rows.error;) {
+    const bool is_requested = rows.store.GetRecordCount() - rows.next_index < requested_count;
+    if (!is_requested && (!may_read_ahead || io::GetMonotonicNs() >= deadline_ns)) break;
+    if (!(is_requested ? ProduceRow() : ProduceUnrequestedRow())) break;
+    ListEncodedParts(tree_.outputs, slots_, record, parts);
+    rows.has_row_in_slots = !rows.store.TryAppendSpilled(parts);
+    if (rows.has_row_in_slots) break;
+  }
+  rows.store.TrySpill();
+  return is_complete_;
 }
 
 void ExecutionState::DestroyObjects() {

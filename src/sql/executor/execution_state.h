@@ -47,8 +47,8 @@ class ExecutionState final : public SubqueryRunner {
 
   // See Execution.
   const Value* Next();
-  void BufferRemainingRows(bool should_spill = false);
-  void SpillRemainingRows();
+  void BufferRemainingRows();
+  bool SpillRemainingRows(uint64_t requested_count);
   uint64_t GetRowCount() const { return row_count_; }
 
   // The rest is for operators.
@@ -120,6 +120,11 @@ class ExecutionState final : public SubqueryRunner {
     return std::exchange(inline_memory_, inline_memory_.subspan(byte_count)).data();
   }
   void Start();
+  // Leaves the next row that is not buffered in the slots, or completes the statement and returns false.
+  bool ProduceRow();
+  // Likewise. An error of the query is kept for Next, in case the client asks for that row.
+  bool ProduceUnrequestedRow();
+  BufferedRows& GetBufferedRows();
   void Complete();
   void DestroyObjects();
 

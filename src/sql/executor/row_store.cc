@@ -1,9 +1,12 @@
 #include "sql/executor/row_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "common/encoding.h"
+#include "common/error.h"
 #include "io/fiber.h"
 
 namespace tusker::sql {
@@ -13,8 +16,9 @@ constexpr int64_t kMinChunkBytes = 1 * kKiB;
 constexpr int64_t kMaxChunkBytes = 128 * kKiB;
 // Fits a block of a spill file, with its header.
 constexpr int64_t kPieceBytes = 30 * kKiB;
-// After Spill, chunks grow beyond that only to keep their list short.
+// While spilling, chunks grow beyond that only to keep their list short.
 constexpr int64_t kSpilledChunkDivisor = 1024;
+constexpr int64_t kDiskCheckIntervalBytes = kMiB;
 // Small stores are common, and are not worth the accountant's shared counters.
 constexpr int64_t kUnchargedBytes = 4 * kKiB;
 
@@ -85,9 +89,35 @@ void RowStore::AppendToFile(std::span<const std::string_view> parts, size_t reco
   ++record_count_;
 }
 
-void RowStore::Spill() {
+bool RowStore::TryWrite(int64_t byte_count, absl::FunctionRef<void()> write) {
+  if (byte_count > optional_bytes_) {
+    optional_bytes_ = std::min(GetOptionalSpillBytes(space_, file_ != nullptr ? file_->GetWrittenBytes() : 0),
+                               byte_count + kDiskCheckIntervalBytes);
+    if (byte_count > optional_bytes_) return false;
+  }
+  optional_bytes_ -= byte_count;
   is_spilling_ = true;
-  SpillChunks();
+  const absl::Cleanup stop_spilling = [this] { is_spilling_ = false; };
+  try {
+    write();
+    return true;
+  } catch (const Error& error) {
+    if (error.sqlstate != sqlstate::kConfigurationLimitExceeded && error.sqlstate != sqlstate::kDiskFull &&
+        error.sqlstate != sqlstate::kIoError) {
+      throw;
+    }
+    return false;
+  }
+}
+
+void RowStore::TrySpill() {
+  if (resident_bytes_ > kUnchargedBytes) TryWrite(resident_bytes_, [this] { SpillChunks(); });
+}
+
+bool RowStore::TryAppendSpilled(std::span<const std::string_view> parts) {
+  size_t record_bytes = sizeof(uint32_t);
+  for (const std::string_view part : parts) record_bytes += part.size();
+  return TryWrite(static_cast<int64_t>(record_bytes), [&] { AppendParts(parts); });
 }
 
 void RowStore::Clear() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -43,8 +45,12 @@ class RowStore {
   void AppendParts(std::span<const std::string_view> parts);
   uint64_t GetRecordCount() const { return record_count_; }
   void Clear();
-  // Moves the records to the file. From now on, an append needs little memory, however long its record.
-  void Spill();
+
+  // For an owner that spills only to free memory. A disk that is short or fails is no error for these.
+  // Moves the records to the file, if they fit.
+  void TrySpill();
+  // Appends one record with little memory, however long it is. Returns false, without it, if it does not fit.
+  [[nodiscard]] bool TryAppendSpilled(std::span<const std::string_view> parts);
 
  private:
   using Chunk = Reader::Chunk;
@@ -55,6 +61,8 @@ class RowStore {
     SpillFile::Extent extent;
   };
 
+  // Runs `write`, which adds about `byte_count` to the file. Returns false if the disk has not taken them.
+  bool TryWrite(int64_t byte_count, absl::FunctionRef<void()> write);
   void AddChunk(size_t record_bytes);
   void SpillChunks();
   void AppendToFile(std::span<const std::string_view> parts, size_t record_bytes);
@@ -67,8 +75,9 @@ class RowStore {
   int64_t resident_bytes_ = 0;
   int64_t total_bytes_ = 0;
   uint64_t record_count_ = 0;
-  uint64_t generation_ = 0;  // Counts the calls of Clear.
-  bool is_spilling_ = false;
+  uint64_t generation_ = 0;     // Counts the calls of Clear.
+  int64_t optional_bytes_ = 0;  // What TryWrite may write before it looks at the disk again.
+  bool is_spilling_ = false;    // During TryWrite.
   std::unique_ptr<SpillFile> file_;
 };
 

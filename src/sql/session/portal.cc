@@ -1,5 +1,7 @@
 #include "sql/session/portal.h"
 
+#include <algorithm>
+
 #include "sql/executor/row_codec.h"
 
 namespace tusker::sql {
@@ -42,6 +44,12 @@ const Value* StoredRows::Read(uint64_t index) {
   return row_.empty() ? &kRowWithoutColumns : row_.data();
 }
 
+void StoredRows::TrySpill() {
+  reader_.ReleaseMemory();
+  std::string().swap(record_);
+  store_.TrySpill();
+}
+
 Workspace& Portal::GetWorkspace(bool is_lock_holder) {
   if (workspace == nullptr) workspace = workspace_pool.Acquire(is_lock_holder);
   return *workspace;
@@ -51,6 +59,13 @@ void Portal::ReleaseExecution() {
   copy_in.reset();
   copy_out.reset();
   if (workspace != nullptr) ReleaseWorkspace(workspace_pool, std::exchange(workspace, nullptr));
+}
+
+void Portal::ReleaseParameters(memory::Accountant& accountant) {
+  parameters.clear();
+  std::string().swap(parameter_bytes);
+  std::destroy_at(&arena);  // Reset would keep a block.
+  std::construct_at(&arena, accountant, memory::Consumer::kSessions);
 }
 
 void ReleaseWorkspace(ObjectPool<Workspace>& pool, ObjectPool<Workspace>::Entry* workspace) {
@@ -85,6 +100,16 @@ const Value* SeekPortal(Portal& portal, uint64_t position) {
   }
   portal.position = position;
   return position == 0 ? nullptr : portal.stored_rows->Read(position - 1);
+}
+
+bool SpillPortal(Portal& portal, uint64_t requested_count) {
+  if (portal.stored_rows != nullptr) portal.stored_rows->TrySpill();
+  if (portal.is_exhausted) return false;
+  requested_count -= std::min(requested_count, portal.produced_count - portal.position);
+  portal.is_producing = true;
+  const bool is_complete = portal.workspace->execution->SpillRemainingRows(requested_count);
+  portal.is_producing = false;
+  return is_complete;
 }
 
 void ValidateFormatCount(Formats formats, size_t column_count) {

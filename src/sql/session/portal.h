@@ -45,6 +45,8 @@ class StoredRows {
   void Append(const Value* row);
   // The result is valid until the next call.
   const Value* Read(uint64_t index);
+  // Frees their memory, as far as the disk has room.
+  void TrySpill();
 
  private:
   RowStore store_;
@@ -64,6 +66,8 @@ struct Portal {
   Workspace& GetWorkspace(bool is_lock_holder);
   // Destroys the execution and the COPY state. Leaves the engine's statement open, for a rerun.
   void ReleaseExecution();
+  // For the unnamed portal of a query that has run to its end.
+  void ReleaseParameters(memory::Accountant& accountant);
   void SetOwnColumns(std::vector<ResultColumn> own_columns) {
     columns = *arena.New<std::vector<ResultColumn>>(std::move(own_columns));
   }
@@ -120,6 +124,9 @@ struct Portal {
 const Value* StepPortal(Portal& portal, bool is_backward);
 // Moves to row `position`, from 1, and returns it. Only a portal with stored rows can move backward.
 const Value* SeekPortal(Portal& portal, uint64_t position);
+// For a client that has asked for `requested_count` more rows and does not read them. Frees the portal's
+// memory as Execution::SpillRemainingRows does, and returns whether that has completed the statement.
+bool SpillPortal(Portal& portal, uint64_t requested_count);
 // Throws 08P01 unless the formats of a Bind message fit the result.
 void ValidateFormatCount(Formats formats, size_t column_count);
 void EndEngineStatement(Portal& portal);

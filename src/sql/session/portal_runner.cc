@@ -112,13 +112,17 @@ Progress SendCopyData(ActiveSession& session, Portal& portal) {
   return Progress::kDone;
 }
 
-// Completes a paused statement into a temporary file. It stays paused, so that it can still be canceled.
-void SpillResult(const ActiveSession& session, Portal& portal) {
+// Continues a paused statement into a temporary file. It stays paused, so that it can still be canceled.
+void SpillResult(ActiveSession& session, Portal& portal) {
   if (portal.source == Portal::Source::kCopyOut) return portal.copy_out->SpillRemainingMessages();
-  // A client that sets a row limit may never ask for the rest.
-  if (portal.source != Portal::Source::kRows || session.row_limit != 0 || portal.is_exhausted) return;
-  portal.workspace->execution->SpillRemainingRows();
-  EndEngineStatement(portal);
+  if (portal.source == Portal::Source::kFetch) {
+    SpillPortal(ResumeFetchedCursor(session, portal),
+                portal.is_fetching_backward ? 0 : portal.remaining_fetch_count);
+  } else if (portal.source == Portal::Source::kRows) {
+    const uint64_t requested_count =
+        session.row_limit == 0 ? UINT64_MAX : session.row_limit - session.sent_row_count;
+    if (SpillPortal(portal, requested_count)) EndEngineStatement(portal);
+  }
 }
 
 Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_mark) {

@@ -50,6 +50,16 @@ void RequireShareOfDisk(const SpillSpace& space) {
 
 }  // namespace
 
+int64_t GetOptionalSpillBytes(const SpillSpace& space, int64_t file_bytes) {
+  const int64_t used_bytes = space.used_bytes;
+  int64_t share_bytes = space.quota_bytes;
+  std::error_code error;
+  const uintmax_t free_bytes = std::filesystem::space(space.directory, error).available;
+  if (!error) share_bytes = std::min(share_bytes, (used_bytes + static_cast<int64_t>(free_bytes)) / 2);
+  const int64_t other_bytes = std::max<int64_t>(used_bytes - file_bytes, 0);
+  return (share_bytes * 3 / 4 - other_bytes) * 2 / 3 - file_bytes;
+}
+
 int64_t GetOperatorLimitBytes(const memory::Accountant& accountant, int64_t held_bytes) {
   constexpr int64_t kSharedBudgetCount = 3;
   const int64_t budget_bytes = accountant.GetOperatorBudgetBytes();

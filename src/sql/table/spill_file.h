@@ -21,6 +21,10 @@ struct SpillSpace {
   std::atomic<int64_t> used_bytes{0};
 };
 
+// How much more a file of `file_bytes` may take whose owner could do without it. That leaves room for the
+// operators that have to spill, and for other such files.
+int64_t GetOptionalSpillBytes(const SpillSpace& space, int64_t file_bytes);
+
 // An operator may always hold this much, waiting for it if need be.
 inline constexpr int64_t kMinOperatorBytes = 256 * kKiB;
 
@@ -51,6 +55,7 @@ class SpillFile {
   void Append(std::string_view key, std::string_view payload);
   // Writes and frees the buffer. Returns the offset at which the next record will start.
   uint64_t Flush();
+  int64_t GetWrittenBytes() const { return static_cast<int64_t>(size_bytes_); }
 
  private:
   friend class SpillReader;

@@ -1,0 +1,75 @@
+"""A client that stops reading gets every row in the end, and leaves its memory to others meanwhile."""
+
+import contextlib
+import hashlib
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from fault_support import FaultShim
+from test_memory_progress import STALL_TIMEOUT_SECONDS, connect, get_value, make_aggregate
+from wire_client import FLUSH, SYNC, WireClient, make_bind, make_execute, make_parse, make_query
+
+from support.cluster import BIN_DIRECTORY
+
+pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
+
+
+def read_row_ids(client, last_type="Z"):
+    """Returns the first number of each row, and the types of the other messages with any SQLSTATE."""
+    row_ids, others = [], ""
+    for message_type, body in client.read_messages(last_type, 1):
+        if message_type in "Dd":
+            row_id = int(body[6:6 + body[5]] if message_type == "D" else body.split(b"\t")[0])
+            assert hashlib.md5(b"%d" % row_id).hexdigest().encode() in body[-70:]
+            row_ids.append(row_id)
+        else:
+            others += body.split(b"\0")[2].decode() if message_type == "E" else message_type
+    return row_ids, others
+
+
+def test_paused_readers_whose_results_exceed_the_disk_get_every_row(start_cluster, tmp_path):
+    cluster, shim = start_cluster("--gateways", "1"), FaultShim(tmp_path)
+    shim.restart_node(cluster, "agent-1")
+    url = cluster.create_database("a", min_units=2, max_units=2)
+    shim.set_fault("free-bytes", 20 * 2**20)
+    query = "SELECT n, repeat(md5(n::text), 6250) FROM generate_series(1, 500) n"
+
+    def run_large_statements(deadline):
+        with psycopg.connect(url, autocommit=True) as connection:
+            while time.monotonic() < deadline:
+                connection.execute("SELECT length(repeat(md5(random()::text), 250000)), pg_sleep(0.1)")
+
+    with contextlib.closing(WireClient(url)) as reader, contextlib.closing(WireClient(url)) as copier:
+        for client, text in ((reader, query), (copier, f"COPY ({query}) TO STDOUT")):
+            client.send(make_query(text))
+            assert select.select([client.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+        with ThreadPoolExecutor(6) as executor:
+            list(executor.map(run_large_statements, [time.monotonic() + 4] * 6))
+        assert read_row_ids(reader) == (list(range(1, 501)), "TCZ")
+        assert read_row_ids(copier) == (list(range(1, 501)), "HcCZ")
+
+
+@pytest.mark.parametrize("is_cursor", [True, False], ids=["fetch", "row_limit"])
+def test_unread_part_of_a_result_frees_its_memory(cluster, database_name, database_url, is_cursor):
+    cluster.resize_database(database_name, 2, 2)
+    # The reader must not learn of the last row's error before it asks for that row.
+    query = "SELECT n, repeat(md5(n::text), 31250 + 0 / (n - 14)) FROM generate_series(1, 14) n"
+    with connect(database_url) as connection, contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(contextlib.closing(WireClient(database_url))) for _ in range(16)]
+        for reader in readers:
+            if is_cursor:
+                reader.exchange(make_query(f"BEGIN; DECLARE c CURSOR FOR {query}"))
+                reader.send(make_query("FETCH 12 c"))
+            else:
+                reader.send(make_parse("", query) + make_bind("", "") + make_execute("", 12) + FLUSH)
+            assert select.select([reader.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+        connection.execute(f"SET statement_timeout = '{STALL_TIMEOUT_SECONDS}s'")
+        assert get_value(connection, make_aggregate(11)) == 11_000_000
+        for reader in readers:
+            assert read_row_ids(reader, "Z" if is_cursor else "s") == (
+                list(range(1, 13)), "TCZ" if is_cursor else "12s")
+            reader.send(make_query("FETCH ALL c") if is_cursor else make_execute("") + SYNC)
+            assert read_row_ids(reader) == ([13], "TC22012Z" if is_cursor else "C22012Z")
