@@ -12,11 +12,10 @@ With only that, the messages ran one at a time, each after a round trip to the g
 
 Polling 3,400 waiters every 10 ms then took over half of the CPU of 1 unit. With a pause that follows the poll's duration, the 12,000 transactions took 15 s instead of 44.
 
-**Still open.** 4,500 transactions of about 16 KB (each with a cursor) at 1 unit take 6 MB beyond the capacity, and about 100 of their next statements fail with 53200.
-The 12,000 short transactions did the same in one of six runs, with over 8,000 errors, so their test is marked as expected to fail at times.
-Two guesses were wrong, and their changes were taken out: that the gate admits a burst before its state is charged, and that it counts too small a minimum for the pool
-under a partial grant. A third was not tested: each open transaction keeps its last parameter, for which the gate has given up its allowance, and statements that wait for that
-memory take the last eight stacks from the commits.
+**Second cause.** The test still got 53200 in one of two to six runs, and the compute then passed its cap. Two guesses were wrong: that the gate admits a burst before
+its state is charged, and that it counts too small a minimum for the pool under a partial grant. Sampling `tusker_memory` during the test showed 11 MB for `links`: input went back
+to the gateway only once the capacity was exhausted, so the starts of 6,000 messages had taken all of it, and their claims added 5 MB of `runtime` that was measured only later.
+Waiting input now takes at most a third of the capacity. The unnamed portal also frees its parameters when its query has ended, instead of keeping 4 KiB in each open transaction.
 
 **Cost.** Not measured. The queues are used only while memory is short.
 

@@ -1,7 +1,5 @@
 #include "compute/connection.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <mutex>
 
@@ -26,45 +24,6 @@ constexpr size_t kMaxIdleOutputBytes = 8 << 10;
 // A client that reads promptly returns credit well within this.
 constexpr int64_t kStalledReaderTimeoutNs = 500 * kMillisecond;
 
-// Of the message at the start of `input`. Zero if its header is incomplete or invalid.
-size_t PeekMessageSize(std::string_view input) {
-  if (input.size() < pgwire::kMessageHeaderBytes) return 0;
-  const auto length = LoadBigEndian<int32_t>(input.data() + 1);
-  return length < 4 || length >= kGiB ? 0 : length + 1;
-}
-
-bool EndsInLongMessage(std::string_view input) {
-  size_t size_bytes = 0;
-  while ((size_bytes = PeekMessageSize(input)) > 0 && size_bytes <= input.size())
-    input.remove_prefix(size_bytes);
-  return size_bytes > kBaseWindowBytes;
-}
-
-// Up to the first Query or Sync message, or all of `input` if that has not arrived.
-size_t GetFirstRequestBytes(std::string_view input) {
-  size_t offset = 0;
-  for (char type = 0; type != 'Q' && type != 'S';) {
-    const size_t size_bytes = PeekMessageSize(input.substr(offset));
-    if (size_bytes == 0 || size_bytes > input.size() - offset) return input.size();
-    type = input[std::exchange(offset, offset + size_bytes)];
-  }
-  return offset;
-}
-
-// The size of the request at the start of `input`, if the client relies on a BEGIN that it may hold: the
-// gateway has answered it, or another request follows it. Refusing it would let later statements autocommit.
-size_t GetReliedOnBeginBytes(std::string_view input) {
-  const std::string_view request = input.substr(0, GetFirstRequestBytes(input));
-  if (request.starts_with(pgwire::kAnsweredBeginType)) return request.size();
-  const auto contains_word = [&](std::string_view word) {
-    return !std::ranges::search(request, word, {}, absl::ascii_tolower).empty();
-  };
-  // Only Query and Parse have the statement's text.
-  const bool has_text = request.starts_with('Q') || request.starts_with('P');
-  const bool may_begin = !has_text || contains_word("begin") || contains_word("start");
-  return may_begin && request.size() < input.size() ? request.size() : 0;
-}
-
 }  // namespace
 
 static_assert(sizeof(Connection) <= 256, "sql/session charges 256 bytes for an idle connection");
@@ -85,13 +44,9 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
   if (!input.empty() && !is_peer_closed_) {
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
-    if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
-    if (has_answered_begin_) has_timed_out_ = false;  // The statement may be arriving only now.
-    if (!is_scheduled_ && buffers_ == nullptr) has_answered_begin_ = GetReliedOnBeginBytes(input) > 0;
+    NoteArrivalLocked(input);
     if (ShouldReturnInputLocked()) {
-      if (returned_input_bytes_ == 0) has_long_message_ = EndsInLongMessage(input);
-      returned_input_bytes_ += input.size();
-      link_->SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
+      ReturnInputLocked(input);
     } else {
       GetBuffersLocked().arrived.append(input);
       // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
@@ -110,8 +65,7 @@ bool Connection::ShouldReturnInputLocked() const {
 
 void Connection::RecallInputLocked() {
   is_recalled_ = true;
-  if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
-  is_queued_ = false;
+  is_recalled_urgently_ = is_urgent_;
   if (returned_input_bytes_ == 0) return SubmitLocked();
   link_->SendLocked({pgwire::RecordKind::kRecall, GetId()});
 }
@@ -177,25 +131,23 @@ void Connection::ScheduleLocked() {
   if (is_scheduled_) return;
   if (!IsRunnableLocked()) return ReleaseBuffersIfEmptyLocked();
   is_scheduled_ = true;
-  const bool only_ends =
-      is_terminating_ || is_peer_closed_ || status_ == Status::kClosed || link_->IsPausedLocked();
   if (has_transaction_slot_) {
     link_->GetTransactionQueueLocked().NoteProgress();
-  } else if (is_between_transactions_ && !is_lock_holder_ && !has_hold_expired_ && !only_ends) {
+  } else if (is_between_transactions_ && !is_lock_holder_ && !has_hold_expired_ && !OnlyEndsLocked()) {
     has_transaction_slot_ = is_starting_transaction_ = true;
     return link_->SubmitNewTransactionLocked(*this);
   }
   SubmitLocked();
 }
 
-void Connection::SubmitLocked() {
-  if (returned_input_bytes_ > 0) return link_->EnqueueRecallLocked(*this, is_lock_holder_, has_long_message_);
-  link_->SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock);
+bool Connection::OnlyEndsLocked() const {
+  return is_terminating_ || is_peer_closed_ || status_ == Status::kClosed || link_->IsPausedLocked();
 }
 
-void Connection::SubmitInterruptedLocked() {
-  has_long_message_ = false;  // It will be discarded.
-  SubmitLocked();
+void Connection::SubmitLocked() {
+  if (returned_input_bytes_ > 0)
+    return link_->EnqueueRecallLocked(*this, {is_urgent_, is_lock_holder_, has_long_message_});
+  link_->SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock, is_urgent_);
 }
 
 bool Connection::TryScheduleSpillLocked(int64_t now_ns) {
@@ -266,7 +218,8 @@ void Connection::WakeForInterruption() {
   Wake([this] {
     is_interrupted_ = true;
     // A request may wait for its first turn during the whole pause of a handover.
-    is_canceled_ |= is_queued_ || (IsBetweenRequestsLocked() && HasInputLocked());
+    const bool is_next = IsBetweenRequestsLocked() || (is_scheduled_ && !is_running_ && !IsStatementPaused());
+    is_canceled_ |= is_next && HasInputLocked();
     if (buffers_ != nullptr && buffers_->is_awaiting_admission)
       buffers_->interruption = transaction::Interruption::kCancel;
   });
@@ -280,6 +233,7 @@ void Connection::SetPauseExemptionLocked(bool is_exempt) {
 void Connection::Run() {
   bool begins_transaction = false;
   const Work work = BeginTurn(begins_transaction);
+  if (work == Work::kNone) return;
   if (work == Work::kHandOver) return Detach();
   ConnectionBuffers& buffers = *buffers_;
   // It ends before the link's lock is taken, because a release of memory in it may wake other connections.
@@ -296,6 +250,7 @@ void Connection::Run() {
   const int64_t earlier_output_bytes = get_large_output_bytes();
   Result result;
   switch (work) {
+    case Work::kNone:
     case Work::kHandOver:
     case Work::kDelete:
       GetSession().Close();
@@ -350,6 +305,7 @@ void Connection::Run() {
 
 Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   const std::lock_guard lock(link_->GetLock());
+  if (ReturnToGateIfFullLocked()) return Work::kNone;
   begins_transaction = is_between_transactions_ || is_opening_;
   ConnectionBuffers& buffers = GetBuffersLocked();
   is_running_ = true;
@@ -358,12 +314,13 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
   if (is_canceled_) buffers.interruption = transaction::Interruption::kCancel;
   if (has_timed_out_) buffers.interruption = transaction::Interruption::kStatementTimeout;
-  if (is_recalled_) link_->FinishRecallLocked(is_lock_holder_, has_long_message_);
+  buffers.is_turn_urgent = is_urgent_;
+  FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
     link_->CountAdmissionWaitLocked(is_lock_holder_, -1);
-  has_long_message_ = has_answered_begin_ = is_queued_ = is_canceled_ = has_timed_out_ = false;
+  has_long_message_ = has_only_begin_ = is_queued_ = is_canceled_ = has_timed_out_ = false;
   if (is_starting_transaction_) link_->GetTransactionQueueLocked().NoteStart();
-  is_recalled_ = is_starting_transaction_ = is_pause_exempt_ = false;
+  is_urgent_ = is_starting_transaction_ = is_pause_exempt_ = false;
   if (is_opening_) {
     is_opening_ = false;
     return Work::kOpen;
@@ -417,35 +374,24 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
 
 Connection::Result Connection::ProcessInput() {
   ConnectionBuffers& buffers = *buffers_;
-  if (buffers.interruption.load(std::memory_order_relaxed) != transaction::Interruption::kNone)
-    return FailInterruptedRequest(buffers.interruption.exchange(transaction::Interruption::kNone));
-  const Result result = Process(buffers.input, buffers.output);
+  if (buffers.is_turn_urgent ||
+      buffers.interruption.load(std::memory_order_relaxed) != transaction::Interruption::kNone) {
+    if (const auto result =
+            ProcessUrgentInput(buffers.interruption.exchange(transaction::Interruption::kNone)))
+      return *result;
+  }
+  return ProcessMessages(buffers.input.size());
+}
+
+Connection::Result Connection::ProcessMessages(size_t input_bytes) {
+  ConnectionBuffers& buffers = *buffers_;
+  const Result result = Process(std::string_view(buffers.input).substr(0, input_bytes), buffers.output);
   buffers.input.erase(0, result.consumed_bytes);
   if (result.consumed_bytes > 0) buffers.admission_deadline_ns = 0;
   if (buffers.large_input && result.consumed_bytes > 0) {
     buffers.input.shrink_to_fit();
     buffers.large_input.reset();
   }
-  return result;
-}
-
-Connection::Result Connection::FailInterruptedRequest(transaction::Interruption interruption) {
-  ConnectionBuffers& buffers = *buffers_;
-  const bool may_skip = IsBetweenTransactions() || buffers.input.starts_with(pgwire::kAnsweredBeginType);
-  const size_t begin_bytes = may_skip ? GetReliedOnBeginBytes(buffers.input) : 0;
-  Result result = Process(std::string_view(buffers.input).substr(0, begin_bytes), buffers.output);
-  buffers.input.erase(0, result.consumed_bytes);
-  if (result.status != Status::kNeedsInput) return result;
-  bool should_flush = result.should_flush;
-  // A request that has ended its transaction has outrun the interruption.
-  const bool has_finished = begin_bytes > 0 && IsBetweenTransactions();
-  if (!has_finished && !IsDiscardingMessage() && PeekMessageSize(buffers.input) > 0 &&
-      std::string_view("QPBDEFd").find(buffers.input[0]) != std::string_view::npos) {
-    Error error = GetSession().MakeInterruptionError(interruption);
-    should_flush |= RefuseFirstMessage(error).should_flush;
-  }
-  result = ProcessInput();
-  result.should_flush |= should_flush;
   return result;
 }
 
@@ -556,6 +502,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
     link_->SpillPausedStatementLocked();
   }
   if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
+  if (buffers_->is_turn_urgent) ReturnArrivedInputLocked();
   const bool has_output = result.should_flush && !buffers_->output.empty();
   if (has_output && RetryHeldOutputLocked()) return;
   if (has_output) link_->HoldOutputLocked(*this);

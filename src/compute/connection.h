@@ -38,6 +38,7 @@ struct ConnectionBuffers {
   // Why the first request in `input` must fail. While it waits for admission, any thread may set this.
   std::atomic<transaction::Interruption> interruption{transaction::Interruption::kNone};
   bool is_awaiting_admission = false;
+  bool is_turn_urgent = false;
   bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
@@ -85,13 +86,11 @@ class Connection final : public ProtocolSession, public Job {
   void SubmitLocked();
   void RecallInputLocked();
 
-  // For a request that waits at the transaction gate, or in a queue for the recall of long messages.
+  // For a request that waits at the transaction gate, for its recall or for a stack. The mark says that the
+  // link has a deadline for it.
   void MarkQueuedLocked() { is_queued_ = true; }
-  void MarkTimedOutLocked() { has_timed_out_ = true; }
-  bool IsRequestInterruptedLocked() const {
-    return is_canceled_ || has_timed_out_ || is_terminating_ || (is_peer_closed_ && buffers_ == nullptr);
-  }
-  bool HasAnsweredBeginLocked() const { return has_answered_begin_ && !is_terminating_; }
+  void MarkTimedOutLocked() { has_timed_out_ = !has_only_begin_; }
+  bool IsRequestInterruptedLocked() const;
   void SubmitInterruptedLocked();
   // Returns false unless its statement may hold much memory, and its client has not read for a while.
   bool TryScheduleSpillLocked(int64_t now_ns);
@@ -112,6 +111,7 @@ class Connection final : public ProtocolSession, public Job {
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
   void Run() override;
+  bool TryMakeUrgent(int64_t now_ns) override;
   uint32_t GetSessionId() override { return GetId(); }
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void DiscardOutput(size_t mark) override;
@@ -123,7 +123,7 @@ class Connection final : public ProtocolSession, public Job {
   void WakeForNotification() override;
 
  private:
-  enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
+  enum class Work : uint8_t { kNone, kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
 
   void ReserveLargeOutput(size_t size_bytes) override;
 
@@ -135,7 +135,17 @@ class Connection final : public ProtocolSession, public Job {
     return returned_input_bytes_ > 0 ||
            (buffers_ != nullptr && (!buffers_->arrived.empty() || !buffers_->input.empty()));
   }
+  // True if its next turn begins no transaction, whatever its input.
+  bool OnlyEndsLocked() const;
+  // Before `input` is stored or returned.
+  void NoteArrivalLocked(std::string_view input);
   bool ShouldReturnInputLocked() const;
+  void ReturnInputLocked(std::string_view input);
+  // If memory is short.
+  void ReturnArrivedInputLocked();
+  // In place of a first turn. See TransactionQueue::EnqueueAgainIfFull.
+  bool ReturnToGateIfFullLocked();
+  void FinishRecallLocked();
   // So that the session can end without its gateway.
   void DropReturnedInputLocked();
   // Sets `begins_transaction` if no transaction is open.
@@ -151,8 +161,11 @@ class Connection final : public ProtocolSession, public Job {
   // Calls `set_flag` and schedules the job. On any thread, also while the connection is detached.
   void Wake(absl::FunctionRef<void()> set_flag);
   Result ProcessInput();
-  // Fails the first request of the input, if there is one, with 57014.
-  Result FailInterruptedRequest(transaction::Interruption interruption);
+  // Of the first `input_bytes` of the input.
+  Result ProcessMessages(size_t input_bytes);
+  // Runs only transaction control, and fails the first other statement with 57014 unless `interruption` is
+  // kNone. The rest of the input waits for another turn. Returns nothing if none of that applies.
+  std::optional<Result> ProcessUrgentInput(transaction::Interruption interruption);
   // Fails the first message of the input, which may be incomplete.
   Result RefuseFirstMessage(Error& error);
   // Polled by the arbiter, without the link's lock.
@@ -174,7 +187,7 @@ class Connection final : public ProtocolSession, public Job {
   static SpinLock link_change_lock_;
 
   // All guarded by the link's lock, except that the job may use buffers_ without it.
-  Status status_ = Status::kNeedsInput;
+  Status status_ : 2 = Status::kNeedsInput;
   bool is_scheduled_ : 1 = false;  // The job is queued or running.
   bool is_running_ : 1 = false;    // From BeginTurn to EndTurn, or to the end of a detachment.
   bool is_opening_ : 1 = false;
@@ -194,10 +207,12 @@ class Connection final : public ProtocolSession, public Job {
   bool is_starting_transaction_ : 1 = false;  // No turn has begun since it asked for the slot.
   bool is_pause_exempt_ : 1 = false;
   bool is_recalled_ : 1 = false;  // From RecallInputLocked until its turn begins.
+  bool is_recalled_urgently_ : 1 = false;
   // These describe the request that waits for its first turn.
   bool has_long_message_ : 1 = false;
-  bool has_answered_begin_ : 1 = false;  // Or another BEGIN that must run. See GetReliedOnBeginBytes.
-  bool is_queued_ : 1 = false;           // See MarkQueuedLocked.
+  bool has_only_begin_ : 1 = false;  // One that the gateway has answered, so there is nothing to interrupt.
+  bool is_urgent_ : 1 = false;       // See Job::TryMakeUrgent.
+  bool is_queued_ : 1 = false;       // See MarkQueuedLocked.
   bool is_canceled_ : 1 = false;
   bool has_timed_out_ : 1 = false;
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;

@@ -16,6 +16,9 @@ class Job {
   virtual void Run() = 0;
   // Zero if the job has no session. Thread-safe while the job is queued.
   virtual uint32_t GetSessionId() { return 0; }
+  // Polled while the job waits for a stack. True if it would only end a transaction or fail a request, and
+  // Run then does no more than that.
+  virtual bool TryMakeUrgent(int64_t /*now_ns*/) { return false; }
 
  protected:
   ~Job() = default;

@@ -282,12 +282,14 @@ void Link::AttachToLoop(io::EventLoop& loop) {
   ScheduleServiceLocked();
 }
 
-void Link::SubmitLocked(Job& connection, bool is_lock_holder) {
+void Link::SubmitLocked(Job& connection, bool is_lock_holder, bool is_urgent) {
+  const auto submit = [&connection, is_lock_holder, is_urgent] {
+    Worker& worker = *Worker::GetCurrent();
+    is_urgent ? worker.SubmitUrgent(connection) : worker.Submit(connection, is_lock_holder);
+  };
   // On the worker that made the job runnable, which saves a wake-up when a commit hands a lock over.
-  if (Worker* worker = Worker::GetCurrent()) return worker->Submit(connection, is_lock_holder);
-  (loop_ != nullptr ? *loop_ : server_.GetScheduler().GetFirstLoop()).Post([&connection, is_lock_holder] {
-    Worker::GetCurrent()->Submit(connection, is_lock_holder);
-  });
+  if (Worker::GetCurrent() != nullptr) return submit();
+  (loop_ != nullptr ? *loop_ : server_.GetScheduler().GetFirstLoop()).Post(submit);
 }
 
 void Link::SendLocked(pgwire::LinkRecord record) {
@@ -446,6 +448,7 @@ void Link::ReleaseIdleMemory() {
   }
   batch_.shrink_to_fit();
   held_connections_.shrink_to_fit();
+  request_deadlines_ns_.rehash(0);
   SpillPausedStatementLocked();
 }
 

@@ -29,6 +29,13 @@ class LinkServer;
 // under that lock.
 class Link final : public Resident, public std::enable_shared_from_this<Link> {
  public:
+  // Selects the queue in which a connection waits for the recall of its input.
+  struct RecallClass {
+    bool is_urgent = false;
+    bool is_lock_holder = false;
+    bool has_long_message = false;
+  };
+
   // `grant` is null for a gateway that has the cluster key.
   Link(LinkServer& server, std::shared_ptr<LinkGrant> grant);
 
@@ -71,14 +78,18 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }
   bool IsCongestedLocked() const { return is_congested_; }
-  void SubmitLocked(Job& connection, bool is_lock_holder);
+  void SubmitLocked(Job& connection, bool is_lock_holder, bool is_urgent);
   // Submits the connection once it has a slot of the transaction gate.
   void SubmitNewTransactionLocked(Connection& connection);
+  // See TransactionQueue::EnqueueAgainIfFull.
+  bool EnqueueAgainIfFullLocked(Connection& connection);
+  // For a request that waits in any queue. Its statement_timeout runs from the first call.
+  bool PollRequestInterruptionLocked(Connection& connection, int64_t now_ns);
   // Whether input that arrives for a connection without buffers should wait in the gateway.
   bool ShouldReturnInputLocked(bool begins_transaction) const;
   // Calls the connection's RecallInputLocked once few enough recalled connections wait for their turn.
-  void EnqueueRecallLocked(Connection& connection, bool is_lock_holder, bool has_long_message);
-  void FinishRecallLocked(bool is_lock_holder, bool has_long_message);
+  void EnqueueRecallLocked(Connection& connection, RecallClass recall_class);
+  void FinishRecallLocked(RecallClass recall_class);
   // The request of session `id` has left the queues, or has got more input.
   void ResetRequestDeadlineLocked(pgwire::SessionId id) { request_deadlines_ns_.erase(id); }
   // Counts the connections that hold the start of a long message while it waits for a budget.
@@ -112,8 +123,10 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
     int admission_wait_count = 0;
   };
 
-  RecallQueue& GetRecallQueueLocked(bool is_lock_holder, bool has_long_message) {
-    return (has_long_message ? long_recall_queues_ : recall_queues_)[is_lock_holder ? 1 : 0];
+  RecallQueue& GetRecallQueueLocked(RecallClass recall_class) {
+    if (recall_class.is_urgent) return urgent_recall_queue_;
+    auto& queues = recall_class.has_long_message ? long_recall_queues_ : recall_queues_;
+    return queues[recall_class.is_lock_holder ? 1 : 0];
   }
   void RecallInputLocked();
   bool HasQueuedRequestsLocked() const;
@@ -173,6 +186,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::array<RecallQueue, 2> recall_queues_;  // Lock holders have the second, since others may wait for them.
   // For input that ends in a message that needs a budget. A COMMIT must not wait behind those.
   std::array<RecallQueue, 2> long_recall_queues_;
+  RecallQueue urgent_recall_queue_;  // For the ends of transactions, and for interrupted requests.
   int64_t last_interruption_check_ns_ = 0;
   // Of the queued requests that have a statement_timeout.
   absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;

@@ -18,44 +18,62 @@ constexpr int kMaxLongRecalledCount = 16;
 constexpr int64_t kGateRetryIntervalNs = 2 * kMillisecond;
 // The precision of a cancel request and of statement_timeout for a queued request.
 constexpr int64_t kInterruptionCheckIntervalNs = 100 * kMillisecond;
-// A request whose BEGIN the gateway has answered opens a transaction even if it fails. Those leave this much.
-constexpr int64_t kKeptHeadroomBytes = 5 * kMiB / 4;
-constexpr int64_t kFailedTransactionBytes = 5 * kKiB / 2;
 // A spill may need memory for its next row, and a few may free enough. So statements spill one after another,
 // unless a result takes longer than this.
 constexpr int64_t kExclusiveSpillNs = 5 * kSecond;
+
+// Input that waits takes only a third of the capacity. Its bookkeeping needs as much again, and is measured
+// only later. The rest is for the statements that consume it.
+bool HasRoomForInput(const memory::Accountant& accountant) {
+  return accountant.HasRoomForNewWork(2 * accountant.GetUsedBytes(memory::Consumer::kLinks),
+                                      /*yields_to_waiter=*/false);
+}
 
 }  // namespace
 
 void Link::SubmitNewTransactionLocked(Connection& connection) {
   const bool was_waiting = transaction_queue_->HasWaitingJobs();
   if (transaction_queue_->AcquireOrEnqueue(connection)) return connection.SubmitLocked();
-  connection.MarkQueuedLocked();
   if (!was_waiting) ScheduleServiceLocked();
+}
+
+bool Link::EnqueueAgainIfFullLocked(Connection& connection) {
+  const bool was_waiting = transaction_queue_->HasWaitingJobs();
+  if (!transaction_queue_->EnqueueAgainIfFull(connection)) return false;
+  if (!was_waiting) ScheduleServiceLocked();
+  return true;
+}
+
+bool Link::PollRequestInterruptionLocked(Connection& connection, int64_t now_ns) {
+  if (const int64_t timeout_ns = connection.GetSession().GetStatementTimeoutNs(); timeout_ns > 0) {
+    connection.MarkQueuedLocked();
+    if (now_ns >= request_deadlines_ns_.try_emplace(connection.GetId(), now_ns + timeout_ns).first->second)
+      connection.MarkTimedOutLocked();
+  }
+  return connection.IsRequestInterruptedLocked();
 }
 
 bool Link::ShouldReturnInputLocked(bool begins_transaction) const {
   if (buffered_bytes_ < kMinReturnableBufferBytes || !can_return_input_) return false;
   return (begins_transaction && transaction_queue_->HasWaitingJobs()) ||
-         !server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false);
+         !HasRoomForInput(server_.GetAccountant());
 }
 
-void Link::EnqueueRecallLocked(Connection& connection, bool is_lock_holder, bool has_long_message) {
-  GetRecallQueueLocked(is_lock_holder, has_long_message).connections.Push(connection);
-  if (has_long_message) {
-    connection.MarkQueuedLocked();
-    ScheduleServiceLocked();
-  }
+void Link::EnqueueRecallLocked(Connection& connection, RecallClass recall_class) {
+  const bool had_queued_requests = HasQueuedRequestsLocked();
+  GetRecallQueueLocked(recall_class).connections.Push(connection);
   RecallInputLocked();
+  if (!had_queued_requests && HasQueuedRequestsLocked()) ScheduleServiceLocked();
 }
 
-void Link::FinishRecallLocked(bool is_lock_holder, bool has_long_message) {
-  --GetRecallQueueLocked(is_lock_holder, has_long_message).recalled_count;
+void Link::FinishRecallLocked(RecallClass recall_class) {
+  --GetRecallQueueLocked(recall_class).recalled_count;
   RecallInputLocked();
 }
 
 void Link::CountAdmissionWaitLocked(bool is_lock_holder, int change_count) {
-  GetRecallQueueLocked(is_lock_holder, /*has_long_message=*/true).admission_wait_count += change_count;
+  GetRecallQueueLocked({.is_lock_holder = is_lock_holder, .has_long_message = true}).admission_wait_count +=
+      change_count;
   if (change_count < 0) RecallInputLocked();
 }
 
@@ -64,14 +82,14 @@ void Link::RecallInputLocked() {
     ++queue.recalled_count;
     static_cast<Connection&>(queue.connections.Pop()).RecallInputLocked();
   };
-  for (RecallQueue& queue : recall_queues_) {
-    while (!queue.connections.IsEmpty() && queue.recalled_count < kMaxRecalledCount) recall_first(queue);
+  for (RecallQueue* queue : {&urgent_recall_queue_, &recall_queues_.front(), &recall_queues_.back()}) {
+    while (!queue->connections.IsEmpty() && queue->recalled_count < kMaxRecalledCount) recall_first(*queue);
   }
   // A long message keeps its start in the compute until it has a budget, so a turn does not free its memory.
   for (RecallQueue& queue : long_recall_queues_) {
     while (!queue.connections.IsEmpty() && queue.recalled_count < kMaxLongRecalledCount &&
            (queue.admission_wait_count < kMaxLongRecalledCount || is_closed_ ||
-            server_.GetAccountant().HasRoomForNewWork(/*bytes=*/0, /*yields_to_waiter=*/false))) {
+            HasRoomForInput(server_.GetAccountant()))) {
       recall_first(queue);
     }
   }
@@ -80,7 +98,7 @@ void Link::RecallInputLocked() {
 void Link::RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& ids) {
   const std::lock_guard lock(lock_);
   for (const bool has_long_message : {false, true}) {
-    RecallQueue& queue = GetRecallQueueLocked(/*is_lock_holder=*/true, has_long_message);
+    RecallQueue& queue = GetRecallQueueLocked({.is_lock_holder = true, .has_long_message = has_long_message});
     JobQueue jobs = queue.connections.ExtractIf([&](Job& job) { return ids.contains(job.GetSessionId()); });
     // A shared lock may have thousands of holders.
     for (; !jobs.IsEmpty() && queue.recalled_count < 2 * kMaxRecalledCount; ++queue.recalled_count)
@@ -91,9 +109,9 @@ void Link::RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& i
 }
 
 bool Link::HasQueuedRequestsLocked() const {
-  return transaction_queue_->HasWaitingJobs() ||
-         std::ranges::any_of(long_recall_queues_,
-                             [](const RecallQueue& queue) { return !queue.connections.IsEmpty(); });
+  const auto has_connections = [](const RecallQueue& queue) { return !queue.connections.IsEmpty(); };
+  return transaction_queue_->HasWaitingJobs() || std::ranges::any_of(recall_queues_, has_connections) ||
+         std::ranges::any_of(long_recall_queues_, has_connections);
 }
 
 void Link::AdmitWaitingTransactionsLocked() {
@@ -104,10 +122,7 @@ void Link::AdmitWaitingTransactionsLocked() {
   RecallInputLocked();
   if (is_closed_) return;
   ReleaseInterruptedRequestsLocked();
-  if (!HasQueuedRequestsLocked()) {
-    request_deadlines_ns_ = {};
-    return;
-  }
+  if (!HasQueuedRequestsLocked()) return;
   gate_timer_ = loop_->RunAfter(kGateRetryIntervalNs, [this] {
     const std::lock_guard lock(lock_);
     gate_timer_ = {};
@@ -119,21 +134,15 @@ void Link::ReleaseInterruptedRequestsLocked() {
   const int64_t now_ns = io::GetMonotonicNs();
   if (now_ns - last_interruption_check_ns_ < kInterruptionCheckIntervalNs) return;
   last_interruption_check_ns_ = now_ns;
-  int64_t spare_bytes = server_.GetAccountant().GetHeadroomBytes() - kKeptHeadroomBytes;
   const auto is_interrupted = [&](Job& job) {
-    auto& connection = static_cast<Connection&>(job);
-    if (const int64_t timeout_ns = connection.GetSession().GetStatementTimeoutNs(); timeout_ns > 0) {
-      if (now_ns >= request_deadlines_ns_.try_emplace(connection.GetId(), now_ns + timeout_ns).first->second)
-        connection.MarkTimedOutLocked();
-    }
-    if (!connection.IsRequestInterruptedLocked()) return false;
-    if (connection.HasAnsweredBeginLocked()) spare_bytes -= kFailedTransactionBytes;
-    return !connection.HasAnsweredBeginLocked() || spare_bytes >= 0;
+    return PollRequestInterruptionLocked(static_cast<Connection&>(job), now_ns);
   };
   JobQueue jobs = transaction_queue_->AdmitInterruptedJobs(is_interrupted);
-  for (RecallQueue& queue : long_recall_queues_) {
-    JobQueue interrupted_jobs = queue.connections.ExtractIf(is_interrupted);
-    jobs.Append(interrupted_jobs);
+  for (auto* queues : {&recall_queues_, &long_recall_queues_}) {
+    for (RecallQueue& queue : *queues) {
+      JobQueue interrupted_jobs = queue.connections.ExtractIf(is_interrupted);
+      jobs.Append(interrupted_jobs);
+    }
   }
   while (!jobs.IsEmpty()) static_cast<Connection&>(jobs.Pop()).SubmitInterruptedLocked();
 }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/log.h"
+#include "compute/transaction_control.h"
 #include "io/fiber.h"
 #include "memory/account.h"
 #include "sql/session/database.h"
@@ -133,6 +134,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
     const std::string_view message = input.substr(consumed_bytes, size_bytes);
     consumed_bytes += size_bytes;
     if (should_flush_) memory::AccountScope::NotePendingReply();
+    UpdateUrgency(message);
     RunStep([&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
     io::YieldIfNeeded();
   }
@@ -177,7 +179,13 @@ ProtocolSession::Result ProtocolSession::RefuseMessage(std::string_view input, E
                                                        std::string& output) {
   output_ = &output;
   refused_bytes_ = pgwire::GetMessageSize(input, SIZE_MAX) - input.size();
-  if (mode_ == Mode::kCopyIn || BeginMessage(input[0])) ReportError(error);
+  if (mode_ != Mode::kCopyIn && !BeginMessage(input[0])) return MakeResult(0);
+  // Without its block, the client's later requests would autocommit.
+  if (const std::string_view begin = FindLeadingBegin(input); !begin.empty() && mode_ != Mode::kCopyIn) {
+    memory::AccountScope::SetUrgent(true);
+    CatchError([&] { session_.RunQuery(begin); });
+  }
+  ReportError(error);
   return MakeResult(0);
 }
 
@@ -219,6 +227,16 @@ size_t ProtocolSession::FindMessage(std::string_view input) {
 template <typename Step>
 void ProtocolSession::RunStep(const Step& step) {
   if (std::optional<Error> error = CatchError(step)) ReportError(*error);
+}
+
+void ProtocolSession::UpdateUrgency(std::string_view message) {
+  const char type = message[0];
+  if (type != 'Q' && type != 'P' && type != 'B' && type != 'E') return;
+  // A named statement or portal stays.
+  const bool is_named = type != 'Q' && !message.substr(pgwire::kMessageHeaderBytes).starts_with('\0');
+  if (type == 'E' && !is_named) return;
+  memory::AccountScope::SetUrgent(is_begin_answered_ ||
+                                  (!is_named && GetControlKind(session_, message) != ControlKind::kNone));
 }
 
 bool ProtocolSession::BeginMessage(char type) {

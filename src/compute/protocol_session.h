@@ -61,6 +61,8 @@ class ProtocolSession : public ResultEncoder {
     return mode_ == Mode::kReady && !is_cycle_open_ && !IsDiscardingMessage() && session_.IsIdle();
   }
   bool IsDiscardingMessage() const { return refused_bytes_ > 0; }
+  bool IsStatementPaused() const { return mode_ == Mode::kPaused; }
+  bool IsSkippingToSync() const { return mode_ == Mode::kSkippingToSync; }
   bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
 
  protected:
@@ -80,6 +82,8 @@ class ProtocolSession : public ResultEncoder {
   // Runs `step`, and reports its error.
   template <typename Step>
   void RunStep(const Step& step);
+  // Lets the messages of transaction control go on without free memory.
+  void UpdateUrgency(std::string_view message);
   // Outside COPY. Returns false if the message is to be ignored.
   bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);

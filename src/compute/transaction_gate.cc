@@ -94,6 +94,20 @@ bool TransactionQueue::AcquireOrEnqueue(Job& job) {
   return false;
 }
 
+bool TransactionQueue::EnqueueAgainIfFull(Job& job) {
+  const int64_t lent_bytes = kAllowanceBytes[gate_.stall_count_] > 0 ? 0 : kLastResortBytes + kTrickleBytes;
+  const int64_t open_count = gate_.slot_count_ - free_slot_count_ - released_slot_count_ -
+                             (unstarted_count_ - static_cast<int64_t>(waiting_jobs_.GetSize()));
+  if (open_count < gate_.queue_count_ * 2 * TransactionGate::kBatchSlotCount ||
+      gate_.accountant_.HasRoomForNewWork(-lent_bytes, /*yields_to_waiter=*/false)) {
+    return false;
+  }
+  --gate_.slot_count_;
+  waiting_jobs_.Push(job);
+  ++gate_.waiting_count_;
+  return true;
+}
+
 void TransactionQueue::Release() {
   NoteProgress();
   if (++released_slot_count_ == TransactionGate::kBatchSlotCount)

@@ -53,6 +53,9 @@ class TransactionQueue {
   // Takes a slot for `job`, or queues it and returns false.
   bool AcquireOrEnqueue(Job& job);
   void Release();
+  // For a job that has a slot and has not started. If the transactions that started since have filled the
+  // memory, this takes the slot back, queues the job and returns true.
+  bool EnqueueAgainIfFull(Job& job);
   // The first turn of a job that has a slot begins.
   void NoteStart() { --unstarted_count_; }
   // A transaction that was already open has run a turn.

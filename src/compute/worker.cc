@@ -19,9 +19,11 @@ constexpr int64_t kLongJobNs = 180 * kMicrosecond;
 // A migration costs a wake-up and the contents of a core's cache, so a job must have run for much longer.
 constexpr int64_t kMigrationIntervalNs = 4 * kMillisecond;
 constexpr int64_t kAdmissionRetryNs = kMillisecond;
-// The search for awaited lock holders lists every lock, so it takes only a small part of the time.
+// The searches for awaited lock holders and for urgent jobs visit every lock or job, so they take only a
+// small part of the time.
 constexpr int64_t kAwaitedSearchPauseFactor = 20;
 constexpr int64_t kMaxAwaitedSearchPauseNs = 200 * kMillisecond;
+constexpr int64_t kMinPromotionPauseNs = 20 * kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
 
@@ -45,6 +47,11 @@ TUSKER_THREAD_LOCAL_ACCESSOR Worker* Worker::GetCurrent() { return current_worke
 
 void Worker::Submit(Job& job, bool is_lock_holder) {
   (is_lock_holder ? holder_jobs_ : other_jobs_).Push(job);
+  ScheduleDrain();
+}
+
+void Worker::SubmitUrgent(Job& job) {
+  urgent_jobs_.Push(job);
   ScheduleDrain();
 }
 
@@ -81,13 +88,15 @@ void Worker::Drain() {
   while (GetQueuedCount() > 0 && !has_backlog) {
     const bool can_start_other = !other_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/false);
     const bool can_start_holder = !holder_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/true);
-    if (!can_start_other && !can_start_holder) {
+    const bool is_urgent_next = !urgent_jobs_.IsEmpty() && budget.CanAdmitUrgentJob();
+    if (!can_start_other && !can_start_holder && !is_urgent_next) {
       WaitForAdmission();
       break;
     }
     const bool is_holder_next = can_start_holder && !(can_start_other && holder_streak_ >= kMaxHolderStreak);
     holder_streak_ = is_holder_next ? holder_streak_ + 1 : 0;
-    const bool has_ended = StartJob((is_holder_next ? holder_jobs_ : other_jobs_).Pop());
+    JobQueue& jobs = is_holder_next ? holder_jobs_ : other_jobs_;
+    const bool has_ended = StartJob((is_urgent_next ? urgent_jobs_ : jobs).Pop(), is_urgent_next);
     const int64_t job_start_ns = std::exchange(now_ns, io::GetMonotonicNs());
     const bool is_long = !has_ended && now_ns - job_start_ns >= kLongJobNs;
     if (is_long && computing_since_ns_ == 0) computing_since_ns_ = job_start_ns;
@@ -101,10 +110,10 @@ void Worker::Drain() {
   ScheduleDrain();
 }
 
-bool Worker::StartJob(Job& job) {
+bool Worker::StartJob(Job& job, bool is_urgent) {
   // The fiber's frame holds the flag that tells it whether this call returned before the job ended.
   bool* is_parked_flag = nullptr;
-  GetLoop().StartFiber([&job, &is_parked_flag] {
+  GetLoop().StartFiber([&job, &is_parked_flag, is_urgent] {
     bool is_parked = false;
     bool** const flag_slot = &is_parked_flag;
     *flag_slot = &is_parked;
@@ -115,16 +124,18 @@ bool Worker::StartJob(Job& job) {
     }
     Worker& worker = *GetCurrent();  // The job may have migrated.
     worker.scheduler_.fiber_budget_.RemoveParkedJob();
+    if (is_urgent) worker.scheduler_.fiber_budget_.CountUrgentJobs(-1);
     if (worker.GetQueuedCount() > 0) worker.ScheduleDrain();
   });
   if (is_parked_flag == nullptr) return true;
   *is_parked_flag = true;
   scheduler_.fiber_budget_.AddParkedJob();
+  if (is_urgent) scheduler_.fiber_budget_.CountUrgentJobs(1);
   return false;
 }
 
 void Worker::OffloadJobs() {
-  const auto queued_count = static_cast<int64_t>(GetQueuedCount());
+  const auto queued_count = static_cast<int64_t>(GetQueuedCount() - urgent_jobs_.GetSize());
   const int64_t running_count =
       IsComputing(io::GetMonotonicNs()) ? static_cast<int64_t>(GetLoop().GetFiberCount()) : 0;
   const int64_t load = queued_count + running_count;
@@ -187,13 +198,30 @@ void Worker::StartAwaitedJobs() {
   holder_jobs_.Append(jobs);
 }
 
+void Worker::PromoteUrgentJobs() {
+  const int64_t start_ns = io::GetMonotonicNs();
+  if (start_ns < next_promotion_ns_) return;
+  for (JobQueue* queue : {&holder_jobs_, &other_jobs_}) {
+    JobQueue jobs = queue->ExtractIf([&](Job& job) { return job.TryMakeUrgent(start_ns); });
+    urgent_jobs_.Append(jobs);
+  }
+  const int64_t end_ns = io::GetMonotonicNs();
+  next_promotion_ns_ = end_ns + std::clamp((end_ns - start_ns) * kAwaitedSearchPauseFactor,
+                                           kMinPromotionPauseNs, kMaxAwaitedSearchPauseNs);
+}
+
 void Worker::WaitForAdmission() {
   if (std::exchange(is_admission_timer_set_, true)) return;
   FiberBudget& budget = scheduler_.fiber_budget_;
   GetLoop().RunAfter(kAdmissionRetryNs, [this, &budget, progress_count = budget.GetProgressCount()] {
     is_admission_timer_set_ = false;
+    PromoteUrgentJobs();
     if (budget.GetProgressCount() == progress_count && GetQueuedCount() > 0) {
-      // The parked jobs may all be waiting for a lock whose holder is queued here.
+      // The parked jobs, urgent ones too, may all be waiting for a lock whose holder is queued here.
+      if (!budget.CanAdmitUrgentJob()) {
+        urgent_jobs_.Append(holder_jobs_);
+        holder_jobs_.Append(urgent_jobs_);
+      }
       if (!holder_jobs_.IsEmpty()) {
         if (budget.CanOverdraw()) {
           StartJob(holder_jobs_.Pop());

@@ -27,6 +27,8 @@ class Worker {
   // Queues a job, which starts later in this iteration of the loop unless the worker is saturated. Jobs of
   // lock holders start first: finishing them frees the locks that others wait for.
   void Submit(Job& job, bool is_lock_holder);
+  // For a job whose TryMakeUrgent has returned true. It starts before the others.
+  void SubmitUrgent(Job& job);
 
  private:
   friend class Scheduler;
@@ -39,17 +41,21 @@ class Worker {
   void FinishIteration(bool has_ready_tasks);
   void ScheduleDrain();
   void Drain();
-  bool StartJob(Job& job);
+  bool StartJob(Job& job, bool is_urgent = false);
   void OffloadJobs();
   // On the fiber of a long statement, which it moves if another worker would run it sooner.
   static void MigrateLongJob();
   void WaitForAdmission();
   void StartAwaitedJobs();
+  void PromoteUrgentJobs();
   bool IsComputing(int64_t now_ns) const;
-  size_t GetQueuedCount() const { return holder_jobs_.GetSize() + other_jobs_.GetSize(); }
+  size_t GetQueuedCount() const {
+    return urgent_jobs_.GetSize() + holder_jobs_.GetSize() + other_jobs_.GetSize();
+  }
 
   Scheduler& scheduler_;
   const int index_;
+  JobQueue urgent_jobs_;
   JobQueue holder_jobs_;
   JobQueue other_jobs_;
   bool is_drain_scheduled_ = false;
@@ -60,6 +66,7 @@ class Worker {
   int64_t backlog_since_ns_ = 0;
   int64_t last_migration_check_ns_ = 0;
   int64_t next_awaited_search_ns_ = 0;
+  int64_t next_promotion_ns_ = 0;
   std::vector<Placement> residents_;
 
   // Read by other threads.

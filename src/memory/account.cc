@@ -93,6 +93,10 @@ void AccountScope::NotePendingReply() {
   if (AccountScope* scope = io::GetAccountScope()) scope->has_pending_reply_ = true;
 }
 
+void AccountScope::SetUrgent(bool is_urgent) {
+  if (AccountScope* scope = io::GetAccountScope()) scope->is_urgent_ = is_urgent;
+}
+
 void AccountScope::BeginWrite(RestartQueue* queue) {
   const AccountScope* scope = io::GetAccountScope();
   if (scope == nullptr || scope->restart_scope_ == nullptr) return;

@@ -73,6 +73,10 @@ class AccountScope {
   // may be waiting for that reply, so ShouldReleaseForLockWait is true from now on.
   static void NotePendingReply();
 
+  // While `is_urgent`, the fiber begins or ends a transaction. What it reserves up to kMaxSmallBytes then
+  // draws on the fixed reserve instead of waiting.
+  static void SetUrgent(bool is_urgent);
+
   // Call it before each write. With a `queue`, undoes the statement so that it waits there, if it can be
   // undone and has not written since it began.
   static void BeginWrite(RestartQueue* queue);
@@ -139,6 +143,7 @@ class AccountScope {
   bool is_awaiting_lock_ = false;
   bool has_large_allocation_ = false;
   bool has_pending_reply_ = false;
+  bool is_urgent_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
 };
 

@@ -329,6 +329,10 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     const int64_t max_cap_bytes = std::max(GetMaxCapBytes(start_ns), cap_bytes);
     const bool expects_growth = cap_bytes < max_cap_bytes && now_ns - growth_ns < kGrowthTimeoutNs;
     if (TryChargeOrReclaim(consumer, bytes, expects_growth && cap_bytes < max_cap_bytes_)) return;
+    if (scope != nullptr && scope->is_urgent_ && scope->held_bytes_ <= AccountScope::kMaxSmallBytes) {
+      ForceCharge(consumer, bytes);
+      return ReportShortage(0);
+    }
     io::InterruptionScope::CheckInterruption();
     if (scope != nullptr) scope->CheckOverdraft();
     const bool is_granted = CheckGrant(bytes);

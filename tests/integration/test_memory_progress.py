@@ -76,9 +76,6 @@ class RequestLoop:
         return len(self._pending)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="in some runs, open transactions and their input fill the headroom, and messages get 53200")
 @pytest.mark.timeout(600)
 def test_open_transactions_that_fill_the_memory_send_long_messages(cluster, database_name, database_url):
     session_count = 12_000
@@ -216,7 +213,6 @@ def test_long_message_that_waits_for_admission_is_interrupted(cluster, database_
             wait_until(lambda: holder.cancel() or report.done())
 
 
-@pytest.mark.xfail(strict=False, reason="on a fast machine, open transactions often fill the whole cap")
 @pytest.mark.timeout(60, func_only=True)
 def test_request_that_waits_at_the_transaction_gate_is_interrupted(cluster, database_name, database_url):
     cluster.resize_database(database_name, 1, 1)

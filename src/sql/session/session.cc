@@ -62,6 +62,38 @@ void StartParseTimeout(SessionData& data, std::string_view text) {
   data.SetDeadline(data.settings->statement_timeout_ns);
 }
 
+// Ends the waits of a message whose statement has not started, and so has no deadline yet.
+class MessageInterruption {
+ public:
+  explicit MessageInterruption(const SessionData& data) : data_(data) {}
+
+  void CheckInterruption() const {
+    data_.engine_state.CheckInterruption();
+    const int64_t timeout_ns = data_.settings->statement_timeout_ns;
+    if (timeout_ns == 0) return;
+    const int64_t now_ns = io::GetMonotonicNs();
+    if (deadline_ns_ == 0) deadline_ns_ = now_ns + timeout_ns;
+    if (now_ns >= deadline_ns_)
+      throw transaction::MakeInterruptionError(transaction::Interruption::kStatementTimeout);
+  }
+
+ private:
+  const SessionData& data_;
+  mutable int64_t deadline_ns_ = 0;  // From the first check.
+  const io::InterruptionScope scope_{this};
+};
+
+ast::Choice MakeChoice(bool is_chosen) { return is_chosen ? ast::Choice::kYes : ast::Choice::kNo; }
+
+void ReopenFailedBlock(TransactionBlock& block, FailedBlock failed_block) {
+  ast::TransactionStatement begin;
+  begin.modes.isolation = static_cast<ast::IsolationLevel>(failed_block.isolation_level);
+  begin.modes.read_only = MakeChoice(failed_block.is_read_only);
+  begin.modes.deferrable = MakeChoice(failed_block.is_deferrable);
+  block.Execute(begin);
+  block.Fail();
+}
+
 Value ParseParameter(ActiveSession& session, Portal& portal, Oid type, bool is_binary,
                      std::string_view bytes) {
   if (type == oid::kInvalid) type = oid::kText;
@@ -143,8 +175,10 @@ void Session::Restore(const SessionImage& image) {
 }
 
 bool Session::DeliverNotifications() {
-  if (!data_.is_listening || (data_.active != nullptr && data_.active->block.GetState() != BlockState::kNone))
+  if (!data_.is_listening || data_.activity.failed_block.is_open ||
+      (data_.active != nullptr && data_.active->block.GetState() != BlockState::kNone)) {
     return false;
+  }
   const auto delivered = data_.database.GetNotificationHub().Deliver(data_);
   if (!delivered.empty()) SessionUndo::NoteDelivered(data_, delivered);
   return !delivered.empty();
@@ -165,21 +199,27 @@ void Session::Close(bool is_moving) {
 }
 
 ActiveSession& Session::Activate() {
-  if (data_.activity.state == ActivityState::kActive) return *data_.active;
   ActiveSession* session = data_.active;
+  if (data_.activity.state == ActivityState::kActive && session != nullptr) return *session;
+  const int64_t now_us = io::GetSystemClock().GetWallTimeUs();
+  std::unique_lock lock(data_.activity.lock);
+  data_.activity.state = ActivityState::kActive;
+  data_.activity.state_change_us = now_us;
+  data_.activity.deadline_ns = 0;
+  data_.engine_state.ClearInterruption();
   if (session == nullptr) {
+    lock.unlock();
+    const MessageInterruption interruption(data_);
     auto* slot = data_.database.GetActiveSessionPool().Acquire(data_.engine_state.HasSessionLocks());
     session = &slot->session.emplace(data_);
     session->slot = slot;
+    if (const FailedBlock failed_block = std::exchange(data_.activity.failed_block, {}); failed_block.is_open)
+      ReopenFailedBlock(session->block, failed_block);
+    lock.lock();
+    data_.active = session;
   }
-  const int64_t now_us = io::GetSystemClock().GetWallTimeUs();
-  const std::lock_guard lock(data_.activity.lock);
-  data_.active = session;
-  data_.activity.state = ActivityState::kActive;
-  data_.activity.state_change_us = session->statement_start_us = now_us;
-  data_.activity.deadline_ns = 0;
+  session->statement_start_us = now_us;
   session->is_statement_time_used = false;
-  data_.engine_state.ClearInterruption();
   return *session;
 }
 
@@ -201,21 +241,20 @@ Progress Session::RunQuery(std::string_view text) {
   session.unnamed_portal.reset();
   Script& script = session.script.emplace();
   ValidateUtf8(text);
+  std::optional<MessageInterruption> interruption(std::in_place, data_);
   script.text = text.size() <= kMaxUnchargedBytes ? script.short_text.assign(text)
                                                   : script.GetArena(accountant).Copy(text);
 
   Portal& portal = session.CreatePortal("");
   portal.text = script.text;
   if (RecognizeText(session, portal)) {
+    interruption.reset();
     portal.describes_rows = true;
     StartStatement(portal, 0);
     return ContinueScript();
   }
   StartParseTimeout(data_, text);
-  {
-    const io::InterruptionScope interruption(&data_.engine_state);
-    script.statements = ParseStatements(script.text, script.GetArena(accountant), &accountant);
-  }
+  script.statements = ParseStatements(script.text, script.GetArena(accountant), &accountant);
   if (script.statements.empty()) {
     data_.client.SendEmptyQueryResponse();
     Sync();
@@ -223,6 +262,7 @@ Progress Session::RunQuery(std::string_view text) {
              IsRepeatedUtility(*script.statements[0])) {
     PrepareStatement(session, text, {});
   }
+  interruption.reset();
   return ContinueScript();
 }
 
@@ -251,7 +291,7 @@ Progress Session::ContinueScript() {
 
 void Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
   ActiveSession& session = Activate();
-  const io::InterruptionScope interruption(&data_.engine_state);
+  const MessageInterruption interruption(data_);
   StartParseTimeout(data_, text);
   const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   if (name.empty()) data_.unnamed_statement.reset();
@@ -270,7 +310,7 @@ void Session::Parse(std::string_view name, std::string_view text, std::span<cons
 
 void Session::Bind(const BindRequest& request) {
   ActiveSession& session = Activate();
-  const io::InterruptionScope interruption(&data_.engine_state);
+  const MessageInterruption interruption(data_);
   const std::shared_ptr<PreparedStatement>& statement = GetStatement(request.statement_name);
   const size_t parameter_count = request.parameters.size();
   if (request.parameter_formats.codes.size() > 1 &&
@@ -484,6 +524,9 @@ char Session::BecomeReady() {
     if (session->script) {
       session->unnamed_portal.reset();
       session->script.reset();
+    } else if (auto& portal = session->unnamed_portal;
+               portal && portal->state == Portal::State::kDone && portal->syntax == nullptr) {
+      portal->ReleaseParameters(data_.database.GetAccountant());
     }
     if (const SettingsPointer reported = std::move(session->reported_settings))
       ReportSettings(reported.get());
@@ -491,10 +534,20 @@ char Session::BecomeReady() {
     if (session->block.IsExplicit()) {
       const bool is_failed = session->block.GetState() == BlockState::kFailed;
       state = is_failed ? ActivityState::kIdleInFailedTransaction : ActivityState::kIdleInTransaction;
+      // However many transactions fail while memory is short, they keep none.
+      if (is_failed && session->block.FindScope() == nullptr && session->named_portals.empty()) {
+        data_.activity.failed_block = {
+            .is_open = true,
+            .isolation_level = static_cast<uint8_t>(session->block.GetIsolationLevel()),
+            .is_read_only = session->block.IsReadOnly(),
+            .is_deferrable = session->block.IsDeferrable()};
+        Deactivate();
+      }
     } else if (session->named_portals.empty()) {
       Deactivate();
     }
   }
+  if (data_.activity.failed_block.is_open) state = ActivityState::kIdleInFailedTransaction;
   DeliverNotifications();
   if (data_.unnamed_statement != nullptr &&
       data_.unnamed_statement->text.size() > PlanCache::kMaxSharedTextBytes) {
@@ -551,10 +604,19 @@ std::optional<Error> Session::GetTerminationError() const {
 }
 
 Error Session::MakeInterruptionError(transaction::Interruption interruption) const {
-  const bool has_timed_out =
-      !IsIdle() && data_.engine_state.GetInterruption() == transaction::Interruption::kStatementTimeout;
+  const bool has_timed_out = data_.active != nullptr && data_.engine_state.GetInterruption() ==
+                                                            transaction::Interruption::kStatementTimeout;
   return transaction::MakeInterruptionError(has_timed_out ? transaction::Interruption::kStatementTimeout
                                                           : interruption);
+}
+
+std::string_view Session::FindUtilityText(std::string_view statement_name) const {
+  const PreparedStatement* statement = data_.unnamed_statement.get();
+  if (!statement_name.empty()) {
+    const NamedStatement* named = data_.statements.Find(statement_name);
+    statement = named != nullptr ? named->statement.get() : nullptr;
+  }
+  return statement != nullptr && statement->syntax != nullptr ? statement->text : std::string_view();
 }
 
 bool Session::IsLockHolder() const {

@@ -53,7 +53,7 @@ class Session {
   // Likewise, with the statements and notifications that `reader` has for `image`.
   void Load(const SessionImage& image, SessionReader& reader);
   // Outside a statement and a transaction, and without a cursor. Save requires it.
-  bool IsIdle() const { return data_.active == nullptr; }
+  bool IsIdle() const { return data_.active == nullptr && !data_.activity.failed_block.is_open; }
   void Save(SessionWriter& writer) const;
   // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
   // end that with Database::TerminateSession first.
@@ -107,6 +107,9 @@ class Session {
   int64_t GetStatementTimeoutNs() const {
     return data_.settings != nullptr ? data_.settings->statement_timeout_ns : 0;
   }
+
+  // Likewise. Empty unless `statement_name` is that of a prepared utility statement.
+  std::string_view FindUtilityText(std::string_view statement_name) const;
 
   uint32_t GetProcessId() const { return data_.engine_state.GetSessionId(); }
   Database& GetDatabase() const { return data_.database; }

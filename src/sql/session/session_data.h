@@ -28,11 +28,20 @@ enum class TerminationReason : uint8_t {
   kNotificationBacklog
 };
 
+// All that remains of a failed transaction block without savepoints and cursors. The modes are for AND CHAIN.
+struct FailedBlock {
+  bool is_open : 1 = false;
+  uint8_t isolation_level : 3 = 0;  // An ast::IsolationLevel.
+  bool is_read_only : 1 = false;
+  bool is_deferrable : 1 = false;
+};
+
 // What other threads read: pg_stat_activity and the timeout service.
 struct Activity {
   SpinLock lock;  // Guards this struct, and changes of SessionData::settings and SessionData::active.
   ActivityState state = ActivityState::kIdle;
   std::atomic<TerminationReason> termination_reason{TerminationReason::kNone};
+  FailedBlock failed_block;   // Only while there is no ActiveSession. Not for other threads.
   uint32_t statement_id = 0;  // Of the last statement, if it is in the plan cache.
   int64_t backend_start_us = 0;
   int64_t state_change_us = 0;

@@ -1,0 +1,75 @@
+#include "compute/transaction_control.h"
+
+#include <absl/strings/match.h>
+
+#include "common/encoding.h"
+#include "pgwire/message.h"
+#include "sql/parser/lexer.h"
+
+namespace tusker::compute {
+namespace {
+
+bool IsWord(sql::Token token, std::string_view word) {
+  return token.kind == sql::TokenKind::kWord &&
+         absl::EqualsIgnoreCase({token.text.data(), token.text.size()}, {word.data(), word.size()});
+}
+
+sql::Token SkipEmptyStatements(sql::Lexer& lexer) {
+  sql::Token token = lexer.ReadToken();
+  while (token.text == ";") token = lexer.ReadToken();
+  return token;
+}
+
+// Unless the result is kNone, `lexer` ends up behind the statement's semicolon.
+ControlKind ReadControlStatement(sql::Lexer& lexer) {
+  sql::Token token = SkipEmptyStatements(lexer);
+  const bool is_begin = IsWord(token, "begin") || IsWord(token, "start");
+  if (!is_begin && !IsWord(token, "commit") && !IsWord(token, "rollback") && !IsWord(token, "end") &&
+      !IsWord(token, "abort")) {
+    return ControlKind::kNone;
+  }
+  while (token.kind != sql::TokenKind::kEnd && token.text != ";") {
+    const bool follows_and = IsWord(token, "and");
+    token = lexer.ReadToken();
+    if (token.kind == sql::TokenKind::kInvalid || (follows_and && IsWord(token, "chain")))
+      return ControlKind::kNone;
+  }
+  return is_begin ? ControlKind::kBegin : ControlKind::kEnd;
+}
+
+std::string_view ConsumeString(std::string_view& body) {
+  const std::string_view text = body.substr(0, body.find('\0'));
+  body.remove_prefix(std::min(text.size() + 1, body.size()));
+  return text;
+}
+
+}  // namespace
+
+ControlKind GetControlKind(const sql::Session& session, std::string_view input) {
+  if (input.size() < pgwire::kMessageHeaderBytes) return ControlKind::kNone;
+  const char type = input[0];
+  const size_t size_bytes = size_t{LoadBigEndian<uint32_t>(input.data() + 1)} + 1;
+  if ((type != 'Q' && type != 'P' && type != 'B') || size_bytes < pgwire::kMessageHeaderBytes ||
+      size_bytes > input.size()) {
+    return ControlKind::kNone;
+  }
+  std::string_view body = input.substr(0, size_bytes).substr(pgwire::kMessageHeaderBytes);
+  if (type != 'Q') ConsumeString(body);
+  const std::string_view text = ConsumeString(body);
+  sql::Lexer lexer(type == 'B' ? session.FindUtilityText(text) : text);
+  const ControlKind kind = ReadControlStatement(lexer);
+  return kind != ControlKind::kNone && SkipEmptyStatements(lexer).kind == sql::TokenKind::kEnd
+             ? kind
+             : ControlKind::kNone;
+}
+
+std::string_view FindLeadingBegin(std::string_view input) {
+  if (input.size() < pgwire::kMessageHeaderBytes || input[0] != 'Q') return {};
+  input.remove_prefix(pgwire::kMessageHeaderBytes);
+  const std::string_view text = ConsumeString(input);
+  sql::Lexer lexer(text);
+  if (ReadControlStatement(lexer) != ControlKind::kBegin) return {};
+  return text.substr(0, text.size() - lexer.GetRemainingText().size());
+}
+
+}  // namespace tusker::compute
