@@ -14,7 +14,7 @@ security:
 paths:
   /v1/nodes:
     get:
-      summary: List storage nodes, agents and gateways
+      summary: List storage nodes, agents and gateways, and the `url` and `state` of the `etcd_members`
       responses: &responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: &error

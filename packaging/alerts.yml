@@ -27,6 +27,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $value }} copies on storage node {{ $labels.instance }} lag behind their writers."
+      - alert: TuskerEtcdMemberDiverged
+        expr: tusker_controller_diverged_etcd_members > 0
+        for: 1m
+        annotations:
+          summary: "An etcd member was wiped or restored apart from the others, so controller {{ $labels.instance }} does not use it."
       - alert: TuskerArchiveBehind
         expr: tusker_controller_archives_behind > 0
         for: 1m

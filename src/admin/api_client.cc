@@ -8,6 +8,7 @@
 #include "admin/files.h"
 #include "common/crypto.h"
 #include "io/fiber.h"
+#include "io/parallel.h"
 #include "io/sync.h"
 
 namespace tusker::admin {
@@ -31,6 +32,13 @@ std::string EscapePathSegment(const std::string& text) {
 
 std::string GetUnqualifiedName(const std::string& reference) {
   return reference.substr(0, reference.find('.'));
+}
+
+// The directory of `new_path` may not exist yet.
+void MoveUrlFile(const std::string& path, const std::string& new_path) {
+  if (!std::filesystem::exists(path)) return;  // The URL may have been saved on another machine.
+  WritePrivateFile(new_path, ReadTextFile(path));
+  std::filesystem::remove(path);
 }
 
 bool IsUnavailable(const absl::StatusOr<service::HttpResponse>& response) {
@@ -87,6 +95,18 @@ json ApiClient::Call(const std::string& method, const std::string& path, const j
   return reply;
 }
 
+std::map<std::string, bool> ApiClient::ProbeControllers() {
+  std::map<std::string, bool> answers;
+  io::RunOnFiber(thread_.GetLoop(), [&] {
+    io::ForEachConcurrently(controllers_.size(), controllers_.size(), [&](size_t index) {
+      service::HttpClient& controller = controllers_[index];
+      answers.emplace(controller.GetUrl(),
+                      controller.Send({"GET", "/v1/leader", "", endpoint_.token}, kProbeTimeoutNs).ok());
+    });
+  });
+  return answers;
+}
+
 std::string ApiClient::GetDatabasePath(const std::string& name) {
   return "/v1/databases/" + EscapePathSegment(name);
 }
@@ -94,7 +114,14 @@ std::string ApiClient::GetDatabasePath(const std::string& name) {
 std::string ApiClient::GetNodePath(const std::string& name) { return "/v1/nodes/" + EscapePathSegment(name); }
 
 std::string ApiClient::GetUrlPath(const std::string& name, const std::string& suffix) const {
-  return endpoint_.url_directory + "/" + EscapePathSegment(name) + suffix;
+  const std::string file_name = "/" + EscapePathSegment(name) + suffix;
+  // The newest file, or else the first directory. A missing file has the lowest time.
+  return std::ranges::max(endpoint_.url_directories, {},
+                          [&](const std::string& directory) {
+                            std::error_code ignored;
+                            return std::filesystem::last_write_time(directory + file_name, ignored);
+                          }) +
+         file_name;
 }
 
 std::string ApiClient::SaveUrl(const std::string& name, const json& reply) {
@@ -155,7 +182,7 @@ void ApiClient::DropDatabase(const std::string& reference, bool purges, bool acc
   if (purges) {
     std::filesystem::remove(GetUrlPath(name), ignored);
   } else {
-    std::filesystem::rename(GetUrlPath(name), dropped_path, ignored);
+    MoveUrlFile(GetUrlPath(name), dropped_path);
   }
 }
 
@@ -184,10 +211,11 @@ void ApiClient::RenameDatabase(const std::string& name, const std::string& new_n
 std::string ApiClient::UndropDatabase(const std::string& reference) {
   std::string name = GetUnqualifiedName(reference);
   const json reply = Call("POST", GetDatabasePath(reference) + "/undrop");
-  std::error_code error;
-  std::filesystem::rename(GetDroppedUrlPath(name, reply), GetUrlPath(name), error);
-  // Older releases saved it without the id.
-  if (error) std::filesystem::rename(GetUrlPath(name, ".dropped"), GetUrlPath(name), error);
+  if (std::filesystem::exists(GetDroppedUrlPath(name, reply))) {
+    MoveUrlFile(GetDroppedUrlPath(name, reply), GetUrlPath(name));
+  } else {
+    MoveUrlFile(GetUrlPath(name, ".dropped"), GetUrlPath(name));  // Older releases saved it without the id.
+  }
   return name;
 }
 

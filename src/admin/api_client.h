@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <string>
@@ -15,7 +16,8 @@ struct ApiEndpoint {
   std::vector<std::string> urls;  // One for each controller.
   std::string token;
   std::string authority_path;  // For HTTPS. Empty: the system's authorities.
-  std::string url_directory;   // Where the URLs of databases, with their passwords, are saved.
+  // Where the URLs of databases, with their passwords, are saved. A new one goes to the first.
+  std::vector<std::string> url_directories;
 };
 
 // A blocking, thread-safe client of the controller's HTTP API. Failures throw std::runtime_error.
@@ -27,6 +29,8 @@ class ApiClient {
   // Tries the controllers in turn until one leads or `timeout_ns` has passed.
   nlohmann::json Call(const std::string& method, const std::string& path,
                       const nlohmann::json& body = nullptr, int64_t timeout_ns = 10 * kSecond);
+  // By URL: whether each controller answers, as the leader or as a standby.
+  std::map<std::string, bool> ProbeControllers();
   static std::string GetDatabasePath(const std::string& name);
   static std::string GetNodePath(const std::string& name);
 

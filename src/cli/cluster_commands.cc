@@ -7,6 +7,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <set>
 
 #include "cli/context.h"
 #include "io/fiber.h"
@@ -127,20 +128,27 @@ void AddUpCommand(CLI::App& app, Context& context) {
   });
 }
 
+std::string GetUrlAddress(const std::string& url) { return url.substr(url.find("//") + 2); }
+
 json GetLocalStatus(Context& context) {
   const LocalCluster cluster = context.OpenLocalCluster();
   json status = {{"nodes", json::array()}};
   std::map<std::string, json> reports;
+  std::set<std::string> diverged_addresses;
   try {
     const json reply = context.GetApi().Call("GET", "/v1/nodes", nullptr, 0);
     for (const json& report : reply.at("nodes")) reports[report.at("name")] = report;
+    for (const json& member : reply.value("etcd_members", json::array())) {
+      if (member.at("state") == "diverged") diverged_addresses.insert(GetUrlAddress(member.at("url")));
+    }
   } catch (const std::runtime_error& error) {
     status["controller_error"] = error.what();
   }
   for (const admin::LocalNode& node : cluster.GetNodes()) {
     const int pid = cluster.GetPid(node);
     json entry = reports.contains(node.name) ? reports[node.name] : json::object();
-    const char* const running_state = entry.value("state", "") == "unreachable" ? "unreachable" : "up";
+    const char* running_state = entry.value("state", "") == "unreachable" ? "unreachable" : "up";
+    if (diverged_addresses.contains(node.address)) running_state = "diverged";
     entry.update({{"name", node.name},
                   {"role", node.role},
                   {"zone", node.zone},
@@ -154,8 +162,26 @@ json GetLocalStatus(Context& context) {
   return status;
 }
 
+// Controllers and etcd members do not register, so each is named by its address.
+json GetRemoteStatus(Context& context) {
+  const json reply = context.GetApi().Call("GET", "/v1/nodes");
+  json nodes = reply.at("nodes");
+  const auto add_node = [&](const char* role, const std::string& url, const std::string& state) {
+    nodes.push_back({{"name", GetUrlAddress(url)},
+                     {"role", role},
+                     {"zone", nullptr},
+                     {"address", GetUrlAddress(url)},
+                     {"state", state}});
+  };
+  for (const auto& [url, answers] : context.GetApi().ProbeControllers())
+    add_node("controller", url, answers ? "up" : "down");
+  for (const json& member : reply.value("etcd_members", json::array()))
+    add_node("etcd", member.at("url"), member.at("state"));
+  return {{"nodes", nodes}};
+}
+
 void PrintStatus(Context& context) {
-  json status = context.IsLocal() ? GetLocalStatus(context) : context.GetApi().Call("GET", "/v1/nodes");
+  json status = context.IsLocal() ? GetLocalStatus(context) : GetRemoteStatus(context);
   for (json& node : status.at("nodes")) {
     for (const char* field : {"pid", "data_dir"}) node.emplace(field, nullptr);
   }

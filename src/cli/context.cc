@@ -104,10 +104,12 @@ admin::ApiClient& Context::GetApi() {
   if (IsLocal()) return *(api_ = std::make_unique<admin::ApiClient>(OpenLocalCluster().GetApiEndpoint()));
   if (!token_path_.empty()) token_ = admin::ThrowOnError(service::ReadSecretFile(token_path_));
   if (token_.empty()) throw std::runtime_error("--controller needs --token-file, --token or TUSKER_TOKEN");
-  const std::string url_directory =
-      fmt::format("{}/tusker/{:016x}", GetConfigDirectory(), HashBytes(controller_urls_[0]));
+  std::vector<std::string> url_directories;
+  url_directories.reserve(controller_urls_.size());
+  for (const std::string& url : controller_urls_)
+    url_directories.push_back(fmt::format("{}/tusker/{:016x}", GetConfigDirectory(), HashBytes(url)));
   return *(api_ = std::make_unique<admin::ApiClient>(
-               admin::ApiEndpoint{controller_urls_, token_, authority_path_, url_directory}));
+               admin::ApiEndpoint{controller_urls_, token_, authority_path_, url_directories}));
 }
 
 void Context::PrintRows(const json& document, const std::string& rows_key,

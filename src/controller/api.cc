@@ -1,7 +1,6 @@
 #include "controller/api.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
@@ -306,7 +305,12 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
                     {"is_disk_full", status->is_disk_full}});
     }
   }
-  return json{{"nodes", nodes}};
+  constexpr const char* kEtcdStateNames[] = {"up", "down", "diverged"};
+  json etcd_members = json::array();
+  for (const EtcdMembers::Member& member : etcd_members_.GetAll())
+    etcd_members.push_back(
+        {{"url", member.client.GetUrl()}, {"state", kEtcdStateNames[static_cast<int>(member.state)]}});
+  return json{{"nodes", nodes}, {"etcd_members", etcd_members}};
 }
 
 Api::Result Api::AddStorageNode(const Call& call) {
@@ -316,9 +320,7 @@ Api::Result Api::AddStorageNode(const Call& call) {
   NodeRecord node{get_text("name"), NodeRole::kStorage, get_text("zone"), get_text("address")};
   // Another spelling of a zone would count as another zone, and get two more copies of a volume.
   for (const auto& [name, other] : store_.GetNodes()) {
-    if (other.role != NodeRole::kStorage ||
-        !absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(other.zone), get_text("zone")))
-      continue;
+    if (other.role != NodeRole::kStorage || GetZoneKey(other.zone) != GetZoneKey(node.zone)) continue;
     node.zone = other.zone;
     if (name == node.name) break;
   }
@@ -346,7 +348,7 @@ Api::Result Api::DrainNode(const Call& call) {
     const std::vector<Candidate> candidates = fleet_.GetStorageLoads().ListCandidates();
     const size_t other_count =
         std::count_if(candidates.begin(), candidates.end(), [&](const Candidate& other) {
-          return other.node.zone == stored->zone && other.node.name != stored->name &&
+          return GetZoneKey(other.node.zone) == GetZoneKey(stored->zone) && other.node.name != stored->name &&
                  !other.node.is_draining;
         });
     if (other_count < kCopiesPerZone) {

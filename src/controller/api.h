@@ -26,6 +26,7 @@ class Api {
     UsageLedger& usage;
     Seeder& seeder;
     ArchiveManager& archives;
+    EtcdMembers& etcd_members;
   };
 
   // `client_address` is the host:port in the URLs of databases.
@@ -40,6 +41,7 @@ class Api {
         usage_(components.usage),
         seeder_(components.seeder),
         archives_(components.archives),
+        etcd_members_(components.etcd_members),
         token_(std::move(token)),
         client_address_(std::move(client_address)),
         cluster_key_(std::move(cluster_key)),
@@ -101,6 +103,7 @@ class Api {
   UsageLedger& usage_;
   Seeder& seeder_;
   ArchiveManager& archives_;
+  EtcdMembers& etcd_members_;
   std::string token_;
   const std::string client_address_;
   const std::string cluster_key_;

@@ -42,7 +42,8 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
                           options_.rebalance_delay_ns),
       seeder_(store_, nodes_, fleet_, options_.archive_directory),
       archives_(environment, store_, nodes_, options_.archive_directory),
-      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_},
+      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_,
+            etcd_.GetMembers()},
            credentials_.api_token, options_.client_address, options_.cluster_key, environment.random) {}
 
 absl::Status Controller::Start() {
@@ -53,6 +54,7 @@ absl::Status Controller::Start() {
   TUSKER_ASSIGN_OR_RETURN(api_listener_, service::ServeHttp(environment_, options_.api_address,
                                                             std::bind_front(&Api::HandleRequest, &api_),
                                                             [this] { return credentials_.api_certificate; }));
+  environment_.loop.SpawnFiber([this] { etcd_.GetMembers().ComparePeriodically(); });
   environment_.loop.SpawnFiber([this] {
     election_.Run({.load_state = [this] { return store_.LoadRecords(); },
                    .on_change = [this] { HandleLeadershipChange(); }});
@@ -133,6 +135,10 @@ void Controller::PurgeDatabases() {
 std::vector<service::Sample> Controller::CollectMetrics() const {
   std::vector<service::Sample> samples = {
       {"tusker_controller_is_leader", static_cast<double>(store_.IsLeader())}};
+  samples.push_back(
+      {"tusker_controller_diverged_etcd_members",
+       static_cast<double>(std::ranges::count(etcd_.GetMembers().GetAll(), EtcdMembers::State::kDiverged,
+                                              &EtcdMembers::Member::state))});
   if (!store_.IsLeader()) return samples;
   samples.push_back({"tusker_controller_databases", static_cast<double>(store_.GetDatabases().size())});
   archives_.AddSamples(samples);

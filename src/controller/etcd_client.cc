@@ -60,9 +60,8 @@ absl::StatusOr<json> ParseReply(const absl::StatusOr<std::string>& body) {
 }  // namespace
 
 EtcdClient::EtcdClient(const io::Environment& environment, const std::vector<std::string>& urls,
-                       const io::TlsClient& tls) {
-  for (const std::string& url : urls) members_->clients.emplace_back(environment, url, tls);
-}
+                       const io::TlsClient& tls)
+    : shared_(new SharedState{{environment, urls, tls}}) {}
 
 EtcdClient EtcdClient::WithPolicy(const RetryPolicy& policy) const {
   EtcdClient client = *this;
@@ -71,7 +70,7 @@ EtcdClient EtcdClient::WithPolicy(const RetryPolicy& policy) const {
 }
 
 void EtcdClient::SetTls(const io::TlsClient& tls) {
-  for (service::HttpClient& member : members_->clients) member.SetTls(tls);
+  for (EtcdMembers::Member& member : GetMembers().GetAll()) member.client.SetTls(tls);
 }
 
 EtcdClient::Outcome EtcdClient::PostToAnyMember(const std::string& path, const std::string& body) {
@@ -84,16 +83,16 @@ EtcdClient::Outcome EtcdClient::PostToAnyMember(const std::string& path, const s
   const auto progress = std::make_shared<Progress>();
   progress->request = {"POST", path, body};
   const int64_t deadline_ns = io::GetMonotonicNs() + policy_.timeout_ns;
-  for (size_t index = members_->preferred_index; !progress->is_final && io::GetMonotonicNs() < deadline_ns;
-       index = (index + 1) % members_->clients.size()) {
+  for (size_t index = shared_->preferred_index; !progress->is_final && io::GetMonotonicNs() < deadline_ns;
+       index = (index + 1) % GetMembers().GetAll().size()) {
     ++progress->outcome.unresolved_count;
-    io::EventLoop::GetCurrent()->SpawnFiber([members = members_, progress, index] {
+    io::EventLoop::GetCurrent()->SpawnFiber([shared = shared_, progress, index] {
       absl::StatusOr<std::string> reply =
-          GetBody(members->clients[index].Send(progress->request, kRequestTimeoutNs));
+          GetBody(shared->members.Send(index, progress->request, kRequestTimeoutNs));
       const bool is_final = !absl::IsUnavailable(reply.status());
       if (!is_final) io::SleepFor(kRetryDelayNs);
       if (progress->is_final) return;
-      if (is_final) members->preferred_index = index;
+      if (is_final) shared->preferred_index = index;
       progress->is_final = is_final;
       progress->outcome.unresolved_count -= is_final;
       progress->outcome.body = std::move(reply);
@@ -116,9 +115,9 @@ EtcdClient::Outcome EtcdClient::Post(const std::string& path, const std::string&
 }
 
 absl::Status EtcdClient::ReclaimSpace() {
-  const std::lock_guard lock(members_->reclaim_mutex);
-  if (io::GetMonotonicNs() < members_->next_reclaim_ns) return absl::OkStatus();
-  members_->next_reclaim_ns = io::GetMonotonicNs() + kReclaimIntervalNs;
+  const std::lock_guard lock(shared_->reclaim_mutex);
+  if (io::GetMonotonicNs() < shared_->next_reclaim_ns) return absl::OkStatus();
+  shared_->next_reclaim_ns = io::GetMonotonicNs() + kReclaimIntervalNs;
   LogWarning("etcd is out of space; compacting and defragmenting it");
   const auto call = [this](const char* path, const json& request) {
     return ParseReply(PostToAnyMember(path, request.dump()).body);
@@ -128,8 +127,8 @@ absl::Status EtcdClient::ReclaimSpace() {
   call("/v3/kv/compaction", {{"revision", std::to_string(GetRevision(range))}, {"physical", true}})
       .IgnoreError();
   // One at a time, because a member does not serve meanwhile. One that is down raises the alarm again later.
-  for (service::HttpClient& member : members_->clients)
-    member.Send({"POST", "/v3/maintenance/defragment", "{}"}, kDefragmentTimeoutNs).IgnoreError();
+  for (EtcdMembers::Member& member : GetMembers().GetAll())
+    member.client.Send({"POST", "/v3/maintenance/defragment", "{}"}, kDefragmentTimeoutNs).IgnoreError();
   TUSKER_ASSIGN_OR_RETURN(const json reply, call("/v3/maintenance/alarm", {{"action", "GET"}}));
   for (json alarm : reply.value("alarms", json::array())) {
     if (alarm.value("alarm", "") != "NOSPACE") continue;

@@ -6,8 +6,7 @@
 #include <vector>
 
 #include "common/units.h"
-#include "io/sync.h"
-#include "service/http.h"
+#include "controller/etcd_members.h"
 
 namespace tusker::controller {
 
@@ -42,6 +41,7 @@ class EtcdClient {
   // The result shares this client's connections, and its knowledge of which member answers.
   EtcdClient WithPolicy(const RetryPolicy& policy) const;
 
+  EtcdMembers& GetMembers() const { return shared_->members; }
   // For new connections.
   void SetTls(const io::TlsClient& tls);
 
@@ -71,15 +71,15 @@ class EtcdClient {
   // Discards etcd's history and clears its alarm, after which it accepts writes again if they fit.
   absl::Status ReclaimSpace();
 
-  struct Members {
-    std::vector<service::HttpClient> clients;
+  struct SharedState {
+    EtcdMembers members;
     size_t preferred_index = 0;  // Of the last one that answered.
     io::FiberMutex reclaim_mutex;
     int64_t next_reclaim_ns = 0;
   };
 
   RetryPolicy policy_;
-  std::shared_ptr<Members> members_ = std::make_shared<Members>();
+  std::shared_ptr<SharedState> shared_;
 };
 
 }  // namespace tusker::controller

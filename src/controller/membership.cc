@@ -30,8 +30,12 @@ bool Membership::MustLeave(const std::string& node_name) const {
 std::optional<std::vector<storage::Member>> Membership::PlanReplacement(
     const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const {
   for (size_t index = 0; index < members.size(); ++index) {
-    if (!MustLeave(members[index].name) || FindMember(kept_members, members[index].name) != nullptr) continue;
-    if (auto newcomer = ChooseReplacement(fleet_.GetStorageLoads().ListCandidates(), members, index)) {
+    const storage::Member& member = members[index];
+    const bool must_leave = MustLeave(member.name);
+    const bool may_leave = kept_members.empty() && IsZoneOverfull(members, member.zone);
+    if ((!must_leave && !may_leave) || FindMember(kept_members, member.name) != nullptr) continue;
+    if (auto newcomer = ChooseReplacement(fleet_.GetStorageLoads().ListCandidates(), members, index);
+        newcomer && (must_leave || GetZoneKey(newcomer->zone) != GetZoneKey(member.zone))) {
       std::vector<storage::Member> next_members = members;
       next_members[index] = *std::move(newcomer);
       return next_members;
@@ -43,22 +47,34 @@ std::optional<std::vector<storage::Member>> Membership::PlanReplacement(
 void Membership::ReplaceMembers() {
   std::map<std::string, std::vector<std::string>> usable_names_by_zone;
   std::set<std::string> leaving_names;
+  std::set<std::string> spellings;
+  std::set<std::string> zone_keys;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role != control::NodeRole::kStorage) continue;
     if (MustLeave(name)) {
       leaving_names.insert(name);
     } else if (nodes_.IsUp(name)) {
-      usable_names_by_zone[node.zone].push_back(name);
+      usable_names_by_zone[GetZoneKey(node.zone)].push_back(name);
     }
+    spellings.insert(node.zone);
+    zone_keys.insert(GetZoneKey(node.zone));
   }
   // Only a member whose zone has a spare can be replaced.
   const auto has_replaceable_member = [&](const std::vector<storage::Member>& members) {
     return std::ranges::any_of(members, [&](const storage::Member& member) {
       return leaving_names.contains(member.name) &&
-             std::ranges::any_of(usable_names_by_zone[member.zone], [&](const std::string& name) {
+             std::ranges::any_of(usable_names_by_zone[GetZoneKey(member.zone)], [&](const std::string& name) {
                return FindMember(members, name) == nullptr;
              });
     });
+  };
+  // Only two spellings of a zone can have led to more than two copies in it.
+  const auto has_misplaced_member = [&](const std::vector<storage::Member>& members) {
+    return spellings.size() > zone_keys.size() &&
+           std::ranges::any_of(
+               members,
+               [&](const storage::Member& member) { return IsZoneOverfull(members, member.zone); }) &&
+           PlanReplacement(members, {}).has_value();
   };
 
   std::vector<control::DatabaseId> ids;
@@ -74,7 +90,8 @@ void Membership::ReplaceMembers() {
           std::all_of(record.next_members.begin(), record.next_members.end(), [&](const auto& member) {
             return nodes_.IsUp(member.name) || FindMember(members, member.name) != nullptr;
           });
-    } else if (!leaving_names.empty() && store_.IsAudited(id) && has_replaceable_member(members)) {
+    } else if (store_.IsAudited(id) && ((!leaving_names.empty() && has_replaceable_member(members)) ||
+                                        has_misplaced_member(members))) {
       waiting_ids.push_back(id);
     }
   }

@@ -1,5 +1,6 @@
 #include "controller/placement.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -32,6 +33,11 @@ void SortByPreference(std::vector<Candidate>& candidates) {
     return std::tuple(!left.is_up, !HasFreeDisk(left, kLowFreePercent), left.load) <
            std::tuple(!right.is_up, !HasFreeDisk(right, kLowFreePercent), right.load);
   });
+}
+
+size_t CountZoneMembers(const std::vector<storage::Member>& members, const std::string& zone) {
+  return std::ranges::count(members, GetZoneKey(zone),
+                            [](const storage::Member& member) { return GetZoneKey(member.zone); });
 }
 
 storage::Member MakeMember(const NodeRecord& node) { return {node.name, node.address, node.zone}; }
@@ -90,12 +96,20 @@ bool IsMoveWorthwhile(const VolumeDemand& demand, const Candidate& source, const
          imbalance >= GetCopyWeight(demand, source) + GetCopyWeight(demand, destination);
 }
 
+std::string GetZoneKey(const std::string& zone) {
+  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(zone));
+}
+
+bool IsZoneOverfull(const std::vector<storage::Member>& members, const std::string& zone) {
+  return CountZoneMembers(members, zone) > kCopiesPerZone;
+}
+
 absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate> storage_nodes) {
   SortByPreference(storage_nodes);
   std::map<std::string, std::vector<storage::Member>> zones;
   std::vector<storage::Member> members;
   for (const Candidate& candidate : storage_nodes) {
-    std::vector<storage::Member>& zone = zones[candidate.node.zone];
+    std::vector<storage::Member>& zone = zones[GetZoneKey(candidate.node.zone)];
     zone.push_back(MakeMember(candidate.node));
     if (zone.size() == kCopiesPerZone) members.insert(members.end(), zone.begin(), zone.end());
     if (members.size() == kZoneCount * kCopiesPerZone) return members;
@@ -108,12 +122,16 @@ absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate
 std::optional<storage::Member> ChooseReplacement(std::vector<Candidate> storage_nodes,
                                                  const std::vector<storage::Member>& members, size_t index) {
   SortByPreference(storage_nodes);
+  std::erase_if(storage_nodes, [&](const Candidate& candidate) {
+    return !candidate.is_up || FindMember(members, candidate.node.name) != nullptr;
+  });
+  if (IsZoneOverfull(members, members[index].zone)) {
+    for (const Candidate& candidate : storage_nodes) {
+      if (CountZoneMembers(members, candidate.node.zone) < kCopiesPerZone) return MakeMember(candidate.node);
+    }
+  }
   for (const Candidate& candidate : storage_nodes) {
-    const bool is_member = std::any_of(members.begin(), members.end(), [&](const storage::Member& member) {
-      return member.name == candidate.node.name;
-    });
-    if (candidate.is_up && !is_member && candidate.node.zone == members[index].zone)
-      return MakeMember(candidate.node);
+    if (GetZoneKey(candidate.node.zone) == GetZoneKey(members[index].zone)) return MakeMember(candidate.node);
   }
   return std::nullopt;
 }
@@ -127,15 +145,15 @@ absl::StatusOr<std::vector<storage::Member>> ReplaceDownMembers(std::vector<Cand
         FindMember(result, candidate.node.name) != nullptr) {
       return;
     }
-    if (++zone_counts[candidate.node.zone] <= kCopiesPerZone) result.push_back(MakeMember(candidate.node));
+    if (++zone_counts[GetZoneKey(candidate.node.zone)] <= kCopiesPerZone)
+      result.push_back(MakeMember(candidate.node));
   };
   for (const Candidate& candidate : storage_nodes) {
     if (FindMember(members, candidate.node.name) != nullptr) add_member(candidate);
   }
   SortByPreference(storage_nodes);
   std::stable_partition(storage_nodes.begin(), storage_nodes.end(), [&](const Candidate& candidate) {
-    return std::any_of(members.begin(), members.end(),
-                       [&](const storage::Member& member) { return member.zone == candidate.node.zone; });
+    return CountZoneMembers(members, candidate.node.zone) > 0;
   });
   for (const Candidate& candidate : storage_nodes) add_member(candidate);
   if (result.size() == members.size()) return result;

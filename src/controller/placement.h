@@ -40,11 +40,17 @@ std::vector<Candidate> ScatterLoads(std::vector<Candidate> storage_nodes, storag
 // the copying. Moving it back is then not worthwhile.
 bool IsMoveWorthwhile(const VolumeDemand& demand, const Candidate& source, const Candidate& destination);
 
+// Equal for all spellings of a zone, which an earlier release registered as they were typed.
+std::string GetZoneKey(const std::string& zone);
+// True if `members` have more than two copies in that zone.
+bool IsZoneOverfull(const std::vector<storage::Member>& members, const std::string& zone);
+
 // Two nodes from each of three zones, preferring those that are up, then those with free disk, and then the
 // least loaded.
 absl::StatusOr<std::vector<storage::Member>> ChooseMembers(std::vector<Candidate> storage_nodes);
 
-// The preferred node that is up, in the zone of `members[index]`, and not a member.
+// The preferred node that is up, in the zone of `members[index]`, and not a member. If that zone is overfull,
+// a node of a zone with fewer than two members comes first.
 std::optional<storage::Member> ChooseReplacement(std::vector<Candidate> storage_nodes,
                                                  const std::vector<storage::Member>& members, size_t index);
 

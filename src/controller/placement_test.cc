@@ -53,6 +53,19 @@ TEST(PlacementTest, AvoidsNodesThatAreDownOrDraining) {
   EXPECT_FALSE(ChooseMembers(MakeCandidates({"a1", "a2", "a3", "b1", "b2", "c1"})).ok());
 }
 
+TEST(PlacementTest, CountsAllSpellingsOfAZoneAsOne) {
+  const std::vector<Candidate> candidates = MakeCandidates({"a1", "a2", "A3", "A4", "b1", "b2", "c1", "c2"});
+  EXPECT_THAT(ListNames(ChooseMembers(candidates).value()),
+              UnorderedElementsAre("a1", "a2", "b1", "b2", "c1", "c2"));
+  EXPECT_EQ(ChooseReplacement(candidates, MakeMembers(), 0)->name, "A3");
+
+  std::vector<storage::Member> members;
+  for (size_t index = 0; index < storage::kMemberCount; ++index)
+    members.push_back({candidates[index].node.name, "", candidates[index].node.zone});
+  EXPECT_TRUE(IsZoneOverfull(members, "A"));
+  EXPECT_EQ(ChooseReplacement(candidates, members, 0)->name, "c1");
+}
+
 TEST(PlacementTest, ScattersVolumesInsteadOfFormingGroups) {
   std::vector<std::string> names;
   for (const char zone : {'a', 'b', 'c'}) {

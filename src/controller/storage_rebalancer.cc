@@ -47,7 +47,8 @@ std::optional<std::vector<storage::Member>> StorageRebalancer::PlanMove(const Da
       LogInfo("a copy of database {} moves from {} to {}", record.assignment.database_name, member->name,
               destination->node.name);
       std::vector<storage::Member> next_members = members;
-      next_members[member - members.data()] = {destination->node.name, destination->node.address, zone};
+      next_members[member - members.data()] = {destination->node.name, destination->node.address,
+                                               destination->node.zone};
       AddCopies(*source, demand, -1);
       AddCopies(*destination, demand, 1);
       SortByLoad(nodes);
@@ -73,7 +74,8 @@ void StorageRebalancer::StartMoves() {
   ++round_;
   Zones zones;
   for (const Candidate& candidate : loads_.ListCandidates(Basis::kLasting)) {
-    if (candidate.is_up && !candidate.node.is_draining) zones[candidate.node.zone].push_back(candidate);
+    if (candidate.is_up && !candidate.node.is_draining)
+      zones[GetZoneKey(candidate.node.zone)].push_back(candidate);
   }
   std::erase_if(zones, [](const auto& entry) { return entry.second.size() <= kCopiesPerZone; });
   for (auto& [zone, nodes] : zones) SortByLoad(nodes);
