@@ -228,8 +228,8 @@ void ComputeNode::ReleaseIdleMemory() {
   if (database_) database_->ReleaseIdleMemory();
 }
 
-void ComputeNode::RunPrewarmSql(const std::string& sql) {
-  RunPrewarmScript(*database_, config_.assignment.owner_name, sql);
+void ComputeNode::RunPrewarmSql(const std::string& sql, std::stop_token stop_token) {
+  RunPrewarmScript(*database_, config_.assignment.owner_name, sql, std::move(stop_token));
 }
 
 void ComputeNode::OnQuorumState(volume::QuorumState state) {

@@ -50,7 +50,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
     agent_->SetUnits(held_units, requested_units, required_units);
   }
   void ReturnMemory(int units, int64_t held_bytes) override { agent_->ReturnMemory(units, held_bytes); }
-  void RunPrewarmSql(const std::string& sql) override;
+  void RunPrewarmSql(const std::string& sql, std::stop_token stop_token) override;
 
   void OnQuorumState(volume::QuorumState state) override;
 

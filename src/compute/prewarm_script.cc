@@ -34,8 +34,12 @@ void CheckStatement(sql::LocalSession& session, const ast::Statement& statement)
 
 }  // namespace
 
-void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script) {
-  OpenSession(database, user_name).RunAndDiscard(script);
+void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script,
+                      std::stop_token stop_token) {
+  sql::LocalSession session = OpenSession(database, user_name);
+  const std::stop_callback terminator(std::move(stop_token),
+                                      [&] { database.TerminateSession(session.GetProcessId()); });
+  session.RunAndDiscard(script);
 }
 
 absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user_name,

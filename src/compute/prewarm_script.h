@@ -3,6 +3,7 @@
 
 #include <absl/status/status.h>
 
+#include <stop_token>
 #include <string>
 
 namespace tusker::sql {
@@ -11,8 +12,9 @@ class Database;
 
 namespace tusker::compute {
 
-// Throws Error.
-void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script);
+// Throws Error. A stop request terminates the session.
+void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script,
+                      std::stop_token stop_token);
 // Plans the queries without running them. Fails with kInvalidArgument, which names the line.
 absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user_name,
                                 const std::string& script);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -39,8 +40,9 @@ class ResizeHost {
   virtual void RequestUnits(int held_units, int requested_units, int required_units) = 0;
   // As control::AgentClient::ReturnMemory.
   virtual void ReturnMemory(int units, int64_t held_bytes) = 0;
-  // Runs read-only statements in a session of their own and discards the rows. Throws Error.
-  virtual void RunPrewarmSql(const std::string& sql) = 0;
+  // Runs read-only statements in a session of their own and discards the rows. Throws Error, also when
+  // `stop_token` ends them.
+  virtual void RunPrewarmSql(const std::string& sql, std::stop_token stop_token) = 0;
 
  protected:
   ~ResizeHost() = default;

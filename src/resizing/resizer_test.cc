@@ -70,7 +70,9 @@ class ResizerTest : public testing::Test, public ResizeHost {
     resizer_->SetGrant(units, units < requested_units ? "the host is full" : "");
   }
   void ReturnMemory(int /*units*/, int64_t /*held_bytes*/) override {}
-  void RunPrewarmSql(const std::string& /*sql*/) override { ++prewarm_count_; }
+  void RunPrewarmSql(const std::string& /*sql*/, std::stop_token /*stop_token*/) override {
+    ++prewarm_count_;
+  }
 
   std::atomic<double> cpu_cores_ = 0;
   std::atomic<int> host_units_ = 1000;

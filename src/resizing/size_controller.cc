@@ -112,11 +112,13 @@ void SizeController::RunDecisions() {
         std::max(units_, next_units_) <= assignment_.min_units && schedules.active_schedules.empty() ? units_
                                                                                                      : 0);
     if (accountant_.GetFreeBytes() < 0) accountant_.Reclaim(-accountant_.GetFreeBytes());
+    StopInactivePrewarms(schedules);
     StartScheduledPrewarms(schedules);
     PublishStatus();
     WaitForNextDecision(schedules);
   }
   prewarmer_.CancelPrewarm();
+  StopInactivePrewarms({});
   shrink_retry_.NotifyAll();
 }
 
@@ -261,19 +263,31 @@ void SizeController::MoveTowardTarget() {
 }
 
 void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
-  if (schedules.active_schedules.empty()) prewarmed_schedule_ids_.clear();
   if (units_ < min_units_) return;
   for (const control::Schedule* schedule : schedules.active_schedules) {
-    if (schedule->prewarm_sql.empty() || !prewarmed_schedule_ids_.insert(schedule->id).second) continue;
-    fibers_.Spawn(loop_, [this, id = schedule->id, sql = schedule->prewarm_sql] {
+    if (schedule->prewarm_sql.empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
+    const std::stop_token stop_token = prewarm_stop_sources_[schedule->id].get_token();
+    fibers_.Spawn(loop_, [this, id = schedule->id, sql = schedule->prewarm_sql, stop_token] {
       const int64_t start_ns = GetNowNs();
       try {
-        host_.RunPrewarmSql(sql);
+        host_.RunPrewarmSql(sql, stop_token);
         LogInfo("prewarmed for schedule {} in {} ms", id, (GetNowNs() - start_ns) / kMillisecond);
       } catch (const Error& error) {
+        if (stop_token.stop_requested()) return;
         LogWarning("the prewarm statements of schedule {} failed: {}", id, error.message);
       }
     });
+  }
+}
+
+void SizeController::StopInactivePrewarms(const ScheduleState& schedules) {
+  for (auto entry = prewarm_stop_sources_.begin(); entry != prewarm_stop_sources_.end();) {
+    if (std::ranges::count(schedules.active_schedules, entry->first, &control::Schedule::id) > 0) {
+      ++entry;
+    } else {
+      entry->second.request_stop();
+      entry = prewarm_stop_sources_.erase(entry);
+    }
   }
 }
 

@@ -3,9 +3,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <set>
+#include <stop_token>
 #include <string>
 
 #include "autoscaler/policy.h"
@@ -78,6 +79,7 @@ class SizeController {
   int ChooseNextUnits();
   void MoveTowardTarget();
   void StartScheduledPrewarms(const ScheduleState& schedules);
+  void StopInactivePrewarms(const ScheduleState& schedules);
   void WaitForNextDecision(const ScheduleState& schedules);
 
   void RunShrinks();
@@ -127,7 +129,7 @@ class SizeController {
   int loading_units_ = 0;  // See Resizer::SetLoadingUnits.
   int64_t last_release_ns_ = 0;
   int64_t last_plan_trim_ns_ = 0;
-  std::set<uint64_t> prewarmed_schedule_ids_;
+  std::map<uint64_t, std::stop_source> prewarm_stop_sources_;  // By the id of an active schedule.
 
   int units_;
   int target_units_;  // The policy's choice.

@@ -47,5 +47,5 @@ def test_trigger_sees_no_value_of_the_previous_row(connection, statement):
             copy.write("1\tA\n2\tB\n3\tC\n")
     else:
         connection.execute(statement)
-    assert connection.execute("SELECT slug, discount, seen_label, label FROM event ORDER BY id").fetchall() == [
-        ("a", 50, None, "A!"), ("b", None, None, "B!"), ("c", None, None, "C!")]
+    rows = connection.execute("SELECT slug, discount, seen_label, label FROM event ORDER BY id").fetchall()
+    assert rows == [("a", 50, None, "A!"), ("b", None, None, "B!"), ("c", None, None, "C!")]

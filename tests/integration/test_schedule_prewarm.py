@@ -1,11 +1,8 @@
-"""Open bugs of quotas and schedules."""
-
-import pytest
+"""A schedule's prewarm statements end with the schedule."""
 
 from support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="db unschedule does not end prewarm statements")
 def test_cancelled_schedule_releases_the_locks_of_its_prewarm(cluster, database_name, connection, tmp_path):
     connection.execute("CREATE TABLE seat AS SELECT 1 AS id")
     lock_query = "SELECT FROM pg_locks WHERE relation = 'seat'::regclass"
@@ -15,4 +12,4 @@ def test_cancelled_schedule_releases_the_locks_of_its_prewarm(cluster, database_
     schedule = cluster.run_json("db", "schedule", database_name, *flags)
     wait_until(lambda: connection.execute(lock_query).rowcount > 0)
     cluster.run("db", "unschedule", database_name, schedule["id"])
-    wait_until(lambda: connection.execute(lock_query).rowcount == 0, timeout_seconds=5)
+    wait_until(lambda: connection.execute(lock_query).rowcount == 0)
