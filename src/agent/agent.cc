@@ -65,7 +65,7 @@ absl::Status Agent::Start() {
   loop_.SpawnFiber([this] { ReviewBudgetPeriodically(); });
   loop_.SpawnFiber([this] { CheckComputesPeriodically(); });
   loop_.SpawnFiber([this] { RetryFailedUpdatesPeriodically(); });
-  loop_.SpawnFiber([this] { usage_->ReportPeriodically(); });
+  usage_->Start();
   LogInfo("running {} computes with a budget of {} units and {} MiB", computes_.size(), options_.budget_units,
           options_.budget_memory_mib);
   return absl::OkStatus();

@@ -1,11 +1,14 @@
 #include "agent/usage_meter.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tusker::agent {
 namespace {
 
 constexpr int64_t kHourUs = 3600 * kSecond / kMicrosecond;
+// For one database while no controller answers. Beyond it, a change of size starts no new one.
+constexpr size_t kMaxIncreaseCount = 64;
 
 }  // namespace
 
@@ -27,6 +30,8 @@ void UsageMeter::Record(const std::string& database_name, const control::Compute
                       was_billed ? now.wall_us : report.start_time_us};
   }
   counter.database_name = database_name;
+  counter.generation = report.generation;
+  changed_ids_.insert(report.database_id);
   counter.units = report.held_units;
   counter.reported_unit_seconds = report.unit_seconds;
   counter.report_time_ns = now.monotonic_ns;
@@ -38,6 +43,7 @@ void UsageMeter::Suspend(control::DatabaseId id, Time now) {
   if (entry == counters_.end()) return;
   Advance(entry->second, now);
   entry->second.units = 0;
+  changed_ids_.insert(id);
 }
 
 void UsageMeter::Remove(control::DatabaseId id, Time now) {
@@ -58,24 +64,97 @@ void UsageMeter::Advance(Counter& counter, Time now) {
       std::clamp(std::exchange(cursor.time_us, now.wall_us),
                  now.wall_us - 1 - static_cast<int64_t>(increase * 1e6), now.wall_us - 1);
   for (int64_t hour = start_us / kHourUs; hour * kHourUs < now.wall_us; ++hour) {
-    const int64_t overlap_us =
-        std::min(now.wall_us, (hour + 1) * kHourUs) - std::max(start_us, hour * kHourUs);
-    const int64_t open_hour = std::max(hour, first_open_hour_);
-    const control::UsageReport empty{cursor.database_id, counter.database_name, open_hour, meter_id_};
-    totals_.try_emplace({open_hour, cursor.database_id, counter.database_name}, empty)
-        .first->second.unit_seconds +=
-        increase * static_cast<double>(overlap_us) / static_cast<double>(now.wall_us - start_us);
+    const int64_t first_us = std::max(start_us, hour * kHourUs);
+    const int64_t end_us = std::min(now.wall_us, (hour + 1) * kHourUs);
+    AddIncrease(
+        counter.generation,
+        {{std::max(hour, first_open_hour_), cursor.database_id, counter.database_name},
+         first_us,
+         end_us,
+         increase * static_cast<double>(end_us - first_us) / static_cast<double>(now.wall_us - start_us)});
   }
 }
 
-UsageMeter::State UsageMeter::TakeSnapshot(Time now) {
-  State state{.meter_id = meter_id_, .time_us = now.wall_us};
+void UsageMeter::AddIncrease(uint64_t generation, const Increase& increase) {
+  const auto& [hour, id, name] = increase.key;
+  totals_.try_emplace(increase.key, control::UsageReport{id, name, hour, meter_id_})
+      .first->second.unit_seconds += increase.unit_seconds;
+  UnconfirmedUsage& unconfirmed = unconfirmed_[id];
+  if (unconfirmed.generation != generation) unconfirmed = {generation};
+  std::vector<Increase>& increases = unconfirmed.increases;
+  if (increases.size() > unconfirmed.sent_count && increases.back().key == increase.key &&
+      increases.back().end_time_us == increase.start_time_us &&
+      (std::abs(increases.back().GetUnits() - increase.GetUnits()) < 0.5 ||
+       increases.size() >= kMaxIncreaseCount)) {
+    increases.back().end_time_us = increase.end_time_us;
+    increases.back().unit_seconds += increase.unit_seconds;
+  } else {
+    increases.push_back(increase);
+  }
+}
+
+control::UsageProgress UsageMeter::TakeProgress(Time now, bool is_complete) {
+  const int64_t hour = std::max(now.wall_us / kHourUs, first_open_hour_);
+  control::UsageProgress progress{meter_id_, now.monotonic_ns,
+                                  std::exchange(progress_hour_, hour) != hour || is_complete};
+  if (progress.is_complete) {
+    for (const auto& [id, counter] : counters_) changed_ids_.insert(id);
+    for (const auto& [id, unconfirmed] : unconfirmed_) changed_ids_.insert(id);
+  }
+  for (const control::DatabaseId id : std::exchange(changed_ids_, {})) {
+    control::UsageRate& rate = progress.rates.emplace_back(control::UsageRate{{id, "", hour, meter_id_}});
+    if (const auto entry = counters_.find(id); entry != counters_.end()) {
+      Counter& counter = entry->second;
+      Advance(counter, now);
+      rate.total.database_name = counter.database_name;
+      rate.units = counter.units;
+      rate.generation = counter.generation;
+      if (const auto total = totals_.find({hour, id, counter.database_name}); total != totals_.end())
+        rate.total = total->second;
+    } else if (unconfirmed_.contains(id)) {
+      rate.generation = unconfirmed_.at(id).generation;
+    }
+  }
+  for (auto& [id, unconfirmed] : unconfirmed_) unconfirmed.sent_count = unconfirmed.increases.size();
+  return progress;
+}
+
+void UsageMeter::ConfirmProgress(const std::vector<control::UsageEnd>& ends) {
+  for (const control::UsageEnd& end : ends) {
+    // Its compute may still run, and then adds more.
+    if (counters_.contains(end.database_id)) changed_ids_.insert(end.database_id);
+    const auto entry = unconfirmed_.find(end.database_id);
+    if (entry == unconfirmed_.end() || entry->second.generation != end.generation) continue;
+    for (const Increase& increase : entry->second.increases) {
+      const auto total = totals_.find(increase.key);
+      if (increase.end_time_us <= end.time_us || total == totals_.end()) continue;
+      const double share = static_cast<double>(increase.end_time_us - end.time_us) /
+                           static_cast<double>(increase.end_time_us - increase.start_time_us);
+      total->second.unit_seconds =
+          std::max(total->second.unit_seconds - increase.unit_seconds * std::min(share, 1.0), 0.0);
+    }
+    unconfirmed_.erase(entry);
+  }
+  for (auto& [id, unconfirmed] : unconfirmed_) {
+    const auto sent_count = static_cast<ptrdiff_t>(std::exchange(unconfirmed.sent_count, 0));
+    unconfirmed.increases.erase(unconfirmed.increases.begin(), unconfirmed.increases.begin() + sent_count);
+  }
+  std::erase_if(unconfirmed_, [](const auto& entry) { return entry.second.increases.empty(); });
+}
+
+UsageMeter::State UsageMeter::GetState(Time now) {
+  State state{.meter_id = meter_id_, .time_us = now.wall_us, .first_open_hour = first_open_hour_};
   for (auto& [id, counter] : counters_) {
     Advance(counter, now);
     state.cursors.push_back(counter.cursor);
   }
-  state.first_open_hour = first_open_hour_ = std::max(first_open_hour_, now.wall_us / kHourUs);
   for (const auto& [key, total] : totals_) state.totals.push_back(total);
+  return state;
+}
+
+UsageMeter::State UsageMeter::TakeSnapshot(Time now) {
+  State state = GetState(now);
+  state.first_open_hour = first_open_hour_ = std::max(first_open_hour_, now.wall_us / kHourUs);
   return state;
 }
 

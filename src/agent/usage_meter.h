@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -45,28 +46,60 @@ class UsageMeter {
   void Suspend(control::DatabaseId id, Time now);
   void Remove(control::DatabaseId id, Time now);
 
-  // Brings the totals up to `now`. Save the result before reporting its totals.
+  size_t GetCounterCount() const { return counters_.size(); }
+  // Brings the totals up to `now`.
+  State GetState(Time now);
+  // The same, and closes the hours before `now`. Save the result before reporting its totals.
   State TakeSnapshot(Time now);
   // The controller has stored the totals of `snapshot`.
   void ForgetClosedHours(const State& snapshot);
 
+  // The result is complete if that is requested, or if the hour has changed.
+  control::UsageProgress TakeProgress(Time now, bool is_complete);
+  // The controller has answered the last progress. Takes back the usage after each of `ends`. Earlier usage
+  // becomes final.
+  void ConfirmProgress(const std::vector<control::UsageEnd>& ends);
+  bool HasProgress() const { return !counters_.empty() || !unconfirmed_.empty(); }
+
  private:
+  using TotalKey = std::tuple<int64_t, control::DatabaseId, std::string>;  // The hour, database and name.
+
+  struct Increase {
+    TotalKey key;
+    int64_t start_time_us = 0;
+    int64_t end_time_us = 0;
+    double unit_seconds = 0;
+
+    double GetUnits() const { return unit_seconds * 1e6 / static_cast<double>(end_time_us - start_time_us); }
+  };
+
+  // What a compute has added to the totals since the controller last confirmed its generation.
+  struct UnconfirmedUsage {
+    uint64_t generation = 0;
+    std::vector<Increase> increases;
+    size_t sent_count = 0;  // The first ones, which the last progress covers.
+  };
+
   struct Counter {
     Cursor cursor;
     std::string database_name;
+    uint64_t generation = 0;
     int units = 0;  // Zero while suspended.
     double reported_unit_seconds = 0;
     int64_t report_time_ns = 0;
   };
 
   void Advance(Counter& counter, Time now);
+  void AddIncrease(uint64_t generation, const Increase& increase);
 
   const uint64_t meter_id_;
   const int64_t loaded_time_us_;
   int64_t first_open_hour_;
   std::map<control::DatabaseId, Counter> counters_;
-  // By hour, database and name.
-  std::map<std::tuple<int64_t, control::DatabaseId, std::string>, control::UsageReport> totals_;
+  std::map<TotalKey, control::UsageReport> totals_;
+  std::map<control::DatabaseId, UnconfirmedUsage> unconfirmed_;
+  std::set<control::DatabaseId> changed_ids_;  // Since the last progress.
+  int64_t progress_hour_ = 0;
 };
 
 }  // namespace tusker::agent

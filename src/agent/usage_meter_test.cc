@@ -65,6 +65,19 @@ TEST(UsageMeterTest, NeverAddsToAnHourThatWasReportedAsClosed) {
   EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(3800))), (Totals{{1, 700}}));
 }
 
+TEST(UsageMeterTest, TakesBackTheUsageAfterAFailoverThatItLearnsOfLate) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 3000, 3000, 8, 0);
+  meter.TakeProgress(MakeTime(3100), true);
+  meter.ConfirmProgress({});
+  Record(meter, 3500, 3000, 1, 4000);
+  meter.Remove(1, MakeTime(4000));
+  EXPECT_EQ(GetTotals(meter.GetState(MakeTime(4000))), (Totals{{0, 4100}, {1, 400}}));
+  EXPECT_EQ(meter.TakeProgress(MakeTime(4000), true).rates.size(), 1);
+  meter.ConfirmProgress({{.database_id = 1, .time_us = MakeTime(3200).wall_us}});
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(4000))), (Totals{{0, 1600}, {1, 0}}));
+}
+
 TEST(UsageMeterTest, IgnoresJumpsOfTheWallClock) {
   UsageMeter meter({.meter_id = 1});
   Record(meter, 100, 100, 1, 0);

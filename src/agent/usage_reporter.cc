@@ -11,6 +11,11 @@ constexpr size_t kMaxReportsPerCall = 4096;
 constexpr int64_t kCallTimeoutNs = 20 * kSecond;
 // Each report has the totals of every database, and a drain ends many computes a second.
 constexpr int64_t kMinReportIntervalNs = kSecond;
+constexpr int64_t kProgressIntervalNs = kSecond;
+// After a longer pause, any database may have failed over.
+constexpr int64_t kMaxProgressGapNs = 2 * kSecond;
+// A save writes every counter, so its interval grows with their number.
+constexpr size_t kSavedCountersPerSecond = 200;
 
 }  // namespace
 
@@ -43,6 +48,45 @@ void UsageReporter::ReportSoon() {
   report_requested_.NotifyAll();
 }
 
+void UsageReporter::Start() {
+  environment_.loop.SpawnFiber([this] { SavePeriodically(); });
+  environment_.loop.SpawnFiber([this] { ReportPeriodically(); });
+  environment_.loop.SpawnFiber([this] { SendProgressPeriodically(); });
+}
+
+void UsageReporter::SavePeriodically() {
+  while (true) {
+    io::SleepFor(std::min(interval_ns_, kSecond * static_cast<int64_t>(1 + meter_.GetCounterCount() /
+                                                                               kSavedCountersPerSecond)));
+    if (meter_.GetCounterCount() == 0) continue;
+    const std::lock_guard lock(save_mutex_);
+    // A report saves too, and logs the error.
+    io::ReplaceFile(environment_.disk, path_, control::EncodeState(meter_.GetState(GetTime()))).IgnoreError();
+  }
+}
+
+void UsageReporter::SendProgressPeriodically() {
+  while (true) {
+    io::SleepFor(kProgressIntervalNs);
+    if (meter_.HasProgress()) SendProgress().IgnoreError();  // The next one is then complete.
+  }
+}
+
+absl::Status UsageReporter::SendProgress() {
+  const std::lock_guard lock(progress_mutex_);
+  const std::shared_ptr<rpc::Channel> controller = get_controller_();
+  if (controller == nullptr) return absl::UnavailableError("no controller is reachable");
+  const UsageMeter::Time now = GetTime();
+  const bool is_complete = std::exchange(progress_channel_, {}).lock() != controller ||
+                           now.monotonic_ns - progress_time_ns_ > kMaxProgressGapNs;
+  const control::ReportUsage request{.progress = meter_.TakeProgress(now, is_complete)};
+  TUSKER_ASSIGN_OR_RETURN(const control::UsageReply reply, controller->Call(request, kCallTimeoutNs));
+  meter_.ConfirmProgress(reply.ends);
+  progress_channel_ = controller;
+  progress_time_ns_ = now.monotonic_ns;
+  return absl::OkStatus();
+}
+
 void UsageReporter::ReportPeriodically() {
   for (bool has_failed = false;;) {
     const int64_t next_time_ns = io::GetMonotonicNs() + interval_ns_;
@@ -65,7 +109,10 @@ absl::StatusOr<UsageMeter::State> UsageReporter::SaveTotals() {
 
 absl::Status UsageReporter::SaveAndReport() {
   const UsageMeter::Time now = GetTime();
+  // A reported total cannot fall, so the time after a failover is taken back first.
+  const absl::Status progress_status = meter_.HasProgress() ? SendProgress() : absl::OkStatus();
   TUSKER_ASSIGN_OR_RETURN(const UsageMeter::State state, SaveTotals());
+  TUSKER_RETURN_IF_ERROR(progress_status);
   for (auto first = state.totals.begin(); first != state.totals.end();) {
     const auto end = first + std::min<ptrdiff_t>(kMaxReportsPerCall, state.totals.end() - first);
     const std::shared_ptr<rpc::Channel> controller = get_controller_();

@@ -25,7 +25,8 @@ class UsageReporter {
 
   // Parks. The next process reports the totals if this one does not.
   absl::StatusOr<UsageMeter::State> SaveTotals();
-  [[noreturn]] void ReportPeriodically();
+  // Starts the fibers that save, report and send progress.
+  void Start();
   // Call it when a compute has ended. Its usage can no longer be recovered from its own counter.
   void ReportSoon();
   // True until the controller has acknowledged a report that began after the last ReportSoon.
@@ -33,7 +34,11 @@ class UsageReporter {
 
  private:
   UsageMeter::State LoadState() const;
+  [[noreturn]] void SavePeriodically();
+  [[noreturn]] void ReportPeriodically();
+  [[noreturn]] void SendProgressPeriodically();
   absl::Status SaveAndReport();
+  absl::Status SendProgress();
 
   const io::Environment environment_;
   const std::string path_;
@@ -43,6 +48,10 @@ class UsageReporter {
   int64_t last_report_ns_;
   uint64_t request_count_ = 1;  // The saved totals may not have been acknowledged.
   uint64_t reported_request_count_ = 0;
+  // Of the last progress, if it was answered.
+  std::weak_ptr<rpc::Channel> progress_channel_;
+  int64_t progress_time_ns_ = 0;
+  io::FiberMutex progress_mutex_;
   io::FiberMutex save_mutex_;
   io::ConditionVariable report_requested_;
 };

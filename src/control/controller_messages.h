@@ -111,14 +111,46 @@ struct UsageReport {
   TUSKER_FIELDS(database_id, database_name, hour, meter_id, unit_seconds)
 };
 
+// The total of a database's current hour, and how fast it grows.
+struct UsageRate {
+  UsageReport total;
+  int units = 0;  // Zero if its compute has ended.
+  uint64_t generation = 0;
+  TUSKER_FIELDS(total, units, generation)
+};
+
+// With it, the controller can bill the time between a host's last totals and its failure.
+struct UsageProgress {
+  uint64_t meter_id = 0;
+  int64_t monotonic_ns = 0;  // On the host's clock.
+  bool is_complete = false;  // Otherwise `rates` are those that have changed.
+  std::vector<UsageRate> rates;
+  TUSKER_FIELDS(meter_id, monotonic_ns, is_complete, rates)
+};
+
+// The database failed over or was dropped at that time, which a host that was cut off learns late.
+struct UsageEnd {
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  int64_t time_us = 0;
+  TUSKER_FIELDS(database_id, generation, time_us)
+};
+
+struct UsageReply {
+  uint32_t unused = 0;
+  std::vector<UsageEnd> ends;  // Of the rates whose generation has ended.
+  TUSKER_FIELDS(unused, ends)
+};
+
 // Agent to controller. Succeeds once etcd has the reports. Repeating one is harmless, since the controller
 // keeps the maximum for each database, hour and meter.
 struct ReportUsage {
   static constexpr uint16_t kType = 175;
-  using Reply = Acknowledgement;
+  using Reply = UsageReply;
 
   std::vector<UsageReport> reports;
-  TUSKER_FIELDS(reports)
+  std::optional<UsageProgress> progress;
+  TUSKER_FIELDS(reports, progress)
 };
 
 // Controller to agent.

@@ -77,6 +77,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(2 * kSecond, [this] { rebalancer_.MoveDatabasesOffDrainingHosts(); });
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
+  RunWhileLeading(1 * kSecond, [this] { usage_estimator_.SaveEstimates(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
   if (archives_.IsEnabled()) {
     RunWhileLeading(1 * kSecond, [this] { archives_.AssignTasks(); });
@@ -105,10 +106,13 @@ void Controller::HandleMessage(rpc::Channel& channel, const rpc::Message& messag
     TUSKER_RETURN_IF_ERROR(failover_.ConfirmGeneration(request));
     return control::Acknowledgement();
   });
-  rpc::AnswerCall<control::ReportUsage>(channel, message, [this](const auto& request) -> Acknowledged {
-    TUSKER_RETURN_IF_ERROR(usage_.RecordUnitSeconds(request.reports));
-    return control::Acknowledgement();
-  });
+  rpc::AnswerCall<control::ReportUsage>(
+      channel, message, [this](const auto& request) -> absl::StatusOr<control::UsageReply> {
+        if (request.progress)
+          return control::UsageReply{.ends = usage_estimator_.RecordProgress(*request.progress)};
+        TUSKER_RETURN_IF_ERROR(usage_.RecordUnitSeconds(request.reports));
+        return control::UsageReply();
+      });
 }
 
 void Controller::RunWhileLeading(int64_t interval_ns, std::function<void()> work) {

@@ -10,6 +10,7 @@
 #include "controller/rebalancer.h"
 #include "controller/reconciler.h"
 #include "controller/storage_rebalancer.h"
+#include "controller/usage_estimator.h"
 #include "service/metrics.h"
 
 namespace tusker::controller {
@@ -63,6 +64,7 @@ class Controller {
   Election election_;
   UsageLedger usage_;
   StateStore store_;
+  UsageEstimator usage_estimator_{store_, usage_};
   NodeRegistry nodes_;
   HostChooser hosts_;
   StorageLoads storage_loads_;

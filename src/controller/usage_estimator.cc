@@ -1,0 +1,67 @@
+#include "controller/usage_estimator.h"
+
+#include "io/fiber.h"
+
+namespace tusker::controller {
+namespace {
+
+constexpr int64_t kMeterRetentionNs = 600 * kSecond;
+
+}  // namespace
+
+std::optional<int64_t> UsageEstimator::FindEndTimeUs(const control::UsageRate& rate) const {
+  const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(rate.total.database_id);
+  if (record == nullptr || rate.generation == 0 || record->assignment.generation < rate.generation)
+    return std::nullopt;
+  // A new generation is the wall-clock time in milliseconds.
+  if (record->assignment.generation > rate.generation)
+    return static_cast<int64_t>(record->assignment.generation * 1000);
+  if (record->state == DatabaseState::kDropped) return record->drop_time_us;
+  if (record->state == DatabaseState::kPurging && !record->name_history.empty())
+    return record->name_history.back().end_time_us;
+  return std::nullopt;
+}
+
+void UsageEstimator::QueueEstimate(const Meter& meter, const Sample& sample) {
+  estimates_.emplace_back(sample.rate.total).unit_seconds +=
+      sample.rate.units * static_cast<double>(meter.monotonic_ns - sample.monotonic_ns) / kSecond;
+}
+
+std::vector<control::UsageEnd> UsageEstimator::RecordProgress(const control::UsageProgress& progress) {
+  Meter& meter = meters_[progress.meter_id];
+  if (progress.is_complete) {
+    // The samples may be the last ones of an hour, or of computes that ended with their agent.
+    for (const auto& [id, sample] : meter.samples) QueueEstimate(meter, sample);
+    meter.samples.clear();
+  }
+  meter.monotonic_ns = progress.monotonic_ns;
+  meter.receipt_time_ns = io::GetMonotonicNs();
+  meter.is_saved = false;
+  std::vector<control::UsageEnd> ends;
+  for (const control::UsageRate& rate : progress.rates) {
+    const control::DatabaseId id = rate.total.database_id;
+    const std::optional<int64_t> end_time_us = FindEndTimeUs(rate);
+    if (end_time_us) ends.push_back({id, rate.generation, *end_time_us});
+    if (end_time_us || rate.units == 0) {
+      meter.samples.erase(id);
+    } else {
+      meter.samples[id] = {rate, progress.monotonic_ns};
+    }
+  }
+  return ends;
+}
+
+void UsageEstimator::SaveEstimates() {
+  const int64_t now_ns = io::GetMonotonicNs();
+  for (auto& [meter_id, meter] : meters_) {
+    if (now_ns - meter.receipt_time_ns < control::kHeartbeatTimeoutNs || std::exchange(meter.is_saved, true))
+      continue;
+    for (const auto& [id, sample] : meter.samples) QueueEstimate(meter, sample);
+  }
+  std::erase_if(meters_,
+                [&](const auto& entry) { return now_ns - entry.second.receipt_time_ns > kMeterRetentionNs; });
+  // If etcd refuses them, a host that still runs reports the same later.
+  if (!estimates_.empty()) ledger_.RecordUnitSeconds(std::exchange(estimates_, {})).IgnoreError();
+}
+
+}  // namespace tusker::controller

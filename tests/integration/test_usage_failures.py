@@ -1,0 +1,62 @@
+"""What is billed when a host fails or is cut off."""
+
+import signal
+import time
+
+import pytest
+from control_plane_support import call_api, query_value, signal_all, start_nodes, stop_nodes
+
+from support.cluster import wait_until
+
+UNITS = 8
+
+
+def get_billed_seconds(cluster):
+    return sum(row["unit_seconds"] for row in cluster.run_json("usage")["usage"]) / UNITS
+
+
+def wait_until_served(url, seconds):
+    wait_until(lambda: query_value(url, "SELECT unit_seconds FROM tusker_status") > seconds * UNITS, 60)
+
+
+def list_host_pids(cluster):
+    status = cluster.get_database_status("shop")
+    return [cluster.get_node(status["host"])["pid"], status["pid"]]
+
+
+@pytest.mark.parametrize("is_controller_lost", [False, True])
+def test_usage_since_the_last_report_survives_the_failure_of_a_host(start_cluster, is_controller_lost):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("shop", UNITS, UNITS)
+    pids = list_host_pids(cluster)
+    if is_controller_lost:
+        stop_nodes(cluster, "controller-1")
+    wait_until_served(url, 8)
+    signal_all(pids)
+    if is_controller_lost:
+        start_nodes(cluster, "controller-1")
+        cluster.drop_database("shop")
+        start_nodes(cluster, "agent-1")
+    wait_until(lambda: get_billed_seconds(cluster) > 4)
+
+
+def test_a_host_does_not_bill_the_time_after_its_database_failed_over(start_cluster):
+    flags = ("--compute-hosts", "2", "--node-flag", "agent:--usage-report-seconds=1")
+    cluster = start_cluster("--gateways", "1", *flags)
+    start_time = time.monotonic()
+    url = cluster.create_database("shop", UNITS, UNITS)
+    old_host, pids = cluster.get_database_status("shop")["host"], list_host_pids(cluster)
+    signal_all(pids, signal.SIGSTOP)
+    try:
+        wait_until(lambda: cluster.get_database_status("shop")["host"] != old_host, 60)
+        wait_until_served(url, time.monotonic() - start_time + 5)
+    finally:
+        signal_all(pids, signal.SIGCONT)
+
+    def has_reported():
+        nodes = call_api(cluster, "GET", "/v1/nodes")["nodes"]
+        node = next(node for node in nodes if node["name"] == old_host)
+        return node["state"] == "up" and not node["has_unreported_usage"]
+
+    wait_until(has_reported)
+    assert 0 < get_billed_seconds(cluster) <= time.monotonic() - start_time
