@@ -16,6 +16,9 @@ and frees its operators. It stays paused, so a cancel request or `statement_time
 | Start a spill every 200 ms | Tried. Seven ran at once, each got half of its buffers, and they failed with 53200. They now take turns. |
 | Copy each row into the store | Tried. It took twice the row's size, which the last reader had not always left. Long rows now go to the file in pieces of 30 KiB. |
 
+The threshold later proved too high: 125 readers of 90 KB rows took the half of the capacity that may be retained at 1 unit, and the next statement waited for ever. It is now 32 KiB,
+and the largest reader spills first.
+
 **Cost.** The result takes space on the host's disk (see bug-spill-fails-paused-reader.md). Speed was not measured.
 
-**Tests.** `test_stalled_readers_free_their_memory`, `test_memory_mix.py`.
+**Tests.** `test_stalled_readers_free_their_memory`, `test_hundreds_of_small_stalled_readers_free_their_memory`, `test_memory_mix.py`.

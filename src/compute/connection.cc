@@ -21,6 +21,8 @@ constexpr size_t kFirstWindowBytes = 128 << 10;
 constexpr int64_t kBudgetPerInputByte = 4;
 // A statement that pauses keeps no larger buffer for its output.
 constexpr size_t kMaxIdleOutputBytes = 8 << 10;
+// A spill would free too little of a paused statement that holds no more than this.
+constexpr int64_t kMaxUnspilledBytes = 32 * kKiB;
 // A client that reads promptly returns credit well within this.
 constexpr int64_t kStalledReaderTimeoutNs = 500 * kMillisecond;
 
@@ -150,15 +152,18 @@ void Connection::SubmitLocked() {
   link_->SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock, is_urgent_);
 }
 
-bool Connection::TryScheduleSpillLocked(int64_t now_ns) {
+int64_t Connection::GetStalledBytesLocked(int64_t now_ns) const {
   if (is_scheduled_ || is_held_ || buffers_ == nullptr || buffers_->large_pause_start_ns == 0 ||
       output_credit_bytes_ > 0 || now_ns - buffers_->large_pause_start_ns < kStalledReaderTimeoutNs) {
-    return false;
+    return 0;
   }
+  return buffers_->paused_bytes;
+}
+
+void Connection::ScheduleSpillLocked() {
   buffers_->large_pause_start_ns = 0;
   buffers_->should_spill = true;
   ScheduleLocked();
-  return true;
 }
 
 bool Connection::IsRunnableLocked() const {
@@ -287,7 +292,9 @@ void Connection::Run() {
     account_scope->ReturnUnusedBudget();
   } else if (result.status != Status::kOutputFull || GetSession().IsIdle()) {
     buffers.large_pause_start_ns = 0;
-  } else if (buffers.large_pause_start_ns != 0 || account_scope->MayHoldMuchMemory()) {
+  } else if (buffers.large_pause_start_ns != 0 || account_scope->EstimateHeldBytes() > kMaxUnspilledBytes) {
+    buffers.paused_bytes = std::max(buffers.large_pause_start_ns != 0 ? buffers.paused_bytes : 0,
+                                    account_scope->EstimateHeldBytes());
     buffers.large_pause_start_ns = io::GetMonotonicNs();
   }
   const size_t input_window_bytes =

@@ -42,6 +42,7 @@ struct ConnectionBuffers {
   bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
+  int64_t paused_bytes = 0;          // About how much.
 };
 
 // A turn is one run of the job: it takes the input that has arrived, processes it without the link's lock,
@@ -92,8 +93,9 @@ class Connection final : public ProtocolSession, public Job {
   void MarkTimedOutLocked() { has_timed_out_ = !has_only_begin_; }
   bool IsRequestInterruptedLocked() const;
   void SubmitInterruptedLocked();
-  // Returns false unless its statement may hold much memory, and its client has not read for a while.
-  bool TryScheduleSpillLocked(int64_t now_ns);
+  // About what a spill would free. Zero unless that is much, and the client has not read for a while.
+  int64_t GetStalledBytesLocked(int64_t now_ns) const;
+  void ScheduleSpillLocked();
 
   bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
   // Between transactions, with all output sent.

@@ -155,9 +155,15 @@ void Link::SpillPausedStatementLocked() {
   if ((start_ns != 0 && now_ns - start_ns < kExclusiveSpillNs) ||
       !spill_start_ns.compare_exchange_strong(start_ns, now_ns))
     return;
+  Connection* largest = nullptr;
+  int64_t largest_bytes = 0;
   for (const auto& [id, connection] : connections_) {
-    if (connection->TryScheduleSpillLocked(now_ns)) return;
+    if (const int64_t bytes = connection->GetStalledBytesLocked(now_ns); bytes > largest_bytes) {
+      largest = connection;
+      largest_bytes = bytes;
+    }
   }
+  if (largest != nullptr) return largest->ScheduleSpillLocked();
   spill_start_ns = 0;
 }
 

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -94,9 +95,11 @@ class AccountScope {
   void NoteSpill();
   // The statement waits for its client, and has released what it can.
   void ReturnUnusedBudget();
-  // True if it has reserved, or has allocated in this scope, more than a paused statement should keep.
-  bool MayHoldMuchMemory() const { return has_large_allocation_ || held_bytes_ > kMaxPausedBytes; }
-  void NoteAllocation(int64_t bytes) { has_large_allocation_ |= bytes > kMaxPausedBytes; }
+  // What it has reserved, or its largest allocation in this scope if that is more.
+  int64_t EstimateHeldBytes() const { return std::max(held_bytes_, largest_allocation_bytes_); }
+  void NoteAllocation(int64_t bytes) {
+    largest_allocation_bytes_ = std::max(largest_allocation_bytes_, bytes);
+  }
 
   // Reserves for an allocation whose owner does not, until the next such call or the end of the statement. By
   // then its memory has been measured as Consumer::kRuntime. Parks and throws like Reservation::Grow.
@@ -115,8 +118,6 @@ class AccountScope {
   friend class LockWaitScope;
   friend class Reservation;
   friend class RestartScope;
-
-  static constexpr int64_t kMaxPausedBytes = 2 * kMaxSmallBytes;
 
   // Both count `bytes`. The first may park or throw like Reservation::Grow.
   void Add(int64_t bytes);
@@ -138,10 +139,10 @@ class AccountScope {
   int64_t start_ns_;
   int64_t held_bytes_ = 0;
   int64_t overdraft_bytes_ = 0;  // Allocated without a reservation since the memory was exhausted.
+  int64_t largest_allocation_bytes_ = 0;
   RestartScope* restart_scope_ = nullptr;
   bool is_preempted_ = false;
   bool is_awaiting_lock_ = false;
-  bool has_large_allocation_ = false;
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from fault_support import FaultShim
-from test_memory_progress import STALL_TIMEOUT_SECONDS, connect, get_value, make_aggregate
+from test_memory_progress import STALL_TIMEOUT_SECONDS, connect, get_value, make_aggregate, open_sessions
 from wire_client import FLUSH, SYNC, WireClient, make_bind, make_execute, make_parse, make_query
 
 from support.cluster import BIN_DIRECTORY
@@ -73,3 +73,14 @@ def test_unread_part_of_a_result_frees_its_memory(cluster, database_name, databa
                 list(range(1, 13)), "TCZ" if is_cursor else "12s")
             reader.send(make_query("FETCH ALL c") if is_cursor else make_execute("") + SYNC)
             assert read_row_ids(reader) == ([13], "TC22012Z" if is_cursor else "C22012Z")
+
+
+def test_hundreds_of_small_stalled_readers_free_their_memory(cluster, database_name, database_url):
+    cluster.resize_database(database_name, 1, 1)
+    with connect(database_url) as connection, open_sessions(database_url, 170) as readers:
+        for reader in readers:
+            reader.send_query(b"SELECT repeat(md5(n::text), 2800) FROM generate_series(1, 60) n")
+            assert select.select([reader.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+        connection.execute(f"SET statement_timeout = '{STALL_TIMEOUT_SECONDS}s'")
+        assert get_value(connection, make_aggregate(9)) == 9_000_000
+        assert readers[0].get_result().ntuples == 60

@@ -51,6 +51,8 @@ void RequireShareOfDisk(const SpillSpace& space) {
 }  // namespace
 
 int64_t GetOptionalSpillBytes(const SpillSpace& space, int64_t file_bytes) {
+  constexpr int kMaxFileCount = 8192;  // Each is a file descriptor.
+  if (file_bytes == 0 && space.file_count >= kMaxFileCount) return 0;
   const int64_t used_bytes = space.used_bytes;
   int64_t share_bytes = space.quota_bytes;
   std::error_code error;
@@ -70,7 +72,10 @@ int64_t GetOperatorLimitBytes(const memory::Accountant& accountant, int64_t held
 SpillFile::SpillFile(SpillSpace& space, memory::Accountant& accountant)
     : space_(space), accountant_(accountant), reservation_(accountant, memory::Consumer::kOperators) {}
 
-SpillFile::~SpillFile() { space_.used_bytes -= static_cast<int64_t>(size_bytes_); }
+SpillFile::~SpillFile() {
+  space_.used_bytes -= static_cast<int64_t>(size_bytes_);
+  if (file_ != nullptr) --space_.file_count;
+}
 
 void SpillFile::Append(std::string_view key, std::string_view payload) {
   const size_t record_bytes = key.size() + payload.size() + 2 * kMaxVarintBytes;
@@ -95,6 +100,7 @@ void SpillFile::WriteBlock() {
     auto file = space_.disk.OpenTemporary(space_.directory);
     ThrowIfFailed(file.status());
     file_ = std::move(*file);
+    ++space_.file_count;
   }
   const std::string_view body = std::string_view(block_).substr(kHeaderBytes);
   const uint64_t offset = size_bytes_;
