@@ -39,7 +39,8 @@ std::optional<std::string> DeadRanges::Advance(TreeId tree, std::string_view key
     if (range.tree != tree || key < range.lower || key > range.extents.back().upper) continue;
     is_in_range = true;
     range.unused_insert_count = 0;
-    if (longest_extent == nullptr) run.range_version = range.version;
+    // An extension starts at the upper bound, which the run must therefore read during this version.
+    if (longest_extent == nullptr && key < range.extents.back().upper) run.range_version = range.version;
     for (const Extent& extent : range.extents) {
       if (extent.oldest_reader.lsn > snapshot.lsn || extent.oldest_reader.id_limit > snapshot.id_limit) break;
       if (extent.upper <= (longest_extent != nullptr ? std::string_view(longest_extent->upper) : key))

@@ -52,5 +52,63 @@ TEST(DeadRangesCacheTest, InsertDuringScanLimitsTheRange) {
   EXPECT_EQ(ranges.Advance(1, "c", snapshot, later_run), std::nullopt);
 }
 
+TEST(DeadRangesCacheTest, KeyThatIsInsertedBetweenItsReadAndItsReportStaysOutside) {
+  DeadRanges ranges;
+  const Snapshot snapshot{10, 10};
+  DeadRun run{.entry_count = 1000};
+  ranges.Advance(1, "b", snapshot, run);
+  ranges.Advance(1, "x", snapshot, run);
+  DeadRun overtaken_run;
+  ranges.NoteInserts(1, "m", "m");
+  ranges.Advance(1, "m", snapshot, overtaken_run);
+  ranges.Advance(1, "t", snapshot, overtaken_run);
+  DeadRun later_run;
+  EXPECT_EQ(ranges.Advance(1, "c", snapshot, later_run), "m");
+}
+
+// Interleaves the steps of several scans with inserts and deletes. A scan reads an entry in one step and
+// reports it in the next, and an insert is written in one step and noted in the next.
+TEST(DeadRangesCacheTest, NoInterleavingHidesALiveKey) {
+  constexpr int kKeyCount = 24;
+  enum class State : uint8_t { kDead, kWritten, kLive };
+  struct Scan {
+    int next_number = 0;
+    bool has_unreported_entry = false;
+    DeadRun run;
+  };
+  int jump_count = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    DeadRanges ranges;
+    std::array<State, kKeyCount> states{};
+    std::array<Scan, 3> scans;
+    for (int step = 0; step < 2000; ++step) {
+      if (random() % 4 == 0) {
+        const int number = random() % kKeyCount;
+        State& state = states[number];
+        if (state == State::kWritten) {
+          ranges.NoteInserts(1, MakeNumberKey(number), MakeNumberKey(number));
+          state = State::kLive;
+        } else {
+          state = state == State::kDead && random() % 8 == 0 ? State::kWritten : State::kDead;
+        }
+        continue;
+      }
+      Scan& scan = scans[random() % scans.size()];
+      if (scan.next_number == kKeyCount) scan = {.next_number = static_cast<int>(random() % kKeyCount)};
+      if (!std::exchange(scan.has_unreported_entry, false)) {
+        scan.has_unreported_entry = states[scan.next_number] == State::kDead;
+        if (!scan.has_unreported_entry) scan = {.next_number = scan.next_number + 1};
+        continue;
+      }
+      scan.run.entry_count += DeadRanges::kReportInterval;
+      const auto next_key = ranges.Advance(1, MakeNumberKey(scan.next_number++), {10, 10}, scan.run);
+      for (; next_key && MakeNumberKey(scan.next_number) < *next_key; ++scan.next_number, ++jump_count)
+        ASSERT_NE(states[scan.next_number], State::kLive) << "seed " << seed << ", step " << step;
+    }
+  }
+  EXPECT_GT(jump_count, 1000);
+}
+
 }  // namespace
 }  // namespace tusker::transaction
