@@ -44,7 +44,7 @@ std::string FormatField(const std::string& name, const json& object) {
 
 std::string GetEnvironmentVariable(const char* name) {
   const char* const value = std::getenv(name);
-  return value != nullptr ? value : "";
+  return std::string(absl::StripAsciiWhitespace(value != nullptr ? value : ""));
 }
 
 std::string GetConfigDirectory() {

@@ -41,6 +41,7 @@ int main(int argument_count, char** arguments) {
   cli::AddUsageCommand(app, context);
   cli::AddTopCommand(app, context);
   cli::AddBenchCommand(app, context);
+  service::NormalizeFlagValues(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -141,9 +141,6 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   // As after a restore of etcd that lists a purged database again.
   if (HasNoCopy(store_, nodes_, record)) return absl::OkStatus();
   if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
-  // Until a purge is requested, an undrop can still lead to more commits.
-  const int64_t time_us =
-      record.purge_request_time_us != 0 ? archive::kLatestTimeUs : environment_.GetClock().GetWallTimeUs();
   const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
   const auto index = archive::VolumeIndex::Load(objects);
   if (!index.ok()) return absl::UnavailableError(index.status().message());
@@ -152,8 +149,11 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
     if (lags_.contains(id) && !lags_.at(id).error.empty()) return absl::UnavailableError(lags_.at(id).error);
     return absl::FailedPreconditionError("the archive is behind");
   }
+  // Until a purge is requested, an undrop can still lead to more commits.
+  if (record.purge_request_time_us == 0) return absl::OkStatus();
   // A purge may be meant to free a full disk, so it does not depend on the marker.
-  objects.WriteObject(archive::PurgeMarker{volume_end, time_us}.FormatName(), "").IgnoreError();
+  objects.WriteObject(archive::PurgeMarker{volume_end, archive::kLatestTimeUs}.FormatName(), "")
+      .IgnoreError();
   return absl::OkStatus();
 }
 

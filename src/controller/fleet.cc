@@ -437,6 +437,14 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archiv
       RecordPurgeDelay(record, status);
       return absl::OkStatus();
     }
+    // This excludes an undrop, so the next round can mark the archive's end as final.
+    if (!is_requested) {
+      return UpdateDatabase(id, [&](DatabaseRecord& dropped) {
+        dropped.purge_request_time_us = GetWallTimeUs();
+        return dropped.version == record.version ? absl::OkStatus()
+                                                 : absl::AbortedError("the record has changed");
+      });
+    }
   } else if (is_dropped && record.needs_fencing && GetPurgeWaitTimeUs(record) < kMaxPurgeDelayUs) {
     return absl::OkStatus();
   }
@@ -557,8 +565,13 @@ absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_node
           fmt::format("max_rollback_nodes must be from 0 to {}", record.assignment.max_rollback_nodes - 1));
     }
     // A compute that serves gets no confirmation of its generation, and so no write quorum, before the audit.
-    if (store_.IsAudited(record.assignment.database_id) && DescribeCompute(record, false).waiting_for.empty())
-      return absl::FailedPreconditionError("the database serves already");
+    if (store_.IsAudited(record.assignment.database_id) &&
+        DescribeCompute(record, false).waiting_for.empty()) {
+      const std::string stall = DescribeStall(record);
+      return absl::FailedPreconditionError(
+          stall.empty() ? "the database serves already"
+                        : "a recovery cannot help, because the volume is open: " + stall);
+    }
     LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
     record.assignment.opening_max_rollback_nodes = max_rollback_nodes;
     return absl::OkStatus();

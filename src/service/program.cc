@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <sstream>
 
 #include "common/log.h"
@@ -42,6 +43,10 @@ class TomlConfig final : public CLI::ConfigTOML {
       CLI::ConfigItem& item = items.emplace_back();
       item.name = absl::AsciiStrToLower(std::string(key.str()));
       std::replace(item.name.begin(), item.name.end(), '_', '-');
+      if (std::ranges::count(items, item.name, &CLI::ConfigItem::name) > 1) {
+        throw CLI::ConfigError(fmt::format("--config: line {}, column {}: {} is given twice",
+                                           key.source().begin.line, key.source().begin.column, item.name));
+      }
       if (const auto* array = value.as_array()) {
         for (const toml::node& element : *array) item.inputs.push_back(FormatValue(element));
         if (array->empty()) items.pop_back();
@@ -53,12 +58,34 @@ class TomlConfig final : public CLI::ConfigTOML {
   }
 };
 
+std::string NormalizeFlagValue(const std::string& type_name, std::string value) {
+  absl::StripAsciiWhitespace(&value);
+  if (const char* home = std::getenv("HOME"); home != nullptr && value.starts_with("~/"))
+    return home + value.substr(1);
+  const bool is_integer = type_name.starts_with("INT") || type_name.starts_with("UINT");
+  // CLI11 would read an empty value as 0, and one with a leading zero as octal.
+  if (value.empty() && (is_integer || type_name.starts_with("FLOAT")))
+    throw CLI::ValidationError("the value is empty");
+  const size_t start = value.starts_with('-') || value.starts_with('+') ? 1 : 0;
+  while (is_integer && value[start] == '0' && absl::ascii_isdigit(value[start + 1])) value.erase(start, 1);
+  return value;
+}
+
 }  // namespace
+
+void NormalizeFlagValues(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    if (option->get_expected_min() > 0)
+      option->transform(std::bind_front(NormalizeFlagValue, option->get_type_name()));
+  }
+  for (CLI::App* command : app.get_subcommands({})) NormalizeFlagValues(*command);
+}
 
 void AddVersionFlag(CLI::App& app) { app.set_version_flag("--version", "Tusker " TUSKER_VERSION); }
 
 void ParseFlags(CLI::App& app, int argument_count, char** arguments) {
   AddVersionFlag(app);
+  NormalizeFlagValues(app);
   app.set_config("--config", "", "A TOML file whose keys are the names of these flags");
   app.config_formatter(std::make_shared<TomlConfig>());
   app.allow_config_extras(CLI::config_extras_mode::error);

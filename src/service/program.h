@@ -17,6 +17,11 @@ inline constexpr int kMaxOpenFileCount = 20000;
 
 void AddVersionFlag(CLI::App& app);
 
+// Makes the flags of `app` and its subcommands read values as users type them: without surrounding spaces,
+// with
+// "~/" as the home directory, and with decimal integers. An empty number is an error.
+void NormalizeFlagValues(CLI::App& app);
+
 // Parses the flags, and the TOML file named by --config, whose keys are the flags' names. Flags take
 // precedence. Prints the error or the help, and exits, if the program should not run.
 void ParseFlags(CLI::App& app, int argument_count, char** arguments);

@@ -141,3 +141,12 @@ def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(sta
     wait_until(lambda: "shop" in list_databases(cluster, "dropped"))
     cluster.run("db", "undrop", "shop")
     assert query_value(url, IDS_SQL) == [1]
+
+
+def test_a_time_after_the_end_of_the_grace_period_can_be_restored(start_cluster, tmp_path):
+    flags = ("--archive-dir", tmp_path, "--node-flag=controller:--drop-grace-seconds=0")
+    cluster = start_cluster("--gateways", "1", *flags)
+    create_with_row(cluster, "source")
+    cluster.run("db", "drop", "source")
+    wait_until(lambda: list(tmp_path.glob("databases/source.*.*.*.[1-9]*")), 60)
+    assert read_restored(cluster, "now") == [1]
