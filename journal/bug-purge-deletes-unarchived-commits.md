@@ -11,7 +11,7 @@ gave an earlier state without a warning.
 --accept-data-loss`. The timeout had also ended two waits that nothing else would:
 
 - A restored etcd lists a database whose volume is gone. The purge now goes on when every storage node is removed or answers that it has no copy.
-- The storage nodes do not know the last commit, as after a drop by an earlier release. The controller now opens the volume again, once a minute.
+- The storage nodes do not know the last commit, as after a drop by an earlier release. The controller now opens the volume again.
 
 A restore to `latest` of a dropped or purged database warns unless the volume or a purge marker proves that it has the last commit. The absence of that marker is the
 mark of a forced purge, because an archive that is down cannot take one.

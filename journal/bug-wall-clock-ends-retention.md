@@ -8,10 +8,10 @@ deleted the archive of a purged database, and one storage node's clock could exp
 **Cause.** One reading of one wall clock authorized each deletion.
 
 **Fix.** The grace period is measured on the monotonic clock, and saved in the record 24 times, so a new leader continues it. The archive of a purged database is deleted only when
-the wall clock and a monotonic deadline, which is fixed when the leader first sees the expiry, both say so. Objects of a live database expire by the lower of the storage
+the leader's wall clock, the median of the storage nodes' and a monotonic deadline, which is fixed when the leader first sees the expiry, all say so. Objects of a live database expire by the lower of the storage
 node's time and the time of the writer's last commit.
 
 **Cost.** Time without a leader does not count, and each change of leader adds up to an hour. A database that an earlier release dropped starts its day again. 24 writes for each
-dropped database. A controller that starts to lead with its clock days ahead still deletes the archives of purged databases early. Not measured.
+dropped database. Not measured.
 
-**Test.** `test_a_step_of_the_wall_clock_does_not_end_a_grace_period`. The two changes in the archive have no test of their own.
+**Test.** `test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention`. The expiry of a live database's objects has no test with a wrong clock.

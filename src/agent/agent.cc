@@ -60,8 +60,14 @@ absl::Status Agent::Start() {
       control::RegisterNode{options_.name, control::NodeRole::kAgent, options_.zone, options_.address,
                             options_.budget_units},
       control::ControllerClient::Handlers{
-          on_message, std::bind_front(&Agent::MakeHeartbeat, this),
-          [this](control::RegisterNode& request) { request.storage_nodes = ListStorageNodes(); }});
+          on_message, std::bind_front(&Agent::MakeHeartbeat, this), [this](control::RegisterNode& request) {
+            request.storage_nodes = ListStorageNodes();
+            request.serving_generations.clear();
+            for (const auto& [id, compute] : computes_) {
+              if (!compute.report.address.empty())
+                request.serving_generations.emplace_back(id, compute.report.generation);
+            }
+          }});
   loop_.SpawnFiber([this] { ReviewBudgetPeriodically(); });
   loop_.SpawnFiber([this] { CheckComputesPeriodically(); });
   loop_.SpawnFiber([this] { RetryFailedUpdatesPeriodically(); });

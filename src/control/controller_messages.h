@@ -25,7 +25,9 @@ struct RegisterNode {
   std::vector<storage::Member> storage_nodes;
   // The index in the ids of a gateway's sessions. It keeps that one if etcd has lost its record.
   std::optional<uint32_t> gateway_index;
-  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index)
+  // The database and generation of each of an agent's computes that serves, and so may have sessions.
+  std::vector<std::pair<DatabaseId, uint64_t>> serving_generations;
+  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index, serving_generations)
 };
 
 struct ComputeSummary {
@@ -254,7 +256,9 @@ struct RouteUpdate {
   std::vector<DatabaseId> removed_database_ids;
   std::vector<GatewayPeer> gateways;         // Always all of them.
   std::vector<std::string> agent_addresses;  // Likewise.
-  TUSKER_FIELDS(is_complete, routes, removed_database_ids, gateways, agent_addresses)
+  std::vector<DatabaseId>
+      retained_database_ids;  // They serve, although the controller lacks their current records.
+  TUSKER_FIELDS(is_complete, routes, removed_database_ids, gateways, agent_addresses, retained_database_ids)
 };
 
 // A client's CancelRequest, from the gateway that received it to the one that has the session.

@@ -86,7 +86,7 @@ absl::StatusOr<std::map<control::DatabaseId, ArchiveCatalog::Entry>> ArchiveCata
   return entries;
 }
 
-absl::Status ArchiveCatalog::SaveChanges() {
+absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
   if (const int64_t term = store_.GetTerm(); term != term_) {
     TUSKER_RETURN_IF_ERROR(environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix));
     TUSKER_ASSIGN_OR_RETURN(entries_, ListEntries());
@@ -105,8 +105,8 @@ absl::Status ArchiveCatalog::SaveChanges() {
     if (term_ != store_.GetTerm()) return absl::OkStatus();
     status.Update(SaveRecord(id));
   }
-  status.Update(RemoveExpiredArchive());
-  status.Update(RemoveOrphanedObjects());
+  status.Update(RemoveExpiredArchive(confirmed_time_us));
+  status.Update(RemoveOrphanedObjects(confirmed_time_us));
   return status;
 }
 
@@ -143,7 +143,7 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   return absl::OkStatus();
 }
 
-absl::Status ArchiveCatalog::RemoveExpiredArchive() {
+absl::Status ArchiveCatalog::RemoveExpiredArchive(int64_t confirmed_time_us) {
   const int64_t now_us = environment_.GetClock().GetWallTimeUs();
   const int64_t monotonic_us = environment_.GetClock().GetMonotonicNs() / kMicrosecond;
   for (auto& [id, entry] : entries_) {
@@ -152,7 +152,7 @@ absl::Status ArchiveCatalog::RemoveExpiredArchive() {
   }
   const auto expired = std::ranges::find_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
-    return entry.expiry_time_us != 0 && entry.expiry_time_us <= now_us &&
+    return entry.expiry_time_us != 0 && entry.expiry_time_us <= confirmed_time_us &&
            entry.monotonic_expiry_time_us <= monotonic_us;
   });
   if (expired == entries_.end()) return absl::OkStatus();
@@ -174,9 +174,8 @@ absl::Status ArchiveCatalog::ReloadIfEmptied() {
   return absl::OkStatus();
 }
 
-absl::Status ArchiveCatalog::RemoveOrphanedObjects() {
+absl::Status ArchiveCatalog::RemoveOrphanedObjects(int64_t now_us) {
   const auto& tombstones = store_.GetTombstones();
-  const int64_t now_us = environment_.GetClock().GetWallTimeUs();
   std::erase_if(checked_tombstone_ids_, [&](control::DatabaseId id) { return !tombstones.contains(id); });
   const auto tombstone = std::ranges::find_if(tombstones, [&](const auto& item) {
     const auto& [id, record] = item;

@@ -43,7 +43,9 @@ class ArchiveCatalog {
 
   // Both park. Unless a record has changed or an archive has expired, SaveChanges only checks now and then
   // that one entry still exists.
-  absl::Status SaveChanges();
+  // Only an archive that has expired by `confirmed_time_us` is deleted, since one machine's clock may be
+  // wrong.
+  absl::Status SaveChanges(int64_t confirmed_time_us);
   // The database that had the name at `time_us` or, if none is known to, the only one whose last name it is.
   // Fails, and lists the candidates, rather than guess.
   absl::StatusOr<Source> FindDatabase(const DatabaseReference& reference, int64_t time_us) const;
@@ -70,10 +72,10 @@ class ArchiveCatalog {
   std::optional<Entry> MakeNewEntry(const DatabaseRecord& record) const;
   absl::Status SaveRecord(control::DatabaseId id);
   absl::Status ReloadIfEmptied();
-  absl::Status RemoveExpiredArchive();
+  absl::Status RemoveExpiredArchive(int64_t confirmed_time_us);
   // Of a purged database without an entry: the first image of a clone or restore that never became ready, or
   // what an archiver wrote while its archive was deleted.
-  absl::Status RemoveOrphanedObjects();
+  absl::Status RemoveOrphanedObjects(int64_t now_us);
 
   const io::Environment environment_;
   StateStore& store_;

@@ -73,8 +73,21 @@ void ArchiveManager::AssignTasks() {
   lags_ = std::move(lags);
 }
 
+int64_t ArchiveManager::GetConfirmedTimeUs() const {
+  const int64_t now_us = environment_.GetClock().GetWallTimeUs();
+  std::vector<int64_t> times_us;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    // A node of an earlier release reports no time.
+    if (const storage::NodeStatus* status = nodes_.FindStorageStatus(name);
+        status != nullptr && nodes_.IsUp(name))
+      times_us.push_back(status->wall_time_us != 0 ? status->wall_time_us : now_us);
+  }
+  std::ranges::sort(times_us);
+  return times_us.empty() ? 0 : std::min(now_us, times_us[times_us.size() / 2]);
+}
+
 void ArchiveManager::SaveCatalog() {
-  const absl::Status status = catalog_.SaveChanges();
+  const absl::Status status = catalog_.SaveChanges(GetConfirmedTimeUs());
   for (const control::DatabaseId id : catalog_.TakeAddedIds()) RequestListing(id);
   if (std::exchange(catalog_status_, status).ok() && !status.ok())
     LogWarning("cannot update the archive's list of databases: {}", GetStatusMessage(status));
@@ -144,7 +157,7 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
   const auto index = archive::VolumeIndex::Load(objects);
   if (!index.ok()) return absl::UnavailableError(index.status().message());
-  TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, FindVolumeEnd(nodes_, record));
+  TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, ReadVolumeEnd(nodes_, record));
   if (!CheckObjects(id, *index) || index->GetEnd() < volume_end) {
     if (lags_.contains(id) && !lags_.at(id).error.empty()) return absl::UnavailableError(lags_.at(id).error);
     return absl::FailedPreconditionError("the archive is behind");

@@ -48,6 +48,8 @@ class ArchiveManager {
   // if the volume's nodes can tell.
   std::optional<archive::Position> WaitForArchive(control::DatabaseId id) const;
   bool IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
+  // The lower of this controller's wall-clock time and the median of the storage nodes', or zero without any.
+  int64_t GetConfirmedTimeUs() const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
   absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, int64_t time_us) const;
 

@@ -12,6 +12,7 @@ namespace tusker::controller {
 namespace {
 
 constexpr int64_t kCallTimeoutNs = 1500 * kMillisecond;
+constexpr int64_t kRetainedInventoryIntervalNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 64;
 constexpr int64_t kTombstoneRetentionUs = 7 * 24 * 3600 * kSecond / kMicrosecond;
 
@@ -35,7 +36,10 @@ void Auditor::AuditIfDue() {
   const std::set<uint64_t> boot_ids = ListBootIds();
   const bool has_new_node = !std::includes(inventory_boot_ids_.begin(), inventory_boot_ids_.end(),
                                            boot_ids.begin(), boot_ids.end());
-  if (has_new_node || io::GetMonotonicNs() - inventory_time_ns_ >= inventory_interval_ns_)
+  const bool awaits_records = !nodes_.ListNodesOfRetainedDatabases().empty();
+  if (has_new_node ||
+      io::GetMonotonicNs() - inventory_time_ns_ >=
+          std::min(inventory_interval_ns_, awaits_records ? kRetainedInventoryIntervalNs : INT64_MAX))
     return Audit({.includes_all_volumes = true}, {});
   storage::NodeStatusRequest request;
   for (const auto& [id, record] : store_.GetDatabases()) {
@@ -61,6 +65,8 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
     if (node.role == control::NodeRole::kStorage && (term != inventory_term_ || nodes_.IsUp(name)))
       extra_nodes.push_back({name, node.address, node.zone});
   }
+  if (request.includes_all_volumes)
+    std::ranges::copy(nodes_.ListNodesOfRetainedDatabases(), std::back_inserter(extra_nodes));
   Inventory inventory = TakeInventory(request, std::move(extra_nodes));
   if (term != store_.GetTerm()) return;
   if (request.includes_all_volumes) {
@@ -87,6 +93,13 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
   polled_names_.merge(inventory.polled_names);
   inventory_time_ns_ = io::GetMonotonicNs();
   inventory_boot_ids_ = boot_ids;
+  // An adoption can fail, as when etcd is full.
+  if (std::ranges::none_of(inventory.volumes, [&](const auto& entry) {
+        return fleet_.GetStoredVersion(entry.first) == 0 &&
+               static_cast<size_t>(std::ranges::count_if(entry.second, IsUsedCopy, &Copy::status)) >=
+                   storage::kReadQuorum;
+      }))
+    nodes_.ReleaseRetainedDatabases(inventory.answering_names);
 
   // Registrations and API calls wait for the audit, and need none of this.
   io::EventLoop::GetCurrent()->SpawnFiber([this, ids, inventory = std::move(inventory)] {

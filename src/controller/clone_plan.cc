@@ -47,6 +47,15 @@ std::optional<LogPosition> FindHighestLogEnd(const std::vector<ReplicaState>& st
   return get_end(highest);
 }
 
+// A later writer may have cut the required tail, but only a part that was never acknowledged.
+const ReplicaState* FindCommittedCopy(const std::vector<ReplicaState>& states, const LogPosition& required) {
+  const auto copy = std::ranges::find_if(states, [&](const ReplicaState& state) {
+    return LogPosition(storage::GetEpochAt(state.log.history, state.commit_point), state.commit_point) >=
+           required;
+  });
+  return copy != states.end() ? &*copy : nullptr;
+}
+
 uint64_t FetchStoredBytes(NodeRegistry& nodes, const storage::Member& member, storage::VolumeId volume_id) {
   const auto status = nodes.GetChannels().Call(
       member.address, storage::NodeStatusRequest{.volume_ids = {volume_id}}, kCallTimeoutNs);
@@ -62,13 +71,7 @@ absl::StatusOr<ReplicaState> WaitForCurrentCopy(NodeRegistry& nodes, const Datab
     const std::vector<ReplicaState> states = InspectCopies(nodes, members, volume_id);
     if (!required.has_value()) required = FindHighestLogEnd(states, source.assignment.max_rollback_nodes);
     if (!required.has_value()) continue;
-    for (const ReplicaState& state : states) {
-      // A later writer may have cut the required tail, but only a part that was never acknowledged.
-      if (LogPosition(storage::GetEpochAt(state.log.history, state.commit_point), state.commit_point) <
-          *required)
-        continue;
-      return state;
-    }
+    if (const ReplicaState* state = FindCommittedCopy(states, *required)) return *state;
   }
   return absl::FailedPreconditionError(
       fmt::format("the last commit of database \"{}\" is unknown: {}", source.assignment.database_name,
@@ -81,6 +84,16 @@ absl::StatusOr<ReplicaState> WaitForCurrentCopy(NodeRegistry& nodes, const Datab
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
   TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
   return archive::GetPosition(state.log.history, state.commit_point);
+}
+
+absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
+  const std::vector<ReplicaState> states =
+      InspectCopies(nodes, source.ListAllMembers(), source.assignment.database_id);
+  const std::optional<LogPosition> required = FindHighestLogEnd(states, source.assignment.max_rollback_nodes);
+  if (!required.has_value()) return absl::UnavailableError("too few of its storage nodes answer");
+  const ReplicaState* const state = FindCommittedCopy(states, *required);
+  if (state == nullptr) return absl::FailedPreconditionError("its storage nodes do not know the last commit");
+  return archive::GetPosition(state->log.history, state->commit_point);
 }
 
 bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,

@@ -9,6 +9,10 @@ namespace tusker::controller {
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source);
 
+// FindVolumeEnd without its wait. Fails with kFailedPrecondition if a writer must first commit the end of the
+// log, and with kUnavailable if too few nodes answer.
+absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
+
 // These park too. True if a copy's history shows that a forced recovery cut the log before `position`.
 bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
                          const archive::Position& position);

@@ -30,7 +30,10 @@ constexpr int64_t kExpectedPurgeDelayUs = 15 * kSecond / kMicrosecond;
 // A change of leader lengthens a grace period by at most one such part.
 constexpr int kGraceSaveCount = 24;
 constexpr int64_t kMinGraceSaveIntervalNs = 10 * kSecond;
-constexpr int64_t kPurgeOpeningIntervalNs = 60 * kSecond;
+// Longer than an archiver normally lags.
+constexpr int64_t kFirstReopeningDelayNs = 6 * kSecond;
+constexpr int64_t kReopeningIntervalNs = 60 * kSecond;
+constexpr int64_t kPurgeWarningIntervalNs = 60 * kSecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 constexpr int64_t kLoginVersionTimeoutNs = 1 * kSecond;
 
@@ -402,15 +405,22 @@ std::string Fleet::DescribePurgeDelay(const DatabaseRecord& record) const {
       FormatQualifiedName(record.assignment.database_name, record.assignment.database_id));
 }
 
-void Fleet::RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& reason) {
-  if (!pending_purges_.contains(record.assignment.database_id)) return;
-  PendingPurge& delay = pending_purges_.at(record.assignment.database_id);
-  delay.reason = GetStatusMessage(reason);
+void Fleet::RecordArchiveCheck(const DatabaseRecord& record, const absl::Status& status) {
+  const auto position = pending_purges_.find(record.assignment.database_id);
+  if (position == pending_purges_.end() || position->second.drop_time_us != record.drop_time_us) return;
+  PendingPurge& pending = position->second;
+  pending.was_archived = status.ok();
+  pending.reason = GetStatusMessage(status);
   const int64_t now_ns = io::GetMonotonicNs();
-  if (GetPurgeWaitTimeUs(record) < kExpectedPurgeDelayUs || now_ns < delay.next_opening_ns) return;
-  delay.next_opening_ns = now_ns + kPurgeOpeningIntervalNs;
-  LogWarning("database {}: {}", record.assignment.database_name, DescribePurgeDelay(record));
-  if (!absl::IsFailedPrecondition(reason)) return;
+  if (const std::string delay = DescribePurgeDelay(record);
+      !status.ok() && !delay.empty() && now_ns >= pending.next_warning_ns) {
+    pending.next_warning_ns = now_ns + kPurgeWarningIntervalNs;
+    LogWarning("database {}: {}", record.assignment.database_name, delay);
+  }
+  if (!absl::IsFailedPrecondition(status)) return;
+  if (pending.next_opening_ns == 0) pending.next_opening_ns = now_ns + kFirstReopeningDelayNs;
+  if (now_ns < pending.next_opening_ns) return;
+  pending.next_opening_ns = now_ns + kReopeningIntervalNs;
   UpdateDatabase(record.assignment.database_id, [&](DatabaseRecord& dropped) {
     dropped.needs_fencing = true;
     return dropped.version == record.version ? absl::OkStatus()
@@ -429,12 +439,20 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archiv
   // The record may predate the end of the creation, or an undrop.
   if (!is_requested && !store_.IsAudited(id)) return absl::OkStatus();
   const bool is_dropped = stored->state == DatabaseState::kDropped;
-  if (is_dropped && GetPurgeWaitTimeUs(*stored) < 0) return absl::OkStatus();
+  if (is_dropped && GetPurgeWaitTimeUs(*stored) < 0) {
+    // A restore in the grace period needs the last commit too.
+    if (const auto pending = pending_purges_.find(id);
+        IsArchived(*stored) && pending != pending_purges_.end() && !pending->second.was_archived) {
+      const DatabaseRecord record = *stored;
+      RecordArchiveCheck(record, check_archive(record));
+    }
+    return absl::OkStatus();
+  }
   const DatabaseRecord record = *stored;
   if (is_dropped && IsArchived(record)) {
     // The copies hold the only instance of the unarchived commits, so this wait has no timeout.
     if (const absl::Status status = check_archive(record); !status.ok()) {
-      RecordPurgeDelay(record, status);
+      RecordArchiveCheck(record, status);
       return absl::OkStatus();
     }
     // This excludes an undrop, so the next round can mark the archive's end as final.

@@ -124,16 +124,19 @@ class Fleet {
  private:
   // Of a dropped database.
   struct PendingPurge {
-    int64_t drop_time_us = 0;    // Identifies the drop.
-    int64_t grace_start_ns = 0;  // The wall clock may jump, so it never ends a grace period.
-    std::string reason;          // Why the purge waits.
-    int64_t next_opening_ns = 0;
+    int64_t drop_time_us = 0;     // Identifies the drop.
+    int64_t grace_start_ns = 0;   // The wall clock may jump, so it never ends a grace period.
+    std::string reason;           // Why the purge waits.
+    bool was_archived = false;    // A check has succeeded since the drop.
+    int64_t next_opening_ns = 0;  // Zero until a check asks for an opening.
+    int64_t next_warning_ns = 0;
   };
 
   // For how long the purge of a dropped database has been due under this leader. Negative before that.
   int64_t GetPurgeWaitTimeUs(const DatabaseRecord& record) const;
   void MeasureGracePeriod(const DatabaseRecord& record);
-  void RecordPurgeDelay(const DatabaseRecord& record, const absl::Status& reason);
+  // Opens the volume again if the checks keep asking for that.
+  void RecordArchiveCheck(const DatabaseRecord& record, const absl::Status& status);
   // These two need the lock of the database's name.
   absl::StatusOr<control::Assignment> StoreNewRecord(const Creation& creation,
                                                      const control::Assignment& defaults,

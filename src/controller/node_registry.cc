@@ -272,6 +272,10 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
     SendWithoutWaiting(*channel, MakeRouteUpdate(true));
     return absl::OkStatus();
   }
+  for (const auto& [id, generation] : request.serving_generations) {
+    if (!HasRecord(id, generation)) state.retained_generations[id] = generation;
+  }
+  if (!state.retained_generations.empty()) state.storage_nodes = request.storage_nodes;
   SendAssignments(*channel, request.name);
   return absl::OkStatus();
 }
@@ -279,9 +283,11 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
 void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) const {
   // An etcd without storage nodes has lost its state, and none of the agent's storage nodes has answered.
   control::HostUpdate update{.is_complete = HasStorageNodes()};
+  const auto& retained_generations = states_.at(host).retained_generations;
   size_t update_bytes = 0;
   for (const auto& [id, database] : store_.GetDatabases()) {
-    if (database.state != DatabaseState::kReady || database.host != host) continue;
+    if (database.state != DatabaseState::kReady || database.host != host || retained_generations.contains(id))
+      continue;
     update.assignments.push_back(database.assignment);
     update_bytes += Encode(database.assignment).size();
     if (update_bytes < kMaxUpdateBytes) continue;
@@ -292,7 +298,37 @@ void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& hos
     // An older agent would skip the retained ids, and remove those databases.
     update.is_complete &= CanReconcile(host);
   }
+  for (const auto& [id, generation] : retained_generations) update.retained_database_ids.push_back(id);
   SendWithoutWaiting(channel, update);
+}
+
+bool NodeRegistry::HasRecord(control::DatabaseId id, uint64_t generation) const {
+  const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
+  return record != nullptr && record->state != DatabaseState::kCreating && !record->is_abandoned_creation &&
+         (record->state == DatabaseState::kPurging || record->assignment.generation >= generation);
+}
+
+std::vector<storage::Member> NodeRegistry::ListNodesOfRetainedDatabases() const {
+  std::vector<storage::Member> nodes;
+  for (const auto& [name, state] : states_) {
+    if (!state.retained_generations.empty())
+      std::ranges::copy(state.storage_nodes, std::back_inserter(nodes));
+  }
+  return nodes;
+}
+
+void NodeRegistry::ReleaseRetainedDatabases(const std::set<std::string>& answering_names) {
+  for (auto& [name, state] : states_) {
+    const size_t silent_count = std::ranges::count_if(state.storage_nodes, [&](const storage::Member& node) {
+      return !answering_names.contains(node.name);
+    });
+    const size_t released_count = std::erase_if(state.retained_generations, [&](const auto& entry) {
+      return silent_count < storage::kReadQuorum || HasRecord(entry.first, entry.second);
+    });
+    if (released_count == 0) continue;
+    SendAssignments(*state.channel, name);
+    SendToGateways(MakeRouteUpdate(true));
+  }
 }
 
 void NodeRegistry::SendStorageSpace() const {
@@ -371,7 +407,12 @@ control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) con
       update.agent_addresses.push_back(node.address);
   }
   if (!includes_all_routes) return update;
+  for (const auto& [name, state] : states_) {
+    for (const auto& [id, generation] : state.retained_generations)
+      update.retained_database_ids.push_back(id);
+  }
   for (const auto& [id, database] : store_.GetDatabases()) {
+    if (std::ranges::count(update.retained_database_ids, id) > 0) continue;
     if (database.state == DatabaseState::kReady) {
       update.routes.push_back(MakeRoute(database));
     } else if (store_.IsAudited(id)) {

@@ -64,6 +64,12 @@ class NodeRegistry {
   void PollStorageNode(const std::string& name);
   void PollStorageNodes();
 
+  // An agent may serve a generation that a restored etcd lacks. It is retained until its storage nodes have
+  // had the chance to supply the record. These are the storage nodes of such agents.
+  std::vector<storage::Member> ListNodesOfRetainedDatabases() const;
+  // Follows an inventory of those, to which `answering_names` replied.
+  void ReleaseRetainedDatabases(const std::set<std::string>& answering_names);
+
   // Called periodically. Tells the gateways where the computes of agents that are down listen.
   void PublishComputeAddresses();
 
@@ -90,6 +96,8 @@ class NodeRegistry {
     int64_t responsive_since_ns = 0;  // No heartbeat has been late since then.
     bool is_gateway = false;
     bool are_compute_addresses_published = false;
+    std::map<control::DatabaseId, uint64_t> retained_generations;
+    std::vector<storage::Member> storage_nodes;  // Of an agent with `retained_generations`.
   };
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
@@ -101,6 +109,8 @@ class NodeRegistry {
   control::Route MakeRoute(const DatabaseRecord& record) const;
   control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;
   bool HasStorageNodes() const;
+  // False if the record is missing, or predates the compute that serves under `generation`.
+  bool HasRecord(control::DatabaseId id, uint64_t generation) const;
   void SendToGateways(const control::RouteUpdate& update);
 
   const io::Environment environment_;

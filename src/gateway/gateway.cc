@@ -286,6 +286,7 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
   if (update.is_complete) {
     for (const auto& [id, database] : databases_) removed_ids.insert(id);
     for (const control::Route& route : update.routes) removed_ids.erase(route.database_id);
+    for (const control::DatabaseId id : update.retained_database_ids) removed_ids.erase(id);
   }
   for (const control::DatabaseId id : removed_ids) RemoveDatabase(id);
   for (const control::Route& route : update.routes) {

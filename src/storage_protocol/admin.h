@@ -103,9 +103,10 @@ struct NodeStatus {
   uint64_t disk_free_bytes = 0;
   uint64_t disk_total_bytes = 0;
   std::vector<LaggingCopy> lagging_copies;  // Sorted by volume id. Empty if the request names volumes.
+  int64_t wall_time_us = 0;
   TUSKER_FIELDS(name, boot_id, volume_count, trusted_volume_count, empty_volume_count,
                 max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes,
-                disk_free_bytes, disk_total_bytes, lagging_copies)
+                disk_free_bytes, disk_total_bytes, lagging_copies, wall_time_us)
 };
 
 struct NodeStatusRequest {

@@ -1,11 +1,14 @@
-"""A controller uses no etcd member that was restored apart from the others."""
+"""Restores of etcd that go wrong: of one member alone, or beside stalled storage nodes."""
 
 import contextlib
 import shutil
 import signal
+import time
 
-from control_plane_support import list_databases, read_metric, start_nodes, stop_nodes
-from test_fleet_restore import restore_snapshot, save_snapshot
+import psycopg
+import pytest
+from control_plane_support import list_databases, read_metric, signal_all, start_nodes, stop_nodes
+from test_fleet_restore import replace_etcd, restore_snapshot, save_snapshot
 
 from support.cluster import wait_until
 
@@ -36,3 +39,20 @@ def test_a_member_that_was_restored_alone_is_not_used(start_cluster):
         wait_until(lambda: read_metric(controller, "tusker_controller_is_leader") == 0)
     wait_until(lambda: read_metric(controller, "tusker_controller_is_leader") == 1)
     assert list(list_databases(cluster)) == ["shop"]
+
+
+@pytest.mark.parametrize("restores_snapshot", [True, False])
+def test_a_restore_keeps_the_sessions_of_a_database_with_stalled_nodes(start_cluster, restores_snapshot):
+    cluster = start_cluster("--gateways", "1")
+    save_snapshot(cluster)
+    with psycopg.connect(cluster.create_database("shop"), autocommit=True) as connection:
+        pids = [node["pid"] for node in cluster.get_nodes("storage")[:4]]
+        signal_all(pids, signal.SIGSTOP)
+        try:
+            replace_etcd(cluster, restores_snapshot)
+            wait_until(lambda: "faulty_database_count" in cluster.get_node("agent-1"), 60)
+            time.sleep(5)  # The routes become complete.
+        finally:
+            signal_all(pids, signal.SIGCONT)
+        wait_until(lambda: "shop" in list_databases(cluster))
+        connection.execute("CREATE TABLE seat (id int)")

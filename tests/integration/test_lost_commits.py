@@ -17,7 +17,7 @@ from control_plane_support import (
 )
 from test_archive import IDS_SQL, get_restore_error, insert_and_archive, read_restored
 from test_fleet_restore import replace_etcd, save_snapshot
-from test_restore_points import list_copy_states
+from test_restore_points import insert_until_error, list_copy_states
 
 from support.clients import run_psql
 from support.cluster import wait_until
@@ -95,13 +95,16 @@ def test_latest_is_not_the_history_that_a_recovery_abandoned(start_cluster, tmp_
     assert read_restored(empty_cluster, abandoned_time) == [1, 2]
 
 
-def test_a_step_of_the_wall_clock_does_not_end_a_grace_period(start_cluster, tmp_path):
+def test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention(start_cluster, tmp_path):
     shim_path, source_path = tmp_path / "clock_shim.so", Path(__file__).with_name("clock_shim.c")
-    compiler_flags = ["-shared", "-fPIC", f"-DOFFSET_SECONDS={25 * 3600}"]
+    compiler_flags = ["-shared", "-fPIC", f"-DOFFSET_SECONDS={8 * 24 * 3600}"]
     subprocess.run(["cc", *compiler_flags, "-o", shim_path, source_path], check=True)
-    cluster = start_cluster("--gateways", "1")
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path / "archive")
     url = create_with_row(cluster, "shop")
-    cluster.create_database("other")
+    cluster.run("db", "create", "other", "--archive-retention", "0")
+    create_with_row(cluster, "source")
+    cluster.drop_database("source")
+    wait_until(lambda: list(tmp_path.glob("archive/databases/source.*.*.*.[1-9]*")), 60)
     cluster.run("db", "drop", "shop")
     stop_nodes(cluster, "controller-1", "storage-6")
     asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
@@ -111,8 +114,11 @@ def test_a_step_of_the_wall_clock_does_not_end_a_grace_period(start_cluster, tmp
     cluster.drop_database("other")
     start_nodes(cluster, "storage-6")
     wait_until(lambda: read_metric(cluster.get_node("storage-6"), "tusker_storage_volumes") < 2)
+    stop_nodes(cluster, "controller-1")
+    start_nodes(cluster, "controller-1")
     cluster.run("db", "undrop", "shop")
     assert query_value(url, IDS_SQL) == [1]
+    assert read_restored(cluster, "latest") == [1]
 
 
 def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(start_cluster):
@@ -150,3 +156,21 @@ def test_a_time_after_the_end_of_the_grace_period_can_be_restored(start_cluster,
     cluster.run("db", "drop", "source")
     wait_until(lambda: list(tmp_path.glob("databases/source.*.*.*.[1-9]*")), 60)
     assert read_restored(cluster, "now") == [1]
+
+
+def test_a_dropped_volume_is_opened_again_if_its_nodes_do_not_know_the_last_commit(start_cluster, tmp_path):
+    # Without an archive, a drop does not open the volume. A crash during that opening leaves the same state.
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "source", -1)
+    acknowledged_ids = set()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(insert_until_error, url, 0, 1, acknowledged_ids)
+        try:
+            wait_until(lambda: len(acknowledged_ids) > 20)
+        finally:
+            cluster.run("db", "drop", "source")
+    stop_nodes(cluster, "controller-1")
+    cluster.run("up", "--archive-dir", tmp_path)
+    arguments = ("db", "restore", "source", "--at", "now", "--to", "restored")
+    restored_url = wait_until(lambda: cluster.run(*arguments, check=False).stdout.strip(), 60)
+    assert acknowledged_ids <= set(query_value(restored_url, IDS_SQL))

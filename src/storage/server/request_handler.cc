@@ -317,6 +317,7 @@ absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& reques
   NodeStatus status = GetStatus(request);
   status.disk_free_bytes = space.free_bytes;
   status.disk_total_bytes = space.total_bytes;
+  status.wall_time_us = context_.environment.GetClock().GetWallTimeUs();
   return status;
 }
 
