@@ -12,3 +12,12 @@ one of them ends. A compute that nobody has found is still replaced, but its suc
 **Cost.** One more heartbeat for a new link or compute. The first link waits for the removal, which used to precede the listening.
 
 **Tests.** The fleet simulator's `agent_stops_after_start`, and `test_saved_sessions_survive_a_compute_that_no_gateway_has_found`.
+
+## Two more paths
+
+The fleet simulator found them once it ran the real steps of the handover, each in 1 of 1,000 to 3,000 seeds of `moves_under_faults`.
+
+- A controller that led again had forgotten the compute's address, and failed the database over before any gateway had registered. It now keeps addresses between its terms, and
+  without one waits up to 10 s for the first gateway.
+- A paused destination agent returned while etcd was slow to store its failover, resumed the sessions, and lost them. A failover without a known compute is now tentative, and is
+  called off if the agent has answered by the time that it is stored. That costs such a failover a second write.

@@ -84,11 +84,11 @@ class LinkServer final : private volume::VolumeListener {
   void RemoveLink(Link& link);
 
  private:
+  class Participant;
+
   // Returns the sessions that hold a lock for which another one waits, and recalls their input from the
   // gateways.
   absl::flat_hash_set<pgwire::SessionId> RecallAwaitedSessions();
-  // A step in which the gateways or the storage nodes make no progress for this long calls a handover off.
-  static constexpr int64_t kProgressTimeoutNs = 1 * kSecond;
 
   void OnCommitPoint(page::Lsn commit_point) override;
   void OnQuorumState(volume::QuorumState /*state*/) override { OnCommitPoint(kEveryLsn); }
@@ -97,14 +97,8 @@ class LinkServer final : private volume::VolumeListener {
   void AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant);
   // See LinkGrants::LinkCloser. It prefers a link without sessions, and then the newest.
   std::shared_ptr<LinkGrant> CloseLinkOfUser(const std::string& user_name);
-  // These park, and release `lock` meanwhile.
-  absl::Status ProbeGateways(std::unique_lock<std::mutex>& lock);
+  // Parks, and releases `lock` meanwhile.
   absl::Status WaitForIdleSessions(std::unique_lock<std::mutex>& lock);
-  absl::Status DetachSessions(std::unique_lock<std::mutex>& lock);
-  // Parks. Runs `write` with `lock` released, and waits until the log is durable, or has made no progress for
-  // `timeout_ns`.
-  absl::Status WriteDurably(std::unique_lock<std::mutex>& lock, absl::FunctionRef<void()> write,
-                            int64_t timeout_ns = kProgressTimeoutNs);
   // May park. Fails unless a successor has the memory to load the sessions.
   absl::Status CheckSessionsFit(size_t max_record_bytes);
   void SetPausedLocked(bool is_paused);

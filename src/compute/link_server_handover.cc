@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "common/status.h"
+#include "compute/handover_steps.h"
 #include "compute/link.h"
 #include "compute/link_server.h"
 #include "io/fiber.h"
@@ -44,8 +45,13 @@ int64_t GetLastingBytes(const memory::Accountant& accountant) {
   return bytes;
 }
 
-absl::Status MakeSilentGatewayError() {
-  return absl::AbortedError("a gateway with sessions does not answer");
+absl::Status CatchWriteError(absl::FunctionRef<void()> write) {
+  try {
+    write();
+  } catch (const Error& error) {
+    return absl::AbortedError("the sessions cannot be saved: " + error.message);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& links) {
@@ -59,52 +65,99 @@ absl::Status RequireNoMarkedSession(const std::vector<std::shared_ptr<Link>>& li
 
 }  // namespace
 
+class LinkServer::Participant final : public HandoverParticipant {
+ public:
+  Participant(LinkServer& server, absl::FunctionRef<int()> get_units)
+      : server_(server), get_units_(get_units) {}
+
+  void StartProbes() override {
+    const std::lock_guard lock(server_.mutex_);
+    for (const auto& link : server_.links_) link->StartProbe();
+  }
+
+  bool IsProbePending() override {
+    const std::lock_guard lock(server_.mutex_);
+    return std::ranges::any_of(server_.links_, &Link::IsProbePending);
+  }
+
+  absl::Status BeginFile() override {
+    return CatchWriteError([&] { file_.emplace(server_.pool_, buffer::kSavedSessionsRootPage); });
+  }
+
+  absl::Status PauseSessions() override {
+    std::unique_lock lock(server_.mutex_);
+    server_.SetPausedLocked(true);
+    return server_.WaitForIdleSessions(lock);
+  }
+
+  void StartDetaching() override {
+    const std::lock_guard lock(server_.mutex_);
+    server_.refuses_links_ = true;
+    for (const auto& link : server_.links_) link->StartHandover();
+  }
+
+  Progress GetProgress() override {
+    const std::lock_guard lock(server_.mutex_);
+    return {server_.links_.size(), server_.detached_sessions_->GetCount(),
+            std::ranges::any_of(server_.links_, &Link::HasSessions)};
+  }
+
+  void CloseLinks() override {
+    const std::lock_guard lock(server_.mutex_);
+    for (const auto& link : server_.links_) link->RequestClose();
+  }
+
+  absl::Status FinishFile() override {
+    absl::Status fit;
+    TUSKER_RETURN_IF_ERROR(CatchWriteError([&] {
+      file_->Append(Encode(FileHeader{get_units_()}));
+      fit = server_.CheckSessionsFit(server_.detached_sessions_->Save(*file_));
+      if (fit.ok()) file_->Finish(server_.options_.database_id);
+    }));
+    return fit;
+  }
+
+  void InvalidateFile() override {
+    CatchWriteError([&] {
+      buffer::InvalidateRecordFile(server_.pool_, buffer::kSavedSessionsRootPage);
+    }).IgnoreError();
+  }
+
+  void ResumeSessions() override {
+    const std::lock_guard lock(server_.mutex_);
+    server_.refuses_links_ = false;
+    server_.SetPausedLocked(false);
+  }
+
+ private:
+  LinkServer& server_;
+  const absl::FunctionRef<int()> get_units_;
+  std::optional<buffer::RecordFileWriter> file_;
+};
+
 absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable,
                                           absl::FunctionRef<int()> get_units) {
   if (!detached_sessions_->RemoveLoadedFile()) return absl::AbortedError("the sessions cannot be saved");
-  std::unique_lock lock(mutex_);
-  if (is_paused_ || std::exchange(is_handing_over_, true))
-    return absl::AbortedError("the previous move has not finished");
-  const absl::Cleanup end_attempt = [&] { is_handing_over_ = false; };
-  for (const auto& link : links_) {
-    if (const std::optional<pgwire::SessionId> id = link->FindSession(is_unroutable))
-      return absl::AbortedError(fmt::format("the gateway of the session with pid {} has no controller", *id));
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_paused_ || is_handing_over_) return absl::AbortedError("the previous move has not finished");
+    for (const auto& link : links_) {
+      if (const std::optional<pgwire::SessionId> id = link->FindSession(is_unroutable))
+        return absl::AbortedError(
+            fmt::format("the gateway of the session with pid {} has no controller", *id));
+    }
+    // Neither this check nor the next costs the sessions a pause that is bound to fail.
+    TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
+    is_handing_over_ = true;
   }
-  // None of these must cost the sessions a pause that is bound to fail.
-  if (GetLastingBytes(GetAccountant()) >= refused_state_bytes_ - kMiB) {
-    lock.unlock();
-    const absl::Status status = CheckSessionsFit(refused_record_bytes_);
-    lock.lock();
-    TUSKER_RETURN_IF_ERROR(status);
-  }
-  TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
-  TUSKER_RETURN_IF_ERROR(ProbeGateways(lock));
-  std::optional<buffer::RecordFileWriter> file;
-  TUSKER_RETURN_IF_ERROR(WriteDurably(lock, [&] { file.emplace(pool_, buffer::kSavedSessionsRootPage); }));
-
-  SetPausedLocked(true);
-  absl::Status status = WaitForIdleSessions(lock);
-  if (status.ok()) status = DetachSessions(lock);
-  if (status.ok()) {
-    // This also makes the commits durable whose notifications are queued.
-    absl::Status fit;
-    status = WriteDurably(lock, [&] {
-      file->Append(Encode(FileHeader{get_units()}));
-      fit = CheckSessionsFit(detached_sessions_->Save(*file));
-      if (fit.ok()) file->Finish(options_.database_id);
-    });
-    status.Update(fit);
-    if (status.ok()) return status;
-    // A successor after a crash would keep the locks of the saved sessions until their timeout.
-    WriteDurably(
-        lock, [&] { buffer::InvalidateRecordFile(pool_, buffer::kSavedSessionsRootPage); },
-        /*timeout_ns=*/0)
-        .IgnoreError();
-  }
-  // The gateways resume the detached sessions here.
-  refuses_links_ = false;
-  SetPausedLocked(false);
-  return status;
+  const absl::Cleanup end_attempt = [&] {
+    const std::lock_guard lock(mutex_);
+    is_handing_over_ = false;
+  };
+  if (GetLastingBytes(GetAccountant()) >= refused_state_bytes_ - kMiB)
+    TUSKER_RETURN_IF_ERROR(CheckSessionsFit(refused_record_bytes_));
+  Participant participant(*this, get_units);
+  return RunHandoverSteps(participant, volume_);
 }
 
 absl::Status LinkServer::CheckSessionsFit(size_t max_record_bytes) {
@@ -124,16 +177,6 @@ absl::Status LinkServer::CheckSessionsFit(size_t max_record_bytes) {
       fmt::format("loading the sessions on another compute would exceed the memory at max_units by {} bytes; "
                   "raise max_units",
                   excess_bytes));
-}
-
-absl::Status LinkServer::ProbeGateways(std::unique_lock<std::mutex>& lock) {
-  for (const auto& link : links_) link->StartProbe();
-  const int64_t deadline_ns = io::GetMonotonicNs() + kProgressTimeoutNs;
-  while (std::ranges::any_of(links_, &Link::IsProbePending)) {
-    if (io::GetMonotonicNs() > deadline_ns) return MakeSilentGatewayError();
-    link_removed_.WaitUntil(lock, io::GetMonotonicNs() + kPollIntervalNs);
-  }
-  return absl::OkStatus();
 }
 
 absl::Status LinkServer::WaitForIdleSessions(std::unique_lock<std::mutex>& lock) {
@@ -173,42 +216,6 @@ absl::Status LinkServer::WaitForIdleSessions(std::unique_lock<std::mutex>& lock)
   for (const auto& link : links_) link->MarkOpenTransactions();
   TUSKER_RETURN_IF_ERROR(RequireNoMarkedSession(links_));
   return absl::AbortedError("a transaction is still running or committing");
-}
-
-// A gateway closes its link once it has the tokens of all sessions.
-absl::Status LinkServer::DetachSessions(std::unique_lock<std::mutex>& lock) {
-  refuses_links_ = true;
-  for (const auto& link : links_) link->StartHandover();
-  std::pair<size_t, size_t> progress;
-  for (int64_t deadline_ns = 0; !links_.empty();
-       link_removed_.WaitUntil(lock, io::GetMonotonicNs() + 10 * kPollIntervalNs)) {
-    const int64_t now_ns = io::GetMonotonicNs();
-    const std::pair counts(links_.size(), detached_sessions_->GetCount());
-    if (std::exchange(progress, counts) != counts) deadline_ns = now_ns + kProgressTimeoutNs;
-    if (now_ns <= deadline_ns) continue;
-    if (std::ranges::any_of(links_, &Link::HasSessions) || now_ns > deadline_ns + kProgressTimeoutNs)
-      return MakeSilentGatewayError();
-    for (const auto& link : links_) link->RequestClose();
-  }
-  return absl::OkStatus();
-}
-
-absl::Status LinkServer::WriteDurably(std::unique_lock<std::mutex>& lock, absl::FunctionRef<void()> write,
-                                      int64_t timeout_ns) {
-  lock.unlock();
-  const absl::Cleanup relock = [&] { lock.lock(); };
-  try {
-    write();
-  } catch (const Error& error) {
-    return absl::AbortedError("the sessions cannot be saved: " + error.message);
-  }
-  const page::Lsn end_lsn = volume_.GetAppendedLsn();
-  for (page::Lsn commit_point = volume_.GetCommitPoint();
-       !volume_.WaitForCommitPoint(end_lsn, io::GetMonotonicNs() + timeout_ns);) {
-    if (std::exchange(commit_point, volume_.GetCommitPoint()) == volume_.GetCommitPoint())
-      return absl::AbortedError("the database has no write quorum");
-  }
-  return absl::OkStatus();
 }
 
 void LinkServer::LoadSessions(absl::FunctionRef<void(int units)> reserve_units) {

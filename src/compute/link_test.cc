@@ -88,6 +88,15 @@ class TestGateway {
   void HandleBatch(std::string_view payload) {
     ByteReader batch(payload);
     while (const auto record = pgwire::ReadRecord(batch)) {
+      if (record->kind == RecordKind::kPause) {
+        SendRecord(*record);
+        continue;
+      }
+      if (record->kind == RecordKind::kHandOver) {
+        clients_.erase(record->session_id);
+        if (clients_.empty()) channel_->Close();
+        continue;
+      }
       Client& client = clients_[record->session_id];
       (record->kind == RecordKind::kReturnedData ? client.returned_input : client.output) += record->payload;
       if (record->kind == RecordKind::kRecall)
@@ -249,6 +258,39 @@ TEST_F(LinkTest, ClosedLinkEndsItsSessionsAndReleasesTheirLocks) {
     EXPECT_EQ(gateway.Query(1, "SELECT v, pg_try_advisory_lock(1) FROM t FOR UPDATE NOWAIT"),
               "T D(0|t) C(SELECT 1) Z(I)");
   });
+}
+
+// Nothing can release memory during a load, and the usual wait is a minute for each session.
+TEST_F(LinkTest, LoadDropsSessionsWithoutMemoryAfterOneShortWait) {
+  constexpr SessionId kSessionCount = 30;
+  sql::Database& database = database_.GetDatabase();
+  std::optional<LinkServer> server;
+  const auto start_server = [&] {
+    server.emplace(scheduler_, database, database_.GetEngine().GetPool(), GetVolume(),
+                   LinkServerOptions{kDatabaseId, kClusterKey});
+  };
+  start_server();
+  address_ = *server->Listen("127.0.0.1:0");
+  io::RunOnFiber(thread_.GetLoop(), [&] {
+    TestGateway gateway(thread_.GetLoop(), address_);
+    for (SessionId id = 1; id <= kSessionCount; ++id) {
+      gateway.Open(id);
+      gateway.Send(id, MakeQuery(std::string(20'000, ' ')).substr(0, 10'000));
+    }
+    while (!server->HandOverSessions([](SessionId) { return false; }, [] { return 1; }).ok())
+      io::SleepFor(kMillisecond);
+  });
+  ASSERT_EQ(server->GetDetachedSessions().GetCount(), kSessionCount);
+
+  start_server();
+  memory::Accountant& accountant = database.GetAccountant();
+  accountant.SetCap(kGiB, kGiB);
+  memory::Reservation other_state(accountant, memory::Consumer::kSessions);
+  other_state.ForceGrow(kGiB);
+  const int64_t start_ns = io::GetMonotonicNs();
+  io::RunOnFiber(thread_.GetLoop(), [&] { server->LoadSessions([](int) {}); });
+  EXPECT_LT(io::GetMonotonicNs() - start_ns, 40 * kSecond);
+  EXPECT_EQ(server->GetDetachedSessions().GetCount(), 0);
 }
 
 }  // namespace

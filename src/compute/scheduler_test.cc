@@ -177,5 +177,25 @@ TEST_F(SchedulerTest, GrowthSpreadsJobsThatAreAlreadyRunning) {
   EXPECT_EQ(scheduler_.GetParkedJobCount(), 0);
 }
 
+TEST_F(SchedulerTest, EveryWorkerIsProbed) {
+  if (CountHardwareThreads() < 2) GTEST_SKIP() << "needs two CPUs";
+  scheduler_.SetCpuCores(2);
+  std::atomic<bool> is_stuck{false};
+  std::atomic<bool> is_released{false};
+  // Long jobs spread to a second worker, whose thread one of them then blocks.
+  SubmitJobs(8, false, [&] {
+    while (!is_stuck && Worker::GetCurrent()->GetIndex() == 0) io::YieldIfNeeded();
+    if (!is_stuck.exchange(true)) is_released.wait(false);
+  });
+  WaitUntil([&] { return is_stuck.load(); });
+  const std::weak_ptr<void> probe = scheduler_.ProbeWorkers();
+  io::RunOnFiber(scheduler_.GetFirstLoop(), [] {});
+  EXPECT_FALSE(probe.expired());
+  is_released = true;
+  is_released.notify_all();
+  WaitUntil([&] { return probe.expired(); });
+  WaitForJobs();
+}
+
 }  // namespace
 }  // namespace tusker::compute

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/status.h"
+#include "controller/handover_commit.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -12,6 +13,7 @@ constexpr int64_t kProbeTimeoutNs = 500 * kMillisecond;
 constexpr int64_t kProbeIntervalNs = 1 * kSecond;
 // The live agents find a new leader within this time of each other.
 constexpr int64_t kRegistrationSpreadNs = 200 * kMillisecond;
+constexpr int64_t kGatewayRegistrationTimeoutNs = 10 * kSecond;
 constexpr size_t kMaxConcurrentMoveCount = 64;
 // A probe of a host that is cut off takes its whole timeout, so many run at once.
 constexpr size_t kMaxConcurrentProbeCount = 512;
@@ -32,7 +34,9 @@ void Failover::MoveDatabasesOffDeadHosts() {
   std::set<std::string> hosts_without_gateways;
   int64_t timeout_time_ns = 0;
   bool has_destination = false;
+  bool has_live_gateway = false;
   for (const auto& [name, node] : store_.GetNodes()) {
+    has_live_gateway |= node.role == control::NodeRole::kGateway && nodes_.IsUp(name);
     if (node.role != control::NodeRole::kAgent) continue;
     // The probes overlap the end of the heartbeat timeout.
     if (const int64_t remaining_ns = control::kHeartbeatTimeoutNs - GetSilenceNs(name);
@@ -51,6 +55,10 @@ void Failover::MoveDatabasesOffDeadHosts() {
         !store_.IsAudited(id) || io::GetMonotonicNs() < next_probe_times_ns_[id]) {
       continue;
     }
+    // Only a gateway can tell a new leader where the compute of a stopped agent listens.
+    if (!has_live_gateway && nodes_.GetComputeSummary(id).address.empty() &&
+        io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() < kGatewayRegistrationTimeoutNs)
+      continue;
     control::ComputeSummary& compute = unreachable_computes.emplace_back(nodes_.GetComputeSummary(id));
     compute.database_id = id;
     // That the compute answers this controller would be of no use to its clients.
@@ -108,8 +116,13 @@ absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
     record.assignment.generation = fleet_.MakeGeneration(record);
     return absl::OkStatus();
   };
-  return fleet_.UpdateDatabase(compute.database_id, change_host,
-                               {compute.database_id, compute.granted_units});
+  control::Handover handover{compute.database_id, compute.granted_units};
+  // No compute is known to have failed. An agent that returns while etcd is slow may yet resume a move's
+  // sessions.
+  const DatabaseRecord* const current = store_.FindDatabase(compute.database_id);
+  if (compute.address.empty() && current != nullptr && !nodes_.IsUp(current->host))
+    handover.id = kSilentHostHandoverId;
+  return fleet_.UpdateDatabase(compute.database_id, change_host, handover);
 }
 
 absl::Status Failover::ConfirmGeneration(const control::ConfirmGeneration& request) {

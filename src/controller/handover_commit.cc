@@ -55,6 +55,8 @@ absl::Status CommitHandover(StateStore& store, NodeRegistry& nodes, const Databa
   const int64_t term = store.GetTerm();
   bool is_committed = false;
   TUSKER_RETURN_IF_ERROR(store.PutTentativeDatabase({record, receipt, handover.id}, [&] {
+    if (handover.id == kSilentHostHandoverId)
+      return is_committed = nodes.GetSilenceNs(previous.host) >= control::kHeartbeatTimeoutNs;
     return is_committed = RequestCommit(nodes, previous, handover.id, kCommitTimeoutNs).value_or(false);
   }));
   // The sessions do not wait for the second write to etcd.

@@ -7,6 +7,10 @@
 
 namespace tusker::controller {
 
+// As Handover::id, which no agent issues: the change takes effect only if the old agent is still silent once
+// etcd has stored it.
+inline constexpr uint64_t kSilentHostHandoverId = 2;
+
 // Parks. Stores `record`, publishes it if the old agent commits `handover`, and otherwise publishes the
 // previous record again and fails with kAborted. `refusal` receives the result of
 // NodeRegistry::PublishDatabase.

@@ -16,6 +16,7 @@ using control::NodeRole;
 constexpr int64_t kPublishTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollTimeoutNs = 2 * kSecond;
 constexpr int64_t kGatewaySilenceTimeoutNs = 2 * kSecond;
+constexpr int64_t kCutOffTimeoutNs = 5 * kSecond;
 constexpr int64_t kMaxHeartbeatIntervalNs = 2 * control::kHeartbeatIntervalNs;
 constexpr int64_t kProbePollIntervalNs = 10 * kMillisecond;
 constexpr size_t kMaxFiberCount = 64;
@@ -65,12 +66,16 @@ absl::Status NodeRegistry::Listen(const std::string& address, Handlers handlers)
 void NodeRegistry::HandleLeadershipChange() {
   leadership_start_ns_ = io::GetMonotonicNs();
   inherited_silence_starts_ns_ = monitor_.ListSilentNodes();
-  computes_.clear();
   for (const auto& [name, state] : std::exchange(states_, {})) {
     if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   }
   are_routes_complete_ = false;
   if (!store_.IsLeader()) return;
+  // An address from an earlier term may be the only one, if the compute's agent has stopped since.
+  std::erase_if(computes_, [&](const auto& entry) {
+    const DatabaseRecord* const record = store_.FindDatabase(entry.first);
+    return record == nullptr || record->assignment.generation != entry.second.generation;
+  });
   for (const control::ComputeSummary& summary : monitor_.TakeComputes()) {
     const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
     if (record != nullptr && record->assignment.generation == summary.generation)
@@ -107,26 +112,49 @@ bool NodeRegistry::WasSilentBeforeTerm(const std::string& name) const {
          (entry == states_.end() || entry->second.last_answer_ns == 0);
 }
 
+int64_t NodeRegistry::GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const {
+  const NodeState& agent = states_.at(host.name);
+  for (const control::SilentHost& silent_host : gateway.heartbeat.silent_hosts) {
+    if (silent_host.agent_address != host.address) continue;
+    // Only the time for which the agent is known to have run counts. Its own pause harms no session.
+    return std::min(gateway.last_answer_ns, agent.last_answer_ns) -
+           std::max(gateway.last_answer_ns - silent_host.silence_ns, agent.responsive_since_ns);
+  }
+  return 0;
+}
+
 // It takes a majority, because a failover closes the sessions of the gateways that do reach the host.
 bool NodeRegistry::IsUnreachableFromGateways(const std::string& name) const {
   const NodeRecord* const host = store_.FindNode(name);
   if (host == nullptr || !IsUp(name)) return false;
-  const NodeState& agent = states_.at(name);
   int gateway_count = 0;
   int report_count = 0;
   for (const auto& [node_name, node] : states_) {
     if (!node.is_gateway || !IsUp(node_name)) continue;
     ++gateway_count;
-    for (const control::SilentHost& silent_host : node.heartbeat.silent_hosts) {
-      // Only the time for which the agent is known to have run counts. Its own pause harms no session.
-      const int64_t start_ns =
-          std::max(node.last_answer_ns - silent_host.silence_ns, agent.responsive_since_ns);
-      const int64_t end_ns = std::min(node.last_answer_ns, agent.last_answer_ns);
-      report_count +=
-          silent_host.agent_address == host->address && end_ns - start_ns >= kGatewaySilenceTimeoutNs;
-    }
+    report_count += GetGatewaySilenceNs(node, *host) >= kGatewaySilenceTimeoutNs;
   }
   return 2 * report_count > gateway_count;
+}
+
+bool NodeRegistry::IsCutOffFromSomeGateway(const std::string& name) const {
+  const NodeRecord* const host = store_.FindNode(name);
+  if (host == nullptr || !IsUp(name)) return false;
+  const auto is_live_host = [&](const NodeRecord& node) {
+    return node.role == NodeRole::kAgent && IsUp(node.name);
+  };
+  return std::ranges::any_of(states_, [&](const auto& entry) {
+    const NodeState& gateway = entry.second;
+    if (!gateway.is_gateway || !IsUp(entry.first) || GetGatewaySilenceNs(gateway, *host) < kCutOffTimeoutNs)
+      return false;
+    // Otherwise the fault is the gateway's, and the few hosts that it reaches would get every database.
+    int balance = 0;
+    for (const auto& [node_name, node] : store_.GetNodes()) {
+      if (is_live_host(node))
+        balance += GetGatewaySilenceNs(gateway, node) >= kGatewaySilenceTimeoutNs ? -1 : 1;
+    }
+    return balance >= 0;
+  });
 }
 
 bool NodeRegistry::IsUnreachable(const std::string& name) const {

@@ -40,6 +40,9 @@ class NodeRegistry {
   // or most gateways.
   bool IsUnreachable(const std::string& name) const;
   bool IsUnreachableFromGateways(const std::string& name) const;
+  // Some gateway has had no answer from its agent for several seconds, but reaches at least half of the
+  // hosts.
+  bool IsCutOffFromSomeGateway(const std::string& name) const;
   // False for an agent of release 0.1.0.
   bool CanReconcile(const std::string& name) const;
   // Null if the node has never answered.
@@ -105,6 +108,8 @@ class NodeRegistry {
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
   void SendAssignments(rpc::Channel& channel, const std::string& host) const;
   void SendStorageSpace() const;
+  // For how long `gateway` has had no answer from the agent of `host`, which is up.
+  int64_t GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const;
   NodeState* FindState(const rpc::Channel& channel);
   control::Route MakeRoute(const DatabaseRecord& record) const;
   control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;

@@ -15,14 +15,30 @@ bool IsShort(const control::Heartbeat& report) { return report.short_units > 0 |
 }  // namespace
 
 void Rebalancer::MoveDatabasesOffDrainingHosts() {
-  std::vector<std::string> names;
+  std::set<std::string> cut_off_hosts;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role == control::NodeRole::kAgent && nodes_.IsCutOffFromSomeGateway(name))
+      cut_off_hosts.insert(name);
+  }
+  std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
     const NodeRecord* const host = store_.FindNode(record.host);
-    if (record.state == DatabaseState::kReady && host != nullptr && host->is_draining)
-      names.push_back(record.assignment.database_name);
+    if (record.state == DatabaseState::kReady && host != nullptr &&
+        (host->is_draining || cut_off_hosts.contains(record.host)))
+      ids.push_back(id);
   }
-  io::ForEachConcurrently(names.size(), kMaxConcurrentMoveCount,
-                          [&](size_t index) { mover_.MoveDatabase(names[index], "").IgnoreError(); });
+  io::ForEachConcurrently(ids.size(), kMaxConcurrentMoveCount, [&](size_t index) {
+    const DatabaseRecord* const record = store_.FindDatabase(ids[index]);
+    const NodeRecord* const host = record != nullptr ? store_.FindNode(record->host) : nullptr;
+    if (host == nullptr || record->state != DatabaseState::kReady) return;
+    const std::string name = record->assignment.database_name;
+    if (host->is_draining) return mover_.MoveDatabase(name, "").IgnoreError();
+    if (!nodes_.IsCutOffFromSomeGateway(host->name)) return;
+    const absl::StatusOr<std::string> destination = hosts_.ChooseHost(
+        record->assignment, [&](const std::string& candidate) { return !cut_off_hosts.contains(candidate); });
+    if (destination.ok() && mover_.MoveDatabase(name, *destination).ok())
+      LogInfo("moved database {} because a gateway cannot reach its host", name);
+  });
 }
 
 void Rebalancer::MoveIdleNeighbors() {

@@ -11,6 +11,7 @@ class Rebalancer {
   Rebalancer(StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Mover& mover)
       : store_(store), nodes_(nodes), hosts_(hosts), mover_(mover) {}
 
+  // Also off those that a gateway cannot reach, to hosts that every gateway can.
   void MoveDatabasesOffDrainingHosts();
   // Only the idle databases that the host's agent names move. The busy one stays.
   void MoveIdleNeighbors();

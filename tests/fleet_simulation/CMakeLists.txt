@@ -1,2 +1,3 @@
 tusker_library(fleet_simulation DEPENDS simulation agent controller gateway PROGRAM simulate_fleet)
-tusker_enable_mutations(fleet_simulation agent controller)
+# Of src/compute, only the handover's steps have mutations. The rest needs threads and SQL.
+tusker_enable_mutations(fleet_simulation agent compute controller)

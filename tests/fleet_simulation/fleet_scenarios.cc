@@ -87,6 +87,26 @@ void SilenceHostWithoutFailover(uint64_t seed) {
   }
 }
 
+void CutHostFromOneGateway(uint64_t seed) {
+  const OneDatabase setup(seed);
+  SimulatedFleet& fleet = setup.fleet;
+  fleet.SetBlocked({fleet.GetGateway(setup.zone).GetHost()}, {setup.host.GetHost()}, true);
+  fleet.RunFor(kLongFaultNs);
+  if (fleet.FindDatabaseZone("a") == setup.zone) ReportViolation("one gateway cannot reach the database");
+  setup.RequireFirstSessionCommits();
+}
+
+void StopAgentAfterStart(uint64_t seed) {
+  const OneDatabase setup(seed);
+  setup.host.CrashComputes();
+  if (!setup.fleet.RunUntil([&] { return setup.fleet.CountSessions() == 2; }, kLongFaultNs))
+    FailRun("the compute has not restarted");
+  setup.host.CrashService();
+  setup.fleet.RunFor(kLongFaultNs);
+  setup.fleet.RequireCommits(kRecoveryTimeoutNs);
+  if (setup.fleet.CountSessions() != 2) ReportViolation("the database has failed over");
+}
+
 void CutOffLeadersZone(uint64_t seed) {
   const OneDatabase setup(seed);
   setup.fleet.SetZoneCutOff(setup.zone, true);
@@ -209,6 +229,12 @@ std::vector<Scenario> ListFleetScenarios() {
           {"host_without_storage", "", CutHostFromStorage},
           {"host_without_gateways", "", CutHostFromGateways},
           {"silent_host_without_failover", "", SilenceHostWithoutFailover},
+          {"host_without_one_gateway", "", CutHostFromOneGateway},
+          {"agent_stops_after_start", "", StopAgentAfterStart},
+          {"controller_fails_during_move", "commit_handover_without_agent", FailControllerDuringMove},
+          {"gateway_pauses_during_move", "hand_over_without_late_gateway", PauseGatewayDuringMove},
+          {"quorum_lost_during_move", "exit_before_sessions_are_durable", LoseQuorumDuringMove},
+          {"moves_under_faults", "", MoveUnderRandomFaults},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},
           {"move_to_full_disk", "", MoveToFullDisk},

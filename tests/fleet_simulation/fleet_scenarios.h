@@ -8,6 +8,12 @@ namespace tusker::simulation {
 // one compute, and each command must have taken effect once.
 void RunRandomFleetFaults(uint64_t seed);
 
+// In handover_scenarios.cc. None of their faults may close a session.
+void FailControllerDuringMove(uint64_t seed);
+void PauseGatewayDuringMove(uint64_t seed);
+void LoseQuorumDuringMove(uint64_t seed);
+void MoveUnderRandomFaults(uint64_t seed);
+
 std::vector<Scenario> ListFleetScenarios();
 
 }  // namespace tusker::simulation

@@ -1,6 +1,7 @@
 #include "tests/fleet_simulation/simulated_compute.h"
 
 #include "common/fault_injection.h"
+#include "common/status.h"
 #include "control/state_file.h"
 #include "io/fiber.h"
 #include "tests/simulation/report.h"
@@ -11,6 +12,7 @@ namespace {
 using pgwire::RecordKind;
 
 constexpr std::string_view kReadyForQuery("Z\0\0\0\5I", 6);
+constexpr page::PageId kSavedSessionsPage = 2;
 
 void SendRecord(rpc::Channel& channel, const pgwire::LinkRecord& record) {
   std::string batch;
@@ -42,6 +44,19 @@ void WriterOracle::RecordAcknowledgement(control::DatabaseId id, int writer_inde
   volume.acknowledged_lsn = std::max(volume.acknowledged_lsn, lsn);
 }
 
+void WriterOracle::RecordSessionState(control::DatabaseId id, pgwire::SessionId session_id,
+                                      uint64_t request_count) {
+  volumes_[id].request_counts[session_id] = request_count;
+}
+
+void WriterOracle::CheckSessionState(control::DatabaseId id, pgwire::SessionId session_id,
+                                     uint64_t request_count) {
+  if (const uint64_t expected_count = volumes_[id].request_counts[session_id];
+      request_count != expected_count)
+    ReportViolation("session {} of {:016x} resumes after {} of its {} requests", session_id, id,
+                    request_count, expected_count);
+}
+
 void SimulatedCompute::Start(const std::string& config_path) {
   const auto config = control::LoadState<control::ComputeConfig>(config_path, environment_.disk);
   has_exited_ = !config.ok();
@@ -49,7 +64,7 @@ void SimulatedCompute::Start(const std::string& config_path) {
   config_ = *config;
   agent_.emplace(
       environment_, config_,
-      control::AgentClient::Handlers{.hand_over = [this](const auto&) { return HandOver(); },
+      control::AgentClient::Handlers{.hand_over = std::bind_front(&SimulatedCompute::HandOver, this),
                                      .get_status = [] { return control::ComputeStatus{.units = 2}; }},
       /*pid=*/1);
   const control::Assignment& assignment = config_.assignment;
@@ -69,13 +84,42 @@ void SimulatedCompute::Start(const std::string& config_path) {
   // A writer that was paused can finish its opening after its successor has.
   if (!volume_->WaitForReadLease(io::kNoDeadline)) return;
   writer_index_ = oracle_.RecordOpening(assignment.database_id, volume_->GetOpeningLsn());
+  has_exited_ = has_exited_ || !LoadSessions();
+  if (has_exited_) return;
   listener_ = *environment_.network.Listen(environment_.loop, config_.listen_address, {},
                                            std::bind_front(&SimulatedCompute::AcceptLink, this));
   Trace("serving {} under generation {}", assignment.database_name, assignment.generation);
   agent_->ReportServing(listener_->GetAddress());
 }
 
+bool SimulatedCompute::LoadSessions() {
+  absl::StatusOr<std::string> page;
+  io::Event finished;
+  volume_->ReadPage(kSavedSessionsPage, volume_->GetOpeningLsn(),
+                    [&](absl::StatusOr<std::string_view> bytes) {
+                      page = bytes.ok() ? absl::StatusOr<std::string>(std::string(*bytes)) : bytes.status();
+                      finished.Set();
+                    });
+  finished.Wait();
+  if (!page.ok()) return false;
+  ByteReader reader(std::string_view(*page).substr(page::kPageHeaderBytes));
+  std::vector<Session> sessions;
+  ReadEncoded(reader, sessions);
+  for (const Session& session : sessions) detached_sessions_[session.id] = session;
+  has_loaded_file_ = !sessions.empty();
+  return true;
+}
+
+void SimulatedCompute::WriteSavedSessions(std::string_view encoded_sessions) {
+  std::string redo;
+  page::AppendWriteRecord(redo, kSavedSessionsPage, 0, page::kPageHeaderBytes, encoded_sessions, true);
+  volume_->Append(redo);
+  has_loaded_file_ = false;
+}
+
 void SimulatedCompute::AcceptLink(std::unique_ptr<io::Stream> stream) {
+  if (refuses_links_) return;
+  if (has_loaded_file_) InvalidateFile();
   std::erase_if(links_, [](const Link& link) { return link.channel->IsClosed(); });
   links_.push_back(
       {rpc::Channel::Accept(environment_, std::move(stream), config_.cluster_key,
@@ -90,58 +134,137 @@ void SimulatedCompute::HandleMessage(rpc::Channel& channel, const rpc::Message& 
 }
 
 void SimulatedCompute::HandleRecord(Link& link, const pgwire::LinkRecord& record) {
+  const pgwire::SessionId id = record.session_id;
   if (record.kind == RecordKind::kOpen) {
-    const pgwire::OpenSession open =
-        Decode<pgwire::OpenSession>(record.payload).value_or(pgwire::OpenSession());
-    link.sessions[record.session_id].clear();
-    // The gateway forwards no input of a resumed session before the compute has answered.
-    SendRecord(*link.channel,
-               open.session_image.empty()
-                   ? pgwire::LinkRecord{RecordKind::kData, record.session_id, 0, kReadyForQuery}
-                   : pgwire::LinkRecord{RecordKind::kCredit, record.session_id});
-    if (!open.pending_input.empty()) HandleInput(link, record.session_id, open.pending_input, 0);
-  } else if (record.kind == RecordKind::kData) {
-    HandleInput(link, record.session_id, record.payload, record.payload.size());
+    OpenSession(link, id, Decode<pgwire::OpenSession>(record.payload).value_or(pgwire::OpenSession()));
+  } else if (record.kind == RecordKind::kData && link.sessions.contains(id)) {
+    link.sessions[id].input += record.payload;
+    RunInput(link, link.sessions[id]);
   } else if (record.kind == RecordKind::kClose) {
-    link.sessions.erase(record.session_id);
+    link.sessions.erase(id);
   } else if (record.kind == RecordKind::kPause) {
-    for (const auto& [id, input] : std::exchange(link.sessions, {})) {
+    for (auto& [session_id, session] : std::exchange(link.sessions, {})) {
       CountRarePath("simulator.session_handed_over");
-      const pgwire::OpenSession open{.session_image = "image", .pending_input = input};
-      SendRecord(*link.channel, {RecordKind::kHandOver, id, 0, Encode(open)});
+      session.token = std::string(pgwire::kSessionTokenPrefix) + environment_.random.GenerateBytes(8);
+      detached_sessions_[session_id] = session;
+      link.has_detached_sessions = true;
+      SendRecord(*link.channel, {RecordKind::kHandOver, session_id, 0,
+                                 Encode(pgwire::OpenSession{.session_image = session.token})});
     }
   }
 }
 
-void SimulatedCompute::HandleInput(Link& link, pgwire::SessionId id, std::string_view input,
-                                   uint32_t credit_bytes) {
-  if (is_handing_over_) {
-    link.sessions[id] += input;
-    return;
+void SimulatedCompute::OpenSession(Link& link, pgwire::SessionId id, const pgwire::OpenSession& request) {
+  if (request.session_image.empty()) {
+    link.sessions[id] = {id};
+    oracle_.RecordSessionState(config_.assignment.database_id, id, 0);
+    return SendRecord(*link.channel, {RecordKind::kData, id, 0, kReadyForQuery});
   }
-  environment_.loop.StartFiber([=, this, channel = link.channel] {
-    ++running_count_;
-    std::string redo;
-    page::AppendWriteRecord(redo, 1, 0, page::kPageHeaderBytes, "commit", true);
-    const page::Lsn lsn = volume_->Append(redo);
-    if (volume_->WaitForCommitPoint(lsn, io::kNoDeadline) && volume_->WaitForReadLease(io::kNoDeadline)) {
-      oracle_.RecordAcknowledgement(config_.assignment.database_id, writer_index_, lsn);
-      SendRecord(*channel, {RecordKind::kData, id, credit_bytes, kReadyForQuery});
-    }
-    --running_count_;
-  });
+  const auto entry = detached_sessions_.find(id);
+  if (entry == detached_sessions_.end() || entry->second.token != request.session_image) {
+    Trace("session {} has ended during a move", id);
+    return SendRecord(*link.channel, {RecordKind::kClose, id});
+  }
+  Session& session = link.sessions[id] = detached_sessions_.extract(entry).mapped();
+  oracle_.CheckSessionState(config_.assignment.database_id, id, session.request_count);
+  // The gateway forwards no input of a resumed session before the compute has answered.
+  SendRecord(*link.channel, {RecordKind::kCredit, id});
+  RunInput(link, session);
 }
 
-absl::StatusOr<control::Handover> SimulatedCompute::HandOver() {
-  if (is_handing_over_ || !WaitUntil([this] { return running_count_ == 0; }, 100 * kMillisecond))
-    return absl::AbortedError("a session has a transaction open");
+void SimulatedCompute::RunInput(Link& link, Session& session) {
+  if (is_paused_ || link.has_sent_pause || session.input.empty()) return;
+  const auto credit_bytes = static_cast<uint32_t>(std::exchange(session.input, {}).size());
+  ++running_count_;
+  environment_.loop.StartFiber(
+      [this, credit_bytes, id = session.id, request_count = ++session.request_count, channel = link.channel] {
+        std::string redo;
+        page::AppendWriteRecord(redo, 1, 0, page::kPageHeaderBytes, "commit", true);
+        const page::Lsn lsn = volume_->Append(redo);
+        if (volume_->WaitForCommitPoint(lsn, io::kNoDeadline) && volume_->WaitForReadLease(io::kNoDeadline)) {
+          oracle_.RecordAcknowledgement(config_.assignment.database_id, writer_index_, lsn);
+          oracle_.RecordSessionState(config_.assignment.database_id, id, request_count);
+          SendRecord(*channel, {RecordKind::kData, id, credit_bytes, kReadyForQuery});
+        }
+        --running_count_;
+      });
+}
+
+absl::StatusOr<control::Handover> SimulatedCompute::HandOver(const control::HandOverSessions& request) {
+  if (is_handing_over_) return absl::AbortedError("the previous move has not finished");
+  for (const Link& link : links_) {
+    for (const auto& [id, session] : link.sessions) {
+      if (link.HasSessions() &&
+          std::ranges::count(request.disconnected_gateway_indexes, id >> pgwire::kSessionNumberBits) > 0)
+        return absl::AbortedError("a gateway has no controller");
+    }
+  }
   is_handing_over_ = true;
-  listener_.reset();
-  for (const Link& link : links_) SendRecord(*link.channel, {RecordKind::kPause});
-  WaitUntil([this] { return std::ranges::all_of(links_, &rpc::Channel::IsClosed, &Link::channel); },
-            3 * kSecond);
+  const absl::Status status = compute::RunHandoverSteps(*this, *volume_);
+  is_handing_over_ = status.ok();
+  TUSKER_RETURN_IF_ERROR(status);
   environment_.loop.RunAfter(kSecond, [this] { has_exited_ = true; });
   return control::Handover{config_.assignment.database_id};
+}
+
+void SimulatedCompute::StartProbes() {
+  for (const Link& link : links_) {
+    if (link.HasSessions()) link.channel->SendPing();
+  }
+}
+
+bool SimulatedCompute::IsProbePending() {
+  return std::ranges::any_of(
+      links_, [](const Link& link) { return link.HasSessions() && link.channel->HasUnansweredPing(); });
+}
+
+absl::Status SimulatedCompute::BeginFile() {
+  InvalidateFile();
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedCompute::PauseSessions() {
+  is_paused_ = true;
+  if (WaitUntil([this] { return running_count_ == 0; }, 100 * kMillisecond)) return absl::OkStatus();
+  return absl::AbortedError("a session has a transaction open");
+}
+
+void SimulatedCompute::StartDetaching() {
+  CountRarePath("simulator.detaching_started");
+  refuses_links_ = true;
+  for (Link& link : links_) {
+    if (!link.channel->IsReady()) {
+      link.channel->Close();
+    } else if (!std::exchange(link.has_sent_pause, true)) {
+      SendRecord(*link.channel, {RecordKind::kPause});
+    }
+  }
+}
+
+compute::HandoverParticipant::Progress SimulatedCompute::GetProgress() {
+  std::erase_if(links_, [](const Link& link) { return link.channel->IsClosed(); });
+  return {links_.size(), detached_sessions_.size(), std::ranges::any_of(links_, &Link::HasSessions)};
+}
+
+void SimulatedCompute::CloseLinks() {
+  for (const Link& link : links_) link.channel->Close();
+}
+
+absl::Status SimulatedCompute::FinishFile() {
+  std::vector<Session> sessions;
+  sessions.reserve(detached_sessions_.size());
+  for (const auto& [id, session] : detached_sessions_) sessions.push_back(session);
+  WriteSavedSessions(Encode(sessions));
+  return absl::OkStatus();
+}
+
+void SimulatedCompute::InvalidateFile() { WriteSavedSessions(Encode(std::vector<Session>())); }
+
+void SimulatedCompute::ResumeSessions() {
+  is_paused_ = refuses_links_ = false;
+  for (Link& link : links_) {
+    for (auto& [id, session] : link.sessions) RunInput(link, session);
+  }
 }
 
 void SimulatedCompute::OnQuorumState(volume::QuorumState state) {

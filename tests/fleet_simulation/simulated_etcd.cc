@@ -132,6 +132,7 @@ absl::StatusOr<json> SimulatedEtcd::RunTransaction(const json& request) {
     const json& change = operation.front();
     if (operation.contains("request_put")) {
       values_[GetKey(change)] = {change.at("value"), revision_, GetInteger(change, "lease")};
+      if (record_observer_ && GetKey(change).starts_with("/tusker/databases/")) record_observer_();
     } else {
       DeleteRange(change);
     }

@@ -23,6 +23,8 @@ class SimulatedEtcd {
   void StartElection();
   // If nonzero, one request in `interval` is delayed, fails, or takes effect and loses its reply.
   void SetFaultInterval(size_t interval) { fault_interval_ = interval; }
+  // `observer` runs when a database's record has been written, before the reply.
+  void SetRecordObserver(std::function<void()> observer) { record_observer_ = std::move(observer); }
 
  private:
   struct Value {
@@ -49,6 +51,7 @@ class SimulatedEtcd {
   std::set<HostId> isolated_members_;
   int64_t election_end_ns_ = 0;
   size_t fault_interval_ = 0;
+  std::function<void()> record_observer_;
 
   std::map<std::string, Value> values_;
   std::map<int64_t, Lease> leases_;
