@@ -16,6 +16,13 @@ constexpr size_t kMinReadBytes = 4 * kKiB;
 constexpr size_t kMinBulkInputBytes = 16 * kKiB;
 // Each link to a compute that has ended may take one attempt. The limit stops a login that ends its compute.
 constexpr int kMaxLostLinkCount = 16;
+// A client may send its last requests and close without waiting. They are dropped after a stall of this
+// length.
+constexpr int64_t kClosedClientStallNs = 1 * kSecond;
+// With less input than this in the kernel, the client's close is not waiting for room.
+constexpr size_t kMinFullBacklogBytes = 32 * kKiB;
+constexpr int kEnlargedBacklogBytes = 8 * kMiB;  // Twice the largest send buffer of a Linux client.
+constexpr int kMaxEnlargedBacklogCount = 32;
 constexpr size_t kMaxBatchOverheadBytes = 512 * kKiB;  // For the other records of a batch.
 
 // True if `output` ends with a ReadyForQuery message that reports an open transaction.
@@ -44,6 +51,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
 Client::~Client() {
   if (shared_login_ != nullptr) gateway_.GetLoop().CancelTimer(shared_login_->timer);
   gateway_.GetLoop().CancelTimer(timer_);
+  ReleaseEnlargedBacklog();
   gateway_.AddQueuedBytes(-std::ssize(queued_output_));
   gateway_.AddBufferedBytes(-static_cast<int64_t>(buffered_bytes_));
   CloseSession();
@@ -307,6 +315,34 @@ void Client::UpdateReading() {
   stream_->LimitReadSize(std::max(input_credit_bytes_, kMinReadBytes));
   // A cancel request during a move counts only if a request has preceded it.
   stream_->SetReading(input_credit_bytes_ > 0 || (IsMoving() && tracker_.IsIdle() && !has_unread_request_));
+  if (input_credit_bytes_ > 0 || handshake_ != nullptr || IsMoving()) return;
+  stall_start_ns_ = gateway_.GetLoop().GetClock().GetMonotonicNs();
+  if (timer_ == io::TimerId()) ScheduleStallCheck(kClosedClientStallNs / 2);
+}
+
+void Client::ScheduleStallCheck(int64_t delay_ns) {
+  timer_ = gateway_.GetLoop().RunAfter(delay_ns, [this] { CheckStalledInput(); });
+}
+
+void Client::CheckStalledInput() {
+  timer_ = {};
+  if (input_credit_bytes_ > 0 || IsMoving()) return ReleaseEnlargedBacklog();
+  const int64_t stall_ns = gateway_.GetLoop().GetClock().GetMonotonicNs() - stall_start_ns_;
+  if (stall_ns >= kClosedClientStallNs / 2) {
+    const io::InputBacklog backlog = stream_->GetInputBacklog();
+    if (backlog.ends_in_close && stall_ns >= kClosedClientStallNs) return gateway_.RemoveClient(id_);
+    if (backlog.byte_count >= kMinFullBacklogBytes && !has_enlarged_backlog_ &&
+        gateway_.GetEnlargedBacklogCount() < kMaxEnlargedBacklogCount) {
+      has_enlarged_backlog_ = true;
+      ++gateway_.GetEnlargedBacklogCount();
+      stream_->EnlargeInputBacklog(kEnlargedBacklogBytes);
+    }
+  }
+  ScheduleStallCheck(stall_ns < kClosedClientStallNs ? kClosedClientStallNs / 2 : kClosedClientStallNs);
+}
+
+void Client::ReleaseEnlargedBacklog() {
+  if (std::exchange(has_enlarged_backlog_, false)) --gateway_.GetEnlargedBacklogCount();
 }
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {

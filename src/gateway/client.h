@@ -86,6 +86,10 @@ class Client final : private io::StreamHandler {
   void OfferMechanisms();
   void ContinueOnNextCompute();
   void UpdateReading();
+  // While the compute takes no input, the client's close waits behind that input.
+  void ScheduleStallCheck(int64_t delay_ns);
+  void CheckStalledInput();
+  void ReleaseEnlargedBacklog();
   void UpdateOutputCredit();
   void CloseSession();
   void CloseWhenSent();
@@ -113,6 +117,7 @@ class Client final : private io::StreamHandler {
   io::TimerId timer_;
   control::DatabaseId database_id_ = 0;
   IdBlock last_id_block_;
+  int64_t stall_start_ns_ = 0;  // When the input last ran out of credit.
   int64_t backlog_start_ns_ = 0;
   const pgwire::SessionId id_;
   uint32_t cancel_secret_ = 0;
@@ -124,6 +129,7 @@ class Client final : private io::StreamHandler {
   bool is_closing_ = false;
   bool needs_verifier_ = false;
   bool is_resuming_ = false;
+  bool has_enlarged_backlog_ = false;
   bool has_unread_request_ = false;  // It has arrived during a move, while the session was idle.
   bool has_pending_cancel_ = false;  // For a request that waits for the end of a move.
   uint8_t lost_link_count_ = 0;      // While the session was opening.

@@ -70,6 +70,8 @@ class Gateway {
   rpc::ChannelPool& GetPeers() { return peers_; }
   SendQueue& GetSendQueue() { return send_queue_; }
   ConnectionSlots& GetSlots() { return slots_; }
+  // The clients that are stalled with an enlarged input backlog.
+  int& GetEnlargedBacklogCount() { return enlarged_backlog_count_; }
   Counters& GetCounters() { return counters_; }
 
   Handshake::Policy GetHandshakePolicy(bool is_loopback);
@@ -122,6 +124,7 @@ class Gateway {
   bool are_routes_unsaved_ = false;
   bool is_saving_routes_ = false;
 
+  int enlarged_backlog_count_ = 0;
   ConnectionSlots slots_{options_.max_connection_count};
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<Client>> clients_;
   uint32_t last_session_number_;

@@ -32,6 +32,8 @@ class DelayedStream final : public Stream {
   void SetReading(bool is_reading) override { inner_->SetReading(is_reading); }
   void LimitReadSize(size_t max_bytes) override { inner_->LimitReadSize(max_bytes); }
   void SetLowPriority(bool is_low_priority) override { inner_->SetLowPriority(is_low_priority); }
+  InputBacklog GetInputBacklog() override { return inner_->GetInputBacklog(); }
+  void EnlargeInputBacklog(int byte_count) override { inner_->EnlargeInputBacklog(byte_count); }
   bool IsLoopback() const override { return false; }
 
   void Write(std::string_view bytes) override {

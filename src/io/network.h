@@ -27,6 +27,12 @@ class StreamHandler {
   ~StreamHandler() = default;
 };
 
+// What waits in the kernel for a stream that does not read.
+struct InputBacklog {
+  size_t byte_count = 0;
+  bool ends_in_close = false;
+};
+
 // Destroying a stream sends what the socket takes without waiting, and closes it.
 class Stream {
  public:
@@ -44,6 +50,11 @@ class Stream {
   // time. After any call, the peer's close has low priority too. Advisory. Call it after SetHandler. It does
   // not survive DetachFromLoop.
   virtual void SetLowPriority(bool /*is_low_priority*/) {}
+  // Empty if the stream cannot tell.
+  virtual InputBacklog GetInputBacklog() { return {}; }
+  // Lets the backlog grow to about `byte_count`. A peer's close arrives only after all that it has written.
+  // Advisory.
+  virtual void EnlargeInputBacklog(int /*byte_count*/) {}
 
   // Never blocks. The writes of one loop iteration leave in one system call. The caller bounds the buffer.
   virtual void Write(std::string_view bytes) = 0;

@@ -1,6 +1,8 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -64,6 +66,23 @@ class SocketStream final : public BufferedStream, private SystemLoop::Watcher {
     should_postpone_close_ = !is_low_priority;
     if (watched_events_ != kNotWatched)
       GetSystemLoop().SetLowPriority(descriptor_, watched_events_, is_low_priority);
+  }
+
+  InputBacklog GetInputBacklog() override {
+    int byte_count = 0;
+    pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+    if (descriptor_ < 0 || ioctl(descriptor_, FIONREAD, &byte_count) != 0) return {};
+    return {static_cast<size_t>(byte_count), poll(&request, 1, 0) > 0};
+  }
+
+  // Unlike SO_RCVBUF, the low-water mark is not limited by net.core.rmem_max, and leaves autotuning on. The
+  // buffer keeps the size that the mark needed.
+  void EnlargeInputBacklog(int byte_count) override {
+    if (descriptor_ < 0) return;
+    for (const int mark : {byte_count, 1})
+      setsockopt(descriptor_, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+    char byte = 0;
+    recv(descriptor_, &byte, 1, MSG_PEEK);  // Announces the new window.
   }
 
   void Flush() override {

@@ -79,6 +79,8 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
   void LimitReadSize(size_t max_bytes) override { inner_->LimitReadSize(max_bytes); }
   void SetLowPriority(bool is_low_priority) override { inner_->SetLowPriority(is_low_priority); }
+  InputBacklog GetInputBacklog() override { return inner_->GetInputBacklog(); }
+  void EnlargeInputBacklog(int byte_count) override { inner_->EnlargeInputBacklog(byte_count); }
   void Flush() override {
     EncryptOutput();
     inner_->Flush();
