@@ -281,6 +281,7 @@ void Connection::Run() {
     case Work::kProcess:
       if (buffers.should_spill) account_scope->NoteSpill();
       result = ProcessInput();
+      EndEarlyReplies();
       if (buffers.should_spill) account_scope->NoteSpill();
       break;
   }

@@ -21,6 +21,17 @@ namespace tusker::compute {
 
 class Link;
 
+// The replies to the finished requests of a turn. They stay in its output too, where the running statement
+// has a mark, until the turn ends.
+struct EarlyReplies {
+  // Guarded by the link's lock while the link knows the connection as having early replies.
+  std::string unsent_bytes;
+  OutputGate gate;
+
+  size_t copied_bytes = 0;       // Of the start of the output.
+  sql::SessionUndoPointer undo;  // Void while no byte is unsent.
+};
+
 // Exists only while its connection has unprocessed input, unsent output or a large statement.
 struct ConnectionBuffers {
   std::string arrived;  // Guarded by the link's lock.
@@ -29,8 +40,9 @@ struct ConnectionBuffers {
   std::string input;  // Starts at a message.
   std::string output;
   OutputGate gate;
-  sql::SessionUndoPointer undo;  // For `output`.
-  size_t charged_bytes = 0;      // Of the link's reservation.
+  sql::SessionUndoPointer undo;         // For `output`.
+  size_t charged_bytes = 0;             // Of the link's reservation.
+  std::unique_ptr<EarlyReplies> early;  // Only during a turn.
   memory::Account account;
   std::optional<memory::Reservation> large_input;
   std::optional<memory::Reservation> large_output;
@@ -81,6 +93,8 @@ class Connection final : public ProtocolSession, public Job {
   void ReceiveCloseLocked();
   // Returns false while the output stays held.
   bool RetryHeldOutputLocked();
+  // Returns false, and adds their requirements to `held_replies`, while they stay held.
+  bool TrySendEarlyRepliesLocked(OutputGate& held_replies);
   // Submits the job if it has something to do.
   void ScheduleLocked();
   // The next steps of a scheduled job: after the transaction gate, and after the queue for recalls.
@@ -128,6 +142,9 @@ class Connection final : public ProtocolSession, public Job {
   enum class Work : uint8_t { kNone, kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
 
   void ReserveLargeOutput(size_t size_bytes) override;
+  void NoteCompleteReplies() override;
+  // Removes the replies that have left from the output, and puts the others back under its gate and undo.
+  void EndEarlyReplies();
 
   ConnectionBuffers& GetBuffersLocked();
   bool IsRunnableLocked() const;

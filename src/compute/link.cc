@@ -18,6 +18,8 @@ constexpr size_t kMaxRetainedBufferBytes = 8 << 10;
 constexpr int64_t kChargeStepBytes = 64 << 10;
 // The precision of commit_timeout.
 constexpr int64_t kHoldCheckIntervalNs = 100 * kMillisecond;
+// A shorter turn sends all of its replies together, after one flush of the log.
+constexpr int64_t kEarlyReplyDelayNs = 5 * kMillisecond;
 // A client may send its last statements and close without waiting. They get this long.
 constexpr int64_t kAbandonedSessionTimeoutNs = kSecond;
 
@@ -130,6 +132,7 @@ void Link::Close() {
   const std::shared_ptr<Link> self = shared_from_this();
   io::EventLoop::GetCurrent()->CancelTimer(hold_timer_);
   io::EventLoop::GetCurrent()->CancelTimer(gate_timer_);
+  io::EventLoop::GetCurrent()->CancelTimer(early_timer_);
   server_.GetScheduler().RemoveResident(*this);
   std::exchange(channel_, nullptr)->Close();
   std::unique_lock lock(lock_);
@@ -266,6 +269,7 @@ bool Link::DetachFromLoop() {
   if (!has_hello_ || !channel_->IsReady()) return false;
   io::EventLoop::GetCurrent()->CancelTimer(std::exchange(hold_timer_, {}));
   io::EventLoop::GetCurrent()->CancelTimer(std::exchange(gate_timer_, {}));
+  io::EventLoop::GetCurrent()->CancelTimer(std::exchange(early_timer_, {}));
   channel_->DetachFromLoop();
   const std::lock_guard lock(lock_);
   loop_ = nullptr;
@@ -311,6 +315,24 @@ void Link::HoldOutputLocked(Connection& connection) {
   // Pairs with NotifyCommitPoint: either it sees the new LSN, or this sees the new commit point.
   lowest_held_lsn_.exchange(std::min(lowest_held_lsn_.load(), lsn));
   if (!is_hold_timer_set_ || server_.GetVolume().GetCommitPoint() >= lsn) ScheduleServiceLocked();
+}
+
+void Link::AddEarlyRepliesLocked(Connection& connection) {
+  early_connections_.push_back(&connection);
+  ScheduleServiceLocked();
+}
+
+void Link::SendEarlyReplies() {
+  early_timer_ = {};
+  OutputGate held_replies;
+  {
+    const std::lock_guard lock(lock_);
+    std::erase_if(early_connections_, [&](Connection* connection) {
+      return connection->TrySendEarlyRepliesLocked(held_replies);
+    });
+    if (!early_connections_.empty()) ScheduleServiceLocked();
+  }
+  held_replies.RequestRelease(server_.GetVolume());
 }
 
 void Link::NotifyCommitPoint(page::Lsn commit_point) {
@@ -362,6 +384,8 @@ void Link::Service() {
     });
   }
   if (HasQueuedRequestsLocked() && gate_timer_ == io::TimerId()) AdmitWaitingTransactionsLocked();
+  if (!early_connections_.empty() && early_timer_ == io::TimerId())
+    early_timer_ = loop_->RunAfter(kEarlyReplyDelayNs, [this] { SendEarlyReplies(); });
   sending_batch_.swap(batch_);
   const bool has_large_output = !unsent_reservations_.empty();
   lock.unlock();

@@ -101,6 +101,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // The connections that hold input of a kUncreditedData record.
   int& GetUncreditedCountLocked() { return uncredited_count_; }
   void HoldOutputLocked(Connection& connection);
+  // Until it is removed, calls the running connection's TrySendEarlyRepliesLocked every few milliseconds.
+  void AddEarlyRepliesLocked(Connection& connection);
+  void RemoveEarlyRepliesLocked(Connection& connection) { std::erase(early_connections_, &connection); }
   void KeepUntilSentLocked(memory::Reservation reservation) {
     unsent_reservations_.push_back(std::move(reservation));
   }
@@ -143,6 +146,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Releases held output and writes the batch.
   void Service();
   void RetryHeldOutputsLocked();
+  void SendEarlyReplies();
   void AdmitWaitingTransactionsLocked();
   void WriteBatch();
   void UpdateCongestion();
@@ -158,6 +162,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::string sending_batch_;
   io::TimerId hold_timer_;
   io::TimerId gate_timer_;
+  io::TimerId early_timer_;
   std::vector<pgwire::SessionId> sessions_to_cancel_;
   std::vector<pgwire::SessionId> sessions_to_terminate_;
   std::vector<pgwire::SessionId> abandoned_sessions_;
@@ -181,6 +186,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_congested_ = false;               // The gateway is not reading, so sessions must not produce more.
   absl::flat_hash_map<pgwire::SessionId, Connection*> connections_;
   std::vector<Connection*> held_connections_;
+  std::vector<Connection*> early_connections_;
   // Until the link is closed and has no connection: a task may keep the link alive longer than its server.
   std::optional<TransactionQueue> transaction_queue_;
   std::array<RecallQueue, 2> recall_queues_;  // Lock holders have the second, since others may wait for them.

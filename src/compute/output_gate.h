@@ -30,6 +30,10 @@ class OutputGate {
     has_commit_ |= has_commit;
   }
 
+  void AddRequirements(const OutputGate& other) {
+    AddRequirements(other.dependency_lsn_, other.needs_read_lease_, other.has_commit_);
+  }
+
   // Starts the flush and the lease renewal that the output needs. The volume may call its listeners from
   // here.
   void RequestRelease(volume::Volume& volume) const {

@@ -124,6 +124,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   if (mode_ == Mode::kPaused) RunStep([&] { HandleProgress(session_.Resume()); });
   size_t consumed_bytes = std::min<size_t>(refused_bytes_, input.size());
   refused_bytes_ -= consumed_bytes;
+  bool has_pending_reply = false;
   while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() &&
          consumed_bytes < input.size()) {
     size_t size_bytes = 0;
@@ -133,11 +134,16 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
     if (size_bytes == 0) break;
     const std::string_view message = input.substr(consumed_bytes, size_bytes);
     consumed_bytes += size_bytes;
-    if (should_flush_) memory::AccountScope::NotePendingReply();
+    if (std::exchange(should_flush_, false)) {
+      has_pending_reply = true;
+      memory::AccountScope::NotePendingReply();
+      if (mode_ == Mode::kReady && !is_begin_answered_) NoteCompleteReplies();
+    }
     UpdateUrgency(message);
     RunStep([&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
     io::YieldIfNeeded();
   }
+  should_flush_ |= has_pending_reply;
   return MakeResult(consumed_bytes);
 }
 

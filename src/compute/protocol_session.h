@@ -68,6 +68,9 @@ class ProtocolSession : public ResultEncoder {
  protected:
   ~ProtocolSession() = default;
 
+  // The client has asked for all output so far, and Process is about to run a further message.
+  virtual void NoteCompleteReplies() {}
+
  private:
   enum class Mode : uint8_t {
     kReady,

@@ -69,6 +69,20 @@ void SessionUndo::NoteLockReleased(const SessionData& session, const AdvisoryLoc
   }
 }
 
+void SessionUndo::Merge(SessionUndoPointer& earlier, SessionUndoPointer later) {
+  if (earlier == nullptr) earlier.swap(later);
+  if (later == nullptr) return;
+  if (earlier->settings_ == nullptr) earlier->settings_ = std::move(later->settings_);
+  if (!earlier->sequence_values_) earlier->sequence_values_ = std::move(later->sequence_values_);
+  if (!earlier->channels_) earlier->channels_ = std::move(later->channels_);
+  earlier->statements_.merge(later->statements_);
+  std::ranges::move(later->delivered_, std::back_inserter(earlier->delivered_));
+  for (const auto& [lock, count] : later->hold_counts_) {
+    uint32_t& saved_count = earlier->hold_counts_.try_emplace(lock, count).first->second;
+    saved_count = std::min(saved_count, count);
+  }
+}
+
 void SessionUndo::Apply(SessionData& session) {
   SessionUndoPointer* slot = session.client.GetUndoSlot();
   if (slot != nullptr && *slot != nullptr) std::exchange(*slot, nullptr)->Restore(session);

@@ -35,6 +35,8 @@ class SessionUndo {
   static void NoteLockAcquired(const SessionData& session, const transaction::AdvisoryLock& lock);
   static void NoteLockReleased(const SessionData& session, const transaction::AdvisoryLock& lock);
 
+  // Makes `earlier` also undo `later`, which began where `earlier` ended. Either may be null.
+  static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);
   // Restores the saved state. The session has no open transaction.
   static void Apply(SessionData& session);
 

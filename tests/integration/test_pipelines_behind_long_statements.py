@@ -1,0 +1,54 @@
+"""A long statement delays neither the replies before it, nor the notice of a disconnect behind it."""
+
+import contextlib
+import select
+
+import pytest
+from control_plane_support import create_with_row, start_nodes, stop_nodes
+from wire_client import FLUSH, SYNC, WireClient, make_extended_query, make_query
+
+from support.cluster import wait_until
+
+LONG_STATEMENTS = ["SELECT pg_sleep(600)", "DO $$ BEGIN LOOP NULL; END LOOP; END $$"]
+
+
+def has_input(client):
+    return bool(select.select([client.socket], [], [], 0.1)[0])
+
+
+@pytest.mark.parametrize("long_statement", LONG_STATEMENTS, ids=["sleep", "loop"])
+def test_replies_do_not_wait_for_a_later_long_request(connection, database_url, long_statement):
+    connection.execute("CREATE TABLE t (id serial)")
+    insert = make_extended_query("INSERT INTO t DEFAULT VALUES RETURNING id")
+    with contextlib.closing(WireClient(database_url)) as client:
+        client.send((insert + SYNC) * 2 + insert + FLUSH + make_extended_query(long_statement) + SYNC)
+        assert client.receive("C", 3) == " Z(I) ".join(f"1 2 D({id}) C(INSERT 0 1)" for id in (1, 2, 3))
+        assert connection.execute("SELECT count(*) FROM t").fetchone() == (2,)
+        query = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = %s"
+        wait_until(lambda: connection.execute(query, [client.process_id]) and has_input(client))
+        assert client.receive().endswith("E(57014) Z(I)")
+        assert client.exchange(make_query("SELECT count(*) FROM t")).endswith("D(2) C(SELECT 1) Z(I)")
+
+
+def test_an_early_reply_waits_for_its_commit_and_keeps_its_effects(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=1000")
+    stopped_names = ["storage-1", "storage-3", "storage-5"]
+    with contextlib.closing(WireClient(create_with_row(cluster, "a"))) as client:
+        client.exchange(make_query("SELECT * FROM t"))
+        stop_nodes(cluster, *stopped_names)
+        requests = ["SET app.sent = 'yes'", "SELECT pg_sleep(0.5)",
+                    "SET app.sent = 'no'; INSERT INTO t VALUES (2)", "SELECT pg_sleep(0.1)"]
+        replies = client.exchange(b"".join(map(make_query, requests)), count=len(requests))
+        assert replies.startswith("C(SET) Z(I)") and "INSERT" not in replies
+        start_nodes(cluster, *stopped_names)
+        wait_until(lambda: "D(yes)" in client.exchange(make_query("SHOW app.sent")))
+
+
+@pytest.mark.parametrize("request_count", [20, 100, 2000])
+def test_a_disconnect_behind_unread_input_ends_the_running_statement(connection, database_url, request_count):
+    lock_query = "SELECT FROM pg_locks WHERE locktype = 'advisory'"
+    with contextlib.closing(WireClient(database_url)) as client:
+        client.send(make_extended_query("SELECT pg_advisory_lock(1), pg_sleep(600)") + SYNC)
+        wait_until(lambda: connection.execute(lock_query).rowcount == 1)
+        client.send((make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * request_count)
+    wait_until(lambda: connection.execute(lock_query).rowcount == 0)
