@@ -12,7 +12,9 @@
 namespace tusker::storage {
 namespace {
 
-constexpr int kMaxReplayCount = 3;
+// Consecutive replays that must fail at the same blocks.
+constexpr int kStableReplayCount = 3;
+constexpr int kMaxReplayCount = 4 * kStableReplayCount;
 constexpr int64_t kReplayDelayFactor = 5;  // Of disk_full_retry_ns.
 constexpr size_t kConcurrentOpenCount = 16;
 
@@ -71,7 +73,7 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
   const std::string directory = GetJournalDirectory(context_.options.data_directory);
   absl::StatusOr<RecoveredJournal> journal;
   uint64_t unknown_batch_number = 0;
-  for (int attempt_count = 1;; ++attempt_count) {
+  for (int attempt_count = 1, stable_count = 0;; ++attempt_count) {
     const auto previous_blocks =
         journal.ok() ? journal->unreadable_blocks : decltype(journal->unreadable_blocks)();
     volumes.clear();
@@ -79,8 +81,11 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
       if (!ReplayBatch(batch, volumes)) unknown_batch_number = batch.header.number;
     });
     if (journal.ok() ? journal->unreadable_blocks.empty() : !absl::IsUnavailable(journal.status())) break;
+    const bool is_unchanged =
+        journal.ok() ? journal->unreadable_blocks == previous_blocks : previous_blocks.empty();
+    stable_count = is_unchanged ? stable_count + 1 : 1;
+    if (stable_count == kStableReplayCount) break;
     if (attempt_count == kMaxReplayCount) {
-      if (!journal.ok() || journal->unreadable_blocks == previous_blocks) break;
       return absl::UnavailableError(fmt::format("reads of {} fail at changing offsets", directory));
     }
     context_.fibers.Sleep(kReplayDelayFactor * context_.options.journal.disk_full_retry_ns);

@@ -265,5 +265,23 @@ TEST(CopyIntegrityTest, AnUnreadableJournalBatchIsDamage) {
       FindFailure(kBlockCount, [](uint64_t index) { FailJournalRead(index, index == kBlockCount - 1); }), "");
 }
 
+TEST(CopyIntegrityTest, ANodeWithoutAReadableBatchIsRebuilt) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.has_read_errors = true;
+    Cluster& cluster = Cluster::Start(seed, options);
+    CrashNodes(cluster, "A");
+    SimulatedDisk& disk = cluster.GetNode('A').disk;
+    for (const auto& [path, content] : disk.TakeSnapshot()) {
+      for (size_t index = 0; path.ends_with(".segment") && index < content.blocks.size(); ++index)
+        disk.FlipBit(path, index * storage::kBatchAlignment);
+    }
+    StartNodes(cluster, "A");
+    cluster.VerifyCopies(OpenPlainWriter(cluster, cluster.MakeWriterOptions(1)),
+                         cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
+}
+
 }  // namespace
 }  // namespace tusker::simulation

@@ -174,7 +174,8 @@ absl::Status Journal::TryWriteBatch(std::string_view batch) {
   const bool is_full = offset_ > 0 && static_cast<int64_t>(offset_ + batch.size()) > options_.segment_bytes;
   // Extending a file costs a second flush, of its metadata, so a prewritten spare is used as soon as it
   // exists.
-  const bool has_faster_spare = offset_ > 0 && !IsPrewritten(live_segments_.back()) && HasPrewrittenSpare();
+  const bool has_faster_spare =
+      offset_ > 0 && !live_segments_.empty() && !IsPrewritten(live_segments_.back()) && HasPrewrittenSpare();
   if (live_segments_.empty() || is_full || has_faster_spare) {
     if (absl::Status status = OpenNextSegment(); !status.ok()) return status;
   }
