@@ -52,6 +52,9 @@ constexpr int64_t kTimeSliceNs = 200 * kMicrosecond;
 // A body that needs more time slices than this is a long computation, which gives way to other work.
 constexpr int kShortBodySliceCount = 4;
 constexpr int kCallsPerClockRead = 32;
+// A slice that overruns this far has slow steps, so the clock is read after each of them. Otherwise the CPU
+// limit and the other fibers would wait for dozens of steps.
+constexpr int64_t kSlowSliceNs = 8 * kTimeSliceNs;
 
 constinit thread_local Fiber* current_fiber = nullptr;
 constinit thread_local int calls_until_clock_read = kCallsPerClockRead;
@@ -111,6 +114,7 @@ void Fiber::RunBodies(transfer_t transfer) noexcept {
 void Fiber::Start(Task body) {
   body_ = std::move(body);
   used_slice_count_ = 0;
+  calls_per_clock_read_ = kCallsPerClockRead;
   Resume();
 }
 
@@ -121,7 +125,7 @@ void Fiber::SwapExceptionState() {
 void Fiber::Resume() {
   Fiber* const caller = std::exchange(current_fiber, this);
   slice_start_ns_ = 0;
-  calls_until_clock_read = kCallsPerClockRead;
+  calls_until_clock_read = calls_per_clock_read_;
   SwapExceptionState();
   TUSKER_IF_ASAN(void* fake_stack;
                  __sanitizer_start_switch_fiber(&fake_stack, stack_bottom_, kFiberStackBytes));
@@ -165,8 +169,16 @@ size_t Fiber::MeasureFreeStackBytes() {
 
 bool Fiber::YieldIfTimeSliceIsOver() {
   const int64_t now_ns = loop_->GetClock().GetMonotonicNs();
-  if (slice_start_ns_ == 0) slice_start_ns_ = now_ns;
-  if (now_ns - slice_start_ns_ <= kTimeSliceNs) return false;
+  const int64_t elapsed_ns = slice_start_ns_ == 0 ? 0 : now_ns - slice_start_ns_;
+  if (slice_start_ns_ == 0) {
+    slice_start_ns_ = now_ns;
+  } else if (elapsed_ns > kSlowSliceNs) {
+    calls_per_clock_read_ = 1;
+  } else if (elapsed_ns <= kTimeSliceNs) {
+    calls_per_clock_read_ = std::min(2 * calls_per_clock_read_, kCallsPerClockRead);
+  }
+  calls_until_clock_read = calls_per_clock_read_;
+  if (elapsed_ns <= kTimeSliceNs) return false;
   const bool is_long = used_slice_count_ >= kShortBodySliceCount;
   if (!is_long) {
     ++used_slice_count_;

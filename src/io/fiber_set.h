@@ -69,7 +69,8 @@ class Fiber {
   Task body_;
   ExceptionState exception_state_;
   int64_t slice_start_ns_ = 0;
-  int used_slice_count_ = 0;  // By the current body, up to kShortBodySliceCount.
+  int calls_per_clock_read_ = 1;  // Of YieldIfNeeded.
+  int used_slice_count_ = 0;      // By the current body, up to kShortBodySliceCount.
 
   // Used only in sanitizer builds.
   [[maybe_unused]] void* sanitizer_fiber_ = nullptr;
