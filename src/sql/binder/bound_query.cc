@@ -40,6 +40,7 @@ void VisitQueryExpressions(BoundQuery& query, absl::FunctionRef<void(BoundExpres
   });
   visit_one(query.where);
   if (query.modification != nullptr) {
+    visit_members(query.modification->row_sources);
     visit_members(query.modification->assignments);
     if (BoundOnConflict* conflict = query.modification->on_conflict) {
       visit_members(conflict->assignments);

@@ -168,6 +168,12 @@ struct BoundAssignment {
   BoundExpression* expression = nullptr;  // Has the column's type and typmod.
 };
 
+// The subquery of SET (a, b) = (SELECT ...). It returns a record, whose fields the assignments read.
+struct BoundRowSource {
+  BoundExpression* expression = nullptr;
+  ColumnId column = 0;
+};
+
 struct BoundOnConflict {
   // The unique indexes that have the target's keys. Without a target, all of them. The planner removes the
   // partial ones whose predicates `index_predicate` does not imply.
@@ -194,6 +200,8 @@ struct BoundModification {
   // INSERT: every column that is neither dropped nor generated, in order, defaults included.
   std::span<BoundAssignment> assignments;
   BoundOnConflict* on_conflict = nullptr;
+  // Of UPDATE or DO UPDATE. Each is evaluated once for each updated row, before the assignments.
+  std::span<BoundRowSource> row_sources;
   bool has_returning = false;
 };
 

@@ -206,9 +206,9 @@ void ModificationBinder::BindInsertSource(const ast::Query& syntax, const Modifi
   query.modification->assignments = CopyArray(assignments);
 }
 
-// SET (a, b) = (SELECT ...) evaluates the subquery once for each column.
-BoundExpression* ModificationBinder::BindAssignedValue(const ast::Assignment& assignment) {
-  if (assignment.source_index < 0) return binder_.expressions.Bind(*assignment.value);
+// Returns the values of all columns of SET (a, b) = source.
+ModificationBinder::Expressions ModificationBinder::BindMultipleValues(
+    const ast::Assignment& assignment, std::vector<BoundRowSource>& row_sources) {
   const auto check_value_count = [&](size_t value_count) {
     if (value_count == static_cast<size_t>(assignment.source_count)) return;
     ThrowAt(assignment.value->location, sqlstate::kSyntaxError,
@@ -216,18 +216,22 @@ BoundExpression* ModificationBinder::BindAssignedValue(const ast::Assignment& as
   };
   if (assignment.value->kind ==
       ast::ExpressionKind::kRow) {  // It has a *, whose width the parser cannot know.
-    const Expressions fields = binder_.expressions.BindExpandingStars(assignment.value->arguments);
+    Expressions fields = binder_.expressions.BindExpandingStars(assignment.value->arguments);
     check_value_count(fields.size());
-    return fields[assignment.source_index];
+    return fields;
   }
   BoundQuery* query = binder_.queries.WrapQuery(binder_.expressions.BindSubqueryBody(*assignment.value));
   check_value_count(query->visible_count);
-  if (assignment.source_count > 1 && IsVolatile(*query)) {
-    ThrowNotSupported("a volatile function in the subquery of a multiple-column assignment");
-  }
-  query->outputs = query->outputs.subspan(assignment.source_index, 1);
+  if (assignment.source_count == 1) return {binder_.expressions.MakeScalarSubquery(query)};
+  const BoundExpression& shape = *binder_.names.MakeRow({query->outputs.begin(), query->outputs.end()});
+  query->outputs = CopyArray<BoundOutput>({{"row", CopyNode(shape)}});
   query->visible_count = 1;
-  return binder_.expressions.MakeScalarSubquery(query);
+  const ColumnId record = AddColumn("row", oid::kRecord, ColumnRole::kInput);
+  row_sources.push_back({binder_.expressions.MakeScalarSubquery(query), record});
+  Expressions fields;
+  for (size_t index = 0; index < shape.arguments.size(); ++index)
+    fields.push_back(binder_.names.MakeField(MakeReference(record), shape, index));
+  return fields;
 }
 
 BoundExpression* ModificationBinder::AssignElement(const ast::Assignment& assignment, BoundExpression* array,
@@ -252,14 +256,21 @@ BoundExpression* ModificationBinder::AssignElement(const ast::Assignment& assign
 }
 
 std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const ast::Assignment> assignments,
-                                                               const ModificationTarget& target) {
+                                                               const ModificationTarget& target,
+                                                               BoundModification& modification) {
   const ScopedAssignment clause(scope_->clause, Clause::kUpdateSet);
   // All values are bound before any is converted, which decides the types of parameters as in PostgreSQL.
   Expressions values;
+  std::vector<BoundRowSource> row_sources;
   for (const ast::Assignment& assignment : assignments) {
-    values.push_back(assignment.value->kind == ast::ExpressionKind::kDefault ? nullptr
-                                                                             : BindAssignedValue(assignment));
+    if (assignment.source_index < 0) {
+      const bool is_default = assignment.value->kind == ast::ExpressionKind::kDefault;
+      values.push_back(is_default ? nullptr : binder_.expressions.Bind(*assignment.value));
+    } else if (assignment.source_index == 0) {
+      for (BoundExpression* value : BindMultipleValues(assignment, row_sources)) values.push_back(value);
+    }
   }
+  modification.row_sources = CopyArray(row_sources);
   std::vector<BoundAssignment> bound;
   for (size_t position = 0; position < assignments.size(); ++position) {
     const ast::Assignment& assignment = assignments[position];
@@ -351,7 +362,8 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
 }
 
 BoundOnConflict* ModificationBinder::BindOnConflict(const ast::OnConflict& syntax,
-                                                    const ModificationTarget& target) {
+                                                    const ModificationTarget& target,
+                                                    BoundModification& modification) {
   if (syntax.is_update && syntax.index_elements.empty() && syntax.constraint_name.empty()) {
     ThrowAt(syntax.location, sqlstate::kSyntaxError,
             "ON CONFLICT DO UPDATE requires inference specification or constraint name");
@@ -366,7 +378,7 @@ BoundOnConflict* ModificationBinder::BindOnConflict(const ast::OnConflict& synta
   BoundFrom* excluded = binder_.from_items.MakeTableItem(*target.item->table, "excluded");
   conflict->first_excluded_column = excluded->first_column;
   scope_->relations.push_back(binder_.from_items.MakeVisible(*excluded));
-  conflict->assignments = BindAssignments(syntax.assignments, target);
+  conflict->assignments = BindAssignments(syntax.assignments, target, modification);
   conflict->condition = binder_.expressions.BindCondition(Clause::kWhere, syntax.condition, "WHERE");
   scope_->relations.pop_back();
   return conflict;
@@ -382,7 +394,8 @@ void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& 
   const bool is_insert = syntax.kind == ast::QueryKind::kInsert;
   if (is_insert) BindInsertSource(syntax, target, query);
   scope_->relations.push_back(target.relation);
-  if (syntax.on_conflict != nullptr) modification.on_conflict = BindOnConflict(*syntax.on_conflict, target);
+  if (syntax.on_conflict != nullptr)
+    modification.on_conflict = BindOnConflict(*syntax.on_conflict, target, modification);
   if (!is_insert) {
     modification.kind =
         syntax.kind == ast::QueryKind::kUpdate ? ModificationKind::kUpdate : ModificationKind::kDelete;
@@ -394,7 +407,7 @@ void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& 
   binder_.queries.BindTargets(syntax.targets, Clause::kReturning);
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
   if (syntax.kind == ast::QueryKind::kUpdate)
-    modification.assignments = BindAssignments(syntax.assignments, target);
+    modification.assignments = BindAssignments(syntax.assignments, target, modification);
   binder_.targets.RequireModificationPrivileges(target, modification);
 }
 

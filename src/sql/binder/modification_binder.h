@@ -21,11 +21,13 @@ class ModificationBinder : BinderPart {
   BoundExpression* ConvertInsertedValue(const ast::Query& syntax, const Column& column,
                                         BoundExpression* value);
   std::span<BoundAssignment> BindAssignments(std::span<const ast::Assignment> assignments,
-                                             const ModificationTarget& target);
-  BoundExpression* BindAssignedValue(const ast::Assignment& assignment);
+                                             const ModificationTarget& target,
+                                             BoundModification& modification);
+  Expressions BindMultipleValues(const ast::Assignment& assignment, std::vector<BoundRowSource>& row_sources);
   BoundExpression* AssignElement(const ast::Assignment& assignment, BoundExpression* array,
                                  BoundExpression* value);
-  BoundOnConflict* BindOnConflict(const ast::OnConflict& syntax, const ModificationTarget& target);
+  BoundOnConflict* BindOnConflict(const ast::OnConflict& syntax, const ModificationTarget& target,
+                                  BoundModification& modification);
   std::vector<const Index*> InferArbiters(const ast::OnConflict& syntax, BoundFrom& target);
 
   std::vector<std::pair<const Column*, BoundExpression*>> defaults_;

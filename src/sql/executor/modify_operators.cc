@@ -139,6 +139,9 @@ class ModifyOperator : public Operator {
 
   // Every expression sees the old row.
   void Assign(const Assignments& assignments) {
+    for (size_t index = 0; index < node_.row_sources.size(); ++index)
+      slots_[node_.modification->row_sources[index].column] =
+          state_.Evaluate(node_.row_sources[index], arena_);
     if (new_values_ == nullptr) new_values_ = state_.NewArray<Value>(assignments.values.size());
     for (size_t index = 0; index < assignments.values.size(); ++index) {
       new_values_[index] = state_.Evaluate(assignments.values[index], arena_);

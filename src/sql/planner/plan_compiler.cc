@@ -478,14 +478,16 @@ class PlanCompiler {
     const BoundFrom& target = *modification.target;
     const bool is_repeated = node.inputs[0]->estimate.row_count > 1;
 
+    CompileExpressions(node.row_sources, used, is_repeated);
     CompileExpressions(node.assignments.values, used, is_repeated);
+    CompileExpressions(node.conflict_assignments.values, used, is_repeated);
+    for (const BoundRowSource& source : modification.row_sources) used.Remove(source.column);
     if (modification.kind != ModificationKind::kInsert) {
       Footprint footprint = VisitLockedInput(node, node.locks, needed, used);
       node.can_reply_early = CanReplyEarly(node);
       if (node.can_reply_early) node.counter_columns = FindIncrementCounters(context_, node);
       return footprint;
     }
-    CompileExpressions(node.conflict_assignments.values, used, is_repeated);
     CompileExpression(node.conflict_condition, used, is_repeated);
     Footprint footprint = VisitInput(node, needed, used);
     footprint.written.AddRange(target.first_column, target.column_count);

@@ -411,6 +411,7 @@ struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   bool can_reply_early = false;
   transaction::ColumnMask counter_columns = 0;  // Compiled. Not zero if such an UPDATE is an increment.
 
+  std::span<PlanExpression> row_sources;  // Parallel to those of `modification`.
   Assignments assignments;
   RowLocks locks;  // UPDATE and DELETE.
   Assignments conflict_assignments;

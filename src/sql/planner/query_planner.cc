@@ -52,6 +52,9 @@ PlanNode* PlanModification(PlanningContext& context, const BoundQuery& query, co
   auto* node = context.MakeNode<ModifyNode>({BuildJoinPlan(context, ChooseJoinPlan(context, group, {}))});
   node->modification = &modification;
   node->is_outermost = &query == context.statement.query;
+  ExpressionList row_sources;
+  for (const BoundRowSource& source : modification.row_sources) row_sources.push_back(source.expression);
+  node->row_sources = SimplifyAll(context, row_sources);
   node->assignments = MakeAssignments(context, modification.assignments);
   if (modification.kind != ModificationKind::kInsert) {
     node->locks = MakeRowLocks(context, group, {&context.GetTableSource(*modification.target)});
