@@ -260,6 +260,10 @@ struct Table {
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.
   uint64_t rewriter_transaction_id = 0;
+  // The transaction that copied the rows into tree_id, and its last command before that. Not stored. See
+  // RequireCopiedRowsVisible in table_access.h.
+  uint64_t copier_transaction_id = 0;
+  uint32_t command_before_copy = 0;
   // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.
   VirtualRowProducer produce_rows;
   DerivedState write_program;

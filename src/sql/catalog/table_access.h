@@ -1,6 +1,7 @@
 // The rules for using a table whose descriptor is newer than the transaction's snapshot.
 #pragma once
 
+#include "common/error.h"
 #include "sql/catalog/catalog_transaction.h"
 #include "sql/catalog/descriptors.h"
 #include "transaction/transaction.h"
@@ -13,6 +14,20 @@ inline void RequireReadable(CatalogTransaction& catalog, const Table& table) {
   if (table.rewriter_transaction_id != 0)
     catalog.GetTransaction().RequireVisible(table.rewriter_transaction_id);
   catalog.RequireAsListed(table);
+}
+
+// The rows that a rewrite has copied are writes of its transaction, which a statement or cursor that began
+// earlier in that transaction does not see. Throws 40001 for a query of a stable function of such a
+// statement.
+inline void RequireCopiedRowsVisible(transaction::Transaction& transaction, const Table& table) {
+  if (table.copier_transaction_id == 0 || table.copier_transaction_id != transaction.GetIdIfAssigned() ||
+      transaction.IsCommandVisible(table.command_before_copy)) {
+    return;
+  }
+  ThrowError(sqlstate::kSerializationFailure,
+             "cannot read table \"{}\" because this transaction has rewritten it since the calling statement "
+             "or cursor began",
+             table.name);
 }
 
 // An index holds no versions from before it was built, so an older snapshot or statement must use another

@@ -40,8 +40,13 @@ TablePointer MoveRows(const SchemaChange& change, const Table& table, Table defi
                       absl::FunctionRef<void(const Table& target)> copy_rows) {
   // The copies become this transaction's own writes, so its snapshot must include their originals.
   RequireCurrentRows(change, table);
+  transaction::Transaction& transaction = change.GetTransaction();
+  definition.copier_transaction_id = transaction.GetOrAssignId();
+  definition.command_before_copy = transaction.GetCommand();
+  transaction.AdvanceCommand();
   TablePointer rewritten = PutWithNewTrees(change, std::move(definition));
   copy_rows(*rewritten);
+  transaction.AdvanceCommand();  // The stable functions of the statement's later steps see the copies.
   DropTrees(change, table);
   for (const Index& index : rewritten->indexes) {
     if (!index.is_primary) BuildIndex(change.GetContext(), *rewritten, index);
@@ -83,7 +88,9 @@ void DropTrees(const SchemaChange& change, const Index& index) {
 
 TablePointer EmptyTable(const SchemaChange& change, const Table& table) {
   DropTrees(change, table);
-  return PutWithNewTrees(change, table);
+  Table definition = table;
+  definition.copier_transaction_id = 0;
+  return PutWithNewTrees(change, std::move(definition));
 }
 
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition,

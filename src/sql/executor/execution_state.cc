@@ -140,8 +140,10 @@ ExecutionState::ExecutionState(const Plan& plan, ExecutionContext& context, std:
                   .initial_session_version = context.session_version} {}
 
 void ExecutionState::Start() {
-  for (const BoundRelation& relation : plan_.GetStatement().relations)
+  for (const BoundRelation& relation : plan_.GetStatement().relations) {
     RequireReadable(context_.catalog, *relation.table);
+    RequireCopiedRowsVisible(context_.transaction, *relation.table);
+  }
   slots_ = NewArray<Value>(tree_.slot_count + tree_.outputs.size());
   row_ = slots_ + tree_.slot_count;
   evaluation_.columns = slots_;
