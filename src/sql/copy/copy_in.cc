@@ -27,8 +27,7 @@ CopyOptions MakeOptions(ExecutionContext& context, const ast::CopyStatement& sta
   CopyOptions options = ParseCopyOptions(statement.options, /*is_from=*/true, target.column_names);
   // The session of a restore has this setting off. A dump of PostgreSQL has a value's U+FEFF unescaped, and
   // never a byte order mark.
-  options.skips_byte_order_mark =
-      options.format == CopyFormat::kCsv || context.functions.FindSetting("check_function_bodies") != "off";
+  options.skips_byte_order_mark = options.format == CopyFormat::kCsv || !context.functions.IsRestoringDump();
   return options;
 }
 

@@ -62,7 +62,9 @@ std::string StoreCondition(const SchemaChange& change, const Table& table,
   const std::unique_ptr<BoundStatement> owner = MakeExpressionStatement(nullptr, context);
   const BoundExpression& condition =
       *BindExpression(*statement.condition, rows.MakeRequest(), context, *owner);
-  if ((statement.type & trigger_type::kBefore) != 0 && ReadsNewGeneratedColumn(table, condition)) {
+  // A dump can have such a trigger of an earlier release.
+  if ((statement.type & trigger_type::kBefore) != 0 && !context.functions.IsRestoringDump() &&
+      ReadsNewGeneratedColumn(table, condition)) {
     ThrowError(sqlstate::kInvalidObjectDefinition,
                "the WHEN condition of a BEFORE trigger cannot use a generated column of NEW");
   }

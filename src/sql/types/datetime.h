@@ -131,7 +131,7 @@ int64_t AddIntervalToTimestamp(int64_t timestamp, Interval interval, TimeZone zo
 // `type` is date, time, timetz, timestamp or timestamptz. Ambiguous dates are read as month, day, year.
 int64_t ParseDatetime(Oid type, std::string_view text, TypeContext& context);
 // The typmod decides the unit of a number that has none.
-Interval ParseInterval(std::string_view text, int32_t typmod);
+Interval ParseInterval(std::string_view text, int32_t typmod, bool accepts_iso_plus_sign = false);
 
 // kJson has a T before the time, and always the minutes of an offset.
 enum class DatetimeStyle : uint8_t { kIso, kJson };

@@ -282,7 +282,7 @@ class DatetimeParser {
   int64_t FinishTime() const {
     if (!time_us_ || special_) FailSyntax();
     const bool has_date = date_ || part_count_ > 0 || month_name_ != 0;
-    if (!has_date && zone_ && zone_->NeedsDate()) FailSyntax();
+    if (!has_date && zone_ && zone_->NeedsDate() && !context_.AcceptsEarlierSpellings()) FailSyntax();
     const int64_t date = has_date ? FinishDate() : DivideFloor(context_.GetTransactionTimestamp(), kUsPerDay);
     const int64_t time_us = GetTimeOfDay();
     if (type_ == oid::kTime) return time_us;

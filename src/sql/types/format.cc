@@ -114,7 +114,10 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
     case oid::kTimestamptz:
       return Value::FromInteger(ParseDatetime(type.oid, text, context));
     case oid::kInterval:
-      return MakeInterval(ParseInterval(text, type.typmod), arena);
+      return MakeInterval(
+          ParseInterval(text, type.typmod,
+                        text.find('+') != std::string_view::npos && context.AcceptsEarlierSpellings()),
+          arena);
     case oid::kJson:
       ValidateJson(text);
       return Value::FromBytes(text);

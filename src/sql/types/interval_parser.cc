@@ -15,8 +15,11 @@ constexpr size_t kMaxInputBytes = 256;
 
 class IntervalParser {
  public:
-  IntervalParser(std::string_view text, int32_t typmod)
-      : text_(text), rest_(TrimSpace(text)), field_mask_(typmod < 0 ? kIntervalAllFields : typmod >> 16) {}
+  IntervalParser(std::string_view text, int32_t typmod, bool accepts_iso_plus_sign)
+      : text_(text),
+        rest_(TrimSpace(text)),
+        field_mask_(typmod < 0 ? kIntervalAllFields : typmod >> 16),
+        accepts_iso_plus_sign_(accepts_iso_plus_sign) {}
 
   Interval Parse() {
     if (text_.size() > kMaxInputBytes) FailSyntax();
@@ -86,6 +89,7 @@ class IntervalParser {
   // PostgreSQL reads a number of an ISO 8601 duration as a double, which rounds one of over 15 digits.
   Quantity ReadIsoNumber() {
     constexpr double kMaxMagnitude = 1e15;
+    if (accepts_iso_plus_sign_ && Peek() == '+') return ReadSigned();
     if (!IsDigit(Peek()) && Peek() != '-' && Peek() != '.') FailSyntax();
     double number = 0;
     const auto [end, error] = std::from_chars(rest_.begin(), rest_.end(), number);
@@ -242,6 +246,7 @@ class IntervalParser {
   const std::string_view text_;
   std::string_view rest_;
   const int field_mask_;
+  const bool accepts_iso_plus_sign_;
   uint32_t seen_units_ = 0;
   bool is_ago_ = false;
   Int128 time_us_ = 0;
@@ -251,6 +256,8 @@ class IntervalParser {
 
 }  // namespace
 
-Interval ParseInterval(std::string_view text, int32_t typmod) { return IntervalParser(text, typmod).Parse(); }
+Interval ParseInterval(std::string_view text, int32_t typmod, bool accepts_iso_plus_sign) {
+  return IntervalParser(text, typmod, accepts_iso_plus_sign).Parse();
+}
 
 }  // namespace tusker::sql

@@ -35,6 +35,10 @@ class TypeContext {
   // now(), as a timestamptz.
   virtual int64_t GetTransactionTimestamp() { return 0; }
 
+  // True for the text of a stored definition or a dump, which may have a spelling that only earlier releases
+  // accepted.
+  virtual bool AcceptsEarlierSpellings() { return false; }
+
   // In rank order, and valid until the statement ends. Null if there is no such enum.
   virtual const std::vector<EnumLabel>* FindEnumLabels(Oid /*enum_type*/) { return nullptr; }
   // Looks up the object that a value of `alias_type` (regclass, regtype, regnamespace, ...) names. `name` is
