@@ -138,13 +138,18 @@ uint32_t Engine::CountSessionLockHolds(const SessionState& session, const Adviso
   return request != nullptr ? request->use_count : 0;
 }
 
-std::vector<AdvisoryLock> Engine::ListSessionLocks(const SessionState& session) const {
-  std::vector<AdvisoryLock> locks;
+void Engine::VisitSessionLocks(const SessionState& session,
+                               absl::FunctionRef<void(const AdvisoryLock&, uint32_t)> visit) {
   for (const LockRequest* request = session.session_locks_; request != nullptr;
        request = request->owner_next) {
-    locks.insert(locks.end(), request->use_count, DescribeSessionLock(*request));
+    if (request->use_count != 0) visit(DescribeSessionLock(*request), request->use_count);
   }
-  return locks;
+}
+
+void Engine::AddSessionLockHolds(SessionState& session, const AdvisoryLock& lock, uint32_t hold_count) {
+  LockRequest* request = session.session_locks_;
+  while (DescribeSessionLock(*request) != lock) request = request->owner_next;
+  request->use_count += hold_count;
 }
 
 std::optional<int64_t> Engine::GetNextSequenceValue(SessionState& session, SequenceId sequence,

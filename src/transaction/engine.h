@@ -136,8 +136,11 @@ class Engine {
                           absl::FunctionRef<uint32_t(const AdvisoryLock& lock)> get_kept_count);
   // How many times the session holds a session-level lock.
   static uint32_t CountSessionLockHolds(const SessionState& session, const AdvisoryLock& lock);
-  // One element for each hold. For moving an idle session to another compute.
-  std::vector<AdvisoryLock> ListSessionLocks(const SessionState& session) const;
+  // These two move an idle session to another compute. The second needs a lock that the session holds
+  // already.
+  static void VisitSessionLocks(const SessionState& session,
+                                absl::FunctionRef<void(const AdvisoryLock& lock, uint32_t hold_count)> visit);
+  static void AddSessionLockHolds(SessionState& session, const AdvisoryLock& lock, uint32_t hold_count);
 
   // Sequences are not transactional, need no creation, and skip values after a crash. They also serve for
   // hidden row ids and object ids. These calls raise the session's dependency LSN.

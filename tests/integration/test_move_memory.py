@@ -75,3 +75,15 @@ def test_a_move_is_refused_while_advisory_locks_nearly_fill_the_cap(small_hosts)
         small_hosts.resize_database("a", 1, 6)
         move_database(small_hosts, "a")
         assert session.execute("SELECT pg_advisory_unlock(0)").fetchone() == (True,)
+
+
+def test_a_lock_with_many_holds_moves_as_one_entry(small_hosts):
+    with psycopg.connect(small_hosts.create_database("a", 4, 4), autocommit=True) as session:
+        session.execute("SELECT count(pg_try_advisory_lock(1)) FROM generate_series(1, 4000000)")
+        for function in ("pg_advisory_lock", "pg_advisory_lock_shared"):
+            session.execute(f"SELECT {function}(2, 2) FROM generate_series(1, 3)")
+        small_hosts.resize_database("a", 1, 1)
+        move_database(small_hosts, "a")
+        query = "SELECT count(*) FILTER (WHERE pg_advisory_unlock_shared(2, 2)) FROM generate_series(1, 5)"
+        assert session.execute(query).fetchone() == (3,)
+        assert session.execute("SELECT pg_advisory_unlock(1) AND pg_advisory_unlock(1)").fetchone()[0]

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/fiber.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
@@ -10,14 +11,18 @@
 namespace tusker::sql {
 namespace {
 
-void RestoreAdvisoryLocks(transaction::Transaction& transaction, const SessionImage& image) {
+void RestoreAdvisoryLocks(ActiveSession& session, const SessionImage& image) {
+  transaction::Transaction& transaction = session.block.GetScope().transaction;
   transaction::Statement statement;
   transaction.BeginStatement(statement, {.is_rerunnable = false, .needs_snapshot = false});
   for (const SessionImage::AdvisoryLock& lock : image.advisory_locks) {
-    if (!transaction.LockAdvisory({lock.key, lock.is_key_pair, lock.is_shared, /*is_session_level=*/true},
-                                  transaction::WaitPolicy::kSkip)) {
+    const transaction::AdvisoryLock restored{lock.key, lock.is_key_pair, lock.is_shared,
+                                             /*is_session_level=*/true};
+    if (!transaction.LockAdvisory(restored, transaction::WaitPolicy::kSkip))
       ThrowError(sqlstate::kLockNotAvailable, "could not restore advisory lock {}", lock.key);
-    }
+    if (lock.hold_count > 1)
+      transaction::Engine::AddSessionLockHolds(session.data.engine_state, restored, lock.hold_count - 1);
+    io::YieldIfNeeded();
   }
 }
 
@@ -82,10 +87,10 @@ SessionImage CaptureSessionImage(const SessionData& session) {
   TUSKER_CHECK(session.active == nullptr);
   SessionImage image{session.settings->GetResetValues(), session.settings->GetValues()};
   image.sequence_values = session.sequence_values;
-  for (const transaction::AdvisoryLock& lock :
-       session.database.GetEngine().ListSessionLocks(session.engine_state)) {
-    image.advisory_locks.push_back({lock.key, lock.is_key_pair, lock.is_shared});
-  }
+  transaction::Engine::VisitSessionLocks(
+      session.engine_state, [&](const transaction::AdvisoryLock& lock, uint32_t hold_count) {
+        image.advisory_locks.push_back({lock.key, lock.is_key_pair, lock.is_shared, hold_count});
+      });
   image.backend_start_us = session.activity.backend_start_us;
   image.channels = session.database.GetNotificationHub().GetChannels(session);
   return image;
@@ -96,7 +101,7 @@ void RestoreSessionImage(ActiveSession& session, const SessionImage& image) {
   for (const SessionImage::Statement& statement : image.statements)
     AddRestoredStatement(data, statement.name, RestoreStatement(session, statement), statement.is_from_sql);
   data.sequence_values = image.sequence_values;
-  if (!image.advisory_locks.empty()) RestoreAdvisoryLocks(session.block.GetScope().transaction, image);
+  if (!image.advisory_locks.empty()) RestoreAdvisoryLocks(session, image);
 }
 
 }  // namespace tusker::sql

@@ -34,14 +34,15 @@ struct SessionImage {
     uint64_t key = 0;
     bool is_key_pair = false;
     bool is_shared = false;
-    TUSKER_FIELDS(key, is_key_pair, is_shared)
+    uint32_t hold_count = 1;  // An older compute repeats the lock instead.
+    TUSKER_FIELDS(key, is_key_pair, is_shared, hold_count)
   };
 
   SettingValues reset_settings;
   SettingValues settings;
   std::vector<Statement> statements;
   std::vector<SequenceValue> sequence_values;
-  std::vector<AdvisoryLock> advisory_locks;  // One for each hold.
+  std::vector<AdvisoryLock> advisory_locks;
   int64_t backend_start_us = 0;
   std::vector<std::string> channels;
   std::vector<Notification> undelivered_notifications;
