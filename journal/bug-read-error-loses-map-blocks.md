@@ -27,3 +27,18 @@ page to store, which shows that a peer could read its own block. While part of t
 **Cost.** Up to four more block reads for each leaf in a reply; not measured. A leaf with a lost entry on all peers supplies none of its pages. A node of the previous release does not make the check.
 
 **Test.** `DiskOutageTest.PagesFormattedDuringFailedReadsDiscardNoMapBlock`.
+
+## With errors that come and go, all six still discarded the same block
+
+**Found by** the independent test of that second fix, as a lead from the code. On real processes it saw discards on two nodes at most. The simulator then lost a leaf on all six, at the 406th seed of a new
+scenario.
+
+**Cause.** A peer's page showed only that the peer could read its block a moment ago. The nodes supplied each other while some reads succeeded, and each discarded its own when none did.
+
+**Fix.** A node also discards a block only after twelve rounds in which the block fails and the file's header, written just before, is read. That separates a bad sector from a failing device.
+
+**Rejected.** Refusing to supply pages while a discard may be pending would be exact, but six nodes that all need pages would refuse each other.
+
+**Cost.** 24 more reads and one write before the repair of a bad sector under the map.
+
+**Test.** `DiskOutageTest.IntermittentReadErrorsLoseNoPage`, which also fails on any discard. It passed 1,500 seeds.

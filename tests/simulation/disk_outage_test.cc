@@ -66,6 +66,28 @@ class OutageScript {
     script_.Finish();
   }
 
+  // The nodes supply pages to each other while some reads succeed, and store them when none does.
+  void AlternateIntermittentAndTotalReadErrors() {
+    Generator& generator = cluster_.GetGenerator();
+    for (int round = 0; round < 6; ++round) {
+      CrashNodes(cluster_, kAllNames);
+      StartNodes(cluster_, kAllNames);
+      cluster_.GetScheduler().RunFor(100 * kMillisecond);
+      SetUnreadablePaths("/pages/");
+      for (const page::PageId page_id : {1, 1001, 3001}) ReadPage(page_id);
+      workload_.Append(writer_, 20);
+      SetUnreadablePaths("/pages/", generator.DrawFrom({0, 10, 30, 60}));
+      cluster_.GetScheduler().RunFor(generator.DrawLogarithmic(kMillisecond, 500 * kMillisecond));
+      SetUnreadablePaths("/pages/");
+      cluster_.GetScheduler().RunFor(kSecond);
+      SetUnreadablePaths("");
+      cluster_.GetScheduler().RunFor(kSecond);
+    }
+    if (GetRarePathCount("map_leaf_damaged") + GetRarePathCount("map_directory_damaged") > 0)
+      FailRun("a map block was discarded, although no sector is bad");
+    script_.Finish();
+  }
+
   void StartWithUnreadableJournals() {
     CrashNodes(cluster_, kAllNames);
     SetUnreadablePaths("/journal/");
@@ -121,8 +143,8 @@ class OutageScript {
     return taken_files;
   }
 
-  void SetUnreadablePaths(std::string_view path_part) {
-    for (Node& node : cluster_.GetNodes()) node.disk.SetUnreadablePaths(path_part);
+  void SetUnreadablePaths(std::string_view path_part, int error_percent = 100) {
+    for (Node& node : cluster_.GetNodes()) node.disk.SetUnreadablePaths(path_part, error_percent);
   }
 
   void AttemptStarts() {
@@ -150,6 +172,12 @@ TEST(DiskOutageTest, FailedReadsOfThePageMapLoseNoPage) {
 TEST(DiskOutageTest, PagesFormattedDuringFailedReadsDiscardNoMapBlock) {
   const auto body = [](uint64_t seed) { OutageScript(seed).FormatPagesWhileReadsFail(seed % 2 == 0); };
   EXPECT_EQ(FindFailure(4, body), "");
+}
+
+TEST(DiskOutageTest, IntermittentReadErrorsLoseNoPage) {
+  EXPECT_EQ(
+      FindFailure(8, [](uint64_t seed) { OutageScript(seed).AlternateIntermittentAndTotalReadErrors(); }),
+      "");
 }
 
 TEST(DiskOutageTest, ARunningWriterDeletesNoCopyWhileAllPageFilesAreMissing) {

@@ -60,7 +60,8 @@ class SimulatedDisk::SimulatedFile final : public io::File {
     const size_t read_bytes =
         std::min<uint64_t>(buffer.size(), content.size_bytes - std::min(offset, content.size_bytes));
     if (const auto unreadable = inode_->unreadable_blocks.lower_bound(offset / kBlockBytes);
-        inode_->is_unreadable ||
+        (inode_->read_error_percent > 0 &&
+         disk_.generator_.DrawUniform(1, 100) <= inode_->read_error_percent) ||
         (unreadable != inode_->unreadable_blocks.end() && *unreadable < CountBlocks(offset + read_bytes))) {
       CountRarePath("simulator.read_failed");
       if (reads_first) disk_.WaitForDevice();
@@ -310,9 +311,10 @@ int64_t SimulatedDisk::MeasureUsedBytes(std::string_view path_part) const {
   return block_count * static_cast<int64_t>(kBlockBytes);
 }
 
-void SimulatedDisk::SetUnreadablePaths(std::string_view path_part) {
+void SimulatedDisk::SetUnreadablePaths(std::string_view path_part, int error_percent) {
   for (const auto& [path, inode] : names_)
-    inode->is_unreadable = !path_part.empty() && path.find(path_part) != std::string::npos;
+    inode->read_error_percent =
+        !path_part.empty() && path.find(path_part) != std::string::npos ? error_percent : 0;
 }
 
 bool SimulatedDisk::FlipRandomBit(std::string_view path_part) {

@@ -52,8 +52,9 @@ class SimulatedDisk final : public io::Disk {
   void FlipBit(const std::string& path, uint64_t byte_offset);
   // While it is set, those two also make every read of the bit's block fail, until the block is written.
   void SetReadErrors(bool has_read_errors) { has_read_errors_ = has_read_errors; }
-  // Every read of a file whose path contains `path_part` fails, until the next call. Empty means none.
-  void SetUnreadablePaths(std::string_view path_part);
+  // `error_percent` of the reads of each file whose path contains `path_part` fail, until the next call.
+  // Empty means none.
+  void SetUnreadablePaths(std::string_view path_part, int error_percent = 100);
   // While the disk is full, new files and new blocks are refused. Overwrites succeed.
   void SetFull(bool is_full) { is_full_ = is_full; }
   // The disk is also full while its files take this much.
@@ -73,7 +74,7 @@ class SimulatedDisk final : public io::Disk {
     Content durable;
     std::set<size_t> dirty_blocks;
     std::set<size_t> unreadable_blocks;
-    bool is_unreadable = false;
+    int read_error_percent = 0;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 

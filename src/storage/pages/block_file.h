@@ -57,6 +57,7 @@ class BlockFile {
   // Returns null if the block does not match `location`. Fails if the disk does, which may pass.
   absl::StatusOr<BlockPointer> ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location);
   absl::Status WriteHeader(VolumeId volume_id);
+  bool IsHeaderReadable() { return ReadBlocks(std::array{uint32_t{0}}).front() != nullptr; }
 
   // Makes the free space known, which all methods below need, unless the stored bitmap is absent or damaged.
   bool LoadFreeSpace();

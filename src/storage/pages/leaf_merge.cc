@@ -316,9 +316,10 @@ absl::StatusOr<std::vector<PageId>> MergeLeaf(const MergeTarget& target,
                                               std::span<const PageUpdate> updates) {
   target.map.RaisePageIdLimit(uint64_t{updates.back().page_id} + 1);
   const uint32_t leaf_index = updates.front().page_id / kMapFanout;
-  const bool has_peer_image = std::ranges::any_of(updates, &PageUpdate::has_peer_image);
-  MapLeaves leaves = target.map.ReadLeaves(
-      leaf_index, has_peer_image ? ReadErrorPolicy::kDiscardBlock : ReadErrorPolicy::kKeepBlock);
+  MapLeaves leaves = target.map.ReadLeaves(leaf_index);
+  if (leaves.has_read_error && std::ranges::any_of(updates, &PageUpdate::has_peer_image)) {
+    TUSKER_ASSIGN_OR_RETURN(leaves, target.map.RereadOrDiscardLeaves(leaf_index));
+  }
   if (!leaves.has_read_error) return LeafMerge(target, leaf_index, std::move(leaves)).Execute(updates);
   std::vector<PageId> damaged_page_ids;
   for (const PageUpdate& update : updates) damaged_page_ids.push_back(update.page_id);

@@ -137,6 +137,20 @@ MapLeaves PageMap::ReadLeaves(uint32_t leaf_index, ReadErrorPolicy policy) {
   return leaves;
 }
 
+// The peer's page does not suffice: that peer may be about to discard its own block, on the strength of a
+// page from this node. The header is written first, so that it is no bad sector itself.
+absl::StatusOr<MapLeaves> PageMap::RereadOrDiscardLeaves(uint32_t leaf_index) {
+  // If reads fail at random, each round is passed with a probability of at most 1/4.
+  constexpr int kConfirmationCount = 12;
+  TUSKER_RETURN_IF_ERROR(file_.WriteHeader(volume_id_));
+  for (int count = 0; count < kConfirmationCount; ++count) {
+    MapLeaves leaves = ReadLeaves(leaf_index);
+    if (!leaves.has_read_error || !file_.IsHeaderReadable()) return leaves;
+  }
+  CountRarePath("map_block_unreadable");
+  return ReadLeaves(leaf_index, ReadErrorPolicy::kDiscardBlock);
+}
+
 absl::StatusOr<BlockPointer> PageMap::ReadLeaf(MapLayer layer, uint32_t leaf_index, Location location,
                                                ReadErrorPolicy policy) {
   if (location.slot == Location::kNoSlot) return GetZeroBlock();

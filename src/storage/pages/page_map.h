@@ -63,6 +63,9 @@ class PageMap {
   uint32_t GetLeafLimit() const { return (page_id_limit_ + kMapFanout - 1) / kMapFanout; }
   std::array<Location, 2> GetLeafLocations(uint32_t leaf_index);
   MapLeaves ReadLeaves(uint32_t leaf_index, ReadErrorPolicy policy = ReadErrorPolicy::kKeepBlock);
+  // Follows a read error, once a peer has supplied a page of the leaf. Discards a block only if it keeps
+  // failing while the disk reads another one. Needs the writer's role.
+  absl::StatusOr<MapLeaves> RereadOrDiscardLeaves(uint32_t leaf_index);
   // True if no entry of the leaf is lost, and the disk reads its blocks and their directories now.
   bool IsLeafIntact(uint32_t leaf_index);
   bool HasUnflushedChanges();
