@@ -15,9 +15,14 @@ The victim of a deadlock that remains is the youngest holder whose memory lets t
 That was not enough: about one run in twenty on a busy machine still had two statements at 18.8 MiB, although the leader usually had 4 MiB to spare. A holder was exempted as soon
 as the leader did not fit, which can be just the free pages of the previous statement; that trigger was inferred, not traced. An exemption now waits until the leader has waited for 3 s.
 
-No rule can cover every case: statements that have sent rows while they were small hold their stacks without asking, so enough of them take what the leader needs.
+An independent review of the promises objected to the 40P01 that remained. 400 queries that each sent 200 KB and then needed 12 MB showed it at 2 units: 11 finished, the others parked
+with 15 MB of stacks, and one failed every 10 s while even small statements waited. Now such a query asks for a budget, without a stack, before it resumes while many wait. The stacks
+stayed below 1 MB with 400 and with 1,000 queries, and none failed in 16 s. The cost is that a small reader then takes turns with those waiters.
+
+No rule covers every case: queries that sleep or wait for a lock are already on their stacks when they grow, and limiting those would make them wait for each other. Such a deadlock now fails all
+waiters beyond the share at once, and 500 such queries ended within 40 s. Two databases can also still block each other, since neither need is known in advance.
 Running such a query again and skipping the rows that it has sent would remove that case. It fails for volatile queries, and was not built.
 
 **Cost.** At up to 3 units, statements that cannot be undone share 2 MiB instead of 4 beside the leader, so fewer uploads run at once. Not measured.
 
-**Test.** That test, unchanged.
+**Tests.** That test, unchanged, and `test_hundreds_of_queries_grow_after_they_have_sent_rows`. `tests/known_issues/test_memory_deadlock.py` shows what remains.

@@ -117,6 +117,19 @@ bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, 
                                         std::move(callbacks));
 }
 
+bool AccountScope::AdmitResumption(absl::FunctionRef<WaitCallbacks()> make_callbacks) {
+  AccountScope* scope = io::GetAccountScope();
+  if (scope == nullptr) return true;
+  if (scope->HasClaim()) {
+    scope->GetClaim().ThrowIfFailed();
+    return true;
+  }
+  if (!scope->accountant_.GetArbiter().HasManyPinnedWaiters()) return true;
+  scope->GetClaim().is_resuming = true;
+  scope->is_preempted_ = !scope->RequestBudget(kMaxSmallBytes, kMaxSmallBytes, make_callbacks());
+  return !scope->is_preempted_;
+}
+
 void AccountScope::NoteLockWait() {
   if (is_preempted_ || !HasClaim()) return;
   // Thousands may wait for one lock, whose holder may need a budget too.

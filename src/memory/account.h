@@ -87,6 +87,10 @@ class AccountScope {
   // like Reservation::Grow.
   [[nodiscard]] bool RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks);
 
+  // Call it before a statement goes on that cannot be undone, because rows have left. If it grows, it will
+  // wait with a stack. So while many do, it first needs a budget. Returns and throws like RequestBudget.
+  [[nodiscard]] static bool AdmitResumption(absl::FunctionRef<WaitCallbacks()> make_callbacks);
+
   // The statement has been undone, and waits outside any scope. Unless that wait is for memory, this returns
   // the unused budget.
   void NoteLockWait();
@@ -141,7 +145,7 @@ class AccountScope {
   int64_t overdraft_bytes_ = 0;  // Allocated without a reservation since the memory was exhausted.
   int64_t largest_allocation_bytes_ = 0;
   RestartScope* restart_scope_ = nullptr;
-  bool is_preempted_ = false;
+  bool is_preempted_ = false;  // Or it waits for AdmitResumption.
   bool is_awaiting_lock_ = false;
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;

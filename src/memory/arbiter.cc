@@ -48,6 +48,10 @@ constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
 constexpr int64_t kPurgeTimeoutNs = 400 * kMillisecond;
 
+int64_t GetPinnedShareBytes(int64_t max_cap_bytes) {
+  return std::max(kBonusBytes, max_cap_bytes / kPinnedShareDivisor);
+}
+
 // What the leader loses to a claim that pins `pinned_bytes`.
 int64_t GetPinnedCostBytes(const Claim& claim, int64_t pinned_bytes) {
   const bool keeps_stack = pinned_bytes > AccountScope::kMaxSmallBytes ||
@@ -213,6 +217,7 @@ bool Arbiter::Poll() {
 void Arbiter::Dispatch(size_t max_waiter_count) {
   if (waiters_.empty()) {
     missing_bytes_ = head_bytes_ = required_cap_bytes_ = 0;
+    has_many_pinned_waiters_ = false;
     reclaim_start_ns_.reset();
     return;
   }
@@ -225,12 +230,21 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
                [](const Claim* holder) { return holder->IsWaiting() && !holder->CanRestart(); });
   for (Claim* claim : claims) DecideRequest(pass, *claim);
   head_bytes_ = pass.head != nullptr ? pass.head->request.required_bytes : 0;
+  const int64_t pinned_waiter_count = std::ranges::count_if(pass.blocked_claims, [](const Claim* claim) {
+    return !claim->CanRestart() && (claim->IsParked() || claim->is_resuming);
+  });
+  has_many_pinned_waiters_ = pinned_waiter_count * kParkedStatementBytes >=
+                             GetPinnedShareBytes(accountant_.GetMaxCapBytes(pass.now_ns)) / 4;
   if (pass.is_complete) {
     missing_bytes_ = pass.missing_bytes;
     const bool is_stalled = pass.front_cap_bytes > 0 && SummarizeHolders().running_count == 0;
     required_cap_bytes_ = is_stalled ? pass.front_cap_bytes : pass.oversized_cap_bytes;
   }
   if (pass.blocked_claims.empty()) return;
+  if (pass.should_fail_excess_waiters) {
+    for (Claim* claim : ListExcessWaiters()) FailAsDeadlocked(*claim);
+    return;
+  }
   PreemptWaiters(pass);
   if (!pass.has_moved) ResolveStall(pass);
   accountant_.ReportShortage(GetUnusedBytes() + pass.missing_bytes);
@@ -318,7 +332,7 @@ bool Arbiter::Fits(const Claim& claim, int64_t target_bytes, int64_t capacity_by
   return other_bytes + target_bytes <= capacity_bytes + (has_bonus ? kBonusBytes : 0);
 }
 
-bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
+bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
   const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
   const int64_t spare_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - claim.request.required_bytes;
   const bool exceeds_maximum =
@@ -337,6 +351,11 @@ bool Arbiter::RefuseIfTooLarge(const Pass& pass, Claim& claim) {
     if (pass.now_ns - std::max(*claim.too_large_since_ns, last_spill_ns_.load()) <
         (is_certain ? kPurgeTimeoutNs : kDeadlockTimeoutNs))
       return false;
+    if (!claim.CanRestart() && !ListExcessWaiters().empty()) {
+      pass.should_fail_excess_waiters = true;
+      claim.too_large_since_ns = pass.now_ns;
+      return false;
+    }
   }
   claim.failure =
       Error(sqlstate::kOutOfMemory,
@@ -383,7 +402,7 @@ bool Arbiter::IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t ma
 // Needs are not known in advance, so the leader, which is exempt, may need nearly everything.
 bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_bytes,
                      std::optional<int64_t> stalled_since_ns) const {
-  int64_t limit_bytes = std::max(kBonusBytes, max_cap_bytes / kPinnedShareDivisor) - kUngrantedShareBytes;
+  int64_t limit_bytes = GetPinnedShareBytes(max_cap_bytes) - kUngrantedShareBytes;
   // Statements that grow until they wait must leave room for short messages.
   if (pinned_bytes > limit_bytes / 8) limit_bytes -= limit_bytes / 4;
   if (&claim == exempt_claim_ ||
@@ -414,6 +433,18 @@ bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_b
   if (claim.pinned_bytes >= highest_rank) return true;
   if (pinned_bytes <= highest_rank) other_bytes += GetPinnedCostBytes(claim, pinned_bytes) - leader_bytes;
   return other_bytes <= limit_bytes;
+}
+
+std::vector<Claim*> Arbiter::ListExcessWaiters() const {
+  int64_t share_bytes = GetPinnedShareBytes(accountant_.GetMaxCapBytes(io::GetMonotonicNs()));
+  std::vector<Claim*> claims;
+  for (Claim* claim : waiters_) {
+    if (claim->IsParked() && !claim->CanRestart() && claim->budget_bytes <= kParkedStatementBytes &&
+        (share_bytes -= kParkedStatementBytes) < kUngrantedShareBytes) {
+      claims.push_back(claim);
+    }
+  }
+  return claims;
 }
 
 bool Arbiter::ExpectsGrowth(const Pass& pass, const Claim& claim) const {

@@ -61,6 +61,8 @@ struct Claim {
   int64_t unspillable_bytes = 0;
   int64_t pinned_bytes = 0;
 
+  bool is_resuming = false;  // See AccountScope::AdmitResumption. Set before its first wait.
+
   // The last request.
   BudgetRequest request{.retained_bytes = kAllBytes};
   Outcome outcome = Outcome::kGranted;
@@ -106,6 +108,9 @@ class Arbiter {
   // The budget that the oldest blocked waiter needs. New work must leave room for it.
   int64_t GetHeadBytes() const { return head_bytes_.load(std::memory_order_relaxed); }
   int64_t GetRequiredCapBytes() const { return required_cap_bytes_.load(std::memory_order_relaxed); }
+  // True while so many statements that cannot be undone wait that more of them would take the leader's
+  // memory.
+  bool HasManyPinnedWaiters() const { return has_many_pinned_waiters_.load(std::memory_order_relaxed); }
   // How many claims are running, and so will release their memory by themselves.
   int CountRunningClaims();
 
@@ -133,7 +138,7 @@ class Arbiter {
   void Dispatch(size_t max_waiter_count);
   Pass BeginPass();
   void DecideRequest(Pass& pass, Claim& claim);
-  bool RefuseIfTooLarge(const Pass& pass, Claim& claim);
+  bool RefuseIfTooLarge(Pass& pass, Claim& claim);
   // Holders that have been outside the queue since `stalled_since_ns` count as state of the database.
   bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
                        std::optional<int64_t> stalled_since_ns = {}) const;
@@ -153,6 +158,9 @@ class Arbiter {
   // Returns true if some waiting holder can go on at its own maximum. Exempts one if the leader cannot.
   bool UnblockHolder(const Pass& pass);
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);
+  // The youngest small waiters that cannot be undone, as far as their stacks exceed the pinned share.
+  std::vector<Claim*> ListExcessWaiters() const;
+  void FailAsDeadlocked(Claim& claim);
   HolderSummary SummarizeHolders() const;
   bool ExpectsGrowth(const Pass& pass, const Claim& claim) const;
   // Whether `claim` can have `target_bytes` beside the other budgets.
@@ -172,6 +180,7 @@ class Arbiter {
   std::atomic<int64_t> missing_bytes_{0};
   std::atomic<int64_t> head_bytes_{0};
   std::atomic<int64_t> required_cap_bytes_{0};
+  std::atomic<bool> has_many_pinned_waiters_{false};
 
   std::mutex mutex_;
   ClaimSet holders_;                                  // The claims with a budget. Guarded by mutex_.

@@ -150,14 +150,21 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   Claim* victim = ChooseVictim(pass.blocked_claims, free_bytes + kBonusBytes);
   if (victim->budget_bytes == 0 && blocks_host) return;
   if (victim->budget_bytes == 0) victim = head;
+  // Each of those frees so little that one error in each timeout would stop the database for hours.
+  std::vector<Claim*> victims = ListExcessWaiters();
+  if (victims.empty()) victims = {victim};
+  for (Claim* claim : victims) FailAsDeadlocked(*claim);
+}
+
+void Arbiter::FailAsDeadlocked(Claim& claim) {
   CountRarePath("memory.deadlock");
-  victim->failure =
+  claim.failure =
       Error(sqlstate::kDeadlockDetected, "deadlock detected")
           .WithDetail(
               "Statements that cannot be restarted hold the memory of max_units or of the host, and wait "
               "for each other's memory or locks.")
           .WithHint("Retry the transaction, or raise max_units.");
-  EndWait(*victim, Outcome::kRefused);
+  EndWait(claim, Outcome::kRefused);
 }
 
 Arbiter::HolderSummary Arbiter::SummarizeHolders() const {

@@ -137,6 +137,30 @@ def test_concurrent_results(cluster, database_name, database_url, session_count,
     assert outcomes == {row_count: session_count}
 
 
+def start_growing_queries(loop, sessions, outcomes, midway="abs(0 * n)"):
+    """Each sends 200 KB of rows, and then evaluates `midway` and needs about 8 MB for its last one."""
+    def run_query(session):
+        session.send_query(
+            b"SELECT repeat('x', 1000), CASE WHEN n = 200 THEN (SELECT length(string_agg("
+            b"repeat('x', 800 + n + 0 * m), '')) FROM %s, generate_series(1, 2500) m) END "
+            b"FROM generate_series(1, 200) n" % midway.encode())
+        result = yield
+        outcomes[result.ntuples or result.error_message] += 1
+
+    for session in sessions:
+        loop.start(session, run_query(session))
+
+
+def test_hundreds_of_queries_grow_after_they_have_sent_rows(cluster, database_name, database_url):
+    cluster.resize_database(database_name, 2, 2)
+    loop = RequestLoop()
+    outcomes = collections.Counter()
+    with CapMonitor(cluster, database_name, database_url), open_sessions(database_url, 400) as sessions:
+        start_growing_queries(loop, sessions, outcomes)
+        wait_until(lambda: loop.run_until_quiet(1) == 0 or len(outcomes) > 1, timeout_seconds=200)
+    assert outcomes == {200: 400}
+
+
 def read_rows(session):
     """Returns the rows of the query or COPY that `session` has sent."""
     result = session.get_result()

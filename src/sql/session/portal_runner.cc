@@ -179,6 +179,13 @@ void PinCatalogIfListed(ActiveSession& session, const CachedPlan& plan) {
   }
 }
 
+// True if the portal continues a query that cannot be rerun.
+bool ResumesQuery(const Portal& portal) {
+  if (portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kFetch) return true;
+  return portal.state == Portal::State::kRunning && portal.statement.IsOpen() &&
+         (portal.produced_count > 0 || portal.source == Portal::Source::kCopyOut);
+}
+
 void ResetForRerun(ActiveSession& session, Portal& portal) {
   portal.ReleaseExecution();
   portal.stored_rows.reset();
@@ -195,6 +202,10 @@ Progress RunPortal(ActiveSession& session) {
   Portal& portal = *session.running_portal;
   SessionClient& client = session.data.client;
   if (std::exchange(portal.is_waiting_for_lock, false)) portal.transaction->FinishLockWait();
+  if (ResumesQuery(portal) && !client.ShouldSpillResult() &&
+      !memory::AccountScope::AdmitResumption([&] { return MakeWaitCallbacks(session.data); })) {
+    return Progress::kWaitingForLock;
+  }
   const io::InterruptionScope interruption(&session.data.engine_state);
   const size_t output_mark = client.GetOutputMark();
   const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());

@@ -7,17 +7,20 @@
 
 namespace tusker::sql {
 
+inline memory::WaitCallbacks MakeWaitCallbacks(SessionData& session) {
+  return {
+      .is_interrupted =
+          [&session] { return session.engine_state.GetInterruption() != transaction::Interruption::kNone; },
+      .wake = [&session] { session.client.WakeAfterLockWait(); }};
+}
+
 class StatementRestartScope final : public memory::RestartScope {
  public:
   explicit StatementRestartScope(const Portal& portal) : portal_(portal) {}
 
   // After the preempted statement has been undone. Its client treats the wait as one for a lock.
   Progress StartWait(SessionData& session) {
-    WaitForMemory({.is_interrupted =
-                       [&session] {
-                         return session.engine_state.GetInterruption() != transaction::Interruption::kNone;
-                       },
-                   .wake = [&session] { session.client.WakeAfterLockWait(); }});
+    WaitForMemory(MakeWaitCallbacks(session));
     return Progress::kWaitingForLock;
   }
 
