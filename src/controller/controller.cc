@@ -76,10 +76,12 @@ absl::Status Controller::Start() {
   });
   RunWhileLeading(2 * kSecond, [this] { rebalancer_.MoveDatabasesOffDrainingHosts(); });
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
-  RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(); });
+  RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/false); });
   RunWhileLeading(1 * kSecond, [this] { usage_estimator_.SaveEstimates(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
   if (archives_.IsEnabled()) {
+    // An archive that hangs must not hold up the other purges, or hide those that wait for it.
+    RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/true); });
     RunWhileLeading(1 * kSecond, [this] { archives_.AssignTasks(); });
     RunWhileLeading(500 * kMillisecond, [this] { archives_.SaveCatalog(); });
   }
@@ -124,10 +126,12 @@ void Controller::RunWhileLeading(int64_t interval_ns, std::function<void()> work
   });
 }
 
-void Controller::PurgeDatabases() {
+void Controller::PurgeDatabases(bool checks_archive) {
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kReady) ids.push_back(id);
+    if (record.state == DatabaseState::kDropped) fleet_.StartGraceTimer(record);
+    if (record.state != DatabaseState::kReady && fleet_.NeedsArchiveCheck(record) == checks_archive)
+      ids.push_back(id);
   }
   io::ForEachConcurrently(ids.size(), kMaxConcurrentPurgeCount, [&](size_t index) {
     const absl::Status status = fleet_.PurgeIfDue(

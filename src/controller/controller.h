@@ -55,7 +55,7 @@ class Controller {
   void RunWhileLeading(int64_t interval_ns, std::function<void()> work);
   void HandleLeadershipChange();
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
-  void PurgeDatabases();
+  void PurgeDatabases(bool checks_archive);
 
   const io::Environment environment_;
   const ControllerOptions options_;

@@ -361,14 +361,19 @@ absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt, 
   });
 }
 
-void Fleet::MeasureGracePeriod(const DatabaseRecord& record) {
+void Fleet::StartGraceTimer(const DatabaseRecord& record) {
   const control::DatabaseId id = record.assignment.database_id;
   const int64_t now_ns = io::GetMonotonicNs();
   if (!pending_purges_.contains(id) || pending_purges_.at(id).drop_time_us != record.drop_time_us)
     pending_purges_[id] = {record.drop_time_us, now_ns};
   int64_t& start_ns = pending_purges_.at(id).grace_start_ns;
   start_ns = std::min(start_ns, now_ns - record.elapsed_grace_ns);
-  const int64_t elapsed_ns = now_ns - start_ns;
+}
+
+void Fleet::MeasureGracePeriod(const DatabaseRecord& record) {
+  StartGraceTimer(record);
+  const control::DatabaseId id = record.assignment.database_id;
+  const int64_t elapsed_ns = io::GetMonotonicNs() - pending_purges_.at(id).grace_start_ns;
   if (record.purge_request_time_us != 0 || !store_.IsAudited(id) ||
       record.elapsed_grace_ns >= options_.drop_grace_period_ns ||
       elapsed_ns - record.elapsed_grace_ns <

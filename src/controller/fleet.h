@@ -116,6 +116,12 @@ class Fleet {
   uint64_t MakeGeneration(const DatabaseRecord& record) const;
   // Purges the database if its creation was interrupted, its grace period is over, or a purge is unfinished.
   absl::Status PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archive);
+  // True if PurgeIfDue may call `check_archive`.
+  bool NeedsArchiveCheck(const DatabaseRecord& record) const {
+    return record.state == DatabaseState::kDropped && IsArchived(record);
+  }
+  // For a dropped database. PurgeIfDue calls it too. Never parks.
+  void StartGraceTimer(const DatabaseRecord& record);
   // Returns why the purge of a dropped database is overdue, or an empty text.
   std::string DescribePurgeDelay(const DatabaseRecord& record) const;
   // Whether the compute serves, but commits wait for storage nodes. Returns the reason, or an empty text.

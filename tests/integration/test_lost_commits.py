@@ -15,7 +15,7 @@ from control_plane_support import (
     start_nodes,
     stop_nodes,
 )
-from test_archive import IDS_SQL, get_restore_error, insert_and_archive, read_restored
+from test_archive import IDS_SQL, get_restore_error, get_time, insert_and_archive, read_restored
 from test_fleet_restore import replace_etcd, save_snapshot
 from test_restore_points import insert_until_error, list_copy_states
 
@@ -174,3 +174,13 @@ def test_a_dropped_volume_is_opened_again_if_its_nodes_do_not_know_the_last_comm
     arguments = ("db", "restore", "source", "--at", "now", "--to", "restored")
     restored_url = wait_until(lambda: cluster.run(*arguments, check=False).stdout.strip(), 60)
     assert acknowledged_ids <= set(query_value(restored_url, IDS_SQL))
+
+
+def test_restore_does_not_take_a_namesake_for_a_database_without_an_archive(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    cluster.run("db", "create", "source", "--archive-retention", "0")
+    create_with_row(cluster, "staging")
+    moment = get_time()
+    cluster.drop_database("source")
+    cluster.run("db", "rename", "staging", "source")
+    assert "no database" in get_restore_error(cluster, moment)
