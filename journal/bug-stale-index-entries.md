@@ -19,6 +19,7 @@ changed result.
 **Partial indexes.** That left the entry if both the key and the predicate gave other results: nothing showed that a row outside the predicate had one.
 A scan for each such row would make deletes quadratic. So an index whose predicate calls a routine has a reverse tree from the row's key to the entry's,
 and its writers compute nothing to erase an entry. That about doubles such an index's size and writes (not measured), and adds a field to its descriptor.
-One that an earlier release built is rebuilt after the upgrade if a key calls a routine too. Without a reverse tree, its writers compute the key outside the predicate too, ignoring a data error.
+One that an earlier release built is rebuilt after the upgrade if a key calls a routine too. Without a reverse tree, its writers compute a key without routines outside the predicate too, ignoring a data error.
+They once did so for any key, and an ignored error left a half-written row if the routine had written (found by the independent test of clients).
 
 **Test.** `tests/differential/scripts/changed_index_functions.sql`.

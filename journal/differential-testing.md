@@ -40,7 +40,7 @@ PostgreSQL failed with 53100.
 Commit da9f80e, whose product code is the final one for SQL, ran seeds 30000 to 30999 in 4 minutes on 32 connections: 1,000,100 generated
 statements, no crash and no different rows. The only difference was that same invalid statement (seed 30275). It names a column that does not
 exist, which Tusker reports (42703). PostgreSQL reports that the name is ambiguous (42702), apparently while it searches the other operand of the
-EXCEPT for a hint.
+EXCEPT for a hint. The binder now does the same, and the test no longer accepts that difference.
 
 ## What earlier runs found
 

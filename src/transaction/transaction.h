@@ -287,6 +287,9 @@ class Transaction {
   // True if the current statement wrote the newest version: "cannot affect row a second time".
   // If `is_nested` is not null, it receives whether a nested statement made the first of those writes.
   bool IsWrittenByCurrentStatement(TreeId tree, std::string_view key, bool* is_nested = nullptr);
+  // True if this transaction has written the entry in a later command than `command`, as a statement does
+  // that was nested after GetCommand returned that.
+  bool IsWrittenAfterCommand(TreeId tree, std::string_view key, uint32_t command);
   // Both require that LockRow has locked the row: with kUpdate for a delete or a change to a unique column,
   // otherwise with at least kNoKeyUpdate. `is_moved` says that the row is inserted again under another key.
   void Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column = false);

@@ -245,6 +245,13 @@ bool Transaction::FindDuplicate(TreeId tree, std::string_view key, RowBuffer* du
   }
 }
 
+bool Transaction::IsWrittenAfterCommand(TreeId tree, std::string_view key, uint32_t command) {
+  RowBuffer row;
+  VersionTrail trail;
+  FindVersion(tree, key, {GetStatement().snapshot_, id_, command + 1}, /*columns=*/0, row, trail);
+  return trail.has_hidden_own_version;
+}
+
 bool Transaction::IsWrittenByCurrentStatement(TreeId tree, std::string_view key, bool* is_nested) {
   const Statement& statement = GetStatement();
   if (statement.attempt_.write_count == 0) return false;

@@ -37,10 +37,7 @@ def get_symptom(difference: Difference) -> tuple[typing.Optional[str], ...]:
 
 
 def is_reference_limitation(difference: Difference) -> bool:
-    # While it looks for a hint about a dropped column, PostgreSQL can find that name ambiguous.
-    if (difference.expected.sqlstate, difference.actual.sqlstate) == ("42702", "42703"):
-        return True
-    # It cannot plan a FULL JOIN whose equality it has simplified away.
+    # PostgreSQL cannot plan a FULL JOIN whose equality it has simplified away.
     return difference.expected.message.startswith("ERROR:  FULL JOIN is only supported")
 
 

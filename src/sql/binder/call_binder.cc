@@ -5,6 +5,7 @@
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/functions/resolve.h"
+#include "sql/functions/unsupported_names.h"
 
 namespace tusker::sql {
 namespace {
@@ -41,6 +42,12 @@ CallBinder::Expressions CallBinder::BindCallArguments(std::string_view name, con
   if (syntax.arguments.size() > kMaxArgumentCount) {
     ThrowAt(syntax.location, sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
             kMaxArgumentCount);
+  }
+  if (std::ranges::count(syntax.arguments, ast::ExpressionKind::kNamedArgument, &ast::Expression::kind) > 0 &&
+      FindFunctions(name).empty()) {
+    RejectUnsupportedFunction(name);
+    ThrowAt(syntax.location, sqlstate::kUndefinedFunction, "function {} with these arguments does not exist",
+            name);
   }
   constexpr size_t kCount = std::size(kMakeIntervalParameters);
   if (name != "make_interval" || syntax.arguments.size() > kCount)

@@ -164,6 +164,7 @@ void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQ
     cte->non_recursive_term = left;
     cte->state = CteEntry::State::kInRecursiveTerm;
   }
+  scope_->left_operand = left;
   BoundQuery* right = binder_.queries.BindQuery(*syntax.right, {.keeps_unknown = true});
   if (left->visible_count != right->visible_count) {
     ThrowError(sqlstate::kSyntaxError, "each {} query must have the same number of columns", name);

@@ -29,6 +29,21 @@ const Table* GetStoredTable(const VisibleRelation& relation) {
   return relation.from != nullptr && relation.from->kind == FromKind::kTable ? relation.from->table : nullptr;
 }
 
+// For a column that was not found. PostgreSQL then also searches the subqueries that the reference cannot
+// see, and reports a name that one of them has twice as ambiguous.
+void RequireNoRepeatedName(const Scope* scope, std::string_view name, int location) {
+  for (; scope != nullptr; scope = scope->parent) {
+    bool is_repeated = std::ranges::any_of(scope->relations, [&](const VisibleRelation& relation) {
+      return relation.from != nullptr && std::ranges::count(relation.columns, name, &VisibleColumn::name) > 1;
+    });
+    if (const BoundQuery* operand = scope->left_operand)
+      is_repeated |=
+          std::ranges::count(operand->outputs.first(operand->visible_count), name, &BoundOutput::name) > 1;
+    if (is_repeated)
+      ThrowAt(location, sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+  }
+}
+
 }  // namespace
 
 BoundExpression* NameResolver::UseColumn(const VisibleColumn& column, int location) {
@@ -291,6 +306,7 @@ BoundExpression* NameResolver::BindColumn(const ast::Expression& syntax) {
     const VisibleRelation& relation = GetRelation(syntax.names.first(syntax.names.size() - 1), location);
     RecordColumn(syntax, relation);
     if (BoundExpression* column = FindColumnInRelation(relation, name, location)) return column;
+    RequireNoRepeatedName(scope_, name, location);
     ThrowAt(location, sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation.name, name);
   }
   for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
@@ -301,6 +317,7 @@ BoundExpression* NameResolver::BindColumn(const ast::Expression& syntax) {
   }
   if (const VisibleRelation* relation = FindRelation(syntax.names, location))
     return MakeWholeRow(*relation, syntax);
+  RequireNoRepeatedName(scope_, name, location);
   ThrowAt(location, sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
 }
 

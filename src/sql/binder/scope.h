@@ -141,7 +141,8 @@ struct Scope {
   int nullable_side_depth = 0;  // How many outer joins have the item being bound on their nullable side.
 
   Namespace relations;
-  std::vector<CteEntry> ctes;  // Complete before the first is bound, so pointers are stable.
+  const BoundQuery* left_operand = nullptr;  // Of a set operation, once it is bound.
+  std::vector<CteEntry> ctes;                // Complete before the first is bound, so pointers are stable.
   std::vector<BoundCte*> bound_ctes;
   std::span<const ast::Window> named_windows;
 

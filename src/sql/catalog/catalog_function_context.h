@@ -57,6 +57,10 @@ class CatalogFunctionContext : public FunctionContext {
   int64_t AdvanceSequence(Oid sequence) override;
   void SetSequenceValue(Oid sequence, int64_t value, bool is_called) override;
 
+  // The referential actions that are running. PostgreSQL runs each in a trigger, so pg_trigger_depth counts
+  // them.
+  uint32_t referential_action_depth = 0;
+
  protected:
   // Throws 42501 unless the current role has one of the privileges.
   const Table& GetSequence(Oid sequence, uint16_t sufficient_privileges);

@@ -155,8 +155,13 @@ class Interpreter {
       case Kind::kReturnQuery:
         queries_.AddRows(statement.query, *invocation_.result_set);
         break;
-      case Kind::kReturnFirstRow:
-        return queries_.ReadFirstRow(statement.query, result_) ? Flow::kReturn : Flow::kNext;
+      case Kind::kReturnFirstRow: {
+        const bool has_row = queries_.ReadFirstRow(statement.query, result_);
+        const RowField single_field{"", program_.result_type};
+        const RowShape fields = invocation_.result_fields;
+        RequireAssignableColumns(result_.fields, fields.empty() ? RowShape(&single_field, 1) : fields);
+        return has_row ? Flow::kReturn : Flow::kNext;
+      }
       case Kind::kRaise:
         Raise(statement);
         break;

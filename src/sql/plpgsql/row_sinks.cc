@@ -109,6 +109,20 @@ void RequireSameTypes(RowShape fields, RowShape expected, FunctionContext& conte
   }
 }
 
+void RequireAssignableColumns(RowShape columns, RowShape expected) {
+  const auto is_assignable = [](const RowField& column, const RowField& field) {
+    return column.type.oid == field.type.oid || FindCast(column.type, field.type, CastContext::kAssignment);
+  };
+  if (IsSingleRecord(columns) || IsSingleRecord(expected) ||
+      std::ranges::equal(columns, expected, is_assignable))
+    return;
+  throw Error(sqlstate::kInvalidFunctionDefinition, "return type mismatch in function")
+      .WithDetail(columns.size() != expected.size()
+                      ? fmt::format("The final statement returns {} columns, but {} are expected.",
+                                    columns.size(), expected.size())
+                      : "A column of the final statement has no assignment cast to its result type.");
+}
+
 void FirstRowSink::Start(RowShape columns) {
   row_ = {CopyRowShape(columns, arena_), arena_.NewArray<Value>(columns.size())};
   row_count_ = 0;
@@ -154,7 +168,14 @@ void ResultSet::AddResult(RowShape fields, const Value* values) {
 
 void ResultSet::Start(RowShape columns) {
   query_columns_ = columns;
-  if (!allows_casts_) RequireSameTypes(columns, fields_, functions_);
+  if (allows_casts_) {
+    RequireAssignableColumns(columns, fields_);
+  } else if (columns.size() != fields_.size() && !IsSingleRecord(columns) && !IsSingleRecord(fields_)) {
+    ThrowResultMismatch(
+        fmt::format("The query has {} columns, but {} are expected.", columns.size(), fields_.size()));
+  } else {
+    RequireSameTypes(columns, fields_, functions_);
+  }
   if (query_start_index_ == store_.GetRecordCount()) return;
   discarded_ranges_.emplace_back(query_start_index_, store_.GetRecordCount());
   BeginQuery(allows_casts_);

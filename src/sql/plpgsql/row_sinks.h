@@ -38,6 +38,10 @@ std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape
 // Throws 42804 if a field's type differs from the expected one. Does not compare the counts.
 void RequireSameTypes(RowShape fields, RowShape expected, FunctionContext& context);
 
+// For the last query of an SQL function, which DDL may have changed since its creation. Throws 42P13 unless
+// ConvertResultRow can convert its rows.
+void RequireAssignableColumns(RowShape columns, RowShape expected);
+
 // Keeps the first row in an arena, and counts the rows up to a limit.
 class FirstRowSink final : public RowSink {
  public:

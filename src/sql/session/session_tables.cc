@@ -236,7 +236,8 @@ Value TerminateBackendAndWait(const FunctionCall& call, const Value* arguments) 
 
 Value GetTriggerDepth(const FunctionCall& call, const Value* /*arguments*/) {
   const RoutineCall* routine = static_cast<SessionContext&>(call.context).GetSession().routine_call;
-  return Value::FromInteger(routine != nullptr ? routine->GetTriggerDepth() : 0);
+  return Value::FromInteger((routine != nullptr ? routine->GetTriggerDepth() : 0) +
+                            static_cast<CatalogFunctionContext&>(call.context).referential_action_depth);
 }
 
 constexpr Function kFunctions[] = {

@@ -1,5 +1,6 @@
 #include "sql/table/constraint_events.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
@@ -192,6 +193,8 @@ class EventHandler {
   // The action runs as the child's owner, with its BEFORE triggers, defaults and checks. A temporary table
   // that another role has created must not give that role's code the rights of the database's owner.
   void ChangeChildren(ReferentialAction action, ConstraintEventQueue& queue) {
+    ++context_.functions.referential_action_depth;
+    const absl::Cleanup end_action = [this] { --context_.functions.referential_action_depth; };
     const bool is_owned =
         !IsTemporarySchema(*snapshot_, child_->schema_oid) || child_->creator_role_oid == kOwnerRoleOid;
     const bool depends_on_role = !child_->triggers.empty() || !program_->checks.empty() ||

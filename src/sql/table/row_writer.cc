@@ -180,7 +180,8 @@ bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view ke
   const bool has_entry = program_->EncodeEntry(index, state, key, old_entry_);
   if (!index.calls_routines || !index.index->is_valid) return has_entry;
   if (!has_entry) {
-    if (!index.does_predicate_call_routines) return false;
+    // A routine in the key could write before it fails. Such an index is outdated, and is rebuilt anyway.
+    if (!index.does_only_predicate_call_routines) return false;
     // An earlier release built this index. The predicate may have held when the row was written, unless the
     // row's key cannot be computed.
     try {
@@ -405,12 +406,13 @@ bool RowWriter::FireBeforeUpdate(const TriggerEvent& event, RowView old_row, std
 }
 
 // A trigger, or a function in a constraint, may have changed the locked row. Writing from `old_row` would
-// then leave wrong index entries.
-void RowWriter::RequireCurrentVersion(std::string_view key, RowView old_row) {
+// then leave wrong index entries. As in PostgreSQL, a write of equal values since `start_command` counts too.
+void RowWriter::RequireCurrentVersion(std::string_view key, RowView old_row, uint32_t start_command) {
   if (!context_->transaction.HasNestedWrites()) return;
   transaction::RowBuffer current;
   if (!context_->transaction.Get(program_->table.tree_id, key, current, {.view = ReadView::kLatest}) ||
-      current.GetRow().GetBytes() != old_row.GetBytes()) {
+      current.GetRow().GetBytes() != old_row.GetBytes() ||
+      context_->transaction.IsWrittenAfterCommand(program_->table.tree_id, key, start_command)) {
     ThrowTriggeredDataChange();
   }
 }
@@ -420,10 +422,11 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   transaction::Transaction& transaction = context_->transaction;
   const transaction::TreeId tree = program_->table.tree_id;
   const TriggerEvent event{trigger_type::kUpdate, assigned_columns};
+  const uint32_t start_command = transaction.GetCommand();
   if (triggers_ != nullptr && !FireBeforeUpdate(event, old_row, new_row)) return false;
   CompleteUpdatedRow(old_row, new_row,
                      triggers_ != nullptr ? program_->trigger_assigned_columns : assigned_columns);
-  RequireCurrentVersion(key, old_row);
+  RequireCurrentVersion(key, old_row, start_command);
   // A column that stays missing does not look changed to a transaction that wants to advance its snapshot.
   size_t column_count = new_row.size();
   while (column_count > old_row.GetColumnCount() && is_changed_[column_count - 1] == 0) --column_count;
@@ -488,11 +491,12 @@ void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
 }
 
 bool RowWriter::Delete(std::string_view key, RowView old_row) {
+  const uint32_t start_command = context_->transaction.GetCommand();
   arena_.Reset();
   program_->DecodeRow(old_row, old_values_);
   if (triggers_ != nullptr && !triggers_->FireBeforeRow(*program_, {trigger_type::kDelete}, old_values_, {}))
     return false;
-  RequireCurrentVersion(key, old_row);
+  RequireCurrentVersion(key, old_row, start_command);
   context_->transaction.Delete(program_->table.tree_id, key);
   const auto prefetch = [&](buffer::BufferPool& pool) {
     for (const IndexProgram& index : program_->secondary_indexes)

@@ -51,7 +51,7 @@ class RowWriter {
   void CompleteUpdatedRow(transaction::RowView old_row, std::span<Value> new_row,
                           std::span<const int> assigned_columns);
   bool FireBeforeUpdate(const TriggerEvent& event, transaction::RowView old_row, std::span<Value> new_row);
-  void RequireCurrentVersion(std::string_view key, transaction::RowView old_row);
+  void RequireCurrentVersion(std::string_view key, transaction::RowView old_row, uint32_t start_command);
   void EncodeRow(std::span<const Value> row);
   void PrefetchForInsert(buffer::BufferPool& pool, std::span<const Value> row);
   void PrepareKey(std::span<const Value> row);

@@ -134,8 +134,9 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context)
     program.input_columns.insert(program.input_columns.end(), program.predicate_columns.begin(),
                                  program.predicate_columns.end());
   }
-  program.does_predicate_call_routines = statement_->routine_calls.size() > call_count_after_keys;
   program.calls_routines = statement_->routine_calls.size() > earlier_call_count;
+  program.does_only_predicate_call_routines =
+      program.calls_routines && call_count_after_keys == earlier_call_count;
   return program;
 }
 

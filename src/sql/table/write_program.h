@@ -34,7 +34,7 @@ struct IndexProgram {
   // Whether a foreign key could reference it, so that changing its columns needs a FOR UPDATE lock.
   bool is_referenceable = false;
   bool calls_routines = false;  // In a key or the predicate. See stale_entry_finder.h.
-  bool does_predicate_call_routines = false;
+  bool does_only_predicate_call_routines = false;
   const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
 
   // Whether deferrable_key forbids another row with this row's key.

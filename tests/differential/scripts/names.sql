@@ -60,3 +60,11 @@ SELECT 'abcdef'::varchar(4);
 SELECT a.*, count(*) FROM a JOIN b USING (id) GROUP BY a.id;
 SELECT 1 OPERATOR(pg_catalog.+) 2, pg_catalog.abs(-1), 'a' COLLATE pg_catalog.default < 'b';
 SELECT id FROM a ORDER BY id USING >;
+
+-- A missing column counts as ambiguous if a subquery that the reference cannot see has that name twice.
+SELECT 1 AS twice, 2 AS twice EXCEPT SELECT twice, 2;
+SELECT 1 AS twice, 2 AS twice UNION SELECT 1, 2 EXCEPT SELECT g.twice, 2 FROM generate_series(1, 2) g;
+SELECT 1 AS twice, 2 AS twice EXCEPT SELECT other, 2;
+SELECT g.twice FROM generate_series(1, 2) g, (SELECT 1 AS twice, 2 AS twice) s;
+SELECT twice, 2 EXCEPT SELECT 1 AS twice, 2 AS twice;
+SELECT missing_function(a => 1);

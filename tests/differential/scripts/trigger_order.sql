@@ -38,3 +38,27 @@ DELETE FROM tree WHERE id = 1;
 SELECT take_log();
 TRUNCATE tree, g;
 SELECT take_log();
+
+-- pg_trigger_depth counts a referential action, in a trigger's condition and in a BEFORE trigger's body.
+CREATE TABLE folder (id int PRIMARY KEY);
+CREATE TABLE page (id int PRIMARY KEY REFERENCES folder ON DELETE CASCADE ON UPDATE CASCADE);
+CREATE TABLE line (id int REFERENCES page ON DELETE SET NULL ON UPDATE CASCADE);
+CREATE TABLE depth_log (entry text);
+CREATE FUNCTION log_depth() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO depth_log VALUES (concat_ws(' ', TG_NAME, TG_TABLE_NAME, TG_OP, pg_trigger_depth()));
+  RETURN coalesce(NEW, OLD);
+END $$;
+CREATE TRIGGER before_row BEFORE UPDATE OR DELETE ON page FOR EACH ROW EXECUTE FUNCTION log_depth();
+CREATE TRIGGER before_row BEFORE UPDATE ON line FOR EACH ROW EXECUTE FUNCTION log_depth();
+CREATE TRIGGER after_row AFTER UPDATE OR DELETE ON page FOR EACH ROW EXECUTE FUNCTION log_depth();
+CREATE TRIGGER if_direct AFTER UPDATE OR DELETE ON page FOR EACH ROW WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION log_depth();
+CREATE TRIGGER if_direct_statement AFTER DELETE ON page WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION log_depth();
+INSERT INTO folder VALUES (1), (2);
+INSERT INTO page VALUES (1), (2);
+INSERT INTO line VALUES (1), (2);
+UPDATE folder SET id = 3 WHERE id = 1;
+DELETE FROM folder WHERE id = 3;
+DELETE FROM depth_log RETURNING *;
+DELETE FROM page;
+SELECT *, pg_trigger_depth() FROM depth_log;

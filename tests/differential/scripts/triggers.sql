@@ -144,3 +144,25 @@ DELETE FROM steps USING (VALUES (1), (2)) AS chosen (id) WHERE chosen.id = steps
 WITH chosen AS MATERIALIZED (SELECT generate_series(1, 2) AS id) DELETE FROM steps WHERE id IN (TABLE chosen);
 DO 'BEGIN DELETE FROM steps USING (VALUES (1), (2)) AS chosen (id) WHERE chosen.id = steps.id; END';
 SELECT * FROM steps;
+
+-- A BEFORE trigger's write of its own row counts even if it changes no value.
+CREATE TABLE touched (id int PRIMARY KEY, note text);
+INSERT INTO touched VALUES (1, 'a'), (2, 'b');
+CREATE FUNCTION touch_first() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE touched SET note = note WHERE id = 1;
+  RETURN coalesce(NEW, OLD);
+END $$;
+CREATE TRIGGER touch_first BEFORE UPDATE OR DELETE ON touched FOR EACH ROW WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION touch_first();
+UPDATE touched SET note = 'c' WHERE id = 1;
+DELETE FROM touched WHERE id = 1;
+UPDATE touched SET note = 'c' WHERE id = 2;
+
+-- An SQL function's final statement must still match its result type after DDL, even if it gives no row.
+CREATE FUNCTION find_touched() RETURNS touched LANGUAGE sql BEGIN ATOMIC SELECT * FROM touched WHERE false; END;
+CREATE FUNCTION list_touched() RETURNS SETOF touched LANGUAGE sql AS 'SELECT id, note FROM touched WHERE false';
+CREATE FUNCTION query_touched() RETURNS SETOF touched LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT 1, note FROM touched WHERE false; END';
+ALTER TABLE touched ADD extra int;
+SELECT * FROM find_touched();
+SELECT * FROM list_touched();
+SELECT * FROM query_touched();
