@@ -137,13 +137,13 @@ def test_concurrent_results(cluster, database_name, database_url, session_count,
     assert outcomes == {row_count: session_count}
 
 
-def start_growing_queries(loop, sessions, outcomes, midway="abs(0 * n)"):
-    """Each sends 200 KB of rows, and then evaluates `midway` and needs about 8 MB for its last one."""
+def start_growing_queries(loop, sessions, outcomes, midway="abs(0 * n)", megabytes=2.5):
+    """Each sends 200 KB of rows. Its last row evaluates `midway`, and needs several times `megabytes`."""
     def run_query(session):
         session.send_query(
             b"SELECT repeat('x', 1000), CASE WHEN n = 200 THEN (SELECT length(string_agg("
-            b"repeat('x', 800 + n + 0 * m), '')) FROM %s, generate_series(1, 2500) m) END "
-            b"FROM generate_series(1, 200) n" % midway.encode())
+            b"repeat('x', 800 + n + 0 * m), '')) FROM %s, generate_series(1, %d) m) END "
+            b"FROM generate_series(1, 200) n" % (midway.encode(), int(megabytes * 1000)))
         result = yield
         outcomes[result.ntuples or result.error_message] += 1
 

@@ -3,10 +3,8 @@
 import contextlib
 import hashlib
 import select
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 from fault_support import FaultShim
 from test_memory_progress import STALL_TIMEOUT_SECONDS, connect, get_value, make_aggregate, open_sessions
@@ -37,17 +35,18 @@ def test_paused_readers_whose_results_exceed_the_disk_get_every_row(start_cluste
     shim.set_fault("free-bytes", 20 * 2**20)
     query = "SELECT n, repeat(md5(n::text), 6250) FROM generate_series(1, 500) n"
 
-    def run_large_statements(deadline):
-        with psycopg.connect(url, autocommit=True) as connection:
-            while time.monotonic() < deadline:
-                connection.execute("SELECT length(repeat(md5(random()::text), 250000)), pg_sleep(0.1)")
+    def run_large_statement(_):
+        with connect(url) as connection:
+            connection.execute(
+                "SELECT repeat('x', 25000000 + n) < pg_sleep(2)::text FROM generate_series(0, 0) n")
 
     with contextlib.closing(WireClient(url)) as reader, contextlib.closing(WireClient(url)) as copier:
         for client, text in ((reader, query), (copier, f"COPY ({query}) TO STDOUT")):
             client.send(make_query(text))
             assert select.select([client.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
-        with ThreadPoolExecutor(6) as executor:
-            list(executor.map(run_large_statements, [time.monotonic() + 4] * 6))
+        # Only one fits at a time, so memory is short for 4 s.
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(run_large_statement, range(3)))
         assert read_row_ids(reader) == (list(range(1, 501)), "TCZ")
         assert read_row_ids(copier) == (list(range(1, 501)), "HcCZ")
 

@@ -18,8 +18,11 @@ def test_hundreds_of_queries_send_rows_then_wait_and_then_grow(start_cluster):
     loop = RequestLoop()
     outcomes = collections.Counter()
     with connect(url) as holder, open_sessions(url, session_count) as sessions:
+        start_growing_queries(loop, sessions[:1], outcomes, megabytes=8)
+        if loop.run_until_quiet(60) > 0 or not outcomes.pop(200, 0):
+            pytest.fail(f"one query does not fit by itself: {outcomes}")
         holder.execute("SELECT pg_advisory_lock(0)")
-        start_growing_queries(loop, sessions, outcomes, midway="pg_advisory_xact_lock_shared(0 * n)")
+        start_growing_queries(loop, sessions, outcomes, "pg_advisory_xact_lock_shared(0 * n)", megabytes=8)
         waiter_query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
         wait_until(lambda: loop.run_until_quiet(0.1) and get_value(holder, waiter_query) == session_count, 60)
         holder.execute("SELECT pg_advisory_unlock(0)")
