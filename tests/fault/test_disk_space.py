@@ -11,6 +11,7 @@ from support.cluster import wait_until
 @pytest.mark.parametrize("value_bytes, statement", [
     (8000, "drop table filler"),
     (16000, "delete from filler"),
+    (100000, "rollback"),
     (1000000, "update filler set value = ''")])
 def test_removed_large_values_give_their_disk_space_back(start_cluster, value_bytes, statement):
     flags = ["--redo-memory-mib=8", "--retained-log-mib=0"]
@@ -21,7 +22,10 @@ def test_removed_large_values_give_their_disk_space_back(start_cluster, value_by
         return sum(path.stat().st_blocks for path in directory.iterdir()) / 2048
 
     with psycopg.connect(cluster.create_database("shop"), autocommit=True) as connection:
-        connection.execute(f"create table filler as select repeat('x', {value_bytes}) as value "
+        # A table that the transaction has created would be dropped as a whole.
+        load = ("create table filler (value text); commit; begin; insert into filler"
+                if statement == "rollback" else "create table filler as")
+        connection.execute(f"{load} select repeat('x', {value_bytes}) as value "
                            f"from generate_series(1, {56_000_000 // value_bytes})")
         wait_until(lambda: measure_mib() > 45, 120)
         connection.execute(statement)

@@ -187,16 +187,18 @@ size_t VersionWriter::InsertCovered(const WriteOrigin& origin, TreeId tree, std:
 void VersionWriter::RevertNewest(btree::EntryEditor& editor) {
   const btree::Entry entry = editor.GetEntry();
   const VersionHeader header = GetHeader(entry);
+  const buffer::OverflowReference newest_overflow = entry.overflow;
+  buffer::OverflowDisposal disposal(pool_);
   if (!header.Has(VersionHeader::kHasPrevious)) {
-    EraseEntry(editor);
+    editor.Erase();
+    if (!newest_overflow.IsEmpty()) disposal.Detach(editor.GetMiniTransaction(), newest_overflow);
     editor.Commit();
-    return;
+    return disposal.FreePages();
   }
   std::string record_buffer;
   const UndoRecord record = undo_logs_.Read(header.link, record_buffer);
   TUSKER_CHECK(record.writer == header.writer);
   std::string value(entry.value);
-  const buffer::OverflowReference newest_overflow = entry.overflow;
   buffer::OverflowReference overflow = entry.overflow;
   record.RestorePreviousValue(value, overflow);
   if (!editor.Reserve(value.size(), !overflow.IsEmpty())) return;
@@ -204,7 +206,7 @@ void VersionWriter::RevertNewest(btree::EntryEditor& editor) {
   buffer::MiniTransaction& mini_transaction = editor.GetMiniTransaction();
   if (record.Has(UndoRecord::kOwnsOverflow)) UndoLogs::TakeOverflow(mini_transaction, header.link);
   if (newest_overflow != overflow && !newest_overflow.IsEmpty()) {
-    buffer::FreeOverflow(mini_transaction, newest_overflow);
+    disposal.Detach(mini_transaction, newest_overflow);
   }
   editor.Put(value, overflow);
   if (record.previous_header.Has(VersionHeader::kDeleted)) {
@@ -212,6 +214,7 @@ void VersionWriter::RevertNewest(btree::EntryEditor& editor) {
     if (transactions_.IsSettled(record.previous_header.writer, horizon)) EraseEntry(editor);
   }
   editor.Commit();
+  disposal.FreePages();
 }
 
 void VersionWriter::RevertWhile(TreeId tree, std::string_view key, HeaderPredicate should_revert) {
