@@ -19,6 +19,9 @@ TYPES = {
 }
 CONDITIONS = ["others", "others", "unique_violation OR raise_exception", "data_exception", "no_data_found",
               "integrity_constraint_violation", "SQLSTATE 'AB123'"]
+HANDLER_START = """DECLARE object_name text; hint text; BEGIN
+GET STACKED DIAGNOSTICS object_name = TABLE_NAME, hint = PG_EXCEPTION_HINT;
+trace := concat(trace, SQLSTATE, object_name, hint = 'own'); END;"""
 
 
 @dataclasses.dataclass
@@ -103,6 +106,8 @@ class BodyGenerator:
             "int": [
                 lambda: f"({value('int')} {self.random.choice('+-*')} {value('int')})",
                 lambda: f"length({value('text')})",
+                lambda: f"({self.draw_call(scope, ['row'], False) or self.draw_literal('row')}).{column}",
+                lambda: "pg_trigger_depth()",
                 lambda: f"({value('array')})[{self.draw_key(scope)} % 3]",
                 lambda: f"(SELECT {column} FROM item WHERE id = {self.draw_key(scope)})",
                 lambda: f"(SELECT sum({column})::int FROM item WHERE price >= {self.draw_key(scope)})",
@@ -114,6 +119,7 @@ class BodyGenerator:
                 lambda: f"{self.random.choice(['lower', 'upper'])}({value('text')})",
                 lambda: f"({value('int')})::text",
                 lambda: "current_setting('app.mode')",
+                lambda: f"(to_jsonb({value('row')}) ->> '{column}')",
                 lambda: f"(SELECT label::text FROM item WHERE id = {self.draw_key(scope)})",
                 call, call,
             ],
@@ -153,6 +159,10 @@ class BodyGenerator:
                 f"UPDATE sale SET amount = amount + {number} WHERE id = {key}",
                 f"UPDATE sale SET item_id = {other_key} WHERE id = {key}",
                 f"DELETE FROM sale WHERE id = {key}",
+                f"INSERT INTO sale (id, item_id) SELECT id + 8, id FROM item WHERE id >= {key} ORDER BY id",
+                f"WITH removed AS (DELETE FROM item WHERE id = {key} RETURNING *) "
+                f"INSERT INTO sale (id, amount) SELECT {other_key}, stock FROM removed",
+                f"UPDATE sale SET (amount, item_id) = (SELECT {number}, {other_key}) WHERE id = {key}",
             ])
         insert = f"INSERT INTO item (id, stock, label) VALUES ({key}, {number}, {text})"
         return self.random.choice([
@@ -164,6 +174,7 @@ class BodyGenerator:
             f"UPDATE item SET id = {other_key} WHERE id = {key}",
             f"UPDATE cheap_item SET stock = {number} WHERE id = {key}",
             f"DELETE FROM item WHERE id = {key}",
+            f"WITH sold AS (INSERT INTO sale (id, item_id) VALUES ({other_key}, {key})) {insert}",
         ])
 
     def draw_query(self, scope: Scope, columns: str) -> str:
@@ -195,7 +206,7 @@ class BodyGenerator:
         declarations, scope = self.draw_declarations(scope, self.random.randint(0, 2))
         lines = ["DECLARE", *declarations, "BEGIN", self.draw_statements(scope, depth, 3)]
         if self.random.random() < 0.75:
-            lines += [f"EXCEPTION WHEN {self.random.choice(CONDITIONS)} THEN", "trace := trace || SQLSTATE;",
+            lines += [f"EXCEPTION WHEN {self.random.choice(CONDITIONS)} THEN", HANDLER_START,
                       self.draw_statements(scope.extend({}, is_in_handler=True), 0)]
         return "\n".join([*lines, "END;"])
 
@@ -207,6 +218,10 @@ class BodyGenerator:
             (f"{index} int;", f"FOREACH {index} IN ARRAY {self.draw_value(scope, 'array', 1)}", "int"),
             (f"{index} record;", f"FOR {index} IN {self.draw_query(scope, '*')} LIMIT 2", "row"),
             (f"{index} item;", f"FOR {index} IN {self.draw_query(scope, '*')} LIMIT 2", "row"),
+            (f"{index} record;", f"FOR {index} IN EXECUTE 'SELECT * FROM item WHERE id >= $1 ORDER BY id "
+                                 f"LIMIT 2' USING {self.draw_key(scope)}", "row"),
+            (f"bound_{index} CURSOR (first int) FOR SELECT * FROM item WHERE id >= first ORDER BY 1 LIMIT 2;",
+             f"FOR {index} IN bound_{index}({self.draw_key(scope)})", "row"),
         ])
         body = self.draw_statements(scope.extend({index: kind}, loop_depth=scope.loop_depth + 1), depth)
         return f"DECLARE {declaration} BEGIN {header} LOOP\n{body}\nEND LOOP; trace := trace || FOUND; END;"
@@ -261,13 +276,17 @@ class BodyGenerator:
             return f"trace := concat(trace, ' ', {self.draw_result(scope, self.random.choice(list(TYPES)))});"
 
         def raise_error() -> str:
-            errors = ["RAISE 'stop'", "RAISE SQLSTATE 'AB123'", "RAISE division_by_zero", "ASSERT false"]
+            errors = ["RAISE 'stop'", "RAISE SQLSTATE 'AB123'", "RAISE division_by_zero", "ASSERT false",
+                      "RAISE no_data_found USING HINT = 'own', TABLE = trace"]
             error = "RAISE" if scope.is_in_handler else self.random.choice(errors)
             return f"IF {condition()} THEN {error}; END IF;"
 
         alternatives = [append_trace] * 3 + [lambda: self.draw_assignment(scope)] * 4 + [raise_error]
         if scope.is_writable:
             alternatives += [lambda: self.draw_write_statement(scope)] * 3 + [call_procedure]
+            alternatives.append(lambda: self.random.choice([
+                "SET CONSTRAINTS ALL DEFERRED;", "SET LOCAL app.mode = 'local';", "SET app.mode = 'session';",
+                f"PERFORM {self.draw_result(scope, 'text')} FROM item WHERE id = {self.draw_key(scope)};"]))
         if scope.loop_depth > 0:
             alternatives.append(lambda: f"{self.random.choice(['EXIT', 'CONTINUE'])} WHEN {condition()};")
         if make_return := scope.make_return:

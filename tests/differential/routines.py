@@ -11,13 +11,15 @@ SETUP = [
     "CREATE TABLE log (position serial, entry text)",
     "CREATE VIEW cheap_item AS SELECT id, stock FROM item WHERE price < 5",
     "INSERT INTO item SELECT g, g, g, 'É' || g FROM generate_series(1, 5) g",
+    "CREATE VIEW report AS SELECT id, label::text AS shown FROM item",
     "CREATE SCHEMA other",
     "CREATE TABLE other.item (id int PRIMARY KEY, price int, stock bigint, label text)",
     "INSERT INTO other.item SELECT g, 9, 8, 'other' FROM generate_series(0, 3) g",
 ]
 # A referential action changes at most one row, because item_id is unique.
 CREATE_SALE = """CREATE TABLE sale (id int PRIMARY KEY, amount int DEFAULT 1,
-    item_id int UNIQUE REFERENCES item ON DELETE {} ON UPDATE {})"""
+    item_id int UNIQUE REFERENCES item ON DELETE {} ON UPDATE {} {},
+    code int GENERATED ALWAYS AS (id + item_id) STORED)"""
 STATE_QUERIES = [
     "SELECT * FROM public.item",
     "SELECT * FROM other.item",
@@ -42,13 +44,15 @@ class RoutineGenerator:
 
     def draw_setup(self) -> list[str]:
         actions = self.random.choices(["CASCADE", "CASCADE", "SET NULL", "NO ACTION"], k=2)
-        return [*SETUP, CREATE_SALE.format(*actions), "INSERT INTO sale VALUES (1, 1, 1), (2, 2, 3)"]
+        create_sale = CREATE_SALE.format(*actions, self.random.choice(["", "DEFERRABLE"]))
+        return [*SETUP, create_sale, "INSERT INTO sale VALUES (1, 1, 1), (2, 2, 3)"]
 
     def draw_sql_body(self, routine: Routine, bodies: BodyGenerator) -> str:
         scope = Scope(dict(ARGUMENTS), routine.is_volatile)
         if routine.result in ("row", "set"):
             # After ADD COLUMN, PostgreSQL refuses a stored * before the writes, and Tusker after them.
-            query = bodies.draw_query(scope, "item" if routine.is_volatile else "*")
+            query = (BodyGenerator(self.random, []).draw_query(scope, "item") if routine.is_volatile
+                     else bodies.draw_query(scope, "*"))
         elif routine.result == "outputs":
             query = f"SELECT {bodies.draw_value(scope, 'int')}, {bodies.draw_value(scope, 'text')}"
         else:
@@ -109,11 +113,14 @@ class RoutineGenerator:
         bodies = BodyGenerator(self.random, self.routines)
         table = self.random.choice(["item", "item", "sale"])
         is_row = self.random.random() < 0.75
-        events = self.random.sample(["INSERT", "DELETE", self.random.choice(["UPDATE", "UPDATE OF id"])],
-                                    self.random.randint(1, 3))
+        update = self.random.choice(["UPDATE", f"UPDATE OF {'id' if table == 'item' else 'code'}"])
+        events = self.random.sample(["INSERT", "DELETE", update], self.random.randint(1, 3))
         condition = "pg_trigger_depth() < 2"
         if is_row and "DELETE" not in events and self.random.random() < 0.4:
             condition += f" AND NEW.id <> {bodies.draw_key(Scope({}))}"
+
+        if is_row and events == [update] and table == "item":
+            condition += " AND OLD IS DISTINCT FROM NEW"
 
         def make_return(scope: Scope) -> str:
             # A trigger that cancels a referential action leaves an orphan, on both servers.
@@ -141,7 +148,8 @@ class RoutineGenerator:
         if self.random.random() < 0.3:
             return bodies.draw_write(scope) + self.random.choice(["", " RETURNING *"])
         if self.random.random() < 0.15:
-            return f"DO {bodies.draw_body(scope, lambda _: 'RETURN;')}"
+            ending = self.random.choice(["", "COMMIT;", "ROLLBACK;"]) + bodies.draw_statement(scope, 1)
+            return f"DO {bodies.draw_body(scope, lambda _: ending)}"
         if routine.result == "procedure":
             return f"CALL {call}"
         # PostgreSQL inlines an SQL function, and then repeats it in FROM only if it reads the argument.
@@ -149,6 +157,7 @@ class RoutineGenerator:
             return f"SELECT * FROM generate_series(1, 2) g, LATERAL {routine.name}(g, 'x') result"
         return self.random.choice([
             f"SELECT * FROM {call}",
+            f"SELECT shown FROM report WHERE id = {bodies.draw_key(scope)}",
             f"SELECT {call}::text",
             f"SELECT g, {routine.name}(g)::text, current_setting('app.mode') FROM generate_series(1, 3) g",
         ])
@@ -159,7 +168,14 @@ class RoutineGenerator:
         routine = self.routines[index]
         name = self.make_name("spare")
         retire = f"ALTER ROUTINE {routine.name}(int, text) RENAME TO {name}"
+        bodies = BodyGenerator(self.random, self.routines)
+        default = bodies.draw_call(Scope({}), ["int"], allows_volatile=False) or "nextval('counter')"
+        shown = bodies.draw_call(Scope({}), ["text", "int", "row"], allows_volatile=False) or "label"
         return self.random.choice([
+            lambda: [f"ALTER TABLE sale ALTER amount SET DEFAULT {default}"],
+            lambda: [f"ALTER TABLE sale ADD CHECK (id <> 7 OR {default} > 1) NOT VALID"],
+            lambda: [f"ALTER VIEW report RENAME TO {name}",
+                     f"CREATE VIEW report AS SELECT id, {shown}::text AS shown FROM item"],
             lambda: [self.draw_definition(index)],
             lambda: [retire, self.draw_definition(index)],
             lambda: [f"CREATE FUNCTION {routine.name}(a int) RETURNS int LANGUAGE sql AS 'SELECT 99'"],

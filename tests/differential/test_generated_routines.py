@@ -72,6 +72,9 @@ class RoutineRun:
 
     def restore_dump(self) -> None:
         """Replaces the database of one server by Tusker's dump."""
+        # PostgreSQL's own dump of a call is ambiguous too if an overload was added after it.
+        for routine in self.generator.routines:
+            self.compare(f"DROP FUNCTION IF EXISTS {routine.name}(int) CASCADE")
         dump = run_client("pg_dump", "--no-owner", "--no-privileges", self.urls[1])
         index = self.random.randrange(2)
         self.history.append(f"-- restored into {['PostgreSQL', 'Tusker'][index]}")
