@@ -1,4 +1,4 @@
-"""COPY data that ends in unusual ways."""
+"""COPY data that starts or ends in unusual ways."""
 
 import psycopg
 import pytest
@@ -33,3 +33,12 @@ def test_endings_give_the_results_of_postgresql(connection, reference_url):
 
 def test_rows_after_a_misplaced_end_marker_are_not_discarded(connection):
     assert copy_notes(connection, "a\\.\nb\n") == "22P04"
+
+
+def test_blank_first_line_loses_no_row(database_url):
+    with psycopg.connect(database_url) as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TABLE pair (a text, b text)")
+        for start in ["\n", "\n\n", "\nA, b\n", "x,y\n", "x,y\n\n"]:
+            with cursor.copy("COPY pair FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write(start + "1,2\n")
+            assert cursor.execute("DELETE FROM pair RETURNING *").fetchall() == [("1", "2")], start

@@ -10,7 +10,8 @@ def test_prepared_statement_keeps_its_literals_in_a_move(start_cluster):
     with psycopg.connect(two_hosts.create_database("a"), autocommit=True) as connection:
         connection.execute("CREATE TABLE show (id int UNIQUE); INSERT INTO show VALUES (1); ANALYZE show")
         connection.execute("SET timezone = 'UTC'")
-        connection.execute("PREPARE times AS SELECT '2027-03-01'::timestamptz, 'now'::timestamp FROM show")
+        connection.execute("""PREPARE times AS
+            SELECT '2027-03-01'::timestamptz, 'now'::timestamp, '10:00'::timetz FROM show""")
         expected_row = connection.execute("EXECUTE times").fetchone()
         connection.execute("SET timezone = 'Asia/Tokyo'")
         for _ in range(2):
@@ -18,7 +19,7 @@ def test_prepared_statement_keeps_its_literals_in_a_move(start_cluster):
             assert connection.execute("EXECUTE times").fetchone() == expected_row
         connection.execute("ALTER TABLE show ADD note text")
         move_database(two_hosts, "a")
-        start_time, prepare_time = connection.execute("EXECUTE times").fetchone()
+        start_time, prepare_time, _ = connection.execute("EXECUTE times").fetchone()
         assert start_time < expected_row[0] and prepare_time > expected_row[1]
 
 
@@ -54,3 +55,15 @@ def test_names_of_ended_custom_settings_leave_room_for_new_ones(connection):
         names = f"generate_series({first}, {first + 499})"
         connection.execute(f"SELECT set_config('app.name_' || number, 'a', true) FROM {names} number")
     assert connection.execute("SHOW app.name_0").fetchone() == ("",)
+
+
+def test_missing_call_forms_are_reported_as_unsupported(connection):
+    connection.execute("CREATE TABLE post (id int); CREATE FUNCTION get_rank(post) RETURNS int RETURN 1")
+    for statement in [
+        "SELECT id FROM post GROUP BY id ORDER BY post.count",
+        "SELECT post.get_rank FROM post",
+        "CREATE TRIGGER skip BEFORE UPDATE ON post FOR EACH ROW "
+        "EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+    ]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(statement)

@@ -3,6 +3,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/routine.h"
 #include "sql/types/record.h"
 
 namespace tusker::sql {
@@ -27,6 +28,19 @@ void CheckLateralReference(const VisibleRelation& relation, int location) {
 
 const Table* GetStoredTable(const VisibleRelation& relation) {
   return relation.from != nullptr && relation.from->kind == FromKind::kTable ? relation.from->table : nullptr;
+}
+
+// Whether PostgreSQL reads relation.name as name(relation).
+bool AcceptsWholeRow(std::string_view name, const VisibleRelation& relation, const BindContext& context) {
+  constexpr std::string_view kBuiltins[] = {"array_agg",   "count",   "json_agg", "jsonb_agg",
+                                            "row_to_json", "to_json", "to_jsonb"};
+  return std::ranges::count(kBuiltins, name) > 0 ||
+         std::ranges::any_of(FindRoutines(*context.catalog, "", name, context.search_path),
+                             [&](const Routine* routine) {
+                               const auto types = routine->GetInputTypes();
+                               return types.size() == 1 && relation.row_type != nullptr &&
+                                      types[0].table_oid == relation.row_type->oid;
+                             });
 }
 
 // For a column that was not found. PostgreSQL then also searches the subqueries that the reference cannot
@@ -306,6 +320,9 @@ BoundExpression* NameResolver::BindColumn(const ast::Expression& syntax) {
     const VisibleRelation& relation = GetRelation(syntax.names.first(syntax.names.size() - 1), location);
     RecordColumn(syntax, relation);
     if (BoundExpression* column = FindColumnInRelation(relation, name, location)) return column;
+    if (AcceptsWholeRow(name, relation, context_))
+      ThrowAt(location, sqlstate::kFeatureNotSupported,
+              "{0}.{1} as a function call is not supported: write {1}({0})", relation.name, name);
     RequireNoRepeatedName(scope_, name, location);
     ThrowAt(location, sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation.name, name);
   }

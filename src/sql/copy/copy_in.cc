@@ -109,9 +109,10 @@ class CopyIn::Implementation {
         step_ = Step::kCheckingLine;
         // With one column, a blank line is a value.
         if (types_.size() > 1 && IsBlankLine()) continue;
-        if (std::exchange(expects_header_, false)) {
-          if (options_.header == CopyHeader::kMatch) MatchHeader();
-        } else {
+        const bool may_be_header = std::exchange(expects_header_, false);
+        if (may_be_header && options_.header == CopyHeader::kMatch) {
+          MatchHeader();
+        } else if (!may_be_header || (reader_.GetLineNumber() > 1 && !NamesEveryColumn())) {
           LoadRecord(reader_.GetFields());
         }
         context_.transaction.CheckInterruption();
@@ -155,6 +156,15 @@ class CopyIn::Implementation {
       });
     }
     return name - names.begin();
+  }
+
+  // PostgreSQL takes a blank first line for the header. Only the columns' names show that the line after it
+  // is no row.
+  bool NamesEveryColumn() const {
+    const std::span<const CopyField> fields = reader_.GetFields();
+    return fields.size() == types_.size() && std::ranges::all_of(fields, [&](const CopyField& field) {
+             return FindHeaderColumn(field.bytes) < types_.size();
+           });
   }
 
   void MatchHeader() const {

@@ -5,6 +5,7 @@
 #include "sql/catalog/expression_references.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/functions/unsupported_names.h"
 
 namespace tusker::sql {
 namespace {
@@ -84,6 +85,12 @@ void CreateTrigger(SchemaChange& change, const ast::CreateTriggerStatement& stat
   const TablePointer table = change.OpenTable(statement.table, TableLockMode::kShareRowExclusive);
   if ((statement.type & trigger_type::kRow) != 0 && (statement.type & trigger_type::kTruncate) != 0)
     ThrowNotSupported("a TRUNCATE trigger FOR EACH ROW");
+  const std::string_view function_name = statement.function.name;
+  if (function_name.find("_trigger") != std::string_view::npos &&
+      FindRoutines(*change.GetCatalog(), statement.function.schema, function_name,
+                   change.GetContext().functions.GetSearchPathOids())
+          .empty())
+    RejectUnsupportedFunction(function_name);
   const Routine function =
       OpenRoutine(change, {.name = statement.function, .parameters = std::span<ast::RoutineParameter>()},
                   TableLockMode::kAccessShare)
