@@ -13,11 +13,13 @@ one of them ends. A compute that nobody has found is still replaced, but its suc
 
 **Tests.** The fleet simulator's `agent_stops_after_start`, and `test_saved_sessions_survive_a_compute_that_no_gateway_has_found`.
 
-## Two more paths
+## Four more paths
 
-The fleet simulator found them once it ran the real steps of the handover, each in 1 of 1,000 to 3,000 seeds of `moves_under_faults`.
+The fleet simulator found them once it ran the real steps of the handover, in 1 to 9 of 3,000 seeds of `moves_under_faults`.
 
 - A controller that led again had forgotten the compute's address, and failed the database over before any gateway had registered. It now keeps addresses between its terms, and
   without one waits up to 10 s for the first gateway.
 - A paused destination agent returned while etcd was slow to store its failover, resumed the sessions, and lost them. A failover without a known compute is now tentative, and is
-  called off if the agent has answered by the time that it is stored. That costs such a failover a second write.
+  called off if the agent answers once it is stored. That costs such a failover a second write, and up to 100 ms.
+- A restarted agent reported an adopted compute without its address, before that had reconnected, and stopped again. It now reports only computes that it has heard from.
+- A failover waited for a move's lock, and then applied its probe of the old compute to the new one. It now compares the generation.

@@ -234,7 +234,11 @@ control::ComputeSummary Agent::MakeSummary(const Compute& compute) const {
 
 control::Heartbeat Agent::MakeHeartbeat(bool is_first) {
   if (is_first) {
-    for (const auto& [id, compute] : computes_) unreported_ids_.insert(id);
+    // A compute that this agent has adopted may serve without having reconnected, at the address that the
+    // controller knows.
+    for (const auto& [id, compute] : computes_) {
+      if (compute.channel != nullptr) unreported_ids_.insert(id);
+    }
   }
   control::Heartbeat heartbeat;
   for (const control::DatabaseId id : std::exchange(unreported_ids_, {})) {

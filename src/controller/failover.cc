@@ -61,6 +61,7 @@ void Failover::MoveDatabasesOffDeadHosts() {
       continue;
     control::ComputeSummary& compute = unreachable_computes.emplace_back(nodes_.GetComputeSummary(id));
     compute.database_id = id;
+    compute.generation = record.assignment.generation;
     // That the compute answers this controller would be of no use to its clients.
     if (hosts_without_gateways.contains(record.host)) compute.address.clear();
     compute.granted_units = std::max(compute.granted_units, record.assignment.min_units);
@@ -105,7 +106,9 @@ void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, i
 
 absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
   const auto change_host = [&](DatabaseRecord& record) -> absl::Status {
+    // A move may have held the name's lock since the probe.
     if (record.state != DatabaseState::kReady || !store_.IsAudited(compute.database_id) ||
+        record.assignment.generation != compute.generation ||
         GetSilenceNs(record.host) < control::kHeartbeatTimeoutNs) {
       return absl::AbortedError("the database is no longer on the failed host");
     }

@@ -12,6 +12,7 @@ namespace {
 constexpr int64_t kCommitTimeoutNs = 2 * kSecond;
 // A new leader does nothing else meanwhile.
 constexpr int64_t kResolutionTimeoutNs = 500 * kMillisecond;
+constexpr int64_t kSilentHostTimeoutNs = 100 * kMillisecond;
 constexpr size_t kMaxFiberCount = 64;
 
 // Returns whether the agent has given up the generation of `previous`, or nothing if it does not answer.
@@ -55,8 +56,11 @@ absl::Status CommitHandover(StateStore& store, NodeRegistry& nodes, const Databa
   const int64_t term = store.GetTerm();
   bool is_committed = false;
   TUSKER_RETURN_IF_ERROR(store.PutTentativeDatabase({record, receipt, handover.id}, [&] {
-    if (handover.id == kSilentHostHandoverId)
-      return is_committed = nodes.GetSilenceNs(previous.host) >= control::kHeartbeatTimeoutNs;
+    if (handover.id == kSilentHostHandoverId) {
+      // An agent that has returned answers before it has registered.
+      return is_committed = nodes.GetSilenceNs(previous.host) >= control::kHeartbeatTimeoutNs &&
+                            RequestCommit(nodes, previous, handover.id, kSilentHostTimeoutNs).value_or(true);
+    }
     return is_committed = RequestCommit(nodes, previous, handover.id, kCommitTimeoutNs).value_or(false);
   }));
   // The sessions do not wait for the second write to etcd.

@@ -59,6 +59,7 @@ absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover
       request.disconnected_gateway_indexes.push_back(node.gateway_index);
   }
   TUSKER_ASSIGN_OR_RETURN(handover, nodes_.CallAgent(record.host, request, kHandoverTimeoutNs));
+  nodes_.ForgetComputeAddress(id);
   handover.exited_generation = std::exchange(record.assignment.generation, fleet_.MakeGeneration(record));
   return absl::OkStatus();
 }

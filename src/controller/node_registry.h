@@ -49,6 +49,8 @@ class NodeRegistry {
   const storage::NodeStatus* FindStorageStatus(const std::string& name) const;
   // The last report of the database's agent, or an empty one.
   control::ComputeSummary GetComputeSummary(control::DatabaseId id) const;
+  // The database's compute has exited.
+  void ForgetComputeAddress(control::DatabaseId id) { computes_[id].address.clear(); }
   // Without `changed_computes`. The reference does not survive a park.
   const control::Heartbeat& GetLastHeartbeat(const std::string& name) const;
 
