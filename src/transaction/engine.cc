@@ -158,8 +158,8 @@ std::optional<int64_t> Engine::GetNextSequenceValue(SessionState& session, Seque
 }
 
 bool Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
-                              std::optional<SequenceState> expected_state) {
-  return core_->sequences.SetState(session, sequence, state, expected_state);
+                              std::optional<SequenceState> expected_state, SequenceState* previous_state) {
+  return core_->sequences.SetState(session, sequence, state, expected_state, previous_state);
 }
 
 std::optional<SequenceState> Engine::GetSequenceState(SessionState& session, SequenceId sequence) {

@@ -148,9 +148,11 @@ class Engine {
   std::optional<int64_t> GetNextSequenceValue(SessionState& session, SequenceId sequence,
                                               const SequenceOptions& options = {});
   // Also call it, with the current state, when the options of a sequence change. Does nothing and returns
-  // false if the sequence is not at `expected_state`.
+  // false if the sequence is not at `expected_state`. `previous_state`, if not null, receives the state of a
+  // sequence that had one.
   bool SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
-                        std::optional<SequenceState> expected_state = {});
+                        std::optional<SequenceState> expected_state = {},
+                        SequenceState* previous_state = nullptr);
   // Returns nothing for a sequence that has never been used or set.
   std::optional<SequenceState> GetSequenceState(SessionState& session, SequenceId sequence);
 

@@ -60,9 +60,11 @@ NestedStatement::~NestedStatement() {
   const io::InterruptionScope no_interruption;  // is_nested_command may need a large allocation.
   // While the outermost statement unwinds for a rerun, it keeps every lock.
   if (attempt_number_ > 1 && !transaction_.locks_.IsWaiting() && !first_.is_outermost_rerun_ &&
-      !first_.is_first_rerun_)
+      !first_.is_first_rerun_) {
     transaction_.locks_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
-  const Statement::Attempt nested = std::exchange(statement_.attempt_, std::move(saved_attempt_));
+    statement_.lock_pass_count_ = 0;
+  }
+  Statement::Attempt nested = std::exchange(statement_.attempt_, std::move(saved_attempt_));
   Statement::Attempt& enclosing = statement_.attempt_;
   enclosing.read_count = AddCounts(enclosing.read_count, nested.read_count);
   enclosing.write_count = AddCounts(enclosing.write_count, nested.write_count);
@@ -76,13 +78,12 @@ NestedStatement::~NestedStatement() {
   }
   // has_scanned stays as it was, because the closed cursors have recorded their ranges.
   enclosing.has_read |= nested.has_read && saved_snapshot_ == &transaction_.snapshot_;
-  const bool is_rerunnable = saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&
-                             enclosing.session_locks.size() + nested.session_locks.size() <=
-                                 Statement::kMaxRerunnableSessionLockCount;
-  if (is_rerunnable) {
-    enclosing.session_locks.insert(enclosing.session_locks.end(), nested.session_locks.begin(),
-                                   nested.session_locks.end());
-  }
+  const bool is_rerunnable =
+      saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&
+      std::ranges::distance(enclosing.session_locks) + std::ranges::distance(nested.session_locks) <=
+          Statement::kMaxRerunnableSessionLockCount;
+  if (is_rerunnable)
+    enclosing.session_locks.splice_after(enclosing.session_locks.before_begin(), nested.session_locks);
   statement_.options_ = saved_options_;
   statement_.options_.is_rerunnable = is_rerunnable;
   statement_.snapshot_ = saved_snapshot_;

@@ -111,9 +111,10 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
 }
 
 bool Sequences::SetState(SessionState& session, SequenceId id, SequenceState state,
-                         std::optional<SequenceState> expected_state) {
+                         std::optional<SequenceState> expected_state, SequenceState* previous_state) {
   const std::lock_guard lock(GetPartition(id).write_mutex);
   Counter counter = LoadCounter(id, /*ends_reservation=*/true);
+  if (previous_state != nullptr && counter.state) *previous_state = *counter.state;
   if (expected_state && counter.state != expected_state) return false;
   counter.state = state;
   status_log_.AppendTimestamp();

@@ -25,7 +25,7 @@ class Sequences {
 
   std::optional<int64_t> GetNextValue(SessionState& session, SequenceId id, const SequenceOptions& options);
   bool SetState(SessionState& session, SequenceId id, SequenceState state,
-                std::optional<SequenceState> expected_state);
+                std::optional<SequenceState> expected_state, SequenceState* previous_state);
   std::optional<SequenceState> GetState(SessionState& session, SequenceId id);
   void Remove(SequenceId id);
   void ReturnUnusedValues();

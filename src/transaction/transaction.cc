@@ -18,14 +18,13 @@ namespace tusker::transaction {
 namespace {
 
 // A rerun keeps its row locks, so a short statement gets further each time. A long one may meet new conflicts
-// faster than it locks rows.
+// faster than it locks rows, so it may repeat only as many writes in all, unless a lock pass will end that.
 constexpr uint32_t kMaxAttemptCount = 10000;
-constexpr uint32_t kMaxLongAttemptCount = 8;
 constexpr uint32_t kMaxShortWriteCount = 1024;
-
-bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) {
-  return attempt_number < (write_count <= kMaxShortWriteCount ? kMaxAttemptCount : kMaxLongAttemptCount);
-}
+constexpr uint64_t kMaxRepeatedWriteCount = uint64_t{kMaxAttemptCount} * kMaxShortWriteCount;
+constexpr uint32_t kMinAttemptCount = 8;
+// A pass is in vain only if another row has since begun to match the statement, and has been changed again.
+constexpr uint8_t kMaxLockPassCount = 8;
 
 }  // namespace
 
@@ -116,6 +115,9 @@ void Transaction::LeaveStatement() {
   statement_->attempt_number_ = 1;
   statement_->options_.is_rerunnable = false;
   statement_->attempt_.covered_ranges.clear();
+  statement_->released_locks_ = nullptr;
+  statement_->contended_tree_ = 0;
+  statement_->lock_pass_count_ = 0;
   statement_ = nullptr;
   read_set_.EndOutermostStatement();
   if (read_set_.GetHeapBytes() != charged_bytes_) {
@@ -139,6 +141,13 @@ void Transaction::ForbidRerun() {
   if (statement_ != nullptr) statement_->options_.is_rerunnable = false;
 }
 
+void Transaction::ForbidPreemption() {
+  if (statement_ == nullptr) return;
+  statement_->options_.allows_stackless_wait = false;
+  for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_)
+    nested->saved_options_.allows_stackless_wait = false;
+}
+
 bool Transaction::CanPreempt(const Statement& statement) const {
   return statement_ == &statement && statement.options_.allows_stackless_wait && !locks_.IsWaiting() &&
          CanRerunOutermost();
@@ -156,6 +165,34 @@ void Transaction::Preempt() {
 void Transaction::AdvanceCommand() {
   StartCommand();
   GetStatement().command_limit_ = command_;
+}
+
+bool Transaction::HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const {
+  if (attempt_number >= kMaxAttemptCount) return false;
+  if (attempt_number < kMinAttemptCount || write_count <= kMaxShortWriteCount) return true;
+  return statement_->lock_pass_count_ <= kMaxLockPassCount &&
+         (statement_->contended_tree_ != 0 || attempt_number * write_count < kMaxRepeatedWriteCount);
+}
+
+// Call it for a conflict on a row of `tree`. One conflict alone is not worth the pass.
+void Transaction::RequestLockPass(TreeId tree) {
+  Statement& statement = GetStatement();
+  const bool is_rerun = statement.attempt_number_ > 1 || (nested_ != nullptr && nested_->attempt_number_ > 1);
+  if (!is_rerun || !statement.attempt_.has_scanned || statement.attempt_.write_count <= kMaxShortWriteCount ||
+      statement.lock_pass_count_ > kMaxLockPassCount) {
+    return;
+  }
+  statement.contended_tree_ = ++statement.lock_pass_count_ <= kMaxLockPassCount ? tree : 0;
+}
+
+void Transaction::FinishLockPass() {
+  CountRarePath("transaction.lock_pass");
+  const bool can_rerun = CanRerun();
+  GetStatement().contended_tree_ = 0;
+  if (!can_rerun) ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
+  // If this is refused, the rerun meets a changed row and handles that as any conflict.
+  TryMoveSnapshot(core_.GetNewestCommitLsn());
+  throw RerunStatement{};
 }
 
 bool Transaction::CanRerun() const {
@@ -306,6 +343,14 @@ bool Transaction::PrepareRerun() {
   CountRarePath("transaction.statement_rerun");
   ++GetStatement().attempt_number_;
   UndoAttempt();
+  if (const auto released_locks = std::move(statement_->released_locks_)) {
+    // All or none: those that are not counted are released at the statement's end.
+    for (const auto& [lock, stamp] : *released_locks) {
+      if (!locks_.TryRetakeSessionLock(lock, stamp))
+        ThrowSerializationFailure("Another session has taken an advisory lock that the statement released.");
+    }
+    for (const Statement::ReleasedLock& released : *released_locks) locks_.CountSessionLock(released.lock);
+  }
   return !locks_.IsWaiting();
 }
 
@@ -321,22 +366,27 @@ void Transaction::UndoAttempt() {
   if (has_written) UndoWrites(statement.start_.first_command, /*were_reported=*/false);
 }
 
-// A release cannot be undone. It need not be, if a rerun of the outermost statement acquires the lock again.
-void Transaction::NoteSessionLockRelease(const AdvisoryLock& lock) {
+// A release need not be undone if a rerun of the outermost statement acquires the lock again. Otherwise
+// PrepareRerun takes the lock back, unless another session has used it.
+void Transaction::NoteSessionLockRelease(const AdvisoryLock& lock, Lsn stamp) {
   const auto erase_acquisition = [&](Statement::Attempt& attempt) {
     const auto acquisition = std::ranges::find(attempt.session_locks, lock);
     if (acquisition == attempt.session_locks.end()) return false;
-    attempt.session_locks.erase(acquisition);
+    *acquisition = attempt.session_locks.front();  // Their order does not matter.
+    attempt.session_locks.pop_front();
     return true;
   };
   if (statement_ == nullptr || erase_acquisition(statement_->attempt_)) return;
-  if (nested_ != nullptr && CanRerunOutermost()) {
-    for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_) {
-      nested->has_released_enclosing_lock_ = true;
-      if (erase_acquisition(nested->saved_attempt_)) return;
-    }
+  if (!CanRerunOutermost()) return ForbidRerun();
+  for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_) {
+    nested->has_released_enclosing_lock_ = true;
+    if (erase_acquisition(nested->saved_attempt_)) return;
   }
-  ForbidRerun();
+  std::unique_ptr<std::vector<Statement::ReleasedLock>>& released_locks = statement_->released_locks_;
+  if (released_locks == nullptr) released_locks = std::make_unique<std::vector<Statement::ReleasedLock>>();
+  if (std::ssize(*released_locks) == Statement::kMaxRerunnableSessionLockCount) return ForbidRerun();
+  released_locks->push_back({lock, stamp});
+  ForbidPreemption();
 }
 
 void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {

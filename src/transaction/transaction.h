@@ -86,12 +86,17 @@ class Statement {
   friend class RowLocker;
   friend class Transaction;
 
-  static constexpr size_t kMaxRerunnableSessionLockCount = 256;
+  static constexpr int kMaxRerunnableSessionLockCount = 256;
 
   // Inserts into `tree` from `lowest_key` on need no undo record.
   struct CoveredRange {
     TreeId tree;
     std::string lowest_key;
+  };
+  // A hold of a session-level lock that an earlier statement took and this one has released.
+  struct ReleasedLock {
+    AdvisoryLock lock;
+    Lsn stamp;  // Of that release. A newer one shows that another session has held the lock.
   };
   // The state that a rerun resets.
   struct Attempt {
@@ -105,7 +110,7 @@ class Statement {
     // Null until there is one, because thousands of lock waiters each keep an Attempt.
     std::unique_ptr<std::vector<bool>> is_nested_command;
     std::forward_list<CoveredRange> covered_ranges;
-    std::vector<AdvisoryLock> session_locks;  // One element for each acquisition.
+    std::forward_list<AdvisoryLock> session_locks;  // One element for each acquisition.
   };
 
   class Transaction* transaction_ = nullptr;
@@ -118,6 +123,9 @@ class Statement {
   uint32_t command_limit_ = 0;  // For ReadView::kStatement.
   uint32_t attempt_number_ = 1;
   Attempt attempt_;
+  std::unique_ptr<std::vector<ReleasedLock>> released_locks_;  // Null until there is one.
+  TreeId contended_tree_ = 0;                                  // See Transaction::NeedsLockPass.
+  uint8_t lock_pass_count_ = 0;
 };
 
 // Not thread-safe, but may move between threads between calls. Everything may park, except where noted.
@@ -164,6 +172,9 @@ class Transaction {
   void EndStatement(Statement& statement);
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
   void ForbidRerun();
+  // The outermost statement has had an effect that a rerun may fail to undo. So it reruns only for a
+  // conflict, and not to wait for a lock or for memory.
+  void ForbidPreemption();
   // Whether a function or trigger that the current statement has called has written.
   bool HasNestedWrites() const { return statement_->attempt_.has_nested_writes; }
   // Whether `statement` is running and may be undone to free its memory. Preempt throws RerunStatement for
@@ -176,9 +187,15 @@ class Transaction {
   // After RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a rerun at a snapshot
   // that sees the change, or 40001 if the statement cannot be rerun.
   [[noreturn]] void RerunAtNewSnapshot();
+  // A long write to `tree` keeps meeting conflicts, and loses the locks that only its undone writes carried.
+  // The caller then only locks its rows, with ReadView::kLatest, and calls FinishLockPass. That throws
+  // RerunStatement for a rerun in which none of those rows can change.
+  bool NeedsLockPass(TreeId tree) const { return statement_->contended_tree_ == tree && CanRerun(); }
+  [[noreturn]] void FinishLockPass();
 
   // After RerunStatement: undoes the statement's writes and keeps its locks. Returns true if it can run again
-  // now, and false if it has to wait for a lock first.
+  // now, and false if it has to wait for a lock first. Throws 40001 if the statement has released an earlier
+  // one's advisory lock, and another session has taken it.
   bool PrepareRerun();
   // Runs `task` once, on any thread and possibly inside this call, when the lock is granted or the wait fails
   // (deadlock, lock_timeout, Engine::Interrupt). `task` must only post work. Do not use or destroy the
@@ -342,12 +359,14 @@ class Transaction {
   void UseId();
   void StartCommand();
   void LeaveStatement();
+  bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const;
+  void RequestLockPass(TreeId tree);
   bool CanRerun() const;
   bool CanRerunOutermost() const;
   bool CanRerunFirstNested() const;
   bool HasSuspendedReader() const;
   void UndoAttempt();
-  void NoteSessionLockRelease(const AdvisoryLock& lock);
+  void NoteSessionLockRelease(const AdvisoryLock& lock, Lsn stamp);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
   void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);

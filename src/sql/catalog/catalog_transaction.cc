@@ -99,7 +99,6 @@ int64_t CatalogTransaction::AllocateRowIdPrefix() {
 }
 
 int64_t CatalogTransaction::AdvanceSequence(const Table& sequence) {
-  read_sequence_bits_ |= GetSequenceBit(sequence);
   const SequenceOptions& options = *sequence.sequence;
   const std::optional<int64_t> value = transaction_.GetEngine().GetNextSequenceValue(
       transaction_.GetSession(), options.counter_id,
@@ -112,7 +111,8 @@ int64_t CatalogTransaction::AdvanceSequence(const Table& sequence) {
 }
 
 bool CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosition position,
-                                             std::optional<SequencePosition> expected) {
+                                             std::optional<SequencePosition> expected,
+                                             SequencePosition* previous) {
   const SequenceOptions& options = *sequence.sequence;
   if (position.last_value < options.min_value || position.last_value > options.max_value) {
     ThrowError(sqlstate::kNumericValueOutOfRange,
@@ -121,8 +121,12 @@ bool CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosi
   }
   std::optional<transaction::SequenceState> expected_state;
   if (expected) expected_state = {expected->last_value, expected->is_called};
-  return transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), options.counter_id,
-                                                   {position.last_value, position.is_called}, expected_state);
+  transaction::SequenceState previous_state{options.restart_value, false};
+  const bool is_set = transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), options.counter_id,
+                                                                {position.last_value, position.is_called},
+                                                                expected_state, &previous_state);
+  if (previous != nullptr) *previous = {previous_state.last_value, previous_state.is_called};
+  return is_set;
 }
 
 bool CatalogTransaction::MayHaveReadSequence(const Table& sequence) const {

@@ -90,11 +90,12 @@ class CatalogTransaction {
   // `sequence` has kind kSequence. Throws 2200H at the end of a sequence that does not cycle.
   int64_t AdvanceSequence(const Table& sequence);
   // Throws 22003 if the value is out of bounds. Does nothing and returns false if the sequence is not at
-  // `expected`.
+  // `expected`. Stores the position that it had in `previous`, if that is not null.
   bool SetSequencePosition(const Table& sequence, SequencePosition position,
-                           std::optional<SequencePosition> expected = {});
+                           std::optional<SequencePosition> expected = {},
+                           SequencePosition* previous = nullptr);
   SequencePosition GetSequencePosition(const Table& sequence);
-  // False only if this transaction has called neither AdvanceSequence nor GetSequencePosition for it.
+  // False only if this transaction has not called GetSequencePosition for it.
   bool MayHaveReadSequence(const Table& sequence) const;
 
   // For sql/ddl. The caller holds a lock that excludes other changes of the same object.

@@ -41,6 +41,21 @@ class LockRowsOperator final : public Operator {
     return true;
   }
 
+  // After Open. See Transaction::NeedsLockPass.
+  void RunLockPassIfNeeded() {
+    transaction::Transaction& transaction = state_.GetTransaction();
+    const LockTarget& target = locks_.targets[0];
+    if (!transaction.NeedsLockPass(target.from->table->tree_id)) return;
+    while (input_->Next()) {
+      transaction.LockRow(target.from->table->tree_id, GetKey(0),
+                          {.mode = target.mode,
+                           .view = transaction::ReadView::kLatest,
+                           .leaves_stamp = false,
+                           .honors_stamp = false});
+    }
+    transaction.FinishLockPass();
+  }
+
   std::string_view GetKey(size_t target_index) const {
     return slots_[locks_.targets[target_index].key_column].GetBytes();
   }
@@ -251,6 +266,7 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
       CountRow();
     } else {
       input_.Open();
+      input_.RunLockPassIfNeeded();
     }
   }
 

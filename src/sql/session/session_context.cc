@@ -122,8 +122,7 @@ void SessionContext::SetSetting(std::string_view name, std::optional<std::string
 int64_t SessionContext::AdvanceSequence(Oid sequence) {
   RequireWritableSequence(session_, sequence, "nextval()");
   const Table& table = LockSequence(sequence, privilege::kUsage | privilege::kUpdate);
-  const int64_t value = GetCatalogTransaction().AdvanceSequence(table);
-  session_.block.EditSetvalLog().RecordValue(table, value);
+  const int64_t value = session_.block.EditSetvalLog().AdvanceSequence(GetCatalogTransaction(), table);
   RememberSequenceValue(sequence, value);
   return value;
 }

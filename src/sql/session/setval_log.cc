@@ -9,41 +9,104 @@ namespace tusker::sql {
 namespace {
 
 constexpr size_t kMaxCallCount = 256;
+constexpr size_t kMaxDrawCount = 64;
 
 }  // namespace
 
 void SetvalLog::MarkUndone(uint64_t mark) {
   for (Call& call : calls_) call.is_undone |= call.serial >= mark;
+  for (Draw& draw : draws_) draw.is_undone |= draw.serial >= mark;
+  // A value is used again only if a setval has followed it.
+  std::erase_if(draws_, [&](const Draw& draw) {
+    const Call* last = FindLastUndoneCall(draw.counter_id);
+    return draw.is_undone && (last == nullptr || last->first_serial < draw.first_serial);
+  });
+}
+
+void SetvalLog::Clear() {
+  calls_.clear();
+  draws_.clear();
+}
+
+SetvalLog::Call* SetvalLog::FindFirstUndoneCall(uint64_t counter_id) {
+  const auto call = std::ranges::find_if(
+      calls_, [&](const Call& each) { return each.is_undone && each.counter_id == counter_id; });
+  return call != calls_.end() ? &*call : nullptr;
+}
+
+SetvalLog::Call* SetvalLog::FindLastUndoneCall(uint64_t counter_id) {
+  const auto call = std::find_if(calls_.rbegin(), calls_.rend(), [&](const Call& each) {
+    return each.is_undone && each.counter_id == counter_id;
+  });
+  return call != calls_.rend() ? &*call : nullptr;
+}
+
+void SetvalLog::EraseUndoneDraws(uint64_t counter_id, uint64_t serial_limit) {
+  std::erase_if(draws_, [&](const Draw& draw) {
+    return draw.is_undone && draw.counter_id == counter_id && draw.first_serial < serial_limit;
+  });
+}
+
+void SetvalLog::ReplaceUndoneCalls(CatalogTransaction& catalog, const Table& sequence,
+                                   SequencePosition position) {
+  const uint64_t counter_id = sequence.sequence->counter_id;
+  if (!catalog.SetSequencePosition(sequence, position, FindLastUndoneCall(counter_id)->last_position)) {
+    ThrowError(sqlstate::kSerializationFailure,
+               "could not serialize access due to concurrent use of sequence \"{}\"", sequence.name);
+  }
+  std::erase_if(calls_, [&](const Call& call) { return call.is_undone && call.counter_id == counter_id; });
+  EraseUndoneDraws(counter_id, next_serial_);
 }
 
 void SetvalLog::SetPosition(CatalogTransaction& catalog, const Table& sequence, SequencePosition position) {
   const uint64_t counter_id = sequence.sequence->counter_id;
-  const auto is_undone = [&](const Call& call) { return call.is_undone && call.counter_id == counter_id; };
-  const auto first = std::ranges::find_if(calls_, is_undone);
-  if (first == calls_.end()) {
-    catalog.SetSequencePosition(sequence, position);
+  catalog.GetTransaction().ForbidPreemption();
+  Call* const first = FindFirstUndoneCall(counter_id);
+  SequencePosition previous_position;
+  if (first == nullptr) {
+    catalog.SetSequencePosition(sequence, position, /*expected=*/{}, &previous_position);
   } else if (first->position == position) {
     // The earlier call stands. The values that its run has drawn are taken back, unless others have drawn
     // any.
-    if (first->last_position != position &&
+    if (first->last_position != position && first == FindLastUndoneCall(counter_id) &&
         catalog.SetSequencePosition(sequence, position, first->last_position))
       first->last_position = position;
+    EraseUndoneDraws(counter_id, first->first_serial);
     first->is_undone = false;
     first->serial = next_serial_++;
     return;
   } else {
-    const Call& last = *std::find_if(calls_.rbegin(), calls_.rend(), is_undone);
-    if (!catalog.SetSequencePosition(sequence, position, last.last_position)) {
-      ThrowError(sqlstate::kSerializationFailure,
-                 "could not serialize access due to concurrent use of sequence \"{}\"", sequence.name);
-    }
-    std::erase_if(calls_, is_undone);
+    previous_position = first->previous_position;
+    ReplaceUndoneCalls(catalog, sequence, position);
   }
   if (calls_.size() == kMaxCallCount) return catalog.GetTransaction().ForbidRerun();
-  calls_.push_back({counter_id, position, position, next_serial_++});
+  const uint64_t serial = next_serial_++;
+  calls_.push_back({counter_id, previous_position, position, position, serial, serial});
+}
+
+int64_t SetvalLog::AdvanceSequence(CatalogTransaction& catalog, const Table& sequence) {
+  const uint64_t counter_id = sequence.sequence->counter_id;
+  if (const Call* call = FindFirstUndoneCall(counter_id)) {
+    const auto draw = std::ranges::find_if(draws_, [&](const Draw& each) {
+      return each.is_undone && each.counter_id == counter_id && each.first_serial < call->first_serial;
+    });
+    if (draw != draws_.end()) {
+      draw->is_undone = false;
+      draw->serial = next_serial_++;
+      return draw->value;
+    }
+    ReplaceUndoneCalls(catalog, sequence, call->previous_position);
+  }
+  const int64_t value = catalog.AdvanceSequence(sequence);
+  RecordValue(sequence, value);
+  return value;
 }
 
 void SetvalLog::RecordValue(const Table& sequence, int64_t value) {
+  if (draws_.size() < kMaxDrawCount) {
+    const uint64_t serial = next_serial_++;
+    draws_.push_back({sequence.sequence->counter_id, value, serial, serial});
+  }
   const auto call = std::find_if(calls_.rbegin(), calls_.rend(), [&](const Call& each) {
     return each.counter_id == sequence.sequence->counter_id;
   });

@@ -177,9 +177,9 @@ bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
   }
   ++grant.request->use_count;
   has_unclaimed_session_locks_ = had_unclaimed_session_locks;
-  if (statement.attempt_.session_locks.size() == Statement::kMaxRerunnableSessionLockCount)
+  if (std::ranges::distance(statement.attempt_.session_locks) == Statement::kMaxRerunnableSessionLockCount)
     transaction_.ForbidRerun();
-  if (statement.options_.is_rerunnable) statement.attempt_.session_locks.push_back(lock);
+  if (statement.options_.is_rerunnable) statement.attempt_.session_locks.push_front(lock);
   return true;
 }
 
@@ -189,11 +189,21 @@ void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
   has_unclaimed_session_locks_ = true;
 }
 
+bool LockOwner::TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
+  const LockGrant grant = TryAcquire(GetName(lock), GetMode(lock), /*is_session_level=*/true);
+  return grant.request != nullptr && grant.stamp <= stamp;
+}
+
+void LockOwner::CountSessionLock(const AdvisoryLock& lock) {
+  ++FindLink(GetSession().session_locks_, lock)->use_count;
+}
+
 bool LockOwner::UnlockAdvisory(const AdvisoryLock& lock) {
   LockRequest*& link = FindLink(GetSession().session_locks_, lock);
   if (link == nullptr || link->use_count == 0) return false;
-  transaction_.NoteSessionLockRelease(lock);
-  if (--link->use_count == 0) ReleaseRequest(link, GetCore().GetNewestCommitLsn());
+  const Lsn stamp = GetCore().GetNewestCommitLsn();
+  transaction_.NoteSessionLockRelease(lock, stamp);
+  if (--link->use_count == 0) ReleaseRequest(link, stamp);
   return true;
 }
 

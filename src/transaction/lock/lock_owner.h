@@ -49,6 +49,10 @@ class LockOwner {
   bool UnlockAdvisory(const AdvisoryLock& lock);
   // For a rerun, which will acquire the lock again.
   void UncountSessionLock(const AdvisoryLock& lock);
+  // For a rerun, which starts with a lock that was released with `stamp`. Returns false if the lock is busy
+  // or has a newer stamp. The lock stays unclaimed until it is counted.
+  bool TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp);
+  void CountSessionLock(const AdvisoryLock& lock);
 
   // Table locks. Only one that FindTableLock does not find may be acquired, and only a held one claimed.
   const TableLockSet::Hold* FindTableLock(uint32_t table_id, TableLockMode mode);

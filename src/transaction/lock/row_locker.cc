@@ -157,6 +157,7 @@ bool RowLocker::AdvanceForRowLock(const VersionTrail& trail, Lsn stamp, RowStatu
   if (!IsSnapshotIsolation() && statement_.attempt_.has_read) return false;
   const bool can_recheck = options_.can_recheck && !statement_.attempt_.has_scanned &&
                            transaction_.read_set_.HasStatementReadOnly(tree_, key_);
+  if (options_.view == ReadView::kStatement) transaction_.RequestLockPass(tree_);
   transaction_.AdvanceSnapshot(min_lsn, can_recheck);
   if (can_recheck && trail.has_newer_commit) status = RowStatus::kChanged;
   return true;
