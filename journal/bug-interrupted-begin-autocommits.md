@@ -11,6 +11,8 @@ first KiB of a pipeline. That request also passed the gate with all of its state
 **Fix.** An interrupted turn runs only statements that the lexer recognizes as transaction control, and fails the first other one. A `BEGIN` always opens its block, also at the start of a
 refused query string. If nothing follows it, it fails that block itself. The rest of the input queues again, and the next transaction passes the gate as usual.
 
+A third test found that a query string with a leading `BEGIN` could also be interrupted, or get 53200, while its parse waited for memory. It now opens its block too. A syntax error does not, as in PostgreSQL.
+
 **Cost.** A client whose lone `BEGIN` is interrupted has to send `ROLLBACK`.
 
-**Tests.** The first three of `tests/integration/test_exhausted_memory.py`.
+**Tests.** The first three of `tests/integration/test_exhausted_memory.py`, and `LeadingBeginTest`.

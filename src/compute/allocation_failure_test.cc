@@ -11,6 +11,7 @@
 #include "io/fiber_set.h"
 #include "memory/account.h"
 #include "resizing/allocation_guard.h"
+#include "resizing/memory_monitor.h"
 #include "sql/session/testing/test_database.h"
 
 namespace tusker::compute {
@@ -226,6 +227,31 @@ void FailEachAllocation(const Scenario& scenario, Fault fault, int& failure_coun
     std::string check = expected.check;
     EXPECT_EQ(trial.DescribeState(/*may_lack_cursor=*/has_failed, check), expected.state);
     EXPECT_TRUE(check == expected.check) << check.substr(0, 200);
+  }
+}
+
+TEST(LeadingBeginTest, OpensItsBlockWhicheverAllocationFails) {
+  std::string text = "BEGIN; SELECT count(*) FROM (VALUES (0)";
+  for (int index = 0; index < 3000; ++index) text += ", (1)";
+  const Scenario scenario{.request = MakeQuery(text + ") list")};
+  int failure_count = 0;
+  io::LoopThread thread("worker");
+  io::RunOnFiber(thread.GetLoop(), [&] {
+    for (int index = 0;; ++index) {
+      Trial trial(scenario);
+      trial.RunSql("ROLLBACK");
+      const std::optional<std::string> output = trial.RunRequest(Fault::kCancel, index);
+      if (!output) break;
+      failure_count += output->ends_with("E(57014) Z(E)") ? 1 : 0;
+      EXPECT_THAT(*output,
+                  testing::AllOf(testing::StartsWith("C(BEGIN) "), testing::Not(testing::EndsWith("Z(I)"))));
+    }
+    Trial trial(scenario);
+    trial.RunSql("ROLLBACK");
+    EXPECT_EQ(trial.RunSql("BEGIN; SELEC"), "E(42601) Z(I)");
+  });
+  if (resizing::MeasureProcessMemoryBytes() > 0) {  // Sanitizer builds have no allocation hooks.
+    EXPECT_GT(failure_count, 0);
   }
 }
 

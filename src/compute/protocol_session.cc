@@ -140,7 +140,16 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       if (mode_ == Mode::kReady && !is_begin_answered_) NoteCompleteReplies();
     }
     UpdateUrgency(message);
-    RunStep([&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
+    const size_t output_bytes = output.size();
+    if (std::optional<Error> error = CatchError(
+            [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); })) {
+      // Without output, no statement of the message has completed.
+      if (output.size() == output_bytes &&
+          (error->sqlstate == sqlstate::kQueryCanceled || error->sqlstate == sqlstate::kOutOfMemory)) {
+        RunLeadingBegin(message, *error);
+      }
+      ReportError(*error);
+    }
     io::YieldIfNeeded();
   }
   should_flush_ |= has_pending_reply;
@@ -186,13 +195,21 @@ ProtocolSession::Result ProtocolSession::RefuseMessage(std::string_view input, E
   output_ = &output;
   refused_bytes_ = pgwire::GetMessageSize(input, SIZE_MAX) - input.size();
   if (mode_ != Mode::kCopyIn && !BeginMessage(input[0])) return MakeResult(0);
-  // Without its block, the client's later requests would autocommit.
-  if (const std::string_view begin = FindLeadingBegin(input); !begin.empty() && mode_ != Mode::kCopyIn) {
-    memory::AccountScope::SetUrgent(true);
-    CatchError([&] { session_.RunQuery(begin); });
-  }
+  RunLeadingBegin(input, error);
   ReportError(error);
   return MakeResult(0);
+}
+
+void ProtocolSession::RunLeadingBegin(std::string_view message, Error& error) {
+  const std::string_view begin = FindLeadingBegin(message);
+  if (begin.empty() || mode_ == Mode::kCopyIn || is_begin_answered_) return;
+  error.query_offset = -1;
+  memory::AccountScope::SetUrgent(true);
+  std::optional<Error> failure = error;
+  do {
+    session_.HandleError(*failure);
+    failure = CatchError([&] { session_.RunQuery(begin); });
+  } while (failure && failure->sqlstate == sqlstate::kQueryCanceled);  // Another cancel request has come.
 }
 
 ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::string& output) {

@@ -87,6 +87,9 @@ class ProtocolSession : public ResultEncoder {
   void RunStep(const Step& step);
   // Lets the messages of transaction control go on without free memory.
   void UpdateUrgency(std::string_view message);
+  // For a message that fails with `error` before its first statement. If that is a BEGIN, this opens the
+  // block that the error then fails. Without it, the client's later requests would autocommit.
+  void RunLeadingBegin(std::string_view message, Error& error);
   // Outside COPY. Returns false if the message is to be ignored.
   bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);
