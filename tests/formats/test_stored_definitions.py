@@ -103,12 +103,14 @@ def test_earlier_indexes_on_routines_are_rebuilt() -> None:
     expected_rows = {
         "SELECT id FROM account WHERE normalize_login(login) = 'Émile'": [(1,)],
         "SELECT count(*) FROM seat WHERE get_rank(id) > 0 AND get_rank(id) < 3": [(1,)],
+        "SELECT id FROM buyer WHERE fold_name(login) = 'Émile'": [(1,)],
     }
     with Cluster(ports=reserve_ports(), archive=ROUTINE_INDEXES_ARCHIVE) as cluster:
         url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
         with psycopg.connect(url, autocommit=True) as connection:
-            connection.execute("SET enable_seqscan = off")
-            for index_name, (query, rows) in zip(("account_login", "seat_rank"), expected_rows.items()):
+            connection.execute("SET enable_seqscan = off; SET search_path = shop, public")
+            index_names = ("account_login", "seat_rank", "buyer_login")
+            for index_name, (query, rows) in zip(index_names, expected_rows.items()):
 
                 def is_index_used() -> bool:
                     with pytest.raises(psycopg.errors.UniqueViolation):
@@ -119,5 +121,5 @@ def test_earlier_indexes_on_routines_are_rebuilt() -> None:
 
                 wait_until(is_index_used)
             connection.execute("INSERT INTO seat VALUES (1)")
-            for table in ("account", "seat"):
+            for table in ("account", "seat", "buyer"):
                 assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []

@@ -7,10 +7,10 @@ namespace tusker::sql {
 // Whether an earlier release has built the index, and its entries may not be the ones that this release
 // computes:
 // - 0.1.0 had other results for regular expressions, time zone conversions and powers;
-// - a routine did not take the collation of its arguments;
+// - a routine did not take the collation of its arguments, which any nested call can depend on;
 // - with routines in both a key and the predicate, entries of deleted rows could stay.
 // No query reads such an index until it is rebuilt.
-bool IsIndexOutdated(const CatalogSnapshot& catalog, const Table& table, const Index& index);
+bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index);
 
 // `text` is a stored expression, or empty.
 bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text);

@@ -86,7 +86,7 @@ const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
   source->columns.AddRange(from.first_column, from.column_count);
   if (table.GetPrimaryIndex() == nullptr) source->indexes.emplace_back();
   for (const Index& index : table.indexes) {
-    if (index.is_primary || (index.is_valid && !IsIndexOutdated(*statement.catalog, table, index) &&
+    if (index.is_primary || (index.is_valid && !IsIndexOutdated(*statement.catalog, index) &&
                              (options.reader == nullptr || CanReadIndex(*options.reader, index)))) {
       source->indexes.push_back(MakeIndexSource(*this, from, index));
     }

@@ -8,6 +8,7 @@
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/session/database.h"
 #include "sql/session/local_session.h"
+#include "sql/types/format.h"
 
 namespace tusker::sql {
 
@@ -17,7 +18,7 @@ OutdatedIndexRebuilder::OutdatedIndexRebuilder(Database& database, io::EventLoop
   const std::shared_ptr<const CatalogSnapshot> catalog = database.GetCatalog().GetSnapshot();
   for (const auto& [oid, table] : catalog->GetTables()) {
     for (const Index& index : table->indexes) {
-      if (IsIndexOutdated(*catalog, *table, index)) index_oids.push_back(index.oid);
+      if (IsIndexOutdated(*catalog, index)) index_oids.push_back(index.oid);
     }
   }
   if (!index_oids.empty()) fiber_.Spawn(loop, [this, index_oids] { RebuildIndexes(index_oids); });
@@ -46,7 +47,7 @@ void OutdatedIndexRebuilder::RebuildIndexes(std::vector<Oid> index_oids) {
 bool OutdatedIndexRebuilder::TryRebuildIndex(Oid index_oid) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
   const auto [table, index] = catalog->FindIndex(index_oid);
-  if (index == nullptr || !IsIndexOutdated(*catalog, *table, *index)) return true;
+  if (index == nullptr || !IsIndexOutdated(*catalog, *index)) return true;
   const std::string name = FormatQualifiedName(*catalog, table->schema_oid, index->name);
   try {
     // The parameters override the database's defaults. Other statements queue behind the lock request.
@@ -60,6 +61,12 @@ bool OutdatedIndexRebuilder::TryRebuildIndex(Oid index_oid) {
       if (is_stopping_) return false;
       process_id_ = session.GetProcessId();
     }
+    // A routine's body may rely on its callers to have the table's schema in their search path.
+    const std::string schema = QuoteLiteral(QuoteIdentifier(catalog->FindSchema(table->schema_oid)->name));
+    session.RunAndDiscard(
+        fmt::format("SELECT set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), "
+                    "''), {}), false)",
+                    schema));
     session.RunAndDiscard("REINDEX INDEX " + name);
     LogInfo("rebuilt index {}, which an earlier release had built", name);
     return true;
