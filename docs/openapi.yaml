@@ -91,7 +91,7 @@ paths:
               properties: {min_units: {type: integer}, max_units: {type: integer}, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota, archive_retention_seconds: *retention}
       responses: *responses
     delete:
-      summary: Drop the database. The name may be NAME.ID. The reply has its `id`.
+      summary: Drop the database. The name may be NAME.ID. The reply has its `id`, and `waiting_for` if its compute may still serve.
       parameters:
         - {name: purge, in: query, description: Delete the data as soon as it is archived., schema: {type: boolean}}
         - {name: accept_data_loss, in: query, description: With purge and a dropped NAME.ID. Do not wait for the archive., schema: {type: boolean}}

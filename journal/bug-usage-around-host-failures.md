@@ -12,7 +12,7 @@ what it has counted since, before it reports any total.
 
 Not billing while a compute lacks its quorum was rejected: an idle or paused one does not notice.
 
-**Cost.** One small call and one synced file write a second on each host with a database; the save's interval grows by a second for each 200 databases. An agent that restarts
-while it is cut off cannot take back what it counted before. Not measured.
+**Cost.** One small call and one synced file write a second on each host with a database; the save's interval grows by a second for each 200 databases.
+Not measured.
 
 **Tests.** `test_usage_failures.py` and `TakesBackTheUsageAfterAFailoverThatItLearnsOfLate`.

@@ -175,7 +175,10 @@ void ApiClient::DropDatabase(const std::string& reference, bool purges, bool acc
   const std::string name = GetUnqualifiedName(reference);
   const std::string path = fmt::format("{}{}{}", GetDatabasePath(reference), purges ? "?purge=true" : "",
                                        purges && accepts_data_loss ? "&accept_data_loss=true" : "");
-  const std::string dropped_path = GetDroppedUrlPath(name, Call("DELETE", path));
+  const json reply = Call("DELETE", path);
+  if (reply.contains("waiting_for"))
+    fmt::print(stderr, "warning: the drop is saved, but {}\n", reply.value("waiting_for", ""));
+  const std::string dropped_path = GetDroppedUrlPath(name, reply);
   std::error_code ignored;  // The URL may have been saved on another machine.
   // With an id, the URL that is saved under the name may be that of another database.
   if (std::filesystem::remove(dropped_path, ignored) || name != reference) return;

@@ -17,6 +17,12 @@ UsageMeter::UsageMeter(const State& state)
   for (const Cursor& cursor : state.cursors) counters_[cursor.database_id].cursor = cursor;
   for (const control::UsageReport& total : state.totals)
     totals_[{total.hour, total.database_id, total.database_name}] = total;
+  for (const UnconfirmedUsage& unconfirmed : state.unconfirmed) {
+    unconfirmed_[unconfirmed.database_id] = {unconfirmed.database_id, unconfirmed.generation,
+                                             unconfirmed.increases};
+    if (counters_.contains(unconfirmed.database_id))
+      counters_.at(unconfirmed.database_id).generation = unconfirmed.generation;
+  }
 }
 
 void UsageMeter::Record(const std::string& database_name, const control::ComputeReport& report, Time now) {
@@ -67,22 +73,21 @@ void UsageMeter::Advance(Counter& counter, Time now) {
     const int64_t first_us = std::max(start_us, hour * kHourUs);
     const int64_t end_us = std::min(now.wall_us, (hour + 1) * kHourUs);
     AddIncrease(
-        counter.generation,
-        {{std::max(hour, first_open_hour_), cursor.database_id, counter.database_name},
-         first_us,
-         end_us,
+        cursor.database_id, counter.generation,
+        {std::max(hour, first_open_hour_), counter.database_name, first_us, end_us,
          increase * static_cast<double>(end_us - first_us) / static_cast<double>(now.wall_us - start_us)});
   }
 }
 
-void UsageMeter::AddIncrease(uint64_t generation, const Increase& increase) {
-  const auto& [hour, id, name] = increase.key;
-  totals_.try_emplace(increase.key, control::UsageReport{id, name, hour, meter_id_})
-      .first->second.unit_seconds += increase.unit_seconds;
+void UsageMeter::AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase) {
+  const control::UsageReport empty{id, increase.database_name, increase.hour, meter_id_};
+  totals_.try_emplace({increase.hour, id, increase.database_name}, empty).first->second.unit_seconds +=
+      increase.unit_seconds;
   UnconfirmedUsage& unconfirmed = unconfirmed_[id];
-  if (unconfirmed.generation != generation) unconfirmed = {generation};
+  if (unconfirmed.database_id != id || unconfirmed.generation != generation) unconfirmed = {id, generation};
   std::vector<Increase>& increases = unconfirmed.increases;
-  if (increases.size() > unconfirmed.sent_count && increases.back().key == increase.key &&
+  if (increases.size() > unconfirmed.sent_count && increases.back().hour == increase.hour &&
+      increases.back().database_name == increase.database_name &&
       increases.back().end_time_us == increase.start_time_us &&
       (std::abs(increases.back().GetUnits() - increase.GetUnits()) < 0.5 ||
        increases.size() >= kMaxIncreaseCount)) {
@@ -126,7 +131,7 @@ void UsageMeter::ConfirmProgress(const std::vector<control::UsageEnd>& ends) {
     const auto entry = unconfirmed_.find(end.database_id);
     if (entry == unconfirmed_.end() || entry->second.generation != end.generation) continue;
     for (const Increase& increase : entry->second.increases) {
-      const auto total = totals_.find(increase.key);
+      const auto total = totals_.find({increase.hour, end.database_id, increase.database_name});
       if (increase.end_time_us <= end.time_us || total == totals_.end()) continue;
       const double share = static_cast<double>(increase.end_time_us - end.time_us) /
                            static_cast<double>(increase.end_time_us - increase.start_time_us);
@@ -149,6 +154,7 @@ UsageMeter::State UsageMeter::GetState(Time now) {
     state.cursors.push_back(counter.cursor);
   }
   for (const auto& [key, total] : totals_) state.totals.push_back(total);
+  for (const auto& [id, unconfirmed] : unconfirmed_) state.unconfirmed.push_back(unconfirmed);
   return state;
 }
 

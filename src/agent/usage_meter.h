@@ -30,13 +30,34 @@ class UsageMeter {
     TUSKER_FIELDS(database_id, start_time_us, unit_seconds, time_us)
   };
 
+  struct Increase {
+    int64_t hour = 0;
+    std::string database_name;
+    int64_t start_time_us = 0;
+    int64_t end_time_us = 0;
+    double unit_seconds = 0;
+    TUSKER_FIELDS(hour, database_name, start_time_us, end_time_us, unit_seconds)
+
+    double GetUnits() const { return unit_seconds * 1e6 / static_cast<double>(end_time_us - start_time_us); }
+  };
+
+  // What a compute has added to the totals since the controller last confirmed its generation.
+  struct UnconfirmedUsage {
+    control::DatabaseId database_id = 0;
+    uint64_t generation = 0;
+    std::vector<Increase> increases;
+    size_t sent_count = 0;  // The first ones, which the last progress covers. Not saved.
+    TUSKER_FIELDS(database_id, generation, increases)
+  };
+
   struct State {
     uint64_t meter_id = 0;
     int64_t time_us = 0;
     int64_t first_open_hour = 0;  // The totals of earlier hours never change.
     std::vector<Cursor> cursors;
     std::vector<control::UsageReport> totals;
-    TUSKER_FIELDS(meter_id, time_us, first_open_hour, cursors, totals)
+    std::vector<UnconfirmedUsage> unconfirmed;
+    TUSKER_FIELDS(meter_id, time_us, first_open_hour, cursors, totals, unconfirmed)
   };
 
   explicit UsageMeter(const State& state);
@@ -64,22 +85,6 @@ class UsageMeter {
  private:
   using TotalKey = std::tuple<int64_t, control::DatabaseId, std::string>;  // The hour, database and name.
 
-  struct Increase {
-    TotalKey key;
-    int64_t start_time_us = 0;
-    int64_t end_time_us = 0;
-    double unit_seconds = 0;
-
-    double GetUnits() const { return unit_seconds * 1e6 / static_cast<double>(end_time_us - start_time_us); }
-  };
-
-  // What a compute has added to the totals since the controller last confirmed its generation.
-  struct UnconfirmedUsage {
-    uint64_t generation = 0;
-    std::vector<Increase> increases;
-    size_t sent_count = 0;  // The first ones, which the last progress covers.
-  };
-
   struct Counter {
     Cursor cursor;
     std::string database_name;
@@ -90,7 +95,7 @@ class UsageMeter {
   };
 
   void Advance(Counter& counter, Time now);
-  void AddIncrease(uint64_t generation, const Increase& increase);
+  void AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase);
 
   const uint64_t meter_id_;
   const int64_t loaded_time_us_;

@@ -78,6 +78,17 @@ TEST(UsageMeterTest, TakesBackTheUsageAfterAFailoverThatItLearnsOfLate) {
   EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(4000))), (Totals{{0, 1600}, {1, 0}}));
 }
 
+TEST(UsageMeterTest, TakesBackUsageFromBeforeARestart) {
+  UsageMeter meter({.meter_id = 1});
+  meter.Record("a",
+               {.database_id = 1, .generation = 7, .held_units = 2, .start_time_us = MakeTime(100).wall_us},
+               MakeTime(100));
+  UsageMeter restarted(*Decode<UsageMeter::State>(Encode(meter.GetState(MakeTime(200)))));
+  EXPECT_EQ(restarted.TakeProgress(MakeTime(300), true).rates.at(0).generation, 7);
+  restarted.ConfirmProgress({{1, 7, MakeTime(150).wall_us}});
+  EXPECT_EQ(GetTotals(restarted.TakeSnapshot(MakeTime(300))), (Totals{{0, 100}}));
+}
+
 TEST(UsageMeterTest, IgnoresJumpsOfTheWallClock) {
   UsageMeter meter({.meter_id = 1});
   Record(meter, 100, 100, 1, 0);

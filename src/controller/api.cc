@@ -469,8 +469,11 @@ Api::Result Api::DropDatabase(const Call& call) {
   if (purges && call.query.value("accept_data_loss", "") == "true")
     return MakeIdReply(fleet_.ForcePurge(reference, call.receipt));
   const auto id = fleet_.DropDatabase(reference, purges, call.receipt);
-  if (id.ok()) fleet_.WaitUntilFenced(*id);
-  return MakeIdReply(id);
+  TUSKER_ASSIGN_OR_RETURN(json reply, MakeIdReply(id));
+  if (!fleet_.WaitUntilFenced(*id))
+    reply["waiting_for"] =
+        "its agent is down and its storage nodes have not fenced it yet, so its compute may still serve";
+  return reply;
 }
 
 Api::Result Api::UndropDatabase(const Call& call) {

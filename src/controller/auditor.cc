@@ -174,11 +174,25 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
              GetStatusMessage(record.status()));
   });
 
-  // Dropped databases come first, because they free their names.
-  for (const bool adopts_ready : {false, true}) {
-    io::ForEachConcurrently(records.size(), kMaxFiberCount, [&](size_t index) {
-      const DatabaseRecord& record = records[index];
-      if ((record.state == DatabaseState::kReady) != adopts_ready) return;
+  // A record waits while another database has its name, because that one's newer record may free it. Those
+  // that remain really conflict, and change two records each, so they go one at a time.
+  while (!records.empty()) {
+    std::set<std::string> taken_names;
+    std::vector<DatabaseRecord> batch;
+    for (DatabaseRecord& record : std::exchange(records, {})) {
+      const DatabaseRecord* const holder = store_.FindLiveDatabase(record.assignment.database_name);
+      const bool is_free =
+          record.state != DatabaseState::kReady ||
+          ((holder == nullptr || holder->assignment.database_id == record.assignment.database_id) &&
+           taken_names.insert(record.assignment.database_name).second);
+      (is_free ? batch : records).push_back(std::move(record));
+    }
+    if (batch.empty()) {
+      batch.push_back(std::move(records.back()));
+      records.pop_back();
+    }
+    io::ForEachConcurrently(batch.size(), kMaxFiberCount, [&](size_t index) {
+      const DatabaseRecord& record = batch[index];
       absl::Status status = RegisterNodesOf(record);
       if (status.ok()) status = fleet_.AdoptRecord(record);
       if (!status.ok())

@@ -311,12 +311,13 @@ absl::StatusOr<control::DatabaseId> Fleet::ForcePurge(const DatabaseReference& r
   return *reference.id;
 }
 
-void Fleet::WaitUntilFenced(control::DatabaseId id) const {
+bool Fleet::WaitUntilFenced(control::DatabaseId id) const {
   for (const int64_t deadline_ns = io::GetMonotonicNs() + kFencingTimeoutNs;
        io::GetMonotonicNs() < deadline_ns; io::SleepFor(kPollIntervalNs)) {
     const DatabaseRecord* const record = store_.FindDatabase(id);
-    if (record == nullptr || !record->needs_fencing || nodes_.IsUp(record->host)) return;
+    if (record == nullptr || !record->needs_fencing || nodes_.IsUp(record->host)) return true;
   }
+  return false;
 }
 
 absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReference& reference,

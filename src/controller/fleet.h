@@ -78,8 +78,9 @@ class Fleet {
                                                      const Receipt& receipt);
   // Purges a dropped database without waiting for the archive. `reference` must have the id.
   absl::StatusOr<control::DatabaseId> ForcePurge(const DatabaseReference& reference, const Receipt& receipt);
-  // Parks, for a limited time, while a compute of the dropped database may still commit.
-  void WaitUntilFenced(control::DatabaseId id) const;
+  // Parks, for a limited time, while a compute of the dropped database may still commit. Returns false if one
+  // still may.
+  bool WaitUntilFenced(control::DatabaseId id) const;
   absl::Status ChangeSettings(const std::string& name, const DatabaseSettings& settings,
                               const Receipt& receipt);
   // Returns its id. Refuses a schedule that the database's host could not honor, or whose statements are

@@ -160,11 +160,15 @@ absl::Status Membership::StartRebuild(const std::string& name, const Receipt& re
   return fleet_.UpdateLocked(
       current.assignment.database_id, {receipt}, [&](DatabaseRecord& record) -> absl::Status {
         const std::vector<storage::Member>& members = record.assignment.members;
-        const size_t survivor_count = std::count_if(
-            members.begin(), members.end(), [&](const auto& member) { return nodes_.IsUp(member.name); });
+        const auto is_up = [&](const storage::Member& member) { return nodes_.IsUp(member.name); };
+        const size_t survivor_count = std::ranges::count_if(members, is_up);
+        // During a change, a commit may need a quorum of the next members too.
+        const bool lacks_next_quorum =
+            !record.next_members.empty() &&
+            static_cast<size_t>(std::ranges::count_if(record.next_members, is_up)) == storage::kReadQuorum;
         // A rebuild whose new nodes have failed is planned again, with the members that have returned since.
         if (survivor_count < storage::kReadQuorum ||
-            (survivor_count > storage::kReadQuorum && !record.is_rebuilding)) {
+            (survivor_count > storage::kReadQuorum && !record.is_rebuilding && !lacks_next_quorum)) {
           return absl::FailedPreconditionError(fmt::format(
               "{} of the 6 storage nodes of database \"{}\" are up, and a rebuild needs exactly {}: with "
               "more, "
@@ -199,15 +203,31 @@ void Membership::ChangeVolumesWithoutWriters() {
     const DatabaseRecord* const record = store_.FindDatabase(id);
     return record == nullptr || record->state != DatabaseState::kDropped;
   });
-  std::vector<control::DatabaseId> ids;
+  // Fences and rebuilds have slots of their own, so they never wait for copying. Within each kind, the volume
+  // that has waited longest goes first.
+  std::vector<std::tuple<int64_t, control::DatabaseId, bool>> waiting_volumes;
+  std::erase_if(attempt_times_ns_,
+                [&](const auto& entry) { return store_.FindDatabase(entry.first) == nullptr; });
   for (const auto& [id, record] : store_.GetDatabases()) {
     // Opening a volume under an old record would fence the writer of a database that was undropped since.
-    if (MustOpenVolume(record) && (record.is_rebuilding || store_.IsAudited(id))) ids.push_back(id);
+    if (MustOpenVolume(record) && (record.is_rebuilding || store_.IsAudited(id)) &&
+        !open_volumes_.contains(id))
+      waiting_volumes.emplace_back(attempt_times_ns_[id], id, record.is_rebuilding || record.needs_fencing);
   }
-  io::ForEachConcurrently(ids.size(), kMaxConcurrentChangeCount, [&](size_t index) {
-    const absl::Status status = ChangeWithoutWriter(ids[index]);
-    if (!status.ok()) LogWarning("membership of {:016x}: {}", ids[index], GetStatusMessage(status));
-  });
+  std::ranges::sort(waiting_volumes);
+  for (const auto& [attempt_time_ns, id, is_urgent] : waiting_volumes) {
+    if (static_cast<size_t>(std::ranges::count(open_volumes_, is_urgent, [](const auto& entry) {
+          return entry.second;
+        })) >= kMaxConcurrentChangeCount)
+      continue;
+    open_volumes_[id] = is_urgent;
+    attempt_times_ns_[id] = io::GetMonotonicNs();
+    environment_.loop.SpawnFiber([this, id = id] {
+      const absl::Status status = ChangeWithoutWriter(id);
+      if (!status.ok()) LogWarning("membership of {:016x}: {}", id, GetStatusMessage(status));
+      open_volumes_.erase(id);
+    });
+  }
 }
 
 absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {

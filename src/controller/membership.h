@@ -21,7 +21,7 @@ class Membership {
         cluster_key_(std::move(cluster_key)),
         replace_delay_ns_(replace_delay_ns) {}
 
-  // Both park, and are called periodically.
+  // Both are called periodically. The first parks, and the second starts a fiber for each volume.
   void ReplaceMembers();
   void ChangeVolumesWithoutWriters();
 
@@ -52,6 +52,8 @@ class Membership {
   const std::string cluster_key_;
   const int64_t replace_delay_ns_;
   std::set<control::DatabaseId> repair_ids_;
+  std::map<control::DatabaseId, bool> open_volumes_;  // True for a fence or rebuild.
+  std::map<control::DatabaseId, int64_t> attempt_times_ns_;
 };
 
 }  // namespace tusker::controller

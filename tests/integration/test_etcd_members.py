@@ -1,4 +1,4 @@
-"""Restores of etcd that go wrong: of one member alone, or beside stalled storage nodes."""
+"""Restores of etcd that go wrong: of one member alone, beside stalled storage nodes, or across renames."""
 
 import contextlib
 import shutil
@@ -8,7 +8,7 @@ import time
 import psycopg
 import pytest
 from control_plane_support import list_databases, read_metric, signal_all, start_nodes, stop_nodes
-from test_fleet_restore import replace_etcd, restore_snapshot, save_snapshot
+from test_fleet_restore import describe_fleet, replace_etcd, restore_snapshot, save_snapshot
 
 from support.cluster import wait_until
 
@@ -56,3 +56,24 @@ def test_a_restore_keeps_the_sessions_of_a_database_with_stalled_nodes(start_clu
             signal_all(pids, signal.SIGCONT)
         wait_until(lambda: "shop" in list_databases(cluster))
         connection.execute("CREATE TABLE seat (id int)")
+
+
+@pytest.mark.parametrize("swaps_names", [False, True])
+def test_a_restore_from_before_a_name_changed_hands_closes_no_session(start_cluster, swaps_names):
+    cluster = start_cluster("--gateways", "1")
+    urls = [cluster.create_database(name) for name in ("shop", "staging")]
+    save_snapshot(cluster)
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(psycopg.connect(url, autocommit=True)) for url in urls]
+        cluster.run("db", "rename", "shop", "old")
+        if swaps_names:
+            cluster.run("db", "rename", "staging", "shop")
+            cluster.run("db", "rename", "old", "staging")
+        else:
+            cluster.create_database("shop")
+        expected_fleet = describe_fleet(cluster)
+        replace_etcd(cluster, restores_snapshot=True)
+        wait_until(lambda: describe_fleet(cluster) == expected_fleet)
+        for connection in connections:
+            connection.execute("CREATE TABLE seat (id int)")
+    assert "another controller has" not in (cluster.data_directory / "nodes/controller-1/log").read_text()
