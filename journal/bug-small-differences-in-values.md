@@ -9,6 +9,9 @@ Found by the independent comparison of single sessions with PostgreSQL, and by 6
 | A last row that ended in `\.` was refused. | The marker was known only on a line of its own. | It ends the data. | The same |
 | `octet_length(''::"char"::bpchar)` was 0. | PostgreSQL makes one NUL byte. | So does the cast. The byte is never sent, and no other type receives it. | `empty_char.sql` |
 
+The first version of that cast let the byte count in comparisons, as PostgreSQL does. It then ended a key early, and index scans misread the following columns, which the
+independent test of the fix found. It now counts as padding, in the one function that keys, comparisons, hashes and casts share.
+
 Two COPY differences stay on purpose. A row after a `\.` at the end of another row is an error, because PostgreSQL silently discards it. A final `\.` needs no line break.
 
 **Cost.** A routine that relied on the casts fails until it casts the fields itself. Speed was not measured.

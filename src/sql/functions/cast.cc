@@ -70,8 +70,8 @@ Value ParseString(const FunctionCall& call, std::string_view text) {
 }
 
 Value ParseStringWithoutTypmod(const FunctionCall& call, std::string_view text) {
-  if (call.argument_types[0].oid == kBpchar && GetTypeCategory(call.result_type.oid) == 'S')
-    text = TrimPadding(GetBpcharText(text));
+  if (call.argument_types[0].oid == kBpchar)
+    text = GetTypeCategory(call.result_type.oid) == 'S' ? TrimPadding(text) : GetBpcharText(text);
   return ParseText(call.result_type.oid, text, call.context, call.arena);
 }
 

@@ -345,7 +345,7 @@ std::string QuoteValue(const FunctionCall& call, Value value) {
 }
 
 size_t GetSize(Text text) { return text.size(); }
-size_t CountUnpaddedCharacters(Text text) { return CountCharacters(TrimPadding(GetBpcharText(text))); }
+size_t CountUnpaddedCharacters(Text text) { return CountCharacters(TrimPadding(text)); }
 bool StartsWith(Text text, Text prefix) { return text.starts_with(prefix); }
 
 constexpr auto DefineForTextAndBytea(Oid type) {

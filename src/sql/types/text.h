@@ -34,15 +34,15 @@ constexpr std::string_view TrimSpace(std::string_view text) {
   return text;
 }
 
-// Removes the trailing blanks of a char(n).
-constexpr std::string_view TrimPadding(std::string_view text) {
-  return text.substr(0, text.find_last_not_of(' ') + 1);
-}
-
-// An empty "char" converts to a bpchar that starts with a NUL byte, as in PostgreSQL. That byte counts in
-// lengths and comparisons, but ends the value's text. No other string has one.
+// An empty "char" converts to a bpchar that starts with a NUL byte, as in PostgreSQL. That byte is padding,
+// which is not printed. No other string has one, and keys rely on that.
 constexpr std::string_view GetBpcharText(std::string_view bytes) {
   return bytes.starts_with('\0') ? bytes.substr(0, 0) : bytes;
+}
+
+// Removes the trailing blanks of a char(n).
+constexpr std::string_view TrimPadding(std::string_view text) {
+  return GetBpcharText(text.substr(0, text.find_last_not_of(' ') + 1));
 }
 
 bool EqualsIgnoringCase(std::string_view left, std::string_view right);
