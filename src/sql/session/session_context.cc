@@ -9,6 +9,7 @@
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/routines/routine_call.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
@@ -96,6 +97,11 @@ std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
 
 void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
   const std::string lower_name = ToLowerCase(name);
+  if ((lower_name == "role" || lower_name == "session_authorization") && session_.routine_call != nullptr &&
+      session_.routine_call->IsInSecurityDefiner()) {
+    ThrowError(sqlstate::kInsufficientPrivilege,
+               "cannot set parameter \"{}\" inside a SECURITY DEFINER routine", lower_name);
+  }
   if (!is_local) session_.block.OverrideRoutineSetting(lower_name);
   if (lower_name == "role") return SetCurrentRole(session_, value.value_or("none"), is_local);
   if (lower_name == "session_authorization" && (!value || value == session_.data.settings->Find(lower_name)))

@@ -151,13 +151,14 @@ void ProduceColumns(SystemScan& scan) {
 }
 
 void ProduceViews(SystemScan& scan) {
+  const bool is_owner = PrivilegeChecker(scan.catalog, scan.context.functions).IsOwner();
   scan.VisitTables([&](const Table& table) {
     if (!table.view.has_value()) return;
     const bool is_updatable = IsUpdatable(scan, table);
     scan.AddRow({{"table_catalog", scan.database_name},
                  {"table_schema", scan.GetSchemaName(table.schema_oid)},
                  {"table_name", table.name},
-                 {"view_definition", scan.formatter.FormatView(table)},
+                 {"view_definition", is_owner ? scan.MakeText(scan.formatter.FormatView(table)) : Value()},
                  {"check_option", "NONE"},
                  {"is_updatable", FormatYesOrNo(is_updatable)},
                  {"is_insertable_into", FormatYesOrNo(is_updatable)},

@@ -25,6 +25,8 @@ class RoutineCall final : public plpgsql::Host {
   Value Run(const plpgsql::Program& program, const plpgsql::Invocation& invocation);
   // How many triggers are running, including this call.
   int GetTriggerDepth() const { return trigger_depth_; }
+  // Whether this call or an enclosing one is of a SECURITY DEFINER routine.
+  bool IsInSecurityDefiner() const { return is_in_security_definer_; }
 
   ExecutionContext& GetContext() override { return session_.block.GetScope().context; }
   memory::Arena& GetVariableArena() override { return workspace_->arena; }
@@ -57,6 +59,7 @@ class RoutineCall final : public plpgsql::Host {
   const int depth_;
   const int trigger_depth_;
   bool allows_transaction_control_;
+  bool is_in_security_definer_ = caller_ != nullptr && caller_->is_in_security_definer_;
   bool is_volatile_ = true;
   bool is_changing_schema_ = false;
   ObjectPool<Workspace>::Entry* workspace_ = nullptr;
