@@ -55,3 +55,21 @@ def test_statement_does_not_see_its_own_rewrite_as_empty(seat_connection):
 def test_check_beside_a_rewrite_sees_the_rows(seat_connection):
     seat_connection.execute("ALTER TABLE seat ADD PRIMARY KEY (id), ADD CHECK (count_seats(id) = 101 - id)")
     assert seat_connection.execute("SELECT count_seats(1)").fetchall() == [(100,)]
+
+
+def test_function_cannot_write_to_a_table_during_its_rewrite(seat_connection):
+    seat_connection.execute("""CREATE FUNCTION add_seat() RETURNS int LANGUAGE sql
+                               AS 'INSERT INTO seat VALUES (0) RETURNING 1'""")
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        seat_connection.execute("ALTER TABLE seat ALTER id TYPE int USING id + add_seat()")
+    assert seat_connection.execute("SELECT add_seat(), count_seats(0)").fetchall() == [(1, 100)]
+
+
+def test_cursor_keeps_its_rows_after_its_index_is_dropped(seat_connection):
+    seat_connection.execute("""INSERT INTO seat SELECT generate_series(101, 5000);
+        CREATE INDEX seat_id ON seat (id); ANALYZE seat""")
+    query = "SELECT id FROM seat WHERE id BETWEEN 1 AND 500 ORDER BY id"
+    assert "seat_id" in str(seat_connection.execute(f"EXPLAIN {query}").fetchall())
+    seat_connection.execute(f"""BEGIN; DECLARE seats CURSOR WITH HOLD FOR {query}; FETCH 1 seats;
+        DROP INDEX seat_id; UPDATE seat SET id = -id; FETCH 99 seats; COMMIT""")
+    assert seat_connection.execute("FETCH ALL seats").fetchall() == [(number,) for number in range(101, 501)]

@@ -36,6 +36,15 @@ void RequireCurrentRows(const SchemaChange& change, const Table& table) {
   change.GetTransaction().RequireTableWritersVisible(table.oid, table.tree_id);
 }
 
+// The catalog's descriptor of `definition`, which has the old trees and types, with any new column as NULL.
+Table MakeConversionSource(const SchemaChange& change, const Table& definition) {
+  Table source = *change.FindTable(definition.oid);
+  for (const Column& column : std::span(definition.columns).subspan(source.columns.size()))
+    source.columns.emplace_back(column).is_not_null = false;
+  source.is_being_converted = true;
+  return source;
+}
+
 TablePointer MoveRows(const SchemaChange& change, const Table& table, Table definition,
                       absl::FunctionRef<void(const Table& target)> copy_rows) {
   // The copies become this transaction's own writes, so its snapshot must include their originals.
@@ -101,7 +110,11 @@ TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table 
   for (const ComputedColumn& column : computed_columns)
     expressions.push_back(CompileExpression(*column.expression, code_arena));
   memory::Arena row_arena(context.accountant, memory::Consumer::kOperators);
+  for (Column& column : definition.columns) column.missing_value.reset();
+  std::optional<Table> source = MakeConversionSource(change, definition);
   const auto convert = [&](std::span<const Value> old_row, std::span<Value> new_row) {
+    // Functions read the old rows. Not earlier: the target's expressions are bound with the new definition.
+    if (source) context.catalog.PutTable(*std::exchange(source, std::nullopt));
     row_arena.Reset();
     EvaluationState state{context.functions, &row_arena, old_row.data()};
     for (size_t index = 0; index < old_row.size(); ++index)
@@ -109,9 +122,10 @@ TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table 
     for (size_t index = 0; index < expressions.size(); ++index)
       new_row[computed_columns[index].column_index] = expressions[index]->Evaluate(state);
   };
-  for (Column& column : definition.columns) column.missing_value.reset();
-  return MoveRows(change, table, definition,
-                  [&](const Table& target) { ConvertRows(context, table, target, convert); });
+  return MoveRows(change, table, definition, [&](const Table& target) {
+    ConvertRows(context, table, target, convert);
+    context.catalog.PutTable(target);
+  });
 }
 
 TablePointer RewriteTable(const SchemaChange& change, const Table& table, Table definition) {

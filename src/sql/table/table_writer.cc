@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/error.h"
 #include "io/fiber.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/row_writer.h"
@@ -21,6 +22,10 @@ TUSKER_THREAD_LOCAL_ACCESSOR std::vector<std::unique_ptr<RowWriter>>& GetIdleWri
 
 TableWriter::TableWriter(ExecutionContext& context, const Table& table, TableWriter* first)
     : engine_(context.transaction.GetEngine()) {
+  if (table.is_being_converted) {
+    ThrowError(sqlstate::kObjectInUse, "cannot write to table \"{}\" while ALTER TABLE converts its rows",
+               table.name);
+  }
   std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
   if (idle_writers.empty()) {
     writer_ = std::make_unique<RowWriter>();
