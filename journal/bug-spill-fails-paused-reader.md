@@ -10,6 +10,9 @@ limit, was not spilled at all, so large statements waited for its client.
 **Fix.** A spill can stop at any row, and the execution continues behind the stored rows. It stops at half of the disk share, less what other files use, or at a disk error. A cursor
 spills the rows that were requested. It reads further for up to 2 s if that has no visible effect, and an error there is kept until the client asks for that row.
 
-**Cost.** A result that does not fit keeps its memory, so large statements wait for its client, as in the last release. Speed was not measured.
+An independent test showed that the 2 s were checked only between rows, so a `FETCH` could time out in a long search for a row that it had not asked for. An execution cannot stop
+inside a row, so it now reads ahead only if no row needs a search: from a finished sort, an unfiltered scan or a set-returning function.
+
+**Cost.** Other cursors keep their operators' memory, as they do between two `FETCH` statements. A result that does not fit keeps its memory, so large statements wait for its client, as in the last release. Speed was not measured.
 
 **Tests.** `tests/integration/test_paused_readers.py`.

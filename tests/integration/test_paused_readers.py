@@ -28,6 +28,17 @@ def read_row_ids(client, last_type="Z"):
     return row_ids, others
 
 
+def make_memory_short(url):
+    """For 4 s at 2 units, where only one of these statements fits at a time."""
+    def run_large_statement(_):
+        with connect(url) as connection:
+            connection.execute(
+                "SELECT repeat('x', 25000000 + n) < pg_sleep(2)::text FROM generate_series(0, 0) n")
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(run_large_statement, range(3)))
+
+
 def test_paused_readers_whose_results_exceed_the_disk_get_every_row(start_cluster, tmp_path):
     cluster, shim = start_cluster("--gateways", "1"), FaultShim(tmp_path)
     shim.restart_node(cluster, "agent-1")
@@ -35,18 +46,11 @@ def test_paused_readers_whose_results_exceed_the_disk_get_every_row(start_cluste
     shim.set_fault("free-bytes", 20 * 2**20)
     query = "SELECT n, repeat(md5(n::text), 6250) FROM generate_series(1, 500) n"
 
-    def run_large_statement(_):
-        with connect(url) as connection:
-            connection.execute(
-                "SELECT repeat('x', 25000000 + n) < pg_sleep(2)::text FROM generate_series(0, 0) n")
-
     with contextlib.closing(WireClient(url)) as reader, contextlib.closing(WireClient(url)) as copier:
         for client, text in ((reader, query), (copier, f"COPY ({query}) TO STDOUT")):
             client.send(make_query(text))
             assert select.select([client.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
-        # Only one fits at a time, so memory is short for 4 s.
-        with ThreadPoolExecutor(3) as executor:
-            list(executor.map(run_large_statement, range(3)))
+        make_memory_short(url)
         assert read_row_ids(reader) == (list(range(1, 501)), "TCZ")
         assert read_row_ids(copier) == (list(range(1, 501)), "HcCZ")
 
@@ -72,6 +76,18 @@ def test_unread_part_of_a_result_frees_its_memory(cluster, database_name, databa
                 list(range(1, 13)), "TCZ" if is_cursor else "12s")
             reader.send(make_query("FETCH ALL c") if is_cursor else make_execute("") + SYNC)
             assert read_row_ids(reader) == ([13], "TC22012Z" if is_cursor else "C22012Z")
+
+
+def test_paused_fetch_does_not_search_for_unrequested_rows(cluster, database_name, database_url):
+    cluster.resize_database(database_name, 2, 2)
+    with contextlib.closing(WireClient(database_url)) as reader:
+        reader.exchange(make_query(
+            "BEGIN; DECLARE c CURSOR FOR SELECT n, repeat(md5(n::text), 6250) "
+            "FROM generate_series(1, 1000000000000) n WHERE n % 10000000000000 <= 110"))
+        reader.send(make_query("FETCH 100 c"))
+        assert select.select([reader.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+        make_memory_short(database_url)
+        assert read_row_ids(reader) == (list(range(1, 101)), "TCZ")
 
 
 def test_hundreds_of_small_stalled_readers_free_their_memory(cluster, database_name, database_url):

@@ -60,6 +60,25 @@ Operator* MakePlainOperator(ExecutionState& state, const PlanNode& node) {
   TUSKER_UNREACHABLE();
 }
 
+// False if `node`, once it has produced a row, may have to search for its next one. A search cannot be
+// abandoned.
+bool HasCheapNextRow(const PlanNode& node) {
+  switch (node.kind) {
+    case PlanKind::kScan:
+      return node.As<ScanNode>().filter.compiled == nullptr;
+    case PlanKind::kSetCall:
+    case PlanKind::kValues:
+      return node.inputs.empty();
+    case PlanKind::kSort:
+      return node.As<SortNode>().presorted_count == 0;
+    case PlanKind::kProject:
+    case PlanKind::kLimit:
+      return node.inputs.empty() || HasCheapNextRow(*node.inputs[0]);
+    default:
+      return false;
+  }
+}
+
 // A cursor may be fetched deep in a recursion, with far less stack than its opening had.
 class StackCheckOperator final : public Operator {
  public:
@@ -230,7 +249,8 @@ bool ExecutionState::SpillRemainingRows(uint64_t requested_count) {
   rows.store.TrySpill();
   const BoundStatement& statement = plan_.GetStatement();
   const bool may_read_ahead = !statement.has_modification && !statement.has_row_locks &&
-                              !tree_.calls_routines && !IsVolatile(*statement.query);
+                              !tree_.calls_routines && tree_.subplans.empty() &&
+                              HasCheapNextRow(*tree_.root) && !IsVolatile(*statement.query);
   const int64_t deadline_ns = io::GetMonotonicNs() + kMaxReadAheadNs;
   std::string record;
   for (std::vector<std::string_view> parts; !rows.error;) {
