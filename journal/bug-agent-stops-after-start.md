@@ -19,7 +19,7 @@ The fleet simulator found them once it ran the real steps of the handover, in 1 
 
 - A controller that led again had forgotten the compute's address, and failed the database over before any gateway had registered. It now keeps addresses between its terms, and
   without one waits up to 10 s for the first gateway.
-- A paused destination agent returned while etcd was slow to store its failover, resumed the sessions, and lost them. A failover without a known compute is now tentative, and is
+- A paused destination agent returned while etcd was slow to store its failover, resumed the sessions, and lost them. A failover without a known compute, or after a request for a handover, is now tentative, and is
   called off if the agent answers once it is stored. That costs such a failover a second write, and up to 100 ms.
 - A restarted agent reported an adopted compute without its address, before that had reconnected, and stopped again. It now reports only computes that it has heard from.
 - A failover waited for a move's lock, and then applied its probe of the old compute to the new one. It now compares the generation.

@@ -123,7 +123,8 @@ absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
   // No compute is known to have failed. An agent that returns while etcd is slow may yet resume a move's
   // sessions.
   const DatabaseRecord* const current = store_.FindDatabase(compute.database_id);
-  if (compute.address.empty() && current != nullptr && !nodes_.IsUp(current->host))
+  if ((compute.address.empty() || nodes_.HasRequestedHandover(compute.database_id, compute.generation)) &&
+      current != nullptr && !nodes_.IsUp(current->host))
     handover.id = kSilentHostHandoverId;
   return fleet_.UpdateDatabase(compute.database_id, change_host, handover);
 }

@@ -58,8 +58,8 @@ absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover
     if (node.role == control::NodeRole::kGateway && !nodes_.IsUp(name))
       request.disconnected_gateway_indexes.push_back(node.gateway_index);
   }
+  nodes_.NoteHandoverRequest(id, record.assignment.generation);
   TUSKER_ASSIGN_OR_RETURN(handover, nodes_.CallAgent(record.host, request, kHandoverTimeoutNs));
-  nodes_.ForgetComputeAddress(id);
   handover.exited_generation = std::exchange(record.assignment.generation, fleet_.MakeGeneration(record));
   return absl::OkStatus();
 }

@@ -49,8 +49,15 @@ class NodeRegistry {
   const storage::NodeStatus* FindStorageStatus(const std::string& name) const;
   // The last report of the database's agent, or an empty one.
   control::ComputeSummary GetComputeSummary(control::DatabaseId id) const;
-  // The database's compute has exited.
-  void ForgetComputeAddress(control::DatabaseId id) { computes_[id].address.clear(); }
+  // Whether this controller has asked a compute of `generation` for a handover, after which it may have
+  // exited.
+  void NoteHandoverRequest(control::DatabaseId id, uint64_t generation) {
+    handover_generations_[id] = generation;
+  }
+  bool HasRequestedHandover(control::DatabaseId id, uint64_t generation) const {
+    const auto entry = handover_generations_.find(id);
+    return entry != handover_generations_.end() && entry->second == generation;
+  }
   // Without `changed_computes`. The reference does not survive a park.
   const control::Heartbeat& GetLastHeartbeat(const std::string& name) const;
 
@@ -135,6 +142,7 @@ class NodeRegistry {
   bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
+  std::map<control::DatabaseId, uint64_t> handover_generations_;
 };
 
 }  // namespace tusker::controller
