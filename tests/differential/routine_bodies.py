@@ -221,7 +221,8 @@ class BodyGenerator:
             (f"{index} record;", f"FOR {index} IN EXECUTE 'SELECT * FROM item WHERE id >= $1 ORDER BY id "
                                  f"LIMIT 2' USING {self.draw_key(scope)}", "row"),
             (f"bound_{index} CURSOR (first int) FOR SELECT * FROM item WHERE id >= first ORDER BY 1 LIMIT 2;",
-             f"FOR {index} IN bound_{index}({self.draw_key(scope)})", "row"),
+             # Without its name, PostgreSQL can open the cursor in nested calls.
+             f"bound_{index} := NULL; FOR {index} IN bound_{index}({self.draw_key(scope)})", "row"),
         ])
         body = self.draw_statements(scope.extend({index: kind}, loop_depth=scope.loop_depth + 1), depth)
         return f"DECLARE {declaration} BEGIN {header} LOOP\n{body}\nEND LOOP; trace := trace || FOUND; END;"
@@ -246,7 +247,8 @@ class BodyGenerator:
     def draw_write_statement(self, scope: Scope) -> str:
         write = self.draw_write(scope)
         target = self.draw_variable(scope, "int")
-        if target and self.random.random() < 0.3:
+        # PostgreSQL stops an INSERT at the second row that it returns into a variable.
+        if target and self.random.random() < 0.3 and not write.endswith("ORDER BY id"):
             write += f" RETURNING id INTO {target}"
         return f"{write}; GET DIAGNOSTICS row_total = ROW_COUNT; trace := trace || row_total || FOUND;"
 
@@ -285,7 +287,7 @@ class BodyGenerator:
         if scope.is_writable:
             alternatives += [lambda: self.draw_write_statement(scope)] * 3 + [call_procedure]
             alternatives.append(lambda: self.random.choice([
-                "SET CONSTRAINTS ALL DEFERRED;", "SET LOCAL app.mode = 'local';", "SET app.mode = 'session';",
+                "SET LOCAL app.mode = 'local';", "SET app.mode = 'session';",
                 f"PERFORM {self.draw_result(scope, 'text')} FROM item WHERE id = {self.draw_key(scope)};"]))
         if scope.loop_depth > 0:
             alternatives.append(lambda: f"{self.random.choice(['EXIT', 'CONTINUE'])} WHEN {condition()};")

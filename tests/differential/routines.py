@@ -157,6 +157,7 @@ class RoutineGenerator:
             return f"SELECT * FROM generate_series(1, 2) g, LATERAL {routine.name}(g, 'x') result"
         return self.random.choice([
             f"SELECT * FROM {call}",
+            "SET CONSTRAINTS ALL DEFERRED",
             f"SELECT shown FROM report WHERE id = {bodies.draw_key(scope)}",
             f"SELECT {call}::text",
             f"SELECT g, {routine.name}(g)::text, current_setting('app.mode') FROM generate_series(1, 3) g",
