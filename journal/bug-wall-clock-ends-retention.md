@@ -7,7 +7,8 @@ deleted the archive of a purged database, and one storage node's clock could exp
 
 **Cause.** One reading of one wall clock authorized each deletion.
 
-**Fix.** The grace period is measured on the monotonic clock, and saved in the record 24 times, so a new leader continues it. The archive of a purged database is deleted only when
+**Fix.** The grace period is measured on the monotonic clock, and saved in the record 24 times, so a new leader continues it. The first version also counted
+an outage of etcd or a pause of the controller; now each interval between two rounds counts for at most 2 s. The archive of a purged database is deleted only when
 the leader's wall clock, the median of the storage nodes' and a monotonic deadline, which is fixed when the leader first sees the expiry, all say so. Objects of a live database expire by the lower of the storage
 node's time and the time of the writer's last commit.
 

@@ -63,9 +63,11 @@ absl::Status Agent::Start() {
           on_message, std::bind_front(&Agent::MakeHeartbeat, this), [this](control::RegisterNode& request) {
             request.storage_nodes = ListStorageNodes();
             request.serving_generations.clear();
+            // Just after a restart, the computes that still run have yet to report.
+            const bool awaits_reports = io::GetMonotonicNs() < first_grant_ns_;
             for (const auto& [id, compute] : computes_) {
-              if (!compute.report.address.empty())
-                request.serving_generations.emplace_back(id, compute.report.generation);
+              if (awaits_reports || !compute.report.address.empty())
+                request.serving_generations.emplace_back(id, compute.config.assignment.generation);
             }
           }});
   loop_.SpawnFiber([this] { ReviewBudgetPeriodically(); });

@@ -129,7 +129,7 @@ void Controller::RunWhileLeading(int64_t interval_ns, std::function<void()> work
 void Controller::PurgeDatabases(bool checks_archive) {
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == DatabaseState::kDropped) fleet_.StartGraceTimer(record);
+    if (record.state == DatabaseState::kDropped) fleet_.AdvanceGraceTimer(record);
     if (record.state != DatabaseState::kReady && fleet_.NeedsArchiveCheck(record) == checks_archive)
       ids.push_back(id);
   }

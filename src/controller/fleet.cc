@@ -19,6 +19,7 @@ constexpr int kMaxUnits = 1024;
 constexpr int kMaxCreateAttemptCount = 4;
 constexpr size_t kMaxScheduleCount = 100;
 constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd value is at most 1.5 MiB.
+constexpr size_t kMaxPreviousGenerationCount = 16;
 constexpr size_t kSaltBytes = 16;
 constexpr int64_t kStorageCallTimeoutNs = 10 * kSecond;
 constexpr int64_t kFencingTimeoutNs = 10 * kSecond;
@@ -29,6 +30,7 @@ constexpr int64_t kMaxPurgeDelayUs = 600 * kSecond / kMicrosecond;
 constexpr int64_t kExpectedPurgeDelayUs = 15 * kSecond / kMicrosecond;
 // A change of leader lengthens a grace period by at most one such part.
 constexpr int kGraceSaveCount = 24;
+constexpr int64_t kMaxGraceTickNs = 2 * kSecond;
 constexpr int64_t kMinGraceSaveIntervalNs = 10 * kSecond;
 // Longer than an archiver normally lags.
 constexpr int64_t kFirstReopeningDelayNs = 6 * kSecond;
@@ -362,17 +364,21 @@ absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt, 
   });
 }
 
-void Fleet::StartGraceTimer(const DatabaseRecord& record) {
+void Fleet::AdvanceGraceTimer(const DatabaseRecord& record) {
   const control::DatabaseId id = record.assignment.database_id;
   const int64_t now_ns = io::GetMonotonicNs();
   if (!pending_purges_.contains(id) || pending_purges_.at(id).drop_time_us != record.drop_time_us)
-    pending_purges_[id] = {record.drop_time_us, now_ns};
-  int64_t& start_ns = pending_purges_.at(id).grace_start_ns;
-  start_ns = std::min(start_ns, now_ns - record.elapsed_grace_ns);
+    pending_purges_[id] = {record.drop_time_us, now_ns, now_ns};
+  PendingPurge& pending = pending_purges_.at(id);
+  // In a longer interval this controller did not lead, or was paused, so an undrop may have been impossible.
+  if (const int64_t interval_ns = now_ns - std::exchange(pending.tick_time_ns, now_ns);
+      interval_ns > kMaxGraceTickNs)
+    pending.grace_start_ns += interval_ns - kMaxGraceTickNs;
+  pending.grace_start_ns = std::min(pending.grace_start_ns, now_ns - record.elapsed_grace_ns);
 }
 
 void Fleet::MeasureGracePeriod(const DatabaseRecord& record) {
-  StartGraceTimer(record);
+  AdvanceGraceTimer(record);
   const control::DatabaseId id = record.assignment.database_id;
   const int64_t elapsed_ns = io::GetMonotonicNs() - pending_purges_.at(id).grace_start_ns;
   if (record.purge_request_time_us != 0 || !store_.IsAudited(id) ||
@@ -728,6 +734,11 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
   DatabaseRecord record = previous;
   TUSKER_RETURN_IF_ERROR(mutate(record));
   UpdateNameHistory(previous, record, GetWallTimeUs());
+  if (std::vector<uint64_t>& generations = record.previous_generations;
+      record.assignment.generation != previous.assignment.generation) {
+    generations.push_back(previous.assignment.generation);
+    if (generations.size() > kMaxPreviousGenerationCount) generations.erase(generations.begin());
+  }
   if (record.assignment.database_name != previous.assignment.database_name)
     RaiseLoginVersion(record.assignment, GetWallTimeUs());
   // Another controller may have changed the record while `mutate` was parked.

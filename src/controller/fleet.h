@@ -121,8 +121,9 @@ class Fleet {
   bool NeedsArchiveCheck(const DatabaseRecord& record) const {
     return record.state == DatabaseState::kDropped && IsArchived(record);
   }
-  // For a dropped database. PurgeIfDue calls it too. Never parks.
-  void StartGraceTimer(const DatabaseRecord& record);
+  // For a dropped database, whose grace period runs only while this is called every second. PurgeIfDue calls
+  // it too. Never parks.
+  void AdvanceGraceTimer(const DatabaseRecord& record);
   // Returns why the purge of a dropped database is overdue, or an empty text.
   std::string DescribePurgeDelay(const DatabaseRecord& record) const;
   // Whether the compute serves, but commits wait for storage nodes. Returns the reason, or an empty text.
@@ -133,6 +134,7 @@ class Fleet {
   struct PendingPurge {
     int64_t drop_time_us = 0;     // Identifies the drop.
     int64_t grace_start_ns = 0;   // The wall clock may jump, so it never ends a grace period.
+    int64_t tick_time_ns = 0;     // Of the last AdvanceGraceTimer.
     std::string reason;           // Why the purge waits.
     bool was_archived = false;    // A check has succeeded since the drop.
     int64_t next_opening_ns = 0;  // Zero until a check asks for an opening.

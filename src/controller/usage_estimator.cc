@@ -13,13 +13,24 @@ std::optional<int64_t> UsageEstimator::FindEndTimeUs(const control::UsageRate& r
   const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(rate.total.database_id);
   if (record == nullptr || rate.generation == 0 || record->assignment.generation < rate.generation)
     return std::nullopt;
+  int64_t end_time_us = record->state == DatabaseState::kDropped ? record->drop_time_us : INT64_MAX;
   // A new generation is the wall-clock time in milliseconds.
-  if (record->assignment.generation > rate.generation)
-    return static_cast<int64_t>(record->assignment.generation * 1000);
-  if (record->state == DatabaseState::kDropped) return record->drop_time_us;
-  if (record->state == DatabaseState::kPurging && !record->name_history.empty())
-    return record->name_history.back().end_time_us;
-  return std::nullopt;
+  const auto end_at_generation = [&](uint64_t generation) {
+    if (generation > rate.generation)
+      end_time_us = std::min(end_time_us, static_cast<int64_t>(generation * 1000));
+  };
+  end_at_generation(record->assignment.generation);
+  for (const uint64_t generation : record->previous_generations) end_at_generation(generation);
+  // A drop is an interval that no other follows at once.
+  const std::vector<NameInterval>& history = record->name_history;
+  for (size_t index = 0; index < history.size(); ++index) {
+    const int64_t time_us = history[index].end_time_us;
+    const bool is_drop = index + 1 == history.size() || history[index + 1].start_time_us != time_us;
+    const bool has_ended = end_time_us != INT64_MAX || record->state == DatabaseState::kPurging;
+    if (is_drop && has_ended && time_us > static_cast<int64_t>(rate.generation * 1000))
+      end_time_us = std::min(end_time_us, time_us);
+  }
+  return end_time_us != INT64_MAX ? std::optional(end_time_us) : std::nullopt;
 }
 
 void UsageEstimator::QueueEstimate(const Meter& meter, const Sample& sample) {

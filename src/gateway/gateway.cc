@@ -292,6 +292,8 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
   for (const control::Route& route : update.routes) {
     std::shared_ptr<Database>& database = databases_[route.database_id];
     if (database == nullptr) database = std::make_shared<Database>(*this, route);
+    // A restored etcd can have an older generation than the compute that serves.
+    if (route.generation < database->GetRoute().generation && database->FindLinkedCompute()) continue;
     ForgetName(database->GetRoute());
     database->SetRoute(route);
     database_ids_[route.database_name] = route.database_id;

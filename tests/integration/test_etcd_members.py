@@ -7,7 +7,14 @@ import time
 
 import psycopg
 import pytest
-from control_plane_support import list_databases, read_metric, signal_all, start_nodes, stop_nodes
+from control_plane_support import (
+    list_databases,
+    move_database,
+    read_metric,
+    signal_all,
+    start_nodes,
+    stop_nodes,
+)
 from test_fleet_restore import describe_fleet, replace_etcd, restore_snapshot, save_snapshot
 
 from support.cluster import wait_until
@@ -41,20 +48,34 @@ def test_a_member_that_was_restored_alone_is_not_used(start_cluster):
     assert list(list_databases(cluster)) == ["shop"]
 
 
-@pytest.mark.parametrize("restores_snapshot", [True, False])
-def test_a_restore_keeps_the_sessions_of_a_database_with_stalled_nodes(start_cluster, restores_snapshot):
-    cluster = start_cluster("--gateways", "1")
-    save_snapshot(cluster)
-    with psycopg.connect(cluster.create_database("shop"), autocommit=True) as connection:
-        pids = [node["pid"] for node in cluster.get_nodes("storage")[:4]]
+@pytest.mark.parametrize("change", ["creation", "move", "empty etcd"])
+def test_a_restore_keeps_the_sessions_of_a_database_with_stalled_nodes(start_cluster, change):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    if change == "creation":
+        save_snapshot(cluster)
+    url = cluster.create_database("shop")
+    if change == "move":
+        save_snapshot(cluster)
+        move_database(cluster, "shop")
+    host = cluster.get_database_status("shop")["host"]
+    with psycopg.connect(url, autocommit=True) as connection:
+        pids = [node["pid"] for node in cluster.get_nodes("storage")[: 6 if change == "move" else 4]]
         signal_all(pids, signal.SIGSTOP)
         try:
-            replace_etcd(cluster, restores_snapshot)
-            wait_until(lambda: "faulty_database_count" in cluster.get_node("agent-1"), 60)
+            if change == "move":
+                cluster.signal_node(host)  # The gateway then registers first.
+            replace_etcd(cluster, restores_snapshot=change != "empty etcd")
+            wait_until(lambda: "is_draining" in cluster.get_node("gateway-1"), 60)
             time.sleep(5)  # The routes become complete.
+            if change == "creation":
+                cluster.signal_node(host)
+                wait_until(lambda: not cluster.get_node(host)["pid"])
+            if change != "empty etcd":
+                start_nodes(cluster, host)
+                time.sleep(2)  # It registers.
         finally:
             signal_all(pids, signal.SIGCONT)
-        wait_until(lambda: "shop" in list_databases(cluster))
+        wait_until(lambda: list_databases(cluster).get("shop", {}).get("host") == host)
         connection.execute("CREATE TABLE seat (id int)")
 
 

@@ -4,14 +4,18 @@ import concurrent.futures
 import os
 import re
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 from control_plane_support import (
     create_with_row,
     list_databases,
+    make_api_caller,
     query_value,
     read_metric,
+    signal_all,
     start_nodes,
     stop_nodes,
 )
@@ -184,3 +188,18 @@ def test_restore_does_not_take_a_namesake_for_a_database_without_an_archive(star
     cluster.drop_database("source")
     cluster.run("db", "rename", "staging", "source")
     assert "no database" in get_restore_error(cluster, moment)
+
+
+def test_a_grace_period_does_not_run_while_the_controller_is_paused(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag=controller:--drop-grace-seconds=15")
+    url = create_with_row(cluster, "shop")
+    controller_pid = cluster.get_node("controller-1")["pid"]
+    call_leader = make_api_caller(cluster)
+    call_leader("DELETE", "/v1/databases/shop")
+    time.sleep(1.5)  # A round of purges starts the timer.
+    signal_all([controller_pid], signal.SIGSTOP)
+    time.sleep(15)
+    signal_all([controller_pid], signal.SIGCONT)
+    time.sleep(3)
+    cluster.run("db", "undrop", "shop")
+    assert query_value(url, IDS_SQL) == [1]

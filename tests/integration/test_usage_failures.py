@@ -50,6 +50,8 @@ def test_a_host_does_not_bill_the_time_after_its_database_failed_over(start_clus
     try:
         wait_until(lambda: cluster.get_database_status("shop")["host"] != old_host, 60)
         wait_until_served(url, time.monotonic() - start_time + 5)
+        # A later change of the generation must not count as the old one's end.
+        cluster.run("db", "rename", "shop", "store")
     finally:
         signal_all(pids, signal.SIGCONT)
 
