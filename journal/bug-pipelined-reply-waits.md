@@ -11,6 +11,10 @@ later, the link sends them once the gate releases them. Whatever has not left go
 
 **Option that was rejected.** Ending the turn at each Sync. A connection does not run while its output is held, so each commit of a pipeline would wait for the one before it.
 
+**A regression of the first version,** found by the independent test of the fix: the reply to a failed COPY left while its data was still being skipped. The gateway then sent its next
+long request without credit, and the compute, which allowed one such record at a time, closed the session. It now accepts a further one while the session holds at most 49 KiB
+beyond its window (`UncreditedRecordsMayOverlapWithinALimit`).
+
 **Cost.** A copy of the replies, and two more locks of the link, for each pipelined request; not measured.
 
 **Tests.** `tests/integration/test_pipelines_behind_long_statements.py`.

@@ -19,6 +19,9 @@ constexpr size_t kMinCopyWindowBytes = 16 << 10;
 constexpr size_t kFirstWindowBytes = 128 << 10;
 // The buffer and its predecessor, the statement's own copy, and the row that is made from that.
 constexpr int64_t kBudgetPerInputByte = 4;
+// What a session without an open request can still hold: two uncredited records, and the window of a COPY.
+constexpr size_t kMaxAnsweredInputBytes =
+    2 * pgwire::kMaxUncreditedBytes + kMinCopyWindowBytes + kBaseWindowBytes;
 // A statement that pauses keeps no larger buffer for its output.
 constexpr size_t kMaxIdleOutputBytes = 8 << 10;
 // A spill would free too little of a paused statement that holds no more than this.
@@ -90,12 +93,20 @@ void Connection::DropReturnedInputLocked() {
 }
 
 bool Connection::ExtendCreditLocked(size_t input_bytes) {
-  // The gateway forgets a closed session before the compute does, so the limit here is higher than its own.
-  if (has_uncredited_input_ || input_bytes > pgwire::kMaxUncreditedBytes ||
-      link_->GetUncreditedCountLocked() >= 8 * pgwire::kMaxUncreditedSessionCount)
-    return false;
-  has_uncredited_input_ = true;
-  ++link_->GetUncreditedCountLocked();
+  if (input_bytes > pgwire::kMaxUncreditedBytes) return false;
+  if (has_uncredited_input_) {
+    // The previous request may have been answered while the data of its failed COPY has yet to be skipped.
+    size_t held_bytes = returned_input_bytes_;
+    if (buffers_ != nullptr)
+      held_bytes +=
+          buffers_->arrived.size() + (is_running_ ? buffers_->turn_input_bytes : buffers_->input.size());
+    if (held_bytes > kMaxAnsweredInputBytes + extra_window_bytes_) return false;
+  } else {
+    // The gateway forgets a closed session before the compute does, so the limit here is higher than its own.
+    if (link_->GetUncreditedCountLocked() >= 8 * pgwire::kMaxUncreditedSessionCount) return false;
+    has_uncredited_input_ = true;
+    ++link_->GetUncreditedCountLocked();
+  }
   input_credit_bytes_ += input_bytes;
   return true;
 }
@@ -349,6 +360,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
     buffers.input.append(buffers.arrived);
   }
   buffers.arrived.clear();
+  buffers.turn_input_bytes = buffers.input.size();
   has_notification_ = false;
   return Work::kProcess;
 }

@@ -34,7 +34,9 @@ struct EarlyReplies {
 
 // Exists only while its connection has unprocessed input, unsent output or a large statement.
 struct ConnectionBuffers {
-  std::string arrived;  // Guarded by the link's lock.
+  // These two are guarded by the link's lock.
+  std::string arrived;
+  size_t turn_input_bytes = 0;  // The size of `input` when the last turn began.
 
   // The rest belongs to the connection's job while that is scheduled, and otherwise to the link's lock.
   std::string input;  // Starts at a message.

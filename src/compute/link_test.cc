@@ -260,6 +260,31 @@ TEST_F(LinkTest, ClosedLinkEndsItsSessionsAndReleasesTheirLocks) {
   });
 }
 
+TEST_F(LinkTest, UncreditedRecordsMayOverlapWithinALimit) {
+  RunWithGateway([](TestGateway& gateway) {
+    const std::string padding(4000, ' ');
+    const std::string request = MakeQuery("SELECT 1" + padding);
+    // The first reply leaves during the turn, as that of a failed COPY does while its data is skipped.
+    gateway.SendRecord({RecordKind::kUncreditedData, 1, 0, request + MakeQuery("SELECT FROM pg_sleep(600)")});
+    EXPECT_EQ(gateway.Receive(1), "T D(1) C(SELECT 1) Z(I)");
+    gateway.SendRecord({RecordKind::kUncreditedData, 1, 0, request});
+    const std::string count_query =
+        "SELECT count(*) FROM pg_stat_activity WHERE pid = 1 AND state = 'active'";
+    WaitForResult(gateway, count_query, "1");
+    gateway.SendRecord({RecordKind::kCancel, 1});
+    for (std::string replies; !replies.ends_with("C(SELECT 1) Z(I)");) {
+      const std::string reply = gateway.Receive(1);
+      ASSERT_NE(reply, "") << "the session has ended";
+      replies += reply;
+    }
+
+    gateway.SendRecord({RecordKind::kUncreditedData, 1, 0, MakeQuery("SELECT FROM pg_sleep(600)" + padding)});
+    WaitForResult(gateway, count_query, "1");
+    for (int index = 0; index < 30; ++index) gateway.SendRecord({RecordKind::kUncreditedData, 1, 0, request});
+    EXPECT_EQ(gateway.Receive(1), "");
+  });
+}
+
 // Nothing can release memory during a load, and the usual wait is a minute for each session.
 TEST_F(LinkTest, LoadDropsSessionsWithoutMemoryAfterOneShortWait) {
   constexpr SessionId kSessionCount = 30;
