@@ -15,6 +15,7 @@ waited only for a stack ignored a cancel request.
 
 **Fix.** The gate checks again when a first turn starts. Transactions can still grow later, so the end of a transaction and an interrupted request are *urgent*
 (src/memory/README.md): they are found in every queue, and have stacks and memory of their own. A failed block without savepoints releases its `ActiveSession`.
+At first that also dropped an unnamed portal that was bound to `ROLLBACK`, which a differential test of pipelines found.
 
 **Cost.** Each Query, Parse and Bind reads its statement's first word, and each transaction checks the capacity once more. Speed was not measured.
 

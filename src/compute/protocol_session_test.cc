@@ -51,6 +51,15 @@ TEST_F(ProtocolSessionTest, SuspendedModificationIsComplete) {
   EXPECT_EQ(Exchange(MakeQuery("SELECT count(*) FROM t")), "T D(0) C(SELECT 1) Z(I)");
 }
 
+TEST_F(ProtocolSessionTest, FailedBlockKeepsItsModesAndItsBoundRollback) {
+  EXPECT_EQ(Exchange(MakeQuery("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; SELECT missing")),
+            "C(BEGIN) E(42703) Z(E)");
+  EXPECT_EQ(Exchange(MakeParse("", "ROLLBACK AND CHAIN") + MakeBind("", "") + sync_), "1 2 Z(E)");
+  EXPECT_EQ(Exchange(MakeExecute("") + sync_), "C(ROLLBACK) Z(T)");
+  EXPECT_EQ(Exchange(MakeQuery("SHOW transaction_isolation; DELETE FROM t")),
+            "T D(read committed) C(SHOW) E(25006) Z(E)");
+}
+
 TEST_F(ProtocolSessionTest, CopyIn) {
   EXPECT_EQ(Exchange(MakeQuery("COPY t FROM STDIN; SELECT 1")), "G");
   EXPECT_EQ(Exchange(MakeMessage('d', "4\n5") + sync_ + MakeMessage('d', "0\n") + MakeMessage('c')),

@@ -535,7 +535,8 @@ char Session::BecomeReady() {
       const bool is_failed = session->block.GetState() == BlockState::kFailed;
       state = is_failed ? ActivityState::kIdleInFailedTransaction : ActivityState::kIdleInTransaction;
       // However many transactions fail while memory is short, they keep none.
-      if (is_failed && session->block.FindScope() == nullptr && session->named_portals.empty()) {
+      if (is_failed && session->block.FindScope() == nullptr && session->named_portals.empty() &&
+          session->FindPortal("") == nullptr) {
         data_.activity.failed_block = {
             .is_open = true,
             .isolation_level = static_cast<uint8_t>(session->block.GetIsolationLevel()),
