@@ -10,7 +10,7 @@
 disagree at the start without a majority. Between comparisons, a reply must have the accepted cluster id and at least the highest revision that was seen. `tusker status` shows
 `diverged`, and an alert fires.
 
-**Cost.** Each controller reads one key from each member every second, and waits up to 200 ms more for a silent member when it starts. A controller that has only ever reached one
-member cannot tell. Not measured.
+**Cost.** Each controller reads one key from each member every second, and waits up to 200 ms more for a silent member when it starts. A controller that lists several
+members does not start on a cluster of one; the first version did, which the test of this fix found. Not measured.
 
 **Test.** `test_a_member_that_was_restored_alone_is_not_used`.

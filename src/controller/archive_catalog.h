@@ -38,6 +38,7 @@ class ArchiveCatalog {
         name_histories_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/names") {}
 
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
+  bool IsPurged(control::DatabaseId id) const { return HasEntry(id) && entries_.at(id).expiry_time_us != 0; }
   // Those whose entry was absent when it was written, so that their other objects may be lost too.
   std::vector<control::DatabaseId> TakeAddedIds() { return std::exchange(added_ids_, {}); }
 

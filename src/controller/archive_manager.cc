@@ -151,12 +151,14 @@ bool ArchiveManager::CheckObjects(control::DatabaseId id, const archive::VolumeI
 
 absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   const control::DatabaseId id = record.assignment.database_id;
-  // As after a restore of etcd that lists a purged database again.
-  if (HasNoCopy(store_, nodes_, record)) return absl::OkStatus();
-  if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
   const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
   const auto index = archive::VolumeIndex::Load(objects);
   if (!index.ok()) return absl::UnavailableError(index.status().message());
+  // A restore of etcd can list a purged database again. Missing copies alone may be unmounted disks.
+  const bool may_be_purged = catalog_.IsPurged(id) || index->FindPurgeEnd(0).has_value() ||
+                             (!catalog_.HasEntry(id) && index->GetObjectCount() == 0);
+  if (may_be_purged && HasNoCopy(store_, nodes_, record)) return absl::OkStatus();
+  if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
   TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, ReadVolumeEnd(nodes_, record));
   if (!CheckObjects(id, *index) || index->GetEnd() < volume_end) {
     if (lags_.contains(id) && !lags_.at(id).error.empty()) return absl::UnavailableError(lags_.at(id).error);

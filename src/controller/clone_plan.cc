@@ -109,7 +109,7 @@ bool HasNoCopy(const StateStore& store, NodeRegistry& nodes, const DatabaseRecor
     if (store.FindNode(member.name) == nullptr) return true;
     if (!nodes.IsUp(member.name)) return false;
     const auto state = nodes.GetChannels().Call(member.address, request, kCallTimeoutNs);
-    return state.ok() && state->node_name == member.name && state->trust == storage::Trust::kEmpty;
+    return state.ok() && state->node_name == member.name && !state->exists;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "common/log.h"
 #include "common/status.h"
@@ -49,7 +50,8 @@ absl::StatusOr<service::HttpResponse> EtcdMembers::Send(size_t index, const serv
         fmt::format("member {} has other data than the other members", member.client.GetUrl()));
   };
   if (!accepted_ && !is_split_) compared_.WaitUntil(io::GetMonotonicNs() + timeout_ns);
-  if (!accepted_) return is_split_ ? make_error() : absl::UnavailableError("no member answers");
+  if (!accepted_)
+    return is_split_ ? make_error() : absl::UnavailableError("no member of a cluster of several answers");
   if (member.is_excluded) return make_error();
   const Version expected = *accepted_;
   TUSKER_ASSIGN_OR_RETURN(service::HttpResponse response, member.client.Send(request, timeout_ns));
@@ -94,6 +96,14 @@ EtcdMembers::Versions EtcdMembers::ReadVersions() {
   return progress->versions;
 }
 
+bool EtcdMembers::IsAlone(size_t index) {
+  const auto response =
+      members_[index].client.Send({"POST", "/v3/cluster/member/list", "{}"}, kReadTimeoutNs);
+  if (!response.ok()) return true;  // The next comparison asks again.
+  const nlohmann::json reply = nlohmann::json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  return reply.is_object() && reply.value("members", nlohmann::json::array()).size() == 1;
+}
+
 void EtcdMembers::CompareMembers() {
   const std::optional<Version> previous = accepted_;
   Versions first = ReadVersions();
@@ -124,9 +134,10 @@ void EtcdMembers::CompareMembers() {
     return previous && second[index]->cluster_id == previous->cluster_id &&
            second[index]->revision >= previous->revision;
   };
-  // A majority decides even against the accepted history, as after a restore of every member.
+  // A majority decides even against the accepted history, as after a restore of every member. At the start, a
+  // minority suffices if it answers for a quorum of several members.
   if (has_majority ? !continues_history(best_index)
-                   : !previous && answer_count > 0 && is_unanimous && !is_split_)
+                   : !previous && answer_count > 0 && is_unanimous && !is_split_ && !IsAlone(best_index))
     accepted_ = second[best_index];
   is_split_ = !accepted_ && (is_split_ || !is_unanimous);
   if (accepted_ || is_split_) compared_.Set();

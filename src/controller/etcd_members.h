@@ -40,6 +40,8 @@ class EtcdMembers {
 
   static Version ParseVersion(std::string_view body);
   Versions ReadVersions();
+  // True if the member's own cluster has no other member.
+  bool IsAlone(size_t index);
   void CompareMembers();
 
   std::vector<Member> members_;

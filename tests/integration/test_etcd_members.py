@@ -44,6 +44,10 @@ def test_a_member_that_was_restored_alone_is_not_used(start_cluster):
         cluster.signal_node("etcd-2", signal.SIGSTOP)
         stack.callback(cluster.signal_node, "etcd-2", signal.SIGCONT)
         wait_until(lambda: read_metric(controller, "tusker_controller_is_leader") == 0)
+        stop_nodes(cluster, "controller-1")
+        start_nodes(cluster, "controller-1")
+        time.sleep(6)  # Enough for a comparison and an election.
+        assert read_metric(controller, "tusker_controller_is_leader") == 0
     wait_until(lambda: read_metric(controller, "tusker_controller_is_leader") == 1)
     assert list(list_databases(cluster)) == ["shop"]
 

@@ -203,3 +203,38 @@ def test_a_grace_period_does_not_run_while_the_controller_is_paused(start_cluste
     time.sleep(3)
     cluster.run("db", "undrop", "shop")
     assert query_value(url, IDS_SQL) == [1]
+
+
+def test_a_purge_does_not_take_unmounted_disks_for_an_earlier_purge(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    url = create_with_row(cluster, "source")
+    insert_and_archive(cluster, url, 2)
+    directory.rename(tmp_path / "unmounted")
+    run_psql(url, "INSERT INTO t VALUES (3)")
+    cluster.drop_database("source")
+    nodes = {node["name"]: Path(node["data_dir"]) for node in cluster.get_nodes("storage")}
+    stop_nodes(cluster, *nodes)
+    for path in nodes.values():
+        path.rename(path.with_name("unmounted"))
+    (tmp_path / "unmounted").rename(directory)
+    start_nodes(cluster, *nodes)
+    wait_until(lambda: list_databases(cluster, "purging"))
+    stop_nodes(cluster, *nodes)
+    for path in nodes.values():
+        shutil.rmtree(path)
+        path.with_name("unmounted").rename(path)
+    start_nodes(cluster, *nodes)
+    wait_until(lambda: not list_databases(cluster, "purging"), 90)
+    assert read_restored(cluster, "latest") == [1, 2, 3]
+
+
+def test_a_repeated_purge_ends_after_a_restore_of_etcd(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    create_with_row(cluster, "source")
+    save_snapshot(cluster)
+    cluster.drop_database("source")
+    wait_until(lambda: count_volumes(cluster) == 0)
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "drop", "source", "--purge", check=False).returncode == 0)
+    wait_until(lambda: cluster.get_node("storage-1")["database_count"] == 0)
