@@ -7,6 +7,7 @@ import itertools
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -38,6 +39,25 @@ def get_volume_directory(cluster, archive_directory):
 
 def list_copy_states(cluster):
     return [copy["state"] for copy in cluster.get_database_status("source")["copies"]]
+
+
+def test_the_first_seconds_survive_the_archiving_node(start_cluster, tmp_path):
+    cluster = start_cluster("--archive-dir", tmp_path)
+    url = create_with_row(cluster, "source")
+    first_moment = get_time()
+    directory = get_volume_directory(cluster, tmp_path)
+    archive_node = cluster.get_database_status("source")["archive_node"]
+    pid = cluster.get_node(archive_node)["pid"]
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        load = executor.submit(run_psql, url, FILLER_SQL)
+        deadline = time.monotonic() + 60
+        while not any(path.suffix == "" for path in directory.glob("log-*")):
+            assert time.monotonic() < deadline
+        os.kill(pid, signal.SIGKILL)
+        load.result()
+    cluster.run("node", "start", archive_node)
+    insert_and_archive(cluster, url, 2)
+    assert read_restored(cluster, first_moment) == [1]
 
 
 def test_a_restore_has_the_sequence_changes_before_its_time_only(start_cluster, tmp_path):

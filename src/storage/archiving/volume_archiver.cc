@@ -158,6 +158,8 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
   TUSKER_RETURN_IF_ERROR(listing_status);
   TUSKER_RETURN_IF_ERROR(WriteAbandonmentMarker());
   TUSKER_RETURN_IF_ERROR(WriteGapMarker());
+  // The empty image precedes the log. A successor that found log without it would start a later image.
+  if (image_ != nullptr && image_->has_all_pages && end_->lsn == 0) TUSKER_RETURN_IF_ERROR(PublishImage());
   while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(*replica, committed.lsn));
   TUSKER_RETURN_IF_ERROR(WriteEndMarker());
   unarchived_since_ns_ = start_ns;
