@@ -22,4 +22,6 @@ The fleet simulator found them once it ran the real steps of the handover, in 1 
 - A paused destination agent returned while etcd was slow to store its failover, resumed the sessions, and lost them. A failover without a known compute, or after a request for a handover, is now tentative, and is
   called off if the agent answers once it is stored. That costs such a failover a second write, and up to 100 ms.
 - A restarted agent reported an adopted compute without its address, before that had reconnected, and stopped again. It now reports only computes that it has heard from.
-- A failover waited for a move's lock, and then applied its probe of the old compute to the new one. It now compares the generation.
+- A failover waited for a move's lock, and then applied its probe of the old compute to the new one. It now compares the generation, and probes again after a wait of 0.5 s.
+  The independent test of these fixes met that on the real system, with an agent that had paused for 5.5 s and then counted as unreachable. A pause no longer counts toward that
+  (`agent_pauses_during_move`).

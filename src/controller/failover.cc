@@ -105,7 +105,10 @@ void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, i
 }
 
 absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
+  const int64_t start_ns = io::GetMonotonicNs();
   const auto change_host = [&](DatabaseRecord& record) -> absl::Status {
+    // A move that was called off has held the name's lock. The next round probes again.
+    if (io::GetMonotonicNs() - start_ns > kProbeTimeoutNs) return absl::AbortedError("the probe is outdated");
     // A move may have held the name's lock since the probe.
     if (record.state != DatabaseState::kReady || !store_.IsAudited(compute.database_id) ||
         record.assignment.generation != compute.generation ||

@@ -160,7 +160,7 @@ bool NodeRegistry::IsCutOffFromSomeGateway(const std::string& name) const {
 bool NodeRegistry::IsUnreachable(const std::string& name) const {
   if (IsUnreachableFromGateways(name)) return true;
   return IsUp(name) && states_.at(name).channel != nullptr &&
-         std::min(monitor_.GetSilenceNs(name), io::GetMonotonicNs() - states_.at(name).registration_time_ns) >
+         std::min(monitor_.GetSilenceNs(name), io::GetMonotonicNs() - states_.at(name).responsive_since_ns) >
              2 * control::kHeartbeatTimeoutNs;
 }
 
@@ -293,7 +293,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   NodeState& state = states_[request.name];
   if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   state = {.channel = channel, .last_answer_ns = io::GetMonotonicNs(), .is_answering = true};
-  state.registration_time_ns = state.responsive_since_ns = state.last_answer_ns;
+  state.responsive_since_ns = state.last_answer_ns;
   state.is_gateway = request.role == NodeRole::kGateway;
   state.heartbeat.has_unreported_usage = true;  // Until its first heartbeat says otherwise.
   if (request.role == NodeRole::kGateway) {

@@ -104,7 +104,6 @@ class NodeRegistry {
     bool is_answering = false;
     std::optional<storage::NodeStatus> storage_status;
     control::Heartbeat heartbeat;
-    int64_t registration_time_ns = 0;
     int64_t responsive_since_ns = 0;  // No heartbeat has been late since then.
     bool is_gateway = false;
     bool are_compute_addresses_published = false;

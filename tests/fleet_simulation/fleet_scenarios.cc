@@ -233,6 +233,7 @@ std::vector<Scenario> ListFleetScenarios() {
           {"agent_stops_after_start", "", StopAgentAfterStart},
           {"controller_fails_during_move", "commit_handover_without_agent", FailControllerDuringMove},
           {"gateway_pauses_during_move", "hand_over_without_late_gateway", PauseGatewayDuringMove},
+          {"agent_pauses_during_move", "", PauseAgentDuringMove},
           {"quorum_lost_during_move", "exit_before_sessions_are_durable", LoseQuorumDuringMove},
           {"moves_under_faults", "", MoveUnderRandomFaults},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},

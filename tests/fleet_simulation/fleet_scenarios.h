@@ -11,6 +11,7 @@ void RunRandomFleetFaults(uint64_t seed);
 // In handover_scenarios.cc. None of their faults may close a session.
 void FailControllerDuringMove(uint64_t seed);
 void PauseGatewayDuringMove(uint64_t seed);
+void PauseAgentDuringMove(uint64_t seed);
 void LoseQuorumDuringMove(uint64_t seed);
 void MoveUnderRandomFaults(uint64_t seed);
 

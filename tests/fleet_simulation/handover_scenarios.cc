@@ -160,6 +160,27 @@ void PauseGatewayDuringMove(uint64_t seed) {
   }
 }
 
+// The agent misses the request to commit, and returns after the controller has stopped counting on its port.
+void PauseAgentDuringMove(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  for (int round = 0; round < 4; ++round) {
+    fleet.RunFor(kLongFaultNs);
+    database.StartMove();
+    Undo resume;
+    fleet.GetEtcd().SetRecordObserver([&] {
+      if (!resume) resume = PauseProcesses({fleet.GetAgent(database.source_zone).GetService()});
+    });
+    if (!fleet.RunUntil([&] { return resume != nullptr; }, kRecoveryTimeoutNs)) FailRun("etcd has no write");
+    fleet.GetEtcd().SetRecordObserver(nullptr);
+    fleet.RunFor(fleet.GetGenerator().DrawUniform(5 * kSecond, kLongFaultNs));
+    fleet.GetEtcd().SetReplyDelay(60 * kMillisecond);
+    resume();
+    database.RequireSessionsSurvive();
+    fleet.GetEtcd().SetReplyDelay(0);
+  }
+}
+
 void LoseQuorumDuringMove(uint64_t seed) {
   MovingDatabase database(seed);
   SimulatedFleet& fleet = database.fleet;

@@ -77,6 +77,7 @@ service::HttpResponse SimulatedEtcd::HandleRequest(HostId member, const service:
   }
   if (!reply.ok()) return {404, reply.status().ToString()};
   (*reply)["header"]["revision"] = std::to_string(revision_);
+  if (reply_delay_ns_ > 0) io::SleepFor(reply_delay_ns_);
   return {200, reply->dump()};
 }
 

@@ -23,6 +23,7 @@ class SimulatedEtcd {
   void StartElection();
   // If nonzero, one request in `interval` is delayed, fails, or takes effect and loses its reply.
   void SetFaultInterval(size_t interval) { fault_interval_ = interval; }
+  void SetReplyDelay(int64_t delay_ns) { reply_delay_ns_ = delay_ns; }
   // `observer` runs when a database's record has been written, before the reply.
   void SetRecordObserver(std::function<void()> observer) { record_observer_ = std::move(observer); }
 
@@ -51,6 +52,7 @@ class SimulatedEtcd {
   std::set<HostId> isolated_members_;
   int64_t election_end_ns_ = 0;
   size_t fault_interval_ = 0;
+  int64_t reply_delay_ns_ = 0;
   std::function<void()> record_observer_;
 
   std::map<std::string, Value> values_;
