@@ -53,7 +53,7 @@ def test_a_host_does_not_bill_the_time_after_its_database_failed_over(start_clus
         # A later change of the generation must not count as the old one's end.
         cluster.run("db", "rename", "shop", "store")
     finally:
-        signal_all(pids, signal.SIGCONT)
+        signal_all(pids[::-1], signal.SIGCONT)  # The agent ends the compute as soon as it runs.
 
     def has_reported():
         nodes = call_api(cluster, "GET", "/v1/nodes")["nodes"]
