@@ -153,7 +153,10 @@ std::optional<Routine> ClaimSignature(const SchemaChange& change, const Routine&
   change.RepeatUntilStable([&] {
     existing.reset();
     const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-    for (const Routine* overload : FindRoutines(*catalog, "", routine.name, {&routine.schema_oid, 1})) {
+    // With the schema's name, because a search path skips the temporary schema.
+    const Schema* schema = catalog->FindSchema(routine.schema_oid);
+    if (schema == nullptr) return;
+    for (const Routine* overload : FindRoutines(*catalog, schema->name, routine.name, {})) {
       if (overload->GetInputTypes() == routine.GetInputTypes()) existing = *overload;
     }
     if (existing.has_value()) change.Lock(existing->oid, TableLockMode::kExclusive);

@@ -1,0 +1,10 @@
+-- A temporary function is found when it is created again or renamed.
+CREATE FUNCTION get_value() RETURNS int RETURN 0;
+CREATE OR REPLACE FUNCTION pg_temp.get_value() RETURNS int RETURN 1;
+CREATE OR REPLACE FUNCTION pg_temp.get_value() RETURNS int RETURN 2;
+SELECT pg_temp.get_value(), get_value();
+CREATE FUNCTION pg_temp.get_value() RETURNS int RETURN 3;
+CREATE FUNCTION pg_temp.get_other() RETURNS int RETURN 4;
+ALTER FUNCTION pg_temp.get_other RENAME TO get_value;
+SELECT pg_temp.get_value();
+DISCARD TEMP;
