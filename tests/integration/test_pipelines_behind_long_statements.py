@@ -51,4 +51,4 @@ def test_a_disconnect_behind_unread_input_ends_the_running_statement(connection,
         client.send(make_extended_query("SELECT pg_advisory_lock(1), pg_sleep(600)") + SYNC)
         wait_until(lambda: connection.execute(lock_query).rowcount == 1)
         client.send((make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * request_count)
-    wait_until(lambda: connection.execute(lock_query).rowcount == 0)
+    wait_until(lambda: connection.execute(lock_query).rowcount == 0, timeout_seconds=5)
