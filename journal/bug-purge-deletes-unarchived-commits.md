@@ -10,7 +10,7 @@ gave an earlier state without a warning.
 **Fix.** The wait has none. After 15 s `db list` shows the database again, with the reason and with the command that discards the commits, `db drop NAME.ID --purge
 --accept-data-loss`. The timeout had also ended two waits that nothing else would:
 
-- A restored etcd lists a database whose volume is gone. The purge now goes on when every storage node is removed or answers that it has no copy, and the archive shows an earlier purge or
+- A restored etcd lists a database whose volume is gone. The purge now goes on if the archive's catalog has it as purged, or when every storage node is removed or answers that it has no copy, and the archive shows an earlier purge or
   has nothing. The first version trusted empty copies alone, so a failed mount ended the wait.
 - The storage nodes do not know the last commit, as after a drop by an earlier release. The controller now opens the volume again.
 
