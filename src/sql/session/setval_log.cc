@@ -11,6 +11,20 @@ namespace {
 constexpr size_t kMaxCallCount = 256;
 constexpr size_t kMaxDrawCount = 64;
 
+// Whether a sequence that is set to `position` issues values that it had passed at `previous_position`.
+bool IsSetBack(SequencePosition previous_position, SequencePosition position, int64_t increment) {
+  const auto get_next_value = [&](SequencePosition each) {
+    return __int128{each.last_value} + (each.is_called ? increment : 0);
+  };
+  const __int128 distance = get_next_value(position) - get_next_value(previous_position);
+  return increment > 0 ? distance < 0 : distance > 0;
+}
+
+[[noreturn]] void ThrowSequenceUsed(const Table& sequence) {
+  ThrowError(sqlstate::kSerializationFailure,
+             "could not serialize access due to concurrent use of sequence \"{}\"", sequence.name);
+}
+
 }  // namespace
 
 void SetvalLog::MarkUndone(uint64_t mark) {
@@ -47,17 +61,6 @@ void SetvalLog::EraseUndoneDraws(uint64_t counter_id, uint64_t serial_limit) {
   });
 }
 
-void SetvalLog::ReplaceUndoneCalls(CatalogTransaction& catalog, const Table& sequence,
-                                   SequencePosition position) {
-  const uint64_t counter_id = sequence.sequence->counter_id;
-  if (!catalog.SetSequencePosition(sequence, position, FindLastUndoneCall(counter_id)->last_position)) {
-    ThrowError(sqlstate::kSerializationFailure,
-               "could not serialize access due to concurrent use of sequence \"{}\"", sequence.name);
-  }
-  std::erase_if(calls_, [&](const Call& call) { return call.is_undone && call.counter_id == counter_id; });
-  EraseUndoneDraws(counter_id, next_serial_);
-}
-
 void SetvalLog::SetPosition(CatalogTransaction& catalog, const Table& sequence, SequencePosition position) {
   const uint64_t counter_id = sequence.sequence->counter_id;
   catalog.GetTransaction().ForbidPreemption();
@@ -65,6 +68,8 @@ void SetvalLog::SetPosition(CatalogTransaction& catalog, const Table& sequence, 
   SequencePosition previous_position;
   if (first == nullptr) {
     catalog.SetSequencePosition(sequence, position, /*expected=*/{}, &previous_position);
+  } else if (first->is_observed) {
+    ThrowSequenceUsed(sequence);
   } else if (first->position == position) {
     // The earlier call stands. The values that its run has drawn are taken back, unless others have drawn
     // any.
@@ -77,16 +82,23 @@ void SetvalLog::SetPosition(CatalogTransaction& catalog, const Table& sequence, 
     return;
   } else {
     previous_position = first->previous_position;
-    ReplaceUndoneCalls(catalog, sequence, position);
+    if (!catalog.SetSequencePosition(sequence, position, FindLastUndoneCall(counter_id)->last_position))
+      ThrowSequenceUsed(sequence);
+    std::erase_if(calls_, [&](const Call& call) { return call.is_undone && call.counter_id == counter_id; });
+    EraseUndoneDraws(counter_id, next_serial_);
   }
-  if (calls_.size() == kMaxCallCount) return catalog.GetTransaction().ForbidRerun();
+  // A rerun may get its values again and then skip this call, so they must not be issued a second time.
+  const bool may_reissue_draws =
+      IsSetBack(previous_position, position, sequence.sequence->increment) &&
+      std::ranges::any_of(draws_, [&](const Draw& draw) { return draw.counter_id == counter_id; });
+  if (may_reissue_draws || calls_.size() == kMaxCallCount) return catalog.GetTransaction().ForbidRerun();
   const uint64_t serial = next_serial_++;
   calls_.push_back({counter_id, previous_position, position, position, serial, serial});
 }
 
 int64_t SetvalLog::AdvanceSequence(CatalogTransaction& catalog, const Table& sequence) {
   const uint64_t counter_id = sequence.sequence->counter_id;
-  if (const Call* call = FindFirstUndoneCall(counter_id)) {
+  if (Call* call = FindFirstUndoneCall(counter_id)) {
     const auto draw = std::ranges::find_if(draws_, [&](const Draw& each) {
       return each.is_undone && each.counter_id == counter_id && each.first_serial < call->first_serial;
     });
@@ -95,7 +107,8 @@ int64_t SetvalLog::AdvanceSequence(CatalogTransaction& catalog, const Table& seq
       draw->serial = next_serial_++;
       return draw->value;
     }
-    ReplaceUndoneCalls(catalog, sequence, call->previous_position);
+    // The call stands, like that of a transaction that was rolled back. Others may have repeated it.
+    call->is_observed = true;
   }
   const int64_t value = catalog.AdvanceSequence(sequence);
   RecordValue(sequence, value);

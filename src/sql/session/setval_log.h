@@ -17,8 +17,8 @@ class SetvalLog {
   void MarkUndone(uint64_t mark);
   void Clear();
 
-  // Both throw 40001 if they differ from the calls of an undone run that has set the sequence, and another
-  // session has used it since.
+  // Throws 40001 if an undone run has set the sequence, and either this run has drawn from that position, or
+  // it sets another one and another session has used the sequence since.
   void SetPosition(CatalogTransaction& catalog, const Table& sequence, SequencePosition position);
   int64_t AdvanceSequence(CatalogTransaction& catalog, const Table& sequence);
 
@@ -31,6 +31,7 @@ class SetvalLog {
     uint64_t first_serial;           // Of the run that has set the sequence.
     uint64_t serial;                 // Of the latest run that has made the call.
     bool is_undone = false;
+    bool is_observed = false;  // A later run has drawn a value that depends on this undone call.
   };
   // The result of a nextval call. The serials are as in Call.
   struct Draw {
@@ -44,8 +45,6 @@ class SetvalLog {
   // Null if there is none.
   Call* FindFirstUndoneCall(uint64_t counter_id);
   Call* FindLastUndoneCall(uint64_t counter_id);
-  // Sets `position` in place of all undone calls on `sequence`, of which there is at least one.
-  void ReplaceUndoneCalls(CatalogTransaction& catalog, const Table& sequence, SequencePosition position);
   void EraseUndoneDraws(uint64_t counter_id, uint64_t serial_limit);
   void RecordValue(const Table& sequence, int64_t value);
 
