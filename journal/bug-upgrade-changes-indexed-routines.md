@@ -9,5 +9,6 @@ Found by the independent test of the operator's tools.
   deleted rows have left and gives it a reverse tree.
 - **Failed attempt.** The first fix rebuilt only indexes with a "C" column or a `COLLATE` clause nearby. The independent test of that fix showed five other ways for the
   collation to reach a nested call, such as a `name` variable.
-- **Cost.** Each such index locks its table once, while it is rebuilt. The rebuild has the database's default settings, with the table's schema at the end of the search path. Not measured. Stored generated columns keep their values.
+- **Cost.** Each such index locks its table once, while it is rebuilt. The rebuild has the database's default settings, with the table's schema first in the search path. At the end, it let a namesake in `public` win,
+  which corrupted the index of a schema per tenant (found by the independent test of this fix). A routine that depends on other settings of its callers still needs a `REINDEX` under those. Not measured. Stored generated columns keep their values.
 - **Test.** `test_earlier_indexes_on_routines_are_rebuilt` in `tests/formats/test_stored_definitions.py`, on data that ce991b7 wrote.

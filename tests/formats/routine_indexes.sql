@@ -11,6 +11,7 @@ INSERT INTO seat SELECT generate_series(1, 2000);
 CREATE OR REPLACE FUNCTION get_rank(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
 DELETE FROM seat WHERE id = 1;
 CREATE OR REPLACE FUNCTION get_rank(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id';
+CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
 CREATE SCHEMA shop;
 SET search_path = shop, public;
 CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';

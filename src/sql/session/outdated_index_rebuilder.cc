@@ -61,11 +61,11 @@ bool OutdatedIndexRebuilder::TryRebuildIndex(Oid index_oid) {
       if (is_stopping_) return false;
       process_id_ = session.GetProcessId();
     }
-    // A routine's body may rely on its callers to have the table's schema in their search path.
+    // A routine's body may rely on its callers to have the table's schema first in their search path.
     const std::string schema = QuoteLiteral(QuoteIdentifier(catalog->FindSchema(table->schema_oid)->name));
     session.RunAndDiscard(
-        fmt::format("SELECT set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), "
-                    "''), {}), false)",
+        fmt::format("SELECT set_config('search_path', concat_ws(', ', {}, "
+                    "nullif(current_setting('search_path'), '')), false)",
                     schema));
     session.RunAndDiscard("REINDEX INDEX " + name);
     LogInfo("rebuilt index {}, which an earlier release had built", name);
