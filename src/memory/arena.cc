@@ -6,12 +6,6 @@ namespace tusker::memory {
 namespace {
 
 constexpr size_t kMaxBlockBytes = size_t{256} << 10;
-#ifdef __SANITIZE_ADDRESS__
-// No block then has the size that Reset keeps, so AddressSanitizer reports every use after a reset.
-constexpr size_t kExtraBlockBytes = 8;
-#else
-constexpr size_t kExtraBlockBytes = 0;
-#endif
 
 }  // namespace
 
@@ -19,8 +13,7 @@ Arena::~Arena() { ReleaseBlocks(/*keep_first=*/false); }
 
 void Arena::AddBlock(size_t byte_count) {
   const size_t size_bytes =
-      std::max(byte_count + sizeof(Block), std::clamp(block_bytes_, kFirstBlockBytes, kMaxBlockBytes)) +
-      kExtraBlockBytes;
+      std::max(byte_count + sizeof(Block), std::clamp(block_bytes_, kFirstBlockBytes, kMaxBlockBytes));
   if (reservation_) reservation_->Grow(static_cast<int64_t>(size_bytes));
   try {
     blocks_ = new (::operator new(size_bytes)) Block{blocks_, size_bytes};
