@@ -11,4 +11,4 @@
 **Test.** The last statements of `generated_columns.sql`.
 
 **Search for others.** An ASan build in which an arena's reset freed every block ran the differential and SQL tests without a report. That build is not kept: each row then makes a reservation,
-and the test that fails each allocation in turn did not finish in seven minutes.
+and the test that fails each allocation in turn took over six minutes.
