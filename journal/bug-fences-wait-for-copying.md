@@ -11,7 +11,8 @@
 **Causes.** One round opened all volumes, and ended with the slowest. The rebuild counted only the old members. Two concurrent adoptions wrote one record.
 
 **Fix.** Each volume has its own fiber, and fences and rebuilds have their own slots. A drop that is not fenced in time says so. Three next members also permit a rebuild; the
-opening still requires sufficient copies of both sets. An adoption waits until the name's holder has been adopted, and real conflicts go one at a time.
+opening still requires sufficient copies of both sets. An adoption waits until the name's holder has been adopted, and real conflicts go one at a time. The test of this fix found that
+a cycle of renames still counted as a conflict, whose interim generation fenced a serving compute; the outdated holder now gives up its name in etcd only.
 
 **Cost.** Up to 64 open volumes instead of 32. Not measured.
 

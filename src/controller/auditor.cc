@@ -190,6 +190,13 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
     if (batch.empty()) {
       batch.push_back(std::move(records.back()));
       records.pop_back();
+      // In a cycle of renames, the name's holder has a newer record too.
+      const DatabaseRecord* const holder = store_.FindLiveDatabase(batch[0].assignment.database_name);
+      const auto newer = std::ranges::find_if(records, [&](const DatabaseRecord& record) {
+        return holder != nullptr && record.assignment.database_id == holder->assignment.database_id &&
+               record.assignment.database_name != holder->assignment.database_name;
+      });
+      if (newer != records.end() && !fleet_.ReleaseOutdatedName(*newer).ok()) return;
     }
     io::ForEachConcurrently(batch.size(), kMaxFiberCount, [&](size_t index) {
       const DatabaseRecord& record = batch[index];

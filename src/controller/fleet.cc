@@ -74,6 +74,11 @@ void RaiseLoginVersion(control::Assignment& assignment, int64_t time_us) {
   assignment.login_version = std::max<uint64_t>(assignment.login_version + 1, time_us);
 }
 
+std::string AppendIdToName(const std::string& name, control::DatabaseId id) {
+  const std::string suffix = fmt::format("-{:016x}", id);
+  return name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
+}
+
 absl::Status MakeNotFoundError(const std::string& name) {
   return absl::NotFoundError(fmt::format("database \"{}\" does not exist", name));
 }
@@ -684,6 +689,21 @@ uint64_t Fleet::GetStoredVersion(control::DatabaseId id) const {
   return store_.GetTombstones().contains(id) ? UINT64_MAX : record->version;
 }
 
+absl::Status Fleet::ReleaseOutdatedName(const DatabaseRecord& newer_record) {
+  const control::DatabaseId id = newer_record.assignment.database_id;
+  const DatabaseRecord* stored = store_.FindDatabase(id);
+  if (stored == nullptr) return absl::OkStatus();
+  const std::string name = stored->assignment.database_name;
+  const auto lock = LockName(name);
+  stored = store_.FindDatabase(id);
+  if (stored == nullptr || stored->assignment.database_name != name ||
+      stored->version >= newer_record.version)
+    return absl::OkStatus();
+  DatabaseRecord record = *stored;
+  record.assignment.database_name = AppendIdToName(name, id);
+  return store_.PutDatabase(std::move(record), {});
+}
+
 absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
   const control::DatabaseId id = record.assignment.database_id;
   const std::string name = record.assignment.database_name;
@@ -694,8 +714,7 @@ absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
       stored != nullptr && stored->is_abandoned_creation)
     store_.ForgetAudit(id);
   const auto append_id_to_name = [&](DatabaseRecord& renamed) {
-    const std::string suffix = fmt::format("-{:016x}", renamed.assignment.database_id);
-    renamed.assignment.database_name = name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
+    renamed.assignment.database_name = AppendIdToName(name, renamed.assignment.database_id);
     renamed.assignment.generation = MakeGeneration(renamed);
     LogWarning("two databases are named {}; the older is now {}", name, renamed.assignment.database_name);
     return absl::OkStatus();

@@ -110,6 +110,9 @@ class Fleet {
   // Stores and publishes `record`, unless GetStoredVersion is at least its version. If two ready databases
   // then have one name, the one with the lower version gets its id appended.
   absl::Status AdoptRecord(DatabaseRecord record);
+  // Frees the name of a record that AdoptRecord is about to replace. Nothing is published, and neither its
+  // version nor its generation changes.
+  absl::Status ReleaseOutdatedName(const DatabaseRecord& newer_record);
   // A copy's record must have a higher version to replace what etcd has.
   uint64_t GetStoredVersion(control::DatabaseId id) const;
   // The next generation of the database. It is at least the wall-clock time in milliseconds, so one that

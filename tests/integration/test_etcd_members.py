@@ -97,7 +97,14 @@ def test_a_restore_from_before_a_name_changed_hands_closes_no_session(start_clus
         else:
             cluster.create_database("shop")
         expected_fleet = describe_fleet(cluster)
-        replace_etcd(cluster, restores_snapshot=True)
+        # The agent registers before the records are adopted.
+        pids = [node["pid"] for node in cluster.get_nodes("storage")]
+        signal_all(pids, signal.SIGSTOP)
+        try:
+            replace_etcd(cluster, restores_snapshot=True)
+            wait_until(lambda: cluster.get_node("agent-1").get("has_unreported_usage"), 60)
+        finally:
+            signal_all(pids, signal.SIGCONT)
         wait_until(lambda: describe_fleet(cluster) == expected_fleet)
         for connection in connections:
             connection.execute("CREATE TABLE seat (id int)")
