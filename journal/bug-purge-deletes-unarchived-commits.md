@@ -20,3 +20,12 @@ mark of a forced purge, because an archive that is down cannot take one.
 **Cost.** A purge frees no disk space while the archive is down or full, unless it is forced. Not measured.
 
 **Test.** `test_a_purge_waits_for_the_archive_unless_the_loss_is_accepted`. It does not wait for 10 minutes; it checks the state that replaces the timeout.
+
+## Open: a repeated purge waits if the archive has expired
+
+**Found by** the independent test of this fix. After a restore of etcd from before a purge, the database is listed again. If its archive has expired too, the repeated purge waits for copies that no longer exist.
+
+**Attempt that was undone.** Ending the purge whenever the archive has no object and no node has a copy passed the test. But an unreachable archive and six unmounted data directories look the same, and the purge
+would then delete unarchived commits. The wait is the lesser fault, and `--accept-data-loss` ends it.
+
+**Test.** `known_issues/test_repeated_purge.py`.
