@@ -165,7 +165,7 @@ PrivilegeMask PrivilegeChecker::GetPrivileges(SecuredKind kind, Oid object_oid) 
 }
 
 void PrivilegeChecker::RequireOwnershipOr(const Table& table, PrivilegeMask sufficient_privileges) const {
-  if (IsOwner() || OwnsTemporaryTable(table)) return;
+  if (OwnsTable(table)) return;
   RequireSchemaUsage(table.schema_oid);
   if (sufficient_privileges == 0) {
     throw Error(sqlstate::kInsufficientPrivilege, fmt::format("must be owner of relation {}", table.name))

@@ -115,6 +115,7 @@ class PrivilegeChecker {
   PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session, Oid role_oid);
 
   bool IsOwner() const { return HasRole(kOwnerRoleOid); }
+  bool OwnsTable(const Table& table) const { return IsOwner() || OwnsTemporaryTable(table); }
   PrivilegeMask GetPrivileges(SecuredKind kind, Oid object_oid) const;
 
   // For a schema change. The owner of `table` passes, and so does a role with one of `sufficient_privileges`.

@@ -60,6 +60,7 @@ TypeDescription DescribeType(const CatalogSnapshot& catalog, Type type) {
 
 void ProduceSchemas(SystemScan& scan) {
   for (const auto& [oid, schema] : scan.catalog.GetSchemas()) {
+    if (scan.checker.GetPrivileges(SecuredKind::kSchema, oid) == 0) continue;
     scan.AddRow({{"catalog_name", scan.database_name},
                  {"schema_name", schema->name},
                  {"schema_owner", scan.owner_name}});
@@ -79,7 +80,8 @@ bool IsUpdatable(SystemScan& scan, const Table& table) {
 }
 
 void ProduceTables(SystemScan& scan) {
-  scan.VisitTables(
+  scan.VisitVisibleTables(
+      visibility::kRelation,
       [&](const Table& table) {
         if (table.kind == TableKind::kSequence) return;
         const bool is_stored = table.kind == TableKind::kTable;
@@ -140,7 +142,8 @@ void AddColumn(SystemScan& scan, const Table& table, size_t column_index, bool i
 }
 
 void ProduceColumns(SystemScan& scan) {
-  scan.VisitTables(
+  scan.VisitVisibleTables(
+      visibility::kColumn,
       [&](const Table& table) {
         const std::vector<bool> updatable_flags = ListUpdatableColumns(scan, table);
         for (size_t index = 0; table.kind != TableKind::kSequence && index < table.columns.size(); ++index) {
@@ -151,9 +154,9 @@ void ProduceColumns(SystemScan& scan) {
 }
 
 void ProduceViews(SystemScan& scan) {
-  const bool is_owner = PrivilegeChecker(scan.catalog, scan.context.functions).IsOwner();
-  scan.VisitTables([&](const Table& table) {
+  scan.VisitVisibleTables(visibility::kRelation, [&](const Table& table) {
     if (!table.view.has_value()) return;
+    const bool is_owner = scan.checker.OwnsTable(table);
     const bool is_updatable = IsUpdatable(scan, table);
     scan.AddRow({{"table_catalog", scan.database_name},
                  {"table_schema", scan.GetSchemaName(table.schema_oid)},
@@ -169,7 +172,7 @@ void ProduceViews(SystemScan& scan) {
 }
 
 void ProduceSequences(SystemScan& scan) {
-  scan.VisitTables([&](const Table& table) {
+  scan.VisitVisibleTables(visibility::kRelation, [&](const Table& table) {
     if (!table.sequence.has_value() || scan.catalog.IsIdentitySequence(table)) return;
     const SequenceOptions& options = *table.sequence;
     const TypeDescription type = DescribeType(scan.catalog, options.type_oid);
@@ -189,9 +192,9 @@ void ProduceSequences(SystemScan& scan) {
 }
 
 void VisitConstraints(
-    const SystemScan& scan,
+    const SystemScan& scan, PrivilegeMask privileges,
     absl::FunctionRef<void(const Table&, const std::string& schema_name, const Constraint&)> visit) {
-  scan.VisitTables([&](const Table& table) {
+  scan.VisitVisibleTables(privileges, [&](const Table& table) {
     for (const Constraint& constraint : table.constraints)
       visit(table, scan.GetSchemaName(table.schema_oid), constraint);
   });
@@ -199,7 +202,8 @@ void VisitConstraints(
 
 void ProduceTableConstraints(SystemScan& scan) {
   VisitConstraints(
-      scan, [&](const Table& table, const std::string& schema_name, const Constraint& constraint) {
+      scan, visibility::kConstraint,
+      [&](const Table& table, const std::string& schema_name, const Constraint& constraint) {
         constexpr std::string_view kKindNames[] = {"PRIMARY KEY", "UNIQUE", "CHECK", "FOREIGN KEY"};
         const std::string_view nulls_distinct =
             constraint.kind == ConstraintKind::kUnique
@@ -220,13 +224,16 @@ void ProduceTableConstraints(SystemScan& scan) {
 }
 
 void ProduceCheckConstraints(SystemScan& scan) {
-  VisitConstraints(scan, [&](const Table&, const std::string& schema_name, const Constraint& constraint) {
-    if (constraint.kind != ConstraintKind::kCheck) return;
-    scan.AddRow({{"constraint_catalog", scan.database_name},
-                 {"constraint_schema", schema_name},
-                 {"constraint_name", constraint.name},
-                 {"check_clause", "(" + scan.formatter.FormatExpression(constraint.check_expression) + ")"}});
-  });
+  VisitConstraints(
+      scan, visibility::kOwnerOnly,
+      [&](const Table&, const std::string& schema_name, const Constraint& constraint) {
+        if (constraint.kind != ConstraintKind::kCheck) return;
+        scan.AddRow(
+            {{"constraint_catalog", scan.database_name},
+             {"constraint_schema", schema_name},
+             {"constraint_name", constraint.name},
+             {"check_clause", "(" + scan.formatter.FormatExpression(constraint.check_expression) + ")"}});
+      });
 }
 
 std::optional<int64_t> FindPositionInReferencedKey(const SystemScan& scan, const Constraint& constraint,
@@ -241,7 +248,8 @@ std::optional<int64_t> FindPositionInReferencedKey(const SystemScan& scan, const
 
 void ProduceKeyColumns(SystemScan& scan) {
   VisitConstraints(
-      scan, [&](const Table& table, const std::string& schema_name, const Constraint& constraint) {
+      scan, visibility::kColumn,
+      [&](const Table& table, const std::string& schema_name, const Constraint& constraint) {
         for (size_t position = 0;
              constraint.kind != ConstraintKind::kCheck && position < constraint.columns.size(); ++position) {
           scan.AddRow({{"constraint_catalog", scan.database_name},
@@ -260,7 +268,8 @@ void ProduceKeyColumns(SystemScan& scan) {
 
 void ProduceConstraintColumns(SystemScan& scan) {
   VisitConstraints(
-      scan, [&](const Table& table, const std::string& schema_name, const Constraint& constraint) {
+      scan, visibility::kOwnerOnly,
+      [&](const Table& table, const std::string& schema_name, const Constraint& constraint) {
         const bool is_foreign = constraint.kind == ConstraintKind::kForeignKey;
         const Table& used = is_foreign ? *scan.catalog.FindTable(constraint.referenced_table_oid) : table;
         for (const int column : is_foreign ? constraint.referenced_columns : constraint.columns) {
@@ -276,23 +285,25 @@ void ProduceConstraintColumns(SystemScan& scan) {
 }
 
 void ProduceReferentialConstraints(SystemScan& scan) {
-  VisitConstraints(scan, [&](const Table&, const std::string& schema_name, const Constraint& constraint) {
-    if (constraint.kind != ConstraintKind::kForeignKey) return;
-    const Table& parent = *scan.catalog.FindTable(constraint.referenced_table_oid);
-    const Constraint* key = parent.FindOwningConstraint(constraint.index_oid);
-    const auto name_if_key = [&](const std::string& name) {
-      return key == nullptr ? Value() : Value::FromBytes(name);
-    };
-    scan.AddRow({{"constraint_catalog", scan.database_name},
-                 {"constraint_schema", schema_name},
-                 {"constraint_name", constraint.name},
-                 {"unique_constraint_catalog", name_if_key(scan.database_name)},
-                 {"unique_constraint_schema", name_if_key(scan.GetSchemaName(parent.schema_oid))},
-                 {"unique_constraint_name", name_if_key(parent.FindIndex(constraint.index_oid)->name)},
-                 {"match_option", constraint.is_match_full ? "FULL" : "NONE"},
-                 {"update_rule", GetActionName(constraint.on_update)},
-                 {"delete_rule", GetActionName(constraint.on_delete)}});
-  });
+  VisitConstraints(
+      scan, visibility::kConstraint,
+      [&](const Table&, const std::string& schema_name, const Constraint& constraint) {
+        if (constraint.kind != ConstraintKind::kForeignKey) return;
+        const Table& parent = *scan.catalog.FindTable(constraint.referenced_table_oid);
+        const Constraint* key = parent.FindOwningConstraint(constraint.index_oid);
+        const auto name_if_key = [&](const std::string& name) {
+          return key == nullptr ? Value() : Value::FromBytes(name);
+        };
+        scan.AddRow({{"constraint_catalog", scan.database_name},
+                     {"constraint_schema", schema_name},
+                     {"constraint_name", constraint.name},
+                     {"unique_constraint_catalog", name_if_key(scan.database_name)},
+                     {"unique_constraint_schema", name_if_key(scan.GetSchemaName(parent.schema_oid))},
+                     {"unique_constraint_name", name_if_key(parent.FindIndex(constraint.index_oid)->name)},
+                     {"match_option", constraint.is_match_full ? "FULL" : "NONE"},
+                     {"update_rule", GetActionName(constraint.on_update)},
+                     {"delete_rule", GetActionName(constraint.on_delete)}});
+      });
 }
 
 constexpr SystemProducer kProducers[] = {

@@ -132,6 +132,7 @@ void ProduceTriggers(SystemScan& scan) {
 
 void ProduceStandardRoutines(SystemScan& scan) {
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) {
+    if (scan.checker.GetPrivileges(SecuredKind::kRoutine, oid) == 0) continue;
     const RoutineType type = routine->result_type;
     const std::string type_name = routine->is_procedure                         ? ""
                                   : IsArrayType(type.oid)                       ? "ARRAY"
@@ -147,7 +148,7 @@ void ProduceStandardRoutines(SystemScan& scan) {
          {"routine_type", scan.MakeText(routine->is_procedure ? "PROCEDURE" : "FUNCTION")},
          {"data_type", scan.MakeTextOrNull(type_name)},
          {"routine_body", scan.MakeText(routine->language == RoutineLanguage::kSql ? "SQL" : "EXTERNAL")},
-         {"routine_definition", GetSourceText(*routine)},
+         {"routine_definition", scan.checker.IsOwner() ? scan.MakeText(GetSourceText(*routine)) : Value()},
          {"external_language", ToUpperCase(GetLanguageName(routine->language))}});
   }
 }
@@ -155,7 +156,8 @@ void ProduceStandardRoutines(SystemScan& scan) {
 void ProduceStandardTriggers(SystemScan& scan) {
   using trigger_type::kBefore;
   using trigger_type::kRow;
-  scan.VisitTables([&](const Table& table) {
+  scan.VisitVisibleTables(visibility::kConstraint, [&](const Table& table) {
+    const bool is_owner = scan.checker.OwnsTable(table);
     std::map<int, int> counts;  // By event, timing and level.
     for (const Trigger& trigger : table.triggers) {
       for (const auto& [bit, event_name] : kTriggerEventNames) {
@@ -169,7 +171,8 @@ void ProduceStandardTriggers(SystemScan& scan) {
              {"event_object_schema", scan.GetSchemaName(table.schema_oid)},
              {"event_object_table", table.name},
              {"action_order", ++counts[trigger.type & (bit | kBefore | kRow)]},
-             {"action_condition", scan.MakeTextOrNull(scan.formatter.FormatExpression(trigger.condition))},
+             {"action_condition",
+              scan.MakeTextOrNull(is_owner ? scan.formatter.FormatExpression(trigger.condition) : "")},
              {"action_statement", FormatTriggerAction(scan.formatter, trigger)},
              {"action_orientation", scan.MakeText((trigger.type & kRow) != 0 ? "ROW" : "STATEMENT")},
              {"action_timing", scan.MakeText((trigger.type & kBefore) != 0 ? "BEFORE" : "AFTER")}});

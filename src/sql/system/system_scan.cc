@@ -10,6 +10,7 @@ SystemScan::SystemScan(ExecutionContext& execution_context, const Table& system_
     : context(execution_context),
       formatter(context.functions),
       catalog(formatter.GetCatalog()),
+      checker(catalog, context.functions),
       database_name(context.functions.GetDatabaseName()),
       owner_name(context.functions.GetOwnerName()),
       table_(system_table),
@@ -64,15 +65,19 @@ void SystemScan::VisitTables(absl::FunctionRef<void(const Table&)> visit, bool i
     return;
   }
   if (includes_system) catalog.GetVirtualTables().VisitAll(visit);
-  const PrivilegeChecker checker(catalog, context.functions);
-  for (const auto& [oid, table] : catalog.GetTables()) {
-    // information_schema lists only what the session can use.
-    if (table_.schema_oid != kInformationSchemaOid ||
-        (checker.GetPrivileges(GetSecuredKind(*table), oid) != 0 &&
-         !IsForeignTemporarySchema(catalog, table->schema_oid, context.functions))) {
-      visit(*table);
-    }
-  }
+  for (const auto& [oid, table] : catalog.GetTables()) visit(*table);
+}
+
+void SystemScan::VisitVisibleTables(PrivilegeMask privileges, absl::FunctionRef<void(const Table&)> visit,
+                                    bool includes_system) const {
+  VisitTables(
+      [&](const Table& table) {
+        if (IsForeignTemporarySchema(catalog, table.schema_oid, context.functions)) return;
+        if (checker.OwnsTable(table) ||
+            (checker.GetPrivileges(GetSecuredKind(table), table.oid) & privileges) != 0)
+          visit(table);
+      },
+      includes_system);
 }
 
 }  // namespace tusker::sql

@@ -28,6 +28,17 @@ struct SystemField {
   Value value;
 };
 
+// The privileges on a relation that let a role see its rows in the views of information_schema.
+namespace visibility {
+inline constexpr PrivilegeMask kOwnerOnly = 0;
+inline constexpr PrivilegeMask kColumn =
+    privilege::kSelect | privilege::kInsert | privilege::kUpdate | privilege::kReferences;
+inline constexpr PrivilegeMask kConstraint = privilege::kInsert | privilege::kUpdate | privilege::kDelete |
+                                             privilege::kTruncate | privilege::kReferences |
+                                             privilege::kTrigger;
+inline constexpr PrivilegeMask kRelation = kConstraint | privilege::kSelect | privilege::kUsage;
+}  // namespace visibility
+
 // One scan of a system table, which a producer adds rows to.
 class SystemScan {
  public:
@@ -49,11 +60,15 @@ class SystemScan {
 
   // Users' relations, and with `includes_system` first the virtual tables.
   void VisitTables(absl::FunctionRef<void(const Table&)> visit, bool includes_system = false) const;
+  // For information_schema: the relations that the role owns or has one of `privileges` on.
+  void VisitVisibleTables(PrivilegeMask privileges, absl::FunctionRef<void(const Table&)> visit,
+                          bool includes_system = false) const;
   const std::string& GetSchemaName(Oid schema_oid) const { return catalog.FindSchema(schema_oid)->name; }
 
   ExecutionContext& context;
   const DefinitionFormatter formatter;
   const CatalogSnapshot& catalog;
+  const PrivilegeChecker checker;
   const std::string database_name;
   const std::string owner_name;
 
