@@ -20,6 +20,7 @@ constexpr int64_t kRequestTimeoutNs = 30 * kSecond;
 constexpr int64_t kProbeTimeoutNs = 2 * kSecond;
 constexpr size_t kIdempotencyKeyBytes = 16;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
+constexpr char kPendingSuffix[] = ".pending";
 
 std::string EscapePathSegment(const std::string& text) {
   std::string escaped;
@@ -45,6 +46,21 @@ bool IsUnavailable(const absl::StatusOr<service::HttpResponse>& response) {
   return response.ok() ? response->status == 503 : absl::IsUnavailable(response.status());
 }
 
+// The controller has answered that it does not make the change. After a 5xx it may have made it.
+bool IsRefusal(const service::HttpResponse& response) { return response.status / 100 == 4; }
+
+json ParseReply(const service::HttpResponse& response) {
+  json reply = json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (!reply.is_object())
+    throw std::runtime_error(fmt::format("the reply (HTTP {}) is not a JSON object", response.status));
+  if (response.status != 200) throw std::runtime_error(reply.value("error", response.body));
+  return reply;
+}
+
+std::string GenerateIdempotencyKey() {
+  return EncodeHex(io::GetSystemRandom().GenerateBytes(kIdempotencyKeyBytes));
+}
+
 }  // namespace
 
 ApiClient::ApiClient(ApiEndpoint endpoint) : endpoint_(std::move(endpoint)) {
@@ -64,9 +80,14 @@ ApiClient::~ApiClient() {
 
 json ApiClient::Call(const std::string& method, const std::string& path, const json& body,
                      int64_t timeout_ns) {
+  return ParseReply(Send(method, path, body, GenerateIdempotencyKey(), timeout_ns));
+}
+
+service::HttpResponse ApiClient::Send(const std::string& method, const std::string& path, const json& body,
+                                      const std::string& idempotency_key, int64_t timeout_ns) {
   // Every attempt has the same key, so the controllers make the change once even if a reply is lost.
   const service::HttpRequest request{method, path, body.is_null() ? "" : body.dump(), endpoint_.token,
-                                     EncodeHex(io::GetSystemRandom().GenerateBytes(kIdempotencyKeyBytes))};
+                                     idempotency_key};
   const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   absl::StatusOr<service::HttpResponse> response;
   io::RunOnFiber(thread_.GetLoop(), [&] {
@@ -88,11 +109,7 @@ json ApiClient::Call(const std::string& method, const std::string& path, const j
   });
   if (!response.ok())
     throw std::runtime_error("cannot reach the controller: " + GetStatusMessage(response.status()));
-  json reply = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (!reply.is_object())
-    throw std::runtime_error(fmt::format("the reply (HTTP {}) is not a JSON object", response->status));
-  if (response->status != 200) throw std::runtime_error(reply.value("error", response->body));
-  return reply;
+  return *std::move(response);
 }
 
 std::map<std::string, bool> ApiClient::ProbeControllers() {
@@ -127,17 +144,48 @@ std::string ApiClient::GetUrlPath(const std::string& name, const std::string& su
 std::string ApiClient::SaveUrl(const std::string& name, const json& reply) {
   std::string url = reply.at("url");
   WritePrivateFile(GetUrlPath(name), url);
+  std::filesystem::remove(GetUrlPath(name, kPendingSuffix));
   return url;
 }
 
+json ApiClient::RequestCreation(const std::string& path, const json& settings) {
+  const std::string name = settings.at("name");
+  RecoverUrl(name);
+  const std::string pending_path = GetUrlPath(name, kPendingSuffix);
+  const std::string key = GenerateIdempotencyKey();
+  WritePrivateFile(pending_path, json{{"path", path}, {"settings", settings}, {"key", key}}.dump());
+  const service::HttpResponse response = Send("POST", path, settings, key);
+  if (IsRefusal(response)) std::filesystem::remove(pending_path);
+  json reply = ParseReply(response);
+  SaveUrl(name, reply);
+  return reply;
+}
+
+void ApiClient::RecoverUrl(const std::string& name) {
+  const std::string pending_path = GetUrlPath(name, kPendingSuffix);
+  if (!std::filesystem::exists(pending_path)) return;
+  const json pending = json::parse(ReadTextFile(pending_path));
+  // While the name is taken, the request either gets its first reply again or is refused. It creates nothing.
+  const json databases = Call("GET", "/v1/databases").at("databases");
+  const auto database = std::find_if(databases.begin(), databases.end(), [&](const json& each) {
+    return each.at("name") == name && (each.at("state") == "creating" || each.at("state") == "ready");
+  });
+  if (database == databases.end()) return;
+  const service::HttpResponse response =
+      Send("POST", pending.at("path"), pending.at("settings"), pending.at("key"));
+  if (!IsRefusal(response)) {
+    SaveUrl(name, ParseReply(response));
+  } else if (database->at("state") == "ready") {
+    std::filesystem::remove(pending_path);
+  }
+}
+
 std::string ApiClient::CreateDatabase(const json& settings) {
-  return SaveUrl(settings.at("name"), Call("POST", "/v1/databases", settings));
+  return RequestCreation("/v1/databases", settings).at("url");
 }
 
 std::string ApiClient::SeedDatabase(const std::string& path, const json& settings) {
-  const json reply = Call("POST", path, settings);
-  // The work goes on if this process ends, so the password is saved first.
-  std::string url = SaveUrl(settings.at("name"), reply);
+  const json reply = RequestCreation(path, settings);
   if (reply.contains("restored_time")) {
     fmt::print(stderr, "restoring the database as of {}\n", reply.value("restored_time", ""));
     if (reply.value("lacks_later_commits", false))
@@ -146,7 +194,7 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
   }
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
     const json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
-    if (progress.at("stage") == "complete") return url;
+    if (progress.at("stage") == "complete") return reply.at("url");
     if (io::GetMonotonicNs() < print_time_ns) continue;
     print_time_ns = io::GetMonotonicNs() + kSecond;
     fmt::print(stderr, "{}: {} of about {} MiB\n", progress.value("stage", ""),
@@ -159,7 +207,8 @@ std::string ApiClient::RotatePassword(const std::string& name) {
   return SaveUrl(name, Call("POST", GetDatabasePath(name) + "/password"));
 }
 
-std::string ApiClient::GetSavedUrl(const std::string& name) const {
+std::string ApiClient::GetSavedUrl(const std::string& name) {
+  RecoverUrl(name);
   if (!std::filesystem::exists(GetUrlPath(name))) {
     throw std::runtime_error(fmt::format(
         "no URL is saved for database \"{}\"; if it exists, \"tusker db password\" makes a new one", name));
@@ -173,6 +222,7 @@ std::string ApiClient::GetDroppedUrlPath(const std::string& name, const json& re
 
 void ApiClient::DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss) {
   const std::string name = GetUnqualifiedName(reference);
+  RecoverUrl(name);
   const std::string path = fmt::format("{}{}{}", GetDatabasePath(reference), purges ? "?purge=true" : "",
                                        purges && accepts_data_loss ? "&accept_data_loss=true" : "");
   const json reply = Call("DELETE", path);
@@ -204,9 +254,10 @@ void ApiClient::MoveDatabase(const std::string& name, const std::string& host) {
 }
 
 void ApiClient::RenameDatabase(const std::string& name, const std::string& new_name) {
+  RecoverUrl(name);
   RepeatUntilHandedOver(GetDatabasePath(name) + "/rename", {{"name", new_name}});
   if (!std::filesystem::exists(GetUrlPath(name))) return;
-  const std::string url = GetSavedUrl(name);
+  const std::string url = ReadTextFile(GetUrlPath(name));
   WritePrivateFile(GetUrlPath(new_name), url.substr(0, url.rfind('/') + 1) + new_name);
   std::filesystem::remove(GetUrlPath(name));
 }

@@ -23,12 +23,14 @@ struct ApiEndpoint {
 // A blocking, thread-safe client of the controller's HTTP API. Failures throw std::runtime_error.
 class ApiClient {
  public:
+  static constexpr int64_t kDefaultTimeoutNs = 10 * kSecond;
+
   explicit ApiClient(ApiEndpoint endpoint);
   ~ApiClient();
 
   // Tries the controllers in turn until one leads or `timeout_ns` has passed.
   nlohmann::json Call(const std::string& method, const std::string& path,
-                      const nlohmann::json& body = nullptr, int64_t timeout_ns = 10 * kSecond);
+                      const nlohmann::json& body = nullptr, int64_t timeout_ns = kDefaultTimeoutNs);
   // By URL: whether each controller answers, as the leader or as a standby.
   std::map<std::string, bool> ProbeControllers();
   static std::string GetDatabasePath(const std::string& name);
@@ -40,7 +42,7 @@ class ApiClient {
   // Posts `settings` to `path`, which clones or restores a database, and saves the URL. Prints the progress
   // on standard error, and returns the URL once the new database is complete.
   std::string SeedDatabase(const std::string& path, const nlohmann::json& settings);
-  std::string GetSavedUrl(const std::string& name) const;
+  std::string GetSavedUrl(const std::string& name);
   // `reference` is NAME or NAME.ID. The second returns the name.
   void DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss = false);
   std::string UndropDatabase(const std::string& reference);
@@ -55,6 +57,12 @@ class ApiClient {
                                        const StatusObserver& on_status);
 
  private:
+  service::HttpResponse Send(const std::string& method, const std::string& path, const nlohmann::json& body,
+                             const std::string& idempotency_key, int64_t timeout_ns = kDefaultTimeoutNs);
+  // Only the reply has the password, and the creation goes on if this process ends. So the request is kept in
+  // a file until the URL is saved, and RecoverUrl repeats a request that was left there.
+  nlohmann::json RequestCreation(const std::string& path, const nlohmann::json& settings);
+  void RecoverUrl(const std::string& name);
   void RepeatUntilHandedOver(const std::string& path, const nlohmann::json& body);
   std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
   std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;

@@ -1,0 +1,69 @@
+"""A command that creates a database and is killed before the controller's first reply."""
+
+import os
+import socket
+import subprocess
+
+import psycopg
+import pytest
+from control_plane_support import list_databases
+
+from support.cluster import wait_until
+
+
+@pytest.fixture
+def run_command(cluster, tmp_path):
+    """Runs `tusker db` with its own saved URLs. `interrupts` kills it once it has sent its request."""
+    environment = os.environ | {"XDG_CONFIG_HOME": str(tmp_path)}
+    address = cluster.get_node("controller-1")["address"]
+
+    def run(*arguments, interrupts=False, delivers=True):
+        prefix = [cluster.bin_directory / "tusker", "--token-file", cluster.data_directory / "token",
+                  "--controller"]
+        if not interrupts:
+            command = [*prefix, f"http://{address},{proxy_url}", "db", *arguments]
+            return subprocess.run(command, env=environment, capture_output=True, text=True)
+        with subprocess.Popen([*prefix, proxy_url, "db", *arguments], env=environment) as process:
+            with proxy.accept()[0] as client:
+                request = b""
+                while not request.endswith(b"}"):
+                    request += client.recv(65536)
+                process.kill()
+        if delivers:
+            with socket.create_connection(tuple(address.split(":"))) as upstream:
+                upstream.sendall(request)
+                upstream.recv(65536)
+        return None
+
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        proxy_url = f"http://127.0.0.1:{proxy.getsockname()[1]}"
+        yield run
+
+
+@pytest.mark.parametrize("action", ["create", "clone"])
+@pytest.mark.parametrize("repeats", [False, True])
+def test_the_url_is_recovered(cluster, database_name, run_command, action, repeats):
+    name = cluster.make_database_name()
+    arguments = ["create", name] if action == "create" else ["clone", database_name, name]
+    run_command(*arguments, interrupts=True)
+    wait_until(lambda: name in list_databases(cluster), 60)
+    try:
+        if repeats:
+            assert "already exists" in run_command(*arguments).stderr
+        with psycopg.connect(run_command("url", name).stdout.strip()) as connection:
+            assert connection.execute("SELECT current_database()").fetchone() == (name,)
+    finally:
+        cluster.drop_database(name)
+
+
+def test_a_request_that_never_arrived_is_not_made_later(cluster, run_command):
+    name = cluster.make_database_name()
+    run_command("create", name, interrupts=True, delivers=False)
+    assert "no URL is saved" in run_command("url", name).stderr
+    assert name not in list_databases(cluster)
+    url = run_command("create", name).stdout
+    try:
+        run_command("create", name, interrupts=True)
+        assert url.startswith("postgresql://") and run_command("url", name).stdout == url
+    finally:
+        cluster.drop_database(name)
