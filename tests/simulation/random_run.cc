@@ -42,6 +42,7 @@ void RequireCommit(Cluster& cluster, ControlPlane& control_plane, FaultInjector&
   const CommitId first_new_commit = history.GetNextId();
   bool has_operator_acted = false;
   control_plane.GetWorkload().SetSuspended(false);
+  control_plane.GetWorkload().ExpectCommit();
   cluster.RequireProgress("the current writer commits, and any membership change ends", [&] {
     control_plane.Reconcile();
     if (history.GetAcknowledged() >= first_new_commit &&

@@ -143,8 +143,13 @@ bool TransactionWorkload::LockWithRetries(Database& database, transaction::Sessi
 bool TransactionWorkload::RunTransaction(CheckedTransaction& transaction,
                                          transaction::SessionState& session) {
   Generator& generator = cluster_.GetGenerator();
-  if (record_.commits.size() == 1 && !generator.DrawOneIn(8))
+  if (record_.commits.size() == 1 && !generator.DrawOneIn(8)) {
     transaction.Load(0, options_.database.row_count);
+    if (is_commit_expected_) {
+      transaction.Commit();
+      return true;
+    }
+  }
   const bool is_read_only = generator.DrawOneIn(4);
   const bool is_interactive = generator.DrawOneIn(2);
   for (int64_t count = generator.DrawUniform(1, 6); count > 0; --count) {

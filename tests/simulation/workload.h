@@ -25,6 +25,8 @@ class Workload {
   const CommitHistory& GetHistory() const { return history_; }
   // Clients start nothing new while the workload is suspended.
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  // The driver now waits for a commit, so no client may abandon work that takes much of that time.
+  void ExpectCommit() { is_commit_expected_ = true; }
 
   // For a suspended workload without faults, on a writer that has opened: waits for its background work, and
   // verifies the data again.
@@ -40,6 +42,7 @@ class Workload {
   Cluster& cluster_;
   CommitHistory history_;
   bool is_suspended_ = false;
+  bool is_commit_expected_ = false;
 };
 
 }  // namespace tusker::simulation
