@@ -37,6 +37,19 @@ constexpr const char* kSettings[] = {"listen_addresses=127.0.0.1",
                                      "max_parallel_maintenance_workers=0",
                                      "log_min_error_statement=fatal"};
 
+// pg_receivewal keeps every finished segment. It renames files meanwhile, so a failure waits for the next
+// pass.
+void RemoveFinishedSegments(const std::stop_token& stop_token, const std::string& directory) {
+  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (entry->is_regular_file(error) && entry->path().extension() != ".partial")
+        std::filesystem::remove(entry->path(), error);
+    }
+  }
+}
+
 }  // namespace
 
 std::string FindPostgreSqlBinDirectory() {
@@ -97,9 +110,7 @@ void PostgreSqlPeer::SetReplicated(bool is_replicated) {
                             ChildOptions{storage_cpus_});
   }
   if (is_replicated) {
-    // pg_receivewal keeps every finished segment.
-    segment_remover_.emplace(std::vector<std::string>{
-        "sh", "-c", "while sleep 1; do find \"$0\" -type f ! -name '*.partial' -delete; done", copies});
+    segment_remover_.emplace(RemoveFinishedSegments, copies);
     connection.Execute("SELECT pg_logical_emit_message(false, 'start', ''), pg_switch_wal()");
   }
   WaitForResult("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'",

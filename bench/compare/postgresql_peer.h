@@ -5,6 +5,7 @@
 #include <list>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "bench/compare/child_process.h"
 
@@ -41,7 +42,7 @@ class PostgreSqlPeer {
   std::string url_;
   std::optional<ChildProcess> server_;
   std::list<ChildProcess> receivers_;
-  std::optional<ChildProcess> segment_remover_;
+  std::optional<std::jthread> segment_remover_;
 };
 
 }  // namespace tusker::bench
