@@ -48,6 +48,7 @@ AccountScope::AccountScope(Accountant& accountant, Account& account, int64_t sta
 }
 
 AccountScope::~AccountScope() {
+  SetOverdrawn(false);
   last_allocation_.Shrink(last_allocation_.GetBytes());
   if (HasClaim()) {
     // A claim that waits for admission, or has just got it, is kRunnable.
@@ -155,6 +156,19 @@ void AccountScope::CoverAllocation(int64_t bytes) {
 
 void AccountScope::CountUnrefusedAllocation(int64_t bytes) {
   overdraft_bytes_ = accountant_.GetHeadroomBytes() < bytes ? overdraft_bytes_ + bytes : 0;
+  SetOverdrawn(accountant_.GetFreeBytes() < 0);
+}
+
+void AccountScope::SetOverdrawn(bool is_overdrawn) {
+  if (std::exchange(is_overdrawn_, is_overdrawn) != is_overdrawn)
+    overdrawn_scope_count_ += is_overdrawn ? 1 : -1;
+}
+
+void AccountScope::WaitIfOverdrawn() {
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope == nullptr || !scope->is_overdrawn_ || !io::InterruptionScope::IsInterruptible()) return;
+  scope->SetOverdrawn(false);
+  Reservation(scope->accountant_, Consumer::kOperators).Grow(kKiB);
 }
 
 void AccountScope::CheckOverdraft() {

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -108,14 +109,21 @@ class AccountScope {
   // Reserves for an allocation whose owner does not, until the next such call or the end of the statement. By
   // then its memory has been measured as Consumer::kRuntime. Parks and throws like Reservation::Grow.
   void CoverAllocation(int64_t bytes);
-  // For an allocation that can neither wait nor fail. If it does not fit, the statement is undone or fails at
-  // its next reservation.
+  // For an allocation that can neither wait nor fail. If it does not fit, the statement waits, is undone or
+  // fails at its next reservation or call of SettleOverdraft.
   void CountUnrefusedAllocation(int64_t bytes);
+  // Call it regularly where a statement may allocate without a reservation. Parks and throws like
+  // Reservation::Grow, but only if such allocations have exceeded the free memory.
+  static void SettleOverdraft() {
+    if (overdrawn_scope_count_.load(std::memory_order_relaxed) > 0) [[unlikely]]
+      WaitIfOverdrawn();
+  }
 
   // Stops counting `bytes` for the statement: they have been released, or will be outside any scope.
   void Subtract(int64_t bytes);
 
   int64_t GetStartNs() const { return start_ns_; }
+  Accountant& GetAccountant() const { return accountant_; }
 
  private:
   friend class Accountant;
@@ -137,6 +145,10 @@ class AccountScope {
   [[noreturn]] void Restart(int64_t required_bytes);
   // Throws if the statement waits for memory that its own unreserved allocations fill.
   void CheckOverdraft();
+  static void WaitIfOverdrawn();
+  void SetOverdrawn(bool is_overdrawn);
+
+  static inline std::atomic<int> overdrawn_scope_count_{0};
 
   Accountant& accountant_;
   Account& account_;
@@ -149,6 +161,7 @@ class AccountScope {
   bool is_awaiting_lock_ = false;
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;
+  bool is_overdrawn_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
 };
 

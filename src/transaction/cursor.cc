@@ -168,7 +168,10 @@ bool Cursor::ResolveEntry(const btree::Entry& entry) {
   const bool is_live = reader.Resolve(visibility_, value_, overflow, trail);
   transaction_->GetSession().RaiseDependencyLsn(trail.visible_commit_lsn);
   const size_t inline_bytes = value_.size();
-  if (is_live) reader.AppendOverflow(value_, overflow, options_.columns);
+  if (is_live) {
+    reader.AppendOverflow(value_, overflow, options_.columns,
+                          options_.reserves_buffer ? &value_reservation_ : nullptr);
+  }
   // A scan that keeps needing overflow values would otherwise wait for each in turn.
   constexpr uint64_t kReadAheadInterval = 4;
   if (value_.size() > inline_bytes && entry_count_ % kReadAheadInterval == 0 &&

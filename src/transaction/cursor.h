@@ -71,6 +71,7 @@ class Cursor {
   RegisteredSnapshot latest_snapshot_;
   size_t lower_bytes_ = 0;
   absl::InlinedVector<char, 96> bounds_;
+  memory::StringReservation value_reservation_;
   std::string value_;  // An older version, or a row with its overflow.
   std::optional<btree::Cursor> tree_cursor_;
   std::string_view key_;

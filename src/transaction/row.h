@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/encoding.h"
+#include "memory/string_reservation.h"
 #include "transaction/types.h"
 
 namespace tusker::transaction {
@@ -100,6 +101,7 @@ class RowBuffer {
  private:
   friend class Transaction;
 
+  memory::StringReservation reservation_;
   std::string bytes_;
   size_t row_offset_ = 0;
 };

@@ -377,7 +377,7 @@ class Transaction {
   // transaction_rows.cc
   Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);
   bool FindVersion(TreeId tree, std::string_view key, const Visibility& visibility, ColumnMask columns,
-                   RowBuffer& row, VersionTrail& trail);
+                   RowBuffer& row, VersionTrail& trail, bool reserves_buffer = false);
   void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
   void RecordProtectedRead(TreeId tree, std::string_view key, ColumnMask columns);
   WriteOrigin GetWriteOrigin();

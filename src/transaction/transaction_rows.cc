@@ -37,13 +37,15 @@ Visibility Transaction::GetVisibility(ReadView view, RegisteredSnapshot& latest_
 }
 
 bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibility& visibility,
-                              ColumnMask columns, RowBuffer& row, VersionTrail& trail) {
+                              ColumnMask columns, RowBuffer& row, VersionTrail& trail, bool reserves_buffer) {
   buffer::OverflowReference overflow;
   const bool is_found = core_.reader.Find(visibility, tree, key, row.bytes_, overflow, trail);
   GetSession().RaiseDependencyLsn(trail.visible_commit_lsn);
   row.row_offset_ = is_found ? VersionHeader::kBytes : row.bytes_.size();
-  if (is_found)
-    core_.reader.AppendOverflow(row.bytes_, overflow, increments_ != nullptr ? kAllColumns : columns);
+  if (is_found) {
+    core_.reader.AppendOverflow(row.bytes_, overflow, increments_ != nullptr ? kAllColumns : columns,
+                                reserves_buffer ? &row.reservation_ : nullptr);
+  }
   if (is_found && increments_ != nullptr) {
     if (const auto command = increments_->FindFirstHiddenCommand(tree, key, visibility.command_limit)) {
       trail.first_hidden_command =
@@ -76,8 +78,8 @@ bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const R
   CheckInterruption();
   ScopedSnapshot latest_snapshot(core_.snapshots);
   VersionTrail trail;
-  const bool is_found =
-      FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), options.columns, row, trail);
+  const bool is_found = FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), options.columns,
+                                    row, trail, options.reserves_buffer);
   if (options.view == ReadView::kLatest) {
     RecordProtectedRead(tree, key, options.columns);
   } else if (options.is_skip_locked) {

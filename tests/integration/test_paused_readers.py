@@ -99,3 +99,21 @@ def test_hundreds_of_small_stalled_readers_free_their_memory(cluster, database_n
         connection.execute(f"SET statement_timeout = '{STALL_TIMEOUT_SECONDS}s'")
         assert get_value(connection, make_aggregate(9)) == 9_000_000
         assert readers[0].get_result().ntuples == 60
+
+
+def test_spilled_rows_precede_the_error_of_a_later_row(cluster, database_name, database_url):
+    cluster.resize_database(database_name, 2, 2)
+    query = "SELECT n, repeat(md5(n::text), 6250 + 0 / (n - 100)) FROM generate_series(1, 100) n"
+    expected_messages = {
+        query: "TC22012Z",
+        f"COPY ({query}) TO STDOUT": "HC22012Z",
+        f"BEGIN; DECLARE c CURSOR FOR {query}; FETCH ALL c": "CCTC22012Z",
+    }
+    with contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(contextlib.closing(WireClient(database_url))) for _ in range(3)]
+        for reader, text in zip(readers, expected_messages):
+            reader.send(make_query(text))
+            assert select.select([reader.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+        make_memory_short(database_url)
+        for reader, messages in zip(readers, expected_messages.values()):
+            assert read_row_ids(reader) == (list(range(1, 100)), messages)

@@ -33,6 +33,8 @@ class CopyOut::Implementation {
   bool ReadMessage(std::string& output) {
     if (spilled_index_ < spilled_messages_.GetRecordCount()) {
       output.append(spilled_reader_.Read(spilled_index_++));
+    } else if (deferred_error_) {
+      throw Error(*deferred_error_);
     } else if (has_unspilled_row_) {
       has_unspilled_row_ = false;
       AppendRow(output);
@@ -48,11 +50,18 @@ class CopyOut::Implementation {
       spilled_messages_.Clear();
       spilled_index_ = 0;
     }
-    for (std::string message; has_unspilled_row_ || ReadRow(); message.clear()) {
-      AppendRow(message);
-      const std::string_view record = message;
-      has_unspilled_row_ = !spilled_messages_.TryAppendSpilled({&record, 1});
-      if (has_unspilled_row_) break;
+    try {
+      for (std::string message; has_unspilled_row_ || ReadRow(); message.clear()) {
+        AppendRow(message);
+        const std::string_view record = message;
+        has_unspilled_row_ = !spilled_messages_.TryAppendSpilled({&record, 1});
+        if (has_unspilled_row_) break;
+      }
+    } catch (Error& error) {
+      if (!CanDeferError(error)) throw;
+      deferred_error_ = std::move(error);
+      has_unspilled_row_ = false;
+      is_exhausted_ = true;
     }
     spilled_messages_.TrySpill();
     if (has_unspilled_row_) return;
@@ -86,7 +95,8 @@ class CopyOut::Implementation {
     program_ = &WriteProgram::Get(context_, *target_.table);
     for (const int index : target_.columns) types_.push_back(target_.table->columns[index].type_oid);
     table_row_.resize(types_.size());
-    cursor_.emplace().Open(context_.transaction, target_.table->tree_id, {}, {.is_bulk = true});
+    cursor_.emplace().Open(context_.transaction, target_.table->tree_id, {},
+                           {.is_bulk = true, .reserves_buffer = true});
   }
 
   void OpenQuery(const ast::Query& query) {
@@ -105,7 +115,8 @@ class CopyOut::Implementation {
   }
 
   bool ReadRow() {
-    if (!is_exhausted_) row_ = execution_ != nullptr ? execution_->Next() : ReadTableRow();
+    if (is_exhausted_) return false;
+    row_ = execution_ != nullptr ? execution_->Next() : ReadTableRow();
     is_exhausted_ = row_ == nullptr;
     if (!is_exhausted_) ++row_count_;
     return !is_exhausted_;
@@ -172,6 +183,7 @@ class CopyOut::Implementation {
   uint64_t spilled_index_ = 0;
 
   const Value* row_ = nullptr;
+  std::optional<Error> deferred_error_;  // It follows the spilled messages.
   bool has_started_ = false;
   bool is_exhausted_ = false;
   bool has_ended_ = false;

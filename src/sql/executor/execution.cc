@@ -12,7 +12,7 @@ Execution::~Execution() { state_->~ExecutionState(); }
 
 const Value* Execution::Next() { return state_->Next(); }
 
-void Execution::BufferRemainingRows() { state_->BufferRemainingRows(); }
+void Execution::BufferRemainingRows(bool defers_error) { state_->BufferRemainingRows(defers_error); }
 
 bool Execution::SpillRemainingRows(uint64_t requested_count) {
   return state_->SpillRemainingRows(requested_count);

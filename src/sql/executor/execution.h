@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "common/error.h"
 #include "sql/expression/execution_context.h"
 #include "sql/planner/plan.h"
 #include "sql/types/value.h"
@@ -11,6 +12,10 @@
 namespace tusker::sql {
 
 class ExecutionState;
+
+// Whether `error` may wait until the client has read the rows before it. A cancel request and a timeout must
+// end the running statement, even if its client does not read.
+inline bool CanDeferError(const Error& error) { return !error.sqlstate.GetCode().starts_with("57"); }
 
 // One run of a plan. It holds no latch between calls and belongs to no fiber, so a portal can suspend it. A
 // small plan runs without allocating, in about 6 KiB inside this object.
@@ -32,11 +37,12 @@ class Execution {
 
   // Completes the statement now, and keeps the remaining rows, spilled if need be, for Next. After that the
   // execution no longer uses the transaction. For a portal that suspends a statement with modifications, and
-  // for cursors WITH HOLD.
-  void BufferRemainingRows();
+  // for cursors WITH HOLD. With `defers_error`, Next throws an error of the query after the rows before it.
+  void BufferRemainingRows(bool defers_error = false);
   // Moves the remaining rows to a temporary file, as far as the disk has room, and returns whether that has
   // completed the statement. The client has asked for the next `requested_count`. It reads more only for a
-  // few seconds, and if nobody could tell. Invalidates the last row. May be repeated.
+  // few seconds, and if nobody could tell. Invalidates the last row, and defers an error of the query. May be
+  // repeated.
   bool SpillRemainingRows(uint64_t requested_count);
 
   // For the command tag: the rows that the outermost modification has changed, or that a query has returned.

@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "sql/catalog/table_access.h"
 #include "sql/executor/cte_rows.h"
+#include "sql/executor/execution.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_store.h"
 #include "sql/executor/subquery_evaluator.h"
@@ -200,12 +201,11 @@ bool ExecutionState::ProduceRow() {
   return false;
 }
 
-bool ExecutionState::ProduceUnrequestedRow() {
+bool ExecutionState::ProduceRowDeferringError() {
   try {
     return ProduceRow();
   } catch (Error& error) {
-    // A cancel request and a timeout are meant for the running statement.
-    if (error.sqlstate.GetCode().starts_with("57")) throw;
+    if (!CanDeferError(error)) throw;
     buffered_rows_->error = std::move(error);
   }
   DestroyObjects();
@@ -228,11 +228,11 @@ ExecutionState::BufferedRows& ExecutionState::GetBufferedRows() {
   return *buffered_rows_;
 }
 
-void ExecutionState::BufferRemainingRows() {
+void ExecutionState::BufferRemainingRows(bool defers_error) {
   if (is_complete_) return;
   RowStore& store = GetBufferedRows().store;
   std::string record;
-  for (std::vector<std::string_view> parts; ProduceRow();) {
+  for (std::vector<std::string_view> parts; defers_error ? ProduceRowDeferringError() : ProduceRow();) {
     ListEncodedParts(tree_.outputs, slots_, record, parts);
     store.AppendParts(parts);
   }
@@ -256,7 +256,7 @@ bool ExecutionState::SpillRemainingRows(uint64_t requested_count) {
   for (std::vector<std::string_view> parts; !rows.error;) {
     const bool is_requested = rows.store.GetRecordCount() - rows.next_index < requested_count;
     if (!is_requested && (!may_read_ahead || io::GetMonotonicNs() >= deadline_ns)) break;
-    if (!(is_requested ? ProduceRow() : ProduceUnrequestedRow())) break;
+    if (!ProduceRowDeferringError()) break;
     ListEncodedParts(tree_.outputs, slots_, record, parts);
     rows.has_row_in_slots = !rows.store.TryAppendSpilled(parts);
     if (rows.has_row_in_slots) break;
@@ -309,6 +309,7 @@ TableWriter& ExecutionState::AddWriter(const Table& table) {
 
 Value ExecutionState::RunSubquery(uint32_t subplan_index, const Value* operands, EvaluationState& state) {
   io::CheckStackDepth();
+  memory::AccountScope::SettleOverdraft();
   memory::Arena* const arena = state.arena;
   SubqueryEvaluator*& evaluator = subqueries_[subplan_index];
   if (evaluator == nullptr) evaluator = MakeSubqueryEvaluator(*this, *tree_.subplans[subplan_index]);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "sql/expression/execution_context.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/planner/plan.h"
@@ -47,7 +48,7 @@ class ExecutionState final : public SubqueryRunner {
 
   // See Execution.
   const Value* Next();
-  void BufferRemainingRows();
+  void BufferRemainingRows(bool defers_error);
   bool SpillRemainingRows(uint64_t requested_count);
   uint64_t GetRowCount() const { return row_count_; }
 
@@ -74,6 +75,7 @@ class ExecutionState final : public SubqueryRunner {
   void CheckInterruption() const {
     io::YieldIfNeeded();
     context_.transaction.CheckInterruption();
+    memory::AccountScope::SettleOverdraft();
   }
 
   Operator* MakeOperator(const PlanNode& node);
@@ -122,8 +124,8 @@ class ExecutionState final : public SubqueryRunner {
   void Start();
   // Leaves the next row that is not buffered in the slots, or completes the statement and returns false.
   bool ProduceRow();
-  // Likewise. An error of the query is kept for Next, in case the client asks for that row.
-  bool ProduceUnrequestedRow();
+  // Likewise. An error of the query is kept until Next has returned the rows before it.
+  bool ProduceRowDeferringError();
   BufferedRows& GetBufferedRows();
   void Complete();
   void DestroyObjects();

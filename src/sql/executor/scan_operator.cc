@@ -36,7 +36,8 @@ class ScanOperator : public Operator {
   transaction::ReadOptions GetReadOptions(bool is_for_index) const {
     return {.columns = is_for_index ? transaction::kAllColumns : node_.table_columns,
             .is_skip_locked = node_.from->lock_wait == RowLockWait::kSkipLocked,
-            .is_bulk = node_.is_bulk};
+            .is_bulk = node_.is_bulk,
+            .reserves_buffer = true};
   }
 
   // Loads the slots from an entry of GetTree(). Returns false if the filter rejects it.

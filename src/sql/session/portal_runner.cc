@@ -63,7 +63,8 @@ void PrepareToPause(const ActiveSession& session, Portal& portal) {
   if (portal.source == Portal::Source::kRows &&
       (portal.plan->plan.GetStatement().has_modification || must_stay_rerunnable)) {
     // Finishing first keeps the statement atomic, and able to rerun until it is complete.
-    portal.workspace->execution->BufferRemainingRows();
+    portal.workspace->execution->BufferRemainingRows(
+        /*defers_error=*/!portal.plan->plan.GetStatement().has_modification);
     EndEngineStatement(portal);
   } else {
     portal.transaction->ForbidRerun();

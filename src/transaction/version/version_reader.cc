@@ -55,10 +55,11 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
 }
 
 void VersionReader::AppendOverflowIfNeeded(std::string& value, const buffer::OverflowReference& overflow,
-                                           ColumnMask columns) const {
+                                           ColumnMask columns, memory::StringReservation* reservation) const {
   const std::string_view inline_row = std::string_view(value).substr(VersionHeader::kBytes);
   if (columns < GetColumnBit(63) && RowView::HasColumns(inline_row, std::bit_width(columns))) return;
   const size_t inline_bytes = value.size();
+  if (reservation != nullptr) reservation->ReserveCapacity(value, inline_bytes + overflow.byte_count);
   value.resize(inline_bytes + overflow.byte_count);
   buffer::ReadOverflow(pool_, overflow, {value.data() + inline_bytes, overflow.byte_count});
 }

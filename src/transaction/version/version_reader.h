@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "btree/tree.h"
+#include "memory/string_reservation.h"
 #include "transaction/outcome/transaction_table.h"
 #include "transaction/version/undo_logs.h"
 #include "transaction/version/version.h"
@@ -55,14 +56,14 @@ class VersionReader {
     return btree::Tree(pool_, tree).Get(key, value, &overflow) && Resolve(visibility, value, overflow, trail);
   }
   // Completes a resolved value, unless its inline part already holds all of `columns`.
-  void AppendOverflow(std::string& value, const buffer::OverflowReference& overflow,
-                      ColumnMask columns) const {
-    if (!overflow.IsEmpty()) AppendOverflowIfNeeded(value, overflow, columns);
+  void AppendOverflow(std::string& value, const buffer::OverflowReference& overflow, ColumnMask columns,
+                      memory::StringReservation* reservation = nullptr) const {
+    if (!overflow.IsEmpty()) AppendOverflowIfNeeded(value, overflow, columns, reservation);
   }
 
  private:
   void AppendOverflowIfNeeded(std::string& value, const buffer::OverflowReference& overflow,
-                              ColumnMask columns) const;
+                              ColumnMask columns, memory::StringReservation* reservation) const;
 
   buffer::BufferPool& pool_;
   const TransactionTable& transactions_;
