@@ -13,6 +13,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kHeaderBytes = 3 * sizeof(uint32_t);
 constexpr size_t kMaxCompressionRatio = 255;  // Of LZ4.
+constexpr int kMaxReadAttemptCount = 3;
 // The archive leaves the smaller of these free.
 constexpr uint64_t kReservedDiskBytes = 4 * kGiB;
 constexpr uint64_t kReservedDiskDivisor = 10;
@@ -83,9 +84,12 @@ absl::Status ObjectStore::WriteObject(const std::string& name, std::string_view 
 }
 
 absl::StatusOr<std::string> ObjectStore::ReadObject(const std::string& name) const {
-  const absl::StatusOr<std::string> bytes = io::ReadFile(disk_, GetPath(name));
-  if (bytes.ok()) return DecodeObject(GetKey(name), *bytes);
-  return absl::IsNotFound(bytes.status()) ? MakeObjectError(GetKey(name), "missing") : bytes.status();
+  for (int attempt_count = 1;; ++attempt_count) {
+    const absl::StatusOr<std::string> bytes = io::ReadFile(disk_, GetPath(name));
+    if (absl::IsNotFound(bytes.status())) return MakeObjectError(GetKey(name), "missing");
+    absl::StatusOr<std::string> contents = bytes.ok() ? DecodeObject(GetKey(name), *bytes) : bytes.status();
+    if (contents.ok() || attempt_count == kMaxReadAttemptCount) return contents;
+  }
 }
 
 absl::StatusOr<std::vector<std::string>> ObjectStore::ListObjects() const {

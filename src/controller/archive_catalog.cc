@@ -134,6 +134,10 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   const std::optional<Entry> entry = record != nullptr ? MakeNewEntry(*record) : std::nullopt;
   if (!entry) return absl::OkStatus();
   const std::string assignment = Encode(record->assignment);
+  // After a restore of etcd, the history that is overwritten below has names that the record lacks.
+  if (const absl::Status status = name_histories_.ReadObject(FormatId(id)).status();
+      !absl::IsDataLoss(status))
+    TUSKER_RETURN_IF_ERROR(status);
   const NameHistory history{entry->version, ReadNameHistory(*entry).value_or(std::vector<NameInterval>())};
   TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(FormatId(id), Encode(history)));
   TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));

@@ -48,8 +48,8 @@ struct NodeContext {
   WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
   SpaceReclaimer reclaimer{environment.disk, fibers, options};
   DiskReserve reserve{environment.disk, options};
-  RetentionResources retention{environment.disk, background_workers, reclaimer, options.retention,
-                               GetLogDirectory(options.data_directory)};
+  RetentionResources retention{
+      environment.disk, fibers, background_workers, reclaimer, options.retention, options.data_directory};
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, options,
                                  GetPagesDirectory(options.data_directory)};

@@ -18,6 +18,17 @@ constexpr int kMaxReplayCount = 4 * kStableReplayCount;
 constexpr int64_t kReplayDelayFactor = 5;  // Of disk_full_retry_ns.
 constexpr size_t kConcurrentOpenCount = 16;
 
+bool IsIntact(const RecoveredJournal& journal) {
+  const bool has_no_batch = journal.live_segments.empty() && !journal.free_segments.empty();
+  return !journal.is_damaged && journal.unreadable_blocks.empty() && !has_no_batch;
+}
+
+bool HaveSameDamage(const RecoveredJournal& left, const RecoveredJournal& right) {
+  return left.unreadable_blocks == right.unreadable_blocks && left.is_damaged == right.is_damaged &&
+         left.may_lack_several_batches == right.may_lack_several_batches &&
+         left.last_header.number == right.last_header.number;
+}
+
 }  // namespace
 
 absl::Status VolumeTable::Recover() {
@@ -66,23 +77,24 @@ absl::Status VolumeTable::Recover() {
   return AdoptLogFiles();
 }
 
-// Damage is recorded for good, and a fault that passes may affect every node. So only the same few blocks, if
-// they are unreadable in every attempt, count as damage.
+// Damage is recorded for good, and a fault that passes may affect every node. So it counts only if several
+// attempts agree, as does a journal without any batch.
 absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, ReplayedVolumes& volumes) {
   io::Disk& disk = context_.environment.disk;
   const std::string directory = GetJournalDirectory(context_.options.data_directory);
   absl::StatusOr<RecoveredJournal> journal;
   uint64_t unknown_batch_number = 0;
+  const auto replay_batch = [&](const Batch& batch) {
+    if (!ReplayBatch(batch, volumes)) unknown_batch_number = batch.header.number;
+  };
+  const auto check_device = [&] { return CanReadIdentity(disk, context_.options.data_directory); };
   for (int attempt_count = 1, stable_count = 0;; ++attempt_count) {
-    const auto previous_blocks =
-        journal.ok() ? journal->unreadable_blocks : decltype(journal->unreadable_blocks)();
     volumes.clear();
-    journal = RecoverJournal(disk, directory, salt, [&](const Batch& batch) {
-      if (!ReplayBatch(batch, volumes)) unknown_batch_number = batch.header.number;
-    });
-    if (journal.ok() ? journal->unreadable_blocks.empty() : !absl::IsUnavailable(journal.status())) break;
+    const auto previous =
+        std::exchange(journal, RecoverJournal(disk, directory, salt, replay_batch, check_device));
+    if (journal.ok() ? IsIntact(*journal) : !absl::IsUnavailable(journal.status())) break;
     const bool is_unchanged =
-        journal.ok() ? journal->unreadable_blocks == previous_blocks : previous_blocks.empty();
+        journal.ok() && previous.ok() ? HaveSameDamage(*journal, *previous) : journal.ok() == previous.ok();
     stable_count = is_unchanged ? stable_count + 1 : 1;
     if (stable_count == kStableReplayCount) break;
     if (attempt_count == kMaxReplayCount) {
@@ -97,7 +109,7 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
         "batch {} in {} has a record type, log entry or redo version that this release cannot read",
         unknown_batch_number, directory));
   }
-  if (!journal->live_segments.empty() || !journal->free_segments.empty()) return journal;
+  if (!journal->live_segments.empty()) return journal;
   // All page files would be removed as orphans.
   TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                           disk.ListDirectory(context_.store_resources.directory));
@@ -108,7 +120,8 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
   };
   if (std::ranges::none_of(names, has_pages)) return journal;
   return absl::DataLossError(
-      fmt::format("{} has page files but no journal; restore it, or empty the directory to rebuild the node "
+      fmt::format("{} has page files but no journal that can be read; restore it, or empty the directory to "
+                  "rebuild the node "
                   "from its peers",
                   context_.options.data_directory));
 }

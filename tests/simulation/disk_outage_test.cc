@@ -1,6 +1,7 @@
 // Faults that pass without changing a byte, on every node at once, as when the nodes share a disk.
 #include <gtest/gtest.h>
 
+#include "storage/replica/peer_service.h"
 #include "storage_protocol/admin.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/report.h"
@@ -15,8 +16,8 @@ constexpr std::string_view kAllNames = "ABCDEF";
 // Starts with a volume whose pages are only in the page files. Every opening verifies all of them.
 class OutageScript {
  public:
-  explicit OutageScript(uint64_t seed)
-      : cluster_(Cluster::Start(seed, MakeOptions())),
+  explicit OutageScript(uint64_t seed, int64_t retained_bytes = 0)
+      : cluster_(Cluster::Start(seed, MakeOptions(retained_bytes))),
         workload_(*new PageWorkload(cluster_, {.page_count = 32})),
         script_(cluster_, workload_),
         writer_(script_.OpenWriter(kAllNames)) {
@@ -88,6 +89,83 @@ class OutageScript {
     script_.Finish();
   }
 
+  void MisreadPageFiles(MisreadKind kind) {
+    Generator& generator = cluster_.GetGenerator();
+    for (int round = 0; round < 3; ++round) {
+      CrashNodes(cluster_, kAllNames);
+      StartNodes(cluster_, kAllNames);
+      cluster_.GetScheduler().RunFor(100 * kMillisecond);
+      if (generator.DrawOneIn(2)) ReadPage(1);  // It loads the directories.
+      SetMisreads("/pages/", 100, kind);
+      for (const page::PageId page_id : {1, 1001, 3001}) ReadPage(page_id);
+      workload_.Append(writer_, 20);
+      SetMisreads("/pages/", generator.DrawFrom({10, 30, 60, 100}), kind);
+      cluster_.GetScheduler().RunFor(generator.DrawLogarithmic(kMillisecond, 500 * kMillisecond));
+      SetMisreads("/pages/", 100, kind);
+      cluster_.GetScheduler().RunFor(kSecond);
+      SetMisreads("/", 0, kind);
+      cluster_.GetScheduler().RunFor(kSecond);
+    }
+    if (GetRarePathCount("simulator.misread") == 0) FailRun("no read was wrong");
+    if (GetRarePathCount("map_leaf_damaged") + GetRarePathCount("map_directory_damaged") > 0)
+      FailRun("a map block was discarded, although it is intact on the disk");
+    script_.Finish();
+  }
+
+  // The last commits are only in the final batches, whose loss would look like a torn write.
+  void StartWithMisreadJournals(MisreadKind kind) {
+    Generator& generator = cluster_.GetGenerator();
+    const page::Lsn lsn = workload_.Append(writer_, 5);
+    cluster_.RequireProgress("the log commits", [&] { return writer_.volume->GetCommitPoint() >= lsn; });
+    cluster_.CrashWriter(writer_);
+    CrashNodes(cluster_, kAllNames);
+    for (Node& node : cluster_.GetNodes()) cluster_.StartNode(node);
+    // The fault can also begin or end during a replay.
+    for (int phase = 0; phase < 8; ++phase) {
+      SetMisreads(generator.DrawFrom<std::string_view>({"/", "/journal/"}),
+                  phase == 0 ? generator.DrawFrom({20, 50, 100}) : generator.DrawFrom({0, 20, 50, 100}),
+                  kind);
+      cluster_.GetScheduler().RunFor(generator.DrawLogarithmic(5 * kMillisecond, 300 * kMillisecond));
+    }
+    SetMisreads("/", 0, kind);
+    CrashNodes(cluster_, kAllNames, CrashKind::kProcess);
+    StartNodes(cluster_, kAllNames);
+    if (GetRarePathCount("simulator.misread") == 0) FailRun("no read was wrong");
+    for (const Node& node : cluster_.GetNodes()) {
+      const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(node);
+      if (!status.has_value() || status->trust == storage::Trust::kEmpty)
+        FailRun("node {} has given up its copy", node.member.name);
+    }
+    script_.Finish();
+  }
+
+  // The archive, which may be behind, has no other source for this log.
+  void ReadRetainedLogDuringFault(bool is_indexed, bool is_misread) {
+    if (!is_indexed) {
+      cluster_.CrashWriter(writer_);
+      CrashNodes(cluster_, kAllNames);
+      StartNodes(cluster_, kAllNames);
+    }
+    const auto count_nodes_with_first_log = [&] {
+      size_t node_count = 0;
+      cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+        const storage::FetchLogRequest request{storage::MakeReaderCredentials(kVolumeId, {}), 0, kKiB};
+        for (const Node& node : cluster_.GetNodes()) {
+          const auto reply = channels.Call(node.member.address, request, 200 * kMillisecond);
+          if (reply.ok() && !reply->frame.empty()) ++node_count;
+        }
+      });
+      return node_count;
+    };
+    is_misread ? SetMisreads("/", 100, MisreadKind::kZeros) : SetUnreadablePaths("/");
+    if (count_nodes_with_first_log() != 0) FailRun("a node had the log in memory");
+    SetMisreads("/", 0, MisreadKind::kZeros);
+    SetUnreadablePaths("");
+    if (const size_t node_count = count_nodes_with_first_log(); node_count != kAllNames.size())
+      FailRun("only {} nodes still retain the log", node_count);
+    script_.Finish();
+  }
+
   void StartWithUnreadableJournals() {
     CrashNodes(cluster_, kAllNames);
     SetUnreadablePaths("/journal/");
@@ -128,9 +206,9 @@ class OutageScript {
   }
 
  private:
-  static ClusterOptions MakeOptions() {
+  static ClusterOptions MakeOptions(int64_t retained_bytes) {
     ClusterOptions options = MakeSmallClusterOptions();
-    options.node.retention.max_bytes = 0;
+    options.node.retention.max_bytes = retained_bytes;
     return options;
   }
 
@@ -145,6 +223,10 @@ class OutageScript {
 
   void SetUnreadablePaths(std::string_view path_part, int error_percent = 100) {
     for (Node& node : cluster_.GetNodes()) node.disk.SetUnreadablePaths(path_part, error_percent);
+  }
+
+  void SetMisreads(std::string_view path_part, int percent, MisreadKind kind) {
+    for (Node& node : cluster_.GetNodes()) node.disk.SetMisreads(path_part, percent, kind);
   }
 
   void AttemptStarts() {
@@ -178,6 +260,27 @@ TEST(DiskOutageTest, IntermittentReadErrorsLoseNoPage) {
   EXPECT_EQ(
       FindFailure(8, [](uint64_t seed) { OutageScript(seed).AlternateIntermittentAndTotalReadErrors(); }),
       "");
+}
+
+MisreadKind GetMisreadKind(uint64_t seed) {
+  return seed % 2 == 0 ? MisreadKind::kFlippedBits : MisreadKind::kZeros;
+}
+
+TEST(DiskOutageTest, MisreadsOfThePageMapLoseNoPage) {
+  EXPECT_EQ(FindFailure(8, [](uint64_t seed) { OutageScript(seed).MisreadPageFiles(GetMisreadKind(seed)); }),
+            "");
+}
+
+TEST(DiskOutageTest, MisreadsOfTheJournalLoseNoCommit) {
+  const auto body = [](uint64_t seed) { OutageScript(seed).StartWithMisreadJournals(GetMisreadKind(seed)); };
+  EXPECT_EQ(FindFailure(24, body), "");
+}
+
+TEST(DiskOutageTest, AFaultOfTheDeviceDropsNoRetainedLog) {
+  const auto body = [](uint64_t seed) {
+    OutageScript(seed, 16 * kMiB).ReadRetainedLogDuringFault(seed % 2 == 0, seed / 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
 }
 
 TEST(DiskOutageTest, ARunningWriterDeletesNoCopyWhileAllPageFilesAreMissing) {

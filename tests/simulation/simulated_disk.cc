@@ -75,6 +75,8 @@ class SimulatedDisk::SimulatedFile final : public io::File {
                   byte_count);
       copied_bytes += byte_count;
     }
+    if (inode_->misread_percent > 0 && disk_.generator_.DrawUniform(1, 100) <= inode_->misread_percent)
+      CorruptBuffer(buffer.first(read_bytes));
     if (reads_first) disk_.WaitForDevice();
     return read_bytes;
   }
@@ -136,6 +138,17 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   void CheckAlignment(uint64_t offset, std::string_view buffer) const {
     const uint64_t bits = offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data());
     TUSKER_CHECK(!is_direct_ || bits % io::kDirectIoAlignment == 0);
+  }
+
+  void CorruptBuffer(std::span<char> buffer) {
+    CountRarePath("simulator.misread");
+    if (inode_->misread_kind == MisreadKind::kZeros) return void(std::ranges::fill(buffer, 0));
+    // Most of a journal block is padding, so offsets near the start of a block are preferred.
+    for (size_t start = 0; start < buffer.size(); start += kBlockBytes) {
+      const size_t offset = start + disk_.generator_.DrawLogarithmic(1, kBlockBytes) - 1;
+      if (offset < buffer.size())
+        buffer[offset] = static_cast<char>(buffer[offset] ^ (1 << disk_.generator_.DrawIndex(8)));
+    }
   }
 
   // On a full disk, the blocks before the first new one are written.
@@ -315,6 +328,13 @@ void SimulatedDisk::SetUnreadablePaths(std::string_view path_part, int error_per
   for (const auto& [path, inode] : names_)
     inode->read_error_percent =
         !path_part.empty() && path.find(path_part) != std::string::npos ? error_percent : 0;
+}
+
+void SimulatedDisk::SetMisreads(std::string_view path_part, int percent, MisreadKind kind) {
+  for (const auto& [path, inode] : names_) {
+    inode->misread_percent = path.find(path_part) != std::string::npos ? percent : 0;
+    inode->misread_kind = kind;
+  }
 }
 
 bool SimulatedDisk::FlipRandomBit(std::string_view path_part) {

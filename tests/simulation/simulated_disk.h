@@ -15,6 +15,8 @@
 
 namespace tusker::simulation {
 
+enum class MisreadKind : uint8_t { kFlippedBits, kZeros };
+
 class SimulatedDisk final : public io::Disk {
  public:
   static constexpr size_t kBlockBytes = 4096;
@@ -55,6 +57,9 @@ class SimulatedDisk final : public io::Disk {
   // `error_percent` of the reads of each file whose path contains `path_part` fail, until the next call.
   // Empty means none.
   void SetUnreadablePaths(std::string_view path_part, int error_percent = 100);
+  // `percent` of the reads of each file whose path contains `path_part` return wrong bytes, until the next
+  // call. The stored bytes do not change.
+  void SetMisreads(std::string_view path_part, int percent, MisreadKind kind);
   // While the disk is full, new files and new blocks are refused. Overwrites succeed.
   void SetFull(bool is_full) { is_full_ = is_full; }
   // The disk is also full while its files take this much.
@@ -75,6 +80,8 @@ class SimulatedDisk final : public io::Disk {
     std::set<size_t> dirty_blocks;
     std::set<size_t> unreadable_blocks;
     int read_error_percent = 0;
+    int misread_percent = 0;
+    MisreadKind misread_kind = MisreadKind::kFlippedBits;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 

@@ -117,6 +117,14 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
   return identity->salt;
 }
 
+bool CanReadIdentity(io::Disk& disk, const std::string& path) {
+  const auto file = disk.Open(path + "/identity", {.direct = true});
+  if (!file.ok()) return false;
+  const io::AlignedBuffer buffer(io::kDirectIoAlignment);
+  const size_t read_bytes = (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0);
+  return DecodeIdentityFile({buffer.data(), read_bytes}).has_value();
+}
+
 absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
                                 const std::string& node_name) {
   TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name));

@@ -25,6 +25,9 @@ inline std::string GetPageFileName(VolumeId volume_id) { return std::to_string(v
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
                                            const std::string& node_name);
 
+// True if a read of an opened directory's identity file, past the page cache, is valid now. Parks.
+bool CanReadIdentity(io::Disk& disk, const std::string& path);
+
 // Migrates an opened directory to kFormatVersion, atomically. Earlier releases refuse it from then on. Parks.
 absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
                                 const std::string& node_name);

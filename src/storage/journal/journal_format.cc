@@ -42,20 +42,26 @@ std::optional<BatchHeader> ParseBatchHeader(std::string_view bytes, uint64_t sal
   return header;
 }
 
-std::vector<Batch> ScanSegment(std::string_view segment, uint64_t salt) {
+std::optional<Batch> ParseBatch(std::string_view segment, size_t offset, uint64_t salt, uint64_t min_number) {
+  const std::optional<BatchHeader> header = ParseBatchHeader(segment.substr(offset), salt);
+  if (!header.has_value() || header->number < min_number) return std::nullopt;
+  const std::string_view payload = segment.substr(offset + sizeof(BatchHeader), header->payload_bytes);
+  if (payload.size() != header->payload_bytes ||
+      ComputeChecksum(payload, salt ^ header->number) != header->payload_checksum) {
+    return std::nullopt;
+  }
+  return Batch{*header, payload, offset + GetBatchBytes(payload.size())};
+}
+
+std::vector<Batch> ScanSegment(std::string_view segment, uint64_t salt, uint64_t min_number,
+                               absl::FunctionRef<bool(size_t)> reread) {
   std::vector<Batch> batches;
   for (size_t offset = 0; offset < segment.size();) {
-    const std::optional<BatchHeader> header = ParseBatchHeader(segment.substr(offset), salt);
-    if (header.has_value()) {
-      const std::string_view payload = segment.substr(offset + sizeof(BatchHeader), header->payload_bytes);
-      if (payload.size() == header->payload_bytes &&
-          ComputeChecksum(payload, salt ^ header->number) == header->payload_checksum) {
-        offset += GetBatchBytes(payload.size());
-        batches.push_back({*header, payload, offset});
-        continue;
-      }
-    }
-    offset += kBatchAlignment;
+    std::optional<Batch> batch = ParseBatch(segment, offset, salt, min_number);
+    const bool is_expected = offset == (batches.empty() ? 0 : batches.back().end_offset);
+    if (!batch.has_value() && is_expected && reread(offset))
+      batch = ParseBatch(segment, offset, salt, min_number);
+    offset = batch.has_value() ? batches.emplace_back(*batch).end_offset : offset + kBatchAlignment;
   }
   return batches;
 }

@@ -69,8 +69,14 @@ void SealBatch(char* batch, BatchHeader& header, uint64_t salt);
 // Accepts an intact header of any format version.
 std::optional<BatchHeader> ParseBatchHeader(std::string_view bytes, uint64_t salt);
 
-// Every intact batch of `segment`, in file order, stale ones included. They point into `segment`.
-std::vector<Batch> ScanSegment(std::string_view segment, uint64_t salt);
+// The intact batch at `offset`, if its number is at least `min_number`. It points into `segment`.
+std::optional<Batch> ParseBatch(std::string_view segment, size_t offset, uint64_t salt, uint64_t min_number);
+
+// Every such batch of `segment`, in file order. If there is none at the start or directly after one of them,
+// `reread(offset)` may correct the bytes there, and then returns true.
+std::vector<Batch> ScanSegment(
+    std::string_view segment, uint64_t salt, uint64_t min_number = 0,
+    absl::FunctionRef<bool(size_t)> reread = [](size_t) { return false; });
 
 // Returns false if the payload is malformed.
 bool VisitRecords(std::string_view payload, absl::FunctionRef<void(const JournalRecord&)> visit);

@@ -7,10 +7,12 @@
 #include <charconv>
 #include <cstring>
 
+#include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "common/units.h"
+#include "storage/format/read_confirmation.h"
 
 namespace tusker::storage {
 namespace {
@@ -26,17 +28,24 @@ struct Candidate {
   // Of the first batch written since the file was last recycled. Lower numbers in the file are stale.
   uint64_t first_number = 0;
   absl::btree_set<uint64_t> unreadable_offsets;  // Of blocks for which a read has failed.
+  absl::btree_set<uint64_t> invalid_offsets;     // At which repeated reads have found no current batch.
 };
+
+// Returns fewer bytes at the file's end, and none after an error.
+std::string ReadBytes(io::File& file, uint64_t offset, size_t byte_count) {
+  const io::AlignedBuffer buffer(byte_count);
+  return {buffer.data(), file.Read(offset, {buffer.data(), byte_count}).value_or(0)};
+}
 
 class SegmentReader {
  public:
-  explicit SegmentReader(uint64_t salt) : salt_(salt) {}
+  SegmentReader(uint64_t salt, absl::FunctionRef<bool()> check_device)
+      : salt_(salt), check_device_(check_device) {}
 
   // The result is valid until the next call.
   std::vector<Batch> ReadCurrentBatches(Candidate& candidate) {
-    std::vector<Batch> batches = ScanSegment(Read(candidate, candidate.segment.size_bytes), salt_);
-    std::erase_if(batches, [&](const Batch& batch) { return batch.header.number < candidate.first_number; });
-    return batches;
+    return ScanSegment(Read(candidate, candidate.segment.size_bytes), salt_, candidate.first_number,
+                       [&](size_t offset) { return RereadBatch(candidate, offset); });
   }
 
   // Returns zero if the file holds no batch.
@@ -55,12 +64,63 @@ class SegmentReader {
            *candidate.unreadable_offsets.lower_bound(offset) < offset + GetBatchBytes(header->payload_bytes);
   }
 
+  bool HasKnownBlock() const { return known_block_.file != nullptr; }
   // Not OK if any header that has been read was of an unknown format.
   const absl::Status& GetFormatStatus() const { return format_status_; }
   const absl::Status& GetReadStatus() const { return read_status_; }
   const std::vector<std::pair<uint64_t, uint64_t>>& GetUnreadableBlocks() const { return unreadable_blocks_; }
 
  private:
+  // The first block of a segment with a valid header, as it was read before.
+  struct KnownBlock {
+    std::shared_ptr<io::File> file;
+    std::string bytes;
+  };
+
+  bool CheckDevice() const {
+    if (known_block_.file == nullptr) return check_device_();
+    return ReadBytes(*known_block_.file, 0, kBatchAlignment) == known_block_.bytes;
+  }
+
+  // A misread batch would count as damage or, at the journal's end, as a torn write that nobody has relied
+  // on. Returns true if `buffer_` now has the batch.
+  bool RereadBatch(Candidate& candidate, uint64_t offset) {
+    if (!read_status_.ok() || candidate.invalid_offsets.contains(offset)) return false;
+    io::File& file = *candidate.segment.file;
+    const auto read_batch = [&] {
+      std::string bytes = ReadBytes(file, offset, kBatchAlignment);
+      if (const auto header = ParseBatchHeader(bytes, salt_);
+          header.has_value() && header->number >= candidate.first_number &&
+          offset + GetBatchBytes(header->payload_bytes) <= candidate.segment.size_bytes) {
+        bytes = ReadBytes(file, offset, GetBatchBytes(header->payload_bytes));
+      }
+      if (!ParseBatch(bytes, 0, salt_, candidate.first_number).has_value())
+        return ReadAttempt{.content_hash = HashBytes(bytes)};
+      std::ranges::copy(bytes, buffer_.data() + offset);
+      InspectHeader(candidate, offset);
+      return ReadAttempt{.is_intact = true};
+    };
+    const RereadResult result = RereadUntilConfirmed(read_batch, [this] { return CheckDevice(); });
+    if (result == RereadResult::kInvalid) candidate.invalid_offsets.insert(offset);
+    if (result == RereadResult::kInconclusive) {
+      read_status_ = absl::UnavailableError(
+          fmt::format("the disk cannot read the journal: reads of {} at offset {} fail or differ",
+                      candidate.path, offset));
+    }
+    return result == RereadResult::kIntact;
+  }
+
+  // Of the block at `offset` in `buffer_`.
+  void InspectHeader(const Candidate& candidate, uint64_t offset) {
+    const std::string_view block(buffer_.data() + offset, kBatchAlignment);
+    const std::optional<BatchHeader> header = ParseBatchHeader(block, salt_);
+    if (!header.has_value()) return;
+    format_status_.Update(
+        CheckFileFormat(candidate.path, {header->format_version, header->flags, header->key_id}));
+    if (offset == 0 && candidate.segment.size_bytes >= kBatchAlignment)
+      known_block_ = {candidate.segment.file, std::string(block)};
+  }
+
   // One bad sector fails a whole read, so the read is then repeated for each block.
   void ReadChunk(Candidate& candidate, uint64_t offset, std::span<char> chunk) {
     const absl::StatusOr<size_t> result =
@@ -87,17 +147,13 @@ class SegmentReader {
     for (size_t offset = 0; offset < byte_count; offset += kReadChunkBytes) {
       ReadChunk(candidate, offset, {buffer_.data() + offset, std::min(kReadChunkBytes, byte_count - offset)});
     }
-    const std::string_view bytes(buffer_.data(), byte_count);
-    for (size_t offset = 0; offset < byte_count && format_status_.ok(); offset += kBatchAlignment) {
-      if (const auto header = ParseBatchHeader(bytes.substr(offset), salt_)) {
-        format_status_ =
-            CheckFileFormat(candidate.path, {header->format_version, header->flags, header->key_id});
-      }
-    }
-    return bytes;
+    for (size_t offset = 0; offset < byte_count; offset += kBatchAlignment) InspectHeader(candidate, offset);
+    return {buffer_.data(), byte_count};
   }
 
   const uint64_t salt_;
+  const absl::FunctionRef<bool()> check_device_;
+  KnownBlock known_block_;
   io::AlignedBuffer buffer_;
   absl::Status format_status_;
   absl::Status read_status_;
@@ -124,6 +180,12 @@ absl::StatusOr<std::vector<Candidate>> OpenSegments(io::Disk& disk, const std::s
     candidate.segment.size_bytes = *size_bytes;
     candidate.first_number = reader.FindFirstNumber(candidate);
     candidates.push_back(std::move(candidate));
+  }
+  // A file that looked unused before any header was known is checked again, against that header.
+  for (Candidate& candidate : candidates) {
+    if (candidate.first_number != 0 || !reader.HasKnownBlock()) break;
+    candidate.invalid_offsets.clear();
+    candidate.first_number = reader.FindFirstNumber(candidate);
   }
   std::stable_sort(candidates.begin(), candidates.end(), [](const Candidate& left, const Candidate& right) {
     return left.first_number < right.first_number;
@@ -177,8 +239,8 @@ std::string GetSegmentPath(const std::string& directory, uint64_t file_number) {
 }
 
 absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
-                                                BatchVisitor visit) {
-  SegmentReader reader(salt);
+                                                BatchVisitor visit, absl::FunctionRef<bool()> check_device) {
+  SegmentReader reader(salt, check_device);
   auto candidates = OpenSegments(disk, directory, reader);
   if (!candidates.ok()) return candidates.status();
   uint64_t expected_number = 0;

@@ -36,8 +36,9 @@ using BatchVisitor = absl::FunctionRef<void(const Batch&)>;
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number);
 
 // Visits the readable live batches in order, and makes them durable. Refuses a journal of an unknown format.
-// Fails with kUnavailable if many blocks are unreadable. Parks.
+// Fails with kUnavailable if many blocks are unreadable, or if the device misreads. `check_device` is for
+// RereadUntilConfirmed, until an intact batch can serve instead. Parks.
 absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
-                                                BatchVisitor visit);
+                                                BatchVisitor visit, absl::FunctionRef<bool()> check_device);
 
 }  // namespace tusker::storage

@@ -23,11 +23,12 @@ using Payloads = std::vector<std::string>;
 class Boot {
  public:
   Boot(io::EventLoop& loop, const std::string& directory, const JournalOptions& options) : fibers_(loop) {
-    const auto recovered = RecoverJournal(io::GetSystemDisk(), directory, kSalt, [&](const Batch& batch) {
+    const auto visit = [&](const Batch& batch) {
       EXPECT_TRUE(VisitRecords(batch.payload, [&](const JournalRecord& record) {
         if (record.type == RecordType::kFrame) payloads.emplace_back(record.payload);
       }));
-    });
+    };
+    const auto recovered = RecoverJournal(io::GetSystemDisk(), directory, kSalt, visit, [] { return true; });
     is_damaged = recovered->is_damaged;
     journal.emplace(io::GetSystemDisk(), fibers_, options, directory, kSalt, *recovered,
                     Journal::Callbacks{[] {}, [](const absl::Status& error) { FAIL() << error; }});

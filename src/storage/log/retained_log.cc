@@ -6,22 +6,26 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
+#include "storage/format/read_confirmation.h"
 
 namespace tusker::storage {
 namespace {
 
 constexpr size_t kConcurrentOpenCount = 16;
+constexpr int64_t kRereadDelayNs = 100 * kMillisecond;
 
 }  // namespace
 
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory) {
   TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(directory));
   LogFilesByVolume volumes;
+  absl::Status status;
   io::ForEachConcurrently(names.size(), kConcurrentOpenCount, [&](size_t index) {
     const std::vector<std::string> parts = absl::StrSplit(names[index], absl::ByAnyChar("-."));
     VolumeId volume_id = 0;
@@ -30,10 +34,13 @@ absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string&
         !absl::SimpleAtoi(parts[1], &info.start_lsn)) {
       return;
     }
-    if (const auto file = disk.Open(directory + "/" + names[index], {}); file.ok())
-      info.size_bytes = (*file)->GetSize().value_or(0);
+    const auto file = disk.Open(directory + "/" + names[index], {});
+    const absl::StatusOr<uint64_t> size_bytes = file.ok() ? (*file)->GetSize() : file.status();
+    status.Update(size_bytes.status());
+    info.size_bytes = size_bytes.value_or(0);
     volumes[volume_id].push_back(info);
   });
+  TUSKER_RETURN_IF_ERROR(status);
   for (auto& [volume_id, files] : volumes) std::ranges::sort(files, {}, &LogFileInfo::start_lsn);
   return volumes;
 }
@@ -65,20 +72,44 @@ RetainedLog::Range RetainedLog::LoadRange() {
   return {files_.front().start_lsn, files_.back().GetEndLsn()};
 }
 
+bool RetainedLog::ReadValidBytes(const File& file, uint64_t offset, size_t byte_count,
+                                 absl::FunctionRef<bool(std::string_view)> parse) const {
+  const auto read_bytes = [&] {
+    const auto input = resources_.disk.Open(GetPath(file.start_lsn), {.direct = true});
+    if (!input.ok()) return ReadAttempt();
+    const io::AlignedBuffer buffer(byte_count);
+    const std::string_view bytes(buffer.data(),
+                                 (*input)->Read(offset, {buffer.data(), byte_count}).value_or(0));
+    return parse(bytes) ? ReadAttempt{.is_intact = true} : ReadAttempt{.content_hash = HashBytes(bytes)};
+  };
+  if (read_bytes().is_intact) return true;
+  // By then the file would have expired anyway.
+  const int64_t deadline_ns = resources_.fibers.GetNowNs() + resources_.options.max_age_ns;
+  RereadResult result;
+  do {
+    result = RereadUntilConfirmed(
+        read_bytes, [&] { return CanReadIdentity(resources_.disk, resources_.data_directory); });
+  } while (result == RereadResult::kInconclusive && resources_.fibers.GetNowNs() < deadline_ns &&
+           resources_.fibers.Sleep(kRereadDelayNs));
+  return result == RereadResult::kIntact;
+}
+
 void RetainedLog::IndexChunks(File& file) {
   if (file.chunks.has_value()) return;
   file.chunks = resources_.workers.Call([&] {
     std::vector<Chunk> chunks;
-    const auto input = resources_.disk.Open(GetPath(file.start_lsn), {.direct = true});
-    const io::AlignedBuffer buffer(io::kDirectIoAlignment);
     Lsn lsn = file.start_lsn;
-    for (uint64_t offset = 0; input.ok() && offset < file.size_bytes;) {
-      const size_t read_bytes = (*input)->Read(offset, {buffer.data(), buffer.size()}).value_or(0);
-      const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id_, lsn);
-      if (!header.has_value()) break;
-      chunks.push_back({*header, offset});
-      offset += header->GetChunkBytes();
-      lsn = header->GetEndLsn();
+    for (uint64_t offset = 0; offset < file.size_bytes;) {
+      Chunk chunk{.offset = offset};
+      const auto parse_header = [&](std::string_view bytes) {
+        const auto header = ParseLogChunkHeader(bytes, volume_id_, lsn);
+        chunk.header = header.value_or(chunk.header);
+        return header.has_value();
+      };
+      if (!ReadValidBytes(file, offset, io::kDirectIoAlignment, parse_header)) break;
+      chunks.push_back(chunk);
+      offset += chunk.header.GetChunkBytes();
+      lsn = chunk.header.GetEndLsn();
     }
     return chunks;
   });
@@ -90,6 +121,7 @@ absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn) {
     const auto next_file = std::ranges::upper_bound(files_, start_lsn, {}, &File::start_lsn);
     if (std::optional<std::string> bytes = ReadChunk(*std::prev(next_file), start_lsn))
       return *std::move(bytes);
+    if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
     CountRarePath("retained_log_unreadable");
     LogWarning("volume {}: dropping the retained log through LSN {}, which is unreadable", volume_id_,
                start_lsn);
@@ -103,21 +135,24 @@ std::optional<std::string> RetainedLog::ReadChunk(File& file, Lsn start_lsn) {
   const auto chunk = std::ranges::partition_point(
       *file.chunks, [&](const Chunk& candidate) { return candidate.header.GetEndLsn() <= start_lsn; });
   if (chunk == file.chunks->end()) return std::nullopt;
-  return resources_.workers.Call([&]() -> std::optional<std::string> {
-    const auto input = resources_.disk.Open(GetPath(file.start_lsn), {.direct = true});
-    if (!input.ok()) return std::nullopt;
-    const io::AlignedBuffer buffer(chunk->header.GetChunkBytes());
-    const size_t read_bytes = (*input)->Read(chunk->offset, {buffer.data(), buffer.size()}).value_or(0);
-    const auto payload = ParseLogChunk({buffer.data(), read_bytes}, volume_id_, chunk->header.start_lsn);
-    if (!payload.has_value() || payload->size() != chunk->header.payload_bytes) return std::nullopt;
-    return std::string(payload->substr(start_lsn - chunk->header.start_lsn));
-  });
+  std::optional<std::string> entries;
+  const auto parse_chunk = [&](std::string_view bytes) {
+    const auto payload = ParseLogChunk(bytes, volume_id_, chunk->header.start_lsn);
+    if (!payload.has_value() || payload->size() != chunk->header.payload_bytes) return false;
+    entries = payload->substr(start_lsn - chunk->header.start_lsn);
+    return true;
+  };
+  resources_.workers.Run(
+      [&] { ReadValidBytes(file, chunk->offset, chunk->header.GetChunkBytes(), parse_chunk); });
+  return entries;
 }
 
 absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames) {
   const std::lock_guard lock(mutex_);
   if (is_deleted_) return absl::OkStatus();
   const Range range = LoadRange();
+  // The stop may have cut the range short.
+  if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
   if (range.Contains(start_lsn)) {
     for (SharedBytes& frame : frames) {
       const size_t retained_bytes = std::min<size_t>(frame.view.size(), range.end_lsn - start_lsn);

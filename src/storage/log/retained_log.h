@@ -1,6 +1,7 @@
 // The committed log of one volume that a node keeps on its disk after a checkpoint: one contiguous range of
 // LSNs, in files that are named by their first LSN. Copies that lag read it. Nothing depends on it for
 // durability, so any part that is damaged, or that a full disk refuses, is dropped with all log before it.
+// The archive may still need it, so a read waits while the whole device fails or misreads.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,6 +9,7 @@
 #include <deque>
 #include <vector>
 
+#include "storage/format/data_directory.h"
 #include "storage/log/log_chunk.h"
 #include "storage/options.h"
 #include "storage/scheduling/semaphore.h"
@@ -19,10 +21,12 @@ namespace tusker::storage {
 // What the retained logs of a node share.
 struct RetentionResources {
   io::Disk& disk;
+  FiberScope& fibers;
   WorkerPool& workers;  // Copy and checksum the chunks.
   SpaceReclaimer& reclaimer;
   RetentionOptions options;
-  std::string directory;
+  std::string data_directory;
+  std::string directory = GetLogDirectory(data_directory);
   int64_t file_bytes = 0;  // Of all files.
   uint64_t written_bytes = 0;
 };
@@ -88,6 +92,10 @@ class RetainedLog {
 
   std::string GetPath(Lsn start_lsn) const;
   void AddFileBytes(int64_t byte_count);
+
+  // Returns true once `parse` has accepted `byte_count` bytes at `offset` of `file`. On a worker.
+  bool ReadValidBytes(const File& file, uint64_t offset, size_t byte_count,
+                      absl::FunctionRef<bool(std::string_view)> parse) const;
 
   // These need `mutex_`.
   Range LoadRange();

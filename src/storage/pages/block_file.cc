@@ -58,26 +58,32 @@ std::vector<BlockPointer> BlockFile::ReadBlocks(std::span<const uint32_t> slots)
   return blocks;
 }
 
-absl::StatusOr<BlockPointer> BlockFile::ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location) {
+BlockPointer BlockFile::ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location) {
   if (!location.HasSlot()) return nullptr;
-  ++resources_.read_block_count;
-  const auto buffer = std::make_shared<io::AlignedBuffer>(kPageBytes);
-  TUSKER_ASSIGN_OR_RETURN(const size_t read_bytes,
-                          file_->Read(uint64_t{location.slot} * kPageBytes, {buffer->data(), kPageBytes}));
-  const BlockPointer block(buffer, reinterpret_cast<const Block*>(buffer->data()));
+  const BlockPointer block = ReadBlocks({&location.slot, 1}).front();
   const bool is_intact =
-      read_bytes == kPageBytes && ComputeBlockChecksum(kind, index, block->GetView()) == location.checksum;
+      block != nullptr && ComputeBlockChecksum(kind, index, block->GetView()) == location.checksum;
   return is_intact ? block : nullptr;
 }
 
-absl::Status BlockFile::WriteHeader(VolumeId volume_id) {
+io::AlignedBuffer BlockFile::EncodeHeader(VolumeId volume_id) const {
   PageFileHeader header{.volume_id = volume_id, .lineage_id = lineage_id_};
   header.checksum = header.ComputeChecksum();
-  const io::AlignedBuffer buffer(kPageBytes);
+  io::AlignedBuffer buffer(kPageBytes);
   std::memset(buffer.data(), 0, kPageBytes);
   Store<PageFileHeader>(buffer.data(), header);
+  return buffer;
+}
+
+absl::Status BlockFile::WriteHeader(VolumeId volume_id) {
+  const io::AlignedBuffer buffer = EncodeHeader(volume_id);
   TUSKER_RETURN_IF_ERROR(file_->Write(0, {buffer.data(), kPageBytes}));
   return resources_.disk.SyncDirectory(resources_.directory);
+}
+
+bool BlockFile::IsHeaderIntact(VolumeId volume_id) {
+  const BlockPointer block = ReadBlocks(std::array{uint32_t{0}}).front();
+  return block != nullptr && std::memcmp(block->bytes, EncodeHeader(volume_id).data(), kPageBytes) == 0;
 }
 
 bool BlockFile::LoadFreeSpace() {
@@ -88,8 +94,7 @@ bool BlockFile::LoadFreeSpace() {
   SlotAllocator allocator;
   bool is_intact = !locations.empty();
   io::ForEachConcurrently(locations.size(), kMaxConcurrentTransfers, [&](size_t index) {
-    const BlockPointer block =
-        ReadVerifiedBlock(BlockKind::kBitmap, index, locations[index]).value_or(nullptr);
+    const BlockPointer block = ReadVerifiedBlock(BlockKind::kBitmap, index, locations[index]);
     is_intact = is_intact && block != nullptr;
     if (is_intact) allocator.LoadBitmapBlock(index, *block);
   });

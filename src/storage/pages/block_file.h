@@ -54,10 +54,11 @@ class BlockFile {
   // One block for each slot, unverified, or null if it is unreadable. Consecutive slots take one read, and
   // share their memory.
   std::vector<BlockPointer> ReadBlocks(std::span<const uint32_t> slots);
-  // Returns null if the block does not match `location`. Fails if the disk does, which may pass.
-  absl::StatusOr<BlockPointer> ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location);
+  // Returns null if the read fails, or does not match `location`. Either may pass.
+  BlockPointer ReadVerifiedBlock(BlockKind kind, uint32_t index, Location location);
   absl::Status WriteHeader(VolumeId volume_id);
-  bool IsHeaderReadable() { return ReadBlocks(std::array{uint32_t{0}}).front() != nullptr; }
+  // True if a read returns what WriteHeader writes.
+  bool IsHeaderIntact(VolumeId volume_id);
 
   // Makes the free space known, which all methods below need, unless the stored bitmap is absent or damaged.
   bool LoadFreeSpace();
@@ -85,6 +86,7 @@ class BlockFile {
   uint64_t GetReclaimableSlotCount();
 
  private:
+  io::AlignedBuffer EncodeHeader(VolumeId volume_id) const;
   void Preallocate(uint64_t needed_bytes);
   absl::Status WriteSlots(std::span<const uint32_t> slots, std::span<const BlockPointer> blocks);
   // Moves each changed block of the bitmap to a new slot, and returns the slots and their content.

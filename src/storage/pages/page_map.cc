@@ -71,14 +71,13 @@ std::unique_lock<std::mutex> PageMap::LoadDirectories(uint32_t leaf_index, ReadE
     if (directories_[layer][index].block != nullptr) continue;
     const Location location = directories_[layer][index].location;
     lock.unlock();
-    const absl::StatusOr<BlockPointer> result =
-        location.slot == Location::kNoSlot ? GetZeroBlock()
-                                           : file_.ReadVerifiedBlock(kDirectoryKinds[layer], index, location);
+    BlockPointer block = location.slot == Location::kNoSlot
+                             ? GetZeroBlock()
+                             : file_.ReadVerifiedBlock(kDirectoryKinds[layer], index, location);
     lock.lock();
     // A directory moves only once it is in memory. So unless it is now, the read was of its current slot.
     Directory& directory = directories_[layer][index];
-    if (directory.block != nullptr || (!result.ok() && policy == ReadErrorPolicy::kKeepBlock)) continue;
-    BlockPointer block = result.value_or(nullptr);
+    if (directory.block != nullptr || (block == nullptr && policy == ReadErrorPolicy::kKeepBlock)) continue;
     if (block == nullptr) {
       CountRarePath("map_directory_damaged");
       LogWarning("map directory {} of volume {} is damaged", index, volume_id_);
@@ -145,7 +144,7 @@ absl::StatusOr<MapLeaves> PageMap::RereadOrDiscardLeaves(uint32_t leaf_index) {
   TUSKER_RETURN_IF_ERROR(file_.WriteHeader(volume_id_));
   for (int count = 0; count < kConfirmationCount; ++count) {
     MapLeaves leaves = ReadLeaves(leaf_index);
-    if (!leaves.has_read_error || !file_.IsHeaderReadable()) return leaves;
+    if (!leaves.has_read_error || !file_.IsHeaderIntact(volume_id_)) return leaves;
   }
   CountRarePath("map_block_unreadable");
   return ReadLeaves(leaf_index, ReadErrorPolicy::kDiscardBlock);
@@ -157,41 +156,44 @@ absl::StatusOr<BlockPointer> PageMap::ReadLeaf(MapLayer layer, uint32_t leaf_ind
   if (location.slot == Location::kLostSlot) return MakeLostMapBlock(leaf_index, page_id_limit_);
   BlockCache& cache = file_.GetResources().cache;
   if (BlockPointer leaf = cache.Find(GetCacheKey(location))) return leaf;
-  absl::StatusOr<BlockPointer> leaf = file_.ReadVerifiedBlock(kLeafKinds[layer], leaf_index, location);
-  if (leaf.ok() && *leaf != nullptr) {
-    cache.Insert(GetCacheKey(location), *leaf, BlockCache::kProtected);
+  if (BlockPointer leaf = file_.ReadVerifiedBlock(kLeafKinds[layer], leaf_index, location)) {
+    cache.Insert(GetCacheKey(location), leaf, BlockCache::kProtected);
     return leaf;
   }
-  if (!leaf.ok() && policy == ReadErrorPolicy::kKeepBlock) return leaf;
-  const std::unique_lock lock = LoadDirectories(leaf_index);
-  if (GetLocation(*directories_[layer][leaf_index / kMapFanout].block, leaf_index) == location) {
-    CountRarePath("map_leaf_damaged");
-    LogWarning("map leaf {} of volume {} is damaged", leaf_index, volume_id_);
-    SetLeafLocation(layer, leaf_index, kLostLocation);
-  }
+  const std::lock_guard lock(mutex_);
+  // A checkpoint may have reused the slot.
+  if (GetLocation(*directories_[layer][leaf_index / kMapFanout].block, leaf_index) != location)
+    return nullptr;
+  if (policy == ReadErrorPolicy::kKeepBlock) return absl::DataLossError("the map leaf is unreadable");
+  CountRarePath("map_leaf_damaged");
+  LogWarning("map leaf {} of volume {} is damaged", leaf_index, volume_id_);
+  SetLeafLocation(layer, leaf_index, kLostLocation);
   return nullptr;
 }
 
+Location PageMap::GetDirectoryLocation(MapLayer layer, uint32_t index) {
+  const std::lock_guard lock(mutex_);
+  return index < directories_[layer].size() ? directories_[layer][index].location : Location();
+}
+
 bool PageMap::IsLeafIntact(uint32_t leaf_index) {
-  // A checksum mismatch is no failure here: a checkpoint may have reused the slot.
-  const auto is_readable = [&](BlockKind kind, uint32_t index, Location location) {
-    return file_.ReadVerifiedBlock(kind, index, location).ok();
+  const auto is_intact = [&](BlockKind kind, uint32_t index, absl::FunctionRef<Location()> locate) {
+    Location location = locate();
+    while (location.HasSlot() && file_.ReadVerifiedBlock(kind, index, location) == nullptr) {
+      // A checkpoint may have reused the slot.
+      const Location previous_location = std::exchange(location, locate());
+      if (location == previous_location) return false;
+    }
+    return location.slot != Location::kLostSlot;
   };
   const MapLeaves leaves = ReadLeaves(leaf_index);
-  if (leaves.has_read_error) return false;
   const uint32_t directory_index = leaf_index / kMapFanout;
-  for (const MapLayer layer : kLayers) {
-    std::unique_lock lock(mutex_);
-    if (directory_index >= directories_[layer].size()) return true;
-    const Location directory_location = directories_[layer][directory_index].location;
-    lock.unlock();
-    if (FindMaxLsn(*leaves.blocks[layer]) == kLostLsn ||
-        !is_readable(kDirectoryKinds[layer], directory_index, directory_location) ||
-        !is_readable(kLeafKinds[layer], leaf_index, leaves.locations[layer])) {
-      return false;
-    }
-  }
-  return true;
+  return !leaves.has_read_error && std::ranges::all_of(kLayers, [&](MapLayer layer) {
+    return FindMaxLsn(*leaves.blocks[layer]) != kLostLsn &&
+           is_intact(kDirectoryKinds[layer], directory_index,
+                     [&] { return GetDirectoryLocation(layer, directory_index); }) &&
+           is_intact(kLeafKinds[layer], leaf_index, [&] { return GetLeafLocations(leaf_index)[layer]; });
+  });
 }
 
 absl::Status PageMap::WriteLeaves(uint32_t leaf_index, const std::array<BlockPointer, 2>& blocks) {
@@ -270,7 +272,7 @@ absl::Status PageMap::Flush(StoreRoot& root) {
 
 absl::Status PageMap::RewriteDamagedBlocks() {
   const auto is_damaged = [&](BlockKind kind, uint32_t index, Location location) {
-    return location.HasSlot() && file_.ReadVerifiedBlock(kind, index, location).value_or(nullptr) == nullptr;
+    return location.HasSlot() && file_.ReadVerifiedBlock(kind, index, location) == nullptr;
   };
   for (const MapLayer layer : kLayers) {
     for (uint32_t index = 0; index * kMapFanout < GetLeafLimit(); ++index) {

@@ -32,10 +32,11 @@ struct PageEntry {
 
 enum MapLayer : uint8_t { kImageLayer, kDeltaLayer };
 
-// What becomes of a map block that the disk fails to read. The failure may pass, and may affect every copy.
+// What becomes of a map block after a read error, which includes a wrong checksum. Either may pass, and may
+// affect every copy.
 enum class ReadErrorPolicy : uint8_t {
   kKeepBlock,     // Its entries look lost to this caller only, and the next one reads it again.
-  kDiscardBlock,  // Like a block that fails its checksum. Only for a block whose pages a peer supplies.
+  kDiscardBlock,  // Its entries are lost for good. Only for a block whose pages a peer supplies.
 };
 
 // The two leaves that describe one range of page ids, as of one moment.
@@ -77,7 +78,7 @@ class PageMap {
   // These must not run beside a write.
   // Writes the changed directories, and fills in the fields of `root` that describe the map.
   absl::Status Flush(StoreRoot& root);
-  // Reads the map from the disk, and rewrites its damaged blocks from memory, or else as lost.
+  // Reads the map from the disk, and rewrites those of its damaged blocks that are in memory.
   absl::Status RewriteDamagedBlocks();
   // Returns false if a read error hides some.
   bool CollectSlots(SlotAllocator& slots);
@@ -96,9 +97,10 @@ class PageMap {
   void LocateLeaves(uint32_t leaf_index, ReadErrorPolicy policy, MapLeaves& leaves);
   // Needs that lock. Returns the previous location.
   Location SetLeafLocation(MapLayer layer, uint32_t leaf_index, Location location);
-  // Returns null if the leaf has moved or was found damaged. Its location has then changed.
+  // Returns null if the leaf has moved or was discarded. Its location has then changed.
   absl::StatusOr<BlockPointer> ReadLeaf(MapLayer layer, uint32_t leaf_index, Location location,
                                         ReadErrorPolicy policy);
+  Location GetDirectoryLocation(MapLayer layer, uint32_t index);
   BlockCache::Key GetCacheKey(Location location) const;
 
   BlockFile& file_;
