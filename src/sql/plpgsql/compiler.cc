@@ -149,10 +149,11 @@ std::vector<Type> GetExpectedColumnTypes(const Routine& routine, const CatalogSn
   return types;
 }
 
-bool HasExpectedColumns(const BoundQuery& query, std::span<const Type> expected_types) {
+bool HasExpectedColumns(const BoundQuery& query, std::span<const Type> expected_types, bool is_composite) {
   if (query.modification != nullptr && !query.modification->has_returning) return false;
   const std::span<const BoundOutput> outputs = query.outputs.first(query.visible_count);
-  return expected_types.empty() || (outputs.size() == 1 && outputs[0].expression->type.oid == oid::kRecord) ||
+  return expected_types.empty() ||
+         (is_composite && outputs.size() == 1 && outputs[0].expression->type.oid == oid::kRecord) ||
          std::equal(outputs.begin(), outputs.end(), expected_types.begin(), expected_types.end(),
                     [](const BoundOutput& output, Type type) {
                       return FindCast(output.expression->type, type, CastContext::kAssignment).has_value();
@@ -173,7 +174,8 @@ void ValidateSqlBody(const Routine& routine, const Program& program, const BindC
   }
   if (routine.result_type.oid == oid::kVoid ||
       (last_query != nullptr &&
-       HasExpectedColumns(*last_query->query, GetExpectedColumnTypes(routine, *context.catalog)))) {
+       HasExpectedColumns(*last_query->query, GetExpectedColumnTypes(routine, *context.catalog),
+                          routine.result_type.oid == oid::kRecord && !routine.is_procedure))) {
     return;
   }
   ThrowError(sqlstate::kInvalidFunctionDefinition, "return type mismatch in function declared to return {}",

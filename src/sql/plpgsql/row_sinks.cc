@@ -23,6 +23,16 @@ void DecodeRow(std::string_view record, std::span<Value> row) {
 
 bool IsSingleRecord(RowShape fields) { return fields.size() == 1 && fields[0].type.oid == oid::kRecord; }
 
+// Whether the only column is a record that stands for the `expected` fields, and is not the value of one.
+bool IsExpandedRecord(RowShape columns, RowShape expected) {
+  if (!IsSingleRecord(columns) || IsSingleRecord(expected)) return false;
+  if (expected.size() != 1) return true;
+  const Oid table_oid = columns[0].nested_count > 0 ? columns[0].nested_fields[0].table_oid : 0;
+  const bool is_other_row_type =
+      table_oid != 0 && expected[0].table_oid != 0 && table_oid != expected[0].table_oid;
+  return !expected[0].name.empty() && !is_other_row_type;
+}
+
 [[noreturn]] void ThrowResultMismatch(std::string detail) {
   throw Error(sqlstate::kDatatypeMismatch, "returned row does not match the function's result type")
       .WithDetail(std::move(detail));
@@ -76,7 +86,7 @@ std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape
     row[0] = PackRecord(fields, values, arena);
     return row;
   }
-  if (IsSingleRecord(fields) && !IsSingleRecord(expected)) {
+  if (IsExpandedRecord(fields, expected)) {
     if (values[0].IsNull()) return row;
     const Row unpacked = UnpackRecord(values[0], arena);
     fields = unpacked.fields;
@@ -113,7 +123,7 @@ void RequireAssignableColumns(RowShape columns, RowShape expected) {
   const auto is_assignable = [](const RowField& column, const RowField& field) {
     return column.type.oid == field.type.oid || FindCast(column.type, field.type, CastContext::kAssignment);
   };
-  if (IsSingleRecord(columns) || IsSingleRecord(expected) ||
+  if (IsExpandedRecord(columns, expected) || IsSingleRecord(expected) ||
       std::ranges::equal(columns, expected, is_assignable))
     return;
   throw Error(sqlstate::kInvalidFunctionDefinition, "return type mismatch in function")

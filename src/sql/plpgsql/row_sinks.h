@@ -30,7 +30,8 @@ Value ConvertValue(TypedValue source, Type target, FunctionContext& context, mem
 // The same, for a field. A record also gets the fields that `target` has for it.
 Value ConvertField(TypedValue source, const RowField& target, FunctionContext& context, memory::Arena& arena);
 
-// Converts a row of a routine's result to the `expected` fields. A single record stands for its fields.
+// Converts a row of a routine's result to the `expected` fields. A single record stands for its fields,
+// unless the result is a scalar, which `expected` describes as one field without a name.
 // Throws 42804 if the counts differ or a type has no assignment cast.
 std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape expected,
                                   FunctionContext& context, memory::Arena& arena);
