@@ -264,7 +264,7 @@ struct Table {
   // RequireCopiedRowsVisible in table_access.h.
   uint64_t copier_transaction_id = 0;
   uint32_t command_before_copy = 0;
-  // Only in the descriptor that functions see while a rewrite converts its rows. A write would be lost.
+  // Only in the descriptor that functions see while its rows are converted or indexed. A write would be lost.
   bool is_being_converted = false;
   // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.
   VirtualRowProducer produce_rows;

@@ -30,6 +30,13 @@ inline void RequireCopiedRowsVisible(transaction::Transaction& transaction, cons
              table.name);
 }
 
+// Throws 55006 for a write by a function that a schema change of the table calls.
+inline void RequireWritable(const Table& table) {
+  if (!table.is_being_converted) return;
+  ThrowError(sqlstate::kObjectInUse,
+             "cannot write to table \"{}\" while its rows are being converted or indexed", table.name);
+}
+
 // An index holds no versions from before it was built, so an older snapshot or statement must use another
 // access path.
 inline bool CanReadIndex(transaction::Transaction& transaction, const Index& index) {

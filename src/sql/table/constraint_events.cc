@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "sql/catalog/table_access.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/expression/execution_context.h"
 #include "sql/functions/cast.h"
@@ -211,6 +212,7 @@ class EventHandler {
       writer.BeginStatement({trigger_type::kDelete});
       LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kUpdate,
                     [&](std::string_view key, transaction::RowView row) {
+                      RequireWritable(*child_);
                       writer.Delete(key, row);
                       return true;
                     });
@@ -224,6 +226,7 @@ class EventHandler {
     memory::Arena arena(context_.accountant, memory::Consumer::kOperators);
     LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kNoKeyUpdate,
                   [&](std::string_view key, transaction::RowView row) {
+                    RequireWritable(*child_);
                     arena.Reset();
                     for (size_t position = 0; position < columns.size(); ++position) {
                       new_row[columns[position]] = ComputeNewValue(action, columns, position, arena);

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "io/fiber.h"
+#include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/row_writer.h"
 
@@ -22,10 +23,7 @@ TUSKER_THREAD_LOCAL_ACCESSOR std::vector<std::unique_ptr<RowWriter>>& GetIdleWri
 
 TableWriter::TableWriter(ExecutionContext& context, const Table& table, TableWriter* first)
     : engine_(context.transaction.GetEngine()) {
-  if (table.is_being_converted) {
-    ThrowError(sqlstate::kObjectInUse, "cannot write to table \"{}\" while ALTER TABLE converts its rows",
-               table.name);
-  }
+  RequireWritable(table);
   std::vector<std::unique_ptr<RowWriter>>& idle_writers = GetIdleWriters();
   if (idle_writers.empty()) {
     writer_ = std::make_unique<RowWriter>();
