@@ -168,9 +168,9 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   }
   const RowShape fields = CopyRowShape(GetResultFields(routine, resolved, from_item), arena_);
   candidate.signature->result_fields = fields;
-  candidate.signature->has_ascii_collation = GetCharacterLocale() != CharacterLocale::kAscii &&
-                                             !context_.ignores_argument_collations &&
-                                             HasAsciiCollation(statement_, written_arguments);
+  candidate.signature->has_ascii_collation =
+      GetCharacterLocale() != CharacterLocale::kAscii && HasAsciiCollation(statement_, written_arguments);
+  candidate.signature->ignores_collations = context_.ignores_routine_collations;
   candidate.signature->output_argument_indexes = CopyArray(output_indexes);
   if (routine.returns_set || from_item != nullptr) {
     std::vector<OutputColumn> columns;

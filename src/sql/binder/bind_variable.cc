@@ -19,7 +19,8 @@ BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string
     if (variables[index].label != label || variables[index].name != name) continue;
     BoundExpression* parameter = MakeNode(ExpressionKind::kParameter, variables[index].type, {});
     parameter->index = variables[index].alias_of_index >= 0 ? variables[index].alias_of_index : index;
-    if (variables[index].has_ascii_collation) parameter->collate_clause = CollationKind::kImplicitAscii;
+    if (variables[index].has_ascii_collation && !context_.ignores_routine_collations)
+      parameter->collate_clause = CollationKind::kImplicitAscii;
     parameter->location = location;
     return parameter;
   }
@@ -110,7 +111,8 @@ const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   for (const RowField& field : fields) {
     const BoundExpression* nested = MakeRecordShape(field.GetNestedFields());
     BoundExpression* value = nested != nullptr ? CopyNode(*nested) : MakeConstant(arena_, field.type, {});
-    if (field.has_ascii_collation) value->collate_clause = CollationKind::kImplicitAscii;
+    if (field.has_ascii_collation && !context_.ignores_routine_collations)
+      value->collate_clause = CollationKind::kImplicitAscii;
     outputs.push_back({arena_.Copy(field.name), value});
   }
   if (outputs.empty()) return nullptr;

@@ -34,6 +34,12 @@ bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text) {
                              [&](Oid oid) { return catalog.FindRoutine(oid) != nullptr; });
 }
 
+bool CallsRoutine(const CatalogSnapshot& catalog, const Index& index) {
+  return CallsRoutine(catalog, index.predicate) || std::ranges::any_of(index.keys, [&](const IndexKey& key) {
+           return CallsRoutine(catalog, key.expression);
+         });
+}
+
 bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
   if (!index.is_valid) return false;
   const auto calls_routine = [&](const std::string& text) { return CallsRoutine(catalog, text); };

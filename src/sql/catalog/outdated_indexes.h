@@ -9,10 +9,12 @@ namespace tusker::sql {
 // - 0.1.0 had other results for regular expressions, time zone conversions and powers;
 // - a routine did not take the collation of its arguments, which any nested call can depend on;
 // - with routines in both a key and the predicate, entries of deleted rows could stay.
-// No query reads such an index until it is rebuilt.
+// No query reads such an index until it is verified or rebuilt. See ddl/index_upgrade.h.
 bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index);
 
 // `text` is a stored expression, or empty.
 bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text);
+// In a key or the predicate.
+bool CallsRoutine(const CatalogSnapshot& catalog, const Index& index);
 
 }  // namespace tusker::sql

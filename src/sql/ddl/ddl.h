@@ -16,6 +16,7 @@ struct Statement;
 }  // namespace ast
 
 struct ExecutionContext;
+struct IndexUpgrade;
 struct StatementVariables;
 
 // What a schema change needs from its session.
@@ -41,6 +42,8 @@ class DdlSession {
   virtual ExecutionContext& CommitAndBegin() = 0;
   // For ALTER DATABASE ... SET. Throws if SET would. Returns the setting's canonical name.
   virtual std::string ValidateSetting(const std::string& name, const std::string& value) = 0;
+  // Null except in the session that upgrades an earlier release's index, whose REINDEX runs UpgradeIndex.
+  virtual IndexUpgrade* FindIndexUpgrade() { return nullptr; }
 
  protected:
   ~DdlSession() = default;

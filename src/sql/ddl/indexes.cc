@@ -4,6 +4,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/index_methods.h"
+#include "sql/ddl/index_upgrade.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
@@ -70,16 +71,6 @@ std::string JoinKeyNames(const Table& table, const Index& index) {
   }
   for (const int column : index.included_columns) add_name(table.columns[column].name);
   return fmt::format("{}", fmt::join(names, "_"));
-}
-
-void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
-  const TablePointer table = change.EditTable(table_oid, [&](Table& edited) {
-    Index& index = GetByOid(edited.indexes, index_oid);
-    DropTrees(change, index);
-    CreateIndexTree(change, index);
-    index.is_valid = index.is_ready = true;
-  });
-  BuildIndex(change.GetContext(), *table, *table->FindIndex(index_oid));
 }
 
 // Locks are released between the steps, so each one looks the index up again.
@@ -170,8 +161,18 @@ Oid AddIndex(const SchemaChange& change, Oid table_oid, Index index) {
     CreateIndexTree(change, index);
     edited.indexes.push_back(index);
   });
-  BuildIndex(change.GetContext(), *table, table->indexes.back());
+  FillIndexes(change, *table, {&index.oid, 1});
   return index.oid;
+}
+
+void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
+  const TablePointer table = change.EditTable(table_oid, [&](Table& edited) {
+    Index& index = GetByOid(edited.indexes, index_oid);
+    DropTrees(change, index);
+    CreateIndexTree(change, index);
+    index.is_valid = index.is_ready = true;
+  });
+  FillIndexes(change, *table, {&index_oid, 1});
 }
 
 void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statement) {
@@ -189,6 +190,7 @@ void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statemen
 }
 
 void Reindex(SchemaChange& change, const ast::ReindexStatement& statement) {
+  if (IndexUpgrade* upgrade = change.GetSession().FindIndexUpgrade()) return UpgradeIndex(change, *upgrade);
   const ast::ObjectName& object = statement.object;
   if (statement.is_concurrent) ThrowNotSupported("REINDEX CONCURRENTLY");
   if (object.kind != ast::ObjectKind::kIndex && object.kind != ast::ObjectKind::kTable) {

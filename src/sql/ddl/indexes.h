@@ -19,4 +19,7 @@ void NameIndex(const SchemaChange& change, const Table& table, Index& index, std
 // ACCESS EXCLUSIVE; the others need SHARE. Returns the index's OID.
 Oid AddIndex(const SchemaChange& change, Oid table_oid, Index index);
 
+// For a secondary index. Needs ACCESS EXCLUSIVE.
+void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid);
+
 }  // namespace tusker::sql

@@ -57,9 +57,11 @@ TablePointer MoveRows(const SchemaChange& change, const Table& table, Table defi
   copy_rows(*rewritten);
   transaction.AdvanceCommand();  // The stable functions of the statement's later steps see the copies.
   DropTrees(change, table);
+  std::vector<Oid> index_oids;
   for (const Index& index : rewritten->indexes) {
-    if (!index.is_primary) BuildIndex(change.GetContext(), *rewritten, index);
+    if (!index.is_primary) index_oids.push_back(index.oid);
   }
+  FillIndexes(change, *rewritten, index_oids);
   return rewritten;
 }
 
@@ -72,6 +74,26 @@ void CreateIndexTree(const SchemaChange& change, Index& index) {
   index.has_current_functions = true;
   index.builder_transaction_id = transaction.GetOrAssignId();
   index.builder_command = transaction.GetCommand();
+}
+
+void FillIndexes(const SchemaChange& change, const Table& table, std::span<const Oid> index_oids) {
+  ExecutionContext& context = change.GetContext();
+  std::vector<Oid> routine_index_oids;
+  for (const Oid oid : index_oids) {
+    if (CallsRoutine(*change.GetCatalog(), *table.FindIndex(oid))) {
+      routine_index_oids.push_back(oid);
+    } else {
+      BuildIndex(context, table, *table.FindIndex(oid));
+    }
+  }
+  if (routine_index_oids.empty()) return;
+  // The routines must not read an unfinished index, nor change rows that its build has already passed.
+  Table unfinished = table;
+  unfinished.is_being_converted = true;
+  for (const Oid oid : routine_index_oids) GetByOid(unfinished.indexes, oid).is_valid = false;
+  context.catalog.PutTable(std::move(unfinished));
+  for (const Oid oid : routine_index_oids) BuildIndex(context, table, *table.FindIndex(oid));
+  context.catalog.PutTable(table);
 }
 
 void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {

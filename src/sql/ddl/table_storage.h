@@ -8,6 +8,8 @@ namespace tusker::sql {
 
 // Gives `index` a new, empty tree, and records which snapshots may read through it once it is filled.
 void CreateIndexTree(const SchemaChange& change, Index& index);
+// Fills the empty trees of these secondary indexes of `table`, which is the catalog's current descriptor.
+void FillIndexes(const SchemaChange& change, const Table& table, std::span<const Oid> index_oids);
 // For a change after which a name may stand for other data, as at the end of "add a column, fill it, drop the
 // old one". An older snapshot would miss the filling, so this transaction and every later user must advance
 // or fail.

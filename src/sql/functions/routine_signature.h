@@ -55,6 +55,7 @@ struct RoutineSignature {
   // Of a procedure: for each of result_fields, the index of its argument in the CALL, or -1 if it is omitted.
   std::span<const int> output_argument_indexes;
   bool has_ascii_collation = false;  // Of the arguments together. Parameters and variables inherit it.
+  bool ignores_collations = false;   // See BindContext::ignores_routine_collations.
 };
 
 }  // namespace tusker::sql

@@ -33,16 +33,20 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
       notification_hub_(std::make_unique<NotificationHub>(GetEngine(), GetAccountant(), timer_loop)),
       timeout_service_(*this, timer_loop),
-      temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)) {
+      temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)),
+      outdated_index_rebuilder_(std::make_unique<OutdatedIndexRebuilder>(*this)) {
   RegisterFunctions(GetNotificationFunctions());
   RegisterSessionTables(catalog);
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
-  outdated_index_rebuilder_ = std::make_unique<OutdatedIndexRebuilder>(*this, timer_loop);
+  outdated_index_rebuilder_->Start(timer_loop);
 }
 
-Database::~Database() { GetAccountant().RemoveReclaimer(&plan_cache_); }
+Database::~Database() {
+  outdated_index_rebuilder_->Stop();
+  GetAccountant().RemoveReclaimer(&plan_cache_);
+}
 
 bool Database::CancelStatement(uint32_t process_id) {
   return VisitSession(process_id, [this](SessionData& session) {

@@ -62,6 +62,7 @@ class Database {
   TimeoutService& GetTimeoutService() { return timeout_service_; }
   NotificationHub& GetNotificationHub() { return *notification_hub_; }
   TemporarySchemaReaper& GetTemporarySchemaReaper() { return *temporary_schema_reaper_; }
+  OutdatedIndexRebuilder& GetOutdatedIndexRebuilder() { return *outdated_index_rebuilder_; }
   ObjectPool<Workspace>& GetWorkspacePool() { return *workspace_pool_; }
   ObjectPool<ActiveSessionSlot>& GetActiveSessionPool() { return *active_session_pool_; }
 
@@ -96,7 +97,7 @@ class Database {
   const std::unique_ptr<NotificationHub> notification_hub_;
   TimeoutService timeout_service_;
   const std::unique_ptr<TemporarySchemaReaper> temporary_schema_reaper_;
-  std::unique_ptr<OutdatedIndexRebuilder> outdated_index_rebuilder_;
+  const std::unique_ptr<OutdatedIndexRebuilder> outdated_index_rebuilder_;
 };
 
 }  // namespace tusker::sql

@@ -6,10 +6,12 @@
 #include "common/encoding.h"
 #include "common/units.h"
 #include "sql/binder/bind_error.h"
+#include "sql/binder/variables.h"
 #include "sql/parser/ast_ddl.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_node.h"
 #include "sql/session/database.h"
+#include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/routines/routine_statements.h"
 #include "sql/types/format.h"
 
@@ -239,7 +241,9 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
   Database& database = session.data.database;
   memory::Arena arena(database.GetAccountant(), memory::Consumer::kPlans);
   for (bool has_refreshed = false;;) {
-    const SessionBindContext bind(session);
+    SessionBindContext bind(session);
+    bind.context.ignores_routine_collations =
+        bind_options.variables != nullptr && bind_options.variables->ignores_collations;
     std::unique_ptr<BoundStatement> bound;
     try {
       bound = BindQuery(query, bind.context, bind_options);
@@ -251,6 +255,7 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
     }
     LockRelations(scope.transaction, *bound);
     if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
+    database.GetOutdatedIndexRebuilder().RecordCaller(*bound, *session.data.settings, bind.search_path);
     if (!bind_options.literals.empty())
       options.parameters =
           bound->literal_template.MakeParameters(bind_options.literals, session.context, arena);

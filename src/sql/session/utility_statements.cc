@@ -10,6 +10,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/notifications/pending_notifications.h"
+#include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_statements.h"
@@ -57,6 +58,12 @@ class SchemaChangeSession final : public DdlSession {
     SettingValues values;
     Settings::Assign(values, name, value);
     return values[0].first;
+  }
+
+  IndexUpgrade* FindIndexUpgrade() override {
+    if (session_.routine_call != nullptr) return nullptr;
+    return session_.data.database.GetOutdatedIndexRebuilder().FindUpgrade(
+        session_.data.engine_state.GetSessionId());
   }
 
   bool HasCommitted() const { return has_committed_; }

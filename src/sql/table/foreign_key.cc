@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/external_sort.h"
@@ -65,6 +66,7 @@ const Index* ChooseChildIndex(ExecutionContext& context, const WriteProgram& chi
   for (const IndexProgram& program : child.indexes) {
     const size_t key_count = CountMatchingKeys(*program.index, constraint.columns);
     if (!program.index->is_valid || key_count == 0 ||
+        (program.calls_routines && IsIndexOutdated(*context.catalog.GetSnapshot(), *program.index)) ||
         !IndexesAllChildren(context, child, program, constraint, values))
       continue;
     if (CoversColumns(*program.index, constraint.columns)) return program.index;

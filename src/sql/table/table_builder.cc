@@ -67,34 +67,6 @@ class RowLoader {
   std::string key_;
 };
 
-// Encodes the entries of one secondary index from stored rows.
-class EntryEncoder {
- public:
-  EntryEncoder(ExecutionContext& context, const Table& table, const Index& index)
-      : program(WriteProgram::Get(context, table)),
-        index_program(program.GetIndexProgram(index.oid)),
-        arena_(context.accountant, memory::Consumer::kOperators),
-        row_(table.columns.size()),
-        state_{context.functions, &arena_, row_.data()} {}
-
-  // Returns false if the row has no entry.
-  bool Encode(std::string_view key, RowView stored_row) {
-    arena_.Reset();
-    for (const int column : index_program.input_columns)
-      row_[column] = program.DecodeColumn(stored_row, column);
-    return program.EncodeEntry(index_program, state_, key, entry);
-  }
-
-  const WriteProgram& program;
-  const IndexProgram& index_program;
-  IndexEntry entry;
-
- private:
-  memory::Arena arena_;
-  std::vector<Value> row_;
-  EvaluationState state_;
-};
-
 }  // namespace
 
 void ScanLatestRows(ExecutionContext& context, const Table& table,

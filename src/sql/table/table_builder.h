@@ -8,9 +8,39 @@
 #include <string>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/expression/execution_context.h"
+#include "sql/table/write_program.h"
 #include "sql/types/value.h"
 
 namespace tusker::sql {
+
+// Encodes the entries of one secondary index from stored rows.
+class EntryEncoder {
+ public:
+  EntryEncoder(ExecutionContext& context, const Table& table, const Index& index)
+      : program(WriteProgram::Get(context, table)),
+        index_program(program.GetIndexProgram(index.oid)),
+        arena_(context.accountant, memory::Consumer::kOperators),
+        row_(table.columns.size()),
+        state_{context.functions, &arena_, row_.data()} {}
+
+  // Returns false if the row has no entry.
+  bool Encode(std::string_view key, transaction::RowView stored_row) {
+    arena_.Reset();
+    for (const int column : index_program.input_columns)
+      row_[column] = program.DecodeColumn(stored_row, column);
+    return program.EncodeEntry(index_program, state_, key, entry);
+  }
+
+  const WriteProgram& program;
+  const IndexProgram& index_program;
+  IndexEntry entry;
+
+ private:
+  memory::Arena arena_;
+  std::vector<Value> row_;
+  EvaluationState state_;
+};
 
 // Calls `visit` with the key and the values of each row. They are valid during the call.
 void ScanLatestRows(ExecutionContext& context, const Table& table,

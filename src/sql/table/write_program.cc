@@ -109,7 +109,7 @@ const CompiledExpression* WriteProgram::Compile(std::string_view text, Expressio
 
 IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context) {
   // Until such an index is rebuilt, its entries and its uniqueness keep their meaning.
-  context.ignores_argument_collations = !index.has_current_functions;
+  context.ignores_routine_collations = !index.has_current_functions;
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
                        .is_referenceable = index.is_unique && index.predicate.empty()};

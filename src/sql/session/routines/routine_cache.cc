@@ -31,6 +31,7 @@ void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view
   AppendLengthPrefixed(key, search_path);
   key.push_back(static_cast<char>(request.variables.conflict));
   key.push_back(static_cast<char>(request.variables.is_standard_body));
+  key.push_back(static_cast<char>(request.variables.ignores_collations));
   for (const StatementVariable& variable : request.variables.variables) {
     AppendLengthPrefixed(key, variable.label);
     AppendLengthPrefixed(key, variable.name);
@@ -44,7 +45,8 @@ void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view
 
 const StatementVariables* CopyVariables(const StatementVariables& source, memory::Arena& arena) {
   static constexpr StatementVariables kNoVariables;
-  if (source.variables.empty() && !source.is_standard_body) return &kNoVariables;
+  if (source.variables.empty() && !source.is_standard_body && !source.ignores_collations)
+    return &kNoVariables;
   const std::span<StatementVariable> copies = arena.NewArray<StatementVariable>(source.variables.size());
   for (size_t index = 0; index < copies.size(); ++index) {
     const StatementVariable& variable = source.variables[index];
@@ -52,7 +54,8 @@ const StatementVariables* CopyVariables(const StatementVariables& source, memory
         arena.Copy(variable.label),           arena.Copy(variable.name),    variable.type,
         CopyRowShape(variable.fields, arena), variable.has_ascii_collation, variable.alias_of_index};
   }
-  return arena.New<StatementVariables>(StatementVariables{copies, source.conflict, source.is_standard_body});
+  return arena.New<StatementVariables>(
+      StatementVariables{copies, source.conflict, source.is_standard_body, source.ignores_collations});
 }
 
 std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, Oid routine_oid,
@@ -64,6 +67,7 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
   AppendLengthPrefixed(key_buffer, session.data.settings->search_path);
   for (const Type type : call.argument_types) Append<Oid>(key_buffer, type.oid);
   key_buffer.push_back(static_cast<char>(call.has_ascii_collation));
+  key_buffer.push_back(static_cast<char>(call.ignores_collations));
   key_buffer.push_back(static_cast<char>(are_settings_applied));
   key_buffer.push_back(static_cast<char>(plpgsql::GetDefaultVariableConflict(session.context)));
   key_buffer.push_back(kProgramKeySuffix);
@@ -72,7 +76,8 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
   if (entry != nullptr && entry->program->catalog_version == session.block.GetScope().catalog.GetVersion())
     return entry;
 
-  const SessionBindContext bind(session);
+  SessionBindContext bind(session);
+  bind.context.ignores_routine_collations = call.ignores_collations;
   const Routine* routine = bind.context.catalog->FindRoutine(routine_oid);
   if (routine == nullptr)
     ThrowError(sqlstate::kUndefinedFunction, "function with OID {} has been dropped", routine_oid);
@@ -106,7 +111,10 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
 
 const plpgsql::Program& RoutineCall::LoadBody(const plpgsql::Program& program) {
   body_entry_ = AcquireProgram(session_, program.routine_oid,
-                               {program.argument_types, program.has_ascii_collation, trigger_table_},
+                               {.argument_types = program.argument_types,
+                                .has_ascii_collation = program.has_ascii_collation,
+                                .trigger_table = trigger_table_,
+                                .ignores_collations = ignores_collations_},
                                workspace_->scanned.key, /*are_settings_applied=*/true);
   return *body_entry_->program;
 }

@@ -65,10 +65,15 @@ RoutineCall::~RoutineCall() {
   ReleaseWorkspace(session_.data.database.GetWorkspacePool(), workspace_);
 }
 
-const plpgsql::Program& RoutineCall::LoadProgram(Oid routine_oid, std::span<const Type> argument_types,
-                                                 bool has_ascii_collation) {
-  program_entry_ = AcquireProgram(
-      session_, routine_oid, {argument_types, has_ascii_collation, trigger_table_}, workspace_->scanned.key);
+const plpgsql::Program& RoutineCall::LoadProgram(const RoutineSignature& signature,
+                                                 std::span<const Type> argument_types) {
+  ignores_collations_ = signature.ignores_collations;
+  program_entry_ = AcquireProgram(session_, signature.oid,
+                                  {.argument_types = argument_types,
+                                   .has_ascii_collation = signature.has_ascii_collation,
+                                   .trigger_table = trigger_table_,
+                                   .ignores_collations = ignores_collations_},
+                                  workspace_->scanned.key);
   return *program_entry_->program;
 }
 
@@ -165,7 +170,9 @@ StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, p
   };
   allows_transaction_control_ &= request.allows_transaction_control;
   StatementResult result;
-  for (const auto& statement : PrepareRoutineStatements(session_, request, workspace_->scanned.key)) {
+  plpgsql::StatementRequest own_request = request;
+  own_request.variables.ignores_collations = ignores_collations_;
+  for (const auto& statement : PrepareRoutineStatements(session_, own_request, workspace_->scanned.key)) {
     if (statement->syntax == nullptr) {
       result = RunQuery(*statement, request.values, sink);
       continue;
@@ -218,9 +225,16 @@ StatementResult RoutineCall::RunProcedure(PreparedStatement& statement, std::spa
   std::ranges::transform(arguments.fields, types.begin(), &RowField::type);
 
   const RoutineSignature& signature = *procedure->routine;
+  // A single output parameter is converted like a scalar result.
+  RowShape result_fields = signature.result_fields;
+  if (result_fields.size() == 1) {
+    RowField* scalar = arena.New<RowField>(result_fields[0]);
+    scalar->name = {};
+    result_fields = {scalar, 1};
+  }
   RoutineCall call(session_, allows_transaction_control_);
-  const Value outputs = call.Run(call.LoadProgram(signature.oid, types, signature.has_ascii_collation),
-                                 {arguments.values.data(), signature.result_fields});
+  const Value outputs =
+      call.Run(call.LoadProgram(signature, types), {arguments.values.data(), result_fields});
   if (signature.result_fields.empty()) return {};
   sink.SetOutputArguments(signature.output_argument_indexes);
   sink.Start(signature.result_fields);

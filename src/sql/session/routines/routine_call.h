@@ -19,8 +19,8 @@ class RoutineCall final : public plpgsql::Host {
   ~RoutineCall();
 
   // The result is valid for as long as this object.
-  const plpgsql::Program& LoadProgram(Oid routine_oid, std::span<const Type> argument_types,
-                                      bool has_ascii_collation);
+  const plpgsql::Program& LoadProgram(const RoutineSignature& signature,
+                                      std::span<const Type> argument_types);
   // Applies the program's settings and STRICT. The result is valid for as long as this object.
   Value Run(const plpgsql::Program& program, const plpgsql::Invocation& invocation);
   // How many triggers are running, including this call.
@@ -61,6 +61,7 @@ class RoutineCall final : public plpgsql::Host {
   bool allows_transaction_control_;
   bool is_in_security_definer_ = caller_ != nullptr && caller_->is_in_security_definer_;
   bool is_volatile_ = true;
+  bool ignores_collations_ = false;
   bool is_changing_schema_ = false;
   ObjectPool<Workspace>::Entry* workspace_ = nullptr;
   std::shared_ptr<PreparedStatement> program_entry_;

@@ -42,16 +42,14 @@ Value SessionContext::CallRoutine(const FunctionCall& call, const Value* argumen
   const RoutineSignature& signature = *call.function->routine;
   RoutineCall routine(session_);
   return routine
-      .Run(routine.LoadProgram(signature.oid, call.argument_types, signature.has_ascii_collation),
-           {arguments, signature.result_fields})
+      .Run(routine.LoadProgram(signature, call.argument_types), {arguments, signature.result_fields})
       .CopyTo(call.arena);
 }
 
 RowGenerator* SessionContext::OpenRoutine(const FunctionCall& call, const Value* arguments) {
   const RowShape fields = call.function->routine->result_fields;
   RoutineCall routine(session_);
-  const plpgsql::Program& program = routine.LoadProgram(call.function->routine->oid, call.argument_types,
-                                                        call.function->routine->has_ascii_collation);
+  const plpgsql::Program& program = routine.LoadProgram(*call.function->routine, call.argument_types);
   if (program.returns_set) {
     auto* rows = call.arena.New<plpgsql::ResultSet>(routine.GetContext(), fields, call.result_type);
     routine.Run(program, {arguments, fields, rows});
@@ -86,8 +84,7 @@ Value SessionContext::CallTrigger(const TriggerCall& call, memory::Arena& arena)
   const bool is_before = (trigger.type & trigger_type::kBefore) != 0;
   const bool is_row = (trigger.type & trigger_type::kRow) != 0;
   RoutineCall routine(session_, /*allows_transaction_control=*/false, &call.table);
-  const plpgsql::Program& program =
-      routine.LoadProgram(trigger.routine_oid, {}, /*has_ascii_collation=*/false);
+  const plpgsql::Program& program = routine.LoadProgram({.oid = trigger.routine_oid}, {});
   const Value inputs[] = {call.new_row,
                           call.old_row,
                           Value::FromBytes(trigger.name),

@@ -1,0 +1,64 @@
+"""An upgrade keeps the indexes right whose routines depend on their callers' settings."""
+
+import psycopg
+import pytest
+
+from formats.make_archive import DATABASE_NAME, reserve_ports
+from formats.make_definitions_archive import CALLER_SETTINGS_ARCHIVE
+from support.cluster import Cluster, wait_until
+
+CALLER_SETTINGS = "SET search_path = util, public; SET TimeZone = 'Asia/Tokyo'; SET shop.salt = '!'"
+
+
+def is_index_used(connection: psycopg.Connection, table: str, condition: str, expected_id: int) -> bool:
+    query = f"SELECT id FROM {table} WHERE {condition}"
+    is_used = "Index Cond" in str(connection.execute("EXPLAIN " + query).fetchall())
+    assert connection.execute(query).fetchall() == [(expected_id,)]
+    return is_used
+
+
+def check_duplicate_is_refused(connection: psycopg.Connection, table: str) -> None:
+    with pytest.raises(psycopg.errors.UniqueViolation), connection.transaction():
+        connection.execute(f"INSERT INTO {table} SELECT * FROM {table} WHERE id = 500")
+
+
+def check_kept_index(connection: psycopg.Connection, table: str, condition: str, expected_id: int) -> None:
+    wait_until(lambda: is_index_used(connection, table, condition, expected_id))
+    assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
+
+
+def check_index_with_nested_collation(connection: psycopg.Connection, table: str, function: str) -> None:
+    condition = f"{function}(login) = 'Émile'"
+    # The transaction's lock delays the rebuild.
+    with connection.transaction():
+        connection.execute(f"LOCK TABLE {table} IN ROW EXCLUSIVE MODE")
+        check_duplicate_is_refused(connection, table)
+        connection.execute(f"INSERT INTO {table} VALUES (501, 'Öz')")
+        assert not is_index_used(connection, table, condition, 500)
+    wait_until(lambda: is_index_used(connection, table, condition, 500))
+    check_duplicate_is_refused(connection, table)
+    assert is_index_used(connection, table, f"{function}(login) = 'Öz'", 501)
+    assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
+
+
+def check_unverifiable_index(connection: psycopg.Connection) -> None:
+    condition = "add_salt(login) = 'Émile!'"
+    assert not is_index_used(connection, "guest", condition, 500)
+    check_duplicate_is_refused(connection, "guest")
+    connection.execute("REINDEX INDEX guest_key")
+    assert is_index_used(connection, "guest", condition, 500)
+
+
+def test_indexes_keep_their_callers_settings() -> None:
+    with Cluster(ports=reserve_ports(), archive=CALLER_SETTINGS_ARCHIVE) as cluster:
+        url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute(CALLER_SETTINGS + "; SET enable_seqscan = off")
+            assert not is_index_used(connection, "guest", "add_salt(login) = 'Émile!'", 500)
+            check_kept_index(connection, "visit", "get_day(visited_at) = '2020-01-08'", 7)
+            condition = "get_day(visited_at) <= '2020-01-08' AND get_day(visited_at) = '2020-01-08'"
+            check_kept_index(connection, "early_visit", condition, 7)
+            check_kept_index(connection, "account", "get_key(login) = 'émile'", 500)
+            check_index_with_nested_collation(connection, "buyer", "get_name_key")
+            check_index_with_nested_collation(connection, "seller", "get_variable_key")
+            check_unverifiable_index(connection)
